@@ -163,6 +163,11 @@ impl Ledger {
         expect!(self.read(Query::MostSeconds(caller.clone())).await, MostSeconds)
     }
 
+    /// The memory for runs of each member that takes work, and then the same with the absent members that count for this fit.
+    pub async fn memories(&self, fit: FitId) -> Result<[Vec<u64>; 2], Error> {
+        expect!(self.read(Query::Memories(fit)).await, Memories)
+    }
+
     /// Changes some quotas of `owner`, or else the defaults. With no `changes`, `owner` has the defaults again.
     pub async fn set_quotas(
         &self,
@@ -422,6 +427,16 @@ impl Ledger {
     /// The members and the load. An analyst sees only their own runs.
     pub async fn status(&self, caller: &Caller) -> Result<Status, Error> {
         expect!(self.read(Query::Status(caller.clone())).await, Status)
+    }
+
+    /// Whether a request with this idempotency key has had that member agree to leave.
+    pub async fn has_dismissed(&self, caller: &Caller, key: String, member: MemberId) -> Result<bool, Error> {
+        expect!(self.read(Query::HasDismissed(caller.clone(), Key::Given(key), member)).await, Flag)
+    }
+
+    /// Records that it has.
+    pub async fn note_dismissal(&self, caller: &Caller, key: String, member: MemberId) -> Result<(), Error> {
+        self.order(caller, Some(key), Order::NoteDismissal(member)).await.map(drop)
     }
 
     /// Keeps deleted files on the disks for a backup that is about to copy the ledger.

@@ -16,6 +16,7 @@ use super::listing::{self, Range};
 use crate::api::{self, Code, Error, Evaluation, Evaluations, NewEvaluation, Report};
 use crate::node::maps;
 use crate::node::records::{self, Asked, Earlier, Saved};
+use crate::optimizer::PROMISED;
 
 /// Room for the most new sites with the most covariates.
 const LONGEST_REQUEST: usize = 12 << 20;
@@ -91,16 +92,16 @@ pub fn pages(
         }
     });
     let mut are_all_final = true;
-    pages.and_then(move |page| {
+    pages.map_ok(move |page| {
         let brief = |(seq, mut evaluation): (u64, ledger::Evaluation)| {
             // Pages are read at different moments. An outcome must not show while an earlier one did not.
             if !are_all_final && evaluation.state.is_final() {
                 evaluation.state = EvaluationState::Running;
             }
             are_all_final &= evaluation.state.is_final();
-            Ok((seq, Evaluation { prediction: None, ..show(&evaluation)? }))
+            (seq, listed(&evaluation))
         };
-        std::future::ready(page.into_iter().map(brief).collect())
+        page.into_iter().map(brief).collect()
     })
 }
 
@@ -177,15 +178,20 @@ pub async fn trace(
     listing::respond(&app, "application/json", Vec::new(), pieces).await
 }
 
-fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
-    let NewEvaluation { covariance, parameters, mean, .. } =
-        records::decode::<Asked>(&evaluation.request)?.request;
-    let queued = Evaluation {
-        seq: evaluation.seq,
+/// An evaluation whose record cannot be read is listed with that error, so that it hides no other.
+fn listed(evaluation: &ledger::Evaluation) -> Evaluation {
+    let state = if evaluation.state.is_final() { api::State::Failed } else { api::State::Queued };
+    let unreadable = |error| Evaluation { state, error: Some(error), ..outline(evaluation.seq) };
+    Evaluation { prediction: None, ..show(evaluation).unwrap_or_else(unreadable) }
+}
+
+fn outline(seq: u64) -> Evaluation {
+    Evaluation {
+        seq,
         state: api::State::Queued,
-        covariance,
-        parameters,
-        mean,
+        covariance: None,
+        parameters: Default::default(),
+        mean: None,
         loglik: None,
         logdet: None,
         quadratic: None,
@@ -200,7 +206,13 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
         waiting_for: None,
         notice: None,
         gang: Vec::new(),
-    };
+    }
+}
+
+fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
+    let NewEvaluation { covariance, parameters, mean, .. } =
+        records::decode::<Asked>(&evaluation.request)?.request;
+    let queued = Evaluation { covariance, parameters, mean, ..outline(evaluation.seq) };
     Ok(match &evaluation.state {
         EvaluationState::Queued => queued,
         EvaluationState::Running => Evaluation { state: api::State::Running, ..queued },
@@ -218,12 +230,14 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
                 nodes_lost: evaluation.nodes_lost.into(),
                 ..saved.report
             };
+            // A map is saved even if its log-likelihood is too near zero to be vouched for.
+            let is_vouched_for = saved.error_bound <= PROMISED;
             Evaluation {
                 state: api::State::Saved,
-                loglik: Some(saved.loglik),
+                loglik: is_vouched_for.then_some(saved.loglik),
                 logdet: Some(saved.logdet),
                 quadratic: Some(saved.quadratic),
-                error_bound: Some(saved.error_bound),
+                error_bound: is_vouched_for.then_some(saved.error_bound),
                 logdet_information: saved.logdet_information,
                 coefficients: saved.coefficients,
                 derivatives: saved
@@ -236,4 +250,31 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
             }
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_evaluation_that_cannot_be_read_is_listed_with_its_error() {
+        for request in [r#"{"parameters":{"variance":1}}"#, "{"] {
+            let evaluation = ledger::Evaluation {
+                fit: 1,
+                seq: 7,
+                request: request.into(),
+                state: EvaluationState::Saved("{".into()),
+                attempts: 1,
+                nodes_lost: 0,
+                nodes: 1,
+                run: None,
+                gang: Vec::new(),
+                submitted: 0,
+                started: None,
+                ended: None,
+            };
+            let it: Evaluation = serde_json::from_slice(&records::encode(&listed(&evaluation))).unwrap();
+            assert_eq!((it.seq, it.state, it.error.unwrap().code), (7, api::State::Failed, Code::Internal));
+        }
+    }
 }
