@@ -62,6 +62,8 @@ fn a_member_that_reaches_only_a_voter_that_it_does_not_know_yet_stays() {
     let joined = eventually("it joins", || cluster.assignments(member).me);
     assert_ne!(Some(joined), before);
     followers.iter().chain([&leader]).for_each(|&voter| cluster.lines().set(member, voter, Line::Cut));
+    // The answer to a heartbeat that the leader still holds would name the new voter.
+    std::thread::sleep(PATIENT * 5 / 16);
     cluster.begin_leaving(followers[0]);
     std::thread::sleep(PATIENT * 2);
     assert!(cluster.status().members.iter().any(|it| it.peer == joined));
