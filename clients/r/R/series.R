@@ -1,8 +1,8 @@
 SUBMISSIONS <- 3
 WENT_BACK <- "the cluster was restored or recovered meanwhile, and has lost some of these evaluations; try again"
 
-open_series <- function(cluster, dataset) {
-  paste0("/v1/fits/", request(cluster, "POST", "/v1/fits", list(dataset = dataset))$id, "/evaluations")
+open_series <- function(cluster, dataset, loan = NULL) {
+  paste0("/v1/fits/", request(cluster, "POST", on_loan("/v1/fits", loan), list(dataset = dataset))$id, "/evaluations")
 }
 
 # Keeps up to `window` requests in flight, and returns their final evaluations in the order given.
