@@ -180,5 +180,6 @@ def test_searches_on_many_threads_stay_within_a_small_nodes_memory(tmp_path, thr
         dataset = cluster.upload(sites(2500))
         options = {"fixed": {name: POINT[name] for name in ("smoothness", "nugget")}, "max_evaluations": 2}
         for fit in [cluster.new_fit(dataset, optimize=options) for _ in range(6)]:
-            assert cluster.request("GET", f"/v1/fits/{fit}?wait=300", timeout=310)["state"] == "done"
+            ended = cluster.request("GET", f"/v1/fits/{fit}?wait=300", timeout=310)
+            assert ended["state"] == "done", ended
         assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] <= memory * MIB

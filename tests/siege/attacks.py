@@ -123,13 +123,12 @@ def keep_the_parsers_busy_with_padding(attacker):
 
 
 @route("DELETE /v1/datasets/{id}", "DELETE /v1/loans/{name}")
-def leave_a_long_history_of_deletions(attacker):
-    for _ in range(10):
-        loan = attacker.draw.getrandbits(60)
-        for nth in range(30):
-            attacker.call("POST", f"/v1/datasets?loan={loan}", b"x,y,value\n%d,0,%d\n" % (nth, loan), seconds=3)
-        attacker.crowd("DELETE", f"/v1/loans/{loan}", count=2)
-        attacker.call("DELETE", f"/v1/loans/{loan}")
+def delete_many_at_once(attacker):
+    loan = attacker.draw.getrandbits(60)
+    for nth in range(20):
+        attacker.call("POST", f"/v1/datasets?loan={loan}", inputs.tiny(loan + nth), seconds=1)
+    attacker.crowd("DELETE", f"/v1/loans/{loan}")
+    attacker.call("DELETE", f"/v1/loans/{loan}")
 
 
 @route("DELETE /v1/datasets/{id}")

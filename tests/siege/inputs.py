@@ -63,6 +63,10 @@ def layer(rows):
     return ("x,y,z,value\n" + "".join(row() for _ in range(rows))).encode()
 
 
+def tiny(tag):
+    return b"x,y,value\n0,0,%d\n" % tag
+
+
 def plain(mebibytes, tag):
     return b"x,y,value,p\n%d,0,0,a\n" % tag + (b"0.5,0.5,1," + b"a" * 4085 + b"\n") * int(256 * mebibytes)
 

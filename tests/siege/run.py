@@ -22,6 +22,8 @@ QUOTA = 160 * MIB
 BESIDE_THE_QUOTA = 4 * MIB
 # A deleted file leaves the quota at once, and the disks when their nodes have heard and have closed its downloads.
 ERASING_SECONDS = 10
+# Enough for the ledger to begin forgetting them during the siege.
+DELETIONS = 1200
 # What takes a moment on a calm cluster is given this long.
 PATIENCE = 60
 
@@ -32,7 +34,7 @@ def routes(cluster):
 
 
 def lay_in_stock(call, memory):
-    """Datasets that only just fit on a node of this `memory`, others that are far too large, and a fit with a long history."""
+    """Datasets that only just fit on a node of this `memory`, others that are far too large, a long history of deletions, and a fit with a long history."""
     files = {
         "plain": lambda: inputs.plain(30, 0),
         "small": lambda: inputs.table(300, inputs.COVARIATES),
@@ -54,6 +56,8 @@ def lay_in_stock(call, memory):
     with ThreadPoolExecutor(THREADS) as pool:
         upload = lambda nth, file: call("POST", "/v1/datasets", file(), nth % 3)["id"]
         datasets |= zip(files, pool.map(upload, range(len(files)), files.values()))
+        come_and_go = lambda nth: call("DELETE", f"/v1/datasets/{upload(nth, lambda: inputs.tiny(nth))}")
+        list(pool.map(come_and_go, range(DELETIONS)))
     fit = call("POST", "/v1/fits", {"dataset": call("POST", "/v1/datasets", sites(20))["id"]})
     datasets["tiny"], path = fit["dataset"], f"/v1/fits/{fit['id']}/evaluations"
     call("POST", path, {"parameters": POINT, "trace": True, "tile": 1})
