@@ -5,9 +5,9 @@ operator's token that it had issued. And one key dismissed two nodes, while a re
 
 **Cause.** The ledger answers a repeat by owner and key, before it looks at the role. A dismissal did not pass through the ledger at all.
 
-**Fix.** The handler checks the role first. A dismissal's key is looked up before the node is asked, and recorded once that has agreed, so a node that never answered is not said to be leaving.
-Two requests with one key that overlap can still dismiss two nodes. The later one then gets a `conflict`. That is still open (`tests/bugs/security/one_key_dismisses_two_nodes_at_once.py`), and there was no time for it.
+**Fix.** The handler checks the role first. A dismissal's key is recorded before the node is asked, so that two requests which overlap cannot both have an effect.
+The node's agreement is recorded apart, so a node that never answered is not said to be leaving.
 
-**Tests.** The last two in `tests/test_keys.py`.
+**Tests.** Two in `tests/test_keys.py`, and `tests/bugs/security/one_key_dismisses_two_nodes_at_once.py`.
 
 Cost: format (one more kind of order in the log).

@@ -118,6 +118,8 @@ def test_one_token_cannot_take_all_the_places_for_waiting(analysts):
             mallory("GET", path + "?wait=0.001")
         except Refused as error:
             return error
+        # That request may have held the last place while all the long ones were turned away.
+        stack.enter_context(mallory.begin(f"GET {path}?wait=300"))
 
     with contextlib.ExitStack() as stack:
         [stack.enter_context(mallory.begin(f"GET {path}?wait=300")) for _ in range(2100)]

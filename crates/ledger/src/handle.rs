@@ -462,7 +462,7 @@ impl Ledger {
         expect!(self.read(Query::Status(caller.clone())).await, Status)
     }
 
-    /// Whether a request with this idempotency key has had that member agree to leave.
+    /// Whether this idempotency key has been noted for that member's dismissal.
     pub async fn has_dismissed(&self, caller: &Caller, key: String, member: MemberId) -> Result<bool, Error> {
         expect!(
             self.read(Query::HasDismissed(caller.clone(), Key::Given(key), member, Lookup::default())).await,
@@ -470,7 +470,7 @@ impl Ledger {
         )
     }
 
-    /// Records that it has.
+    /// Notes it, unless it has been used for something else.
     pub async fn note_dismissal(&self, caller: &Caller, key: String, member: MemberId) -> Result<(), Error> {
         self.order(caller, Some(key), Order::NoteDismissal(member)).await.map(drop)
     }

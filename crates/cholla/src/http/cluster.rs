@@ -107,6 +107,11 @@ pub async fn leave(
 ) -> Reply<api::Node> {
     require_operator(&caller)?;
     let number = u64::from_str_radix(&id, 16).map_err(|_| not_found("node"))?;
+    // The key is taken before the node is asked. That the node has agreed is noted under another, which no header can spell.
+    if let Some(key) = &key {
+        app.ledger.note_dismissal(&caller, key.clone(), number).await?;
+    }
+    let key = key.map(|key| key + "\nagreed");
     let is_repeat = match key.clone() {
         Some(key) => app.ledger.has_dismissed(&caller, key, number).await?,
         None => false,

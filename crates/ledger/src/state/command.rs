@@ -159,7 +159,7 @@ pub enum Order {
         bytes: u64,
         most_bytes: u64,
     },
-    /// This member has agreed to leave. Only the key is recorded.
+    /// A step in this member's dismissal. Only the key is recorded.
     NoteDismissal(MemberId),
     /// Creates a fit without an optimizer, which is deleted when the loan ends. So are the files of its results.
     LendFit {
