@@ -7,7 +7,8 @@
   A trend in longitude took a new geometry's -175 where the data had 185.
 - In R, a formula's constant was looked up again, or taken from a new column. `factor(code, labels = ...)` named other codes alike, and `ifelse(is.na(h), mean(h, na.rm = TRUE), h)` used the new sites' mean.
 - A column of integers that was a factor too still overflowed. R's `factor()` merged serial numbers of 16 digits. Decimal commas became a factor, as did measurements stored as text. Python's true plus true was true.
-- Sound input was refused: pandas' `string` and Arrow's decimals and bytes, an unused cell that was long or held a zero byte, spaces before the header, `relevel()` at a few new sites, and `mean(survey$height)` in a term.
+- Sound input was refused: pandas' `string` and Arrow's decimals and bytes, an unused cell that was long or held a zero byte, spaces before the header, a file's dates beside moments with a zone,
+  `relevel()` at a few new sites, and `mean(survey$height)` in a term.
 
 **Cause.** The command line and R turned Parquet's numbers into text before matching them. Both clients learnt a column's type, but not its unit. R tried terms only on the data's rows.
 

@@ -67,7 +67,7 @@ def noted(*notes, encoding="utf-8"):
 
 
 PLAIN, MONTHS, SERIALS = csv(DEPTHS), ["2021.1", "2021.10", "2021.2"], [10**18 + k for k in range(3)]
-PACKED, HALF = gzip.compress(PLAIN), len(PLAIN) // 2
+PACKED, HALF, TOKYO = gzip.compress(PLAIN), len(PLAIN) // 2, pyarrow.timestamp("s", "Asia/Tokyo")
 CASES = {
     "a spreadsheet's": Case(b"\xef\xbb\xbf" + csv(DEPTHS, end="\r\n", header='"x", y ,value,c'), "covariate", DEPTHS),
     "carriage returns": Case(csv(DEPTHS, end="\r"), "covariate", DEPTHS),
@@ -134,6 +134,8 @@ CASES = {
     "a few percentages": Case(csv(["10%", "20%"]), "covariate", [*"ab"]),
     "measurements stored as text": Case(parquet([*map(str, DEPTHS)]), "covariate", "row 11, column"),
     "codes stored as text": Case(parquet([f"{it:02}" for it in range(12)]), "covariate", [*"abcdefghijkl"]),
+    "a zone only at new sites": Case(csv(["1970-01-01", "1970-01-03"]), "time", [0, 2], parquet([86_400], TOKYO, new=True), [1]),
+    "a zone only in the data": Case(parquet([0, 172_800], TOKYO), "time", [0, 2], parquet([1], pyarrow.date32(), new=True), [1]),
     "a cut Parquet file": Case(parquet(DEPTHS)[:-20], "covariate", "cannot be read"),
 }
 

@@ -1,6 +1,7 @@
 """One case: a model, its data and new sites, what holds each of them, and what every door must then answer."""
 
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 
@@ -22,7 +23,7 @@ class Part:
     def __init__(self, case, name, holder, sites, system, shape, rows):
         self.case, self.dice, self.name, self.holder = case, case.dice, name, holder
         self.sites, self.system, self.shape = sites, system, shape
-        self.is_data, self.ways = name == "data", {}
+        self.is_data, self.ways, self.has_zone = name == "data", {}, False
         self.columns = [replace(it, cells=it.cells[rows]) for it in case.columns if self.is_data or it.name not in ("zinc", "error")]
 
     @property
@@ -44,8 +45,8 @@ class Part:
 
     def zone(self):
         """Draws a time zone, or none."""
-        if zone := self.dice.pick([None, None, "UTC", "Asia/Tokyo"]):
-            self.doubt("perhaps only these moments have a zone", ["python"])
+        zone = self.dice.pick([None, None, "UTC", "Asia/Tokyo"])
+        self.has_zone = zone is not None
         return zone
 
     def storage(self, column):
@@ -78,6 +79,9 @@ class Case:
         self.new = Part(self, "new", self.holders[1], sites[1], new_system, NEW_SHAPE, slice(ROWS, None))
         for part in self.data, self.new:
             HOLDERS[part.holder](part)
+        for part, other in (self.data, self.new), (self.new, self.data):
+            if other.has_zone and not part.has_zone and not isinstance(part.ways["python"], Path):
+                part.doubt("a frame's moments have no zone, and the others do", ["python"])
         self.doors = [door for door in self.data.ways if door in self.new.ways and (door != "shell" or self.flags is not None)]
         self._solve(own)
 

@@ -84,7 +84,7 @@ class Data:
                 column = column - 360 * np.round((column - (self.sites[name].min() + self.sites[name].max()) / 2) / 360)
             frame[name] = cells.of_new_sites(column, self.frame[name], use, is_raw).array
         complete = complete_rows([sites, frame], "are predicted as NaN")
-        rows = frame[complete].copy()
+        rows = self.marks.zoned_alike(frame[complete], self.frame, in_utc=source.is_file).copy()
         for name, use in uses.items():
             rows[name] = cells.matched(rows[name], self.frame[name], use).array
         self._check_terms_are_by_row(rows)

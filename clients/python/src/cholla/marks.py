@@ -1,6 +1,6 @@
 """What a row may have besides its site, its value and its covariates."""
 
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 
 import pandas as pd
 from pandas.api.types import is_datetime64_any_dtype as _has_dates
@@ -16,15 +16,20 @@ USES = {"time": Use.TIME, "replicate": Use.REPLICATE, "noise": Use.NUMBER}
 
 @dataclass(frozen=True)
 class Marks:
-    """The user's names for the columns with times, replicates and known error variances, if the model has them."""
+    """The user's names for the columns with times, replicates and known error variances, if the model has them.
+
+    Attributes:
+        in_utc: Whether the data's moments are in UTC even without a time zone, as those of a file are.
+    """
 
     time: str | None = None
     replicate: str | None = None
     noise: str | None = None
+    in_utc: bool = False
 
     def columns(self, *, of_new_sites: bool = False) -> dict[str, str]:
         """By role. New sites have no known noise, as what is predicted is the field."""
-        given = {role: name for role, name in asdict(self).items() if name is not None}
+        given = {role: name for role in SENT if (name := getattr(self, role)) is not None}
         return {role: name for role, name in given.items() if not (of_new_sites and role == "noise")}
 
     def uses(self, *, of_new_sites: bool = False) -> list[tuple[str, Use]]:
@@ -35,6 +40,17 @@ class Marks:
     def fields(self) -> dict[str, str]:
         """Of a request."""
         return {role: SENT[role] for role in self.columns() if role != "time"}
+
+    def zoned_alike(self, rows: pd.DataFrame, data: pd.DataFrame, *, in_utc: bool) -> pd.DataFrame:
+        """New sites whose moments have a time zone only if the `data`'s do, unless that would take a guess."""
+        if self.time is None or not (_has_dates(rows[self.time]) and _has_dates(data[self.time])):
+            return rows
+        moments, zone = rows[self.time].dt, data[self.time].dt.tz
+        if moments.tz is None and zone is not None and in_utc:
+            return rows.assign(**{self.time: moments.tz_localize("UTC").dt.tz_convert(zone)})
+        if moments.tz is not None and zone is None and self.in_utc:
+            return rows.assign(**{self.time: moments.tz_convert(None)})
+        return rows
 
     def sent(self, rows: pd.DataFrame, data: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:
         """The cluster's columns for some rows. Dates become days, and replicates are numbered as in the `data`."""

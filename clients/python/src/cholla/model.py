@@ -110,7 +110,7 @@ class Model:
         terms = choose_terms(source, value, covariates, intercept)
         if time is not None and "spacetime" not in covariance:
             raise errors.InvalidInput('only covariance="spacetime" reads times; add that, or drop `time`')
-        marks = Marks((time or "time") if "spacetime" in covariance else None, replicate, noise)
+        marks = Marks((time or "time") if "spacetime" in covariance else None, replicate, noise, source.is_file)
         prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
         cluster = cluster or default_cluster()

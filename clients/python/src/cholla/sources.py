@@ -1,7 +1,7 @@
 """Reads whatever holds the user's data: tables, points and rasters, in memory or in files."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from numbers import Integral, Real
 from os import PathLike
 from pathlib import Path
@@ -42,6 +42,7 @@ class Source:
     raster: tuple[Any, Any] | None = None
     raw: frozenset[str] = frozenset()
     added: frozenset[str] = frozenset()
+    is_file: bool = False
 
 
 def is_table(data: object) -> bool:
@@ -51,7 +52,7 @@ def is_table(data: object) -> bool:
 
 def read(data: Table) -> Source:
     if isinstance(data, str | PathLike):
-        return _open(data)
+        return replace(_open(data), is_file=True)
     if extras.belongs_to(data, "xarray"):
         return _cells(data)
     if extras.belongs_to(data, "geopandas"):
