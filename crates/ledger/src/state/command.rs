@@ -76,6 +76,8 @@ pub enum Command {
     HandOver { fit: FitId, from: MemberId, to: MemberId },
     /// From the leader: every member has had time to erase these. But a disk that is away may have the files `astray`.
     Forget { remains: super::Remains, astray: Vec<Digest> },
+    /// From a member: a [`Leave`](Self::Leave), unless too few would stay.
+    OfferToLeave(MemberId),
 }
 
 impl Command {
@@ -141,6 +143,8 @@ pub enum Order {
         bytes: u64,
         most_bytes: u64,
     },
+    /// This member has agreed to leave. Only the key is recorded.
+    NoteDismissal(MemberId),
 }
 
 /// Makes an order take effect once.
@@ -163,6 +167,7 @@ pub enum Decision {
         #[serde(default)]
         shares: Vec<u16>,
     },
+    /// Only in older logs.
     TooLarge {
         place: Place,
         needed: u64,
@@ -170,6 +175,10 @@ pub enum Decision {
     },
     /// Takes a run's gang away. Its evaluation waits again, and that counts as neither an attempt nor a loss.
     Recall(RunId),
+    Refuse {
+        place: Place,
+        failure: Failure,
+    },
 }
 
 /// The answer to a command or a query.
@@ -202,4 +211,5 @@ pub enum Reply {
     Held(Vec<Digest>),
     MostSeconds(Option<u64>),
     Hindrance(Option<Hindrance>),
+    Memories([Vec<u64>; 2]),
 }

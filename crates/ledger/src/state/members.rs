@@ -44,6 +44,7 @@ impl State {
             self.lose(old_self);
         }
         self.missing.remove(&address);
+        self.fill_absence(&member);
         self.by_address.insert(address, id);
         self.by_disk.insert(member.disk, id);
         let (runs, drives, fetches) = Default::default();
@@ -59,6 +60,7 @@ impl State {
     }
 
     pub(super) fn begin_leaving(&mut self, id: MemberId) {
+        self.note_absence(id);
         let Some(enrolled) = self.members.get_mut(&id) else { return };
         enrolled.member.leaving = true;
         self.undriven.append(&mut enrolled.drives);
@@ -66,6 +68,18 @@ impl State {
         self.recheck_other_copies(disk);
         self.touch(id);
         self.share_out();
+    }
+
+    /// Counting and marking are one step, so that members who ask at once do not each count on the others.
+    pub(super) fn offer_to_leave(&mut self, id: MemberId) -> Option<Hindrance> {
+        let staying = self.members().filter(|member| !member.leaving && member.peer.id != id).count();
+        match self.member(id).map(|member| member.leaving) {
+            None => return Some(Hindrance::OutOfTouch),
+            Some(false) if staying < FEWEST_STAYING => return Some(Hindrance::TooFewStay(staying)),
+            Some(false) => self.begin_leaving(id),
+            Some(true) => {}
+        }
+        None
     }
 
     pub(super) fn depart(&mut self, id: MemberId) {
@@ -114,6 +128,7 @@ impl State {
     }
 
     fn strike_off(&mut self, id: MemberId) {
+        self.note_absence(id);
         let Some(mut enrolled) = self.members.remove(&id) else { return };
         self.by_address.remove(&enrolled.member.peer.address);
         if self.by_disk.get(&enrolled.member.disk) == Some(&id) {

@@ -3,6 +3,7 @@
 //! Every voter applies the same [`Command`]s in the same order. The cost of one command depends on the work
 //! under way, never on the length of the history.
 
+mod absences;
 mod accounts;
 mod arrivals;
 mod backups;
@@ -102,6 +103,8 @@ pub struct State {
     holds: BTreeMap<HoldId, backups::Hold>,
     #[serde(default)]
     history: forgetting::History,
+    #[serde(default)]
+    absences: Vec<absences::Absence>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -125,6 +128,7 @@ impl State {
             }
             Command::Finish { member, fit, result } => return self.finish_fit(member, fit, result),
             Command::ExpectUpload(hash) => return Ok(Reply::Era(self.expect_upload(hash))),
+            Command::OfferToLeave(member) => return Ok(Reply::Hindrance(self.offer_to_leave(member))),
             Command::Retire(member) => return Ok(Reply::Hindrance(self.retire(member))),
             Command::Report { member, run, verdict } => self.report(member, run, verdict)?,
             Command::Join(member) => self.join(member),
@@ -187,6 +191,7 @@ impl State {
             }
             Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
             Order::SetQuotas { owner, changes } => self.set_quotas(caller, owner, changes),
+            Order::NoteDismissal(_) => require_operator(caller).map(|()| keys::Subject::Nothing),
         }?;
         self.keys.remember(&caller.owner, &key, gist, subject);
         self.show(subject)
@@ -207,7 +212,9 @@ impl State {
     /// because it may know of runs whose numbers are about to be given out again.
     pub fn restart_with(&mut self, voter: SocketAddr) {
         self.pardon(true);
-        self.evict(&Vec::from_iter(self.members.keys().copied()));
+        let members = Vec::from_iter(self.members().cloned());
+        self.evict(&Vec::from_iter(members.iter().map(|member| member.peer.id)));
+        self.forget_when_they_went(&members);
         self.set_voters(BTreeSet::from([voter]));
     }
 

@@ -67,6 +67,9 @@ pub enum Query {
     /// A dataset, even one that was deleted during this backup.
     UnderHold(HoldId, DatasetId),
     MostSeconds(Caller),
+    /// Whether this key has dismissed this member. It is refused if the key was for something else.
+    HasDismissed(Caller, Key, MemberId),
+    Memories(FitId),
 }
 
 impl Query {
@@ -91,6 +94,10 @@ impl State {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
             Query::Index => Reply::Index(self.index),
             Query::Keyed(caller, key) => self.show(self.keys.subject(&caller.owner, key))?,
+            Query::HasDismissed(caller, key, member) => {
+                let gist = super::keys::gist(&super::Order::NoteDismissal(*member));
+                Reply::Flag(self.keys.recall(&caller.owner, key, gist)?.is_some())
+            }
             Query::Hindrance(member) => Reply::Hindrance(self.hindrance(*member)),
             Query::Authenticate(hash) => Reply::Caller(self.tokens.authenticate(hash)),
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),
@@ -141,6 +148,8 @@ impl State {
                     Reply::Evaluations((listed, more))
                 })
             }
+            // A recovery may yet be refused, for a longer log that needs these files.
+            Query::Condemned(_) if !self.takes_writes() => return Err(Error::Unavailable),
             Query::Condemned(among) => Reply::Condemned(self.condemned(among)),
             Query::Held { disk, after } => {
                 let rest = self.held_by(*disk).into_iter().filter(|&hash| Some(hash) > *after);
@@ -148,6 +157,7 @@ impl State {
             }
             Query::UnderHold(hold, id) => Reply::Dataset(self.show_held(*hold, *id)?),
             Query::MostSeconds(caller) => Reply::MostSeconds(self.most_seconds(caller)),
+            Query::Memories(fit) => Reply::Memories(self.memories(*fit)),
             Query::Quotas(caller) => Reply::Quotas(self.show_quotas(caller)),
             Query::MayUpload(caller, hash, size) => {
                 self.check_upload(caller, hash, *size).map(|()| Reply::Done)?
