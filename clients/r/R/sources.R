@@ -111,10 +111,15 @@ netcdf_system <- function(path, file, variables, y) {
   described <- if (any(mappings %in% names(file$var))) file$var[intersect(mappings, names(file$var))] else file$var
   crs <- unique(stated("crs_wkt", described))
   if (length(crs) > 1) invalid(path, " has several coordinate systems; keep the layers of one")
-  if (!length(crs)) crs <- if (length(mappings)) terra::crs(suppressWarnings(terra::rast(path, names(mappings)[1]))) else ""
+  has_wkt <- length(crs) == 1
+  if (!has_wkt) crs <- if (length(mappings)) terra::crs(suppressWarnings(terra::rast(path, names(mappings)[1]))) else ""
   if (!nzchar(crs)) return(if (startsWith(tolower(y$name), "lat") || startsWith(y$units, "degree")) "EPSG:4326" else "")
   if (!grepl("^(km|kilomet)", tolower(y$units))) return(crs)
-  paste(gsub("\\+(units|to_meter)=\\S+", "", terra::crs(terra::rast(crs = crs), proj = TRUE)), "+units=km")
+  words <- strsplit(terra::crs(terra::rast(crs = crs), proj = TRUE), " ", fixed = TRUE)[[1]]
+  # A false origin is in the axes' unit, which terra may have taken for metres.
+  is_scaled <- grepl("^\\+[xy]_0=", words) & !has_wkt & !"+units=km" %in% words
+  words[is_scaled] <- sprintf("%s%.17g", substring(words[is_scaled], 1, 5), 1000 * as.double(substring(words[is_scaled], 6)))
+  paste(c(grep("^\\+(units|to_meter)=", words, value = TRUE, invert = TRUE), "+units=km"), collapse = " ")
 }
 
 #' @rdname cholla_read

@@ -203,7 +203,9 @@ def _plain(column: Column) -> Column:
     # pandas' own kinds of floats have both a gap and a NaN.
     if is_float_dtype(column) and not isinstance(column.dtype, np.dtype):
         return pd.Series(column.to_numpy(float, na_value=np.nan), column.index, name=column.name)
-    if isinstance(column.dtype, pd.ArrowDtype) and column.dtype.kind not in "iu":
+    if isinstance(column.dtype, pd.ArrowDtype):
+        if column.dtype.kind in "iu":
+            return column.astype("UInt64" if column.dtype.kind == "u" else "Int64")
         column = column.astype(object).where(column.notna(), None).infer_objects()
     if isinstance(column.dtype, pd.CategoricalDtype) and infer_dtype(column.cat.categories) == "bytes":
         return column.cat.rename_categories(_as_text)
