@@ -1,0 +1,18 @@
+# A search among messy files
+
+The fixes for [files](bug-three-readers.md), [new sites](bug-new-sites.md) and [arrays](bug-arrays.md) were tested on cases that their author had thought of.
+[This search](../tests/messy/README.md) was written by someone else. It draws the truth first and then stores it in many ways, so its reference needs no reader of its own.
+
+| Clients and program | Seed | Cases | Findings |
+|---|---|---|---|
+| 04f2766, before those fixes | 1 | 240 | 195 cases, 64 of them with a wrong number: 4 at the shell, 31 in Python and 46 in R |
+| with those fixes | 1 | 500 | 109 cases, 44 of them with a wrong number |
+| while these were mended | 2, 3, 4 and 610405422 | about 2,800 | 17 cases, 2 of them with a wrong number |
+
+The search grew between the runs of the second and third rows, so their cases cannot be replayed. Some of the first row's refusals are of input that 04f2766 never claimed to read.
+The causes and fixes are in [rasters](bug-mirrored-netcdf.md) and [new sites](bug-new-sites-again.md).
+
+**What it excuses,** beside damaged and ambiguous input: the shell refuses bzip2, xz and cells of over 4,096 bytes. Python calls a raster's coordinates as the raster does, so a GeoTIFF in degrees has `x` and `y`
+where R has `lon` and `lat`. `cholla_read()` knows no model, so it takes a few labels such as `2021.10` for numbers, which a model may then refuse.
+
+**What it does not draw:** regions, folds, a third coordinate, written maps, and files of more than 42 rows. `tests/combinations` and the clients' own tests have those.
