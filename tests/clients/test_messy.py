@@ -8,3 +8,9 @@ def test_no_messy_file_or_frame_is_misread(run, r_library):
     """`r_library` skips this where R is missing."""
     log = run(sys.executable, "-m", "messy", "--seed=1", "--cases=240", cwd=Path(__file__).parents[1])
     assert "0 of 240 cases were wrong" in log
+
+
+def test_rare_cases_that_a_long_run_found(run, r_library):
+    """A NetCDF file's false origin in km, and Arrow's integers beside pandas' own."""
+    log = run(sys.executable, "-m", "messy", "--seed=610405422", "--case", "199", "751", cwd=Path(__file__).parents[1])
+    assert "0 of 2 cases were wrong" in log
