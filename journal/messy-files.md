@@ -6,11 +6,11 @@ The fixes for [files](bug-three-readers.md), [new sites](bug-new-sites.md) and [
 | Clients and program | Seed | Cases | Findings |
 |---|---|---|---|
 | 04f2766, before those fixes | 1 | 240 | 195 cases, 64 of them with a wrong number: 4 at the shell, 31 in Python and 46 in R |
-| with those fixes | 1 | 500 | 109 cases, 44 of them with a wrong number |
-| while these were mended | 2, 3, 4 and 610405422 | about 2,800 | 17 cases, 2 of them with a wrong number |
+| with those fixes | 1, as in CI | 240 | 71 cases, 37 of them with a wrong number |
+| while these were mended | 2, 3, 4 and 610405422 | over 2,500 | 17 cases, 2 of them with a wrong number |
 | afterwards | 385481180, fresh | 2,000 | none. The shell answered 434, Python 1,634 and R 1,683; each refused the rest of its cases, all of which were in doubt |
 
-The search still grew during the second and third rows, so only the cases of 610405422 can be replayed from those. Some of the first row's refusals are of input that 04f2766 never claimed to read.
+The search still grew during the third row, so of its cases only those of 610405422 can be replayed. Some of the first row's refusals are of input that 04f2766 never claimed to read.
 The causes and fixes are in [rasters](bug-mirrored-netcdf.md) and [new sites](bug-new-sites-again.md).
 
 **What it excuses,** beside damaged and ambiguous input: the shell refuses bzip2, xz and cells of over 4,096 bytes. Python calls a raster's coordinates as the raster does, so a GeoTIFF in degrees has `x` and `y`

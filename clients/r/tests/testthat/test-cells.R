@@ -183,6 +183,14 @@ test_that("a NetCDF file's cells are where its coordinates say, in every layer",
   }
 })
 
+test_that("the cells under a GeoTIFF's mask are empty", {
+  image <- terra::rast(nrows = 2, ncols = 3, nlyrs = 2, vals = c(1:6, 0, 0, rep(255, 4)))
+  paths <- c(tempfile(fileext = ".tif"), tempfile(fileext = ".tif"))
+  terra::writeRaster(image, paths[1], datatype = "INT2S")
+  sf::gdal_utils("translate", paths[1], paths[2], c("-b", "1", "-mask", "2"))
+  expect_equal(c(is.na(terra::values(cholla_read(paths[2])))), 1:6 < 3)
+})
+
 test_that("a trend in longitude crosses the date line as the data does", {
   fit <- cholla(mag ~ long, quakes[1:50, ], ~ long + lat, fixed = replace(point, "range", 300), cluster = cluster)
   points <- sf::st_transform(sf::st_as_sf(quakes[1:50, ], coords = c("long", "lat"), crs = 4326), 32760)
