@@ -9,17 +9,17 @@ import pytest
 from cluster import as_flags
 from cluster import cholla as shell
 
-# So smooth a field in three dimensions needs more neighbours than the simulation may take.
-SMOOTH = {"variance": 1, "range": 0.03, "smoothness": 10, "nugget": 1e-3}
-WARNING = "too smooth for the simulation"
+# So smooth a field without noise has variances next to zero, which rounding hides.
+SMOOTH = {"variance": 1, "range": 0.2, "smoothness": 2.5, "nugget": 0}
+WARNING = "may be more than 1% too large"
 
 
 @pytest.fixture(scope="module")
 def files(tmp_path_factory):
     folder, rng = tmp_path_factory.mktemp("smooth"), np.random.default_rng(0)
-    sites = pd.DataFrame(rng.random((3505, 3)), columns=["x", "y", "z"])
-    sites[5:].assign(value=rng.normal(size=3500)).to_csv(folder / "data.csv", index=False)
-    sites[:5].to_csv(folder / "new.csv", index=False)
+    sites = pd.DataFrame(rng.random((1500, 2)), columns=["x", "y"])
+    sites.assign(value=1e3 * np.sin(5 * sites.x) * sites.y).to_csv(folder / "data.csv", index=False)
+    pd.concat([sites[:5], sites[:5] + 0.01]).to_csv(folder / "new.csv", index=False)
     return folder / "data.csv", folder / "new.csv"
 
 
@@ -38,7 +38,7 @@ def test_r_warns(files, run, r_library):
     script = f"""
         library(cholla)
         set.seed(1)
-        fit <- cholla(value ~ 1, read.csv("{files[0]}"), ~ x + y + z, fixed = c({fixed}), cluster = cholla_local(nodes = 1, threads = 2))
+        fit <- cholla(value ~ 1, read.csv("{files[0]}"), ~ x + y, fixed = c({fixed}), cluster = cholla_local(nodes = 1, threads = 2))
         tryCatch(predict(fit, read.csv("{files[1]}"), nsim = 2), cholla_warning = function(it) cat(conditionMessage(it)))
     """
     assert WARNING in run("Rscript", "-e", script.strip(), R_LIBS=r_library)

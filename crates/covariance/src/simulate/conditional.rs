@@ -18,6 +18,12 @@ const TOLERANCE: f64 = 0.01;
 /// or until the limit. That is the larger of this number, and what the flops of a level pay for.
 const MOST_NEIGHBOURS: usize = 768;
 const FLOPS_A_LEVEL: f64 = 5e10;
+/// A simulation that is more [unsettled](super::joint_draws) than this may have its spread wrong by a percent.
+pub const UNSETTLED: f64 = 0.1;
+/// So such a block is made again, with up to this many neighbours,
+const UTMOST_NEIGHBOURS: usize = 3_072;
+/// and with only so many others at once, since each takes 100 MB.
+const UTMOST_BATCH: usize = 4;
 /// So many blocks are prepared at once, which bounds the memory that their weights take.
 const BATCH: usize = 32;
 
@@ -55,7 +61,21 @@ impl<'a> Field<'a> {
             let paid = libm::cbrt(3.0 * FLOPS_A_LEVEL / level.len() as f64) as usize;
             let most = paid.max(MOST_NEIGHBOURS);
             level.chunks(BATCH).flat_map(move |batch| {
-                batch.par_iter().map(|members| self.conditional(nth, members, most)).collect::<Vec<_>>()
+                geometry::checkpoint();
+                let made = |members: &Vec<u32>| self.conditional(nth, members, most);
+                let mut blocks: Vec<_> = batch.par_iter().map(made).collect();
+                let is_short = |(block, _): &(&mut Conditional, _)| {
+                    block.unsettled > UNSETTLED && most < UTMOST_NEIGHBOURS
+                };
+                for some in
+                    Vec::from_iter(blocks.iter_mut().zip(batch).filter(is_short)).chunks_mut(UTMOST_BATCH)
+                {
+                    geometry::checkpoint();
+                    some.par_iter_mut().for_each(|(block, members)| {
+                        **block = self.conditional(nth, members, UTMOST_NEIGHBOURS);
+                    });
+                }
+                blocks
             })
         })
     }

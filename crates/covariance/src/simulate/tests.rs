@@ -120,6 +120,27 @@ fn every_site_and_region_has_its_standard_error() {
     }
 }
 
+/// For a very smooth field at so many `sites` of a cube, of which kriging has `used` some.
+fn assert_right_in_a_cube(sites: usize, used: usize, nugget: f64) {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let points = Vec::from_iter((0..NEW + sites).map(|_| site("cube", None, &mut random)));
+    let ratios = ratios(&points, used, Model::matern(1.0, 0.03, 10.0, nugget));
+    let worst = ratios.iter().map(|ratio| (ratio - 1.0).abs()).fold(0.0, f64::max);
+    assert!(worst < 0.007, "a standard error is off by {worst}");
+}
+
+#[test]
+fn a_very_smooth_field_in_a_cube_has_its_standard_errors() {
+    assert_right_in_a_cube(9_000, 2_500, 1e-6);
+}
+
+/// Expected to fail: see `journal/bug-smooth-draws-in-a-volume.md`.
+#[test]
+#[should_panic = "a standard error is off"]
+fn so_has_one_with_more_sites_and_next_to_no_noise() {
+    assert_right_in_a_cube(13_000, 4_000, 1e-8);
+}
+
 #[test]
 fn sites_that_coincide_or_nearly_do_are_drawn() {
     for count in [1, 2, 17, 2_500] {

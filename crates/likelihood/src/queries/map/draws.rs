@@ -1,7 +1,7 @@
 //! Conditional draws from the targets' rows, and two checks of them, since their simulation has no proved bound. See
 //! `journal/draws.md`.
 
-use covariance::simulate::spare_normals;
+use covariance::simulate::{UNSETTLED, spare_normals};
 use itertools::izip;
 
 use super::ties::{TIES, Tie};
@@ -11,8 +11,6 @@ use super::{ESTIMATES, Mapping};
 const FALSE_ALARM: f64 = 1e-6;
 /// The simulation's jitter and rounding may add this share of the field's variance, so no site is tested to less.
 const JITTER: f64 = 1e-11;
-/// A simulation is reported if it is more [unsettled](covariance::simulate::joint_draws) than this.
-const UNSETTLED: f64 = 0.1;
 
 /// What follows the estimates in a target's row, if there are draws. It is in the units of the scaled matrix.
 pub(super) struct Drawn<'a> {
