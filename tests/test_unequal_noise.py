@@ -2,6 +2,7 @@
 
 import dense_gradient
 import dense_models
+import exact
 import maps
 import numpy as np
 import pandas as pd
@@ -126,6 +127,16 @@ def compare_wild(cluster, seed, index, has_more=True):
 @pytest.mark.parametrize("index", range(10))
 def test_noise_over_twenty_orders_of_magnitude_spoils_nothing(cluster, index):
     compare_wild(cluster, 1, index)
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("rows, sound", [(22, 5), (1500, 8)])
+def test_a_mean_is_fitted_where_all_but_a_few_rows_are_flagged(cluster, way, rows, sound):
+    rng = np.random.default_rng(1)
+    table = observed(rng, rng.random((rows, 2)), np.where(np.arange(rows) < sound, 0.1, 1e40))
+    answer = evaluate(cluster, table, noise="noise", mean={"covariates": ["height"]}, **way)
+    sites, terms = table[["x", "y"]].to_numpy(), np.column_stack([np.ones(rows), table.height])
+    assert max(exact.Solution(sites, False, table.value.to_numpy(), POINT, terms, noise=table.noise.to_numpy()).shares(answer).values()) <= 1
 
 
 NOISES = {

@@ -19,6 +19,8 @@ const MOST_MAGNIFICATION: f64 = 1e8;
 const FLAGGED: f64 = 100.0;
 /// Those are one in this many.
 const LEAST_NOISY: usize = 20;
+/// Or they are fewer, if those flag the others with this much to spare.
+const BEYOND_DOUBT: f64 = 1e4;
 const INTERCEPT: &str = "intercept";
 
 /// A mean that is linear in some columns of the data. The default is the zero mean.
@@ -212,12 +214,18 @@ impl Design {
 
 /// A weight for each row in a first look at the `values`: 1, or less if its `known` noise flags it. Nothing if no row is flagged.
 pub fn trust(values: &[f64], known: &[f64]) -> Option<Vec<f64>> {
+    // The noise at a rank, and the most that is not flagged if the rows up to there are sound.
+    let at = |rank: usize| {
+        let low = *known.to_vec().select_nth_unstable_by(rank, f64::total_cmp).1;
+        let best = Vec::from_iter(values.iter().zip(known).filter(|row| *row.1 <= low).map(|row| *row.0));
+        let mean = best.iter().sum::<f64>() / best.len() as f64;
+        let spread = best.iter().map(|value| (value - mean).powi(2)).sum::<f64>() / best.len() as f64;
+        (low, FLAGGED * (low + spread))
+    };
     let rank = (known.len() / LEAST_NOISY).max(LEAST_NOISY).min(known.len() / 4);
-    let low = *known.to_vec().select_nth_unstable_by(rank, f64::total_cmp).1;
-    let best = Vec::from_iter(values.iter().zip(known).filter(|row| *row.1 <= low).map(|row| *row.0));
-    let mean = best.iter().sum::<f64>() / best.len() as f64;
-    let most =
-        FLAGGED * (low + best.iter().map(|value| (value - mean).powi(2)).sum::<f64>() / best.len() as f64);
+    let (low, most) = at(rank);
+    let fewer = std::iter::successors(Some(rank / 2), |rank| Some(rank / 2)).take_while(|&rank| rank >= 2);
+    let most = fewer.map(|rank| at(rank).1).find(|&it| it > 0.0 && BEYOND_DOUBT * it < low).unwrap_or(most);
     (most > 0.0 && known.iter().any(|&noise| noise > most))
         .then(|| known.iter().map(|noise| most / noise.max(most)).collect())
 }
