@@ -130,7 +130,7 @@ def test_noise_over_twenty_orders_of_magnitude_spoils_nothing(cluster, index):
 
 
 @pytest.mark.parametrize("way", WAYS)
-@pytest.mark.parametrize("rows, sound", [(22, 5), (1500, 8)])
+@pytest.mark.parametrize("rows, sound", [(22, 5), (1500, 8), pytest.param(22, 2, marks=pytest.mark.xfail(strict=True, reason="refused with under three sound rows"))])
 def test_a_mean_is_fitted_where_all_but_a_few_rows_are_flagged(cluster, way, rows, sound):
     rng = np.random.default_rng(1)
     table = observed(rng, rng.random((rows, 2)), np.where(np.arange(rows) < sound, 0.1, 1e40))
