@@ -13,7 +13,7 @@ mod tests;
 mod upkeep;
 mod voters;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
@@ -33,12 +33,14 @@ use crate::admission::{History, Node, Rates, admit, grade, have_bad_links};
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::quota::DEFAULT_QUOTAS;
-use crate::record::{MemberId, Stamp};
+use crate::record::{FitId, MemberId, Stamp};
 use crate::seat::{Proposal, Voter, is_within_reach, knock};
 use crate::state::{Command, Decision, Outcome};
 
 /// Addresses of lost members, and of late ones, that are called at in one round.
 const KNOCKS: usize = 8;
+/// A leader moves a fit's search at most so often. Each move begins it again, with the shortest grace.
+const MOST_MOVES: u8 = 4;
 /// Calls that may have pages of old results in memory at once.
 const PAGE_READERS: usize = 2;
 
@@ -198,13 +200,14 @@ impl Office {
     }
 
     async fn watch_members(&self) {
-        let (mut bad_links, mut sick) = Default::default();
+        let (mut bad_links, mut sick, mut moves) = Default::default();
         loop {
             sleep(self.context.config.tick()).await;
             let commands =
                 self.verdicts_on_members().into_iter().chain(self.verdicts_on_links(&mut bad_links));
-            let commands =
-                commands.chain(self.verdicts_on_disks(&mut sick)).chain(self.verdicts_on_searches());
+            let commands = commands
+                .chain(self.verdicts_on_disks(&mut sick))
+                .chain(self.verdicts_on_searches(&mut moves));
             join_all(commands.map(|command| self.propose(command))).await;
         }
     }
@@ -242,9 +245,10 @@ impl Office {
         fallen.flat_map(exclude).chain(state.handovers(sick)).collect()
     }
 
-    /// Gives each fit whose search waits for memory to a member that has some free.
-    fn verdicts_on_searches(&self) -> Vec<Command> {
+    /// Gives each fit whose search waits for memory to a member that has some free, and counts its `moves`.
+    fn verdicts_on_searches(&self, moves: &mut BTreeMap<FitId, u8>) -> Vec<Command> {
         let (state, detector, now) = (self.voter.record.state(), self.detector.lock(), Instant::now());
+        moves.retain(|&fit, _| state.is_open(fit));
         let free = |node: &Node| {
             let (id, health) = (node.peer.id, detector.health(node.peer.id));
             let taken = node.runs.iter().map(|run| run.memory).fold(health.occupied, u64::saturating_add);
@@ -255,7 +259,10 @@ impl Office {
             let (bytes, fit) = detector.health(from).stalled_search.filter(|it| state.drives(from, it.1))?;
             let (room, to) =
                 state.nodes().iter().filter(|node| node.peer.id != from).filter_map(free).max()?;
-            (room >= bytes).then_some(Command::HandOver { fit, from, to })
+            let moves =
+                Some(moves.entry(fit).or_default()).filter(|it| room >= bytes && **it < MOST_MOVES)?;
+            *moves += 1;
+            Some(Command::HandOver { fit, from, to })
         };
         state.members().map(|member| member.peer.id).filter_map(hand_over).collect()
     }

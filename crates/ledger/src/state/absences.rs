@@ -42,8 +42,12 @@ impl State {
         self.absences.push(absence);
     }
 
-    /// A new member takes its own former place, or else that of the largest which it can stand in for.
+    /// A new member takes its own former place, or else that of the largest which it can stand in for. One that has only
+    /// come back to finish leaving takes none.
     pub(super) fn fill_absence(&mut self, member: &Member) {
+        if member.leaving {
+            return;
+        }
         let is_own = |it: &Absence| it.address == member.peer.address || it.disk == member.disk;
         let is_new = !self.by_disk.contains_key(&member.disk);
         let places = self.absences.iter().enumerate();
@@ -59,6 +63,15 @@ impl State {
         let theirs =
             self.absences.iter_mut().filter(|it| members.iter().any(|member| member.disk == it.disk));
         theirs.for_each(|absence| absence.since = None);
+    }
+
+    /// After an outage, which began at the earliest `then`. The members that were awaited have had no chance to come back.
+    pub(super) fn await_afresh(&mut self, then: Stamp) {
+        for Absence { memory, since, .. } in &mut self.absences {
+            if since.is_some_and(|since| Gone { memory: *memory, since }.is_awaited_at(then)) {
+                *since = Some(self.now);
+            }
+        }
     }
 
     /// `now` is on the leader's clock.

@@ -13,7 +13,7 @@ use twox_hash::{XxHash3_64, XxHash3_128};
 
 use super::{Key, Order, Page, PageId, Place};
 use crate::Error;
-use crate::record::{DatasetId, FitId};
+use crate::record::{DatasetId, FitId, Upload};
 use crate::stored;
 use crate::wire::encode;
 
@@ -229,6 +229,7 @@ fn digest(key: &Key) -> [u8; 16] {
 pub fn gist(order: &Order) -> u64 {
     XxHash3_64::oneshot(&match order {
         Order::IssueToken { grantee, .. } => encode(&("token", grantee)),
+        Order::RecordDataset(Upload { hash, loan: Some(loan), .. }) => encode(&("lent dataset", hash, loan)),
         Order::RecordDataset(upload) => encode(&("dataset", upload.hash)),
         Order::Submit { fit, submission, .. } => {
             encode(&("submit", fit, &submission.request, submission.nodes))

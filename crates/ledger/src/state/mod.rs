@@ -121,7 +121,8 @@ impl State {
     /// Applies the command at `index` of the log, which the leader stamped `at`.
     pub fn apply(&mut self, index: u64, at: Stamp, command: Command) -> Outcome {
         self.index = index;
-        self.now = self.now.max(at);
+        let before = self.now;
+        self.now = before.max(at);
         if command.acknowledges() && !self.takes_writes() {
             return Err(Error::Unavailable);
         }
@@ -155,7 +156,10 @@ impl State {
             Command::Exclude { run, member } => self.exclude(run, member),
             Command::Pardon => self.pardon(false),
             Command::HandOver { fit, from, to } => self.hand_over(fit, from, to),
-            Command::PardonOpenly => self.pardon(true),
+            Command::PardonOpenly => {
+                self.pardon(true);
+                self.await_afresh(before);
+            }
             Command::Shelve => self.shelve(),
             Command::ShelveKeys => self.shelve_keys(),
             Command::Forget { remains, astray } => self.forget(&remains, &astray),

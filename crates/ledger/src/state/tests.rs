@@ -435,6 +435,44 @@ fn work_that_needs_an_absent_member_waits_for_it_and_is_never_refused_for_good()
 }
 
 #[test]
+fn a_member_that_rejoins_only_to_leave_is_still_awaited() {
+    let mut state = State::sample(4);
+    state.take(Command::Leave(4)).unwrap();
+    state.take(Command::Evict(vec![4])).unwrap();
+    state.take(Command::Join(Member { leaving: true, ..member(14) })).unwrap();
+    state.take(Command::Leave(14)).unwrap();
+    state.send_for(1, 3);
+    assert_eq!((state.fate(1, 0), state.places()), ("running", 4));
+}
+
+#[test]
+fn members_that_were_stopped_with_the_whole_cluster_are_awaited_when_it_starts_again() {
+    let mut state = State::sample(5);
+    state.take(Command::Evict(vec![5])).unwrap();
+    state.now += 60 * MINUTE;
+    state.send_for(1, 3);
+    (1..=4).for_each(|id| drop(state.take(Command::Leave(id))));
+    state.apply(state.index + 1, state.now + 1000 * MINUTE, Command::PardonOpenly).unwrap();
+    (11..=12).for_each(|id| drop(state.take(Command::Join(member(id)))));
+    state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+    assert_eq!(state.fate(1, 9), "queued");
+    assert_eq!(state.memories(3).map(|memories| memories.len()), [2, 4]);
+    assert_eq!(state.fate(1, 2), "unavailable");
+}
+
+#[test]
+fn the_key_of_an_upload_on_loan_does_not_pass_for_one_that_is_kept() {
+    let mut state = State::sample(3);
+    let mut upload = |loan| {
+        let upload = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 2], loan, ..Upload::default() };
+        let (key, order) = (Key::Given("key".into()), Order::RecordDataset(upload));
+        state.take(Command::Client { caller: analyst("ann"), key, order, lookup: Lookup::default() })
+    };
+    assert_eq!(upload(Some(1)).unwrap(), upload(Some(1)).unwrap());
+    assert_eq!([upload(None), upload(Some(2))], [Err(Error::KeyReused), Err(Error::KeyReused)]);
+}
+
+#[test]
 fn a_restored_record_awaits_its_members_however_old_it_is() {
     let mut state = State::sample(4);
     state.send_for(1, 3);

@@ -1,5 +1,7 @@
 //! Nodes that die, pause or cannot reach each other.
 
+use std::time::Instant;
+
 use ledger::*;
 
 use crate::harness::*;
@@ -83,6 +85,25 @@ fn an_optimizer_moves_when_its_node_is_lost() {
     let finished =
         eventually("it ends", || cluster.on(heir, async |l| l.finish_fit(fit, "best".into()).await).ok());
     assert_eq!(finished.state, FitState::Finished("best".into()));
+}
+
+#[test]
+fn a_search_that_stalls_on_every_node_is_not_moved_for_ever() {
+    let cluster = Cluster::new(3);
+    let fit = cluster.fit(Some("spec".into()));
+    let driver = || (0..3).find(|&node| !cluster.assignments(node).drives.is_empty());
+    let first = eventually("a driver", driver);
+    for node in 0..3 {
+        let stall = |ledger: Ledger| async move { ledger.report_stalled_search::<()>(fit, 1).await };
+        cluster.on(node, async |ledger| drop(tokio::spawn(stall(ledger.clone()))));
+    }
+    let mut latest = (Some(first), Instant::now());
+    eventually("it stays on one node", || {
+        if driver() != latest.0 {
+            latest = (driver(), Instant::now());
+        }
+        (latest.1.elapsed() > TIMEOUT * 3).then_some(())
+    });
 }
 
 #[test]
