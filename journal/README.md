@@ -72,6 +72,7 @@ first from 6,000 sites.
 | [audits](audits.md) | the runs of earlier audits, and what they found |
 | [combinations](combinations.md) | a search for wrong answers among combinations of features, through the shell, Python and R |
 | [messy-files](messy-files.md) | a search for files, frames and formulas that the shell, Python or R misreads |
+| [second-reading](second-reading.md) | attempts to break loans, keys on pages, the spare node and tied draws, and a verdict on each test that their fixes changed |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
 
 | Statistics | |

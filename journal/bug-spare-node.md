@@ -18,6 +18,7 @@ The limit on a node's time did not allow for a repair. The plan had a formula of
 A fit counts the members that were there, or awaited, when it was created, so no later point of it becomes a wall. Fits that are created over ten minutes after a loss keep a new spare.
 A member that leaves is awaited like one that is lost, because a reboot begins with SIGTERM. An evaluation that outgrows its forecast may use the spare, and so may the later ones of its fit that learn from it.
 Its retries ask first for what the present members have, and only then for what needs the absent ones.
+The ten minutes begin afresh after an outage. A fit that began on one or two nodes keeps what those could hold, whatever joins later ([why](second-reading.md)).
 
 A repaired run may take three times as long on a node before its quota stops it. `cholla plan` prices an attempt with the node's function, and asks admission's whether it fits.
 

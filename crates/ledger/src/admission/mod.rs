@@ -118,6 +118,8 @@ pub struct Queue {
     pub dataset: DatasetId,
     /// When the fit was created.
     pub opened: Stamp,
+    /// The memory of each member then, if they were too few to keep a spare. The rest is zero.
+    pub first_memories: [u64; 2],
     /// The first of its waiting evaluations, in order.
     pub jobs: VecDeque<Job>,
     pub running: Vec<Running>,
@@ -308,7 +310,7 @@ impl Claim {
     /// What becomes of the fit's first waiting evaluation, unless it has to go on waiting.
     fn decide(&mut self, cluster: &mut Cluster, roster: &Roster, access: Access) -> Option<Decision> {
         let job @ Job { place, attempts, demand, forced, .. } = self.queue.jobs.pop_front()?;
-        if let Some(failure) = roster.refusal(&job, self.queue.opened) {
+        if let Some(failure) = roster.refusal(&job, &self.queue) {
             return Some(Decision::Refuse { place, failure });
         }
         let without = cluster

@@ -1,7 +1,7 @@
 //! Whether an evaluation is accepted at all. That is judged by all the members, and not just by those that are there
 //! at the moment, so that a loss delays work and never gets it refused for good.
 
-use super::{Capacities, Job};
+use super::{Capacities, Job, Queue};
 use crate::record::{Demand, Failure, Stamp};
 
 /// A smaller cluster does not outlive the loss of a node, so it keeps no memory for that.
@@ -38,15 +38,18 @@ pub(super) struct Roster<'a> {
 }
 
 impl Roster<'_> {
-    /// What ends an evaluation of a fit that was `opened` then. If nothing does, it starts or waits.
-    pub fn refusal(&self, job: &Job, opened: Stamp) -> Option<Failure> {
+    /// What ends an evaluation of this fit. If nothing does, it starts or waits.
+    pub fn refusal(&self, job: &Job, fit: &Queue) -> Option<Failure> {
         if job.restarts >= MOST_RESTARTS {
             return Some(Failure::KeptDying);
         }
         // A fit keeps the members that it began with, so the time that they stay away changes no verdict.
-        let mut members = self.with_those_awaited_at(opened);
-        // Work that was accepted and has outgrown its forecast may have the spare too.
-        let has_spare = !job.has_started && !job.demand.is_raised && members.set_spare_aside();
+        let mut members = self.with_those_awaited_at(fit.opened);
+        // Work that was accepted and has outgrown its forecast may have the spare too. So may a fit from before smaller
+        // nodes were added, for which its own node would now be the spare.
+        let is_accepted =
+            job.has_started || job.demand.is_raised || could_hold(&fit.first_memories, &job.demand);
+        let has_spare = !is_accepted && members.set_spare_aside();
         if let Some((needed, available)) = members.shortfall(&job.demand) {
             return Some(match has_spare {
                 true => Failure::TooLargeForALoss { needed, available },

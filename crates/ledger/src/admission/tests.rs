@@ -223,7 +223,9 @@ fn memory_is_kept_for_a_huge_evaluation_while_small_ones_use_the_rest() {
 fn only_what_no_gang_could_hold_is_too_large() {
     let mut quiet = nodes(4);
     quiet[0].answering = false;
-    assert_eq!(starts(quiet, vec![begun(queue(1, 1, 11 * GIB, 4))]), []);
+    assert_eq!(starts(quiet.clone(), vec![begun(queue(1, 1, 11 * GIB, 4))]), []);
+    quiet[1].answering = false;
+    assert_eq!(starts(quiet, vec![queue(1, 1, 8 * GIB, 4)]), []);
     let refused = admit(nodes(4), &Absent::default(), vec![begun(queue(1, 1, 14 * GIB, 4))], &Cuts::new());
     let [Decision::Refuse { failure, .. }] = &refused[..] else { panic!("{refused:?}") };
     assert!(matches!(failure, Failure::TooLarge { needed, available } if needed > available));
@@ -332,13 +334,14 @@ proptest! {
     fn no_node_is_given_more_than_its_memory_and_an_idle_cluster_starts_something(
         memories in prop::collection::vec(1..16u64, 1..12),
         fits in prop::collection::vec((1..6u64, 1..40 * GIB, 0..20usize, prop::option::of(0..20usize)), 1..8),
+        have_begun: bool,
     ) {
         let mut cluster = nodes(memories.len() as u64);
         cluster.iter_mut().zip(&memories).for_each(|(node, memory)| node.memory = memory * GIB);
         let queues = (1..).zip(fits).map(|(fit, (jobs, bytes, useful, forced))| {
             let mut queue = queue(fit, jobs, bytes, useful);
             queue.jobs.iter_mut().for_each(|job| job.forced = forced);
-            queue
+            if have_begun { begun(queue) } else { queue }
         });
         let decisions = admit(cluster.clone(), &Absent::default(), queues.collect(), &Cuts::new());
         prop_assert!(!decisions.is_empty());

@@ -52,6 +52,9 @@ pub struct Series {
     /// It is deleted when this ends.
     #[serde(default)]
     pub loan: Option<LoanId>,
+    /// See [`Queue::first_memories`](crate::admission::Queue::first_memories).
+    #[serde(default)]
+    pub first_memories: [u64; 2],
 }
 
 impl Series {
@@ -174,6 +177,11 @@ impl State {
             record_bytes: 0,
             is_operators: caller.role == Role::Operator,
             loan: None,
+            first_memories: match self.memories(id)[1][..] {
+                [only] => [only, 0],
+                [one, other] => [one, other],
+                _ => [0; 2],
+            },
         };
         self.fits.insert(id, Arc::new(series));
         self.appoint_drivers();

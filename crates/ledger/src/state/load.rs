@@ -41,6 +41,7 @@ impl State {
             owner,
             dataset,
             opened: series.created,
+            first_memories: series.first_memories,
             submitted,
             want: Want::ONE_NODE,
             ..Queue::default()

@@ -461,6 +461,18 @@ fn members_that_were_stopped_with_the_whole_cluster_are_awaited_when_it_starts_a
 }
 
 #[test]
+fn small_nodes_that_join_take_nothing_from_a_fit_that_is_under_way() {
+    let mut state = State::sample(2);
+    let small = member(3);
+    state.take(Command::Join(Member { profile: Profile { memory: 100, ..small.profile }, ..small })).unwrap();
+    state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+    for (fit, fate) in [(3, "too large"), (1, "running")] {
+        state.send_for(fit, 2);
+        assert_eq!(state.fate(fit, 0), fate);
+    }
+}
+
+#[test]
 fn the_key_of_an_upload_on_loan_does_not_pass_for_one_that_is_kept() {
     let mut state = State::sample(3);
     let mut upload = |loan| {
