@@ -79,6 +79,7 @@ first from 6,000 sites.
 | [scoring](scoring.md) | a fit in two or three evaluations; intervals and tests |
 | [whole-fits](whole-fits.md) | fewer and cheaper evaluations in a fit, and where its time still goes |
 | [hypothesis-tests](hypothesis-tests.md) | null distributions at isotropy, on edges and without a field, with their measured sizes |
+| [fits-checked](fits-checked.md) | fresh fits against dense ones, and the measured sizes of tests and intervals in small surveys |
 | [optimizer](optimizer.md) | the former search, without gradients |
 | [mean-model](mean-model.md), [kriging](kriging.md) | covariates and prediction under the same check |
 | [models](models.md) | richer models, by placing the sites and leaving the numerics alone |

@@ -21,6 +21,9 @@ The percentage of flat datasets that are rejected at the 5% level, before and af
 | 250, 0.4, 15 | 130 | 16, 0 | 16, 3 | 4, 4 | 3, 3 | 3 |
 | 500, 0.3, 30 | 130 | 21, 0 | 22, 5 | 4, 4 | 4, 3 | 5 |
 
-**Tests.** The last of R's `test-inference.R`, and `tests/bugs/fits/anova_rejects_a_true_flat_mean.py`.
+With a range as long as the region or longer, such an interval still missed the intercept in 22 to 37% of simulated datasets, and a trend in 11 to 14%. So the 3 falls to 1 as the
+term's independent observations fall from 36 to 12, and the misses to at most 7.5%. No p-value is given there in any case.
+
+**Tests.** Two in R's `test-inference.R`, and `tests/bugs/fits/anova_rejects_a_true_flat_mean.py`.
 
 Cost: power. On a weak field, a trend needs 3.2 standard errors to be found, and its interval is 1.6 times as wide.

@@ -7,7 +7,7 @@
 #' other, nor if the smaller lacks a whole field. Nor does a term of the mean that varies so slowly that the data are worth
 #' fewer than 200 independent observations of it, such as a linear trend over ten ranges. The table's heading then says why.
 #' Other tests of the mean are from F distributions, which allow for the covariance being estimated. They are cautious for a
-#' smooth term if the field is weak.
+#' smooth term if the field is weak. To check a test of the covariance, the cluster may run the larger fit again.
 #'
 #' @param object,... Fits from [cholla()], of the same data.
 #' @param test Only `"Chisq"`, which may also be called `"LRT"`.
@@ -113,6 +113,8 @@ ratio_test <- function(small, large) {
   # The values that turn the larger model into the smaller.
   held <- c(small$fixed, c(ratio = 1, variance2 = 0)[setdiff(c("ratio", "variance2"), names(small$parameters))])
   if (!df || !is_special_case(small, large, held)) return(replace(none("neither is a special case of the other"), "statistic", NA_real_))
+  if (!small$converged || !large$converged) return(none("one of the fits has not converged"))
+  if (is.na(statistic)) return(none("one of the fits has no log-likelihood"))
   is_mean_tested <- length(large$coefficients) > length(small$coefficients)
   if (is_mean_tested && is_too_smooth(large, others = stats::model.matrix(small))) return(none(TOO_SMOOTH))
   free <- setdiff(names(large$parameters), names(large$fixed))
@@ -140,7 +142,30 @@ ratio_test <- function(small, large) {
   }
   p <- (tail(df) + tail(df - (edges > 0))) / 2
   is_bound <- any(edges > 1, is_half_polar, is_cone, loses_nugget, is_zero("variance"), is_zero("variance2"))
+  if (is_mean_tested && any(c("ratio", "angle") %in% names(tested))) {
+    p <- min(CHANCE_PEAKS * p, 1)
+    is_bound <- TRUE
+  } else if (!is_mean_tested && p < NO_EVIDENCE && p > CERTAIN) {
+    own <- tryCatch(own_p_value(large, tested), cholla_invalid_input = conditionMessage)
+    if (is.character(own)) return(none(own))
+    is_bound <- is_bound || own > 1.1 * p
+    p <- max(p, own)
+  }
   list(df = df, statistic = statistic, p = p, remarks = remarks(edges > 0, is_bound))
+}
+
+# Peaks of chance, and a mean that absorbs the field, inflate a statistic in ways that two fits do not show. So a p-value
+# between these two is checked by the cluster's own test.
+NO_EVIDENCE <- 0.5
+CERTAIN <- 1e-50
+# The highest peak of chance in the ratio and the angle is no higher than the highest of so many independent ones.
+CHANCE_PEAKS <- 1e4
+
+# That of the cluster's test of these values, or else why there is none.
+own_p_value <- function(fit, tested) {
+  if (identical(fit[["test"]]$data.name, hypothesis_name(tested))) return(fit$test$p.value)
+  test <- run_again(fit, test = as.list(tested))[["test"]]
+  if (is.null(test)) "the cluster did not find the maximum under that hypothesis" else test$p_value
 }
 
 is_special_case <- function(small, large, held) {

@@ -60,8 +60,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     method = as_method(method), information = match.arg(information), intervals = I(as.character(intervals)),
     level = level, test = some_parameters(test, covariance), product = as_product(product)
   )
-  fit <- request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model), optimize = c(optimize, mark_fields(model))))
-  fit <- follow(cluster, fit, progress)
+  fit <- run_fit(cluster, model, optimize, progress)
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
   model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)
@@ -96,6 +95,20 @@ as_method <- function(method) if (!is.null(method)) match.arg(method, c("cholesk
 
 as_product <- function(product) if (!is.null(product)) match.arg(product, c("far_field", "every_entry"))
 
+run_fit <- function(cluster, model, optimize, progress) {
+  body <- list(dataset = upload(cluster, model), optimize = c(optimize, mark_fields(model)))
+  follow(cluster, request(cluster, "POST", "/v1/fits", body), progress)
+}
+
+# The cluster's answer when a fit is run again from its estimates, with these further options.
+run_again <- function(fit, ...) {
+  optimize <- list(
+    covariance = fit$covariance, mean = fit$spatial[["mean"]],
+    fixed = if (length(fit$fixed)) as.list(fit$fixed), start = as.list(fit$parameters), ...
+  )
+  run_fit(recall(fit$cluster), fit$spatial, optimize, interactive())
+}
+
 follow <- function(cluster, fit, progress) {
   path <- paste0("/v1/fits/", fit$id)
   on.exit({
@@ -128,14 +141,15 @@ interval_ends <- function(json) {
 
 as_htest <- function(json) {
   if (is.null(json)) return(NULL)
-  hypothesis <- unlist(json$hypothesis)
   structure(class = "htest", list(
     method = paste(c("Likelihood-ratio test", remarks(isTRUE(json$mixture), isTRUE(json$conservative))), collapse = "; "),
-    data.name = toString(paste(names(hypothesis), "=", hypothesis)),
+    data.name = hypothesis_name(unlist(json$hypothesis)),
     statistic = c(Chisq = json$statistic), parameter = c(df = json$degrees_of_freedom), p.value = json$p_value,
     estimate = unlist(json$parameters)
   ))
 }
+
+hypothesis_name <- function(values) toString(paste(names(values), "=", values))
 
 # A fit names its cluster rather than holding it, so that saveRDS() writes no token.
 remember <- function(cluster) {

@@ -3,9 +3,9 @@
 #' [AIC()], [BIC()], [update()], [drop1()] and [step()] work through these methods. See also [fitted()][fitted.cholla],
 #' [anova()][anova.cholla] and [predict()][predict.cholla].
 #'
-#' `confint()` gives Wald intervals. Those of the mean, like a summary's p-values, are from t distributions, which allow for
-#' the covariance being estimated. Those of positive parameters are symmetric in the logarithm, and end at the
-#' parameter's limit. They are too short for a `ratio` near 1 and for its `angle`; give [cholla()] `intervals` for those.
+#' `confint()` gives Wald intervals for the mean. Like a summary's p-values, they are from t distributions, which allow for
+#' the covariance being estimated. For the covariance's parameters it gives profile likelihood intervals, with `NA` for an end
+#' that was not found. The cluster runs the fit again for those, unless it was made with such `intervals`.
 #' `sigma()` is the root of the nugget, and `deviance()` is minus twice the log-likelihood.
 #'
 #' @param object,x,fit,formula A fit from [cholla()].
@@ -122,18 +122,28 @@ confint.cholla <- function(object, parm, level = 0.95, which = c("mean", "covari
   known <- c(names(object$coefficients), names(object$parameters))
   if (!all(parm %in% known)) invalid("`parm` must be among ", toString(known))
   quantiles <- tail_quantiles(level)
-  interval <- function(name) {
-    # A covariate may be called `range`.
-    kind <- if (name %in% own) which else setdiff(c("mean", "covariance"), which)
-    estimate <- stats::coef(object, kind)[[name]]
-    error <- sqrt(diag(stats::vcov(object, kind)))[name]
-    if (is.na(error)) warning(name, " has no standard error: it is fixed, on a bound, or none was found", call. = FALSE)
-    if (kind == "mean") return(estimate + mean_quantiles(object, name, level) * error)
-    domain <- object$domains[[name]]
-    if (!isTRUE(domain$lower$value >= 0)) return(estimate + quantiles * error)
-    pmin(estimate * exp(quantiles * error / estimate), c(domain$upper$value, Inf)[1])
+  # A covariate may be called `range`.
+  is_mean <- (parm %in% own) == (which == "mean")
+  wald <- function(name) object$coefficients[[name]] + mean_quantiles(object, name, level) * sqrt(object$vcov$mean[name, name])
+  ends <- matrix(NA_real_, length(parm), 2, dimnames = list(parm, paste(format(100 * stats::pnorm(quantiles), trim = TRUE, digits = 3), "%")))
+  ends[is_mean, ] <- t(vapply(parm[is_mean], wald, c(0, 0)))
+  ends[!is_mean, ] <- profile_ends(object, parm[!is_mean], level)
+  ends
+}
+
+# Wald's intervals would not do for the covariance. See journal/bug-r-covariance-inference.md.
+profile_ends <- function(fit, names, level) {
+  held <- intersect(names, c(names(fit$fixed), if (isTRUE(fit$fixed["ratio"] == 1)) "angle"))
+  if (length(held)) warning("there is no interval for what is fixed: ", toString(held), call. = FALSE)
+  found <- fit[["intervals"]]
+  found <- if (!is.null(found) && found[1, "level"] == level) found
+  if (length(wanted <- setdiff(names, c(held, rownames(found))))) {
+    again <- run_again(fit, intervals = I(wanted), level = level)
+    for (message in setdiff(again$warnings, fit$warnings)) warning(warningCondition(message, class = "cholla_warning"))
+    if (!again$converged) warning("there is no interval, as the fit has not converged", call. = FALSE)
+    found <- rbind(found, interval_ends(again[["intervals"]]))
   }
-  `colnames<-`(t(vapply(parm, interval, c(0, 0))), paste(format(100 * stats::pnorm(quantiles), trim = TRUE, digits = 3), "%"))
+  if (is.null(found)) NA_real_ else found[match(names, rownames(found)), c("lower", "upper")]
 }
 
 tail_quantiles <- function(level) {

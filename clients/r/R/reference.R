@@ -4,6 +4,8 @@
 PLAIN_FIELD <- 20
 # Otherwise, the error of a term that varies over the whole region is known to about this many degrees of freedom.
 SMOOTH_DF <- 3
+# It has fewer, down to one, unless the data are worth this many independent observations of the term for each.
+OBSERVATIONS_A_DF <- 12
 
 # For the contrasts of the mean that are orthogonal to the columns of `others`: Wald's statistic, times `scale` and
 # divided by their number, is taken to have an F distribution with `df` degrees of freedom below.
@@ -12,8 +14,10 @@ reference <- function(fit, others) {
   estimated <- fit$df - ncol(design)
   if (!estimated) return(list(scale = 1, df = Inf))
   left <- max(nrow(design) - fit$df + 1, 1)
-  share <- if (has_plain_field(fit) && effective_observations(fit, others) >= FEWEST_OBSERVATIONS) 0 else smooth_share(fit$spatial$sites, design, others)
-  list(scale = left / (nrow(design) - fit$reml * ncol(design)), df = 1 / (share^2 / SMOOTH_DF + (1 - share^2) / left))
+  observations <- effective_observations(fit, others)
+  smooth_df <- min(max(observations / OBSERVATIONS_A_DF, 1), SMOOTH_DF)
+  share <- if (has_plain_field(fit) && observations >= FEWEST_OBSERVATIONS) 0 else smooth_share(fit$spatial$sites, design, others)
+  list(scale = left / (nrow(design) - fit$reml * ncol(design)), df = 1 / (share^2 / smooth_df + (1 - share^2) / left))
 }
 
 wald_tail <- function(fit, at, statistic) {

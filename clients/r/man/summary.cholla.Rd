@@ -69,8 +69,8 @@ What the generic returns. A summary has the tables \code{coefficients} and \code
 \link[=anova.cholla]{anova()} and \link[=predict.cholla]{predict()}.
 }
 \details{
-\code{confint()} gives Wald intervals. Those of the mean, like a summary's p-values, are from t distributions, which allow for
-the covariance being estimated. Those of positive parameters are symmetric in the logarithm, and end at the
-parameter's limit. They are too short for a \code{ratio} near 1 and for its \code{angle}; give \code{\link[=cholla]{cholla()}} \code{intervals} for those.
+\code{confint()} gives Wald intervals for the mean. Like a summary's p-values, they are from t distributions, which allow for
+the covariance being estimated. For the covariance's parameters it gives profile likelihood intervals, with \code{NA} for an end
+that was not found. The cluster runs the fit again for those, unless it was made with such \code{intervals}.
 \code{sigma()} is the root of the nugget, and \code{deviance()} is minus twice the log-likelihood.
 }

@@ -1,6 +1,7 @@
 """A fit of a few parameters, with a likelihood-ratio test."""
 
 import re
+from dataclasses import replace
 
 import numpy as np
 import reference
@@ -14,8 +15,9 @@ from .question import Question, beyond
 GAIN, STEP = 0.02, 0.03
 # The nugget is also raised by this share of the variance, since a share of a nugget that is next to zero changes nothing.
 NUGGET_STEP = 1e-4
-# No warning excuses a fit. These two only say which null distribution a test has taken.
+# No warning excuses a fit. These only say which null distribution a test has taken.
 NULL_AT_BOUND, CHANCE_PEAKS = r"hypothesis the (\w+) ends on a bound", "the likelihood has peaks of chance"
+DOUBTFUL_FIELD, ABSORBED = "hardly tell a field from none", "the mean absorbs part of the field"
 
 
 def warned(answer, pattern):
@@ -57,10 +59,16 @@ class RatioTest(Question):
         return stats.chi2.sf(statistic, len(self.hypothesis)) / (2 if is_on_bound and statistic > 0 else 1)
 
     def check_p_value(self, answer):
-        """A conservative one may have a further degree of freedom for a free angle, and for each parameter that is driven on to a bound."""
+        """A conservative one may have a further degree of freedom for a free angle, for each parameter that is driven on to a bound, and
+        for a doubtful field. It may be that of the restricted likelihood's ratio."""
         least, null, others = self.p_value(answer["statistic"]), answer["null_parameters"], self.free - set(self.hypothesis)
         lost = {"angle", *warned(answer, NULL_AT_BOUND), *["nugget"] * (null["nugget"] < 2e-8 * null["variance"])}
-        most = stats.chi2.sf(answer["statistic"], len(self.hypothesis) + len(lost & others)) if answer["conservative"] else least
+        degrees, statistic = len(self.hypothesis) + len(lost & others) + bool(warned(answer, DOUBTFUL_FIELD)), answer["statistic"]
+        if warned(answer, ABSORBED):
+            restricted = [dense.Solution(replace(self.problem, reml=True), answer[it]).loglik()[0] for it in ("parameters", "null_parameters")]
+            statistic = 2 * (restricted[0] - restricted[1]) - 1e-4
+            least = self.p_value(statistic + 2e-4)
+        most = stats.chi2.sf(statistic, degrees) if answer["conservative"] else least
         if answer["conservative"] and "ratio" in self.hypothesis and warned(answer, CHANCE_PEAKS):
             most = min(1e4 * most, 1)
         yield from beyond("the p-value is off", max(least - answer["p_value"], answer["p_value"] - most), 1e-6)

@@ -13,7 +13,10 @@ test_that("fitted values, residuals, intervals and tests agree with nlme", {
   expect_equal(fitted(fit), c(fitted(theirs)), tolerance = 5e-3)
   expect_equal(residuals(fit), c(residuals(theirs)), tolerance = 2e-2)
   their_range <- unlist(nlme::intervals(theirs)$corStruct["range", c(1, 3)])
-  expect_equal(c(confint(fit, "range")), unname(their_range), tolerance = 0.25)
+  range <- fit$parameters[["range"]]
+  wald <- range * exp(qnorm(c(0.025, 0.975)) * sqrt(vcov(fit, "covariance")["range", "range"]) / range)
+  expect_equal(wald, unname(their_range), tolerance = 0.25)
+  expect_equal(c(confint(fit, "nugget")), unname(update(fit, intervals = "nugget")$intervals[, 1:2]), tolerance = 0.01)
   expect_lt(abs(anova(smaller, fit)$Chisq[2] - anova(their_smaller, theirs)$L.Ratio[2]), 0.05)
   wald <- anova(theirs, type = "marginal")[-1, ]
   expect_equal(anova(fit)$Chisq, wald$numDF * wald[["F-value"]], tolerance = 0.05)
@@ -40,7 +43,7 @@ test_that("anova() has the null distributions of the cluster's tests, and no p-v
   expect_output(print(anova(smaller, nested)), "not chi-squared")
   others <- list(update(fit, . ~ soil), update(fit, fixed = c(smoothness = 1.5)), update(fit, replicate = ~soil))
   for (other in others) expect_true(is.na(p(smaller, other)))
-  expect_true(all(confint(turned, c("range", "ratio"), level = 0.9999) > 0) && confint(turned, "ratio")[2] <= 1)
+  expect_true(all(confint(turned, c("range", "ratio"), level = 0.8) > 0) && confint(turned, "ratio")[2] <= 1)
 })
 
 test_that("a term too smooth for the data's extent gets no p-value, unless the covariance is known", {
@@ -114,4 +117,44 @@ test_that("tests and intervals of the mean keep their size in small surveys, and
   expect_output(print(add1(smaller, ~ . + x, test = "Chisq")), "give both fits to anova")
   trend <- update(smaller, . ~ . + x)
   expect_equal(drop1(trend, test = "Chisq")[["Pr(>Chi)"]][-1], c(anova(update(trend, . ~ x), trend)[["Pr(>Chisq)"]][2], NA))
+})
+
+
+# A field with an exponential covariance of this range and a nugget, at 100 sites.
+drawn <- function(seed, range, nugget) {
+  set.seed(seed)
+  data <- data.frame(x = runif(100), y = runif(100))
+  transform(data, value = drop(rnorm(100) %*% chol(exp(-as.matrix(dist(data)) / range) + diag(nugget, 100))))
+}
+quietly <- function(formula, data, ..., fixed = NULL) {
+  suppressWarnings(cholla(formula, data, fixed = c(exponential, fixed), cluster = cluster, ...))
+}
+p_value <- function(...) anova(...)[["Pr(>Chisq)"]][2]
+
+test_that("anova() does not take a peak of chance for anisotropy", {
+  p <- vapply(1:8, function(seed) {
+    data <- drawn(seed, 0.03, 0.3)
+    p_value(quietly(value ~ 1, data), quietly(value ~ 1, data, covariance = "anisotropic"))
+  }, 0)
+  expect_lte(sum(p < 0.05), 1)
+})
+
+test_that("anova() and confint() allow for the field that a trend absorbs", {
+  wrong <- vapply(1:10, function(seed) {
+    free <- quietly(value ~ poly(x, y, degree = 2), data <- drawn(seed, 0.3, 0.1))
+    held <- quietly(value ~ poly(x, y, degree = 2), data, fixed = c(range = 0.3))
+    c(p_value(held, free) < 0.05, isTRUE(suppressWarnings(confint(free, "range"))[2] < 0.3))
+  }, c(NA, NA))
+  expect_lte(max(rowSums(wrong)), 2)
+})
+
+test_that("the interval of an intercept allows for a field that is longer than the region", {
+  misses <- vapply(1:20, function(seed) prod(confint(quietly(value ~ 1, drawn(seed, 3, 0.01)))) > 0, NA)
+  expect_lte(sum(misses), 2)
+})
+
+test_that("anova() gives no p-value for a fit that has not converged", {
+  unfinished <- suppressWarnings(update(smaller, fixed = c(exponential, nugget = 0)))
+  unfinished$converged <- FALSE
+  expect_output(print(anova(unfinished, smaller)), "has not converged")
 })

@@ -75,7 +75,8 @@ async fn resolve_search(
     let what = "the search for a starting point";
     let thinning = sizes::thinning(dataset.n);
     let rows = dataset.n / thinning;
-    app.node.account.check_size(sizes::search(rows, terms, &marks, app.node.machine.threads), what)?;
+    let threads = sizes::search_threads(rows, app.node.machine.threads, app.node.account.capacity());
+    app.node.account.check_size(sizes::search(rows, terms, &marks, threads), what)?;
     let resolve =
         move |dataset: &geometry::Dataset, _: &_| Ok(Search::new(dataset, &optimize)?.options().clone());
     app.node

@@ -101,8 +101,8 @@ async fn saved_start(node: &Node, drive: &Drive) -> Result<(Option<Start>, u64),
 /// The search, its start, and the place of that in the fit.
 async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, Start, u64), Halt> {
     let (mut deadline, give_up_at) = (None, || Instant::now() + node.dataset_patience * RESUBMISSIONS);
-    let (owner, threads) = (&drive.caller.owner, node.machine.threads);
-    let (rows, thinning) = (drive.dataset.n, sizes::thinning(drive.dataset.n));
+    let (owner, rows, thinning) = (&drive.caller.owner, drive.dataset.n, sizes::thinning(drive.dataset.n));
+    let threads = sizes::search_threads(rows, node.machine.threads, node.account.capacity());
     let bytes =
         sizes::search(rows / thinning, Mean::model(spec.mean.as_ref()).terms(), &spec.marks(), threads);
     loop {

@@ -25,6 +25,8 @@ const HIGHER_PEAK: f64 = 0.01;
 const NARROW: f64 = 0.02;
 
 const NOT_CONVERGED: &str = "the search had not converged; start another from these estimates";
+const DOUBTFUL: &str =
+    "the data hardly tell a field from none, so its peak may be one of chance; the p-value allows for that";
 
 /// What an evaluation after the climb is for.
 #[derive(Clone, Copy, Debug)]
@@ -151,7 +153,8 @@ impl Ending {
         }
         for (nth, options) in tests(options, space).iter().enumerate() {
             let hypothesis = options.as_ref().and_then(|it| Hypothesis::new(it, scales, space).ok());
-            self.tests[nth] = hypothesis.map(|hypothesis| {
+            self.tests[nth] = hypothesis.map(|mut hypothesis| {
+                hypothesis.has_doubtful_field = !leads.doubtful.is_empty();
                 let climb = |start: &Model| Climb::from(start, hypothesis.space.clone(), TOLERANCE);
                 let mut peaks = Peaks::new(climb(&best.value.model));
                 leads.under[nth].iter().for_each(|lead| peaks.add(climb(&space.guess.with_values(lead))));
@@ -161,9 +164,9 @@ impl Ending {
     }
 
     fn plan_intervals(&mut self, options: &Optimize, peaks: &Peaks, leads: &Leads) {
-        let own = End::all(options, &self.space, &self.best);
+        let own = End::all(options, &self.space, &self.best, &leads.doubtful);
         self.ends = own.iter().cloned().enumerate().collect();
-        for (nth, end) in own.iter().enumerate() {
+        for (nth, end) in own.iter().enumerate().filter(|(_, end)| end.state != State::Open) {
             let ridges = leads.ends.iter().filter(|lead| lead.0 == nth);
             let ridges = ridges.map(|lead| self.space.guess.with_values(&lead.1));
             self.ends
@@ -205,7 +208,7 @@ impl Ending {
 
     /// Widens the intervals, unless the test of isotropy has rejected it.
     fn weigh_isotropy(&mut self) {
-        let (test, size) = (self.ratio_test(1), 1.0 - self.level);
+        let (test, size) = (self.ratio_test(1).map(|it| it.0), 1.0 - self.level);
         if test.as_ref().is_some_and(|test| test.p_value <= size) {
             return;
         }
@@ -300,7 +303,7 @@ impl Ending {
     }
 
     /// Nothing unless the test with this number has all that it needs.
-    fn ratio_test(&self, nth: usize) -> Option<RatioTest> {
+    fn ratio_test(&self, nth: usize) -> Option<(RatioTest, Option<&'static str>)> {
         let Test { hypothesis, peaks, score } = self.tests[nth].as_ref()?;
         let under = (&peaks.summit()?.best()?.value, score.clone().transpose().ok()?);
         Some(hypothesis.test(under, &self.best, &self.space, self.isotropy))
@@ -308,7 +311,7 @@ impl Ending {
 
     fn test(&self, warnings: &mut Vec<String>) -> Option<RatioTest> {
         let Test { hypothesis, peaks, score } = self.tests[0].as_ref()?;
-        let Some(test) = self.ratio_test(0) else {
+        let Some((test, doubt)) = self.ratio_test(0) else {
             let refusal =
                 score.as_ref().and_then(|it| it.as_ref().err()).or(peaks.highest().refusals().last());
             let why = refusal.map(|error| format!(": {error}")).unwrap_or_default();
@@ -317,11 +320,8 @@ impl Ending {
             return None;
         };
         warnings.extend(hypothesis.warning(&peaks.highest().best()?.value.model, &self.best.value.model));
-        warnings.extend((test.p_value > Hypothesis::plain_p_value(&test)).then(|| {
-            "few pairs of sites show the anisotropy, so the likelihood has peaks of chance; the p-value allows for \
-             them, and is larger than the statistic alone would make it"
-                .into()
-        }));
+        warnings.extend(doubt.map(Into::into));
+        warnings.extend(hypothesis.has_doubtful_field.then(|| DOUBTFUL.into()));
         Some(test)
     }
 }

@@ -30,6 +30,11 @@ const SCORED_RATIO: f64 = 0.999;
 /// How far a parameter that is not tested may move to explain a slope, in the space's coordinates.
 const NUISANCE_RADIUS: f64 = 1.5;
 
+const BY_CHANCE: &str = "few pairs of sites show the anisotropy, so the likelihood has peaks of chance; the p-value \
+                         allows for them, and is larger than the statistic alone would make it";
+const ABSORBED: &str = "the mean absorbs part of the field, which inflates the statistic; the p-value allows for that, \
+                        and a fit by REML would give a sharper one";
+
 /// That some parameters have given values.
 #[derive(Clone, Debug)]
 pub struct Hypothesis {
@@ -41,6 +46,8 @@ pub struct Hypothesis {
     least_variance: f64,
     /// At a shorter range, most sites are uncorrelated with all others.
     short_range: f64,
+    /// Whether the fit has a [doubtful](super::Doubtful) field.
+    pub has_doubtful_field: bool,
 }
 
 /// What the likelihood's slope and information say of the ratio and the angle, at the maximum under a hypothesis.
@@ -92,7 +99,14 @@ impl Hypothesis {
         }
         let held = Optimize { fixed: held.into_iter().collect(), ..options.clone() };
         let (space, short_range) = (Space::new(scales, &held)?, scales.spacing.median / FAR_BELOW);
-        Ok(Self { tested: options.test.clone(), space, held, least_variance, short_range })
+        Ok(Self {
+            tested: options.test.clone(),
+            space,
+            held,
+            least_variance,
+            short_range,
+            has_doubtful_field: false,
+        })
     }
 
     /// Where its [`Score`] is to be taken, given the estimate `under` it. Nowhere unless it is of the ratio or the angle.
@@ -129,33 +143,39 @@ impl Hypothesis {
     ///
     /// Where few pairs of sites are strongly correlated, some like values line up by chance along one of the many
     /// angles, and the likelihood has a narrow peak there. So the `score` must then confirm the ratio's verdict, unless
-    /// that is beyond any such chance.
+    /// that is beyond any such chance. So must the restricted likelihood, where the mean has absorbed much of the field.
+    /// If one of them raises the p-value, a warning comes with the test.
     pub fn test(
         &self,
         (under, score): (&Value, Option<Score>),
         peak: &Point,
         whole: &Space,
         isotropy: Option<Isotropy>,
-    ) -> RatioTest {
+    ) -> (RatioTest, Option<&'static str>) {
         let (model, loglik) = (under.model, under.loglik);
         let statistic = (2.0 * (peak.value.loglik - loglik)).max(0.0);
         let Null { degrees, is_mixture, is_conservative } = self.null(&model, peak, whole, isotropy);
         let tail = |statistic| tail(statistic, degrees, is_mixture);
-        let doubt = score.filter(|it| it.error > POORLY_KNOWN && tail(statistic) < NO_EVIDENCE);
-        let doubt = doubt.map_or(0.0, |it| tail(it.statistic).min(CHANCE_PEAKS * tail(statistic)));
-        RatioTest {
+        let plain = tail(statistic);
+        let by_score = score.filter(|it| it.error > POORLY_KNOWN);
+        let by_score = by_score.map_or(0.0, |it| tail(it.statistic).min(CHANCE_PEAKS * plain));
+        let restricted = tail((statistic - 2.0 * whole.scale.bias(&peak.value, under)).max(0.0));
+        let doubt = Some(if by_score > restricted { (by_score, BY_CHANCE) } else { (restricted, ABSORBED) });
+        let doubt = doubt.filter(|doubt| plain < doubt.0.min(NO_EVIDENCE));
+        let test = RatioTest {
             hypothesis: self.tested.clone(),
             parameters: (&model).into(),
             loglik: under.vouched(),
             statistic,
             degrees_of_freedom: degrees as u64,
-            p_value: tail(statistic).max(doubt),
+            p_value: doubt.map_or(plain, |doubt| doubt.0),
             mixture: is_mixture,
-            conservative: is_conservative || doubt > tail(statistic),
-        }
+            conservative: is_conservative || doubt.is_some(),
+        };
+        (test, doubt.map(|doubt| doubt.1))
     }
 
-    /// The p-value that a test would have without its score.
+    /// The p-value that a test would have from its statistic alone.
     pub fn plain_p_value(test: &RatioTest) -> f64 {
         tail(test.statistic, test.degrees_of_freedom as usize, test.mixture)
     }
@@ -211,6 +231,11 @@ impl Hypothesis {
         null.is_mixture = edges > 0;
         null.is_conservative |= edges > 1;
 
+        // The fit may have found a peak of chance along such a field's range. A score allows for those itself.
+        if self.has_doubtful_field && self.scored_at(model).is_none() {
+            (null.degrees, null.is_conservative) = (null.degrees + 1, true);
+        }
+
         // Ratio and angle are polar coordinates, and isotropy is their origin: a point inside two dimensions.
         if let (Some(isotropy), Some(under)) = (isotropy, model.metric().anisotropy) {
             let is_origin = under.ratio > 1.0 - 1e-9;
@@ -236,7 +261,7 @@ fn tail(statistic: f64, degrees: usize, is_mixture: bool) -> f64 {
 }
 
 /// The parameters that mean nothing once the variance at `index` is zero.
-fn describing(model: &Model, index: usize) -> impl Iterator<Item = &'static str> {
+pub fn describing(model: &Model, index: usize) -> impl Iterator<Item = &'static str> {
     let is_of_field =
         move |other| !model.has(Extension::Nested) || model.field_of(other).0 == model.field_of(index).0;
     let others =

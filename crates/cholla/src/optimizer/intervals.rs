@@ -4,15 +4,20 @@
 //! *floor*. As in Venzon and Moolgavkar (1988), each step solves that problem for the quadratic model, and so moves
 //! all parameters at once. That follows one ridge, so an end is also sought from each other peak above the floor, and
 //! from wherever the warm start has found another ridge. The furthest counts.
+//!
+//! Where the mean has absorbed much of the field, the floor sinks until the restricted likelihood has fallen as far.
+
+use std::sync::Arc;
 
 use covariance::{Model, Role};
 use tile::dot;
 
-use super::chi_squared;
+use super::hypothesis::describing;
 use super::quadratic::{Quadratic, Room};
 use super::scoring::{corrected, longest};
 use super::space::{Point, Space, moved};
 use super::value::Value;
+use super::{Doubtful, chi_squared};
 use crate::api::{Error, Optimize};
 
 pub const DEFAULT_LEVEL: f64 = 0.95;
@@ -25,6 +30,8 @@ const LAST_STEP: f64 = 0.01;
 const SURPRISE: f64 = 1.0;
 /// One that is this much below is not stepped from either.
 const SHOCK: f64 = 20.0;
+/// A point this near to the floor shows the bias at the end.
+const NEAR_FLOOR: f64 = 0.5;
 
 /// The search for one end of one interval.
 #[derive(Clone, Debug)]
@@ -34,6 +41,9 @@ pub struct End {
     /// -1 for the lower end, and 1 for the upper.
     side: f64,
     pub floor: f64,
+    /// How far that has sunk for the [bias](super::Scale::bias) against this end.
+    sunk: f64,
+    peak: Arc<Value>,
     /// Whether it has yet to evaluate the model that it starts from.
     is_led: bool,
     /// The parameter at the peak.
@@ -70,9 +80,22 @@ pub enum State {
 
 impl End {
     /// The lower and the upper end of each interval that the options ask for, in turn.
-    pub fn all(options: &Optimize, space: &Space, peak: &Point) -> Vec<Self> {
-        let drop = chi_squared::quantile(options.level.unwrap_or(DEFAULT_LEVEL)) / 2.0;
-        let both_ends = |axis| [-1.0, 1.0].map(|side| Self::new(space, peak, axis, side, drop));
+    ///
+    /// With a `doubtful` field the floor is that for two degrees of freedom. If it is reached without that field, then it is
+    /// reached at any range and shape.
+    pub fn all(options: &Optimize, space: &Space, peak: &Point, doubtful: &[Doubtful]) -> Vec<Self> {
+        let level = options.level.unwrap_or(DEFAULT_LEVEL);
+        let drop =
+            if doubtful.is_empty() { chi_squared::quantile(level) / 2.0 } else { -libm::log1p(-level) };
+        let end = |axis: usize, side: f64| {
+            let end = Self::new(space, peak, axis, side, drop);
+            let is_open = doubtful.iter().filter(|field| field.worth < drop).any(|field| {
+                space.parameters()[axis] == field.variance && side < 0.0
+                    || describing(&space.guess, field.variance).any(|name| name == end.name())
+            });
+            Self { state: if is_open { State::Open } else { end.state }, ..end }
+        };
+        let both_ends = |axis| [-1.0, 1.0].map(|side| end(axis, side));
         options.intervals.iter().filter_map(|name| space.axis(name)).flat_map(both_ends).collect()
     }
 
@@ -86,6 +109,8 @@ impl End {
             axis,
             side,
             floor,
+            sunk: 0.0,
+            peak: Arc::new(peak.value.clone()),
             is_led: false,
             estimate,
             inside: peak.value.model,
@@ -154,6 +179,9 @@ impl End {
     /// Takes the outcome of what it wanted to try.
     pub fn tell(&mut self, outcome: Result<Value, Error>) {
         self.evaluations += 1;
+        if let Some(near) = outcome.as_ref().ok().filter(|it| (it.loglik - self.floor).abs() < NEAR_FLOOR) {
+            self.allow_for_bias(near);
+        }
         if let Some(reached) = outcome.as_ref().ok().filter(|it| it.loglik >= self.floor) {
             if self.is_beyond(&reached.model, self.value_in(&self.inside)) {
                 self.inside = reached.model;
@@ -182,6 +210,15 @@ impl End {
             (model, self.last) = (Quadratic { curvature, gradient: point.local.gradient.clone() }, point);
         }
         self.state = self.plan(space, &model);
+    }
+
+    /// Lowers the floor by the bias that is to be expected there. That grows about as the root of the drop from the peak.
+    fn allow_for_bias(&mut self, near: &Value) {
+        let (bias, top) = (self.space.scale.bias(&self.peak, near), self.peak.loglik);
+        let (drop, slope) =
+            (top - self.floor - self.sunk, bias / (2.0 * (top - near.loglik)).max(1.0).sqrt());
+        let further = (slope * (slope + (slope * slope + 2.0 * drop).sqrt()) - self.sunk).max(0.0);
+        (self.floor, self.sunk) = (self.floor - further, self.sunk + further);
     }
 
     /// The direction in which the parameter moves fastest towards this end.

@@ -109,6 +109,19 @@ pub struct Leads {
     under: [Vec<Vec<f64>>; 2],
     /// Those on a ridge that takes the end of an interval further, each with the number of that end.
     ends: Vec<(usize, Vec<f64>)>,
+    /// Sought only for a test or an interval.
+    #[serde(default)]
+    doubtful: Vec<Doubtful>,
+}
+
+/// A field that the data hardly tell from none, so that its range and shape may be those of a peak of chance. See
+/// `journal/bug-doubtful-fields.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Doubtful {
+    /// The place of its variance in the model.
+    variance: usize,
+    /// How much lower the log-likelihood is without it.
+    worth: f64,
 }
 
 impl From<Model> for Start {

@@ -41,6 +41,9 @@ const MOST_REVIVALS: u32 = 4;
 const SAME_PEAK: (f64, f64) = (2.0, 2.0);
 /// So many steps in a row that gain nothing mean that the model is no guide.
 const MOST_SETBACKS: usize = 7;
+/// After as many that together gain less than the tolerance, a promise of fewer tolerances than this is empty. Along a
+/// direction that the data hardly show, the true curvature can be many times Fisher's.
+const EMPTY_PROMISE: f64 = 10.0;
 /// A step that is expected to gain less than these many tolerances may be the last, and is evaluated without a gradient:
 /// with no [`Correction`], and with one. A curvature that is off by 45% or by 20% then leaves one tolerance.
 const LAST_GAIN: (f64, f64) = (5.0, 25.0);
@@ -63,6 +66,8 @@ pub struct Climb {
     radius: f64,
     /// Steps since the best point was found.
     setbacks: usize,
+    /// The evaluation by which it had last risen by the tolerance, and the log-likelihood there.
+    last_rise: (usize, f64),
     /// Whether a short step across a cone's tip has been taken.
     has_met_tip: bool,
     refusals: Vec<Error>,
@@ -109,6 +114,7 @@ impl Climb {
             seen: Vec::new(),
             radius: RADIUS.0,
             setbacks: 0,
+            last_rise: (0, f64::NEG_INFINITY),
             has_met_tip: false,
             refusals,
             is_walled: false,
@@ -207,7 +213,11 @@ impl Climb {
                 }
                 self.seen.drain(..self.seen.len().saturating_sub(MEMORY));
                 self.seen.push(value.clone());
-                self.after(self.space.point(value))
+                if value.loglik > self.last_rise.1 + self.tolerance {
+                    self.last_rise = (self.evaluations, value.loglik);
+                }
+                let next = self.after(self.space.point(value));
+                self.unless_in_vain(next)
             }
             Err(error) => {
                 self.refusals.push(error);
@@ -253,6 +263,19 @@ impl Climb {
         };
         self.best = Some(best);
         next
+    }
+
+    /// Ends a climb that has long failed to gain the little that its model promises.
+    fn unless_in_vain(&mut self, next: Next) -> Next {
+        let is_stalled =
+            self.evaluations >= self.last_rise.0 + MOST_SETBACKS && !matches!(next, Next::Peak(_));
+        let Some(best) = self.best.clone().filter(|_| is_stalled) else { return next };
+        let promise = best.local.gain(&best.local.best_step(&self.space.room(&best.x, RADIUS.0)));
+        if promise >= EMPTY_PROMISE * self.tolerance {
+            return next;
+        }
+        (self.last_step, self.last_rise.0) = (None, self.evaluations);
+        self.finish(best.clone(), best.x)
     }
 
     /// The gain shows the true curvature along the step. If that is close to the model's, the value is at the peak.

@@ -442,3 +442,20 @@ fn a_last_step_that_gains_otherwise_than_predicted_is_not_the_peak() {
     assert!(estimate.converged && plain == 1 && all > 2, "{all} {plain}");
     assert!(estimate.loglik > data.maximum().loglik - TOLERANCE);
 }
+
+#[test]
+fn a_climb_ends_where_its_model_promises_a_little_in_vain() {
+    let data = Problem::new(1.0);
+    let (peak, options) = (top(&data.maximum()), Optimize::default());
+    let at_peak = data.evaluate(peak).unwrap();
+    // A slope that is worth 0.01 to the quadratic model, on a likelihood that falls every way.
+    let slope = (0.02 / at_peak.gradient.information[3][3]).sqrt() * at_peak.gradient.information[3][3];
+    let objective = |point: Model| {
+        let mut value = Value { model: point, ..at_peak.clone() };
+        value.loglik -= (point.nugget() / point.variance() - peak.nugget() / peak.variance()).abs();
+        value.gradient.of_logdet[3] -= slope;
+        Ok(value)
+    };
+    let estimate = run(data.search(&options).starting_at(peak), objective).0.unwrap();
+    assert!(estimate.converged && (estimate.loglik - at_peak.loglik).abs() < TOLERANCE, "{estimate:?}");
+}

@@ -1,12 +1,16 @@
 //! What an evaluation tells a search, and what follows from it for every multiple of the covariance matrix.
 
-use covariance::Model;
+use covariance::{Model, SmallFactor};
 use likelihood::Gradient;
 
 use crate::api::{Estimates, Mean, Optimize};
 
 /// What is promised of every log-likelihood that is reported, relative to its size.
 pub const PROMISED: f64 = 1e-8;
+
+/// Maximum likelihood ignores that the fitted mean has absorbed some of the field. Up to this much in a ratio's
+/// logarithm, that leaves a test at the 5% level below 7.5%.
+const HARMLESS_BIAS: f64 = 0.5;
 
 /// The likelihood at one model.
 #[derive(Clone, Debug)]
@@ -41,6 +45,7 @@ pub struct Scale {
     anchor: Option<(&'static str, f64)>,
     /// Known noise is not scaled with the model, so then only the matrix itself will do.
     pub is_rigid: bool,
+    is_restricted: bool,
 }
 
 impl Scale {
@@ -49,7 +54,21 @@ impl Scale {
         let terms = Mean::model(options.mean.as_ref().filter(|mean| mean.reml)).terms();
         let fixed = |name| Some((name, options.fixed.get(name).filter(|&value| value > 0.0)?));
         let anchor = ["variance", "variance2", "nugget"].into_iter().find_map(fixed);
-        Self { observations: sites as f64 - terms as f64, anchor, is_rigid: options.noise.is_some() }
+        let (is_rigid, is_restricted) = (options.noise.is_some(), terms > 0);
+        Self { observations: sites as f64 - terms as f64, anchor, is_rigid, is_restricted }
+    }
+
+    /// How much less the restricted likelihood prefers the `peak` to an `other` model than the plain one does. Zero if that is
+    /// harmless, or if the likelihood is restricted already. See `journal/bug-absorbed-field.md`.
+    pub(super) fn bias(&self, peak: &Value, other: &Value) -> f64 {
+        // The two differ by half the log-determinant of the coefficients' covariance.
+        let restriction = |value: &Value| {
+            let covariance = &value.coefficients.as_ref().filter(|_| !self.is_restricted)?.covariance;
+            let factor = SmallFactor::new(covariance.len(), covariance.len(), |a, b| covariance[a][b])?;
+            Some((0..covariance.len()).map(|row| libm::log(factor.row(row)[row])).sum::<f64>())
+        };
+        let bias = restriction(other).zip(restriction(peak)).map(|(other, peak)| other - peak);
+        bias.filter(|&bias| bias > HARMLESS_BIAS).unwrap_or(0.0)
     }
 
     /// The factor that restores a fixed variance or nugget to `model`, if there is one.

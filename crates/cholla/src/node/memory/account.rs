@@ -81,6 +81,11 @@ impl Account {
         Ok(reservation)
     }
 
+    /// The most that can be reserved.
+    pub fn capacity(&self) -> u64 {
+        self.capacity
+    }
+
     /// Refuses a chore that would not fit even if the node had nothing else.
     pub fn check_size(&self, bytes: u64, what: &str) -> Result<(), Error> {
         let (needed, capacity) = (bytes.div_ceil(1 << 20), self.capacity >> 20);

@@ -37,8 +37,9 @@ const VECCHIA_ROWS: u64 = 32 * 32_768;
 const MOST_SEARCHED: usize = 1 << 21;
 /// The sums of the warm start's terms that are held at once.
 const VECCHIA_SUMS: u64 = 9 << 20;
-/// What one thread of the warm start has in hand.
-const VECCHIA_THREAD: u64 = 2 << 20;
+/// What the allocator holds for a warm start, and for each of its threads. Both are measured, with huge pages.
+const VECCHIA_BASE: u64 = 16 << 20;
+const VECCHIA_THREAD: u64 = 7 << 20;
 /// A node's part of a timeline, and a few others' parts on the node that collects them.
 const TIMELINE: u64 = 16 << 20;
 /// Products with compensated sums, in a millisecond.
@@ -105,14 +106,20 @@ pub fn check(n: usize, terms: usize, marks: &Marks) -> u64 {
     dataset(n) + design(n, terms) + labels(n, marks) + 2 * SITE * n as u64
 }
 
-/// That, and the search for a starting point, which also orders and places the sites.
+/// How many of a node's `threads` a search for a starting point has. They take at most a quarter of its memory for `work`.
+pub fn search_threads(n: usize, threads: usize, work: u64) -> usize {
+    threads.min(n.div_ceil(32)).min((work / 4 / VECCHIA_THREAD) as usize).max(1)
+}
+
+/// A [`check`], and the search for a starting point, which also orders and places the sites.
 pub fn search(n: usize, terms: usize, marks: &Marks, threads: usize) -> u64 {
-    let (rows, threads) = (n as u64, threads.min(n.div_ceil(32)) as u64);
+    let (rows, threads) = (n as u64, threads as u64);
     let sums = VECCHIA_SUMS.min(rows * 8 * (terms as u64 + 1).pow(2));
     check(n, terms, marks)
         + 2 * SITE * rows
         + VECCHIA_ROW * rows.min(VECCHIA_ROWS)
         + sums
+        + VECCHIA_BASE
         + VECCHIA_THREAD * threads
 }
 

@@ -116,7 +116,8 @@ impl Search {
         };
         let tests = ending::tests(options, space).map(&mut under);
         let is_thorough = approximation.blocks.are_exact() || weight == 1.0 && whole.is_weak();
-        let ends = if is_thorough { whole.further_ends(options) } else { Vec::new() };
+        let mut doubtful = ground.doubtful(options, *whole.highest().first()?);
+        let ends = if is_thorough { whole.further_ends(options, &doubtful) } else { Vec::new() };
         let finds = approximation.finds(whole);
         drop(ground);
 
@@ -127,6 +128,12 @@ impl Search {
         });
         let (mut climbs, faint) = approximation.follow(finds);
         let best = climbs.first()?.best()?.value.clone();
+        // A sample may miss what all the sites show.
+        if weight > 1.0 && !doubtful.is_empty() {
+            let likelihood = approximation.likelihood(LAST_ROUND.blocks, space);
+            let ground = Ground { scales, likelihood, weight: approximation.weight(LAST_ROUND.blocks) };
+            doubtful = ground.doubtful(options, best.model);
+        }
         let correction = (!approximation.has_few_stations).then(|| {
             if climbs.len() > 1 {
                 approximation.suit(&best.model);
@@ -139,7 +146,7 @@ impl Search {
         let model = peak(&climbs[0]).unwrap_or(best.model).scaled(self.factor_for(best.loglik));
         let rivals = values(climbs[1..].iter().filter_map(peak).chain(faint).collect());
         let ends = ends.into_iter().map(|(nth, model)| (nth, model.values().to_vec())).collect();
-        Some(Start { model, correction, leads: Some(Leads { rivals, under, ends }) })
+        Some(Start { model, correction, leads: Some(Leads { rivals, under, ends, doubtful }) })
     }
 }
 

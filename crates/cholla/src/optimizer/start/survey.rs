@@ -3,17 +3,18 @@
 
 use std::collections::BTreeMap;
 
-use covariance::{Extension, Model};
+use covariance::{Extension, Model, Role};
 use itertools::Itertools;
 
 use super::seeds::{self, Ladder};
 use super::vecchia::Vecchia;
 use crate::api::Optimize;
+use crate::optimizer::hypothesis::describing;
 use crate::optimizer::intervals::{End, State};
 use crate::optimizer::scales::Scales;
 use crate::optimizer::scoring::{Climb, Next};
 use crate::optimizer::space::Space;
-use crate::optimizer::{TOLERANCE, Value};
+use crate::optimizer::{Doubtful, TOLERANCE, Value};
 
 /// The most evaluations of one climb.
 const MOST_EVALUATIONS: usize = 60;
@@ -26,6 +27,8 @@ const PASSES: (usize, f64) = (3, 0.05);
 const LEVEL: f64 = 1e-5;
 /// The data are weak if a field that is hardly there comes within this much of the peak.
 const WEAK: f64 = 60.0;
+/// A field is doubtful if it is worth less than this. Chance gives noise alone such a peak in about 1% of datasets.
+const DOUBTFUL: f64 = 6.0;
 /// How often the end of an interval is sought again on another ridge.
 const MOST_RIDGES: usize = 3;
 /// Another ridge counts if it is this much above the interval's floor, where the last one has fallen to that.
@@ -37,6 +40,39 @@ pub struct Ground<'a> {
     pub likelihood: Vecchia,
     /// How many blocks each term of the likelihood stands for.
     pub weight: f64,
+}
+
+impl Ground<'_> {
+    /// The fields of a `peak` that are doubtful on these terms, of those whose variance and range or shape are free.
+    pub fn doubtful(&self, options: &Optimize, peak: Model) -> Vec<Doubtful> {
+        let is_free = |name: &str| options.fixed.get(name).is_none();
+        let weigh = |(variance, own): (usize, &str)| {
+            if peak.role(variance) != Role::Variance
+                || !is_free(own)
+                || !describing(&peak, variance).any(is_free)
+            {
+                return None;
+            }
+            let without = peak.with(own, self.scales.least_variance());
+            let is_held = |(index, name): (usize, &str)| {
+                name == own || !is_free(name) || !matches!(peak.role(index), Role::Variance | Role::Nugget)
+            };
+            let all = without.names().zip(without.values().iter().copied()).enumerate();
+            let fixed = all.filter(|&(index, (name, _))| is_held((index, name))).map(|it| it.1).collect();
+            let space = Space::new(self.scales, &Optimize { fixed, ..options.clone() }).ok()?;
+            let start =
+                without.with("nugget", peak.nugget() + peak.values()[variance].min(self.scales.mean_square));
+            let (likelihood, mut climb) =
+                (self.likelihood.by(space.parameters()), Climb::from(&start, space, TOLERANCE));
+            while let (&Next::Try(model), true) = (climb.next(), climb.evaluations < MOST_EVALUATIONS) {
+                climb.tell(likelihood.evaluate(model));
+            }
+            let worth = likelihood.evaluate(peak).ok()?.loglik - climb.best()?.value.loglik;
+            (worth < DOUBTFUL * self.weight).then_some(Doubtful { variance, worth })
+        };
+        let is_wanted = !options.test.is_empty() || !options.intervals.is_empty();
+        peak.names().enumerate().filter(|_| is_wanted).filter_map(weigh).collect()
+    }
 }
 
 /// The peaks of one space.
@@ -92,7 +128,7 @@ impl<'a> Survey<'a> {
     }
 
     /// For each end of an interval that another ridge takes further than the peak's own: its number, and a model there.
-    pub fn further_ends(&self, options: &Optimize) -> Vec<(usize, Model)> {
+    pub fn further_ends(&self, options: &Optimize, doubtful: &[Doubtful]) -> Vec<(usize, Model)> {
         let Some((top, peak)) = self.peaks.first().and_then(|top| Some((top, top.best()?))) else {
             return Vec::new();
         };
@@ -123,7 +159,7 @@ impl<'a> Survey<'a> {
             // The exact search from the peak takes other steps, and may stop on the way here.
             if matches!(end.state, State::Found(_)) { lead } else { Some(end.inside) }
         };
-        let ends = End::all(options, &top.space, peak).into_iter().map(further).enumerate();
+        let ends = End::all(options, &top.space, peak, doubtful).into_iter().map(further).enumerate();
         ends.filter_map(|(nth, lead)| Some((nth, lead?))).collect()
     }
 

@@ -416,6 +416,9 @@ impl Vecchia {
 
     /// Nothing if a block is singular, or if the fit has been cancelled.
     fn sums(&self, model: Model) -> Option<Sums> {
+        if self.stop.is_cancelled() {
+            return None;
+        }
         let (covariance, roles) =
             (Covariance::new(&model), model.parameters().map(|it| it.role).collect_vec());
         let derivatives =
