@@ -9,6 +9,9 @@ for the end also starts there. It does that up to 320 rows, and for a weak field
 
 Isotropy is now judged by [the test of `ratio=1`](bug-chance-anisotropy.md) itself. If that puts the fit's peak down to chance, the floor is measured from the isotropic maximum.
 
+The lower end of an anisotropic fit's range is often at isotropy, where that range has a sharp tip. The search crossed the tip until its evaluations ran out, and the end was "not found".
+It now ends once it crosses back and forth within 1% of isotropy (`test_the_lower_end_of_a_range_is_found_at_isotropy`).
+
 **Tests.** `a_profile_interval_stops_short` and `the_ratios_interval_admits_rejected_isotropy` in `tests/bugs/fits`.
 
 Cost: speed. Up to three surveys for each end at those sizes, and an isotropic fit for the intervals of an anisotropic one.

@@ -95,6 +95,15 @@ def test_the_interval_of_an_angle_holds_its_estimate(tmp_path):
     assert angle["lower"] < fit["parameters"]["angle"] < angle["upper"] < angle["lower"] + 45
 
 
+def test_the_lower_end_of_a_range_is_found_at_isotropy(tmp_path):
+    """Any ratio below 1 lengthens the longest range, so the search for that end comes to a sharp tip."""
+    fit = printed("fit", data := draw(tmp_path)[0], *ANISOTROPIC, "--intervals", "range")
+    lower = fit["intervals"][0]["lower"]
+    assert lower, fit["warnings"]
+    held = printed("fit", data, *ANISOTROPIC[:2], "--no-intercept", "--fix", f"smoothness=0.5,range={lower}")
+    assert fit["loglik"] - held["loglik"] == pytest.approx(1.92, abs=0.05)
+
+
 def test_a_field_without_variance_has_no_p_value_unless_its_other_parameters_are_fixed(tmp_path):
     data = draw(tmp_path)[0]
     for flags, words in [

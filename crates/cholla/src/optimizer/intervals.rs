@@ -32,6 +32,8 @@ const SURPRISE: f64 = 1.0;
 const SHOCK: f64 = 20.0;
 /// A point this near to the floor shows the bias at the end.
 const NEAR_FLOOR: f64 = 0.5;
+/// A ratio whose logarithm is smaller than this is as good as 1.
+const AT_ISOTROPY: f64 = 0.01;
 
 /// The search for one end of one interval.
 #[derive(Clone, Debug)]
@@ -234,13 +236,29 @@ impl End {
         point
     }
 
+    /// Whether the last step has crossed isotropy and ended close beside it, and this `next` one would cross back. The longest
+    /// range has a sharp tip there, so the end is on that tip.
+    fn circles_isotropy(&self, [a, b]: [usize; 2], next: &[f64]) -> bool {
+        let x = &self.last.x;
+        let crosses = |to: Vec<f64>| x[a] * to[a] + x[b] * to[b] < 0.0;
+        libm::hypot(x[a], x[b]) < AT_ISOTROPY
+            && !self.step.is_empty()
+            && crosses(moved(x, &self.step, -1.0))
+            && crosses(moved(x, next, 1.0))
+    }
+
     fn plan(&mut self, space: &Space, model: &Quadratic) -> State {
         let (x, needed) = (&self.last.x, self.floor - self.last.value.loglik);
         if needed <= 0.0 && space.bound(x, self.axis) == Some(self.side) {
             return State::Open;
         }
         let outward = self.outward(space, x);
-        let (whole, _) = furthest(model, &outward, needed, &space.room(x, RADIUS));
+        let (mut whole, _) = furthest(model, &outward, needed, &space.room(x, RADIUS));
+        if let Some(polar) = space.polar.filter(|&polar| self.circles_isotropy(polar, &whole)) {
+            let mut room = space.room(x, RADIUS);
+            polar.iter().for_each(|&axis| room[axis] = (0.0, 0.0));
+            whole = furthest(model, &outward, needed, &room).0;
+        }
         let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP;
         if is_on_floor && model.squared_length(&whole) < LAST_STEP && self.evaluations > 0 {
             return State::Found(self.value_in(&space.model(&moved(x, &whole, 1.0))));
