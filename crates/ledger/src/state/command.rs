@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::keys::{KeyPages, Lookup};
 use super::shelf::Reference;
 use crate::quota::{Amounts, Quotas};
 use crate::record::*;
@@ -14,7 +15,13 @@ pub type Place = (FitId, u64);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Command {
     /// From a client, through any node.
-    Client { caller: Caller, key: Key, order: Order },
+    Client {
+        caller: Caller,
+        key: Key,
+        order: Order,
+        #[serde(default)]
+        lookup: Lookup,
+    },
 
     /// From a member: a new incarnation, which replaces any other at its address.
     Join(Member),
@@ -67,17 +74,26 @@ pub enum Command {
     ReleaseHold(HoldId),
 
     /// As [`Self::Client`], but only while the issued token with this hash is in force.
-    Bearer { token: Digest, caller: Caller, key: Key, order: Order },
+    Bearer {
+        token: Digest,
+        caller: Caller,
+        key: Key,
+        order: Order,
+        #[serde(default)]
+        lookup: Lookup,
+    },
     /// From a member that is leaving: it goes, unless something still depends on it. That is no loss.
     Retire(MemberId),
     /// From the leader: a [`Pardon`](Self::Pardon), after which the evaluations' reports still show what happened.
     PardonOpenly,
-    /// From the leader: the fit's driver is sick, and this member takes over.
+    /// From the leader: the fit's driver is sick or has no room for its search, and this member takes over.
     HandOver { fit: FitId, from: MemberId, to: MemberId },
     /// From the leader: every member has had time to erase these. But a disk that is away may have the files `astray`.
     Forget { remains: super::Remains, astray: Vec<Digest> },
     /// From a member: a [`Leave`](Self::Leave), unless too few would stay.
     OfferToLeave(MemberId),
+    /// From the leader: move idempotency keys to pages.
+    ShelveKeys,
 }
 
 impl Command {
@@ -145,6 +161,12 @@ pub enum Order {
     },
     /// This member has agreed to leave. Only the key is recorded.
     NoteDismissal(MemberId),
+    /// Creates a fit without an optimizer, which is deleted when the loan ends. So are the files of its results.
+    LendFit {
+        dataset: DatasetId,
+        loan: LoanId,
+    },
+    EndLoan(LoanId),
 }
 
 /// Makes an order take effect once.
@@ -212,4 +234,6 @@ pub enum Reply {
     MostSeconds(Option<u64>),
     Hindrance(Option<Hindrance>),
     Memories([Vec<u64>; 2]),
+    /// Nothing has happened yet. The leader has to read these pages, and ask again.
+    KeyPages(KeyPages),
 }
