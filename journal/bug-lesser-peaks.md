@@ -32,3 +32,9 @@ A fit that an older release began has no leads. It is surveyed afresh, and its o
 Cost: speed. A plain survey takes 0.3 core-seconds at 100 sites, 2 at 1,500, and 3.5 from 3,000 on, on the driver's node. An anisotropic or nested one takes three to ten
 times that, and a test as much again. A plain field takes no more exact evaluations than before. A faint one can take dozens (53 for 5 at 6,200 sites, and 18 for 1 on 30,000 of pure noise), so
 `max_evaluations` is now 400 unless given. Format: a fit's first evaluation has the new field `leads`.
+
+**Found since,** by [a check on other designs](fits-checked.md). A `spacetime` fit missed a peak by 0.24, as the grids in space were laid only round a first peak with a tiny range in time.
+They are now also laid round the guess (`a_short_time_range_hides_a_peak`). Cost: one more set of grids in such a survey.
+
+**Still open:** `a_narrow_peak_in_the_angle_is_missed`. Below a ratio of 0.02 a peak is about as many radians wide as the ratio, so a grid that met all of them down to 0.001 would need
+3,000 angles where it has 24. We did not build that. Such a fit warns, and the test of isotropy puts such peaks down to chance.

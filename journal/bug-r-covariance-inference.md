@@ -8,6 +8,6 @@
 **Fix.** For a hypothesis on the covariance alone, `anova` has the cluster run the larger fit again with that test, and takes the larger p-value. It spares that if its own is above 0.5 or below 1e-50.
 A ratio or an angle that is tested together with the mean gets the bound for peaks of chance. `confint` gives the cluster's profile intervals.
 
-**Tests.** The last four of R's `test-inference.R`. The comparison with nlme's Wald interval now takes ours from `vcov`.
+**Tests.** The last five of R's `test-inference.R`. The comparison with nlme's Wald interval now takes ours from `vcov`.
 
-Cost: speed. Both now need a cluster, and run a fit again from its estimates.
+Cost: speed. Both now need a cluster, and run a fit again from its estimates. That fit is deleted afterwards.

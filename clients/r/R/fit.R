@@ -60,7 +60,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     method = as_method(method), information = match.arg(information), intervals = I(as.character(intervals)),
     level = level, test = some_parameters(test, covariance), product = as_product(product)
   )
-  fit <- run_fit(cluster, model, optimize, progress)
+  fit <- follow(cluster, start_fit(cluster, model, optimize), progress)
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
   model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)
@@ -95,18 +95,27 @@ as_method <- function(method) if (!is.null(method)) match.arg(method, c("cholesk
 
 as_product <- function(product) if (!is.null(product)) match.arg(product, c("far_field", "every_entry"))
 
-run_fit <- function(cluster, model, optimize, progress) {
-  body <- list(dataset = upload(cluster, model), optimize = c(optimize, mark_fields(model)))
-  follow(cluster, request(cluster, "POST", "/v1/fits", body), progress)
+start_fit <- function(cluster, model, optimize, loan = NULL) {
+  request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model, loan), optimize = c(optimize, mark_fields(model))))
 }
 
-# The cluster's answer when a fit is run again from its estimates, with these further options.
+# The cluster's answer when a fit is run again from its estimates, with these further options. It leaves nothing behind.
 run_again <- function(fit, ...) {
   optimize <- list(
     covariance = fit$covariance, mean = fit$spatial[["mean"]],
     fixed = if (length(fit$fixed)) as.list(fit$fixed), start = as.list(fit$parameters), ...
   )
-  run_fit(recall(fit$cluster), fit$spatial, optimize, interactive())
+  cluster <- recall(fit$cluster)
+  loan <- new_loan()
+  begun <- ended <- NULL
+  on.exit({
+    # A fit that the cluster optimizes cannot be on loan.
+    if (!is.null(begun)) exchange(cluster, "DELETE", paste0("/v1/fits/", begun$id), NULL, NULL, if (is.null(ended)) 1 else FIRST_ANSWER_SECONDS)
+    end_loan(cluster, loan, !is.null(ended))
+  })
+  begun <- start_fit(cluster, fit$spatial, optimize, loan)
+  ended <- follow(cluster, begun, interactive())
+  ended
 }
 
 follow <- function(cluster, fit, progress) {

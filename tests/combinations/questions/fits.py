@@ -62,7 +62,7 @@ class RatioTest(Question):
         """A conservative one may have a further degree of freedom for a free angle, for each parameter that is driven on to a bound, and
         for a doubtful field. It may be that of the restricted likelihood's ratio."""
         least, null, others = self.p_value(answer["statistic"]), answer["null_parameters"], self.free - set(self.hypothesis)
-        lost = {"angle", *warned(answer, NULL_AT_BOUND), *["nugget"] * (null["nugget"] < 2e-8 * null["variance"])}
+        lost = {"angle", *warned(answer, NULL_AT_BOUND), *["nugget"] * (null["nugget"] < 2e-8 * (null["variance"] + null.get("variance2", 0)))}
         degrees, statistic = len(self.hypothesis) + len(lost & others) + bool(warned(answer, DOUBTFUL_FIELD)), answer["statistic"]
         if warned(answer, ABSORBED):
             restricted = [dense.Solution(replace(self.problem, reml=True), answer[it]).loglik()[0] for it in ("parameters", "null_parameters")]

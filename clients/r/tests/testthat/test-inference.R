@@ -158,3 +158,11 @@ test_that("anova() gives no p-value for a fit that has not converged", {
   unfinished$converged <- FALSE
   expect_output(print(anova(unfinished, smaller)), "has not converged")
 })
+
+test_that("confint() leaves nothing on the cluster", {
+  held <- function() lapply(c("fits", "datasets"), function(kind) lapply(request(cluster, "GET", paste0("/v1/", kind))[[kind]], `[[`, "id"))
+  before <- held()
+  expect_false(anyNA(confint(smaller, "nugget")))
+  expect_equal(held(), before)
+  expect_gt(min(lengths(before)), 0)
+})

@@ -100,6 +100,10 @@ impl<'a> Survey<'a> {
             );
         }
         ladders.extend(seeds::pairs(guess, &survey.space, scales));
+        // The first climb may have ended at a range in time that hides another peak in space.
+        if survey.space.axis("time_range").is_some() {
+            ladders.extend(seeds::fields(guess, &survey.space, scales));
+        }
         survey.climb_ladders(ladders);
         // The grid of a single isotropic field is the same round any base.
         let is_plain = !guess.has(Extension::Nested)

@@ -1,0 +1,15 @@
+"""Replays a case of `bench/inference.py peaks`."""
+
+import sys
+from pathlib import Path
+
+import numpy as np
+from _fits_dense import fitter
+
+sys.path.insert(0, str(Path(__file__).parents[3] / "bench"))
+from inference import judge_peak
+
+
+def faults_of(seed, index, sites):
+    with fitter() as program:
+        return judge_peak(program, np.random.default_rng([seed, index]), sites)["faults"]
