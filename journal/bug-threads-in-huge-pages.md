@@ -10,6 +10,6 @@ So a node with less than 64 MiB for each thread, counting 16 beside its workers,
 
 The siege now also has many threads, layers, deep JSON, padded gzip, a long history of deletions, and a restart at its end.
 
-**Tests.** `test_searches_on_many_threads_stay_within_a_small_nodes_memory`, and `tests/test_siege.py`.
+**Tests.** `test_searches_on_many_threads_stay_within_a_small_nodes_memory`, `tests/bugs/memory/surveys_take_a_node_beyond_its_memory.py`, and `tests/test_siege.py`.
 
 Cost: a node below 1,088 MiB with one thread, or below 3 GiB with 32, has small pages, and a small node searches with fewer threads. Neither slowdown was measured. No bit of any answer changes.
