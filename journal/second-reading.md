@@ -45,3 +45,11 @@ Cost: a fit has one more field, which old folders get by default. What such an e
 | The audit's `one_loss` | Looser, and rightly: a cancelled fit, and a point of a search that has no answer, are not due to a loss |
 | `a_member_that_reaches_only_a_voter_*` | Stricter: it asks the leader, and a held heartbeat can no longer name the voter |
 | `the_ceiling_stops_a_large_attempt_*` | As strict, with the same boundary. Its old small attempt held far more than it was admitted with, and letting that finish was the bug. A new unit test has that case |
+| `test_one_token_cannot_take_all_the_places_*` | As strict. It adds a long request when its own probe has held a place, and asserts the same refusal. Without a limit it still times out |
+| The checker's patience for each dataset | Looser only in the sum. A dataset that cannot be used still fails after the same 120 s, and no promise is about a thousand together |
+| The audit's awkward fits | Stricter: the same 1e-8, against 30 digits in place of a dense solution that rounds |
+| `clients/test_warnings.py` | As strict about its subject, that a warning reaches each client. It uses another warning, and that of a field too smooth to draw now has only a unit test |
+| The siege's deletions | As strict: 1,200 beforehand and 20 at once, in place of 300 during it |
+| R's `confint`, and the p-values in `combinations` | They follow new methods. The bounds of the ratio are checked at the level 0.8 and no longer at 0.9999, and a conservative p-value has a wider band. Neither was judged further |
+
+The key of a dismissal was read too. It is now taken before the node is asked, so overlapping requests cannot dismiss two. A refused dismissal keeps its key for that node, and may be repeated with it.
