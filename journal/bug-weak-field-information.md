@@ -11,4 +11,11 @@ comes from the covariance itself, that gets the tighter of the two tolerances.
 **Test.** `tests/bugs/numbers/the_far_field_gives_a_weak_field_a_wrong_information.py`, and
 `test_the_far_field_keeps_the_information_of_a_small_derivative` in `tests/test_gradient.py`.
 
-Cost: none for an ordinary field. A weak field's gradient takes about as long as an ordinary one's, where it took less.
+**The same cause again.** In a drawn case under REML, a second field had thirty times the sites' width as its range, and a standard error was 87% off. Such a field's derivatives are nearly alike, and what tells them apart
+is far below their swing. So the factors of 1,000 and 100 now shrink with the swing too, until a derivative is held as closely, for its size, as the covariance. That case is now 1% off
+(`test_the_far_field_tells_apart_the_derivatives_of_a_nearly_constant_field`).
+
+**Left.** In that case the gradient is off by 10 to 23 standard errors, by either method and either product. It is within its `gradient_error_bound`, which is above 1,000. In all double it is off by 0.001.
+So the cause is the factor, whose budget does not allow for derivatives so nearly alike. No fix was tried; one would run the evaluation again where that bound is large. The next test is expected to fail.
+
+Cost: none for an ordinary field. The gradient of a weak field, or of one with a very long range, has tighter tolerances and takes longer.

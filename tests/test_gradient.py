@@ -117,6 +117,17 @@ def test_reml_takes_the_mean_out_of_a_field_that_is_nearly_constant(cluster):
     assert compare(cluster, rich, 502319, 107)["off"] < 0.1
 
 
+def test_the_far_field_tells_apart_the_derivatives_of_a_nearly_constant_field(cluster):
+    """The second field's range is thirty times the sites' width. A standard error was 87% off."""
+    found = compare(cluster, rich, 568305, 31)
+    assert found["between"] < BETWEEN_PRODUCTS and found["deviations"] < DEVIATIONS and found["error"] <= found["bound"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-weak-field-information.md")
+def test_the_gradient_by_a_nearly_constant_field_is_sharp(cluster):
+    assert compare(cluster, rich, 568305, 31)["error"] < GRADIENT_ERROR
+
+
 SMALL_DERIVATIVES = {
     "weak": {"variance": 1e-7},
     "long": {"range": 1e4, "smoothness": 0.4},

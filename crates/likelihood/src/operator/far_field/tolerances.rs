@@ -53,10 +53,12 @@ pub(crate) struct Aim {
 /// information, and its fine one a gradient that need be good to only a small share of a standard error.
 ///
 /// Both are in proportion to the matrix, so the errors must be too. A weak field's [`swing`](covariance::Covariance::swing)
-/// is far below the diagonal of `Sigma`, which is near 1.
+/// is far below the diagonal of `Sigma`, which is near 1. So is that of a field whose range is far beyond the sites. Its
+/// derivatives are nearly alike, and what tells them apart is smaller again. So the margin over `Sigma` shrinks too, to none.
 pub(super) fn for_a_derivative([rough, fine]: [f64; 2], swing: f64) -> [f64; 2] {
     let size = if swing > 0.0 { (swing / USUAL_SWING).min(1.0) } else { 1.0 };
-    [1_000.0 * size * rough, 100.0 * size * fine]
+    [(1_000.0, rough), (100.0, fine)]
+        .map(|(margin, usual): (f64, f64)| (margin * size).max(USUAL_SWING) * size * usual)
 }
 
 /// Sums over sites of `v x`, `x^2`, `x^4` and what that is [expected](SolutionSizes::expected_fourths) to be; and then of each vector.
