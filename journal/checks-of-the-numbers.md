@@ -6,7 +6,7 @@ Every seed was fresh, and every run is listed. No log-likelihood, prediction or 
 |---|---|---|---|
 | `test_gradient.py`, plain and rich | 457865, 121721 | 335 | no standard error was off by more than 1.7 deviations of its probes |
 | the same, later | 209707, 568305 | 308 | **one was 87% off**, and [is mended](bug-weak-field-information.md); that case's gradient is still far off |
-| the same after that fix, by the far field only | 731902 | FINAL |
+| the same after that fix, by the far field only | 731902 | 393 | at most 1.2 deviations, and 0.3% between the products; one more such gradient, off by 0.14 standard errors under a bound of 1,800 |
 | far field against every entry and the whole factor, on 4,000 to 7,000 rows | 77123 | 40 | one differed by 3.4% between the products; after that fix the first 20, with that one, differed by at most 0.01% |
 | gradients against long double, on up to 220 sites, in three ways each | 88123 | 136 | at most 0.42 of the bound, with no allowance for the reference |
 | `wild_noise.py` | 309375 | 1,000 | none refused |
