@@ -74,6 +74,7 @@ first from 6,000 sites.
 | [audits](audits.md) | the runs of earlier audits, and what they found |
 | [combinations](combinations.md) | a search for wrong answers among combinations of features, through the shell, Python and R |
 | [messy-files](messy-files.md) | a search for files, frames and formulas that the shell, Python or R misreads |
+| [second-reading](second-reading.md) | attempts to break loans, keys on pages, the spare node and tied draws, and a verdict on each test that their fixes changed |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
 
 | Statistics | |
@@ -82,6 +83,7 @@ first from 6,000 sites.
 | [scoring](scoring.md) | a fit in two or three evaluations; intervals and tests |
 | [whole-fits](whole-fits.md) | fewer and cheaper evaluations in a fit, and where its time still goes |
 | [hypothesis-tests](hypothesis-tests.md) | null distributions at isotropy, on edges and without a field, with their measured sizes |
+| [fits-checked](fits-checked.md) | fresh fits against dense ones, and the measured sizes of tests and intervals in small surveys |
 | [optimizer](optimizer.md) | the former search, without gradients |
 | [mean-model](mean-model.md), [kriging](kriging.md) | covariates and prediction under the same check |
 | [models](models.md) | richer models, by placing the sites and leaving the numerics alone |

@@ -101,7 +101,8 @@ async fn saved_start(node: &Node, drive: &Drive) -> Result<(Option<Start>, u64),
 /// The search, its start, and the place of that in the fit.
 async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, Start, u64), Halt> {
     let (mut deadline, give_up_at) = (None, || Instant::now() + node.dataset_patience * RESUBMISSIONS);
-    let (owner, threads) = (&drive.caller.owner, node.machine.threads);
+    let (owner, threads) =
+        (&drive.caller.owner, sizes::search_threads(node.machine.threads, node.account.budget.work));
     let (rows, thinning) = (drive.dataset.n, sizes::thinning(drive.dataset.n));
     let bytes =
         sizes::search(rows / thinning, Mean::model(spec.mean.as_ref()).terms(), &spec.marks(), threads);
@@ -119,7 +120,8 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
             Ok((search.over(rows), first, seq))
         };
         let need = (bytes, "the search for a starting point");
-        let examined = node.datasets.examine(&drive.caller, (&dataset, thinning), need, chore);
+        let stalled = || node.ledger.report_stalled_search(drive.fit, bytes);
+        let examined = node.datasets.examine(&drive.caller, (&dataset, thinning), need, stalled, chore);
         match node.datasets.ailments().duty(examined).await {
             Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
             begun => return Ok(begun?),

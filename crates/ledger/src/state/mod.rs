@@ -14,6 +14,7 @@ mod fits;
 mod forgetting;
 mod keys;
 mod load;
+mod loans;
 mod members;
 mod numbering;
 mod provisional;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::command::{Command, Decision, Key, Order, Place, Reply};
 pub use self::forgetting::Remains;
+pub use self::keys::{KeyPages, Lookup};
 pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
 use crate::Error;
@@ -105,6 +107,9 @@ pub struct State {
     history: forgetting::History,
     #[serde(default)]
     absences: Vec<absences::Absence>,
+    /// Datasets that exist only for these loans.
+    #[serde(default)]
+    lent: BTreeMap<DatasetId, BTreeSet<LoanId>>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -116,15 +121,18 @@ impl State {
     /// Applies the command at `index` of the log, which the leader stamped `at`.
     pub fn apply(&mut self, index: u64, at: Stamp, command: Command) -> Outcome {
         self.index = index;
-        self.now = self.now.max(at);
+        let before = self.now;
+        self.now = before.max(at);
         if command.acknowledges() && !self.takes_writes() {
             return Err(Error::Unavailable);
         }
         match command {
-            Command::Client { caller, key, order } => return self.obey(&caller, key, order),
-            Command::Bearer { token, caller, key, order } => {
+            Command::Client { caller, key, order, lookup } => {
+                return self.obey(&caller, (key, lookup), order);
+            }
+            Command::Bearer { token, caller, key, order, lookup } => {
                 self.check_token(&token)?;
-                return self.obey(&caller, key, order);
+                return self.obey(&caller, (key, lookup), order);
             }
             Command::Finish { member, fit, result } => return self.finish_fit(member, fit, result),
             Command::ExpectUpload(hash) => return Ok(Reply::Era(self.expect_upload(hash))),
@@ -148,8 +156,12 @@ impl State {
             Command::Exclude { run, member } => self.exclude(run, member),
             Command::Pardon => self.pardon(false),
             Command::HandOver { fit, from, to } => self.hand_over(fit, from, to),
-            Command::PardonOpenly => self.pardon(true),
+            Command::PardonOpenly => {
+                self.pardon(true);
+                self.await_afresh(before);
+            }
             Command::Shelve => self.shelve(),
+            Command::ShelveKeys => self.shelve_keys(),
             Command::Forget { remains, astray } => self.forget(&remains, &astray),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
@@ -157,9 +169,12 @@ impl State {
         Ok(Reply::Done)
     }
 
-    fn obey(&mut self, caller: &Caller, key: Key, order: Order) -> Outcome {
+    fn obey(&mut self, caller: &Caller, (key, lookup): (Key, Lookup), order: Order) -> Outcome {
+        if let Some(pages) = self.keys.unsearched(&caller.owner, &key, &lookup) {
+            return Ok(Reply::KeyPages(pages));
+        }
         let gist = keys::gist(&order);
-        if let Some(earlier) = self.keys.recall(&caller.owner, &key, gist).transpose() {
+        if let Some(earlier) = self.keys.recall(&caller.owner, &key, &lookup, gist).transpose() {
             if let Order::RecordDataset(upload) = &order {
                 self.drop_upload(upload.hash);
                 if matches!(earlier, Ok(keys::Subject::Dataset(id)) if self.check_dataset(caller, id).is_err())
@@ -184,6 +199,8 @@ impl State {
             Order::CreateSearch { dataset, spec, bytes, most_bytes } => {
                 self.create_search(caller, dataset, spec, (bytes, most_bytes))
             }
+            Order::LendFit { dataset, loan } => self.lend_fit(caller, dataset, loan),
+            Order::EndLoan(loan) => self.end_loan(caller, loan),
             Order::CancelFit(fit) => self.cancel_fit(caller, fit),
             Order::DeleteFit(fit) => self.delete_fit(caller, fit),
             Order::Submit { fit, submission, queue_limit, queue_bytes } => {
