@@ -7,8 +7,16 @@
 **Fix.** A client names a *loan* when it uploads or opens a fit, and ends it afterwards (`ledger/src/state/loans.rs`). A dataset goes with the last of its loans. It stays if it has ever come without one, or if a fit still names it.
 Loans are sets and not counts, so a request that is sent twice does no harm.
 
-The data of a fit is kept, as before. So is the dataset of a Python `Model` or of R's `cholla_likelihood`, with one fit for all its log-likelihoods, since nobody says when those are done with.
+**Models.** A Python `Model` and R's `cholla_likelihood` have a loan for their data, and for the one fit that holds their log-likelihoods. Once the object has been collected, the next model ends that loan.
+The collector itself sends nothing, for it may interrupt another request. A pickle uploads its data again under a loan of its own, and a copy of R's function does so when it finds the loan ended.
+Python never ends the loan of a model whose `dataset` was asked for, or which was alive at a fork. R's `cholla()` has a loan that only `cholla_delete()` ends.
 
-**Tests.** `tests/bugs/memory/one_validation_uses_up_an_analysts_quota.py`, `tests/test_loans.py`, and one each for Python and R.
+**Still open.** A fit that the cluster has optimized is kept with its data, so a loop of a thousand `fit()`, `cholla()` or scikit-learn fits is refused unless it deletes them.
+No loan can mend that. The fit's id may be in a saved file or a notebook, or be looked up in a listing later, and a client cannot tell that from a fit that is forgotten. Deleting it would lose a saved result.
+A program's last models stay too. Ending their loans at its exit was tried, and undone: a session's evaluations can be looked up after it has ended, and `tests/clients/test_failover.py` does so.
+The case is `tests/bugs/memory/a_loop_of_fits_uses_up_an_analysts_quota.py`.
+
+**Tests.** `tests/bugs/memory/one_validation_uses_up_an_analysts_quota.py`, `tests/test_loans.py`, `tests/clients/test_loans_of_models.py`, and others in `test_python.py` and R's `test-validate.R`.
 
 Cost: one more route, two orders and three fields in the format. A call takes one more write. A second `cholla loglik` of the same file has it copied and prepared again. A client that is killed, or cannot reach the cluster at its end, leaves that call's loan behind.
+The log-likelihoods of a model that is gone are no longer listed on the cluster, and a later model of its data has that copied and prepared again.

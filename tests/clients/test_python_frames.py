@@ -226,3 +226,23 @@ def test_a_trend_in_longitude_crosses_the_date_line_as_the_data_does(table, mode
     fiji = pd.DataFrame({"lon": 135 + table.x / 1e4, "lat": table.y / 1e5 - 75, "value": table.value})
     found, islands = model(fiji, "value ~ lon"), geopandas.GeoSeries.from_xy(fiji.lon, fiji.lat, crs="EPSG:4326")
     assert means(found, islands.to_crs("EPSG:32760")) == pytest.approx(means(found, fiji), abs=1e-6)
+
+
+@pytest.mark.parametrize("term", ["code.astype(str).isin(['1', '3'])", "code & 1", "np.array([0, 1, 0, 1])[code]"])
+def test_integers_stay_whole_where_a_formula_needs_that(table, model, term):
+    coded = table.assign(code=np.arange(len(table)) % 4, odd=np.arange(len(table)) % 2)
+    found = means(model(coded, f"value ~ I({term})"), coded.astype({"code": float}))
+    assert found == pytest.approx(means(model(coded, "value ~ odd"), coded), abs=1e-6)
+
+
+def test_a_fit_with_intervals_for_labels_can_be_saved(table, model, connection, tmp_path):
+    banded = table.assign(band=pd.qcut(table.x, 3))
+    fit = model(banded, "value ~ band").fit(fixed={"variance": 1, "range": 2e4, "smoothness": 0.5, "nugget": 0.2})
+    fit.save(tmp_path / "fit")
+    assert cholla.load(tmp_path / "fit", cluster=connection).predict(banded).mean == pytest.approx(fit.predict(banded).mean)
+
+
+def test_a_raster_may_have_the_axes_that_r_writes(table, model):
+    axes = {"x": table.x[:3].sort_values().to_numpy(), "y": table.y[:2].sort_values().to_numpy()}
+    raster, found = xarray.DataArray(np.zeros((2, 3)), axes, ("y", "x"), "zinc"), model(table, crs="EPSG:25832")
+    assert means(found, raster.rename(x="easting", y="northing")) == pytest.approx(means(found, raster))

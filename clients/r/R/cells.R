@@ -74,6 +74,7 @@ the_column <- function(data, name) {
 
 of_data <- function(column, name, uses) {
   is_label <- any(uses %in% LABELS)
+  column <- of_integer64(column, all(uses %in% LABELS))
   if (!is.character(column)) {
     if (is_label && is.double(column) && !is.object(column)) {
       refuse_rounded(column, name)
@@ -106,6 +107,7 @@ of_data <- function(column, name, uses) {
 }
 
 of_new_sites <- function(column, name, uses, learnt) {
+  column <- of_integer64(column, is.character(learnt) || is.factor(learnt))
   is_raw <- inherits(column, "cholla_cells")
   if (all(uses == "time") && !is.numeric(learnt)) return(if (is.character(column)) as_moments(as.vector(column), name) else column)
   has_text <- is.character(learnt) || is.factor(learnt)
@@ -149,7 +151,6 @@ has_long_serials <- function(text) any(grepl("^[+-]?[0-9]{16,}\\.?0*$", text, pe
 
 # R writes the integer 100000 as such, and the double as 1e+05.
 like <- function(column, learnt) {
-  if (inherits(column, "integer64")) column <- widened(column)
   if (!is.numeric(learnt) || is.object(column) || !is.numeric(column) && !is.logical(column)) return(column)
   is_whole <- is.integer(learnt) && all(column == round(column) & abs(column) < 2^31, na.rm = TRUE)
   `storage.mode<-`(column, if (is_whole) "integer" else "double")
@@ -177,9 +178,22 @@ worth <- function(labels) {
 whole <- function(labels) if (all(abs(worth(labels)) < 2^31, na.rm = TRUE)) as.integer(worth(labels)) else worth(labels)
 
 # A product of R's integers is NA from 2^31 on, and its row would be dropped.
-# The bits of a 64-bit integer would be taken for those of a double.
-widened <- function(column) {
-  if (inherits(column, "integer64")) as.double(column) else if (is.integer(column) && !is.object(column)) column + 0 else column
+widened <- function(column) if (is.integer(column) && !is.object(column)) column + 0 else column
+
+# R takes the bits of a 64-bit integer for those of a double, and the package bit64 may not be loaded. So they are read here.
+# Labels that a double cannot hold become text.
+of_integer64 <- function(column, is_label = FALSE) {
+  if (!inherits(column, "integer64")) return(column)
+  bytes <- writeBin(as.vector(unclass(column)), raw(), endian = "little")
+  parts <- matrix(readBin(bytes, "integer", length(bytes) / 2, size = 2, signed = FALSE, endian = "little"), 4)
+  low <- parts[1, ] + 2^16 * parts[2, ]
+  high <- parts[3, ] + 2^16 * parts[4, ] - 2^32 * (parts[4, ] >= 2^15)
+  numbers <- replace(2^32 * high + low, high == -2^31 & low == 0, NA)
+  if (!is_label || all(abs(numbers) < 2^53, na.rm = TRUE)) return(whole(numbers))
+  # 2^32 is 4294 million and 967296.
+  rest <- sign(numbers) * (967296 * high + low)
+  digits <- sprintf("%.0f%06.0f", sign(numbers) * 4294 * high + rest %/% 1e6, rest %% 1e6)
+  replace(paste0(ifelse(numbers < 0, "-", ""), sub("^[-0]+(.)", "\\1", digits)), is.na(numbers), NA)
 }
 
 is_number_gap <- function(text) is.na(text) | grepl(NUMBER_GAP, text, perl = TRUE)

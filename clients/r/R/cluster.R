@@ -1,5 +1,6 @@
 session <- new.env(parent = emptyenv())
 session$clusters <- list()
+session$loans <- new.env(parent = emptyenv())
 
 #' Choose where to compute
 #'

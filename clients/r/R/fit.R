@@ -60,7 +60,9 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     method = as_method(method), information = match.arg(information), intervals = I(as.character(intervals)),
     level = level, test = some_parameters(test, covariance), product = as_product(product)
   )
-  fit <- follow(cluster, start_fit(cluster, model, optimize), progress)
+  # Only cholla_delete() ends it.
+  loan <- new_loan()
+  fit <- follow(cluster, start_fit(cluster, model, optimize, loan), progress)
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
   model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)
@@ -71,13 +73,15 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
     information = fit[["information"]], intervals = interval_ends(fit[["intervals"]]), test = as_htest(fit[["test"]]),
     loglik = if (is.null(fit$loglik)) NA_real_ else fit$loglik, df = fit$degrees_of_freedom, reml = reml, fixed = unlist(optimize$fixed), converged = fit$converged,
-    evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster)
+    evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster),
+    loan = loan
   ))
 }
 
 #' Remove a fit from its cluster
 #'
-#' The cluster forgets the fit and every evaluation of it. The object keeps its estimates, and can still predict.
+#' The cluster forgets the fit and every evaluation of it, and its data unless something else wants that.
+#' The object keeps its estimates, and can still predict.
 #'
 #' @param object A fit from [cholla()].
 #' @param cluster The cluster that ran it, which must be given if the fit was saved in another session.
@@ -88,6 +92,7 @@ cholla_delete <- function(object, cluster = NULL) {
   if (is.null(cluster)) cluster <- session$clusters[[object$cluster]]
   if (is.null(cluster)) invalid("give the cluster that ran this fit")
   request(cluster, "DELETE", paste0("/v1/fits/", object[["id"]]))
+  if (!is.null(object[["loan"]])) end_loan(cluster, object$loan, TRUE)
   invisible(object)
 }
 

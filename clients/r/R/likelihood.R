@@ -29,7 +29,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise), centre)
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
-  series <- open_series(cluster, upload(cluster, model))
+  series <- lend_series(cluster, model)
   function(parameters, strict = FALSE, gradient = FALSE) {
     points <- as_points(parameters, covariance)
     inside <- which(strict | in_domain(points, covariance))
@@ -43,7 +43,12 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
       singular <- identical(evaluation[["error"]]$code, "not_positive_definite")
       if (singular && !strict) -Inf else stop_if_failed(evaluation)$loglik
     }
-    evaluations <- run_series(cluster, series, requests, EVALUATIONS_IN_FLIGHT)
+    run <- function() run_series(cluster, series$path, requests, EVALUATIONS_IN_FLIGHT)
+    # A copy of this function, in a file or in another process, may outlive the original and its loan.
+    evaluations <- tryCatch(run(), cholla_not_found = function(...) {
+      series <<- lend_series(cluster, model)
+      run()
+    })
     values <- replace(rep(-Inf, nrow(points)), inside, vapply(evaluations, value, 0))
     if (!gradient) return(values)
     slopes <- 0 * points

@@ -8,13 +8,14 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   formula <- stats::as.formula(formula)
   located <- locate(as_source(data), coords, geographic, crs, formula, marks)
   uses <- c(uses_of_terms(formula, located$data, "term"), uses_of_marks(marks))
-  located$data <- read_data(located$data, uses)
+  located$data <- with_spelt_integers(read_data(located$data, uses), located$data, formula)
   sites <- located$sites
   marked <- read_marks(marks, located$data)
   replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
   dated <- has_dates(marked)
   marked <- mark_matrix(marked, replicates)
   frame <- refusing(do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE)))
+  for (name in names(Filter(function(it) inherits(it, "integer64"), frame))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
   if (!nrow(frame)) invalid("no row is complete")
   response <- stats::model.response(frame)
@@ -43,6 +44,25 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     model$mean <- list(intercept = attr(terms, "intercept") == 1, covariates = I(covariates), reml = reml)
   }
   model
+}
+
+# Integers are `read` as doubles, lest they overflow. But R spells the double 100000 as 1e+05, so those whose text matters,
+# as in `substr(code, 1, 2)`, stay integers if nothing overflows by that.
+with_spelt_integers <- function(read, given, formula) {
+  variables <- Filter(is.call, as.list(attr(stats::terms(formula, data = read), "variables"))[-1])
+  for (name in intersect(unlist(lapply(variables, all.vars)), names(read))) {
+    numbers <- read[[name]]
+    if (!is.double(numbers) || !is.null(attributes(numbers)) || !is.integer(given[[name]]) && !is.character(given[[name]])) next
+    if (!is.integer(like(numbers, 0L)) || !any(grepl("e", unique(numbers), fixed = TRUE))) next
+    narrow <- `[[<-`(read, name, value = like(numbers, 0L))
+    using <- Filter(function(variable) name %in% all.vars(variable), variables)
+    evaluate <- function(data) refusing(suppressWarnings(lapply(using, eval, data, environment(formula))))
+    before <- evaluate(read)
+    after <- evaluate(narrow)
+    gaps <- function(values) sum(vapply(values, function(value) sum(is.na(value)), 0))
+    if (!all(mapply(are_equal, before, after)) && gaps(after) <= gaps(before)) read <- narrow
+  }
+  read
 }
 
 # R's own complaints about a formula and its data are refusals like any other.

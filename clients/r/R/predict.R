@@ -85,6 +85,7 @@ new_sites <- function(model, source) {
   data <- read_new_sites(data, uses_at_new_sites(model), learnt)
   for (name in setdiff(names(uses_at_new_sites(model)), names(learnt))) data[[name]] <- as_evident(data[[name]])
   terms <- stats::delete.response(model$terms)
+  if (is.null(model[["learnt"]])) check_earlier_terms(terms, data, learnt)
   frame <- refusing(frame_of_new_sites(terms, data, model[["inputs"]], model$xlevels))
   refusing(stats::.checkMFClasses(attr(terms, "dataClasses"), frame))
   design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
@@ -122,6 +123,19 @@ learnt_by_earlier_version <- function(model) {
   replicate <- model[["marks"]][["replicate"]][[2]]
   if (is.name(replicate) && is.character(model$replicates)) learnt[[as.character(replicate)]] <- model$replicates
   learnt
+}
+
+# Nor does it know the columns within its expressions. So these are tried on the new sites, and must not need a factor's codes.
+check_earlier_terms <- function(terms, data, learnt) {
+  for (variable in refusing(tied_variables(terms, data))) refuse_tied(variable)
+  for (name in setdiff(intersect(all.vars(terms), names(Filter(is.factor, data))), names(learnt))) {
+    column <- data[[name]]
+    recoded <- factor(column, c("(another level)", rev(levels(column))), exclude = if (!anyNA(levels(column))) NA)
+    evaluate <- function(rows) refusing(suppressWarnings(stats::model.frame(terms, rows, na.action = stats::na.pass)))
+    if (!all(mapply(are_equal, evaluate(data), evaluate(`[[<-`(data, name, value = recoded))))) {
+      invalid("an earlier version saved this fit without the levels of `", name, "`, whose order its formula needs; fit it again")
+    }
+  }
 }
 
 # In the model's coordinate system.

@@ -5,6 +5,28 @@ open_series <- function(cluster, dataset, loan = NULL) {
   paste0("/v1/fits/", request(cluster, "POST", on_loan("/v1/fits", loan), list(dataset = dataset))$id, "/evaluations")
 }
 
+# The `path` of a series whose loan ends some time after R has collected this environment.
+lend_series <- function(cluster, model) {
+  end_loans()
+  loan <- new_loan()
+  series <- new.env(parent = emptyenv())
+  session$loans[[loan]] <- list(cluster = cluster, process = Sys.getpid(), is_due = FALSE)
+  # A finalizer may interrupt another request, so it makes none.
+  reg.finalizer(series, function(...) if (!is.null(session$loans[[loan]])) session$loans[[loan]]$is_due <- TRUE)
+  series$path <- open_series(cluster, upload(cluster, model, loan), loan)
+  series
+}
+
+end_loans <- function() {
+  deadline <- Sys.time() + FIRST_ANSWER_SECONDS
+  for (name in names(session$loans)) {
+    loan <- session$loans[[name]]
+    if (loan$process != Sys.getpid() || !loan$is_due || Sys.time() > deadline) next
+    rm(list = name, envir = session$loans)
+    if (!has_stopped(loan$cluster)) end_loan(loan$cluster, name, TRUE)
+  }
+}
+
 # Keeps up to `window` requests in flight, and returns their final evaluations in the order given.
 run_series <- function(cluster, series, requests, window, progress = FALSE) {
   evaluations <- vector("list", length(requests))

@@ -169,11 +169,21 @@ cholla_write <- function(prediction, path) {
       need("ncdf4")
       layers <- terra::sds(lapply(names(raster), function(name) raster[[name]]))
       names(layers) <- gsub("/", "-", names(raster), fixed = TRUE)
-      terra::writeCDF(layers, path, prec = "double", overwrite = TRUE)
+      if (nzchar(terra::crs(raster))) terra::writeCDF(layers, path, prec = "double", overwrite = TRUE) else write_plain_netcdf(raster, names(layers), path)
     },
     invalid(path, " must end in .tif or .nc")
   )
   invisible(raster)
+}
+
+# For a raster with no coordinate system, whose axes terra would call longitude and latitude if their numbers are small.
+write_plain_netcdf <- function(raster, names, path) {
+  axes <- list(ncdf4::ncdim_def("x", "", terra::xFromCol(raster, seq_len(ncol(raster)))), ncdf4::ncdim_def("y", "", terra::yFromRow(raster, seq_len(nrow(raster)))))
+  variables <- lapply(names, ncdf4::ncvar_def, units = "", dim = axes, missval = NaN, prec = "double")
+  file <- ncdf4::nc_create(path, variables, force_v4 = TRUE)
+  on.exit(ncdf4::nc_close(file))
+  for (axis in c("x", "y")) ncdf4::ncatt_put(file, axis, "axis", toupper(axis))
+  for (layer in seq_along(names)) ncdf4::ncvar_put(file, variables[[layer]], c(terra::values(raster[[layer]])))
 }
 
 ending <- function(path) tolower(tools::file_ext(path))

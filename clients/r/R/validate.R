@@ -75,6 +75,7 @@ deal_folds <- function(sites, folds, groups, blocks) {
   if (is.null(groups) && is.null(folds)) return(NULL)
   if (is.null(groups)) groups <- seq_len(nrow(sites))
   if (length(groups) != nrow(sites)) invalid("`groups` must have a label for each of the ", nrow(sites), " rows that were fitted")
+  groups <- of_integer64(groups, TRUE)
   units <- match(groups, unique(groups))
   count <- min(if (is.null(folds)) USUAL_FOLDS else folds, max(units))
   if (count < 2) invalid("all rows would be held out together; use more folds, or smaller blocks")
@@ -119,7 +120,7 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL) {
   errors <- as.matrix(table[grep("^draw[0-9]+$", names(table))]) - table$mean
   if (!ncol(errors)) invalid("a region's standard error needs joint draws; predict with `nsim = 200`")
   regions <- of_data(by_site(regions, prediction), "regions", "factor")
-  weights <- by_site(weights, prediction)
+  weights <- of_integer64(by_site(weights, prediction))
   if (length(regions) != nrow(table) || !length(weights) %in% c(1, nrow(table))) invalid("give a region and a weight for each site")
   weights <- rep_len(weights, nrow(table))
   inside <- !is.na(regions)

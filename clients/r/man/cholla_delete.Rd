@@ -15,5 +15,6 @@ cholla_delete(object, cluster = NULL)
 \code{object}, invisibly.
 }
 \description{
-The cluster forgets the fit and every evaluation of it. The object keeps its estimates, and can still predict.
+The cluster forgets the fit and every evaluation of it, and its data unless something else wants that.
+The object keeps its estimates, and can still predict.
 }

@@ -171,7 +171,11 @@ class Cluster:
             yield name
             seconds = FIRST_ANSWER_SECONDS
         finally:
-            self._ask_once("DELETE", f"/v1/loans/{name}", seconds)
+            self.end_loan(name, seconds)
+
+    def end_loan(self, name: str, seconds: float = FIRST_ANSWER_SECONDS) -> None:
+        """Asks once, as nothing is lost if a loan goes on."""
+        self._ask_once("DELETE", f"/v1/loans/{name}", seconds)
 
     def download(self, dataset: str) -> bytes:
         """A dataset's file. It comes in pieces, so a node that fails costs only one of them."""

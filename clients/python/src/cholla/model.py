@@ -55,6 +55,8 @@ class Spec:
 class Model:
     """Values at sites, as a linear mean plus a Gaussian field plus noise. Making one uploads the data.
 
+    The cluster keeps that while the model is in use, or has a fit. Otherwise making a later model removes it.
+
     Args:
         data: A pandas, Polars or Arrow table, a mapping of columns, a GeoDataFrame of points or an xarray raster. Or
             the path of a CSV, Parquet, GeoPackage, GeoTIFF or NetCDF file.
@@ -155,7 +157,8 @@ class Model:
 
     @property
     def dataset(self) -> str:
-        """The data's id on that cluster."""
+        """The data's id on that cluster. Once its id has been asked for, the data stays there until it is deleted."""
+        self._placement.keep()
         return self._placement.dataset
 
     @property
@@ -167,7 +170,8 @@ class Model:
     def _resolve_centre(self) -> None:
         """Asks the cluster, once: when the model is made, or first used if an earlier version saved it."""
         if self._spec.centre is None and self.geographic and "anisotropic" in self.covariance.name:
-            self._spec = replace(self._spec, **self.cluster.request("GET", f"/v1/datasets/{self.dataset}/centre"))
+            path = f"/v1/datasets/{self._placement.dataset}/centre"
+            self._spec = replace(self._spec, **self.cluster.request("GET", path))
 
     @property
     def _marks(self) -> dict[str, Any]:
@@ -328,7 +332,8 @@ class Model:
             "method": self.method,
             "product": self.product,
         }
-        return str(self.cluster.request("POST", "/v1/fits", {"dataset": self.dataset, "optimize": optimize})["id"])
+        body = {"dataset": self._placement.dataset, "optimize": optimize}
+        return str(self.cluster.request("POST", "/v1/fits", body)["id"])
 
     def wait(self, fit: str, *, progress: bool | None = None) -> Fit:
         """Follows a fit that `submit` started for this model, perhaps in another session."""
@@ -352,7 +357,8 @@ class Model:
         found = json["state"], json["dataset"], json.get("covariance", "matern"), json.get("mean")
         # A fit from an earlier version has no centre of its own.
         is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
-        if found != ("done", self.dataset, self.covariance.name, self._mean.get("mean")) or not is_centred_alike:
+        expected = "done", self._placement.dataset, self.covariance.name, self._mean.get("mean")
+        if found != expected or not is_centred_alike:
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
         result = Fit(self, json, self.cluster.identity)
         for warning in result.warnings:

@@ -1,25 +1,33 @@
 """Where a model's data is. A model that was saved or pickled finds itself a cluster when it first needs one."""
 
+import os
+import sys
+import time
 import uuid
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
-from weakref import WeakValueDictionary
+from weakref import WeakValueDictionary, ref
 
-from .cluster import Cluster, default_cluster
+from .cluster import FIRST_ANSWER_SECONDS, Cluster, default_cluster
 from .series import Series
 
 
 @dataclass(eq=False)
 class Placement:
-    """A dataset on a cluster."""
+    """A dataset on a cluster. Its `loan` ends some time after the last model has let go of it."""
 
     cluster: Cluster
     dataset: str
+    loan: str | None = None
 
     @cached_property
     def series(self) -> Series:
-        return Series(self.cluster, self.dataset)
+        return Series(self.cluster, self.dataset, self.loan)
+
+    def keep(self) -> None:
+        """Never ends the loan."""
+        _loans.pop(self.loan or "", None)
 
 
 @dataclass(frozen=True)
@@ -45,10 +53,27 @@ class Ticket:
         return placement
 
     def place(self, cluster: Cluster, csv: bytes) -> Placement:
-        placement = _placements[self.key] = Placement(cluster, cluster.upload(csv))
+        _end_loans()
+        loan = uuid.uuid4().hex
+        placement = Placement(cluster, cluster.upload(csv, loan), loan)
+        _loans[loan], _placements[self.key] = (cluster, ref(placement)), placement
         return placement
+
+
+def _end_loans() -> None:
+    """Of the placements that are gone. The garbage collector cannot do this, as it may interrupt another request."""
+    deadline = time.monotonic() + FIRST_ANSWER_SECONDS
+    for loan, (cluster, placement) in _loans.copy().items():
+        is_due = placement() is None and time.monotonic() < deadline
+        if is_due and _loans.pop(loan, None) is not None and not cluster.stopped:
+            cluster.end_loan(loan)
 
 
 _placements: "WeakValueDictionary[str, Placement]" = WeakValueDictionary()
 # Keeps a worker's placement alive between its tasks.
 _latest: Placement | None = None
+# The loans that this process is to end.
+_loans: "dict[str, tuple[Cluster, ref[Placement]]]" = {}
+if sys.platform != "win32":
+    # After a fork, neither process knows when the other is done with a model.
+    os.register_at_fork(before=_loans.clear)

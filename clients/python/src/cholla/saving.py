@@ -34,7 +34,12 @@ def save(fit: Fit, path: str | PathLike[str]) -> None:
         for name, column in data.frame.items()
         if not is_numeric_dtype(column) and is_numeric_dtype(levels := _levels(column))
     ]
-    members = {"data.parquet": data.frame.rename(columns=str).to_parquet(index=False)}
+    frame = data.frame.rename(columns=str)
+    # Nor can it hold the intervals of `pandas.cut`. Their text matches those of new sites just as well.
+    for name, column in frame.select_dtypes("category").items():
+        if isinstance(column.cat.categories, pd.IntervalIndex):
+            frame[name] = column.cat.rename_categories(str)
+    members = {"data.parquet": frame.to_parquet(index=False)}
     members["sites.parquet"] = _with_index(data.sites.rename(columns=str))
     members["fit.json"] = json.dumps(described, indent=1).encode()
     with zipfile.ZipFile(path, "w") as archive:

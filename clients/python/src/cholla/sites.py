@@ -10,7 +10,7 @@ import pandas as pd
 from . import extras
 from .cells import Use, of_data
 from .errors import InvalidInput
-from .sources import WGS84, Source
+from .sources import DEGREES, WGS84, Source
 from .table import require
 
 GEOGRAPHIC = ("lon", "lat")
@@ -92,7 +92,7 @@ class Axes:
         if source.sites is None or source.crs is not None or self.geographic:
             return source
         names = tuple(source.sites.columns)
-        return source if names in (EUCLIDEAN[:2], self.names[:2]) else replace(source, crs=WGS84)
+        return source if names[0] not in DEGREES or names == self.names[:2] else replace(source, crs=WGS84)
 
     def locate(self, source: Source) -> pd.DataFrame:
         """The sites of new data, in the model's coordinate system."""

@@ -17,7 +17,7 @@ from .errors import InvalidInput
 Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
 """A pandas, Polars or Arrow table, a mapping of columns, a GeoDataFrame of points, an xarray raster, or a file's path."""
 
-RASTER_AXES = [("lon", "lat"), ("longitude", "latitude"), ("x", "y")]
+RASTER_AXES = [("lon", "lat"), ("longitude", "latitude"), ("x", "y"), ("easting", "northing")]
 DEGREES = ("lon", "lat", "longitude", "latitude")
 WGS84 = "EPSG:4326"
 # What NetCDF leaves in a cell that was never written, by its type.

@@ -155,16 +155,34 @@ def _place(name: str, text: str) -> int:
     return found.start() if found else len(text)
 
 
+def _needed_whole(side: Any) -> set[str]:
+    """The names that expressions only spell, index with or take bits of. `7.0` will not do there, and nothing wraps round."""
+    trees = [_parsed(it.expr) for term in side for it in term.factors if it.eval_method.value == "python"]
+    nodes, whole = [node for tree in trees for node in ast.walk(tree)], set[ast.AST]()
+    for node in nodes:
+        match node:
+            case ast.Call(ast.Attribute(spelt, "astype" | "map" | "apply"), [ast.Name("str") | ast.Constant("str" | "string")]):
+                whole.add(spelt)
+            case ast.Subscript(_, index):
+                whole.add(index)
+            case ast.BinOp(left, ast.BitAnd() | ast.BitOr() | ast.RShift(), right):
+                whole |= {left, right}
+    names = [node for node in nodes if isinstance(node, ast.Name)]
+    quoted = {name for node in nodes if _callee(node) == "Q" for name, _ in _names(node, Use.OPERAND)}
+    return {node.id for node in names} - {node.id for node in names if node not in whole} - quoted
+
+
 def _widened(frame: pd.DataFrame, side: Any, *, names_levels: bool = False) -> pd.DataFrame:
     """Numbers as doubles, since integers wrap round and narrow types lose digits. Whole labels stay whole, unless they are
     also computed with; then only to name the levels, or to keep all their digits."""
-    labels = {name for name, use in _uses(side) if use in LABELS}
+    whole = _needed_whole(side)
+    labels = {name for name, use in _uses(side) if use in LABELS} | whole
     operands = {name for name, use in _uses(side) if use is Use.OPERAND}
     # The levels of `C(height // 100)` are named as whole numbers too.
     factors = [factor for term in side for factor in term.factors]
     calls = " ".join(factor.expr for factor in factors if factor.expr.startswith("C("))
     others = " ".join(factor.expr for factor in factors if not factor.expr.startswith("C("))
-    computed = {name for name in operands if _place(name, others) < len(others)}
+    computed = {name for name in operands if _place(name, others) < len(others)} - whole
 
     def widest(name: Any, column: "pd.Series[Any]") -> Any:
         if pd.api.types.is_bool_dtype(column) and column.dtype != "category":

@@ -196,3 +196,49 @@ test_that("a trend in longitude crosses the date line as the data does", {
   points <- sf::st_transform(sf::st_as_sf(quakes[1:50, ], coords = c("long", "lat"), crs = 4326), 32760)
   expect_equal(predict(fit, points)$mean, predict(fit)$mean, tolerance = 1e-6)
 })
+
+test_that("an integer is spelt as one", {
+  right <- fitted_to(value ~ chosen, transform(own, chosen = cover != 21))
+  utils::write.csv(own, path <- tempfile(fileext = ".csv"), row.names = FALSE)
+  for (data in list(own, path)) {
+    fit <- fitted_to(value ~ I(substr(cover, 1, 2) %in% c("10", "11")), data)
+    expect_equal(predict(fit, transform(own, cover = cover + 0))$mean, predict(right)$mean, tolerance = 1e-6)
+  }
+})
+
+test_that("64-bit integers are read without the package that made them", {
+  as_64 <- function(low, high) structure(readBin(writeBin(as.integer(rbind(low, high)), raw()), "double", length(low)), class = "integer64")
+  expect_equal(
+    of_integer64(as_64(c(1, -1, 0, 0, -1, 1, 0), c(2^21, -1, 0, NA, 2^31 - 1, NA, -1)), TRUE),
+    c("9007199254740993", "-1", "0", NA, "9223372036854775807", "-9223372036854775807", "-4294967296")
+  )
+  long <- own
+  long$cover <- outside <- as_64(own$cover, 0)
+  long$serial <- as_64(match(own$cover, c(11, 21, 100000)), 2^22)
+  expect_equal(predict(fitted_to(value ~ cover, long), long)$mean, predict(fitted_to(value ~ cover))$mean, tolerance = 1e-6)
+  map <- predict(fitted_to(value ~ factor(serial), long), long, nsim = 2)
+  expect_equal(map$mean, predict(fitted_to(value ~ factor(cover)))$mean, tolerance = 1e-6)
+  expect_equal(cholla_regions(map, own$soil, long$cover), cholla_regions(map, own$soil, own$cover))
+  expect_equal(max(deal_folds(own, NULL, as_64(-own$cover, -1), NULL)), 3)
+  refused(fitted_to(value ~ offset(outside)), "64-bit")
+})
+
+test_that("a map with no coordinate system is not written as if in degrees", {
+  fit <- fitted_to(value ~ 1, survey[1:50, ])
+  map <- predict(fit, cholla_grid(fit, c(4, 3))[-2, ])
+  cholla_write(map, path <- tempfile(fileext = ".nc"))
+  expect_equal(terra::crs(cholla_read(path)), "")
+  for (read in c(cholla_read, terra::rast)) expect_equal(terra::values(read(path)), terra::values(cholla_raster(map)))
+})
+
+test_that("a fit of an earlier version refuses what it cannot work out again", {
+  earlier <- function(formula) {
+    fit <- fitted_to(formula)
+    fit$spatial[c("learnt", "inputs", "constants", "tied")] <- NULL
+    fit
+  }
+  refused(predict(earlier(value ~ as.integer(soil)), droplevels(own[2:3, ])), "fit it again")
+  refused(predict(earlier(value ~ I(height > median(height))), own[1:9, ]), "other rows")
+  fit <- earlier(value ~ relevel(soil, "loam") + poly(height, 2))
+  expect_equal(predict(fit, own[1:9, ])$mean, predict(fit)$mean[1:9], tolerance = 1e-6)
+})

@@ -1,0 +1,64 @@
+"""A Python model takes its data off the cluster when it is gone, unless anyone could still want that."""
+
+import gc
+import pickle
+import sys
+
+import cholla
+import numpy as np
+import pytest
+
+POINT = {"variance": 1, "range": 0.2, "smoothness": 0.5, "nugget": 0.1}
+
+
+@pytest.fixture
+def own():
+    with cholla.Cluster.local(threads=1) as cluster:
+        yield cluster
+
+
+def make(cluster, seed):
+    rng = np.random.default_rng(seed)
+    return cholla.Model.from_arrays(rng.random((20, 2)), rng.normal(size=20), cluster=cluster)
+
+
+def listed(cluster, kind):
+    return [it["id"] for it in cluster.request("GET", f"/v1/{kind}")[kind]]
+
+
+def test_a_loop_of_models_stays_within_a_small_quota(own):
+    own.request("POST", "/v1/quotas", {"datasets": 3, "fits": 3})
+    with cholla.Cluster(own.urls, own.request("POST", "/v1/tokens", {"name": "ann"})["token"]) as analyst:
+        for seed in range(8):
+            model = make(analyst, seed)
+            model.loglik(POINT)
+            model.fit(fixed=POINT).delete()
+
+
+def test_what_can_be_come_back_to_stays(own):
+    twin, named, submitted = make(own, 0), make(own, 1).dataset, make(own, 2).submit(fixed=POINT)
+    fit, pickled = pickle.dumps(make(own, 3).fit(fixed=POINT)), pickle.dumps(make(own, 4))
+    right = [make(own, seed).loglik(POINT) for seed in (0, 4)]
+    gc.collect()
+    make(own, 0)
+    assert len(listed(own, "datasets")) == 4 and named in listed(own, "datasets")
+    assert [twin.loglik(POINT), pickle.loads(pickled).loglik(POINT)] == pytest.approx(right)
+    assert make(own, 2).wait(submitted).converged and len(pickle.loads(fit).history())
+
+
+def test_a_forked_worker_keeps_the_model_that_its_parent_has_dropped(own, run):
+    program = """if True:
+        import cholla, os
+        make = lambda last: cholla.Model.from_arrays([[0, 0], [0, 1], [1, 0]], [1, 2, last], intercept=False)
+        model, (waits, tells) = make(4), os.pipe()
+        if not os.fork():
+            os.close(tells)
+            os.read(waits, 1)
+            model.loglik([1, 1, 1, 1])
+        else:
+            del model
+            make(5)
+            os.close(tells)
+            assert os.wait()[1] == 0
+    """
+    run(sys.executable, "-c", program, PYTHONPATH="clients/python/src", CHOLLA_SERVER=own.urls[0], CHOLLA_TOKEN=own._token)
