@@ -268,7 +268,7 @@ def test_the_cluster_names_the_parameters(survey, connection):
 
 def test_scipy_climbs_by_the_gradient_to_the_fits_maximum(survey, connection):
     model = cholla.Model(survey, covariates=["height", "slope"], cluster=connection)
-    fit = model.fit(intervals=["range"], test={"smoothness": 2.5})
+    fit = model.fit(intervals=["range", "nugget"], test={"smoothness": 2.5})
 
     def in_logs(x):
         value, gradient = model.negative_loglik_and_gradient(np.exp(x))
@@ -279,7 +279,11 @@ def test_scipy_climbs_by_the_gradient_to_the_fits_maximum(survey, connection):
     information = model.evaluate(fit.parameters, gradient=True).information
     assert np.sqrt(np.linalg.inv(information).diagonal()) == pytest.approx(fit.uncertainty.standard_errors, rel=0.2)
 
-    for end in fit.intervals.loc["range", ["lower", "upper"]]:
-        assert 2 * (fit.loglik - model.fit(fixed={"range": end}).loglik) == pytest.approx(3.841, abs=0.05)
+    for name, side in [("range", "lower"), ("nugget", "lower"), ("nugget", "upper")]:
+        assert 2 * (fit.loglik - model.fit(fixed={name: fit.intervals.loc[name, side]}).loglik) == pytest.approx(3.841, abs=0.05)
+    # The intercept absorbs a field of long range. The restricted likelihood hardly falls there, so the upper end is far out, if anywhere.
+    restricted = cholla.Model(survey, covariates=["height", "slope"], reml=True, cluster=connection)
+    peak, far = (restricted.evaluate(it.parameters).loglik for it in (fit, model.fit(fixed={"range": 100})))
+    assert 2 * (peak - far) < 3.841 and not fit.intervals.loc["range", "upper"] < 100
     assert fit.test.loglik == pytest.approx(model.fit(fixed=fit.test.hypothesis).loglik, abs=0.01)
     assert all(words in fit.summary() for words in ("expected information", "Profile likelihood", "p_value"))

@@ -45,6 +45,8 @@ pub struct End {
     pub floor: f64,
     /// How far that has sunk for the [bias](super::Scale::bias) against this end.
     sunk: f64,
+    /// Whether the last point has lowered it much. The end is then further on, however short the step to the new floor is.
+    is_sinking: bool,
     peak: Arc<Value>,
     /// Whether it has yet to evaluate the model that it starts from.
     is_led: bool,
@@ -112,6 +114,7 @@ impl End {
             side,
             floor,
             sunk: 0.0,
+            is_sinking: false,
             peak: Arc::new(peak.value.clone()),
             is_led: false,
             estimate,
@@ -180,7 +183,7 @@ impl End {
 
     /// Takes the outcome of what it wanted to try.
     pub fn tell(&mut self, outcome: Result<Value, Error>) {
-        self.evaluations += 1;
+        (self.evaluations, self.is_sinking) = (self.evaluations + 1, false);
         if let Some(near) = outcome.as_ref().ok().filter(|it| (it.loglik - self.floor).abs() < NEAR_FLOOR) {
             self.allow_for_bias(near);
         }
@@ -221,6 +224,7 @@ impl End {
             (top - self.floor - self.sunk, bias / (2.0 * (top - near.loglik)).max(1.0).sqrt());
         let further = (slope * (slope + (slope * slope + 2.0 * drop).sqrt()) - self.sunk).max(0.0);
         (self.floor, self.sunk) = (self.floor - further, self.sunk + further);
+        self.is_sinking = further > LAST_STEP;
     }
 
     /// The direction in which the parameter moves fastest towards this end.
@@ -259,7 +263,7 @@ impl End {
             polar.iter().for_each(|&axis| room[axis] = (0.0, 0.0));
             whole = furthest(model, &outward, needed, &room).0;
         }
-        let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP;
+        let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP && !self.is_sinking;
         if is_on_floor && model.squared_length(&whole) < LAST_STEP && self.evaluations > 0 {
             return State::Found(self.value_in(&space.model(&moved(x, &whole, 1.0))));
         }

@@ -41,9 +41,9 @@ const MOST_REVIVALS: u32 = 4;
 const SAME_PEAK: (f64, f64) = (2.0, 2.0);
 /// So many steps in a row that gain nothing mean that the model is no guide.
 const MOST_SETBACKS: usize = 7;
-/// After as many that together gain less than the tolerance, a promise of fewer tolerances than this is empty. Along a
+/// After so many steps that together gain less than the tolerance, a promise of so many tolerances is empty. Along a
 /// direction that the data hardly show, the true curvature can be many times Fisher's.
-const EMPTY_PROMISE: f64 = 10.0;
+const EMPTY_PROMISES: [(usize, f64); 2] = [(MOST_SETBACKS, 10.0), (20, 25.0)];
 /// A step that is expected to gain less than these many tolerances may be the last, and is evaluated without a gradient:
 /// with no [`Correction`], and with one. A curvature that is off by 45% or by 20% then leaves one tolerance.
 const LAST_GAIN: (f64, f64) = (5.0, 25.0);
@@ -267,11 +267,10 @@ impl Climb {
 
     /// Ends a climb that has long failed to gain the little that its model promises.
     fn unless_in_vain(&mut self, next: Next) -> Next {
-        let is_stalled =
-            self.evaluations >= self.last_rise.0 + MOST_SETBACKS && !matches!(next, Next::Peak(_));
-        let Some(best) = self.best.clone().filter(|_| is_stalled) else { return next };
+        let empty = EMPTY_PROMISES.iter().rfind(|(steps, _)| self.evaluations >= self.last_rise.0 + steps);
+        let (Some(&(_, empty)), Some(best)) = (empty, self.best.clone()) else { return next };
         let promise = best.local.gain(&best.local.best_step(&self.space.room(&best.x, RADIUS.0)));
-        if promise >= EMPTY_PROMISE * self.tolerance {
+        if matches!(next, Next::Peak(_)) || promise >= empty * self.tolerance {
             return next;
         }
         (self.last_step, self.last_rise.0) = (None, self.evaluations);
