@@ -12,6 +12,9 @@ Isotropy is now judged by [the test of `ratio=1`](bug-chance-anisotropy.md) itse
 The lower end of an anisotropic fit's range is often at isotropy, where that range has a sharp tip. The search crossed the tip until its evaluations ran out, and the end was "not found".
 It now ends once it crosses back and forth within 1% of isotropy (`test_the_lower_end_of_a_range_is_found_at_isotropy`).
 
+With a nugget near zero, the smoothness's interval missed in 9 to 12% of datasets on a grid of 100 sites. Its lower end often drives the nugget to zero. A test counts a degree of freedom for that,
+and now the end does too (`test_an_interval_of_the_smoothness_counts_that_degree_too`).
+
 **Tests.** `a_profile_interval_stops_short` and `the_ratios_interval_admits_rejected_isotropy` in `tests/bugs/fits`.
 
 Cost: speed. Up to three surveys for each end at those sizes, and an isotropic fit for the intervals of an anisotropic one.

@@ -75,6 +75,12 @@ def test_a_nugget_that_the_hypothesis_drives_to_zero_is_a_degree_of_freedom(tmp_
     assert test["conservative"] and test["p_value"] == pytest.approx(stats.chi2.sf(test["statistic"], 2))
 
 
+def test_an_interval_of_the_smoothness_counts_that_degree_too(tmp_path):
+    fit = printed("fit", data := draw(tmp_path)[0], "--no-intercept", "--intervals", "smoothness")
+    test = printed("fit", data, "--no-intercept", "--test", f"smoothness={fit['intervals'][0]['lower']}")["test"]
+    assert test["degrees_of_freedom"] == 2 and test["p_value"] == pytest.approx(0.05, abs=0.003)
+
+
 def test_a_bound_is_shown_as_one(tmp_path):
     shown = cholla("fit", draw(tmp_path, "xyz")[0], *ANISOTROPIC, "--test", "ratio=1").stdout
     assert "p <= " in shown and "conservative" in shown

@@ -47,6 +47,8 @@ pub struct End {
     sunk: f64,
     /// Whether the last point has lowered it much. The end is then further on, however short the step to the new floor is.
     is_sinking: bool,
+    /// How much lower it is once a shape has driven the nugget on to its bound. A test counts a degree of freedom for that.
+    for_lost_nugget: f64,
     peak: Arc<Value>,
     /// Whether it has yet to evaluate the model that it starts from.
     is_led: bool,
@@ -89,15 +91,18 @@ impl End {
     /// reached at any range and shape.
     pub fn all(options: &Optimize, space: &Space, peak: &Point, doubtful: &[Doubtful]) -> Vec<Self> {
         let level = options.level.unwrap_or(DEFAULT_LEVEL);
-        let drop =
-            if doubtful.is_empty() { chi_squared::quantile(level) / 2.0 } else { -libm::log1p(-level) };
+        let for_two = -libm::log1p(-level);
+        let drop = if doubtful.is_empty() { chi_squared::quantile(level) / 2.0 } else { for_two };
+        let has_nugget = space.axis("nugget").is_some_and(|axis| space.bound(&peak.x, axis).is_none());
         let end = |axis: usize, side: f64| {
             let end = Self::new(space, peak, axis, side, drop);
             let is_open = doubtful.iter().filter(|field| field.worth < drop).any(|field| {
                 space.parameters()[axis] == field.variance && side < 0.0
                     || describing(&space.guess, field.variance).any(|name| name == end.name())
             });
-            Self { state: if is_open { State::Open } else { end.state }, ..end }
+            let is_shape = matches!(space.guess.role(space.parameters()[axis]), Role::Shape(_));
+            let for_lost_nugget = if is_shape && has_nugget { for_two - drop } else { 0.0 };
+            Self { state: if is_open { State::Open } else { end.state }, for_lost_nugget, ..end }
         };
         let both_ends = |axis| [-1.0, 1.0].map(|side| end(axis, side));
         options.intervals.iter().filter_map(|name| space.axis(name)).flat_map(both_ends).collect()
@@ -115,6 +120,7 @@ impl End {
             floor,
             sunk: 0.0,
             is_sinking: false,
+            for_lost_nugget: 0.0,
             peak: Arc::new(peak.value.clone()),
             is_led: false,
             estimate,
@@ -186,6 +192,10 @@ impl End {
         (self.evaluations, self.is_sinking) = (self.evaluations + 1, false);
         if let Some(near) = outcome.as_ref().ok().filter(|it| (it.loglik - self.floor).abs() < NEAR_FLOOR) {
             self.allow_for_bias(near);
+            let x = self.space.coordinates(&near.model);
+            if self.space.axis("nugget").is_some_and(|axis| self.space.bound(&x, axis).is_some()) {
+                self.floor -= std::mem::take(&mut self.for_lost_nugget);
+            }
         }
         if let Some(reached) = outcome.as_ref().ok().filter(|it| it.loglik >= self.floor) {
             if self.is_beyond(&reached.model, self.value_in(&self.inside)) {
