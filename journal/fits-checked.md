@@ -1,0 +1,56 @@
+# Fits, tests and intervals on other designs
+
+The [fixes of the search](bug-lesser-peaks.md) were checked on designs that their author had not seen, which are in `bench/inference.py`. The program was mended while the runs went on,
+so most of them are of a build between the first fix and the last.
+
+## Peaks
+
+Each fit is held against the truth and its own shuffled rows. Below 2,000 sites it is also held against a dense grid (unless it is `spacetime`) and a dense optimizer from its estimate; below 400, from the truth too.
+The designs have seven layouts; weak, strong, nested, anisotropic and `spacetime` fields; trends; any units; ML and REML; known noise; and replicates.
+
+| Seed | Sites | Fits | Converged, and over 0.1 too low | Not converged | Changed by shuffling |
+|---|---|---|---|---|---|
+| 7001, without replicates | 100 to 280 | 105 | 0 | 0 | 0 |
+| 7006 | 100 to 220 | 900 | 2 | 2 | 0 |
+| 7007 | 330 to 1,500 | 300 | 0 | 4 | 1 |
+| 7009 | 6,100 to 6,600 | 10 | 0 | 0 | 0 |
+
+Of the two that were too low, 7006:466 is mended, and 7006:517 is [still open](bug-lesser-peaks.md). Case 7006:592 [now converges](bug-empty-promise.md). The other five that did not converge are REML fits of a strong
+trend that is not in the mean. Their likelihood rises towards an endless range, until double precision cannot vouch for it, and they say so. In 7007:131 only the shuffled rows ended like that, 0.26 lower.
+
+## Tests and intervals
+
+The percentage of true hypotheses that were rejected at the 5% level, and of 95% intervals that missed. A missing end counts as unbounded. There are 100 to 128 sites, and every fit converged.
+
+| Design | Seed | Datasets | Test | Interval |
+|---|---|---|---|---|
+| `faint` | 7005 | 400 | variance 1.2 | range 0.5 |
+| `weak` | 7005 | 400 | variance 1.0 | range 0 |
+| `trend` | 7005; 7010 | 400; 313 | variance 0.8; 4.5 | range 1.2; 3.5 |
+| `long` | 7005 | 400 | range 5.8 | variance 4.8 |
+| `angle` | 7005 | 400 | angle 4.8 | ratio 3.8, angle 4.5 |
+| `tiny-nugget` | 7008; 7010 | 400; 400 | nugget 3.2; 2.8 | smoothness 7.8; 5.8, and about 10 [before its fix](bug-short-intervals.md) |
+| `no-nugget` | 7008 | 400 | nugget 4.0 | nugget 1.5 |
+| `smooth` | 7008 | 400 | smoothness 3.2 | smoothness 1.8 |
+| `rough` | 7008 | 383 | smoothness 5.0 | nugget 4.4 |
+| `pair` | 7008 | 400 | range and smoothness 3.2 | |
+| `isotropy`; `isotropy-grid` | 7010; 7008 | 279; 389 | ratio 1.8; 5.9 | |
+| `no-field`; `one-field` | 7008 | 400; 381 | variance 1.8; variance2 0 | |
+| `time` | 7010 | 298 | time_range 2.7 | time_range 2.7 |
+
+A false smoothness (at 200 sites) and a false nugget were rejected in 100% and 99.7% of 375 datasets each. These runs and dense simulations led to the fixes for [an absorbing mean](bug-absorbed-field.md),
+[doubtful fields](bug-doubtful-fields.md) and [R's inference](bug-r-covariance-inference.md). R's rule for tests of the mean was only simulated, in NumPy: in 35 designs of 1,000 datasets it rejected at most 7.6%.
+
+## The search among combinations
+
+No warning excused a fit. Cases 331188277:95 and 918273:527 are right. Seed 60106001 found nothing in 240 cases, which took 40 minutes on a crowded machine. Of cases that ask for a test, seed 60106002 had 120 and seed 60106003 had 400.
+Two of those fits [did not converge](bug-empty-promise.md), and now do. In two more the check itself was wrong: it took the nugget's floor for a share of one field's variance, and not of the sill.
+
+## The driver
+
+A fit with a test and an interval had the same bits when its driver was killed in the survey, and after 1, 7 and 14 of its 19 evaluations. A fit that the last release had begun ended with the bits of a fresh one.
+Under six long surveys a node answered within 15 ms, and served another analyst's fit in 2 s. They stopped within 3 s of being cancelled, but [took too much memory](bug-threads-in-huge-pages.md).
+
+## Not run
+
+A full hour of the search among combinations. The designs `plain`, `weak-nugget`, `ratio`, `larger` and `false-isotropy`, beyond a few dozen datasets or at all. The size of any test by the program above 200 sites, or through R.
