@@ -45,6 +45,10 @@ pub struct End {
     pub floor: f64,
     /// How far that has sunk for the [bias](super::Scale::bias) against this end.
     sunk: f64,
+    /// Whether the last point has lowered it much. The end is then further on, however short the step to the new floor is.
+    is_sinking: bool,
+    /// How much lower it is once a shape has driven the nugget on to its bound. A test counts a degree of freedom for that.
+    for_lost_nugget: f64,
     peak: Arc<Value>,
     /// Whether it has yet to evaluate the model that it starts from.
     is_led: bool,
@@ -87,15 +91,18 @@ impl End {
     /// reached at any range and shape.
     pub fn all(options: &Optimize, space: &Space, peak: &Point, doubtful: &[Doubtful]) -> Vec<Self> {
         let level = options.level.unwrap_or(DEFAULT_LEVEL);
-        let drop =
-            if doubtful.is_empty() { chi_squared::quantile(level) / 2.0 } else { -libm::log1p(-level) };
+        let for_two = -libm::log1p(-level);
+        let drop = if doubtful.is_empty() { chi_squared::quantile(level) / 2.0 } else { for_two };
+        let has_nugget = space.axis("nugget").is_some_and(|axis| space.bound(&peak.x, axis).is_none());
         let end = |axis: usize, side: f64| {
             let end = Self::new(space, peak, axis, side, drop);
             let is_open = doubtful.iter().filter(|field| field.worth < drop).any(|field| {
                 space.parameters()[axis] == field.variance && side < 0.0
                     || describing(&space.guess, field.variance).any(|name| name == end.name())
             });
-            Self { state: if is_open { State::Open } else { end.state }, ..end }
+            let is_shape = matches!(space.guess.role(space.parameters()[axis]), Role::Shape(_));
+            let for_lost_nugget = if is_shape && has_nugget { for_two - drop } else { 0.0 };
+            Self { state: if is_open { State::Open } else { end.state }, for_lost_nugget, ..end }
         };
         let both_ends = |axis| [-1.0, 1.0].map(|side| end(axis, side));
         options.intervals.iter().filter_map(|name| space.axis(name)).flat_map(both_ends).collect()
@@ -112,6 +119,8 @@ impl End {
             side,
             floor,
             sunk: 0.0,
+            is_sinking: false,
+            for_lost_nugget: 0.0,
             peak: Arc::new(peak.value.clone()),
             is_led: false,
             estimate,
@@ -180,9 +189,13 @@ impl End {
 
     /// Takes the outcome of what it wanted to try.
     pub fn tell(&mut self, outcome: Result<Value, Error>) {
-        self.evaluations += 1;
+        (self.evaluations, self.is_sinking) = (self.evaluations + 1, false);
         if let Some(near) = outcome.as_ref().ok().filter(|it| (it.loglik - self.floor).abs() < NEAR_FLOOR) {
             self.allow_for_bias(near);
+            let x = self.space.coordinates(&near.model);
+            if self.space.axis("nugget").is_some_and(|axis| self.space.bound(&x, axis).is_some()) {
+                self.floor -= std::mem::take(&mut self.for_lost_nugget);
+            }
         }
         if let Some(reached) = outcome.as_ref().ok().filter(|it| it.loglik >= self.floor) {
             if self.is_beyond(&reached.model, self.value_in(&self.inside)) {
@@ -221,6 +234,7 @@ impl End {
             (top - self.floor - self.sunk, bias / (2.0 * (top - near.loglik)).max(1.0).sqrt());
         let further = (slope * (slope + (slope * slope + 2.0 * drop).sqrt()) - self.sunk).max(0.0);
         (self.floor, self.sunk) = (self.floor - further, self.sunk + further);
+        self.is_sinking = further > LAST_STEP;
     }
 
     /// The direction in which the parameter moves fastest towards this end.
@@ -259,7 +273,7 @@ impl End {
             polar.iter().for_each(|&axis| room[axis] = (0.0, 0.0));
             whole = furthest(model, &outward, needed, &room).0;
         }
-        let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP;
+        let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP && !self.is_sinking;
         if is_on_floor && model.squared_length(&whole) < LAST_STEP && self.evaluations > 0 {
             return State::Found(self.value_in(&space.model(&moved(x, &whole, 1.0))));
         }
