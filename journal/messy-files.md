@@ -9,6 +9,7 @@ The fixes for [files](bug-three-readers.md), [new sites](bug-new-sites.md) and [
 | with those fixes | 1, as in CI | 240 | 71 cases, 37 of them with a wrong number |
 | while these were mended | 2, 3, 4 and 610405422 | over 2,500 | 17 cases, 2 of them with a wrong number |
 | afterwards | 385481180, fresh | 2,000 | none. The shell answered 434, Python 1,634 and R 1,683; each refused the rest of its cases, all of which were in doubt |
+| after [further fixes](bug-integers-and-earlier-fits.md), from tries by hand | 915196239, fresh | 2,000 | none. The shell answered 438, Python 1,599 and R 1,660 |
 
 The search still grew during the third row, so of its cases only those of 610405422 can be replayed. Some of the first row's refusals are of input that 04f2766 never claimed to read.
 The causes and fixes are in [rasters](bug-mirrored-netcdf.md) and [new sites](bug-new-sites-again.md).
