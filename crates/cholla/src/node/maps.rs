@@ -13,8 +13,6 @@ use crate::api;
 
 /// Text is added to a file in parts of about this size.
 const PART_BYTES: usize = 256 << 10;
-/// A number and its comma.
-const LONGEST_CELL: u64 = "-1.2345678901234567e-308,".len() as u64;
 
 /// The coordinates and covariates in the dataset of a run's new sites.
 pub(super) async fn new_sites(
@@ -55,11 +53,6 @@ pub async fn store_sites(
     let incoming = table(node.datasets.receive(caller), header, rows, write).await?;
     let (upload, arrival) = node.datasets.copy(incoming, |_| census(rows)).await?;
     Ok((NewSites::File(upload.into()), arrival))
-}
-
-/// The most that [`store`] writes for so many `rows` and `draws`.
-pub fn most_bytes(rows: usize, draws: usize) -> u64 {
-    (rows as u64 + 1) * (draws as u64 + 2) * LONGEST_CELL
 }
 
 /// Stores predictions as a CSV file of the fit's owner. Returns once that is on two disks. The ledger deletes it again

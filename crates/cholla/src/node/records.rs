@@ -238,7 +238,7 @@ pub fn submission(
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
     let rows = predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())).unwrap_or(n);
     let result_bytes =
-        (places != Places::Listed || draws.count > 0).then(|| super::maps::most_bytes(rows, draws.count));
+        (places != Places::Listed || draws.count > 0).then(|| sizes::map_file(rows, draws.count));
     let apart = predict.clone().filter(|columns| is_too_long(columns));
     let first = Attempt::first_on(
         Request {

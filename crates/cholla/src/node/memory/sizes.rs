@@ -107,6 +107,12 @@ pub fn check(n: usize, terms: usize, marks: &Marks) -> u64 {
     dataset(n) + design(n, terms) + labels(n, marks) + 2 * SITE * n as u64
 }
 
+/// The most that the file of a map with so many `rows` and `draws` takes.
+pub fn map_file(rows: usize, draws: usize) -> u64 {
+    let longest_cell = "-1.2345678901234567e-308,".len() as u64;
+    (rows as u64 + 1) * (draws as u64 + 2) * longest_cell
+}
+
 /// How many of a node's `threads` a search uses, if the node has this much memory for `work`. Its outcome is the same.
 pub fn search_threads(threads: usize, work: u64) -> usize {
     threads.min((work / VECCHIA_THREADS_FRACTION / VECCHIA_THREAD) as usize).max(1)
