@@ -12,7 +12,6 @@ use ledger::{Caller, Digest, LONGEST_PAGE};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::body::WINDOW;
 use crate::api::{Code, Error};
 use crate::node::memory::Account;
 use crate::node::shares::{Claim, Shares};
@@ -25,6 +24,8 @@ const COPIES_OF_AN_ANSWER: u64 = 4;
 const GROWTH_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a request waits for the memory that evaluations have, since those can last for hours.
 const PATIENCE_WITH_RUNS: Duration = Duration::from_secs(2);
+/// How long slow work goes on before it gives way.
+const LEAST_TURN: Duration = Duration::from_secs(2);
 /// How often slow work looks whether it is in the way.
 const GLANCE: Duration = Duration::from_millis(250);
 
@@ -102,7 +103,7 @@ impl Holding {
         loop {
             self.reserve(bytes).await?;
             let is_in_the_way = async {
-                sleep(WINDOW).await;
+                sleep(LEAST_TURN).await;
                 while !self.is_in_the_way() {
                     sleep(GLANCE).await;
                 }
