@@ -9,6 +9,8 @@ is the plan that was written before any code, and *the study* the experiments be
 Entries marked † are about the whole tile factor. That was the only method until [multiscale](multiscale.md), which is now tried
 first from 6,000 sites.
 
+Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md), with what the fixes cost.
+
 | Numerics | |
 |---|---|
 | [check](check.md) | the two bounds, their proofs, the holes that review found, and the second witness to every entry |

@@ -1,0 +1,148 @@
+# The bugs found since 04f2766, and what their fixes cost
+
+Each bug has a short file of its own, [listed below](#every-bug). Those that are still open are under [known issues](../README.md#known-issues).
+
+## The costs that matter most
+
+Every file ends with its own costs. These are the ones that a user is likeliest to notice.
+
+| Kind | Cost | Fix |
+|---|---|---|
+| Speed | A fit first surveys its likelihood, in 0.3 to 3.5 core-seconds for a plain model and up to ten times that for a richer one. A faint field takes dozens of evaluations | [lesser peaks](bug-lesser-peaks.md) |
+| Speed | The whole factor moves 5 to 40% more bytes on a gang, and takes about a sixth longer | [bits on any gang](bug-gang-bits.md) |
+| Speed | All traffic between nodes is under TLS: about a core-second a gigabyte, and 44 KiB for a connection in place of 18 | [the borrowed proof](bug-borrowed-proof.md) |
+| Speed | Draws take longer, and a seed gives other values than it did | [seams](bug-seams-in-draws.md), [volumes](bug-smooth-draws-in-a-volume.md) |
+| Speed | R's `confint` and `anova` of the covariance run the fit again. The clients read CSV more slowly | [R's inference](bug-r-covariance-inference.md), [readers](bug-three-readers.md) |
+| Power | With a trend or a faint field, intervals are wider and p-values larger. A long range often has no upper end | [trends](bug-absorbed-field.md), [faint fields](bug-doubtful-fields.md), [the mean](bug-flat-mean.md) |
+| Capacity | Three nodes or more accept only what they could hold without the largest. 800,000 sites need six nodes of 3.5 GiB, and not five | [a spare node](bug-spare-node.md) |
+| Availability | With two disks of three lost at once, the cluster waits for `cholla recover`. A sole voter waits for its other seeds | [former voters](bug-former-voters.md), [an old sole voter](bug-old-sole-voter.md) |
+| Availability | A cluster that is started by hand needs the file `found`, once. It cannot shrink below two nodes | [founding](bug-second-founding.md), [leaving](bug-leave.md) |
+| Format | The ledger's format is 11. Older folders and backups open, but an older program refuses a newer folder. After a restore, ids have 16 digits | [ids](bug-repeated-ids.md), and many others |
+| Protocol | Nodes speak another protocol. They had to be of one build already | [long messages](bug-long-messages.md), and others |
+| API | A fit or a map may have no `loglik`. What a command makes for one call is deleted afterwards, through the new route `/v1/loans` | [a fit's `loglik`](bug-fit-loglik.md), [loans](bug-clients-leave-things-behind.md) |
+
+## The cases before any fix
+
+The 111 cases that were found at 04f2766 were first run on 1285c34, the commit that the fixes began from. [96 showed their bug](../bench/results/cases-before-the-fixes.txt). Of the others:
+
+| Case | Why it did not |
+|---|---|
+| the four about one large known noise; `an_isotropic_solid_*`; `the_order_of_the_rows_*` | 1285c34 had mended them |
+| `anova_rejects_*` | 1285c34 withheld the p-value of a smooth trend. Weak fields were [still wrong](bug-flat-mean.md) |
+| `a_gradient_with_many_covariates_*`, `a_second_pass_*`, `a_gradients_verdict_*` | They no longer reached their causes, which were still there. They have been changed so that they do |
+| `one_loss_hangs_*` | Likewise, but no short case can. [Smaller tests](bug-long-messages.md) have replaced it |
+| `a_flipped_bit_*`, `one_task_holds_*`, `deleted_datasets_*` | Timing decides. All three showed their bug in another run on that commit |
+| `a_fit_of_many_sites_*` | The machine opened the fit within the time that was allowed. [Another test](bug-timeouts-counted-total-time.md) has a node that is slower |
+
+## Every bug
+
+### Lost data
+
+- [One old disk erased the saved results on every node](bug-old-sole-voter.md)
+- [Former voters brought an old ledger back](bug-former-voters.md)
+- [One empty disk founded a second cluster](bug-second-founding.md)
+- [`cholla recover` threw away results that a survivor had](bug-recovery-from-a-lagging-disk.md)
+- [A node left before it had handed over](bug-leave.md)
+- [Ids were given out again after a restore](bug-repeated-ids.md)
+- [A flipped bit in the ledger's file changed or dropped a result](bug-flipped-bit-in-the-ledger.md)
+- [A damaged piece was downloaded as sound, and a large map not at all](bug-damaged-download.md)
+- [An upload near the quota was acknowledged, and not stored](bug-upload-near-the-quota.md)
+- [A result that could not be written was reported as success](bug-unwritten-result.md)
+- [A rolling restart stopped the cluster for good](bug-retired-leader.md)
+- [A seed that once ran alone halted the sound cluster](bug-stray-seed.md)
+- [One disk that could not be opened kept the cluster down](bug-unreadable-disk.md)
+- [`ports.json` was spoilt by a command that failed](bug-spoilt-ports.md)
+
+### Access
+
+- [A stranger on a dead node's port became an operator](bug-borrowed-proof.md)
+- [A revoked token went on acting](bug-revoked-token.md)
+- [A restore revives a token that was revoked after the backup (open)](bug-token-revived-by-a-restore.md)
+- [Clients given `https://` sent their token in the clear](bug-token-in-the-clear.md)
+- [An operator's key gave an analyst a token, and a dismissal had no key](bug-keys-of-operators.md)
+- [One idempotency key cancelled two fits](bug-keys-of-cancellations.md)
+- [A folder that existed already was taken to be private](bug-open-folders.md)
+- [Long bodies silenced a node, and took memory that nobody had reserved](bug-long-bodies.md)
+- [`optimize.data` broke listings and filled a node](bug-fit-data.md)
+- [A column's name could command the operator's terminal](bug-terminal-escapes.md)
+
+### Numbers
+
+- [Standard errors under REML were far too small with the far field](bug-reml-standard-errors.md)
+- [The far field gave a weak field an information that was far too large](bug-weak-field-information.md)
+- [Under REML, a field of very long range had too much information](bug-reml-landmarks.md)
+- [One row with a large known noise spoiled everything else](bug-large-known-noise.md)
+- [A fit's own log-likelihood broke the promised 1e-8](bug-fit-loglik.md)
+- [An answer's last bits depended on the gang's width](bug-gang-bits.md)
+- [A lost node changed the bits of a fit's later evaluations](bug-advice-from-counters.md)
+- [A repair that ran out of memory started over with another factor](bug-a-repair-starts-over-differently.md)
+- [Draws had seams between groups of new sites](bug-seams-in-draws.md)
+- [Draws of a very smooth field in a volume had the wrong spread](bug-smooth-draws-in-a-volume.md)
+- [Small variances by the whole factor were far off](bug-small-swept-variances.md)
+- [`cholla simulate --sites` did not draw a smooth field from the model](bug-simulate-smooth-fields.md)
+- [A map was refused for its log-likelihood](bug-map-near-zero.md)
+- [From 6,000 sites the last resort was skipped](bug-last-resort-skipped.md)
+- [Rows less than 1e-150 ranges apart got a wrong covariance](bug-tiny-distances.md)
+- [Tiny values were blamed on the hardware](bug-tiny-values.md)
+
+### Fits and tests
+
+- [A plane with a little noise was fitted as pure noise](bug-refused-points.md)
+- [Fits that stopped below the maximum and said `converged`](bug-lesser-peaks.md)
+- [True isotropy was rejected in up to half of small surveys](bug-chance-anisotropy.md)
+- [With a trend in the mean, 95% intervals of the range missed in a third of datasets or more](bug-absorbed-field.md)
+- [A peak of chance got a narrow interval](bug-doubtful-fields.md)
+- [Profile intervals that stopped short, or admitted rejected isotropy](bug-short-intervals.md)
+- [R found effects in flat data](bug-flat-mean.md)
+- [R's own tests and intervals of the covariance were wrong](bug-r-covariance-inference.md)
+- [A fit at its peak did not converge](bug-empty-promise.md)
+- [A rare level got a fit of millions of rows refused](bug-rare-level-in-a-sample.md)
+
+### Files and formulas
+
+- [One file meant three things](bug-three-readers.md)
+- [New sites were not read as the data was](bug-new-sites.md)
+- [More that new sites did not learn from the data](bug-new-sites-again.md)
+- [Arrays lost their meaning](bug-arrays.md)
+- [Rasters were mirrored, or their empty cells fitted](bug-mirrored-netcdf.md)
+- [Integers in formulas, earlier fits, and maps that are read back](bug-integers-and-earlier-fits.md)
+- [Minus infinity for a finite log-likelihood](bug-minus-infinity.md)
+- [`--no-intercept` pinned a factor's first level to zero](bug-no-intercept.md)
+- [Two plain calls on a validation failed](bug-validation-calls.md)
+- [`cholla simulate --like --json` advised a flag that it refuses](bug-advice-of-simulate.md)
+
+### Hangs and losses
+
+- [A message that was too long was dropped, and asked for again for ever](bug-long-messages.md)
+- [Sound nodes were evicted, because heartbeats waited for arithmetic](bug-frozen-heartbeats.md)
+- [A sick node was never counted as lost](bug-sick-nodes.md)
+- [A hung disk took all of a node's threads, and the node never fell sick](bug-hung-saves.md)
+- [One lost node gave a final refusal](bug-spare-node.md)
+- [Work that started again without limit](bug-endless-restarts.md)
+- [Clients counted total time, and not silence](bug-timeouts-counted-total-time.md)
+- [Nodes, too, counted total time and not silence](bug-slow-chunks.md)
+- [A slow link filled with copies of the same tiles](bug-repeated-tiles.md)
+- [The whole map was sent to every member of the gang](bug-offered-map.md)
+- [A living member was evicted just after the voters had changed](bug-unknown-voters.md)
+- [A Slurm job did not start without its first three machines, or when it was requeued](bug-slurm-start.md)
+- [A small receive budget refused what one node computes](bug-small-receive-budget.md)
+- [An evaluation whose whole gang died reported no loss](bug-unreported-restart.md)
+- [Members with unlike kernels could choose different numbers of probes](bug-unlike-pilots.md)
+- [On 512 machines, one analyst of twelve had no answer in a minute (open)](bug-unanswered-analyst.md)
+
+### Memory and sharing
+
+- [A node passed its cgroup's limit before it stopped an evaluation](bug-overstated-memory.md)
+- [Work passed `--memory` within a task, and the wrong run was blamed](bug-memory-within-a-task.md)
+- [Deleted datasets filled every voter for good](bug-deleted-datasets-stay-in-the-ledger.md)
+- [Idempotency keys took a small voter beyond its memory](bug-idempotency-keys-in-memory.md)
+- [A restart with thousands of datasets took twice a node's memory](bug-restart-with-many-datasets.md)
+- [Searches on many threads got a small node killed](bug-threads-in-huge-pages.md)
+- [A retry was refused as too large before it had had the whole cluster](bug-demand-doubled-past-the-cluster.md)
+- [Tiles of one or two sites took more than they reserved](bug-tiny-tiles.md)
+- [Small evaluations starved a large one](bug-small-lane.md)
+- [A fit waited on a full node, beside idle ones](bug-search-on-a-full-node.md)
+- [A file that is slow to read held memory that others needed](bug-slow-files.md)
+- [One task held a worker for half a minute after its fit was cancelled](bug-long-task-after-cancellation.md)
+- [Quotas refused an operator's work, and maps that were already computed](bug-quotas-refuse-accepted-work.md)
+- [The clients left a fit or a dataset behind at each call](bug-clients-leave-things-behind.md)
