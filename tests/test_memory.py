@@ -11,6 +11,8 @@ import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
+import pandas as pd
 import pytest
 from cluster import Cluster, members, wait_until
 from lone_node import lone_node
@@ -183,3 +185,22 @@ def test_searches_on_many_threads_stay_within_a_small_nodes_memory(tmp_path, thr
             ended = cluster.request("GET", f"/v1/fits/{fit}?wait=300", timeout=310)
             assert ended["state"] == "done", ended
         assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] <= memory * MIB
+
+
+def test_draws_of_a_very_smooth_field_stay_within_a_small_nodes_memory_and_warn(tmp_path):
+    limit, smooth = 512 * MIB, {"variance": 1, "range": 0.03, "smoothness": 10, "nugget": 1e-3}
+    table = pd.DataFrame(np.random.default_rng(0).random((7000, 3)), columns=["x", "y", "z"]).eval("value = sin(9 * x)")
+    with Cluster(1, tmp_path, 4, ["--memory", limit]) as cluster, memory_limit(cluster.nodes[0]["pid"], limit):
+        data, new = (cluster.upload(part.to_csv(index=False)) for part in (table[:1000], table[1000:]))
+        ended = cluster.evaluate(cluster.new_fit(data), smooth, predict_at=new, draws=2, seed=1)
+        assert "too smooth for the simulation" in ended["prediction"]["warnings"][0]
+        assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] <= limit
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-repeats-with-replicates.md")
+def test_many_rows_at_a_few_stations_with_replicates_fit_a_small_node(tmp_path):
+    rng, rows = np.random.default_rng(1), np.arange(200_000)
+    table = pd.DataFrame({"x": rows % 2, "y": 0, "day": rows % 3, "value": rng.normal(size=len(rows))})
+    with Cluster(1, tmp_path, flags=["--memory", "800MiB"]) as cluster:
+        fit = cluster.new_fit(cluster.upload(table.to_csv(index=False)))
+        assert cluster.evaluate(fit, POINT, replicate="day", method="cholesky")["state"] == "saved"

@@ -20,12 +20,26 @@ const MOST_NEIGHBOURS: usize = 768;
 const FLOPS_A_LEVEL: f64 = 5e10;
 /// A simulation that is more [unsettled](super::joint_draws) than this may have its spread wrong by a percent.
 pub const UNSETTLED: f64 = 0.1;
-/// So such a block is made again, with up to this many neighbours,
+/// So such a block goes on, with up to this many neighbours.
 const UTMOST_NEIGHBOURS: usize = 3_072;
-/// and with only so many others at once, since each takes 100 MB.
-const UTMOST_BATCH: usize = 4;
-/// So many blocks are prepared at once, which bounds the memory that their weights take.
-const BATCH: usize = 32;
+/// A block has about so many members and landmarks, at most.
+const BESIDE_NEAREST: usize = 400;
+/// This much room is wanted for each block of a batch. Its weights take up to a quarter of that.
+const BYTES_A_BLOCK: usize = 20 << 20;
+
+/// The scratch memory of a simulation, which decides how many blocks are prepared at once. It changes no draw.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// About the most that it takes. The largest blocks take 100 MB even alone.
+    pub bytes: usize,
+    /// Is told of what is about to be taken for a moment, on the caller's thread. It may unwind.
+    pub before_taking: fn(usize),
+}
+
+impl Room {
+    /// For a process that does nothing else.
+    pub(super) const AMPLE: Self = Self { bytes: 32 * BYTES_A_BLOCK, before_taking: |_| () };
+}
 
 /// A field of variance one, at distinct sites.
 pub(super) struct Field<'a> {
@@ -56,54 +70,50 @@ impl<'a> Field<'a> {
     }
 
     /// Of every block in turn.
-    pub fn conditionals(&self) -> impl Iterator<Item = Conditional> {
+    pub fn conditionals(&self, room: Room) -> impl Iterator<Item = Conditional> {
         self.blocks.levels.iter().enumerate().flat_map(move |(nth, level)| {
             let paid = libm::cbrt(3.0 * FLOPS_A_LEVEL / level.len() as f64) as usize;
-            let most = paid.max(MOST_NEIGHBOURS);
-            level.chunks(BATCH).flat_map(move |batch| {
-                geometry::checkpoint();
-                let made = |members: &Vec<u32>| self.conditional(nth, members, most);
-                let mut blocks: Vec<_> = batch.par_iter().map(made).collect();
-                let is_short = |(block, _): &(&mut Conditional, _)| {
-                    block.unsettled > UNSETTLED && most < UTMOST_NEIGHBOURS
-                };
-                for some in
-                    Vec::from_iter(blocks.iter_mut().zip(batch).filter(is_short)).chunks_mut(UTMOST_BATCH)
-                {
-                    geometry::checkpoint();
-                    some.par_iter_mut().for_each(|(block, members)| {
-                        **block = self.conditional(nth, members, UTMOST_NEIGHBOURS);
-                    });
-                }
-                blocks
-            })
+            let batches = level.chunks(room.bytes.div_ceil(BYTES_A_BLOCK));
+            batches.flat_map(move |batch| self.batch(nth, batch, paid.max(MOST_NEIGHBOURS), room))
         })
     }
 
-    fn conditional(&self, level: usize, members: &[u32], most: usize) -> Conditional {
+    /// The more neighbours its blocks come to, the fewer of them are factored at once.
+    fn batch(&self, level: usize, batch: &[Vec<u32>], most: usize, room: Room) -> Vec<Conditional> {
+        let (mut blocks, mut nearest) = (Vec::from_iter(batch.iter().map(|_| None)), FEWEST_NEIGHBOURS);
+        while blocks.iter().any(Option::is_none) {
+            let mut open = Vec::from_iter(blocks.iter_mut().zip(batch).filter(|(block, _)| block.is_none()));
+            let bytes = size_of::<f64>() * (nearest + BESIDE_NEAREST).pow(2);
+            for some in open.chunks_mut((room.bytes * 3 / 4 / bytes).max(1)) {
+                geometry::checkpoint();
+                (room.before_taking)(some.len() * bytes);
+                some.par_iter_mut()
+                    .for_each(|(block, members)| **block = self.conditional(level, members, nearest, most));
+            }
+            nearest *= 2;
+        }
+        blocks.into_iter().flatten().collect()
+    }
+
+    /// Given its landmarks and so many of the `nearest` sites. Nothing if it should have twice as many.
+    fn conditional(&self, level: usize, members: &[u32], nearest: usize, most: usize) -> Option<Conditional> {
         let landmarks = self.blocks.landmarks(level, members);
         let mut earlier =
             self.blocks.nearest(members).filter(|site| landmarks.binary_search(site).is_err()).peekable();
-        let (mut sites, mut nearest) = (landmarks.clone(), FEWEST_NEIGHBOURS);
-        loop {
-            sites.extend(earlier.by_ref().take(landmarks.len() + nearest - sites.len()));
-            let neighbours = sites.len();
-            sites.extend(members);
-            let rows = Vec::from_iter(sites.iter().map(|&site| self.blocks.row(site)));
-            let factor = self.factor(&self.sites.select(&rows));
-            let unsettled =
-                earlier.peek().map_or(0.0, |_| self.further_half(&factor, neighbours, nearest / 2));
-            if unsettled <= TOLERANCE || 2 * nearest > most {
-                return Conditional {
-                    weights: weights(factor, neighbours),
-                    sites: rows,
-                    neighbours,
-                    unsettled,
-                };
-            }
-            sites.truncate(neighbours);
-            nearest *= 2;
-        }
+        let mut sites = landmarks.clone();
+        sites.extend(earlier.by_ref().take(nearest));
+        let neighbours = sites.len();
+        sites.extend(members);
+        let rows = Vec::from_iter(sites.iter().map(|&site| self.blocks.row(site)));
+        let factor = self.factor(&self.sites.select(&rows));
+        let unsettled = earlier.peek().map_or(0.0, |_| self.further_half(&factor, neighbours, nearest / 2));
+        let most = if unsettled > UNSETTLED || nearest > most { UTMOST_NEIGHBOURS } else { most };
+        (unsettled <= TOLERANCE || 2 * nearest > most).then(|| Conditional {
+            weights: weights(factor, neighbours),
+            sites: rows,
+            neighbours,
+            unsettled,
+        })
     }
 
     /// The Cholesky factor of their covariance matrix. More jitter is added if rounding demands it.

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
 use super::blocks::Blocks;
-use super::conditional::{Field, JITTER};
+use super::conditional::{Field, JITTER, Room};
 use crate::Model;
 
 /// So many draws of a block are made at once, which bounds the memory that they take in double.
@@ -26,13 +26,14 @@ pub fn joint_draws(
     [data, new]: [&Sites; 2],
     (model, noise): (&Model, impl Fn(usize) -> f64),
     (count, seed): (usize, u64),
+    room: Room,
     draws: &mut [f32],
 ) -> f64 {
     let mut streams = Stream::for_draws(count, seed);
     let at_sites = &mut draws[..(data.len() + new.len()) * count];
     // Even if they were all at one place, the measurements would leave this much doubt.
     let least_variance = (0..data.len()).map(|site| noise(site).recip()).sum::<f64>().recip();
-    let unsettled = fields(&[data, new], (model, least_variance), &mut streams, at_sites);
+    let unsettled = fields(&[data, new], (model, least_variance), room, &mut streams, at_sites);
     let measured = (0..data.len()).map(|site| deviation(noise(site), model)).zip(at_sites.chunks_mut(count));
     for (deviation, row) in measured {
         row.iter_mut()
@@ -52,7 +53,13 @@ pub fn spare_normals(rows: usize, (count, seed): (usize, u64)) -> Vec<Vec<f64>> 
 pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Vec<Vec<f64>> {
     let (mut streams, mut field) = (Stream::for_draws(count, seed), vec![0.0; sites.len() * count]);
     let (sill, least_variance) = (model.sill(), model.nugget() / sites.len() as f64);
-    fields(&[sites], (&model.scaled(sill.recip()), least_variance / sill), &mut streams, &mut field);
+    fields(
+        &[sites],
+        (&model.scaled(sill.recip()), least_variance / sill),
+        Room::AMPLE,
+        &mut streams,
+        &mut field,
+    );
     let mut measure = |site: usize, draw: usize| {
         let noise = model.nugget() + sites.noise().map_or(0.0, |known| known[site]);
         sill.sqrt() * f64::from(field[site * count + draw])
@@ -72,6 +79,7 @@ fn deviation(variance: f64, model: &Model) -> f64 {
 fn fields(
     lists: &[&Sites],
     (model, least_variance): (&Model, f64),
+    room: Room,
     streams: &mut [Stream],
     draws: &mut [f32],
 ) -> f64 {
@@ -81,7 +89,7 @@ fn fields(
         let field = Field::new(&blocks, &places.sites, model, least_variance);
         let mut further = vec![0.0; if nth > 0 { draws.len() } else { 0 }];
         let own = if nth > 0 { &mut further[..] } else { &mut *draws };
-        unsettled = unsettled.max(places.draw(&field, model.variance().sqrt(), streams, own));
+        unsettled = unsettled.max(places.draw(&field, room, model.variance().sqrt(), streams, own));
         draws.iter_mut().zip(further).for_each(|(sum, further)| *sum += further);
     }
     for [from, to] in copies.into_iter().map(|rows| rows.map(|row| row as usize * streams.len())) {
@@ -139,9 +147,16 @@ impl Places {
     }
 
     /// Writes the places' rows, with `deviation` times the field. Returns how unsettled that is.
-    fn draw(&self, field: &Field, deviation: f64, streams: &mut [Stream], draws: &mut [f32]) -> f64 {
+    fn draw(
+        &self,
+        field: &Field,
+        room: Room,
+        deviation: f64,
+        streams: &mut [Stream],
+        draws: &mut [f32],
+    ) -> f64 {
         let (count, mut inputs, mut unsettled) = (streams.len(), Vec::new(), 0.0_f64);
-        for block in field.conditionals() {
+        for block in field.conditionals(room) {
             for (nth, streams) in streams.chunks_mut(AT_ONCE).enumerate() {
                 let columns = |&place: &u32| {
                     let start = self.rows[place as usize] as usize * count + nth * AT_ONCE;

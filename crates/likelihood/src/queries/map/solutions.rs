@@ -2,14 +2,23 @@
 
 use std::sync::Arc;
 
-use covariance::simulate::joint_draws;
+use covariance::simulate::{Room, joint_draws};
 use ptg::{Form, Home};
 use tile::{Cast, Dense, Original, Precision};
 
 use super::Mapping;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
-use crate::graph::{Class, Seal, Stage, Summary};
+use crate::graph::{Class, Seal, Stage, Summary, WORKSPACE_BYTES, note_freed, note_kept};
 use crate::operator::Solution;
+
+/// The simulation takes the place of a workspace, and is stopped before it would take the node beyond its ceiling.
+const ROOM: Room = Room {
+    bytes: WORKSPACE_BYTES as usize,
+    before_taking: |bytes| {
+        note_kept(bytes);
+        note_freed(bytes);
+    },
+};
 
 /// A step for each [`Solution`]. The tile has a row for each site in halving order, first for `X` and then for the rest.
 /// Any simulated draws follow.
@@ -85,12 +94,15 @@ impl TaskClass<1> for Solutions {
                     });
                     let (sites, singles) =
                         ([&*data.sites, &targets.sites], &mut simulated[1..self.mapping.simulated()]);
-                    simulated[0] = joint_draws(
-                        sites,
-                        model,
-                        (draws.count, draws.seed),
-                        bytemuck::cast_slice_mut(singles),
-                    );
+                    simulated[0] = node.memory.workspaces().lend_room(|| {
+                        joint_draws(
+                            sites,
+                            model,
+                            (draws.count, draws.seed),
+                            ROOM,
+                            bytemuck::cast_slice_mut(singles),
+                        )
+                    });
                 }
                 return Seal::finish_with(
                     self.mapping.checksum(&tile.carried_mut()[..2 * half]),
