@@ -15,7 +15,6 @@ comes from the covariance itself, that gets the tighter of the two tolerances.
 is far below their swing. So the factors of 1,000 and 100 now shrink with the swing too, until a derivative is held as closely, for its size, as the covariance. That case is now 1% off
 (`test_the_far_field_tells_apart_the_derivatives_of_a_nearly_constant_field`).
 
-**Left.** In that case the gradient is off by 10 to 23 standard errors, by either method and either product. It is within its `gradient_error_bound`, which is above 1,000. In all double it is off by 0.001.
-So the cause is the factor, whose budget does not allow for derivatives so nearly alike. No fix was tried; one would run the evaluation again where that bound is large. The next test is expected to fail.
+That case's gradient was far off too, for [another reason](bug-reml-gradient-of-a-long-field.md).
 
 Cost: none for an ordinary field. The gradient of a weak field, or of one with a very long range, has tighter tolerances and takes longer.

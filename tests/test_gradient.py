@@ -52,9 +52,10 @@ def standard_errors(answer, names):
     return np.sqrt(inverse(np.array([[answer["information"][a][b] for b in names] for a in names])).diagonal())
 
 
-def compare(cluster, make, seed, index):
+def compare(cluster, make, seed, index, way=None):
     """The gradient's error, bound and length in standard errors, and how far those are off at worst."""
-    way, rng = index // 8 % 4 if make is plain else index % 4, np.random.default_rng([seed, index, 2])
+    way = way if way is not None else index // 8 % 4 if make is plain else index % 4
+    rng = np.random.default_rng([seed, index, 2])
     case, csv, parameters, fields, dense, values, (axis, along) = make(seed, index, rng)
     n, mean, design = len(values), None, None
     if n < 100:
@@ -123,9 +124,10 @@ def test_the_far_field_tells_apart_the_derivatives_of_a_nearly_constant_field(cl
     assert found["between"] < BETWEEN_PRODUCTS and found["deviations"] < DEVIATIONS and found["error"] <= found["bound"]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-weak-field-information.md")
-def test_the_gradient_by_a_nearly_constant_field_is_sharp(cluster):
-    assert compare(cluster, rich, 568305, 31)["error"] < GRADIENT_ERROR
+@pytest.mark.parametrize("way", [0, 1, 2], ids=["whole factor", "every entry", "far field"])
+def test_the_gradient_by_a_nearly_constant_field_is_sharp(cluster, way):
+    """Under REML it was off by 10 to 23 standard errors."""
+    assert compare(cluster, rich, 568305, 31, way)["error"] < GRADIENT_ERROR
 
 
 SMALL_DERIVATIVES = {

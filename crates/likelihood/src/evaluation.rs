@@ -201,7 +201,7 @@ impl Evaluation {
         );
         let gradient = || {
             let checked = Checked::new(sums, &self.setting);
-            Gradient::new(setup, self.factor.order(), &checked, &sums.derivatives, request.restricted)
+            Gradient::new(setup, self.factor.order(), &checked, sums, request.restricted)
         };
         if !checked.suffices(&self.setting) {
             return self.failed(spent).inaccurate_with(&checked.outlook(sums, &self.setting), gradient);
@@ -232,6 +232,15 @@ impl Evaluation {
         let gradient = self.attempt.borrowed_gradient.clone().unwrap_or_else(gradient);
         if !gradient.is_finite() {
             return Verdict::Refused(Refusal::Input("the gradient overflows; rescale the data".into()));
+        }
+        // What REML takes off the trace does not cancel the errors of an inverse by tiles, which follow the budget.
+        let is_by_tiles = request.restricted && self.attempt.method == Method::Cholesky && self.budget > 0.0;
+        let was_sharpened = self.attempt.retries.iter().any(|retry| retry.reason == Reason::Gradient);
+        if is_by_tiles
+            && !was_sharpened
+            && let Some(excess) = gradient.excess()
+        {
+            return self.failed(spent).with_blunt_gradient(&checked, excess);
         }
         let product = if sums.far_field.is_some() { Product::FarField } else { Product::EveryEntry };
         let grains = self.factor.grains();

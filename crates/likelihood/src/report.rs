@@ -61,13 +61,16 @@ pub enum Reason {
     /// See [`Refusal::ReceiveBudget`](crate::Refusal::ReceiveBudget).
     #[error("a node's --receive-budget was too small for work in a gang")]
     ReceiveBudget,
+    /// The log-likelihood passed, but the bound on its gradient was of no use.
+    #[error("the gradient was not accurate enough")]
+    Gradient,
 }
 
 impl Reason {
     /// Its name in the public interface.
     pub fn code(self) -> &'static str {
         match self {
-            Self::Inaccurate { .. } | Self::Unpredictable => "inaccurate",
+            Self::Inaccurate { .. } | Self::Unpredictable | Self::Gradient => "inaccurate",
             Self::Pivot => "pivot",
             Self::Crowded => "too_many_predictors",
             Self::Memory | Self::Squeezed | Self::ReceiveBudget => "memory",

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
 
-use super::{NORM_MARGIN, PROBES, ROUNDOFF, accumulate};
+use super::{NORM_MARGIN, PROBES, ROUNDOFF, Within, accumulate};
 
 /// Matrices with a row and a column for each vector `v`. With `w = inv(L) v`, `x = inv(L)' w` and
 /// `z = inv(L) (Sigma x - v)`:
@@ -14,6 +14,8 @@ use super::{NORM_MARGIN, PROBES, ROUNDOFF, accumulate};
 pub(crate) struct Grams {
     /// `v'x - w'z`: the quadratic form, but for `z' inv(I + F) z`.
     pub quadratic: Vec<Twofold>,
+    /// `v'x`: the form with the approximate inverse itself.
+    pub approximate: Vec<Twofold>,
     /// `z'z`.
     pub residual: Vec<f64>,
     /// `x'x`.
@@ -72,11 +74,21 @@ impl Grams {
         let [residual, solution, data] = std::array::from_fn(|_| square.clone());
         let quadratic = vec![Twofold::ZERO; square.len()];
         let (absolute, asymmetry) = (vec![0.0; vectors], vec![0.0; vectors * PROBES]);
-        Self { quadratic, residual, solution, absolute, data, asymmetry, probed: Vec::new() }
+        Self {
+            approximate: quadratic.clone(),
+            quadratic,
+            residual,
+            solution,
+            absolute,
+            data,
+            asymmetry,
+            probed: Vec::new(),
+        }
     }
 
     pub fn add(&mut self, other: &Self) {
         accumulate(&mut self.quadratic, &other.quadratic);
+        accumulate(&mut self.approximate, &other.approximate);
         let pairs = [
             (&mut self.absolute, &other.absolute),
             (&mut self.residual, &other.residual),
@@ -118,6 +130,13 @@ impl Grams {
             weights.iter_mut().zip(&direction.weights).for_each(|(weight, its)| *weight -= overlap * its);
         }
         Some((self.direction(weights, sum_error), basis))
+    }
+
+    /// The same regression under the approximate inverse. Only the directions' weights mean anything.
+    pub fn regress_approximately(&self, within: Option<&Within>) -> Option<(Direction, Vec<Direction>)> {
+        let mut quadratic = self.approximate.clone();
+        within.iter().for_each(|within| accumulate(&mut quadratic, &within.gram));
+        Self { quadratic, ..Self::zeros(self.absolute.len()) }.regress(0.0)
     }
 
     /// The values themselves, as a direction.

@@ -28,6 +28,7 @@ impl Grams {
                 },
             );
         }
+        grams.approximate.clone_from(&grams.quadratic);
         grams
     }
 

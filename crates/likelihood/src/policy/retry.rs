@@ -24,6 +24,8 @@ const WIDE_MISS: f64 = 5.0;
 const AIM: f64 = 0.4;
 /// The share that the rounding of the check's product may take besides.
 const FOR_PRODUCT: f64 = 0.5;
+/// A retry for a gradient aims at this share of the widest bound that is of use.
+const AIM_FOR_GRADIENT: f64 = 0.01;
 /// To stay with the far field, a budget may be this many times smaller than the product by every entry would need.
 const MOST_FOR_FAR_FIELD: f64 = 30.0;
 /// Regressions are made more accurate by at most a factor of `n / SITES_A_TIGHTENING` squared. Their cost grows with
@@ -156,6 +158,11 @@ impl Failed<'_> {
             return self.last_resort(Reason::Unpredictable, Refusal::Unpredictable);
         }
         self.tightened([AIM / excess, 1.0], Reason::Unpredictable, checked)
+    }
+
+    /// The bound on its gradient was `excess` times too wide. There is only one such retry, so it aims well below.
+    pub fn with_blunt_gradient(self, checked: &Checked, excess: f64) -> Verdict {
+        self.tightened([AIM_FOR_GRADIENT / excess, 1.0], Reason::Gradient, checked)
     }
 
     /// A node's receive budget is too small for its tiles. Those of a second pass are the widest, and can be done without.

@@ -11,13 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use super::deviations::Deviations;
 use super::information::Probed;
-use crate::check::{Checked, DerivativeSums, Direction, Term, form};
+use crate::check::{Checked, DerivativeSums, Direction, Sums, Term, form};
 use crate::problem::Ordered;
 use crate::setup::Setup;
 
 /// The root mean square of a vector's products with the probes is below its length by more than this factor with a
 /// chance under 1e-7.
 const PROBE_MARGIN: f64 = 2.5;
+/// A bound is of use up to so many standard errors, plus this share of the gradient's own length.
+const USEFUL_BOUND: (f64, f64) = (0.3, 0.01);
 
 /// The derivatives of a log-likelihood by some parameters, in their own units. Saved answers keep these field names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -44,12 +46,20 @@ impl Gradient {
             .collect()
     }
 
+    /// How many times too wide its bound is to be of use. Nothing unless it is.
+    pub(crate) fn excess(&self) -> Option<f64> {
+        let (bound, count) = (self.error_bound?, self.parameters.len());
+        let step = SmallFactor::new(count, count, |r, c| self.information[r][c])?.forward(self.of_loglik());
+        Some(bound / (USEFUL_BOUND.0 + USEFUL_BOUND.1 * tile::dot(&step, &step).sqrt()))
+            .filter(|&it| it > 1.0)
+    }
+
     /// By the parameters that the setup asks for.
     pub(crate) fn new(
         setup: &Setup,
         order: &Ordered,
         checked: &Checked,
-        sums: &DerivativeSums,
+        Sums { derivatives: sums, grams, .. }: &Sums,
         restricted: bool,
     ) -> Self {
         if setup.gradient.is_empty() {
@@ -89,10 +99,14 @@ impl Gradient {
         let mut of_logdet: Vec<f64> = parameters.iter().map(trace).collect();
         within.iter().for_each(|within| within.add_trace(&mut of_logdet));
         let removed = if restricted { &checked.basis[..] } else { &[] };
-        for part in removed.iter().map(along) {
+        // A derivative can lie almost wholly in the span of the mean, which REML takes out. That part cancels only if the
+        // mean is fitted with the very inverse that gave the trace, and not with a better one.
+        let alike = restricted.then(|| grams.regress_approximately(setup.within.as_deref())).flatten();
+        let (residual, basis) = alike.as_ref().map_or((&checked.residual, removed), |it| (&it.0, &it.1));
+        for part in basis.iter().map(along) {
             of_logdet.iter_mut().zip(part).for_each(|(sum, part)| *sum -= part);
         }
-        let of_quadratic = along(&checked.residual).iter().map(|form| -form).collect();
+        let of_quadratic = along(residual).iter().map(|form| -form).collect();
 
         let probed = Probed::new(setup, order, sums, &forms, within);
         let information = probed.information(removed);
