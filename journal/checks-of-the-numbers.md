@@ -5,7 +5,7 @@ Every seed was fresh, and every run is listed. No log-likelihood, prediction or 
 | Run | Seeds | Count | Outcome |
 |---|---|---|---|
 | `test_gradient.py`, plain and rich | 457865, 121721 | 335 | no standard error was off by more than 1.7 deviations of its probes |
-| the same, later | 209707, 568305 | 308 | **one was 87% off**, and [is mended](bug-weak-field-information.md); that case's gradient is still far off |
+| the same, later | 209707, 568305 | 308 | **one was 87% off**, and [is mended](bug-weak-field-information.md); so [is its gradient](bug-reml-gradient-of-a-long-field.md) |
 | the same after that fix, by the far field only | 731902 | 393 | at most 1.2 deviations, and 0.3% between the products; one more such gradient, off by 0.14 standard errors under a bound of 1,800 |
 | far field against every entry and the whole factor, on 4,000 to 7,000 rows | 77123 | 40 | one differed by 3.4% between the products; after that fix the first 20, with that one, differed by at most 0.01% |
 | gradients against long double, on up to 220 sites, in three ways each | 88123 | 136 | at most 0.42 of the bound, with no allowance for the reference |
@@ -18,8 +18,8 @@ Every seed was fresh, and every run is listed. No log-likelihood, prediction or 
 The last change, to the derivatives' tolerances, touches only evaluations with a gradient, which neither `wild_noise.py` nor `search.py` asks for. The search ran before the mean's fix too.
 
 **Units.** Gradients, maps, draws, leave-one-out and fits were repeated with the values and the model scaled from 1e-48 to 3e48, and with the values alone scaled from 1e-300 to 1e140. Nothing was blamed on the hardware.
-Values below 1e-90 of the model's deviation count as zero in the solves. So their means and coefficients are right only to that share of a standard error. With known noise and values of 1e47, a fit sticks at
-the largest variance, and says that it has not converged.
+Values below 1e-90 of the model's deviation count as zero in the solves. So their means and coefficients are right only to that share of a standard error. With known noise and values of 1e47, a fit stuck at
+the largest variance, which [is mended](bug-warm-start-in-extreme-units.md).
 
 **Leads.** Three showed: [small variances by the whole factor](bug-small-swept-variances.md), [maps near a log-likelihood of zero](bug-map-near-zero.md) and [draws in a cube](bug-smooth-draws-in-a-volume.md).
 Two stations with known noise now fit in 800 MiB. Five maps in four dimensions gave two warnings, of up to 4%, where the true excess was at most 0.15%. The 2.1% that was once seen there did not show again.

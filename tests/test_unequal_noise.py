@@ -7,6 +7,7 @@ import maps
 import numpy as np
 import pandas as pd
 import pytest
+from cluster import refusal
 from combinations import dense, layouts
 from combinations.problem import Problem
 
@@ -129,14 +130,34 @@ def test_noise_over_twenty_orders_of_magnitude_spoils_nothing(cluster, index):
     compare_wild(cluster, 1, index)
 
 
+FEWER_THAN_TERMS = pytest.mark.xfail(strict=True, reason="journal/bug-fewer-sound-rows-than-terms.md")
+
+
 @pytest.mark.parametrize("way", WAYS)
-@pytest.mark.parametrize("rows, sound", [(22, 5), (1500, 8), pytest.param(22, 2, marks=pytest.mark.xfail(strict=True, reason="refused with under three sound rows"))])
+@pytest.mark.parametrize("rows, sound", [(22, 5), (1500, 8), (500, 3), (22, 2), (1500, 2), pytest.param(22, 1, marks=FEWER_THAN_TERMS)])
 def test_a_mean_is_fitted_where_all_but_a_few_rows_are_flagged(cluster, way, rows, sound):
     rng = np.random.default_rng(1)
     table = observed(rng, rng.random((rows, 2)), np.where(np.arange(rows) < sound, 0.1, 1e40))
     answer = evaluate(cluster, table, noise="noise", mean={"covariates": ["height"]}, **way)
     sites, terms = table[["x", "y"]].to_numpy(), np.column_stack([np.ones(rows), table.height])
     assert max(exact.Solution(sites, False, table.value.to_numpy(), POINT, terms, noise=table.noise.to_numpy()).shares(answer).values()) <= 1
+
+
+def test_a_fit_with_known_noise_does_not_depend_on_the_units(cluster):
+    rng = np.random.default_rng(5)
+    table = observed(rng, rng.random((600, 2)), 0.01 * rng.lognormal(size=600))
+
+    def fit(unit):
+        dataset = cluster.upload(table.assign(value=table.value * unit, noise=table.noise * unit**2).to_csv(index=False))
+        fit = cluster.new_fit(dataset, optimize={"noise": "noise"})
+        ended = cluster.request("GET", f"/v1/fits/{fit}?wait=300", timeout=310)
+        assert ended["converged"], ended
+        return ended["loglik"] + len(table) * np.log(unit), ended["evaluations"]
+
+    usual = fit(1.0)
+    for loglik, evaluations in fit(1e47), fit(1e-47):
+        assert loglik == pytest.approx(usual[0], abs=0.01) and evaluations <= usual[1] + 2
+    assert "rescale" in str(refusal(fit, 1e-300))
 
 
 NOISES = {

@@ -17,7 +17,7 @@ pub use family::{BranchCut, FAMILIES, Family};
 pub use generator::{
     Accuracy, Covariance, Draw, Draws, NoiseLevels, Precise, Sample, Sampler, Sampling, StationNoise, Urn,
 };
-pub use mean::{Design, MAX_COVARIATES, Mean, MeanError, trust};
+pub use mean::{Design, MAX_COVARIATES, Mean, MeanError, SHOW_SPREAD, trust};
 pub use model::{Model, ModelError};
 pub use parameter::{Domain, Parameter, Role, Search, Transform};
 pub use small_factor::SmallFactor;

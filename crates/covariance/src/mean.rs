@@ -21,6 +21,8 @@ const FLAGGED: f64 = 100.0;
 const LEAST_NOISY: usize = 20;
 /// Or they are fewer, if those flag the others with this much to spare.
 const BEYOND_DOUBT: f64 = 1e4;
+/// It takes this many rows to show the values' spread. Fewer need the square of that to spare.
+pub const SHOW_SPREAD: usize = 3;
 const INTERCEPT: &str = "intercept";
 
 /// A mean that is linear in some columns of the data. The default is the zero mean.
@@ -129,7 +131,7 @@ impl Design {
         let count = design.vectors.len() - 1;
         let Some(noise) = noise.filter(|_| count > 0) else { return Ok(design) };
         let known = dataset.columns(std::slice::from_ref(noise))?.remove(0);
-        let Some(trust) = trust(dataset.values(), &known) else { return Ok(design) };
+        let Some(trust) = trust(dataset.values(), &known, count.min(SHOW_SPREAD)) else { return Ok(design) };
         let trusted =
             |vector: &[f64]| Vec::from_iter(vector.iter().zip(&trust).map(|(entry, trust)| entry * trust));
         let overlaps = |vector: &[f64]| {
@@ -213,7 +215,8 @@ impl Design {
 }
 
 /// A weight for each row in a first look at the `values`: 1, or less if its `known` noise flags it. Nothing if no row is flagged.
-pub fn trust(values: &[f64], known: &[f64]) -> Option<Vec<f64>> {
+/// As few rows as the `fewest` may flag all the others.
+pub fn trust(values: &[f64], known: &[f64], fewest: usize) -> Option<Vec<f64>> {
     // The noise at a rank, and the most that is not flagged if the rows up to there are sound.
     let at = |rank: usize| {
         let low = *known.to_vec().select_nth_unstable_by(rank, f64::total_cmp).1;
@@ -224,8 +227,12 @@ pub fn trust(values: &[f64], known: &[f64]) -> Option<Vec<f64>> {
     };
     let rank = (known.len() / LEAST_NOISY).max(LEAST_NOISY).min(known.len() / 4);
     let (low, most) = at(rank);
-    let fewer = std::iter::successors(Some(rank / 2), |rank| Some(rank / 2)).take_while(|&rank| rank >= 2);
-    let most = fewer.map(|rank| at(rank).1).find(|&it| it > 0.0 && BEYOND_DOUBT * it < low).unwrap_or(most);
+    let halved = |&rank: &usize| (rank >= fewest).then(|| (rank / 2).max(fewest - 1));
+    let beyond_doubt = |rank: usize| {
+        let spare = if rank + 1 < SHOW_SPREAD { BEYOND_DOUBT * BEYOND_DOUBT } else { BEYOND_DOUBT };
+        Some(at(rank).1).filter(|&it| it > 0.0 && spare * it < low)
+    };
+    let most = std::iter::successors(halved(&rank), halved).find_map(beyond_doubt).unwrap_or(most);
     (most > 0.0 && known.iter().any(|&noise| noise > most))
         .then(|| known.iter().map(|noise| most / noise.max(most)).collect())
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use covariance::Design;
+use covariance::{Design, SHOW_SPREAD};
 use geometry::{Dataset, MarkedSites, Sites};
 
 use crate::api::Optimize;
@@ -56,11 +56,13 @@ impl Scales {
     pub fn of(dataset: &MarkedSites, design: &Design, is_unbounded: bool) -> Self {
         let values = &design.vectors()[0];
         // A flagged row's value may be wild. Its weight is squared, so that it adds less the noisier it is.
-        let trust = dataset.sites().noise().and_then(|known| covariance::trust(values, known));
+        let trust = dataset.sites().noise().and_then(|known| covariance::trust(values, known, SHOW_SPREAD));
         let weight = |row: usize| trust.as_ref().map_or(1.0, |trust| trust[row].powi(2));
         let sum = |power| {
             values.iter().enumerate().map(|(row, value)| weight(row) * value.powi(power)).sum::<f64>()
         };
+        // The squares of values that are not zero may underflow.
+        let least_square = if values.iter().all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE };
         let times =
             Sites::from_points(dataset.times().unwrap_or(&[0.0]).iter().map(|&time| [time, 0.0, 0.0]));
         Self {
@@ -70,8 +72,8 @@ impl Scales {
             time_step: spacing(&times),
             diameter: dataset.sites().diameter(),
             spacing: spacing(dataset.sites()),
-            mean: sum(1) / sum(0),
-            mean_square: sum(2) / sum(0),
+            mean: if design.mean().intercept { 0.0 } else { sum(1) / sum(0) },
+            mean_square: (sum(2) / sum(0)).max(least_square),
             is_unbounded,
         }
     }

@@ -131,6 +131,9 @@ impl Space {
                 if options.mean.is_some() { "the mean explains every value" } else { "every value is zero" };
             return Err(invalid(format!("{why}, so there is nothing to fit")));
         }
+        if scales.mean_square == f64::MIN_POSITIVE {
+            return Err(invalid("the values are so small that their squares underflow; rescale them"));
+        }
         if scales.diameter == 0.0 && fixed.get("range").is_none() {
             return Err(invalid(
                 "all rows are at one site, which shows no range; fix the range, or add sites",

@@ -274,7 +274,7 @@ impl Term {
         &self,
         Vecchia { marked, rows, design, .. }: &Vecchia,
         metric: &Metric,
-        covariance: &Covariance,
+        (covariance, scale): (&Covariance, f64),
         derivatives: &[(Role, Covariance)],
     ) -> Option<Sums> {
         let sites = marked.select(&self.sites).place(metric).ok()?;
@@ -286,11 +286,11 @@ impl Term {
             covariance.panels(&sites, 0..size, 0..end)(p, &mut panel[..end]);
         });
         factor.cholesky().ok()?;
-        let logdet = (given..size).map(|d| 2.0 * factor.get(d, d).ln()).sum();
+        let logdet = (given..size).map(|d| 2.0 * (factor.get(d, d) / scale).ln()).sum();
         let (factor, all) = (Original::from(factor), design.vectors());
         // A vector to a row: the mean's basis, and then the residual.
         let rows: Vec<_> = self.sites.iter().map(|&site| rows[site as usize] as usize).collect();
-        let mut whitened = Dense::from_fn(all.len(), size, |r, c| all[(r + 1) % all.len()][rows[c]]);
+        let mut whitened = Dense::from_fn(all.len(), size, |r, c| scale * all[(r + 1) % all.len()][rows[c]]);
         whitened.solve_transposed(factor.whole());
         let width = whitened.rows();
         let columns = |of: &Dense, first: usize| {
@@ -365,6 +365,11 @@ impl Term {
     }
 }
 
+/// A power of two for the values, which brings the model's variance within 1e20 of one. Tiles drop numbers below 5e-91.
+fn scale_for(model: &Model) -> f64 {
+    libm::scalbn(1.0, -64 * (libm::ilogb(model.sill() + model.nugget()).saturating_add(64).div_euclid(128)))
+}
+
 impl Vecchia {
     /// The same, with its gradient by other parameters. It is several times quicker with none.
     pub fn by(&self, parameters: Vec<usize>) -> Self {
@@ -386,7 +391,9 @@ impl Vecchia {
     /// Under REML the information is still that of the whole likelihood, which is larger.
     pub fn evaluate(&self, model: Model) -> Result<Value, Error> {
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
-        let Sums { mut logdet, gram, derivatives, information } = self.sums(model).ok_or_else(singular)?;
+        let scale = scale_for(&model);
+        let Sums { mut logdet, gram, derivatives, information } =
+            self.sums(model, scale).ok_or_else(singular)?;
         // The residual comes last, so what is orthogonal to the others is what generalized least squares leaves of it.
         let width = gram.len().isqrt();
         let gram = SmallFactor::new(width, width, |a, b| gram[a * width + b]).ok_or_else(singular)?;
@@ -409,23 +416,29 @@ impl Vecchia {
             information: information.chunks(derivatives.len().max(1)).map(<[f64]>::to_vec).collect(),
             error_bound: None,
         };
+        let gradient = gradient.divided(|index| model.unit(index) / model.scaled(scale * scale).unit(index));
         let loglik = -0.5 * (self.observations * TAU.ln() + logdet + quadratic);
         let value = Value { model, loglik, quadratic, error: 0.0, gradient, coefficients: None };
         (loglik.is_finite() && value.gradient.is_finite()).then_some(value).ok_or_else(singular)
     }
 
-    /// Nothing if a block is singular, or if the fit has been cancelled.
-    fn sums(&self, model: Model) -> Option<Sums> {
+    /// Nothing if a block is singular, or if the fit has been cancelled. The derivatives are by the parameters of the model
+    /// for values that are multiplied by `scale`.
+    fn sums(&self, model: Model, scale: f64) -> Option<Sums> {
         if self.stop.is_cancelled() {
             return None;
         }
         let (covariance, roles) =
-            (Covariance::new(&model), model.parameters().map(|it| it.role).collect_vec());
+            (Covariance::scaled(&model, scale * scale), model.parameters().map(|it| it.role).collect_vec());
         let derivatives =
             self.parameters.iter().map(|&index| (roles[index], covariance.derivative(index))).collect_vec();
         let metric = model.metric();
         let of_term = |term: &Term| {
-            if self.stop.is_cancelled() { None } else { term.sums(self, &metric, &covariance, &derivatives) }
+            if self.stop.is_cancelled() {
+                None
+            } else {
+                term.sums(self, &metric, (&covariance, scale), &derivatives)
+            }
         };
         let numbers = self.design.vectors().len().pow(2) * (1 + derivatives.len());
         let mut total: Option<Sums> = None;
