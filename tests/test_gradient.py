@@ -130,6 +130,23 @@ def test_the_gradient_by_a_nearly_constant_field_is_sharp(cluster, way):
     assert compare(cluster, rich, 568305, 31, way)["error"] < GRADIENT_ERROR
 
 
+def test_the_multiscale_method_keeps_the_mean_out_of_the_information(cluster):
+    """With so many sites its factor is far from exact, and a nearly constant field magnifies what is left of the mean."""
+    rng, parameters = np.random.default_rng(71), POINT | {"variance2": 0.1, "range2": 30, "smoothness2": 1.5}
+    table = pd.DataFrame({"x": rng.random(4000), "y": rng.random(4000), "value": 0.3 * rng.standard_normal(4000)})
+    fit, fields = cluster.new_fit(cluster.upload(table.to_csv(index=False))), {"covariance": "nested", "mean": {"reml": True}}
+    ways = {"precision": "double"}, {"method": "multiscale"}
+    whole, found = (standard_errors(cluster.evaluate(fit, parameters, gradient=True, **fields, **way), parameters) for way in ways)
+    assert found == pytest.approx(whole, rel=0.15)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-derivatives-below-rounding.md")
+def test_a_field_that_is_constant_to_ten_digits_has_a_gradient_of_use(cluster):
+    table = pd.DataFrame(np.random.default_rng(1).random((1500, 3)), columns=["x", "y", "value"])
+    fit, parameters = cluster.new_fit(cluster.upload(table.to_csv(index=False))), POINT | {"range": 1e5, "smoothness": 1.4}
+    assert cluster.evaluate(fit, parameters, gradient=True, mean={"reml": True})["gradient_error_bound"] < 1
+
+
 SMALL_DERIVATIVES = {
     "weak": {"variance": 1e-7},
     "long": {"range": 1e4, "smoothness": 0.4},

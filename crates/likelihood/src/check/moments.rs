@@ -118,6 +118,13 @@ impl Moments {
         self.squares.len().isqrt()
     }
 
+    /// Turns `X' Sigma X`, for the first few vectors, into `[w G]' [w G]`. If the check is of first order, it stays as it is.
+    pub fn take_defect_from(&self, gram: &mut [f64]) {
+        let rows = gram.chunks_mut(gram.len().isqrt()).zip(self.across.chunks(self.vectors().max(1)));
+        rows.flat_map(|(row, across)| row.iter_mut().zip(across))
+            .for_each(|(entry, defect)| *entry -= defect);
+    }
+
     /// A bound on the root mean square error of the probes' images, which follow the `data` (Lemma 5).
     pub(super) fn damage(&self, probes: Probes, data: usize) -> f64 {
         let vectors = self.vectors();

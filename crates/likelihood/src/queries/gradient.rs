@@ -59,7 +59,7 @@ impl Gradient {
         setup: &Setup,
         order: &Ordered,
         checked: &Checked,
-        Sums { derivatives: sums, grams, .. }: &Sums,
+        all @ Sums { derivatives: sums, grams, .. }: &Sums,
         restricted: bool,
     ) -> Self {
         if setup.gradient.is_empty() {
@@ -108,8 +108,8 @@ impl Gradient {
         }
         let of_quadratic = along(residual).iter().map(|form| -form).collect();
 
-        let probed = Probed::new(setup, order, sums, &forms, within);
-        let information = probed.information(removed);
+        let probed = Probed::new(setup, order, all, &forms, within);
+        let information = probed.information(basis);
         let (covariance, sites) = (&setup.covariance, &order.sites);
         let of_covariance = covariance.entry_error(sites) - covariance.placement_error(sites);
         let entry_errors = parameters.iter().map(|&index| match roles[index] {

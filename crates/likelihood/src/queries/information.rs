@@ -10,7 +10,7 @@ use tile::{Dense, Original, dot};
 
 use super::deviations::Deviations;
 use super::gradient::padded;
-use crate::check::{Checked, DerivativeSums, Direction, Term, form};
+use crate::check::{Checked, DerivativeSums, Direction, Sums, Term, form};
 use crate::problem::Ordered;
 use crate::setup::Setup;
 
@@ -19,7 +19,7 @@ const UNSEEN: f64 = 1e-10;
 
 /// What the probes have seen of each derivative.
 pub(super) struct Probed<'a> {
-    /// `X' Sigma X`.
+    /// `[w G]' [w G]`. With it, the probes' contrasts have no part of the mean at all, which a derivative might magnify.
     gram: Vec<f64>,
     /// `X'DX`.
     forms: &'a [Vec<f64>],
@@ -43,20 +43,14 @@ impl<'a> Probed<'a> {
     pub fn new(
         setup: &Setup,
         order: &Ordered,
-        sums: &'a DerivativeSums,
+        Sums { derivatives: sums, moments, .. }: &'a Sums,
         forms: &'a [Vec<f64>],
         within: Option<Deviations<'a>>,
     ) -> Self {
         let landmarks = Whitened::new(setup, order, &sums.landmarks, sums.vectors());
-        Self {
-            gram: sums.form(Term::Covariance),
-            forms,
-            vectors: sums.vectors(),
-            data: setup.data_vectors(),
-            landmarks,
-            within,
-            sums,
-        }
+        let mut gram = sums.form(Term::Covariance);
+        moments.take_defect_from(&mut gram);
+        Self { gram, forms, vectors: sums.vectors(), data: setup.data_vectors(), landmarks, within, sums }
     }
 
     /// Of the contrasts that some directions of the mean do not enter.
@@ -130,7 +124,12 @@ impl Whitened {
             let half = solved(setup.derivative(index).tile(&sites, 0..count, 0..count));
             Original::from(solved(Dense::from_fn(count, count, |r, c| half.get(c, r))))
         };
-        let vectors = Original::from(solved(Dense::from_fn(vectors, count, |vector, c| rows[c].1[vector])));
+        // For the data's vectors, `Sigma X` is only near what it stands for.
+        let entry = |vector: usize, c: usize| match vector < setup.data_vectors() {
+            true => setup.value(order, vector, rows[c].0 as usize),
+            false => rows[c].1[vector],
+        };
+        let vectors = Original::from(solved(Dense::from_fn(vectors, count, entry)));
         Some(Self { vectors, derivatives: setup.gradient.iter().map(whitened).collect() })
     }
 
