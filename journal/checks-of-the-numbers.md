@@ -15,7 +15,22 @@ Every seed was fresh, and every run is listed. No log-likelihood, prediction or 
 | `search.py` | 4002571786 | 2,784 | none over its bound; 34 refused |
 | gradients, maps, draws and leave-one-out, each on three gangs of 1 to 6 nodes | 60611, 60612 | 47 | the same bits |
 
-The last change, to the derivatives' tolerances, touches only evaluations with a gradient, which neither `wild_noise.py` nor `search.py` asks for. The search ran before the mean's fix too.
+The last change before these runs ended, to the derivatives' tolerances, touches only evaluations with a gradient, which neither `wild_noise.py` nor `search.py` asks for. The search ran before the mean's fix too.
+
+**Again, after the last changes.** Those were to the [gradient under REML](bug-reml-gradient-of-a-long-field.md), the [memory of draws](bug-draws-outgrow-a-node.md), the mean's first fit and the warm start.
+
+| Run | Seeds | Count | Outcome |
+|---|---|---|---|
+| five extreme models on 8,000 sites under REML, against all double | 71 | 15 | **one had standard errors far too small**, which is mended; three are [beyond double precision](bug-derivatives-below-rounding.md) |
+| `test_gradient.py`, plain and rich, before that fix | 196778 | 462 | three were far from the reference, one of them in its standard errors; see below |
+| `wild_noise.py`, before that fix | 112629, 434964, 809358, 115014 | 2,000 | at most 0.985 of the bound; none refused |
+| `search.py`, before that fix | 2453349277 | 3,744 | none over its bound; 67 refused |
+| `test_gradient.py`, plain and rich, after it | 253862 | 415 | no standard error was off by more than 1.7 deviations of its probes; one gradient was 0.12 from the reference, see below |
+| `wild_noise.py`, after it | 388461, 522618, 392382, 221064 | 2,000 | at most 0.998 of the bound; none refused |
+| `search.py`, after it | 3431194310 | 2,016 | none over its bound; 21 refused |
+
+Those four cases have a second field that is nearly constant or very faint. All ways, with all double, differed alike from the reference, whose derivatives are differences with a step of 1e-6. Against differences of fourth order with a step of 1e-3,
+three gradients were within 0.0003 standard errors, and all standard errors within 2 deviations. The fourth, 196778/247, was still off by 0.5, under a bound of 34,000 in all double. So a run on fresh seeds may fail by the reference's fault.
 
 **Units.** Gradients, maps, draws, leave-one-out and fits were repeated with the values and the model scaled from 1e-48 to 3e48, and with the values alone scaled from 1e-300 to 1e140. Nothing was blamed on the hardware.
 Values below 1e-90 of the model's deviation count as zero in the solves. So their means and coefficients are right only to that share of a standard error. With known noise and values of 1e47, a fit stuck at
