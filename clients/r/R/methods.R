@@ -125,7 +125,7 @@ confint.cholla <- function(object, parm, level = 0.95, which = c("mean", "covari
   # A covariate may be called `range`.
   is_mean <- (parm %in% own) == (which == "mean")
   wald <- function(name) object$coefficients[[name]] + mean_quantiles(object, name, level) * sqrt(object$vcov$mean[name, name])
-  ends <- matrix(NA_real_, length(parm), 2, dimnames = list(parm, paste(format(100 * stats::pnorm(quantiles), trim = TRUE, digits = 3), "%")))
+  ends <- matrix(NA_real_, length(parm), 2, dimnames = list(parm, paste(format(100 * stats::pnorm(quantiles), trim = TRUE, scientific = FALSE, digits = 3), "%")))
   ends[is_mean, ] <- t(vapply(parm[is_mean], wald, c(0, 0)))
   ends[!is_mean, ] <- profile_ends(object, parm[!is_mean], level)
   ends

@@ -14,10 +14,19 @@ reference <- function(fit, others) {
   estimated <- fit$df - ncol(design)
   if (!estimated) return(list(scale = 1, df = Inf))
   left <- max(nrow(design) - fit$df + 1, 1)
+  scale <- left / (nrow(design) - fit$reml * ncol(design))
   observations <- effective_observations(fit, others)
+  if (has_plain_field(fit) && observations >= FEWEST_OBSERVATIONS) return(list(scale = scale, df = left))
+  both <- qr(cbind(others, design))
+  basis <- qr.Q(both)[, setdiff(seq_len(both$rank), seq_len(ncol(others))), drop = FALSE]
+  mark <- function(name) if (name %in% names(fit$spatial$marks)) fit$spatial$columns[[MARKS[[name]]]]
+  blend <- function(share, df) 1 / (share^2 / df + (1 - share^2) / left)
   smooth_df <- min(max(observations / OBSERVATIONS_A_DF, 1), SMOOTH_DF)
-  share <- if (has_plain_field(fit) && observations >= FEWEST_OBSERVATIONS) 0 else smooth_share(fit$spatial$sites, design, others)
-  list(scale = left / (nrow(design) - fit$reml * ncol(design)), df = 1 / (share^2 / smooth_df + (1 - share^2) / left))
+  df <- blend(smooth_share(cbind(fit$spatial$sites, mark("time")), basis), smooth_df)
+  # A term that is constant in each replicate is as smooth as can be, but each replicate shows its error anew.
+  replicate <- mark("replicate")
+  if (length(replicate)) df <- min(df, blend(share_between(replicate, basis), max(length(unique(replicate)) - 2, smooth_df)))
+  list(scale = scale, df = df)
 }
 
 wald_tail <- function(fit, at, statistic) {
@@ -55,10 +64,15 @@ has_plain_field <- function(fit) {
   fit$loglik - stats::optimize(noise_alone, whole + c(-20, 2), maximum = TRUE)$objective > PLAIN_FIELD
 }
 
-# How much of those contrasts a quadratic in the coordinates explains, beyond what it would by chance.
-smooth_share <- function(sites, design, others) {
-  both <- qr(cbind(others, design))
-  basis <- qr.Q(both)[, setdiff(seq_len(both$rank), seq_len(ncol(others))), drop = FALSE]
+# How much of an orthonormal basis of those contrasts the replicates' means explain, beyond what they would by chance.
+share_between <- function(replicate, basis) {
+  counts <- drop(rowsum(rep(1, nrow(basis)), replicate))
+  if (length(counts) >= nrow(basis) || !ncol(basis)) return(0)
+  max(1 - (1 - mean(colSums(rowsum(basis, replicate)^2 / counts))) / (1 - length(counts) / nrow(basis)), 0)
+}
+
+# The same for a quadratic in the coordinates and the time.
+smooth_share <- function(sites, basis) {
   centred <- scale(sites, scale = FALSE)
   products <- lapply(seq_len(ncol(sites)), function(axis) centred * centred[, axis])
   smooth <- qr(do.call(cbind, c(list(1, centred), products)))

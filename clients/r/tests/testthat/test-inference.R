@@ -16,7 +16,9 @@ test_that("fitted values, residuals, intervals and tests agree with nlme", {
   range <- fit$parameters[["range"]]
   wald <- range * exp(qnorm(c(0.025, 0.975)) * sqrt(vcov(fit, "covariance")["range", "range"]) / range)
   expect_equal(wald, unname(their_range), tolerance = 0.25)
-  expect_equal(c(confint(fit, "nugget")), unname(update(fit, intervals = "nugget")$intervals[, 1:2]), tolerance = 0.01)
+  for (end in confint(fit, "nugget")) {
+    expect_equal(2 * (fit$loglik - update(fit, fixed = c(exponential, nugget = end))$loglik), qchisq(0.95, 1), tolerance = 0.01)
+  }
   expect_lt(abs(anova(smaller, fit)$Chisq[2] - anova(their_smaller, theirs)$L.Ratio[2]), 0.05)
   wald <- anova(theirs, type = "marginal")[-1, ]
   expect_equal(anova(fit)$Chisq, wald$numDF * wald[["F-value"]], tolerance = 0.05)
@@ -43,7 +45,10 @@ test_that("anova() has the null distributions of the cluster's tests, and no p-v
   expect_output(print(anova(smaller, nested)), "not chi-squared")
   others <- list(update(fit, . ~ soil), update(fit, fixed = c(smoothness = 1.5)), update(fit, replicate = ~soil))
   for (other in others) expect_true(is.na(p(smaller, other)))
-  expect_true(all(confint(turned, c("range", "ratio"), level = 0.8) > 0) && confint(turned, "ratio")[2] <= 1)
+  expect_true(all(confint(turned, c("range", "ratio"), level = 0.8) > 0))
+  # At this level the range has no upper end.
+  wide <- suppressWarnings(confint(turned, c("range", "ratio"), level = 0.9999))
+  expect_true(all(wide[, "0.005 %"] > 0) && wide["ratio", "99.995 %"] <= 1)
 })
 
 test_that("a term too smooth for the data's extent gets no p-value, unless the covariance is known", {
@@ -151,6 +156,19 @@ test_that("anova() and confint() allow for the field that a trend absorbs", {
 test_that("the interval of an intercept allows for a field that is longer than the region", {
   misses <- vapply(1:20, function(seed) prod(confint(quietly(value ~ 1, drawn(seed, 3, 0.01)))) > 0, NA)
   expect_lte(sum(misses), 2)
+})
+
+test_that("a trend in time, or a covariate of few replicates, does not hide a weak field", {
+  wrong <- vapply(1:40, function(seed) {
+    set.seed(seed)
+    data <- data.frame(x = runif(80), y = runif(80), when = runif(80), day = gl(4, 20), rain = rep(rnorm(4), each = 20))
+    with_field <- function(field) transform(data, value = drop(rnorm(80) %*% chol(field + diag(2, 80))))
+    timed <- with_field(exp(-as.matrix(dist(cbind(data$x, data$y, 2 * data$when)))))
+    daily <- with_field(exp(-as.matrix(dist(data[1:2]))) * outer(data$day, data$day, "=="))
+    fits <- list(quietly(value ~ when, timed, covariance = "spacetime", time = ~when), quietly(value ~ rain, daily, replicate = ~day))
+    vapply(fits, function(fit) prod(confint(fit, 2)) > 0, NA)
+  }, c(NA, NA))
+  expect_lte(max(rowSums(wrong)), 4)
 })
 
 test_that("anova() gives no p-value for a fit that has not converged", {
