@@ -400,8 +400,11 @@ impl Climb {
         if gain < self.tolerance {
             return self.finish(best, end);
         }
+        // A point that is far out is doubted too much to change the step, so only a nearer one can end the climb.
+        let share = (2..self.setbacks).fold(1.0, |share, _| share / 3.0);
+        let next = self.attempt(&moved(&best.x, &step, share));
         self.best = Some(best);
-        self.attempt(&end)
+        next
     }
 
     fn backtrack(&mut self, from: &Point, step: &[f64], share: f64) -> Next {

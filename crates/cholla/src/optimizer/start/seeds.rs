@@ -2,6 +2,8 @@
 //!
 //! Each varies a few parameters of a base model over all that the data could show, and keeps the others.
 
+use std::f64::consts::PI;
+
 use covariance::{Extension, Model, Role};
 use itertools::{Itertools, iproduct};
 use libm::{log, pow};
@@ -22,6 +24,8 @@ const SECOND_SPLITS: ([f64; 3], [f64; 3]) = ([0.05, 0.5, 0.95], [0.02, 0.2, 1.0]
 const RATIOS: [(f64, usize); 3] = [(0.4, 6), (0.12, 12), (0.03, 24)];
 /// Below this ratio a peak has close neighbours. So many angles are then tried on either side, each a peak's width apart.
 const NARROW: (f64, i32) = (0.05, 8);
+/// Its like may then be at any angle. All are tried, a peak's width apart unless that would take more than so many.
+const MOST_ANGLES: f64 = 360.0;
 
 /// Models that differ in one parameter from each rung to the next, such as a range. Each rung has a few to choose from,
 /// the faintest field first.
@@ -117,6 +121,14 @@ pub fn metrics(base: Model, space: &Space, scales: &Scales) -> Vec<Ladder> {
                 [base, narrower].map(|model| model.with("angle", angle)).into()
             };
             ladders.push((-NARROW.1..=NARROW.1).map(rung).collect());
+        }
+        // With two fields, a climb may never reach the top of what this finds.
+        if space.axis("angle").is_some() && now.ratio < NARROW.0 && !base.has(Extension::Nested) {
+            // No pair of sites is further apart than the diameter, so a longer range does not narrow the peak.
+            let range = base.fields().next().expect("it has a field").range();
+            let angles = (PI / (now.ratio * (range / scales.diameter).max(1.0))).ceil().min(MOST_ANGLES);
+            let rung = |nth: u32| vec![base.with("angle", 180.0 * f64::from(nth) / angles)];
+            ladders.push((0..angles as u32).map(rung).collect());
         }
     }
     if space.axis("time_range").is_some() {
