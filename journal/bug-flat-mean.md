@@ -24,6 +24,16 @@ The percentage of flat datasets that are rejected at the 5% level, before and af
 With a range as long as the region or longer, such an interval still missed the intercept in 22 to 37% of simulated datasets, and a trend in 11 to 14%. So the 3 falls to 1 as the
 term's independent observations fall from 36 to 12, and the misses to at most 7.5%. No p-value is given there in any case.
 
-**Tests.** Two in R's `test-inference.R`, and `tests/bugs/fits/anova_rejects_a_true_flat_mean.py`.
+**Times and replicates** were overlooked at first. So the quadratic is now in the time too. And with the share of a term that is constant in each replicate, the degrees of freedom fall towards the number of replicates
+less two, but no lower than for a trend. There are 120 rows and 300 datasets in each row here, with percentages before and after. A test without a p-value does not reject.
+
+| Term | Nugget | The test rejects | The interval misses |
+|---|---|---|---|
+| A trend in time, with `spacetime` | 0.2 | 2.7, 1.3 | 23, 7 |
+| | 4 | 21, 4 | 22, 4.3 |
+| A covariate of four replicates | 0.2 | 0.3, 0.3 | 12, 2.3 |
+| | 4 | 12, 3 | 14, 3 |
+
+**Tests.** Three in R's `test-inference.R`, and `tests/bugs/fits/anova_rejects_a_true_flat_mean.py`.
 
 Cost: power. On a weak field, a trend needs 3.2 standard errors to be found, and its interval is 1.6 times as wide.

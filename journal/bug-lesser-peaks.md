@@ -36,5 +36,4 @@ times that, and a test as much again. A plain field takes no more exact evaluati
 **Found since,** by [a check on other designs](fits-checked.md). A `spacetime` fit missed a peak by 0.24, as the grids in space were laid only round a first peak with a tiny range in time.
 They are now also laid round the guess (`a_short_time_range_hides_a_peak`). Cost: one more set of grids in such a survey.
 
-**Still open:** `a_narrow_peak_in_the_angle_is_missed`. Below a ratio of 0.02 a peak is about as many radians wide as the ratio, so a grid that met all of them down to 0.001 would need
-3,000 angles where it has 24. We did not build that. Such a fit warns, and the test of isotropy puts such peaks down to chance.
+**Still open:** [a narrow peak in the angle](bug-narrow-peaks.md) can be missed.

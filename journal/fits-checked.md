@@ -15,8 +15,8 @@ The designs have seven layouts; weak, strong, nested, anisotropic and `spacetime
 | 7007 | 330 to 1,500 | 300 | 0 | 4 | 1 |
 | 7009 | 6,100 to 6,600 | 10 | 0 | 0 | 0 |
 
-Of the two that were too low, 7006:466 is mended, and 7006:517 is [still open](bug-lesser-peaks.md). Case 7006:592 [now converges](bug-empty-promise.md). The other five that did not converge are REML fits of a strong
-trend that is not in the mean. Their likelihood rises towards an endless range, until double precision cannot vouch for it, and they say so. In 7007:131 only the shuffled rows ended like that, 0.26 lower.
+Of the two that were too low, 7006:466 is mended, and 7006:517 is [mended too](bug-narrow-peaks.md). Case 7006:592 [now converges](bug-empty-promise.md). The other five that did not converge are REML fits of a strong
+trend that is not in the mean. Their likelihood rises towards an endless range, until double precision cannot vouch for it, and [they say so](bug-endless-range.md). In 7007:131 only the shuffled rows ended like that, 0.26 lower.
 
 ## Tests and intervals
 

@@ -50,6 +50,10 @@ Cost: a fit has one more field, which old folders get by default. What such an e
 | The audit's awkward fits | Stricter: the same 1e-8, against 30 digits in place of a dense solution that rounds |
 | `clients/test_warnings.py` | As strict about its subject, that a warning reaches each client. It uses another warning, and that of a field too smooth to draw now has only a unit test |
 | The siege's deletions | As strict: 1,200 beforehand and 20 at once, in place of 300 during it |
-| R's `confint`, and the p-values in `combinations` | They follow new methods. The bounds of the ratio are checked at the level 0.8 and no longer at 0.9999, and a conservative p-value has a wider band. Neither was judged further |
+| R's comparison with nlme | As strict for Wald's interval, which is the same number, now from `vcov`. But `confint` was only held against the cluster's own intervals. Mended: the likelihood must have fallen by 1.92 at its ends |
+| R's bounds of the range and the ratio | Weaker, and mended. At the level 0.8 even a symmetric interval is positive. They are checked at 0.9999 again, but for the range's upper end, which does not exist there. That also showed a column labelled `1e+02 %` |
+| The p-values in `combinations` | Weaker, and mended. The band is right for the new rules, but the program's own warning was enough to widen it. The dense solution must now confirm a doubtful field and an absorbing mean, and the latter may not be overlooked |
+| `test_scipy_climbs_*` | Weaker, and mended. The range rightly has no upper end at 95% now, but a search that lost that end would have passed too. Both ends are now also checked at 50% |
+| `optimizer/tests.rs`, `test_hypotheses.py` | Only new tests |
 
 The key of a dismissal was read too. It is now taken before the node is asked, so overlapping requests cannot dismiss two. A refused dismissal keeps its key for that node, and may be repeated with it.

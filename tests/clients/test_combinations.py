@@ -14,3 +14,9 @@ def test_an_anisotropic_fit_finds_the_same_peak_in_any_order_of_the_rows(run, r_
     """From one start, shuffled rows led to a peak that was lower by 40."""
     log = run(sys.executable, "-m", "combinations", "--seed=62876981", "--case=437", cwd=Path(__file__).parents[1])
     assert "0 of 1 cases were wrong" in log
+
+
+def test_a_fit_whose_peak_is_the_tip_at_isotropy_converges(run, r_library):
+    """It tried one point beside the tip five times, and gave up."""
+    log = run(sys.executable, "-m", "combinations", "--seed=60106351", "--case=323", cwd=Path(__file__).parents[1])
+    assert "0 of 1 cases were wrong" in log

@@ -281,6 +281,8 @@ def test_scipy_climbs_by_the_gradient_to_the_fits_maximum(survey, connection):
 
     for name, side in [("range", "lower"), ("nugget", "lower"), ("nugget", "upper")]:
         assert 2 * (fit.loglik - model.fit(fixed={name: fit.intervals.loc[name, side]}).loglik) == pytest.approx(3.841, abs=0.05)
+    for end in model.fit(intervals=["range"], level=0.5).intervals.loc["range", ["lower", "upper"]]:
+        assert 2 * (fit.loglik - model.fit(fixed={"range": end}).loglik) == pytest.approx(0.455, abs=0.03)
     # The intercept absorbs a field of long range. The restricted likelihood hardly falls there, so the upper end is far out, if anywhere.
     restricted = cholla.Model(survey, covariates=["height", "slope"], reml=True, cluster=connection)
     peak, far = (restricted.evaluate(it.parameters).loglik for it in (fit, model.fit(fixed={"range": 100})))

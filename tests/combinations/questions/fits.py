@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import reference
-from scipy import stats
+from scipy import optimize, stats
 
 from .. import dense
 from ..problem import pick
@@ -18,6 +18,8 @@ NUGGET_STEP = 1e-4
 # No warning excuses a fit. These only say which null distribution a test has taken.
 NULL_AT_BOUND, CHANCE_PEAKS = r"hypothesis the (\w+) ends on a bound", "the likelihood has peaks of chance"
 DOUBTFUL_FIELD, ABSORBED = "hardly tell a field from none", "the mean absorbs part of the field"
+# The first is true of a field that is worth less than this, and the second where the restricted statistic is this much smaller.
+DOUBTFUL_WORTH, HARMLESS = 6, 1
 
 
 def warned(answer, pattern):
@@ -64,10 +66,15 @@ class RatioTest(Question):
         least, null, others = self.p_value(answer["statistic"]), answer["null_parameters"], self.free - set(self.hypothesis)
         lost = {"angle", *warned(answer, NULL_AT_BOUND), *["nugget"] * (null["nugget"] < 2e-8 * (null["variance"] + null.get("variance2", 0)))}
         degrees, statistic = len(self.hypothesis) + len(lost & others) + bool(warned(answer, DOUBTFUL_FIELD)), answer["statistic"]
+        peak, under = (dense.Solution(replace(self.problem, reml=True), answer[it]).loglik()[0] for it in ("parameters", "null_parameters"))
+        restricted = 2 * (peak - under)
         if warned(answer, ABSORBED):
-            restricted = [dense.Solution(replace(self.problem, reml=True), answer[it]).loglik()[0] for it in ("parameters", "null_parameters")]
-            statistic = 2 * (restricted[0] - restricted[1]) - 1e-4
-            least = self.p_value(statistic + 2e-4)
+            yield from beyond("the mean absorbs too little to matter", HARMLESS - (statistic - restricted), 1e-3)
+        if warned(answer, ABSORBED) or statistic - restricted > HARMLESS + 1e-3 and stats.chi2.sf(statistic, degrees) < 0.5:
+            statistic, least = restricted - 1e-4, self.p_value(restricted + 1e-4)
+        if warned(answer, DOUBTFUL_FIELD):
+            worth = min(self.worth(answer["parameters"], name) for name in self.free & {"variance", "variance2"})
+            yield from beyond("a doubtful field is worth", worth, DOUBTFUL_WORTH + GAIN)
         most = stats.chi2.sf(statistic, degrees) if answer["conservative"] else least
         if answer["conservative"] and "ratio" in self.hypothesis and warned(answer, CHANCE_PEAKS):
             most = min(1e4 * most, 1)
@@ -75,6 +82,16 @@ class RatioTest(Question):
 
     def loglik(self, parameters):
         return dense.Solution(self.problem, parameters).loglik()
+
+    def worth(self, peak, variance):
+        """How far the log-likelihood falls without that field, when the other free variances may take its place."""
+        others, without = sorted(self.free & {"variance", "variance2", "nugget"} - {variance}), peak | {variance: 1e-8 * peak[variance]}
+
+        def loss(logs):
+            return -self.loglik(without | {name: (peak[name] + peak[variance]) * np.exp(it) for name, it in zip(others, logs)})[0]
+
+        least = optimize.minimize(loss, np.zeros(len(others)), method="L-BFGS-B", bounds=[(-15, 15)] * len(others)).fun if others else loss([])
+        return self.loglik(peak)[0] + least
 
     def check_peak(self, what, parameters, free, loglik):
         steps = [(name, sign) for name in sorted(free) for sign in (-1, 1)]
