@@ -52,9 +52,10 @@ def standard_errors(answer, names):
     return np.sqrt(inverse(np.array([[answer["information"][a][b] for b in names] for a in names])).diagonal())
 
 
-def compare(cluster, make, seed, index):
+def compare(cluster, make, seed, index, way=None):
     """The gradient's error, bound and length in standard errors, and how far those are off at worst."""
-    way, rng = index // 8 % 4 if make is plain else index % 4, np.random.default_rng([seed, index, 2])
+    way = way if way is not None else index // 8 % 4 if make is plain else index % 4
+    rng = np.random.default_rng([seed, index, 2])
     case, csv, parameters, fields, dense, values, (axis, along) = make(seed, index, rng)
     n, mean, design = len(values), None, None
     if n < 100:
@@ -123,9 +124,27 @@ def test_the_far_field_tells_apart_the_derivatives_of_a_nearly_constant_field(cl
     assert found["between"] < BETWEEN_PRODUCTS and found["deviations"] < DEVIATIONS and found["error"] <= found["bound"]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-weak-field-information.md")
-def test_the_gradient_by_a_nearly_constant_field_is_sharp(cluster):
-    assert compare(cluster, rich, 568305, 31)["error"] < GRADIENT_ERROR
+@pytest.mark.parametrize("way", [0, 1, 2], ids=["whole factor", "every entry", "far field"])
+def test_the_gradient_by_a_nearly_constant_field_is_sharp(cluster, way):
+    """Under REML it was off by 10 to 23 standard errors."""
+    assert compare(cluster, rich, 568305, 31, way)["error"] < GRADIENT_ERROR
+
+
+def test_the_multiscale_method_keeps_the_mean_out_of_the_information(cluster):
+    """With so many sites its factor is far from exact, and a nearly constant field magnifies what is left of the mean."""
+    rng, parameters = np.random.default_rng(71), POINT | {"variance2": 0.1, "range2": 30, "smoothness2": 1.5}
+    table = pd.DataFrame({"x": rng.random(4000), "y": rng.random(4000), "value": 0.3 * rng.standard_normal(4000)})
+    fit, fields = cluster.new_fit(cluster.upload(table.to_csv(index=False))), {"covariance": "nested", "mean": {"reml": True}}
+    ways = {"precision": "double"}, {"method": "multiscale"}
+    whole, found = (standard_errors(cluster.evaluate(fit, parameters, gradient=True, **fields, **way), parameters) for way in ways)
+    assert found == pytest.approx(whole, rel=0.15)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-derivatives-below-rounding.md")
+def test_a_field_that_is_constant_to_ten_digits_has_a_gradient_of_use(cluster):
+    table = pd.DataFrame(np.random.default_rng(1).random((1500, 3)), columns=["x", "y", "value"])
+    fit, parameters = cluster.new_fit(cluster.upload(table.to_csv(index=False))), POINT | {"range": 1e5, "smoothness": 1.4}
+    assert cluster.evaluate(fit, parameters, gradient=True, mean={"reml": True})["gradient_error_bound"] < 1
 
 
 SMALL_DERIVATIVES = {
