@@ -77,13 +77,17 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A lost node changed the bits of a fit's later evaluations](bug-advice-from-counters.md)
 - [A repair that ran out of memory started over with another factor](bug-a-repair-starts-over-differently.md)
 - [Draws had seams between groups of new sites](bug-seams-in-draws.md)
-- [Draws of a very smooth field in a volume had the wrong spread](bug-smooth-draws-in-a-volume.md)
+- [Draws of a very smooth field in a volume can have a spread that is 1% off (open)](bug-smooth-draws-in-a-volume.md)
 - [Small variances by the whole factor were far off](bug-small-swept-variances.md)
 - [`cholla simulate --sites` did not draw a smooth field from the model](bug-simulate-smooth-fields.md)
 - [A map was refused for its log-likelihood](bug-map-near-zero.md)
 - [From 6,000 sites the last resort was skipped](bug-last-resort-skipped.md)
 - [Rows less than 1e-150 ranges apart got a wrong covariance](bug-tiny-distances.md)
 - [Tiny values were blamed on the hardware](bug-tiny-values.md)
+- [A fit in extreme units had a bad start](bug-warm-start-in-extreme-units.md)
+- [Under REML, the gradient by a field of very long range was far off](bug-reml-gradient-of-a-long-field.md)
+- [The gradient by a field that is lost in rounding is of no use (open)](bug-derivatives-below-rounding.md)
+- [A mean is refused if it has more terms than there are sound rows (open)](bug-fewer-sound-rows-than-terms.md)
 
 ### Fits and tests
 
@@ -97,6 +101,10 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [R's own tests and intervals of the covariance were wrong](bug-r-covariance-inference.md)
 - [A fit at its peak did not converge](bug-empty-promise.md)
 - [A rare level got a fit of millions of rows refused](bug-rare-level-in-a-sample.md)
+- [A fit misses a narrow peak in the angle (open)](bug-narrow-peaks.md)
+- [R's test of a factor of patches is too ready on a weak field (open)](bug-patches-in-a-weak-field.md)
+- [A REML fit of a strong trend does not converge (open)](bug-endless-range.md)
+- [A fit at isotropy tried one point five times, and gave up](bug-repeated-step-at-the-tip.md)
 
 ### Files and formulas
 
@@ -146,3 +154,5 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One task held a worker for half a minute after its fit was cancelled](bug-long-task-after-cancellation.md)
 - [Quotas refused an operator's work, and maps that were already computed](bug-quotas-refuse-accepted-work.md)
 - [The clients left a fit or a dataset behind at each call](bug-clients-leave-things-behind.md)
+- [Repeated rows with replicates or time can be refused as too large (open)](bug-repeats-with-replicates.md)
+- [The simulation behind a map's draws could get a node killed](bug-draws-outgrow-a-node.md)
