@@ -185,6 +185,7 @@ DESIGNS = {
     "pair": design("strip", 100, "range smoothness", range=0.03, smoothness=0.5),
     "isotropy": design("clusters", 100, "ratio", "", "smoothness", options=SHAPED, ratio=1, angle=0, range=0.15),
     "isotropy-grid": design("grid", 100, "ratio", "", "smoothness", options=SHAPED, ratio=1, angle=0, range=0.2, nugget=0.02),
+    "isotropy-faint": design("scattered", 100, "ratio", "", "smoothness", options=SHAPED, ratio=1, angle=0, range=0.01, smoothness=0.5, nugget=0.3),
     "angle": design("scattered", 100, "angle", "ratio angle", "smoothness", options=SHAPED, ratio=0.4, angle=30, range=0.15),
     "ratio": design("tracks", 100, "ratio", "", "smoothness", options=SHAPED, ratio=0.4, angle=30, range=0.15),
     "no-field": design("scattered", 100, "variance", "", "range smoothness", variance=0, nugget=1),

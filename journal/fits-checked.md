@@ -51,6 +51,27 @@ Two of those fits [did not converge](bug-empty-promise.md), and now do. In two m
 A fit with a test and an interval had the same bits when its driver was killed in the survey, and after 1, 7 and 14 of its 19 evaluations. A fit that the last release had begun ended with the bits of a fresh one.
 Under six long surveys a node answered within 15 ms, and served another analyst's fit in 2 s. They stopped within 3 s of being cancelled, but [took too much memory](bug-threads-in-huge-pages.md).
 
+## A second attempt to break them
+
+By someone else, at 0140830, where all those fixes were in. Every fit of these designs converged.
+
+| Design | Seed | Sites | Datasets | Test | Interval |
+|---|---|---|---|---|---|
+| `larger-noise`, with known noise | 7101 | 350 | 300 | range 3.0 | nugget 5.7 |
+| `larger-days`, with replicates and a trend | 7101 | 500 | 294 | variance 2.0 | range 2.4 |
+| `larger-faint` | 7101 | 350 | 277 | variance 5.4 | |
+| `isotropy-faint`, after the fixes below | 7104 | 100 | 97 | ratio 3.1 | |
+
+**An ordinary fit** (`ordinary`, seed 7102: 1,000 sites, an intercept, and a range of a tenth of the region) had the plain p-value in all of 12 datasets. All ends of all four intervals were found,
+but for the nugget's lower end in five, where the data allow a nugget of zero.
+
+**R's tests of the mean** were run on 671 flat datasets of 150 or 300 rows: plain, with known noise, with replicates, and with a weak field. Each had five terms, and a likelihood ratio for one. All but one of those tests rejected at most 8.3%,
+each of about 168 datasets. The one is [a factor of patches](bug-patches-in-a-weak-field.md), which is open. The interval of a covariate of six replicates missed in 12.5%, and no other in more than 10.1%.
+That led to [the fix for times and replicates](bug-flat-mean.md).
+
+**The search among combinations** had 1,176 cases of seed 60106351 in 21 minutes. One fit [did not converge](bug-repeated-step-at-the-tip.md), and now does. After these fixes and [that of narrow peaks](bug-narrow-peaks.md),
+and with the [stricter check of p-values](second-reading.md), seed 60106560 found nothing in 456 cases.
+
 ## Not run
 
-A full hour of the search among combinations. The designs `plain`, `weak-nugget`, `ratio`, `larger` and `false-isotropy`, beyond a few dozen datasets or at all. The size of any test by the program above 200 sites, or through R.
+A full hour of the search among combinations from one seed. The designs `plain`, `weak-nugget`, `ratio`, `larger` and `false-isotropy`, beyond a few dozen datasets or at all. The size of any test above 500 sites.
