@@ -57,3 +57,19 @@ Cost: a fit has one more field, which old folders get by default. What such an e
 | `optimizer/tests.rs`, `test_hypotheses.py` | Only new tests |
 
 The key of a dismissal was read too. It is now taken before the node is asked, so overlapping requests cannot dismiss two. A refused dismissal keeps its key for that node, and may be repeated with it.
+
+## The tests that were changed after 0140830
+
+Read by someone who wrote none of them. They include the four mendings in the table above.
+
+| Test | Verdict |
+|---|---|
+| R's `confint` of the nugget | Stricter: its ends are held against their definition, and not against the cluster's own intervals. A missing end fails |
+| R's bounds of the range and the ratio | As strict: the assertion at 0.8 stays. The ratio's bound of 1 moves to 0.9999, where it is harder to keep, and the lower ends are checked there too |
+| `test_scipy_climbs_*` | Stricter: two more ends |
+| The p-values in `combinations` | Stricter: the dense solution must confirm each of the two warnings, and a p-value must allow for an absorbing mean. One gap is new: a p-value that rightly allows for it passes without its warning |
+| `test_the_gradient_by_a_nearly_constant_field_is_sharp` | Stricter: an expected failure must now pass, in three ways. The third is the old one, with the same seed and limit |
+| `test_a_mean_is_fitted_where_*` | Stricter: the case that was expected to fail must pass, and two more. The new expected failure is a harder case |
+| `a_narrow_peak_in_the_angle_is_missed` | Another dataset, with the same limit of 0.1. It is still expected to fail |
+| `a_narrow_peak_hides_a_higher_one`, which has that case's old dataset | **Weaker in part.** It asks for a peak that is 0.4 higher. But it passes a fit that does not converge, and no longer shuffles the rows. The old check was run once on 73b7d1f and found no fault, so this hides no bug now |
+| The others in `tests/clients`, `clients/r/tests` and `tests/bugs/fits` | Only new tests |
