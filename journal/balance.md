@@ -28,7 +28,7 @@ first evaluation's busiest node was 2.6 times as busy as the mean. With the squa
 
 ## Work stealing
 
-Shares cannot follow a speed that changes from second to second. So an idle node now *borrows* a tile from one of its six neighbours, makes it, and sends it back (`ptg/src/engine/loans.rs`).
+Shares cannot follow a speed that changes from second to second. So an idle node now *borrows* a tile from one of its six neighbours ([now four](bug-borrowers-hold-too-much.md)), makes it, and sends it back (`ptg/src/engine/loans.rs`).
 The tile keeps its owner, so no reader and no repair knows of the loan.
 
 We had ruled this out, since a byte costs these machines as much as a thousand flops. But a finest patch takes 100 to 250 ms to make, and about 20 ms to receive. Only three

@@ -12,7 +12,7 @@ On 8,000 sites the multiscale method's standard errors were wrong too, and no bo
 
 **Fix.** For the gradient under REML, the mean is now fitted with `UU'` too. That brought the multiscale method to 0.001, which is the reference's own error. The whole factor tries once more, with a smaller budget, if the bound under REML
 is above 0.3 standard errors plus a hundredth of the gradient's length. That brought it to 0.001 as well.
-The information now takes the mean's own terms, and those standard errors are within 6%.
+The information now takes the mean's own terms, and those standard errors are within 6%. At first the node with the verdict read those terms at every landmark, and so fetched all the sites, which `tests/test_domains.py` caught.
 
 The multiscale method's bound does not yet count on the cancelling. It holds, but can be above 100,000 for such a model. Far longer ranges [are beyond double precision](bug-derivatives-below-rounding.md).
 

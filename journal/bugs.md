@@ -156,3 +156,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [The clients left a fit or a dataset behind at each call](bug-clients-leave-things-behind.md)
 - [Repeated rows with replicates or time can be refused as too large (open)](bug-repeats-with-replicates.md)
 - [The simulation behind a map's draws could get a node killed](bug-draws-outgrow-a-node.md)
+- [A node that borrowed much work held over half of the sites](bug-borrowers-hold-too-much.md)

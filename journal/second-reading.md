@@ -71,5 +71,5 @@ Read by someone who wrote none of them. They include the four mendings in the ta
 | `test_the_gradient_by_a_nearly_constant_field_is_sharp` | Stricter: an expected failure must now pass, in three ways. The third is the old one, with the same seed and limit |
 | `test_a_mean_is_fitted_where_*` | Stricter: the case that was expected to fail must pass, and two more. The new expected failure is a harder case |
 | `a_narrow_peak_in_the_angle_is_missed` | Another dataset, with the same limit of 0.1. It is still expected to fail |
-| `a_narrow_peak_hides_a_higher_one`, which has that case's old dataset | **Weaker in part.** It asks for a peak that is 0.4 higher. But it passes a fit that does not converge, and no longer shuffles the rows. The old check was run once on 73b7d1f and found no fault, so this hides no bug now |
+| `a_narrow_peak_hides_a_higher_one`, which has that case's old dataset | **Weaker in part.** It asks for a peak that is 0.4 higher. But it passes a fit that does not converge, and no longer shuffles the rows. The old check was run once on 73b7d1f and found no fault, so this hides no bug now. It has since been made to ask for convergence |
 | The others in `tests/clients`, `clients/r/tests` and `tests/bugs/fits` | Only new tests |

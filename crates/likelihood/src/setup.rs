@@ -190,6 +190,12 @@ impl Setup {
         let sites = order.rows.len().saturating_sub(first);
         let mut sums =
             DerivativeSums::of_drawn(first, sites, x, y, |c| self.landmarks.contains(order.rows[first + c]));
+        // For the data's vectors, `Sigma X` is only near what it stands for. They are read here, by a node that has their sites.
+        for (site, row) in &mut sums.landmarks {
+            for (vector, entry) in row.iter_mut().enumerate().take(self.data_vectors()) {
+                *entry = self.value(order, vector, *site as usize);
+            }
+        }
         if let Some(merged) = &self.merged {
             let stations = Vec::from_iter((first..first + sites.min(x.cols())).map(|site| order.rows[site]));
             merged.measure_drift(&stations, x, &mut sums);

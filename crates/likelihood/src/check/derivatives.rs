@@ -34,7 +34,7 @@ pub(crate) struct DerivativeSums {
     inverse_defect: Vec<f64>,
     /// For each of the data's vectors. Interpolation moves `x' D y` by at most the root of the product of two of these.
     interpolated: Vec<f64>,
-    /// Some sites, each with its row of `Sigma X`.
+    /// Some sites, each with its row of `Sigma X`. The data's vectors stand there themselves.
     pub landmarks: Vec<(u32, Vec<f64>)>,
 }
 

@@ -124,12 +124,7 @@ impl Whitened {
             let half = solved(setup.derivative(index).tile(&sites, 0..count, 0..count));
             Original::from(solved(Dense::from_fn(count, count, |r, c| half.get(c, r))))
         };
-        // For the data's vectors, `Sigma X` is only near what it stands for.
-        let entry = |vector: usize, c: usize| match vector < setup.data_vectors() {
-            true => setup.value(order, vector, rows[c].0 as usize),
-            false => rows[c].1[vector],
-        };
-        let vectors = Original::from(solved(Dense::from_fn(vectors, count, entry)));
+        let vectors = Original::from(solved(Dense::from_fn(vectors, count, |vector, c| rows[c].1[vector])));
         Some(Self { vectors, derivatives: setup.gradient.iter().map(whitened).collect() })
     }
 

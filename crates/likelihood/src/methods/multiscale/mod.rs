@@ -56,7 +56,7 @@ const SITES_FOR_EQUAL_PRODUCT: f64 = 30_000.0;
 const LOOK_AHEAD: usize = 2_048;
 
 /// A borrower must load the sites round what it borrows, so it keeps to its neighbours.
-const BORROWING_REACH: usize = 3;
+const BORROWING_REACH: usize = 2;
 
 /// One attempt by this method.
 pub(crate) struct Multiscale {
