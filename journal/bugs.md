@@ -68,6 +68,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Numbers
 
+- [A bit that flipped in a running node gave a wrong log-likelihood (open)](bug-flipped-bit-in-a-node.md)
 - [Standard errors under REML were far too small with the far field](bug-reml-standard-errors.md)
 - [The far field gave a weak field an information that was far too large](bug-weak-field-information.md)
 - [Under REML, a field of very long range had too much information](bug-reml-landmarks.md)
