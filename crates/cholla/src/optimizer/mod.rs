@@ -7,6 +7,7 @@
 //! | `peaks`       | the exact climbs to those that may be the highest                          |
 //! | `scoring`     | Fisher scoring, with steps from a `quadratic` model                        |
 //! | `correction`  | the true curvature for those steps, as the warm start has measured it      |
+//! | `newton`      | the same, measured by a climb itself once it has stalled                   |
 //! | `tip`         | its steps where the likelihood has no gradient                             |
 //! | `uncertainty` | standard errors                                                            |
 //! | `intervals`   | profile likelihood intervals                                               |
@@ -21,6 +22,7 @@ mod correction;
 mod ending;
 mod hypothesis;
 mod intervals;
+mod newton;
 mod peaks;
 mod quadratic;
 mod scales;

@@ -4,11 +4,14 @@
 //! information, corrected by what the gradient did on the last few steps. The climb ends when the model
 //! predicts too little gain, or when a short last step has gained what the model predicted. Before that it looks for
 //! what its coordinates hide: a slope in a variance that has all but vanished, and a slope below the nugget's floor.
+//!
+//! A climb that stalls goes on by Newton's method, with the true curvature, and ends by the same rule.
 
 use covariance::{Model, Role};
 use tile::dot;
 
 use super::correction::Correction;
+use super::newton::Gauge;
 use super::quadratic::Quadratic;
 use super::space::{Point, Space, moved};
 use super::tip::Bundle;
@@ -33,17 +36,17 @@ const MOST_REFUSALS: usize = 10;
 const SMALL_NUGGET: f64 = 1e-3;
 /// The nugget's floor is then this many times as high.
 const ABOVE_REFUSAL: f64 = 3.0;
-/// A point on such a floor is the peak if less than this is to be gained below.
-const BEYOND_FLOOR: f64 = 0.02;
 /// How often a vanished field is brought back, each time half as far.
 const MOST_REVIVALS: u32 = 4;
 /// Two climbs are on one peak if they are within so many squared standard errors, and their ranges within this factor.
 const SAME_PEAK: (f64, f64) = (2.0, 2.0);
 /// So many steps in a row that gain nothing mean that the model is no guide.
 const MOST_SETBACKS: usize = 7;
-/// After so many steps that together gain less than the tolerance, a promise of so many tolerances is empty. Along a
-/// direction that the data hardly show, the true curvature can be many times Fisher's.
-const EMPTY_PROMISES: [(usize, f64); 2] = [(MOST_SETBACKS, 10.0), (20, 25.0)];
+/// Round a tip it takes so many more, as each shows only its own side.
+const SETBACKS_AT_A_TIP: usize = 7;
+/// A climb has stalled after so many steps that together gain less than so many tolerances. Along a direction that the
+/// data hardly show, the true curvature can be many times Fisher's.
+const STALLED: (usize, f64) = (6, 50.0);
 /// A step that is expected to gain less than these many tolerances may be the last, and is evaluated without a gradient:
 /// with no [`Correction`], and with one. A curvature that is off by 45% or by 20% then leaves one tolerance.
 const LAST_GAIN: (f64, f64) = (5.0, 25.0);
@@ -66,13 +69,15 @@ pub struct Climb {
     radius: f64,
     /// Steps since the best point was found.
     setbacks: usize,
-    /// The evaluation by which it had last risen by the tolerance, and the log-likelihood there.
+    /// The evaluation by which it had last risen by enough not to have stalled, and the log-likelihood there.
     last_rise: (usize, f64),
+    /// The true curvature at the best point, once the climb has stalled.
+    gauge: Option<Gauge>,
     /// Whether a short step across a cone's tip has been taken.
     has_met_tip: bool,
     refusals: Vec<Error>,
-    /// Whether refusals have raised the nugget's floor.
-    is_walled: bool,
+    /// The height that it had when a refusal last raised the nugget's floor. Far above that, the floor means nothing.
+    walled_at: Option<f64>,
     revivals: u32,
     /// How many outcomes it has been told.
     pub evaluations: usize,
@@ -115,9 +120,10 @@ impl Climb {
             radius: RADIUS.0,
             setbacks: 0,
             last_rise: (0, f64::NEG_INFINITY),
+            gauge: None,
             has_met_tip: false,
             refusals,
-            is_walled: false,
+            walled_at: None,
             revivals: 0,
             evaluations: 0,
             correction: None,
@@ -147,7 +153,8 @@ impl Climb {
     /// Takes a correction that was measured at the best point, and places a peak that it has found by that.
     pub fn correct(&mut self, correction: Option<Correction>) {
         self.correction = correction;
-        if let (Some(best), Next::Peak(_), false) = (&self.best, &self.next, self.has_met_tip) {
+        let is_by_other_means = self.has_met_tip || self.gauge.is_some();
+        if let (Some(best), Next::Peak(_), false) = (&self.best, &self.next, is_by_other_means) {
             let step = self.model_at(best).best_step(&self.space.room(&best.x, RADIUS.0));
             self.next = Next::Peak(moved(&best.x, &step, 1.0));
         }
@@ -207,20 +214,25 @@ impl Climb {
                     self.next = self.after_last(last, value);
                     return;
                 }
+                if let Some(gauge) = self.gauge.take() {
+                    self.next = self.after_newton(gauge, value);
+                    return;
+                }
                 if self.best.as_ref().is_none_or(|best| value.loglik > best.value.loglik) {
                     self.space.centre_on(&value);
                     self.best = self.best.take().map(|best| self.space.point(best.value));
                 }
                 self.seen.drain(..self.seen.len().saturating_sub(MEMORY));
                 self.seen.push(value.clone());
-                if value.loglik > self.last_rise.1 + self.tolerance {
+                if value.loglik > self.last_rise.1 + STALLED.1 * self.tolerance {
                     self.last_rise = (self.evaluations, value.loglik);
                 }
                 let next = self.after(self.space.point(value));
-                self.unless_in_vain(next)
+                self.unless_stalled(next)
             }
             Err(error) => {
                 self.refusals.push(error);
+                (self.gauge, self.last_rise.0) = (None, self.evaluations);
                 self.after_refusal(&tried)
             }
         };
@@ -265,16 +277,68 @@ impl Climb {
         next
     }
 
-    /// Ends a climb that has long failed to gain the little that its model promises.
-    fn unless_in_vain(&mut self, next: Next) -> Next {
-        let empty = EMPTY_PROMISES.iter().rfind(|(steps, _)| self.evaluations >= self.last_rise.0 + steps);
-        let (Some(&(_, empty)), Some(best)) = (empty, self.best.clone()) else { return next };
-        let promise = best.local.gain(&best.local.best_step(&self.space.room(&best.x, RADIUS.0)));
-        if matches!(next, Next::Peak(_)) || promise >= empty * self.tolerance {
+    /// Turns to Newton's method if the climb has long failed to gain what its model promises.
+    fn unless_stalled(&mut self, next: Next) -> Next {
+        let has_stalled = self.evaluations >= self.last_rise.0 + STALLED.0 && !matches!(next, Next::Peak(_));
+        let Some(best) = self.best.clone().filter(|_| has_stalled) else { return next };
+        let Some(gauge) = Gauge::new(&self.space, &best) else { return next };
+        (self.last_step, self.setbacks, self.radius) = (None, 0, RADIUS.0 / 3.0);
+        self.newton_step(gauge)
+    }
+
+    /// The next point that the gauge needs, or else a step by its curvature.
+    fn newton_step(&mut self, gauge: Gauge) -> Next {
+        let best = self.best.clone().expect("the gauge is at the best point");
+        if let Some(beside) = gauge.wanted() {
+            self.gauge = Some(gauge);
+            return self.attempt(&beside);
+        }
+        let model = gauge.model();
+        let step = model.best_step(&self.space.room(&best.x, RADIUS.0));
+        tracing::debug!(loglik = best.value.loglik, gain = model.gain(&step), "a step of Newton's method");
+        if model.gain(&step) < self.tolerance {
+            let end = moved(&best.x, &step, 1.0);
+            let next = self.finish(best, end);
+            (self.gauge, self.last_rise.0) =
+                (matches!(next, Next::Peak(_)).then_some(gauge), self.evaluations);
             return next;
         }
-        (self.last_step, self.last_rise.0) = (None, self.evaluations);
-        self.finish(best.clone(), best.x)
+        self.gauge = Some(gauge);
+        self.attempt(&moved(&best.x, &model.best_step(&self.space.room(&best.x, self.radius)), 1.0))
+    }
+
+    fn after_newton(&mut self, mut gauge: Gauge, value: Value) -> Next {
+        let (best, point) =
+            (self.best.clone().expect("the gauge is at the best point"), self.space.point(value));
+        if gauge.wanted().is_some() {
+            gauge.tell(&point);
+            return self.newton_step(gauge);
+        }
+        let (step, gained) = (moved(&point.x, &best.x, -1.0), point.value.loglik - best.value.loglik);
+        let model = gauge.model();
+        if gained > 0.0 {
+            if gained > 0.5 * model.gain(&step) {
+                self.radius = self.radius.max(2.0 * longest(&step)).min(RADIUS.1);
+            }
+            self.setbacks = 0;
+            self.space.centre_on(&point.value);
+            let best = self.space.point(point.value);
+            let Some(gauge) = Gauge::new(&self.space, &best) else {
+                return self.step_from(self.model_at(&best), best);
+            };
+            self.best = Some(best);
+            return self.newton_step(gauge);
+        }
+        self.setbacks += 1;
+        // A straight step leaves a curved ridge, and a short one may lead back to it.
+        let here = Quadratic { gradient: point.local.gradient, ..model };
+        let back = here.best_step(&self.space.room(&point.x, longest(&step) / 4.0));
+        if self.setbacks % 2 == 1 && gained + here.gain(&back) > 0.0 {
+            self.gauge = Some(gauge);
+            return self.attempt(&moved(&point.x, &back, 1.0));
+        }
+        self.radius = self.radius.min(longest(&step)) / 4.0;
+        self.newton_step(gauge)
     }
 
     /// The gain shows the true curvature along the step. If that is close to the model's, the value is at the peak.
@@ -346,10 +410,13 @@ impl Climb {
             open.floor = 0.0;
             open.centre_on(&point.value);
             let freed = open.point(point.value.clone());
-            let gain = freed.local.gain(&freed.local.best_step(&open.room(&freed.x, RADIUS.0)));
-            if self.is_walled && gain > BEYOND_FLOOR.max(2.0 * self.tolerance) {
+            let promise = |Point { x, local, .. }: &Point, space: &Space| {
+                local.gain(&local.best_step(&space.room(x, RADIUS.0)))
+            };
+            let is_hindered = promise(&freed, &open) - promise(&point, &self.space) >= self.tolerance;
+            if is_hindered && self.walled_at.is_some_and(|it| point.value.loglik < it + self.tolerance) {
                 next = Next::Stuck;
-            } else if !self.is_walled && gain > 2.0 * self.tolerance {
+            } else if is_hindered {
                 (self.space, self.correction, self.has_met_tip) = (open, None, false);
                 return self.step_from(self.model_at(&freed), freed);
             }
@@ -401,7 +468,7 @@ impl Climb {
             return self.finish(best, end);
         }
         // A point that is far out is doubted too much to change the step, so only a nearer one can end the climb.
-        let share = (2..self.setbacks).fold(1.0, |share, _| share / 3.0);
+        let share = (2..self.setbacks.min(MOST_SETBACKS)).fold(1.0, |share, _| share / 3.0);
         let next = self.attempt(&moved(&best.x, &step, share));
         self.best = Some(best);
         next
@@ -414,7 +481,8 @@ impl Climb {
 
     fn attempt(&self, x: &[f64]) -> Next {
         let model = self.space.model(x);
-        let has_hope = self.setbacks < MOST_SETBACKS && self.refusals.len() < MOST_REFUSALS;
+        let most_setbacks = MOST_SETBACKS + if self.has_met_tip { SETBACKS_AT_A_TIP } else { 0 };
+        let has_hope = self.setbacks < most_setbacks && self.refusals.len() < MOST_REFUSALS;
         if has_hope && model.validate().is_ok() { Next::Try(model) } else { Next::Stuck }
     }
 
@@ -443,7 +511,8 @@ impl Climb {
     }
 
     fn raise_floor(&mut self, floor: f64) {
-        (self.space.floor, self.is_walled, self.correction) = (floor, true, None);
+        let height = self.best.as_ref().map_or(f64::NEG_INFINITY, |best| best.value.loglik);
+        (self.space.floor, self.walled_at, self.correction) = (floor, Some(height), None);
     }
 
     /// A better conditioned model than the start. Its ranges shrink with its sill, so that a smooth field keeps its slopes.

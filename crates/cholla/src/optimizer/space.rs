@@ -336,6 +336,16 @@ impl Space {
         self.axes.iter().position(|axis| self.guess.index(name) == Ok(axis.parameter))
     }
 
+    /// The least ratio that it has at this angle.
+    pub fn least_ratio(&self, angle: f64) -> f64 {
+        let (sin, cos) = libm::sincos(2.0 * angle.to_radians());
+        match (self.polar, self.axis("ratio")) {
+            (Some([axis, _]), _) => exp(self.axes[axis].lower / sin.abs().max(cos.abs())),
+            (None, Some(axis)) => exp(self.axes[axis].lower / LOG_SHAPE_WEIGHT),
+            (None, None) => self.guess.metric().anisotropy.map_or(1.0, |it| it.ratio),
+        }
+    }
+
     /// Of the nugget over the least that is tried.
     fn excess(&self, model: &Model) -> f64 {
         model.nugget() - self.floor * model.sill()

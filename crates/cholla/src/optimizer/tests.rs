@@ -444,7 +444,7 @@ fn a_last_step_that_gains_otherwise_than_predicted_is_not_the_peak() {
 }
 
 #[test]
-fn a_climb_ends_where_its_model_promises_a_little_in_vain() {
+fn a_climb_that_still_expects_a_gain_has_not_converged() {
     let data = Problem::new(1.0);
     let (peak, options) = (top(&data.maximum()), Optimize::default());
     let at_peak = data.evaluate(peak).unwrap();
@@ -457,5 +457,29 @@ fn a_climb_ends_where_its_model_promises_a_little_in_vain() {
         Ok(value)
     };
     let estimate = run(data.search(&options).starting_at(peak), objective).0.unwrap();
-    assert!(estimate.converged && (estimate.loglik - at_peak.loglik).abs() < TOLERANCE, "{estimate:?}");
+    assert!(!estimate.converged && (estimate.loglik - at_peak.loglik).abs() < TOLERANCE, "{estimate:?}");
+}
+
+#[test]
+fn a_climb_that_fishers_information_misleads_measures_the_curvature() {
+    let data = Problem::new(1.0);
+    for multiple in [1e-2, 1e-3, 1e-4] {
+        let (estimate, all, _) = misinformed(&data, multiple, false);
+        assert!(estimate.converged && all < 40, "{multiple}: {all} evaluations, {estimate:?}");
+        assert!(estimate.loglik > data.maximum().loglik - TOLERANCE);
+    }
+}
+
+/// One refusal far from the peak says nothing of the nuggets there.
+#[test]
+fn a_floor_that_was_raised_elsewhere_does_not_keep_a_climb_from_its_peak() {
+    let data = Problem::with_mean(Model::matern(1.0, 0.3, 2.5, 1e-7), None);
+    let peak = data.maximum();
+    let start = top(&peak).with("smoothness", 5.0).with("nugget", 1e-4 * top(&peak).variance());
+    let objective = |point: Model| match point.shape()[0] > 4.9 && point.nugget() < 2e-4 * point.variance() {
+        true => Err(Error::new(Code::NotPositiveDefinite, "too nearly singular")),
+        false => data.evaluate(point),
+    };
+    let estimate = run(data.search(&Optimize::default()).starting_at(start), objective).0.unwrap();
+    assert!(estimate.converged && estimate.loglik > peak.loglik - 0.01, "{estimate:?}");
 }

@@ -1,6 +1,7 @@
 //! The warm start. Before a search costs the cluster anything, it explores a cheap approximation of the likelihood,
 //! which shows about where the peaks are. See `journal/scoring.md` and `journal/bug-lesser-peaks.md`.
 
+mod alignments;
 mod seeds;
 mod survey;
 pub(super) mod vecchia;
@@ -124,7 +125,7 @@ impl Search {
         let values = |models: Vec<Model>| models.iter().map(|model| model.values().to_vec()).collect();
         let under = tests.map(|finds| {
             let (climbs, faint) = finds.map(|finds| approximation.follow(finds)).unwrap_or_default();
-            values(climbs.iter().filter_map(peak).chain(faint).collect())
+            values(climbs.iter().filter_map(|climb| approximation.top(climb)).chain(faint).collect())
         });
         let (mut climbs, faint) = approximation.follow(finds);
         let best = climbs.first()?.best()?.value.clone();
@@ -143,8 +144,9 @@ impl Search {
         });
         let correction = correction.flatten();
         climbs[0].correct(correction.clone());
-        let model = peak(&climbs[0]).unwrap_or(best.model).scaled(self.factor_for(best.loglik));
-        let rivals = values(climbs[1..].iter().filter_map(peak).chain(faint).collect());
+        let model = approximation.top(&climbs[0]).unwrap_or(best.model).scaled(self.factor_for(best.loglik));
+        let rivals =
+            values(climbs[1..].iter().filter_map(|climb| approximation.top(climb)).chain(faint).collect());
         let ends = ends.into_iter().map(|(nth, model)| (nth, model.values().to_vec())).collect();
         Some(Start { model, correction, leads: Some(Leads { rivals, under, ends, doubtful }) })
     }
@@ -177,6 +179,16 @@ impl Approximation<'_> {
         if matters && let Ok(blocks) = Blocks::new(self.marked, model, &self.design) {
             self.blocks = blocks;
         }
+    }
+
+    /// The [`peak`] of a climb. Its last step is unseen, and may fall off a narrow ridge, so it is checked where that is cheap.
+    fn top(&self, climb: &Climb) -> Option<Model> {
+        let (best, last) = (&climb.best()?.value, peak(climb)?);
+        let has_fallen = || {
+            let value = self.likelihood(SURVEYED_BLOCKS, &climb.space).by(Vec::new()).evaluate(last);
+            value.is_ok_and(|value| climb.space.scale.best(value).loglik < best.loglik - TIED)
+        };
+        Some(if self.blocks.are_exact() && has_fallen() { best.model } else { last })
     }
 
     fn finds(&self, survey: Survey) -> Finds {

@@ -23,7 +23,7 @@ const SECOND_SPLITS: ([f64; 3], [f64; 3]) = ([0.05, 0.5, 0.95], [0.02, 0.2, 1.0]
 /// Each ratio, and how many angles are tried with it.
 const RATIOS: [(f64, usize); 3] = [(0.4, 6), (0.12, 12), (0.03, 24)];
 /// Below this ratio a peak has close neighbours. So many angles are then tried on either side, each a peak's width apart.
-const NARROW: (f64, i32) = (0.05, 8);
+pub const NARROW: (f64, i32) = (0.05, 8);
 /// Its like may then be at any angle. All are tried, a peak's width apart unless that would take more than so many.
 const MOST_ANGLES: f64 = 360.0;
 
@@ -39,7 +39,7 @@ fn rungs(gaps: Gaps, extent: f64) -> Vec<f64> {
 }
 
 /// The model in which the correlation of a field, named by its `suffix`, reaches about as far as `distance`.
-fn reaching(model: Model, suffix: &str, distance: f64) -> Model {
+pub fn reaching(model: Model, suffix: &str, distance: f64) -> Model {
     let field = model.fields().nth(suffix.len()).expect("it has that field");
     let smoothness = field.family().smoothness(field.shape());
     let range = distance / (2.0 * smoothness).max(1.0).sqrt();
@@ -48,7 +48,7 @@ fn reaching(model: Model, suffix: &str, distance: f64) -> Model {
 }
 
 /// The model with the shapes of a field at this share of their intervals.
-fn shaped(model: Model, suffix: &str, share: f64) -> Model {
+pub fn shaped(model: Model, suffix: &str, share: f64) -> Model {
     let value = |(index, &value): (usize, &f64)| match model.role(index) {
         Role::Shape(it) if model.field_of(index).0 == suffix.len() => {
             let [least, most] = [it.least, it.most].map(|end| it.transform.forward(end));

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use covariance::{Extension, Model, Role};
 use itertools::Itertools;
 
+use super::alignments;
 use super::seeds::{self, Ladder};
 use super::vecchia::Vecchia;
 use crate::api::Optimize;
@@ -27,6 +28,8 @@ const PASSES: (usize, f64) = (3, 0.05);
 const LEVEL: f64 = 1e-5;
 /// The data are weak if a field that is hardly there comes within this much of the peak.
 const WEAK: f64 = 60.0;
+/// Sites that line up by chance give noise alone no peak as high as this.
+const BEYOND_CHANCE: f64 = 20.0;
 /// A field is doubtful if it is worth less than this. Chance gives noise alone such a peak in about 1% of datasets.
 const DOUBTFUL: f64 = 6.0;
 /// How often the end of an interval is sought again on another ridge.
@@ -118,7 +121,19 @@ impl<'a> Survey<'a> {
                 break;
             }
         }
+        if let Some(&base) = survey.highest().first().filter(|_| survey.may_hide_narrow_peaks()) {
+            survey.climb_ladders(alignments::ladders(base, &survey.space, ground));
+        }
         Some(survey)
+    }
+
+    /// Whether a peak of chance at a tiny ratio could be the highest, and the approximation would show it.
+    fn may_hide_narrow_peaks(&self) -> bool {
+        self.space.axis("angle").is_some()
+            && self.space.least_ratio(0.0) < seeds::NARROW.0
+            && self.ground.likelihood.is_exact()
+            && !self.space.guess.has(Extension::Nested)
+            && self.faint.iter().any(|(_, loglik)| *loglik > self.height() - BEYOND_CHANCE)
     }
 
     /// The models at the few highest peaks.

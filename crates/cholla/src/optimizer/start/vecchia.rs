@@ -376,6 +376,18 @@ impl Vecchia {
         Self { parameters, ..self.clone() }
     }
 
+    /// Whether it is the exact likelihood, but for rounding.
+    pub fn is_exact(&self) -> bool {
+        self.rows.len() <= EXACT_BLOCKS * BLOCK
+    }
+
+    /// Where each row lies under a metric, and its value less the mean by ordinary least squares. None if it is out of scale.
+    pub fn rows(&self, metric: &Metric) -> Vec<([f64; 4], f64)> {
+        let Ok(sites) = self.marked.place(metric) else { return Vec::new() };
+        let values = self.rows.iter().map(|&row| self.design.vectors()[0][row as usize]);
+        (0..sites.len()).map(|site| sites.placed(site).map(|it| it.hi)).zip(values).collect()
+    }
+
     /// The value at the model's best multiple, if that is too far away to follow from the value at the model itself.
     /// A user's start may be in any units.
     pub fn evaluate_sharply(&self, model: Model, scale: &Scale) -> Result<Value, Error> {
