@@ -4,7 +4,6 @@
 //! search must take one path, so neither can use them.
 
 /// A lower factor `L`, with perhaps more rows `B inv(L)'` below it.
-#[derive(Clone, Debug)]
 pub struct SmallFactor {
     order: usize,
     /// Row after row, with zeros above the diagonal.

@@ -2,7 +2,6 @@
 //!
 //! It is measured by differences of the gradient, with one further evaluation for each axis that is free to move.
 
-use covariance::SmallFactor;
 use itertools::Itertools;
 use tile::dot;
 
@@ -20,11 +19,10 @@ const SWEEPS: usize = 12;
 #[derive(Clone, Debug)]
 pub struct Gauge {
     centre: Point,
-    /// All but those that the gradient presses against a bound.
-    axes: Vec<usize>,
-    /// Of a metric among those axes in which a step of the longest length is a unit.
-    factor: SmallFactor,
-    /// Directions that are orthonormal in that metric, each with the share of it that the bounds allow.
+    /// The axes that the gradient presses against a bound.
+    held: Vec<usize>,
+    /// Orthonormal directions among the others, each with the step that is taken along it. They are the principal axes of
+    /// Fisher's information, so that the error along a steep one does not swamp the curvature along a ridge.
     directions: Vec<(Vec<f64>, f64)>,
     /// The curvature between each direction that has been tried and all the directions.
     bends: Vec<Vec<f64>>,
@@ -34,64 +32,58 @@ impl Gauge {
     /// Nothing where there is no curvature to measure.
     pub fn new(space: &Space, centre: &Point) -> Option<Self> {
         let Point { x, local, .. } = centre;
-        if space.is_conical && space.polar.is_some_and(|[a, b]| libm::hypot(x[a], x[b]) < FROM_A_TIP * STEP.1)
-        {
+        let is_at_tip = |[a, b]: [usize; 2]| libm::hypot(x[a], x[b]) < FROM_A_TIP * STEP.1;
+        if space.is_conical && space.polar.is_some_and(is_at_tip) {
             return None;
         }
-        let is_free = |&axis: &usize| space.bound(x, axis).is_none_or(|end| end * local.gradient[axis] < 0.0);
-        let axes = (0..x.len()).filter(is_free).collect_vec();
-        // An axis on a bound has a direction to itself, which can then point inwards.
-        let metric = |r: usize, c: usize| {
-            let is_coupled = r == c || [r, c].iter().all(|&nth| space.bound(x, axes[nth]).is_none());
-            f64::from(is_coupled) * local.curvature[axes[r]][axes[c]] / (STEP.0 * STEP.0)
-                + f64::from(r == c) / (STEP.1 * STEP.1)
+        let (all, room) = (0..x.len(), space.room(x, 1.0));
+        let is_held =
+            |&axis: &usize| space.bound(x, axis).is_some_and(|end| end * local.gradient[axis] >= 0.0);
+        let held = all.clone().filter(is_held).collect_vec();
+        // An axis that is at a bound, or next to one, is a direction by itself, which can then point inwards.
+        let is_inside = |axis: usize| f64::min(-room[axis].0, room[axis].1) > STEP.1;
+        let entry =
+            |a: usize, b: usize| f64::from(a == b || is_inside(a) && is_inside(b)) * local.curvature[a][b];
+        let information = all.clone().map(|a| all.clone().map(|b| entry(a, b)).collect()).collect();
+        let with_step = |(nth, (information, unit)): (usize, (f64, Vec<f64>))| {
+            let length = (STEP.0 / information.abs().sqrt()).min(STEP.1);
+            (!held.contains(&nth)).then_some((unit, if room[nth].1 > STEP.1 { length } else { -length }))
         };
-        let (factor, room) = (SmallFactor::new(axes.len(), axes.len(), metric)?, space.room(x, 1.0));
-        let direction = |nth: usize| {
-            let mut step = vec![0.0; x.len()];
-            let column = factor.backward((0..axes.len()).map(|row| f64::from(row == nth)).collect());
-            axes.iter().zip(column).for_each(|(&axis, entry)| step[axis] = entry);
-            let [ahead, back] = [1.0, -1.0].map(|sign| {
-                let limits = step.iter().zip(&room).filter(|pair| *pair.0 != 0.0);
-                limits.map(|(by, (down, up))| (sign * down / by).max(sign * up / by)).fold(1.0, f64::min)
-            });
-            (step, if ahead >= back { ahead } else { -back })
-        };
-        let directions = (0..axes.len()).map(direction).collect();
-        Some(Self { centre: centre.clone(), axes, factor, directions, bends: Vec::new() })
+        let directions = eigenpairs(information).into_iter().enumerate().filter_map(with_step).collect();
+        Some(Self { centre: centre.clone(), held, directions, bends: Vec::new() })
     }
 
     /// The coordinates at which it needs the gradient next, unless it is complete.
     pub fn wanted(&self) -> Option<Vec<f64>> {
-        self.directions.get(self.bends.len()).map(|(step, share)| moved(&self.centre.x, step, *share))
+        self.directions.get(self.bends.len()).map(|(unit, step)| moved(&self.centre.x, unit, *step))
     }
 
     /// Takes the point there.
     pub fn tell(&mut self, beside: &Point) {
         let change = moved(&self.centre.local.gradient, &beside.local.gradient, -1.0);
-        let share = self.directions[self.bends.len()].1;
-        self.bends.push(self.directions.iter().map(|(step, _)| dot(&change, step) / share).collect());
+        let step = self.directions[self.bends.len()].1;
+        self.bends.push(self.directions.iter().map(|(unit, _)| dot(&change, unit) / step).collect());
     }
 
     /// The model at its centre, once it is complete. Where the likelihood curves upwards, the model is straight.
     pub fn model(&self) -> Quadratic {
-        let (count, mut model) = (self.axes.len(), self.centre.local.clone());
-        for (a, row) in model.curvature.iter_mut().enumerate() {
-            let is_kept = |b: usize| a == b && !self.axes.contains(&a);
-            row.iter_mut().enumerate().for_each(|(b, entry)| *entry *= f64::from(is_kept(b)));
-        }
-        let even = |a: usize| (0..count).map(|b| (self.bends[a][b] + self.bends[b][a]) / 2.0).collect();
-        for (bend, vector) in eigenpairs((0..count).map(even).collect()) {
-            let image = (0..count).map(|r| dot(&self.factor.row(r)[..=r], &vector[..=r])).collect_vec();
-            for (r, c) in itertools::iproduct!(0..count, 0..count) {
-                model.curvature[self.axes[r]][self.axes[c]] += bend.max(0.0) * image[r] * image[c];
-            }
-        }
-        model
+        let (all, axes) = (0..self.bends.len(), 0..self.centre.x.len());
+        let even = |a: usize| all.clone().map(|b| (self.bends[a][b] + self.bends[b][a]) / 2.0).collect();
+        let in_axes = |(bend, mix): (f64, Vec<f64>)| {
+            let along = |axis: usize| dot(&mix, self.directions.iter().map(|(unit, _)| &unit[axis]));
+            (bend.max(0.0), axes.clone().map(along).collect_vec())
+        };
+        let bends = eigenpairs(all.clone().map(even).collect()).into_iter().map(in_axes).collect_vec();
+        let entry = |a: usize, b: usize| match a == b && self.held.contains(&a) {
+            true => self.centre.local.curvature[a][a],
+            false => bends.iter().map(|(bend, unit)| bend * unit[a] * unit[b]).sum(),
+        };
+        let curvature = axes.clone().map(|a| axes.clone().map(|b| entry(a, b)).collect()).collect();
+        Quadratic { gradient: self.centre.local.gradient.clone(), curvature }
     }
 }
 
-/// The eigenvalues of a symmetric matrix, each with its unit vector.
+/// The eigenvalues of a symmetric matrix, each with its unit vector. An axis that is coupled to no other keeps its place.
 fn eigenpairs(mut matrix: Vec<Vec<f64>>) -> Vec<(f64, Vec<f64>)> {
     let all = 0..matrix.len();
     let mut vectors = all.clone().map(|a| all.clone().map(|b| f64::from(a == b)).collect_vec()).collect_vec();

@@ -47,6 +47,11 @@ const SETBACKS_AT_A_TIP: usize = 7;
 /// A climb has stalled after so many steps that together gain less than so many tolerances. Along a direction that the
 /// data hardly show, the true curvature can be many times Fisher's.
 const STALLED: (usize, f64) = (6, 50.0);
+/// Newton's method aims at this share of the tolerance. Just beside a ridge that bends, the curvature along it looks
+/// larger than it is on it.
+const NEWTONS_AIM: f64 = 0.1;
+/// It gives up once it has stalled in turn for so many evaluations for each parameter.
+const NEWTONS_PATIENCE: usize = 16;
 /// A step that is expected to gain less than these many tolerances may be the last, and is evaluated without a gradient:
 /// with no [`Correction`], and with one. A curvature that is off by 45% or by 20% then leaves one tolerance.
 const LAST_GAIN: (f64, f64) = (5.0, 25.0);
@@ -214,6 +219,9 @@ impl Climb {
                     self.next = self.after_last(last, value);
                     return;
                 }
+                if value.loglik > self.last_rise.1 + STALLED.1 * self.tolerance {
+                    self.last_rise = (self.evaluations, value.loglik);
+                }
                 if let Some(gauge) = self.gauge.take() {
                     self.next = self.after_newton(gauge, value);
                     return;
@@ -224,9 +232,6 @@ impl Climb {
                 }
                 self.seen.drain(..self.seen.len().saturating_sub(MEMORY));
                 self.seen.push(value.clone());
-                if value.loglik > self.last_rise.1 + STALLED.1 * self.tolerance {
-                    self.last_rise = (self.evaluations, value.loglik);
-                }
                 let next = self.after(self.space.point(value));
                 self.unless_stalled(next)
             }
@@ -283,6 +288,7 @@ impl Climb {
         let Some(best) = self.best.clone().filter(|_| has_stalled) else { return next };
         let Some(gauge) = Gauge::new(&self.space, &best) else { return next };
         (self.last_step, self.setbacks, self.radius) = (None, 0, RADIUS.0 / 3.0);
+        self.last_rise.0 = self.evaluations;
         self.newton_step(gauge)
     }
 
@@ -295,13 +301,17 @@ impl Climb {
         }
         let model = gauge.model();
         let step = model.best_step(&self.space.room(&best.x, RADIUS.0));
-        tracing::debug!(loglik = best.value.loglik, gain = model.gain(&step), "a step of Newton's method");
-        if model.gain(&step) < self.tolerance {
+        let gain = model.gain(&step);
+        tracing::debug!(loglik = best.value.loglik, gain, "a step of Newton's method");
+        let is_spent = self.evaluations > self.last_rise.0 + NEWTONS_PATIENCE * best.x.len();
+        if gain < self.tolerance * if is_spent || self.setbacks > 0 { 1.0 } else { NEWTONS_AIM } {
             let end = moved(&best.x, &step, 1.0);
             let next = self.finish(best, end);
             (self.gauge, self.last_rise.0) =
                 (matches!(next, Next::Peak(_)).then_some(gauge), self.evaluations);
             return next;
+        } else if is_spent {
+            return Next::Stuck;
         }
         self.gauge = Some(gauge);
         self.attempt(&moved(&best.x, &model.best_step(&self.space.room(&best.x, self.radius)), 1.0))

@@ -123,6 +123,9 @@ impl<'a> Survey<'a> {
         }
         if let Some(&base) = survey.highest().first().filter(|_| survey.may_hide_narrow_peaks()) {
             survey.climb_ladders(alignments::ladders(base, &survey.space, ground));
+            if let Some(&narrow) = survey.highest().first().filter(|&&peak| peak != base) {
+                survey.climb_ladders(seeds::metrics(narrow, &survey.space, scales));
+            }
         }
         Some(survey)
     }
