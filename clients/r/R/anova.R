@@ -7,7 +7,8 @@
 #' other, nor if the smaller lacks a whole field. Nor does a term of the mean that varies so slowly that the data are worth
 #' fewer than 200 independent observations of it, such as a linear trend over ten ranges. The table's heading then says why.
 #' Other tests of the mean are from F distributions, which allow for the covariance being estimated. They are cautious for a
-#' smooth term if the field is weak. To check a test of the covariance, the cluster may run the larger fit again.
+#' smooth term if the field is weak. The cluster may run the larger fit again: to check a test of the covariance, or by REML
+#' if the mean can absorb much of the field, as a factor of regions does.
 #'
 #' @param object,... Fits from [cholla()], of the same data.
 #' @param test Only `"Chisq"`, which may also be called `"LRT"`.
@@ -57,8 +58,8 @@ wald_tests <- function(fit) {
   table <- data.frame(Df = df, Chisq = chisq, row.names = labels)
   is_smooth <- vapply(seq_along(labels), function(index) is_too_smooth(fit, term == index), NA)
   heading <- c("Wald tests of the mean's terms, each given the others\n", smooth_terms_note(labels[is_smooth]))
-  p <- vapply(seq_along(labels), function(index) wald_tail(fit, term == index, chisq[index]), 0)
-  as_anova(table, replace(p, is_smooth, NA), heading)
+  p <- vapply(seq_along(labels), function(index) if (is_smooth[index]) NA else wald_tail(fit, term == index, chisq[index]), 0)
+  as_anova(table, p, heading)
 }
 
 # A test of the mean takes the covariance as known. That needs about this many independent observations.
@@ -68,10 +69,8 @@ TOO_SMOOTH <- "the data span too few ranges for so smooth a term, and no simple 
 # How many independent observations would estimate a contrast as well as the fit does, for the worst contrast of the
 # mean that is orthogonal to the columns of `others`. Rows that are simply few do not count against it.
 effective_observations <- function(fit, others) {
-  beyond <- qr.resid(qr(cbind(0, others)), stats::model.matrix(fit))
-  error <- max(Re(eigen(fit$vcov$mean %*% crossprod(beyond), only.values = TRUE)$values))
-  inflation <- error / sum(fit$parameters[c("variance", "variance2", "nugget")], na.rm = TRUE)
-  if (inflation > 2) nrow(beyond) / inflation else Inf
+  times <- inflation(fit, others)
+  if (times > 2) sum(row_weights(fit)) / times else Inf
 }
 
 # Whether a test of the coefficients `at` has too few of those. With the covariance fixed, the test is exact.

@@ -74,7 +74,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     information = fit[["information"]], intervals = interval_ends(fit[["intervals"]]), test = as_htest(fit[["test"]]),
     loglik = if (is.null(fit$loglik)) NA_real_ else fit$loglik, df = fit$degrees_of_freedom, reml = reml, fixed = unlist(optimize$fixed), converged = fit$converged,
     evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster),
-    loan = loan
+    loan = loan, memo = new.env(parent = emptyenv())
   ))
 }
 
@@ -105,10 +105,11 @@ start_fit <- function(cluster, model, optimize, loan = NULL) {
 }
 
 # The cluster's answer when a fit is run again from its estimates, with these further options. It leaves nothing behind.
-run_again <- function(fit, ...) {
+run_again <- function(fit, ..., mean = fit$spatial[["mean"]]) {
+  free <- fit$parameters[setdiff(names(fit$parameters), names(fit$fixed))]
   optimize <- list(
-    covariance = fit$covariance, mean = fit$spatial[["mean"]],
-    fixed = if (length(fit$fixed)) as.list(fit$fixed), start = as.list(fit$parameters), ...
+    covariance = fit$covariance, mean = mean,
+    fixed = if (length(fit$fixed)) as.list(fit$fixed), start = if (length(free)) as.list(free), ...
   )
   cluster <- recall(fit$cluster)
   loan <- new_loan()

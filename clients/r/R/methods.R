@@ -23,13 +23,13 @@ summary.cholla <- function(object, ...) {
   errors <- function(which) unname(sqrt(diag(stats::vcov(object, which)))[names(stats::coef(object, which))])
   z <- object$coefficients / errors("mean")
   is_smooth <- vapply(seq_along(z), function(nth) is_too_smooth(object, seq_along(z) == nth), NA)
-  p <- vapply(seq_along(z), function(nth) wald_tail(object, seq_along(z) == nth, z[[nth]]^2), 0)
+  p <- vapply(seq_along(z), function(nth) if (is_smooth[nth]) NA else wald_tail(object, seq_along(z) == nth, z[[nth]]^2), 0)
   structure(class = "summary.cholla", list(
     fit = object,
     parameters = cbind(Estimate = object$parameters, "Std. Error" = errors("covariance")),
     coefficients = cbind(
       Estimate = object$coefficients, "Std. Error" = errors("mean"),
-      "z value" = z, "Pr(>|z|)" = replace(p, is_smooth, NA)
+      "z value" = z, "Pr(>|z|)" = p
     ),
     note = smooth_terms_note(names(z)[is_smooth])
   ))

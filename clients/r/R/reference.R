@@ -1,4 +1,5 @@
-# What a test of the mean is compared with, when the covariance was estimated. journal/bug-flat-mean.md has the sizes.
+# What a test of the mean is compared with, when the covariance was estimated. journal/bug-flat-mean.md and
+# journal/bug-patches-in-a-weak-field.md have the sizes.
 
 # A field is plain to see if it raises the log-likelihood this far above that of noise alone.
 PLAIN_FIELD <- 20
@@ -6,27 +7,64 @@ PLAIN_FIELD <- 20
 SMOOTH_DF <- 3
 # It has fewer, down to one, unless the data are worth this many independent observations of the term for each.
 OBSERVATIONS_A_DF <- 12
+# A term that is constant in each of some cells has a degree of freedom for so many of them. Each contrast of the whole
+# mean that is constant in them uses up so many.
+CELLS_A_DF <- 8
+CELLS_A_CONTRAST <- 3
+# A mean with more such contrasts than this absorbs too much of the field for maximum likelihood, unless the field is plain
+# and the data are worth so many observations for each.
+MOST_ABSORBED <- 2.5
+OBSERVATIONS_A_CONTRAST <- 100
 
 # For the contrasts of the mean that are orthogonal to the columns of `others`: Wald's statistic, times `scale` and
 # divided by their number, is taken to have an F distribution with `df` degrees of freedom below.
 reference <- function(fit, others) {
+  if (fit$df == length(fit$coefficients)) return(list(scale = 1, df = Inf))
+  own <- reference_as_fitted(fit, others)
+  absorbed <- max(0, vapply(cells(fit), `[[`, 0, "absorbed"))
+  is_ample <- own$is_plain && own$units >= OBSERVATIONS_A_CONTRAST * absorbed
+  if (absorbed <= MOST_ABSORBED || is_ample) return(own)
+  # The restricted likelihood allows for what the mean absorbs, so the errors are taken to be at least as large as its own.
+  restricted <- by_reml(fit)
+  theirs <- reference_as_fitted(restricted, others)
+  contrasts <- crossprod(contrasts_beyond(others, stats::model.matrix(fit)), stats::model.matrix(fit))
+  errors <- function(vcov) contrasts %*% vcov %*% t(contrasts)
+  growth <- function(vcov) mean(diag(solve(errors(fit$vcov$mean), errors(vcov))))
+  # Satterthwaite's, from how far the errors move with the covariance.
+  spread <- log(vapply(restricted$beside, growth, 0) / growth(restricted$vcov$mean)) / BESIDE
+  df <- max(2 / sum(spread^2), SMOOTH_DF)
+  list(scale = min(own$scale, theirs$scale / growth(restricted$vcov$mean)), df = min(own$df, theirs$df, df))
+}
+
+# The same from the fit's own estimates. It also says whether the field `is_plain`, and how many independent `units` there are.
+reference_as_fitted <- function(fit, others) {
   design <- stats::model.matrix(fit)
-  estimated <- fit$df - ncol(design)
-  if (!estimated) return(list(scale = 1, df = Inf))
-  left <- max(nrow(design) - fit$df + 1, 1)
-  scale <- left / (nrow(design) - fit$reml * ncol(design))
+  weights <- row_weights(fit)
   observations <- effective_observations(fit, others)
-  if (has_plain_field(fit) && observations >= FEWEST_OBSERVATIONS) return(list(scale = scale, df = left))
-  both <- qr(cbind(others, design))
-  basis <- qr.Q(both)[, setdiff(seq_len(both$rank), seq_len(ncol(others))), drop = FALSE]
-  mark <- function(name) if (name %in% names(fit$spatial$marks)) fit$spatial$columns[[MARKS[[name]]]]
+  # Rows at one station count as one, if the term does not tell them apart. A smoother term is allowed for below.
+  units <- sum(weights) / if (observations >= FEWEST_OBSERVATIONS) max(inflation(fit, others), 1) else 1
+  left <- max(units - fit$df + 1, 1)
+  scale <- left / max(units - fit$reml * ncol(design), left)
+  is_plain <- observations >= FEWEST_OBSERVATIONS && isTRUE(has_plain_field(fit))
+  answer <- function(df) list(scale = scale, df = df, is_plain = is_plain, units = units)
+  if (is_plain) return(answer(left))
+  basis <- contrasts_beyond(sqrt(weights) * others, sqrt(weights) * design)
   blend <- function(share, df) 1 / (share^2 / df + (1 - share^2) / left)
   smooth_df <- min(max(observations / OBSERVATIONS_A_DF, 1), SMOOTH_DF)
-  df <- blend(smooth_share(cbind(fit$spatial$sites, mark("time")), basis), smooth_df)
-  # A term that is constant in each replicate is as smooth as can be, but each replicate shows its error anew.
-  replicate <- mark("replicate")
-  if (length(replicate)) df <- min(df, blend(share_between(replicate, basis), max(length(unique(replicate)) - 2, smooth_df)))
-  list(scale = scale, df = df)
+  df <- blend(smooth_share(cbind(fit$spatial$sites, mark_of(fit, "time")), basis, weights), smooth_df)
+  of_replicates <- 0
+  for (level in cells(fit)) {
+    share <- share_between(level$cell, basis, weights)
+    if (level$is_replicate) {
+      # A term that is constant in each replicate is as smooth as can be, but each replicate shows its error anew.
+      of_replicates <- share
+      df <- min(df, blend(share, max(level$count - 1 - level$absorbed, smooth_df)))
+    } else {
+      spare <- level$count - CELLS_A_CONTRAST * level$absorbed
+      df <- min(df, blend(max(share - of_replicates, 0), max(spare / CELLS_A_DF, smooth_df)))
+    }
+  }
+  answer(df)
 }
 
 wald_tail <- function(fit, at, statistic) {
@@ -43,7 +81,7 @@ mean_quantiles <- function(fit, name, level) {
 # The tail of a likelihood ratio, by way of Wald's statistic that goes with it in a linear model.
 ratio_tail <- function(large, others, statistic, df) {
   against <- reference(large, others)
-  rows <- stats::nobs(large)
+  rows <- sum(row_weights(large))
   wald <- if (is.finite(against$df)) rows * expm1(statistic / rows) else statistic
   stats::pf(wald * against$scale / df, df, against$df, lower.tail = FALSE)
 }
@@ -52,7 +90,7 @@ ratio_tail <- function(large, others, statistic, df) {
 has_plain_field <- function(fit) {
   model <- fit$spatial
   design <- stats::model.matrix(fit)
-  known <- if ("noise" %in% names(model$marks)) model$columns[[MARKS[["noise"]]]] else numeric(nrow(design))
+  known <- known_noise(fit)
   plain <- qr(design)
   noise_alone <- function(log_nugget) {
     deviations <- sqrt(exp(log_nugget) + known)
@@ -64,18 +102,12 @@ has_plain_field <- function(fit) {
   fit$loglik - stats::optimize(noise_alone, whole + c(-20, 2), maximum = TRUE)$objective > PLAIN_FIELD
 }
 
-# How much of an orthonormal basis of those contrasts the replicates' means explain, beyond what they would by chance.
-share_between <- function(replicate, basis) {
-  counts <- drop(rowsum(rep(1, nrow(basis)), replicate))
-  if (length(counts) >= nrow(basis) || !ncol(basis)) return(0)
-  max(1 - (1 - mean(colSums(rowsum(basis, replicate)^2 / counts))) / (1 - length(counts) / nrow(basis)), 0)
-}
-
-# The same for a quadratic in the coordinates and the time.
-smooth_share <- function(sites, basis) {
+# How much of an orthonormal basis of weighted contrasts a quadratic in the coordinates and the time explains, beyond what
+# it would by chance.
+smooth_share <- function(sites, basis, weights) {
   centred <- scale(sites, scale = FALSE)
   products <- lapply(seq_len(ncol(sites)), function(axis) centred * centred[, axis])
-  smooth <- qr(do.call(cbind, c(list(1, centred), products)))
-  if (smooth$rank >= nrow(sites) || !ncol(basis)) return(1)
-  max(1 - mean(colSums(qr.resid(smooth, basis)^2)) / (1 - smooth$rank / nrow(sites)), 0)
+  smooth <- qr(sqrt(weights) * do.call(cbind, c(list(1, centred), products)))
+  if (smooth$rank >= sum(weights) || !ncol(basis)) return(1)
+  max(1 - mean(colSums(qr.resid(smooth, basis)^2)) / (1 - smooth$rank / sum(weights)), 0)
 }

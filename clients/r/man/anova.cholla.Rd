@@ -23,5 +23,6 @@ The null distributions are those of \code{test} in \code{\link[=cholla]{cholla()
 other, nor if the smaller lacks a whole field. Nor does a term of the mean that varies so slowly that the data are worth
 fewer than 200 independent observations of it, such as a linear trend over ten ranges. The table's heading then says why.
 Other tests of the mean are from F distributions, which allow for the covariance being estimated. They are cautious for a
-smooth term if the field is weak. To check a test of the covariance, the cluster may run the larger fit again.
+smooth term if the field is weak. The cluster may run the larger fit again: to check a test of the covariance, or by REML
+if the mean can absorb much of the field, as a factor of regions does.
 }

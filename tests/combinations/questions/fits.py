@@ -70,7 +70,11 @@ class RatioTest(Question):
         restricted = 2 * (peak - under)
         if warned(answer, ABSORBED):
             yield from beyond("the mean absorbs too little to matter", HARMLESS - (statistic - restricted), 1e-3)
-        if warned(answer, ABSORBED) or statistic - restricted > HARMLESS + 1e-3 and stats.chi2.sf(statistic, degrees) < 0.5:
+        is_absorbed = statistic - restricted > HARMLESS + 1e-3 and stats.chi2.sf(statistic, degrees) < 0.5
+        # Only the larger of two corrections is made, and it alone is named.
+        if is_absorbed and not warned(answer, ABSORBED) and not ("ratio" in self.hypothesis and warned(answer, CHANCE_PEAKS)):
+            yield "the mean absorbs part of the field, and no warning says so"
+        if warned(answer, ABSORBED) or is_absorbed:
             statistic, least = restricted - 1e-4, self.p_value(restricted + 1e-4)
         if warned(answer, DOUBTFUL_FIELD):
             worth = min(self.worth(answer["parameters"], name) for name in self.free & {"variance", "variance2"})

@@ -1,0 +1,118 @@
+# What the rows of a fit are worth, and how much of the field its mean can absorb. reference.R makes a test's distribution
+# from these.
+
+# A row counts in full unless its variance is this many times that of the precise rows.
+NOISIER <- 10
+# The sites are halved into cells at most so often. Fewer cells than so many show nothing that a quadratic does not.
+MOST_HALVINGS <- 12
+FEWEST_CELLS <- 8
+# The covariance's parameters are moved by so many standard errors, to see what that does to the errors of the mean.
+BESIDE <- 0.25
+
+mark_of <- function(fit, name) if (name %in% names(fit$spatial$marks)) fit$spatial$columns[[MARKS[[name]]]]
+
+known_noise <- function(fit) if (is.null(known <- mark_of(fit, "noise"))) numeric(stats::nobs(fit)) else known
+
+row_variances <- function(fit) sum(fit$parameters[c("variance", "variance2", "nugget")], na.rm = TRUE) + known_noise(fit)
+
+# From 1 down to 0 for a row that is set aside. The precise rows are the fewest that could carry the fit.
+row_weights <- function(fit) {
+  variances <- row_variances(fit)
+  enough <- min(fit$df + 1, length(variances))
+  pmin(NOISIER * sort(variances, partial = enough)[enough] / variances, 1)
+}
+
+# An orthonormal basis of what the columns of `design` add to those of `others`.
+contrasts_beyond <- function(others, design) {
+  both <- qr(cbind(others, design))
+  qr.Q(both)[, which(both$pivot[seq_len(both$rank)] > ncol(others)), drop = FALSE]
+}
+
+# How many times larger an error's variance is than if the rows were independent, for the worst contrast of the mean that is
+# orthogonal to the columns of `others`.
+inflation <- function(fit, others) {
+  deviations <- sqrt(row_variances(fit))
+  beyond <- qr.resid(qr(cbind(0, others) / deviations), stats::model.matrix(fit) / deviations)
+  max(Re(eigen(fit$vcov$mean %*% crossprod(beyond), only.values = TRUE)$values))
+}
+
+# The `value`, which is worked out only the first time that a fit needs it under this name.
+once <- function(fit, name, value) {
+  memo <- fit[["memo"]]
+  if (is.null(memo)) return(value)
+  if (is.null(memo[[name]])) memo[[name]] <- value
+  memo[[name]]
+}
+
+# The replicates, and then ever finer cells of near rows within them. Each level has the number of each row's `cell`, their
+# `count`, and how many contrasts of the mean are constant in them, and so are `absorbed` from the field.
+cells <- function(fit) once(fit, "cells", {
+  weights <- row_weights(fit)
+  speed <- fit$parameters["range"] / fit$parameters["time_range"]
+  sites <- cbind(fit$spatial$sites, if (!is.na(speed)) speed * mark_of(fit, "time"))
+  basis <- contrasts_beyond(matrix(sqrt(weights)), sqrt(weights) * stats::model.matrix(fit))
+  level <- function(cell, is_replicate) {
+    absorbed <- ncol(basis) * share_between(cell, basis, weights)
+    list(list(cell = cell, count = count_of(cell, weights), absorbed = absorbed, is_replicate = is_replicate))
+  }
+  replicate <- mark_of(fit, "replicate")
+  cell <- if (length(replicate)) match(replicate, unique(replicate)) else rep(1L, nrow(sites))
+  levels <- if (length(replicate)) level(cell, TRUE) else list()
+  for (halving in seq_len(MOST_HALVINGS)) {
+    finer <- halved(cell, sites)
+    if (max(finer) == max(cell) || count_of(finer, weights) > sum(weights) / 2) break
+    cell <- finer
+    if (max(cell) >= FEWEST_CELLS) levels <- c(levels, level(cell, FALSE))
+  }
+  levels
+})
+
+# Each cell is cut across its longest axis. Rows at one site stay together.
+halved <- function(cell, sites) {
+  is_upper <- logical(length(cell))
+  for (rows in split(seq_along(cell), cell)) {
+    spans <- apply(sites[rows, , drop = FALSE], 2, function(axis) diff(range(axis)))
+    along <- sites[rows, which.max(spans)]
+    middle <- stats::median(along)
+    is_upper[rows] <- if (middle < max(along)) along > middle else along == middle
+  }
+  halves <- 2L * cell + is_upper
+  match(halves, unique(halves))
+}
+
+count_of <- function(cell, weights) sum(pmin(rowsum(weights, cell), 1))
+
+# How much of an orthonormal basis of weighted contrasts the means of cells explain, beyond what they would by chance.
+share_between <- function(cell, basis, weights) {
+  by_chance <- count_of(cell, weights) / sum(weights)
+  if (by_chance >= 1 || !ncol(basis)) return(0)
+  explained <- mean(colSums(rowsum(sqrt(weights) * basis, cell)^2 / drop(rowsum(weights, cell))))
+  max(1 - (1 - explained) / (1 - by_chance), 0)
+}
+
+# The same fit by REML, as far as a test of the mean needs it. `beside` has the covariance of its coefficients at a short
+# step along each principal axis of the errors in its parameters.
+by_reml <- function(fit) once(fit, "restricted", {
+  mean <- utils::modifyList(fit$spatial[["mean"]], list(reml = TRUE))
+  of_mean <- function(answer) estimates(answer$coefficients, fit$spatial$labels)$covariance
+  again <- run_again(fit, mean = mean, standard_errors = TRUE)
+  fit$vcov$mean <- of_mean(again)
+  fit[c("reml", "parameters", "loglik")] <- list(TRUE, unlist(again$parameters) + 0, c(again$loglik, NA)[1])
+  moved <- function(parameters) of_mean(run_again(replace(fit, "fixed", list(parameters)), mean = mean))
+  fit$beside <- lapply(steps_beside(fit, estimates(again$uncertainty)$covariance), moved)
+  fit$memo <- list2env(list(cells = cells(fit)), parent = emptyenv())
+  fit
+})
+
+steps_beside <- function(fit, covariance) {
+  if (!length(covariance)) return(list())
+  at <- fit$parameters[rownames(covariance)]
+  units <- ifelse(names(at) == "angle", 1, at)
+  most <- vapply(fit$domains[names(at)], function(domain) c(as.double(domain$upper$value), Inf)[1], 0)
+  axes <- eigen(covariance / outer(units, units), symmetric = TRUE)
+  lapply(seq_along(at), function(axis) {
+    step <- BESIDE * sqrt(max(axes$values[axis], 0)) * axes$vectors[, axis]
+    step <- step / max(1, abs(step[names(at) != "angle"]))
+    replace(fit$parameters, names(at), pmin(ifelse(names(at) == "angle", (at + step) %% 180, at * exp(step)), most))
+  })
+}
