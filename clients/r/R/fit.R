@@ -50,6 +50,9 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
                    information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
                    product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL) {
+  # `reml` removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
+  # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a trend or
+  # many terms. See journal/bug-absorbed-field.md.
   model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise), centre)
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)

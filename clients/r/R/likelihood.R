@@ -26,10 +26,14 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
+  # `reml` is off, as in `cholla()`, which says why and when to turn it on (journal/bug-absorbed-field.md).
   model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise), centre)
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
   series <- lend_series(cluster, model)
+  # `strict` tells why a point has no likelihood. Off, since an error would end an optimizer's run; turn it on
+  # to debug. Nothing was measured. See journal/clients.md. `gradient` saves finite differences. Off, since it
+  # added 65% to 130% to the time; turn it on for an optimizer that can use it. See journal/gradient.md.
   function(parameters, strict = FALSE, gradient = FALSE) {
     points <- as_points(parameters, covariance)
     inside <- which(strict | in_domain(points, covariance))

@@ -271,6 +271,8 @@ fn main() {
     };
     let request = Request { method: Some(Method::Cholesky), tile, ..Request::at(model) };
     let shares: Vec<_> = (0..nodes).map(|node| (1_000.0 / slowness(node)) as u16).collect();
+    // `EQUAL_SHARES` gains only a baseline, and is off since all then wait for the slowest machine: real gangs
+    // were 61 to 66% idle. Set it to see what shares give. See "Shares" in journal/domains.md.
     let shares = if std::env::var_os("EQUAL_SHARES").is_some() { &[] } else { &shares[..] };
     let gang = Gang { nodes, fast_bf16: tile::has_fast_bf16(), shares };
     let evaluation = Evaluation::new(&problem, Attempt::first(request, 0), gang).unwrap();

@@ -94,6 +94,8 @@ class Model:
         coordinates: Sequence[str] | None = None,
         geographic: bool | None = None,
         crs: Any = None,
+        # Lets a table with gaps be used as it is. Off, since dropping rows changes the answer. Turn it on once
+        # the gaps are understood. Nothing was measured. See journal/clients.md.
         drop_missing: bool = False,
         covariance: str = "matern",
         noise: str | None = None,
@@ -102,6 +104,9 @@ class Model:
         centre: Sequence[float] | None = None,
         covariates: Sequence[str] = (),
         intercept: bool = True,
+        # REML removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
+        # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a
+        # trend or many terms. See journal/bug-absorbed-field.md.
         reml: bool = False,
         precision: Precision = "mixed",
         method: Method | None = None,
@@ -199,6 +204,8 @@ class Model:
         values: ArrayLike,
         covariates: ArrayLike | None = None,
         *,
+        # Measures distances on the sphere. Off, since bare numbers do not say that they are degrees. Turn it on
+        # for longitude and latitude. Nothing was measured. No journal entry covers it.
         geographic: bool = False,
         **options: Any,
     ) -> Self:
@@ -214,6 +221,8 @@ class Model:
     def __repr__(self) -> str:
         return f"Model({self._spec.value!r} at {self.n} sites, mean={self.coefficient_names})"
 
+    # `gradient` saves an optimizer its finite differences. Off, since it added 65% to 130% to the time. Turn it
+    # on for an optimizer that can use it. See journal/gradient.md.
     def evaluate(self, parameters: Point, *, gradient: bool = False, progress: bool | None = None) -> Evaluation:
         """The log-likelihood with its parts, its error bound, and the coefficients that maximize it."""
         request = self._request(parameters, self.precision) | {"gradient": gradient}

@@ -39,10 +39,13 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         self,
         coordinates: Sequence[int | str] = (0, 1),
         *,
+        # Measures distances on the sphere. Off, since bare numbers do not say that they are degrees. Turn it on
+        # for longitude and latitude. Nothing was measured. No journal entry covers it.
         geographic: bool = False,
         covariance: str = "matern",
         fixed: Mapping[str, float] | None = None,
         intercept: bool = True,
+        # Off, as in `Model`, which says why and when to turn it on (journal/bug-absorbed-field.md).
         reml: bool = False,
         cluster: Cluster | None = None,
     ) -> None:
@@ -64,6 +67,8 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         )
         return self
 
+    # `return_std` adds the standard deviations. Off, as scikit-learn expects; turn it on for error bars.
+    # Nothing was measured. No journal entry covers it.
     def predict(self, X: ArrayLike, return_std: bool = False) -> Any:
         """The means, and with `return_std` the standard deviations of new measurements, which include the nugget."""
         check_is_fitted(self)

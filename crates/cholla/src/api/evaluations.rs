@@ -16,6 +16,10 @@ pub enum Precision {
     /// The cheapest format that each update can bear.
     #[default]
     Mixed,
+    // Gives a reference that owes nothing to narrow formats, and no stronger promise. Off for its cost: 50,000
+    // sites on 64 machines took 81.8 s and moved 136 GB, against 7.5 s and 2.6 GB (docs/scale.md). Turn it on
+    // to compare; an evaluation that needs it gets it unasked. See journal/precision-rule.md and
+    // journal/accuracy.md.
     /// Double precision throughout.
     Double,
 }
@@ -69,6 +73,9 @@ pub struct NewEvaluation {
     /// The size of the gang; chosen from the data and the load unless given.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nodes: Option<usize>,
+    // Shows where a gang's time went. Off, since it is of no use to the answer and takes a node's memory. Turn
+    // it on to study a slow evaluation. Its cost was not measured. See journal/node.md, and journal/domains.md
+    // for a use.
     /// Record a timeline of the tasks.
     #[serde(default)]
     pub trace: bool,
@@ -82,6 +89,9 @@ pub struct NewEvaluation {
     /// Or the id of a dataset whose rows are the new sites, however many. Its values are not read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predict_at: Option<String>,
+    // Validates at every site from one factor, where folds need one each. Off, since it is another question
+    // than the likelihood, and cost up to 1.6 evaluations on nine datasets and 2.3 on a tenth. Turn it on to
+    // judge a fitted model. See journal/maps.md.
     /// Or predict each measurement from all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leave_one_out: bool,
@@ -91,6 +101,9 @@ pub struct NewEvaluation {
     /// The same seed gives the same draws; 0 unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seed: Option<u64>,
+    // Saves an optimizer its finite differences. Off for its cost: 65% more at 100,000 sites, measured before
+    // the far field, and about 130% by the whole factor at 9,000. Turn it on for an optimizer of your own; the
+    // cluster's search does so itself. See journal/gradient.md.
     /// Also find the gradient and Fisher's information.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gradient: Option<GradientBy>,
@@ -100,6 +113,8 @@ pub struct NewEvaluation {
     /// A column of labels. Rows that differ in it are independent, and share the parameters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicate: Option<String>,
+    // Lets a fold hold a whole replicate. Off, since an unknown label is usually a mistake. Turn it on for
+    // cross-validation, as the clients do. Nothing was measured. See journal/schema.md.
     /// Let new sites have labels that the data lacks, as those of a fold may. Each is a further independent replicate.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub new_replicates: bool,

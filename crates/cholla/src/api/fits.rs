@@ -43,6 +43,9 @@ pub struct Optimize {
     /// Zero unless given.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mean: Option<Mean>,
+    // Gives errors that were a median of 0.9% from the dense ones, for no further evaluation. Off in a bare
+    // request, which gets only what it names; the shell, Python and R turn it on. Do so whenever the parameters
+    // are reported. See journal/scoring.md.
     /// Report standard errors of the covariance parameters.
     pub standard_errors: bool,
     /// Which information they are from; the expected one unless given.

@@ -9,9 +9,13 @@ use utoipa::ToSchema;
 pub struct NewToken {
     /// Whose it is. Tokens with one name see the same fits.
     pub name: String,
+    // Lets the holder run the cluster. Off, since it also shows every analyst's work. Turn it on only for those
+    // who run it. Nothing was measured. See journal/attack-on-access.md for what a token keeps out.
     /// An operator sees all fits and manages tokens and nodes.
     #[serde(default)]
     pub operator: bool,
+    // Keeps an analyst's work when their only token was revoked. Off, lest a newcomer of the same name get it.
+    // Turn it on if the person is the same. Nothing was measured. No journal entry covers it.
     /// Needed if all earlier tokens of this name were revoked: the new one then owns their datasets and fits.
     #[serde(default)]
     pub inherit: bool,

@@ -59,9 +59,11 @@ enum TokenAction {
     Issue {
         /// Whose it is; tokens with one name see the same fits
         name: String,
+        // Off by default: see `NewToken::operator` for why, and when to turn it on.
         /// Let it see all fits and manage tokens and nodes
         #[arg(long)]
         operator: bool,
+        // Off by default: see `NewToken::inherit` for why, and when to turn it on.
         /// Give it the datasets and fits of this name's revoked tokens, as when replacing a token that has leaked
         #[arg(long)]
         inherit: bool,
@@ -93,6 +95,9 @@ pub struct RecoverOptions {
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
 
+    // Brings back a cluster whose quorum is gone. It must be given each time, since results that only the lost
+    // voters had are given up. Give it only when their disks will never return. Nothing was measured. See
+    // journal/stale-disks.md.
     /// Accept that whatever only the lost voters had is lost
     #[arg(long, required = true)]
     accept_loss: bool,

@@ -39,6 +39,8 @@ pub struct Options {
     #[command(flatten)]
     how: MethodOptions,
 
+    // Only shortens the report: the errors once took 12 evaluations, and now take none. So it is off. Turn it
+    // on if they are not wanted. See journal/scoring.md.
     /// Leave out the standard errors of the covariance parameters
     #[arg(long)]
     no_standard_errors: bool,
@@ -59,6 +61,9 @@ pub struct Options {
     #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
     test: Vec<String>,
 
+    // Frees the terminal. Off, since it needs a cluster that outlives the command, and prints no result. Turn
+    // it on for a long fit on a server. Nothing was measured. See journal/node.md for how a fit runs with no
+    // client.
     /// Print the fit's id and leave it running on the server
     #[arg(long, conflicts_with = "nodes")]
     detach: bool,

@@ -21,6 +21,8 @@ pub struct Options {
     #[command(flatten, next_help_heading = "How to compute")]
     how: MethodOptions,
 
+    // Off by default: see `NewEvaluation::gradient` for its gain and cost, and when to turn it on
+    // (journal/gradient.md).
     /// Also find the gradient and Fisher's information
     #[arg(long)]
     gradient: bool,

@@ -52,6 +52,8 @@ struct Cli {
     #[command(subcommand)]
     command: Command,
 
+    // Gives output that a script, or `--fit`, can read. Off, since tables are easier for people. Turn it on in
+    // scripts, and to keep a fit. Nothing was measured. No journal entry covers it.
     /// Print one JSON object on standard output, on failure too
     #[arg(long, global = true, display_order = 100)]
     json: bool,
@@ -104,6 +106,8 @@ enum Command {
     #[command(hide = true)]
     Csv {
         file: std::path::PathBuf,
+        // Tells a label that is stored as text from a number. Off, since the output is then no plain CSV. Only
+        // the clients need turn it on. Nothing was measured. See journal/bug-three-readers.md.
         /// First say how each column is stored
         #[arg(long)]
         kinds: bool,

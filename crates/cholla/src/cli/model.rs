@@ -92,10 +92,15 @@ pub fn settings(pairs: &[String]) -> Result<Parameters, Error> {
 #[derive(clap::Args)]
 #[command(next_help_heading = "The mean")]
 pub struct MeanOptions {
+    // Spares `loglik` from needing centred values. Off there, so that a bare `loglik` is that of the zero-mean
+    // model; other commands have it on. Turn it on to compare with a fit. Its gain was not measured. See
+    // journal/mean-model.md.
     /// Give the mean a constant term [default, except for `loglik` with none of these flags]
     #[arg(long, conflicts_with = "no_intercept")]
     intercept: bool,
 
+    // Gives a zero mean, or a coefficient for every level of the first factor. Off, since data are seldom
+    // centred. Turn it on for residuals or anomalies. Nothing was measured. See journal/bug-no-intercept.md.
     /// Leave the constant term out; with no covariates, the mean is zero
     #[arg(long)]
     no_intercept: bool,
@@ -108,6 +113,8 @@ pub struct MeanOptions {
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     factors: Vec<String>,
 
+    // Off by default: see `Mean::reml` for what it gains, why, and when to turn it on
+    // (journal/bug-absorbed-field.md).
     /// Use the restricted likelihood, which allows for the coefficients being estimated
     #[arg(long)]
     reml: bool,

@@ -29,6 +29,8 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: u16,
 
+    // Shows what a gang of a set width would cost. Off, since the cluster too takes no more nodes than help.
+    // Turn it on to forecast a request that names its `nodes`. Nothing was measured. See journal/scale.md.
     /// Use them all, even if fewer would do as well
     #[arg(long)]
     all: bool,
@@ -49,6 +51,8 @@ pub struct Options {
     #[arg(long, default_value_t = (Machine::USUAL_FLOPS / 1e9) as u16, value_parser = clap::value_parser!(u16).range(1..))]
     gflops: u16,
 
+    // Counts a gradient's time and memory; it added 65% to the time at 100,000 sites, before the far field.
+    // Off, as it is in an evaluation. Turn it on to size a cluster for fits. See journal/gradient.md.
     /// Forecast an evaluation with its gradient, which is what a fit needs
     #[arg(long)]
     gradient: bool,

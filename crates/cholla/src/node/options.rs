@@ -29,6 +29,9 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise_http: Option<String>,
 
+    // Keeps tokens and data from being read between a client and a node. Off, since only the operator can
+    // supply a certificate. Turn it on unless the clients' network is trusted. Its cost on the API was not
+    // measured; between nodes, TLS took about a core-second a gigabyte. See journal/tls.md.
     /// Serve the API and the page over HTTPS only, with this chain of certificates (PEM)
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
@@ -37,6 +40,8 @@ pub struct Options {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
 
+    // Gains nothing, and need never be turned on: it is accepted so that older scripts still run. See
+    // journal/bug-borrowed-proof.md.
     /// Has no effect: the traffic between nodes is always encrypted
     #[arg(long)]
     pub tls_between_nodes: bool,
@@ -47,6 +52,9 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Vec<String>,
 
+    // Lets a node with no seeds admit others, and keeps its emptied disk from founding a second cluster. Off,
+    // so that a lone node starts with no further step; `--seeds` implies it. Turn it on for a lone node that is
+    // to grow. The gain is safety, and was not measured. See journal/bug-second-founding.md.
     /// Wait for the file `found` even without --seeds, and admit other nodes
     #[arg(long)]
     pub explicit_founding: bool,
@@ -84,10 +92,15 @@ pub struct Options {
     #[arg(long, value_name = "COUNT")]
     pub queue_limit: Option<usize>,
 
+    // Gives logs that a program can parse. Off, since plain lines are easier to read. Turn it on for a log
+    // collector. Nothing was measured. No journal entry covers it.
     /// Write logs as JSON lines; $CHOLLA_LOG sets the level
     #[arg(long)]
     pub log_json: bool,
 
+    // Keeps a node from outliving the command that started it. Off, since a service has no input, and would
+    // exit at once. Only scratch clusters turn it on. Nothing was measured. See "A local cluster" in
+    // journal/clients.md.
     /// Belong to a scratch cluster: exit as soon as standard input closes
     #[arg(long, hide = true)]
     pub tethered: bool,
