@@ -21,6 +21,23 @@ Every file ends with its own costs. These are the ones that a user is likeliest 
 | Protocol | Nodes speak another protocol. They had to be of one build already | [long messages](bug-long-messages.md), and others |
 | API | A fit or a map may have no `loglik`. What a command makes for one call is deleted afterwards, through the new route `/v1/loans` | [a fit's `loglik`](bug-fit-loglik.md), [loans](bug-clients-leave-things-behind.md) |
 
+## The main benchmark, before and after
+
+`bench/institute.py --seed 61207 --nodes 16 --check-seconds 0`, with one script for both programs. They took turns on a quiet machine of 32 cores. These are all the runs.
+
+| | 04f2766 | b036878 |
+|---|---|---|
+| Evaluations an hour | 4,632; 5,152; 4,882 | 37,733; 39,737; 41,245 |
+| Answers in the 130 s by the multiscale method | 179; 195; 187 | 172; 179; 188 |
+| The same by the whole factor | none | 1,204; 1,268; 1,313 |
+| The analysts' geometric mean, an hour | 230; 252; 239 | 657; 694; 724 |
+| Slowest evaluation, s | unfinished after 183, each time | 56; 52; 60 |
+| Moved, GB | 5.1; 5.6; 5.3 | 48.1; 50.5; 51.3 |
+| Peak on a node, GB | 3.9 | 1.9; 1.9; 2.1 |
+
+**The gain is not from the fixes.** It is in the third row, most likely from [merging repeated sites](../docs/models.md#repeated-sites), which came between the two commits. The second row is the fairer one:
+the median is 4% lower, and the ranges overlap. No answer was wrong, but few of the third row had a second opinion. This is one seed, and it times evaluations, so it does not show what a fit's survey costs.
+
 ## The cases before any fix
 
 The 111 cases that were found at 04f2766 were first run on 1285c34, the commit that the fixes began from. [96 showed their bug](../bench/results/cases-before-the-fixes.txt). Of the others:
