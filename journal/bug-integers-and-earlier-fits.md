@@ -10,11 +10,9 @@
 
 **Cause.** Widening took no account of what a term does with its integers. An earlier fit does not hold the columns within its expressions. terra guesses that small coordinates are degrees.
 
-**Fix.** R keeps a column's integers if their text matters and nothing overflows. Python keeps them if its expressions only spell them, index with them or take their bits.
+**Fix.** R keeps a column's integers if their text matters and nothing overflows. Python [tries each step both ways](bug-integers-spelt-as-doubles.md).
 R decodes 64-bit integers itself, writes such a map itself, and tries an earlier fit's terms on the new sites.
 
-**Still open.** A column that is both spelt and computed with may still be a double (`tests/bugs/clients/an_integer_is_spelt_as_a_double.py`). The next thing to try is a type for each use of a column, and not one for the formula.
-
-**Tests.** The last four of R's `test-cells.R`, and the last three of `test_python_frames.py`.
+**Tests.** The last four of R's `test-cells.R`, and in `test_python_frames.py` `test_integers_stay_whole_*` and the two after it.
 
 Cost: an R fit of an earlier version whose formula uses a factor's codes or order must be fitted again before it predicts at new sites.

@@ -246,3 +246,76 @@ def test_a_raster_may_have_the_axes_that_r_writes(table, model):
     axes = {"x": table.x[:3].sort_values().to_numpy(), "y": table.y[:2].sort_values().to_numpy()}
     raster, found = xarray.DataArray(np.zeros((2, 3)), axes, ("y", "x"), "zinc"), model(table, crs="EPSG:25832")
     assert means(found, raster.rename(x="easting", y="northing")) == pytest.approx(means(found, raster))
+
+
+@pytest.mark.parametrize(
+    "term",
+    [
+        "code.astype(str).str[-1].isin(['0', '5']) * 1.0 + code",
+        "(code // 10).astype(str).str[-1].astype(int) * np.log(code)",
+        "code.map(lambda it: int(str(it)[-1])) + cover**15 / 31**15",
+        "np.array([f'{it}'.endswith('0') for it in code]) * code.astype(float) ** 9 / 1e22",
+        "np.array([0, 1, 5])[code % 3] + code",
+        "(serial + 1) % 7 + np.reciprocal(cover)",
+    ],
+)
+def test_each_step_of_a_formula_gets_the_numbers_that_it_needs(table, model, term):
+    coded = table.assign(code=100 + np.arange(len(table)) * 3 // 2, serial=2**60 + np.arange(len(table)))
+    coded["right"] = eval(term, {"np": np, **coded.astype({"cover": float})})
+    found = model(coded, f"value ~ I({term})")
+    assert found.loglik(POINT) == pytest.approx(model(coded, "value ~ right").loglik(POINT), rel=1e-7)
+    assert means(found, coded[5:9]) == pytest.approx(means(model(coded, "value ~ right"), coded[5:9]), abs=1e-6)
+
+
+def test_integers_that_are_spelt_never_wrap_round(table, model):
+    with pytest.raises(cholla.InvalidInput, match=r"cover.astype\(float\)"):
+        model(table, "value ~ I(cover.astype(str).str.len() * cover**15)")
+
+
+def solid(table, crs=UTM):
+    geometry = geopandas.points_from_xy(table.x, table.y, table.z, crs=crs)
+    return geopandas.GeoDataFrame(table[["value"]], geometry=geometry)
+
+
+def test_the_z_of_points_is_their_third_coordinate(table, model):
+    deep = table[["x", "y", "value"]].assign(z=2e4 * table.height)
+    for formula in "value ~ 1", "value ~ z":
+        found, right = model(solid(deep), formula), model(deep, formula, coordinates=["x", "y", "z"], crs=UTM)
+        assert found.loglik(POINT) == right.loglik(POINT)
+        for new in deep[:5], deep[:5].assign(z=300.0):
+            for sites in solid(new), solid(new).to_crs("EPSG:4326"), new:
+                assert [*means(found, sites), *means(right, sites)] == pytest.approx([*means(right, new)] * 2, abs=1e-6)
+    flat = model(deep.drop(columns="z")).loglik(POINT)
+    assert model(solid(deep.assign(z=0))).loglik(POINT) == model(solid(deep.assign(z=deep.value))).loglik(POINT) == flat
+    assert model(solid(deep), coordinates=["x", "y"]).loglik(POINT) == flat
+
+
+def test_a_z_whose_meaning_is_in_doubt_is_refused(table, model):
+    deep = table.assign(z=2e4 * table.height)
+    degrees = solid(deep).to_crs("EPSG:4326")
+    for data, formula in (degrees, "1"), (solid(deep, "EPSG:26915+6360"), "1"), (solid(deep).assign(depth=deep.z), "depth"):
+        with pytest.raises(cholla.InvalidInput, match="Z.*to leave it out"):
+            model(data, f"value ~ {formula}")
+    assert model(degrees, coordinates=["lon", "lat"]).geographic
+    with pytest.raises(cholla.InvalidInput, match="another unit"):
+        means(model(solid(deep)), solid(deep, "EPSG:2263"))
+
+
+@pytest.mark.parametrize("third", ["z", "depth"])
+def test_a_geopackage_with_heights_is_read_back(table, model, tmp_path, third):
+    deep = table.assign(**{third: 2e4 * table.height})
+    found, path = model(deep, "value", coordinates=["x", "y", third], crs=UTM), tmp_path / "map.gpkg"
+    first = found.predict(POINT, deep[:30])
+    for prediction in first, found.predict(POINT, points(deep[:30], UTM)):
+        prediction.save(path)
+        assert means(found, path) == pytest.approx(first.mean)
+        assert model(path, "mean").loglik(POINT) == pytest.approx(model(first.to_frame(), "mean", coordinates=["x", "y", third]).loglik(POINT))
+
+
+@pytest.mark.parametrize("draws", [1, 3])
+def test_a_netcdf_map_with_draws_is_read_back(table, model, tmp_path, draws):
+    found = model(table, crs=UTM)
+    (first := found.predict(POINT, found.grid(5), draws=draws)).save(path := tmp_path / "map.nc")
+    assert np.sort(means(found, path)) == pytest.approx(np.sort(first.mean))
+    for layer in "mean", f"draw{draws}":
+        assert model(path, layer).loglik(POINT) == pytest.approx(model(first.to_frame(), layer).loglik(POINT))

@@ -141,6 +141,7 @@ tied_variables <- function(formula, data) {
 # every column that is a coordinate.
 locate <- function(source, coords, geographic, crs, formula, marks) {
   data <- source$frame
+  if ("z" %in% setdiff(c(all.vars(coords), all.vars(formula)), names(data))) data$z <- source[["heights"]]
   origin <- if (is.null(source[["sites"]])) "table" else if (is.null(coords)) "geometry" else "instead"
   if (origin == "geometry" && !is.null(source[["crs"]])) {
     if (!is.null(crs)) invalid("the data has a coordinate system already; drop `crs`, or reproject the data")
@@ -163,8 +164,9 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
     crs <- as_crs(crs)$wkt
   }
   if (origin == "geometry") {
-    coords <- stats::reformulate(if (isTRUE(geographic)) c("lon", "lat") else c("x", "y"), env = baseenv())
-    sites <- `colnames<-`(source$sites, all.vars(coords))
+    heights <- if (is_solid(source, geographic, crs, formula, marks)) source$heights
+    coords <- stats::reformulate(if (isTRUE(geographic)) c("lon", "lat") else c("x", "y", if (length(heights)) "z"), env = baseenv())
+    sites <- `colnames<-`(cbind(source$sites, heights), all.vars(coords))
     for (name in setdiff(colnames(sites), names(data))) data[[name]] <- sites[, name]
   }
   is_coordinate <- function(name) origin != "geometry" || is.numeric(data[[name]]) && are_alike(data[[name]], sites[, name])
@@ -172,6 +174,22 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
   geographic <- is_geographic(colnames(sites), geographic)
   if (geographic && is.null(crs)) crs <- "EPSG:4326"
   list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin)
+}
+
+# Whether the points' Z is a third coordinate. It is none if it is the same everywhere, or if it is the value.
+is_solid <- function(source, geographic, crs, formula, marks) {
+  if (!varies(source[["heights"]])) return(FALSE)
+  data <- source$frame
+  used <- intersect(unlist(lapply(c(stats::terms(formula, data = data), marks), all.vars)), names(data))
+  alike <- Filter(function(name) is.numeric(data[[name]]) && are_alike(as.double(data[[name]]), source$heights), used)
+  if (length(formula) == 3 && any(all.vars(formula[[2]]) %in% c(alike, setdiff("z", names(data))))) return(FALSE)
+  flat <- "drop it with sf::st_zm()"
+  if (isTRUE(geographic)) invalid("the points have a Z, but sites in degrees have none; ", flat, ", or project the points to use it")
+  if (!is.null(crs) && varies(axis_lengths(crs))) invalid("the points' Z has another unit than their x and y; ", flat, ", or convert it")
+  for (name in c(alike, intersect("z", used))) {
+    invalid("the points have a Z, and the model uses the column ", name, "; ", flat, ", or name three columns in `coords`")
+  }
+  TRUE
 }
 
 # `lon, lat` or `x, y`. A file's `z` is a coordinate as at the command line, unless it has another role.

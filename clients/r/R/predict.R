@@ -156,6 +156,14 @@ locate_new_sites <- function(model, source) {
   }
   sites <- project(source, model)
   if (ncol(model$sites) == 2) return(sites)
+  # The points' Z stands only for a coordinate that is called z.
+  if (!is.null(source[["heights"]]) && colnames(model$sites)[3] == "z" && (origin == "geometry" || "z" %in% missing)) {
+    if (can_project && as_crs(source$crs) != as_crs(model$crs)) {
+      lengths <- c(axis_lengths(source$crs), axis_lengths(model$crs))
+      if (length(lengths) > 4 || varies(lengths)) invalid("the new points' Z may have another unit or origin; give them in the model's coordinate system")
+    }
+    return(cbind(sites, z = source$heights))
+  }
   third <- stats::reformulate(labels(stats::terms(model$coords))[3], env = environment(model$coords))
   if (!all(all.vars(third) %in% names(source$frame))) invalid("the new sites need the column ", colnames(model$sites)[3])
   cbind(sites, site_matrix(third, source$frame))

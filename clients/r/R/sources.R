@@ -203,7 +203,7 @@ grid_lines <- function(coordinates) {
 
 off_grid <- function() invalid("the sites are not on a regular grid; predict on cholla_grid() or on a raster")
 
-# A data frame, and what its container said of where the rows are: their `sites`, and a `crs` as text.
+# A data frame, and what its container said of where the rows are: their `sites`, the points' Z as `heights`, and a `crs` as text.
 as_source <- function(data) {
   is_file <- is.character(data) && length(data) == 1
   if (is_file) data <- read_file(data)
@@ -218,8 +218,9 @@ as_source <- function(data) {
     points <- sf::st_as_sf(data)
     if (!all(sf::st_is(points, "POINT"))) invalid("the geometry must be points; take st_centroid() if those will do")
     crs <- if (!is.na(sf::st_crs(points))) sf::st_crs(points)$wkt
-    sites <- sf::st_coordinates(points)[, 1:2, drop = FALSE]
-    list(frame = as.data.frame(sf::st_drop_geometry(points)), sites = sites, crs = crs)
+    sites <- sf::st_coordinates(points)
+    heights <- if ("Z" %in% colnames(sites)) unname(sites[, "Z"])
+    list(frame = as.data.frame(sf::st_drop_geometry(points)), sites = sites[, 1:2, drop = FALSE], heights = heights, crs = crs)
   } else {
     list(frame = as.data.frame(data))
   }
@@ -236,6 +237,18 @@ as_crs <- function(crs) {
 }
 
 is_in_degrees <- function(crs) isTRUE(as_crs(crs)$IsGeographic)
+
+# The unit of each axis, in metres. Heights beside degrees are in metres.
+axis_lengths <- function(crs) {
+  wkt <- as_crs(crs)$wkt
+  # Of a system that is bound to another, only the first part has its own axes.
+  wkt <- sub("(?s)TARGETCRS\\[.*", "", wkt, perl = TRUE)
+  axes <- strsplit(wkt, "AXIS[", fixed = TRUE)[[1]][-1]
+  units <- regmatches(axes, regexec('(LENGTH|ANGLE)UNIT\\["[^"]*",([^],]*)', axes))
+  vapply(units, function(unit) if (identical(unit[2], "LENGTH")) as.double(unit[3]) else 1, 0)
+}
+
+varies <- function(numbers) length(unique(stats::na.omit(numbers))) > 1
 
 # The first two coordinates of points or cells, in the model's coordinate system.
 project <- function(source, model) {

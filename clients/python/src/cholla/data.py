@@ -142,7 +142,7 @@ def choose_terms(source: Source, value: str | None, covariates: Sequence[str], i
         return Formula(value, source.frame)
     if value is None:
         layers = [name for name in source.frame.columns if source.sites is not None and name not in source.sites]
-        layers = [name for name in layers if not (source.raster and name in DEGREES)]
+        layers = [name for name in layers if name not in source.added and not (source.raster and name in DEGREES)]
         value = layers[0] if len(layers) == 1 else "value"
     return Columns(value, [covariates] if isinstance(covariates, str) else covariates, intercept)
 
@@ -157,8 +157,11 @@ def prepare(
         frame[name] = cells.of_data(frame[name], use, name in source.raw).array
     if isinstance(terms, Formula):
         terms.refuse_sums_of_truths(frame)
-    found = Axes.find(source, **axes, others=list(frame.columns))
-    sites = source.sites if found.origin == "geometry" and source.sites is not None else columns_of(source, found.names)
+    found = Axes.find(source, **axes, others=frame)
+    if found.origin == "geometry" and source.sites is not None:
+        sites = source.sites.assign(z=source.heights)[list(found.names)]
+    else:
+        sites = columns_of(source, found.names)
     # A raster's empty cells are no mistake.
     complete = complete_rows([frame, sites], "are dropped" if drop_missing or source.raster else None)
     return Data(frame[complete], sites[complete], found, terms, marks), complete

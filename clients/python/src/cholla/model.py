@@ -394,8 +394,10 @@ class Model:
         kriged = krige(self._placement, request, columns, progress)
         rows = np.full((len(complete), 2 + draws), np.nan)
         rows[complete] = kriged.rows
+        if source.sites is not None:
+            located = source.sites if source.raster else pd.concat([source.sites, located.iloc[:, 2:]], axis=1)
         return Prediction(
-            sites=located if source.sites is None else source.sites,
+            sites=located,
             geographic=self.geographic if source.crs is None else is_geographic(source.crs),
             crs=source.crs or self.crs,
             raster=source.raster,

@@ -89,10 +89,12 @@ class Prediction:
         return by_row(given if np.size(given) == len(self.sites) else np.ravel(given), self.sites.index)
 
     def to_geopandas(self) -> Any:
-        """A GeoDataFrame of points, with the other columns of `to_frame`."""
+        """A GeoDataFrame of points, with the other columns of `to_frame`. A third coordinate is their Z, and unless it is
+        called z, a column too."""
         geopandas = extras.geographic("geopandas")
         points = geopandas.points_from_xy(*self.sites.to_numpy().T, crs=self.crs)
-        return geopandas.GeoDataFrame(self.to_frame().drop(columns=self.sites.columns), geometry=points)
+        spent = [name for nth, name in enumerate(self.sites.columns) if nth < 2 or name == "z"]
+        return geopandas.GeoDataFrame(self.to_frame().drop(columns=spent), geometry=points)
 
     def to_xarray(self) -> Any:
         """A Dataset of `mean`, `variance` and any `draws`. The sites must be a raster's cells, or on a regular grid.

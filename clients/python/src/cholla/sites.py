@@ -33,18 +33,19 @@ class Axes:
 
     @classmethod
     def find(
-        cls, source: Source, names: Sequence[str] | None, geographic: bool | None, crs: Any, others: Sequence[str]
+        cls, source: Source, names: Sequence[str] | None, geographic: bool | None, crs: Any, others: pd.DataFrame
     ) -> Self:
-        """`others` are the columns that have another role, and so are no third coordinate."""
+        """`others` are the columns that have another role, and so are no third coordinate. The value's is the first."""
         origin: Literal["geometry", "instead", "table"] = "table" if source.sites is None else "instead"
         if names is None and source.sites is not None:
             origin = "geometry"
             if crs is not None and source.crs is not None:
                 raise InvalidInput("the data has a coordinate system already; drop `crs`, or reproject the data")
             names, crs = list(source.sites.columns), source.crs or crs
+            names += ["z"] * _is_solid(source, names, geographic, crs, others)
         elif names is None:
             found = [
-                pair for pair in (GEOGRAPHIC, EUCLIDEAN[:2]) if set(pair) <= set(source.frame.columns) - {others[0]}
+                pair for pair in (GEOGRAPHIC, EUCLIDEAN[:2]) if set(pair) <= set(source.frame.columns) - {others.columns[0]}
             ]
             if len(found) != 1:
                 columns = list(source.frame.columns)
@@ -105,7 +106,18 @@ class Axes:
         if self.origin == "instead" and not can_project:
             raise InvalidInput(f"the model's sites are the columns {list(self.names)}, so the new sites need them too")
         flat = self._projected(source.sites.set_axis(list(self.names[:2]), axis=1), source.crs)
-        return flat if len(self.names) == 2 else pd.concat([flat, columns_of(source, self.names[2:])], axis=1)
+        return flat if len(self.names) == 2 else pd.concat([flat, self._third(source)], axis=1)
+
+    def _third(self, source: Source) -> pd.DataFrame:
+        """Of new points. Their Z stands only for a coordinate that is called z."""
+        is_column = self.origin != "geometry" and "z" in source.frame and "z" not in source.added
+        if source.heights is None or self.names[2] != "z" or is_column:
+            return columns_of(source, self.names[2:])
+        if self.crs and source.crs and not _system(self.crs).equals(source.crs, ignore_axis_order=True):
+            systems = _system(self.crs), _system(source.crs)
+            if any(len(it.axis_info) > 2 for it in systems) or len(_lengths(systems[0]) | _lengths(systems[1])) > 1:
+                raise InvalidInput("the new points' Z may have another unit or origin; give them in the model's coordinate system")
+        return source.heights.to_frame("z")
 
     def _projected(self, sites: pd.DataFrame, crs: str | None) -> pd.DataFrame:
         if crs is None or (self.crs and _system(self.crs).equals(crs, ignore_axis_order=True)):
@@ -119,6 +131,28 @@ class Axes:
         projection = extras.geographic("pyproj").Transformer.from_crs(crs, self.crs, always_xy=True)
         projected = projection.transform(*sites.to_numpy(float).T)
         return pd.DataFrame(dict(zip(sites.columns, projected, strict=True)), sites.index)
+
+
+def _is_solid(source: Source, names: list[str], geographic: bool | None, crs: Any, others: pd.DataFrame) -> bool:
+    """Whether the points' Z is a third coordinate. It is none if it is the same everywhere, or if it is the value."""
+    if source.heights is None or source.heights.nunique() < 2:
+        return False
+    alike = [name for name in others if _are_alike(others[[name]], source.heights.to_frame())]
+    if others.columns[0] in alike:
+        return False
+    flat = f"say coordinates={names} to leave it out"
+    if geographic or (crs is not None and is_geographic(crs)):
+        raise InvalidInput(f"the points have a Z, but sites in degrees have none; {flat}, or project the points to use it")
+    if crs is not None and len(_lengths(_system(crs))) > 1:
+        raise InvalidInput(f"the points' Z has another unit than their x and y; {flat}, or convert it")
+    for name in (it for it in others if it not in source.added and (it in alike or it == "z")):
+        raise InvalidInput(f"the points have a Z, and the model uses the column {name!r}; {flat}, or name three coordinates")
+    return True
+
+
+def _lengths(system: Any) -> set[float]:
+    """The units of its axes, in metres. Heights beside degrees are in metres."""
+    return {1.0} if system.is_geographic else {axis.unit_conversion_factor for axis in system.axis_info}
 
 
 def columns_of(source: Source, names: Sequence[str]) -> pd.DataFrame:

@@ -33,7 +33,8 @@ class Source:
         crs: Their coordinate system, as text that pyproj reads.
         raster: A raster's two axes, with its rows running along the first.
         raw: The columns that hold a file's cells as text, whatever they mean.
-        added: The columns that only repeat the `sites`.
+        added: The columns that only repeat the `sites` or the `heights`.
+        heights: The points' Z, if any has one.
     """
 
     frame: pd.DataFrame
@@ -43,6 +44,7 @@ class Source:
     raw: frozenset[str] = frozenset()
     added: frozenset[str] = frozenset()
     is_file: bool = False
+    heights: "pd.Series[float] | None" = None
 
 
 def is_table(data: object) -> bool:
@@ -101,7 +103,11 @@ def _points(points: Any) -> Source:
     names = ("lon", "lat") if geometry.crs and geometry.crs.is_geographic else ("x", "y")
     sites = pd.DataFrame(dict(zip(names, (geometry.x, geometry.y), strict=True)))
     frame = pd.DataFrame(points).drop(columns=geometry.name) if points.ndim == 2 else sites[[]]
-    return _with_sites(frame, sites, geometry.crs, None)
+    source = _with_sites(frame, sites, geometry.crs, None)
+    if not geometry.has_z.any():
+        return source
+    added = {"z": geometry.z} if "z" not in frame and geometry.z.nunique() > 1 else {}
+    return replace(source, frame=source.frame.assign(**added), added=source.added.union(added), heights=geometry.z)
 
 
 def _cells(raster: Any) -> Source:
@@ -113,6 +119,10 @@ def _cells(raster: Any) -> Source:
         raise InvalidInput(f"a raster needs the coordinates x and y, or lon and lat; this has {list(raster.coords)}")
     crs = _raster_system(raster, x, y)
     raster = raster.drop_vars([name for name in raster.data_vars if not {x, y} <= set(raster[name].dims)])
+    if "draws" in raster and "draw" in raster["draws"].dims:
+        # A map's draws are layers, with the names that they have in a table.
+        draws = {f"draw{nth + 1}": raster["draws"].isel(draw=nth, drop=True) for nth in range(raster.sizes["draw"])}
+        raster = raster.drop_vars("draws").assign(draws)
     layers = raster.squeeze(
         [name for name, size in raster.sizes.items() if size == 1 and name not in (x, y)], drop=True
     )

@@ -13,6 +13,7 @@ import pandas as pd
 from formulaic.errors import DataMismatchWarning, FormulaicError  # type: ignore[import-untyped]
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
+from . import integers
 from .cells import LABELS, Use
 from .errors import InvalidInput
 from .table import numeric
@@ -155,46 +156,55 @@ def _place(name: str, text: str) -> int:
     return found.start() if found else len(text)
 
 
-def _needed_whole(side: Any) -> set[str]:
-    """The names that expressions only spell, index with or take bits of. `7.0` will not do there, and nothing wraps round."""
+def _needs(frame: pd.DataFrame, side: Any) -> tuple[set[str], set[str]]:
+    """The integer columns that some step of an expression needs whole, and those that some step needs as doubles."""
+    operands = {name for name, use in _uses(side) if use is Use.OPERAND}
+    columns = {name: it.astype(_widest(it)) for name, it in frame.items() if name in operands}
+    integer = {name for name, it in columns.items() if pd.api.types.is_integer_dtype(it)}
     trees = [_parsed(it.expr) for term in side for it in term.factors if it.eval_method.value == "python"]
-    nodes, whole = [node for tree in trees for node in ast.walk(tree)], set[ast.AST]()
-    for node in nodes:
-        match node:
-            case ast.Call(ast.Attribute(spelt, "astype" | "map" | "apply"), [ast.Name("str") | ast.Constant("str" | "string")]):
-                whole.add(spelt)
-            case ast.Subscript(_, index):
-                whole.add(index)
-            case ast.BinOp(left, ast.BitAnd() | ast.BitOr() | ast.RShift(), right):
-                whole |= {left, right}
-    names = [node for node in nodes if isinstance(node, ast.Name)]
-    quoted = {name for node in nodes if _callee(node) == "Q" for name, _ in _names(node, Use.OPERAND)}
-    return {node.id for node in names} - {node.id for node in names if node not in whole} - quoted
+    whole, real = set[str](), set[str]()
+    for step in (node for tree in trees for node in ast.walk(tree) if isinstance(node, integers.STEPS)):
+        if names := integer & {name for name, _ in _names(step, Use.OPERAND)}:
+            spelt, wrapped = integers.needs(step, columns, names)
+            whole, real = whole | spelt, real | wrapped
+    return whole, real
+
+
+def _widest(column: "pd.Series[Any]") -> Any:
+    if pd.api.types.is_bool_dtype(column) and column.dtype != "category":
+        return bool
+    if pd.api.types.is_integer_dtype(column):
+        return np.uint64 if len(column) and column.max() >= 2**63 else np.int64
+    if pd.api.types.is_numeric_dtype(column):
+        return float
+    return object if isinstance(column.dtype, pd.StringDtype) else column.dtype
 
 
 def _widened(frame: pd.DataFrame, side: Any, *, names_levels: bool = False) -> pd.DataFrame:
-    """Numbers as doubles, since integers wrap round and narrow types lose digits. Whole labels stay whole, unless they are
-    also computed with; then only to name the levels, or to keep all their digits."""
-    whole = _needed_whole(side)
-    labels = {name for name, use in _uses(side) if use in LABELS} | whole
+    """Numbers as doubles, since integers wrap round and narrow types lose digits. Integers stay whole where an expression needs
+    that. So do labels, unless they are also computed with; then only to name the levels, or to keep all their digits."""
+    whole, real = _needs(frame, side)
+    labels = {name for name, use in _uses(side) if use in LABELS}
     operands = {name for name, use in _uses(side) if use is Use.OPERAND}
     # The levels of `C(height // 100)` are named as whole numbers too.
     factors = [factor for term in side for factor in term.factors]
     calls = " ".join(factor.expr for factor in factors if factor.expr.startswith("C("))
     others = " ".join(factor.expr for factor in factors if not factor.expr.startswith("C("))
-    computed = {name for name in operands if _place(name, others) < len(others)} - whole
+    computed = {name for name in operands if _place(name, others) < len(others)} | real
 
     def widest(name: Any, column: "pd.Series[Any]") -> Any:
-        if pd.api.types.is_bool_dtype(column) and column.dtype != "category":
-            return bool
-        if pd.api.types.is_integer_dtype(column) and (name in labels or _place(str(name), calls) < len(calls)):
-            if names_levels or name not in computed or (name in labels and abs(column.astype(float)).max() >= 2**53):
-                return np.int64 if column.max() < 2**63 else np.uint64
-        if pd.api.types.is_numeric_dtype(column):
-            return float
-        # Dates that are a term by themselves are a factor, as text is.
-        is_dated = pd.api.types.is_datetime64_any_dtype(column) and name not in operands
-        return object if is_dated or isinstance(column.dtype, pd.StringDtype) else column.dtype
+        if not pd.api.types.is_integer_dtype(column):
+            # Dates that are a term by themselves are a factor, as text is.
+            return object if pd.api.types.is_datetime64_any_dtype(column) and name not in operands else _widest(column)
+        if name in whole or (name in labels and abs(column.astype(float)).max() >= 2**53):
+            if name in real:
+                raise InvalidInput(
+                    f"the formula needs {name!r} as integers, but also computes what those cannot hold; "
+                    f"write `{name}.astype(float)` there"
+                )
+            return _widest(column)
+        is_named = name in labels or (name not in real and _place(str(name), calls) < len(calls))
+        return _widest(column) if is_named and (names_levels or name not in computed) else float
 
     return frame.astype({name: widest(name, column) for name, column in frame.items()})
 

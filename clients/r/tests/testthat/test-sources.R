@@ -75,3 +75,26 @@ test_that("a missing program or file is named in one line", {
   Sys.setenv(CHOLLA_BIN = "/nowhere/cholla")
   expect_error(cholla_local(), "CHOLLA_BIN is /nowhere/cholla")
 })
+
+test_that("the Z of points is their third coordinate, or is refused", {
+  deep <- with(survey[1:100, ], data.frame(x = 4e5 + 1e5 * x, y = 56e5 + 1e5 * y, z = 2e4 * height, value = value))
+  solid <- function(rows, crs = "EPSG:25832", ...) sf::st_as_sf(rows, coords = c("x", "y", "z"), crs = crs, ...)
+  fitted <- function(formula, data, ...) cholla(formula, data, ..., fixed = point, cluster = cluster)
+  for (formula in c(value ~ 1, value ~ z)) {
+    found <- fitted(formula, solid(deep))
+    right <- fitted(formula, deep, ~ x + y + z, crs = "EPSG:25832")
+    expect_equal(logLik(found), logLik(right))
+    new <- transform(deep[1:5, ], z = 300)
+    for (sites in list(new, solid(new), sf::st_transform(solid(new), 4326))) {
+      expect_equal(c(predict(found, sites)$mean, predict(right, sites)$mean), rep(predict(right, new)$mean, 2), tolerance = 1e-6)
+    }
+  }
+  flat <- logLik(fitted(value ~ 1, deep))
+  expect_equal(logLik(fitted(value ~ 1, solid(transform(deep, z = 0)))), flat)
+  expect_equal(logLik(fitted(value ~ 1, solid(transform(deep, z = value)))), flat)
+  expect_equal(logLik(fitted(z ~ 1, solid(transform(deep, z = value)))), flat)
+  expect_error(fitted(value ~ 1, sf::st_transform(solid(deep), 4326)), "degrees have none")
+  expect_error(fitted(value ~ 1, solid(deep, "EPSG:26915+6360")), "another unit")
+  expect_error(fitted(value ~ z, solid(deep, remove = FALSE)), "uses the column z")
+  expect_error(predict(found, solid(deep, "EPSG:2263")), "another unit")
+})

@@ -1,0 +1,73 @@
+"""Whether a step of a formula's expression needs its integers whole, or as doubles.
+
+Integers wrap round. Doubles are spelt `2.0`, lose digits, and are no index. No list could name every function that minds, so each
+step is tried both ways.
+"""
+
+import ast
+import copy
+import warnings
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
+from numpy.typing import NDArray
+
+STEPS = (ast.BinOp, ast.UnaryOp, ast.Compare, ast.Call, ast.Subscript, ast.ListComp)
+
+Outcome = NDArray[Any] | None
+"""A step's values, or nothing if it failed."""
+
+
+def needs(step: ast.expr, columns: Mapping[Any, Any], integers: set[str]) -> tuple[set[str], set[str]]:
+    """Which of the columns of `integers` it needs whole, and which as doubles."""
+    whole = _outcome(step, columns)
+    real = _outcome(_OperandsAsDoubles().generic_visit(copy.deepcopy(step)), columns)
+    if _agree(whole, real):
+        return set(), set()
+    doubled = {name: _outcome(step, {**columns, name: _as_doubles(columns[name])}) for name in integers}
+    decisive = {name for name in integers if not _agree(whole, doubled[name])}
+    return (set(), decisive) if whole is None or _exceeds(real, whole.dtype) else (decisive, set())
+
+
+class _OperandsAsDoubles(ast.NodeTransformer):
+    """The operands themselves are still worked out from integers, so a difference is due to the one step."""
+
+    def visit(self, node: ast.AST) -> ast.AST:
+        if isinstance(node, (ast.Name, *STEPS)) and not isinstance(getattr(node, "ctx", None), ast.Store):
+            return ast.Call(ast.Name("_as_doubles", ast.Load()), [node], [])
+        return self.generic_visit(node)
+
+
+def _as_doubles(operand: Any) -> Any:
+    is_whole = isinstance(operand, pd.Series | np.ndarray | np.generic) and operand.dtype.kind in "iu"
+    return operand.astype(float) if is_whole else operand
+
+
+def _outcome(step: Any, columns: Mapping[Any, Any]) -> Outcome:
+    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_as_doubles": _as_doubles}
+    try:
+        with warnings.catch_warnings(), np.errstate(all="ignore"):
+            warnings.simplefilter("ignore")
+            found = eval(compile(ast.fix_missing_locations(ast.Expression(step)), "formula", "eval"), names)
+            return np.ravel(np.asarray(list(found.values()) if isinstance(found, dict) else found))
+    except Exception:  # What fails both ways is reported when the whole formula is evaluated.
+        return None
+
+
+def _agree(one: Outcome, other: Outcome) -> bool:
+    if one is None or other is None or one.shape != other.shape:
+        return one is other
+    if one.dtype.kind in "biuf" and other.dtype.kind in "biuf":
+        return np.allclose(one, other, rtol=1e-12, atol=0, equal_nan=True)
+    return pd.Series(one, dtype=object).equals(pd.Series(other, dtype=object))
+
+
+def _exceeds(real: Outcome, kind: np.dtype[Any]) -> bool:
+    """Whether integers of this kind cannot hold the numbers. Python's own are objects, which would be taken for labels."""
+    if real is None or real.dtype.kind != "f" or kind.kind not in "iuO":
+        return False
+    limits = np.iinfo(np.int64 if kind.kind == "O" else kind)
+    return not ((real == np.round(real)) & (real >= limits.min) & (real < limits.max + 1.0)).all()

@@ -1,0 +1,13 @@
+# Python spelt an integer as `2.0`
+
+**How it showed.** `I(code.astype(str).str[-1].isin(['0', '5']) * 1.0 + code)` fitted another term than was written, in silence. So did any way to spell a number but `.astype(str)` or `.map(str)` of a bare column,
+such as a lambda. Integers beyond 2^53 lost their last digits. Found by a developer of the clients, [by hand](bug-integers-and-earlier-fits.md).
+
+**Cause.** Integers become doubles lest they wrap round. A list of patterns named the exceptions, and a column stayed whole only if all its uses were on that list.
+
+**Fix.** There is no list. Each step of an expression is tried with its operands as integers and as doubles (`integers.py`). If the two differ, the step needs doubles where integers cannot hold its result, and
+otherwise it needs integers. A column that is needed both ways is refused, with the advice to write `.astype(float)` where it grows.
+
+**Tests.** `tests/bugs/clients/an_integer_is_spelt_as_a_double.py`. In `test_python_frames.py`, `test_each_step_of_a_formula_*` and the one after it.
+
+Cost: an expression with integer columns is worked out a few more times. A formula that both spells a column and takes it beyond 2^63 needs that cast. A fit that was saved with such a wrong term now predicts with the right one, so fit it again.
