@@ -1,12 +1,18 @@
-# A mean is refused if it has more terms than there are sound rows (open)
+# A mean was refused if a term rested on flagged rows (open beyond 1e40)
 
-**How it shows.** One row has a known noise of 0.1, and all others have 1e40 and values to match. A mean with an intercept and a covariate is refused as `inaccurate`. With 1e14 it is answered. No answer is wrong.
+**How it showed.** One row has a known noise of 0.1, and all others have 1e40 and values to match. A mean with an intercept and a covariate was refused as `inaccurate`. With 1e14 it was answered.
+The same befell a factor with a level whose rows are all flagged, however many others are sound, and its fits failed or did not converge. No answer was wrong. Found by a developer's [checks of the numbers](checks-of-the-numbers.md).
 
 **Cause.** One combination of the coefficients then rests on the flagged rows alone. The mean's Gram matrix under `inv(Sigma)` has a condition number near 1e40, and is factored in double.
 
-**Tried.** The mean's first fit [now trusts](bug-large-known-noise.md) as few rows as the mean has terms, which mended two rows for two terms, and one for one. Fewer would need a basis of the terms that is orthonormal under
-the rows' weights, and REML's constant to match. That was not tried.
+**Fix.** A term that the sound rows cannot tell from the earlier ones has those taken out under the rows' weights, so that it vanishes on the sound rows (`Design::with_noise`). That is a triangular change with a unit diagonal,
+so REML's constant stays. One sound row is now enough for the mean's first fit.
 
-**Test.** The case with one sound row of `test_a_mean_is_fitted_where_all_but_a_few_rows_are_flagged` in `tests/test_unequal_noise.py` is expected to fail.
+Of 160 drawn cases with up to six terms and a noise of 1e10 to 1e60, 128 had been refused. Now 16 are, and the others are within their bounds of the exact solution.
 
-Cost: such a mean must drop terms, or the flagged rows must have a smaller noise.
+**Still open.** Those 16 have fewer sound rows than terms, and a noise of 1e60. A term's weights are doubles, so 1e-16 of it stays on the sound rows, which outweighs the others from about 1e40 on. Weights in double-double would
+move that to about 1e70, and would change the stored form. That was not tried.
+
+**Tests.** `test_a_mean_is_fitted_where_all_but_a_few_rows_are_flagged` and `test_terms_may_rest_on_flagged_rows_alone` in `tests/test_unequal_noise.py`. The last case of the latter is expected to fail.
+
+Cost: the last digits change where a term rests on flagged rows, or where one or two rows have 1e-10 of the others' noise.

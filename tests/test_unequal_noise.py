@@ -130,17 +130,28 @@ def test_noise_over_twenty_orders_of_magnitude_spoils_nothing(cluster, index):
     compare_wild(cluster, 1, index)
 
 
-FEWER_THAN_TERMS = pytest.mark.xfail(strict=True, reason="journal/bug-fewer-sound-rows-than-terms.md")
-
-
 @pytest.mark.parametrize("way", WAYS)
-@pytest.mark.parametrize("rows, sound", [(22, 5), (1500, 8), (500, 3), (22, 2), (1500, 2), pytest.param(22, 1, marks=FEWER_THAN_TERMS)])
+@pytest.mark.parametrize("rows, sound", [(22, 5), (1500, 8), (500, 3), (22, 2), (1500, 2), (22, 1), (1500, 1)])
 def test_a_mean_is_fitted_where_all_but_a_few_rows_are_flagged(cluster, way, rows, sound):
     rng = np.random.default_rng(1)
     table = observed(rng, rng.random((rows, 2)), np.where(np.arange(rows) < sound, 0.1, 1e40))
     answer = evaluate(cluster, table, noise="noise", mean={"covariates": ["height"]}, **way)
     sites, terms = table[["x", "y"]].to_numpy(), np.column_stack([np.ones(rows), table.height])
     assert max(exact.Solution(sites, False, table.value.to_numpy(), POINT, terms, noise=table.noise.to_numpy()).shares(answer).values()) <= 1
+
+
+FAR_BEYOND = pytest.mark.xfail(strict=True, reason="journal/bug-fewer-sound-rows-than-terms.md")
+
+
+@pytest.mark.parametrize("sound, huge", [(2, 1e20), (3, 1e40), (57, 1e20), (57, 1e60), pytest.param(2, 1e60, marks=FAR_BEYOND)])
+def test_terms_may_rest_on_flagged_rows_alone(cluster, sound, huge):
+    rng, rows, names = np.random.default_rng(2), np.arange(60), ["height", "level", "slope"]
+    table = observed(rng, rng.random((60, 2)), np.where(rows < sound, 0.1, huge)).assign(level=1.0 * (rows > 57), slope=rng.random(60))
+    sites, terms = table[["x", "y"]].to_numpy(), np.column_stack([np.ones(60), table[names]])
+    for way, reml in zip(WAYS, [False, True] * 2):
+        answer = evaluate(cluster, table, noise="noise", mean={"covariates": names, "reml": reml}, **way)
+        solution = exact.Solution(sites, False, table.value.to_numpy(), POINT, terms, reml, noise=table.noise.to_numpy())
+        assert max(solution.shares(answer).values()) <= 1
 
 
 def test_a_fit_with_known_noise_does_not_depend_on_the_units(cluster):

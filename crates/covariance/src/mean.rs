@@ -23,6 +23,8 @@ const LEAST_NOISY: usize = 20;
 const BEYOND_DOUBT: f64 = 1e4;
 /// It takes this many rows to show the values' spread. Fewer need the square of that to spare.
 pub const SHOW_SPREAD: usize = 3;
+/// A term rests on the flagged rows if the others see less than this share of its square.
+const FAINT: f64 = 1e-6;
 const INTERCEPT: &str = "intercept";
 
 /// A mean that is linear in some columns of the data. The default is the zero mean.
@@ -126,29 +128,65 @@ impl Design {
 
     /// The same, with the residual of a fit that gives flagged rows little [weight](trust). Their values may be wild, and
     /// would leave an ordinary residual far from the final one. `noise` names the column with the known noise.
+    /// The basis stays orthonormal, but for any term that rests on the flagged rows.
     pub fn with_noise(dataset: &Dataset, mean: &Mean, noise: Option<&String>) -> Result<Self, MeanError> {
         let mut design = Self::new(dataset, mean)?;
         let count = design.vectors.len() - 1;
         let Some(noise) = noise.filter(|_| count > 0) else { return Ok(design) };
         let known = dataset.columns(std::slice::from_ref(noise))?.remove(0);
-        let Some(trust) = trust(dataset.values(), &known, count.min(SHOW_SPREAD)) else { return Ok(design) };
-        let trusted =
-            |vector: &[f64]| Vec::from_iter(vector.iter().zip(&trust).map(|(entry, trust)| entry * trust));
-        let overlaps = |vector: &[f64]| {
-            let trusted = trusted(vector);
-            Vec::from_iter(design.vectors[1..].iter().map(|term| precise_dot(term, &trusted)))
-        };
-        let gram = Vec::from_iter(design.vectors[1..].iter().map(|term| overlaps(term)));
-        let Some(factor) = SmallFactor::new(count, count, |r, c| gram[r][c]) else { return Ok(design) };
+        let Some(trust) = trust(dataset.values(), &known, 1) else { return Ok(design) };
         let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
-        let (mut weights, mut residual) = (vec![0.0; terms.len()], dataset.values().to_vec());
-        for _ in 0..2 {
-            let step = combine(&design.weights[1..], &factor.solve(overlaps(&residual)), None, terms.len());
-            weights.iter_mut().zip(step).for_each(|(weight, step)| *weight -= step);
-            residual = combine(&terms, &weights, Some(dataset.values()), dataset.len());
+        let (all, faint) =
+            (Vec::from_iter(1..=count), FAINT * trust.iter().sum::<f64>() / trust.len() as f64);
+        let gram_of =
+            |it: &Self| Vec::from_iter(all.iter().map(|&k| it.overlaps(&it.vectors[k], &all, &trust)));
+        let factor_of = |gram: &[Vec<f64>], some: &[usize]| {
+            SmallFactor::new(some.len(), some.len(), |r, c| gram[some[r] - 1][some[c] - 1])
+        };
+        // Where the sound rows cannot tell a term from the earlier ones, it is made to vanish on them. Otherwise
+        // what the flagged rows say of it would be lost in their rounding. That changes neither the span nor the volume.
+        let (mut gram, mut sound) = (gram_of(&design), Vec::new());
+        for &k in &all {
+            let Some(factor) = factor_of(&gram, &sound) else { return Ok(design) };
+            let shared = factor.forward(sound.iter().map(|&other| gram[k - 1][other - 1]).collect());
+            if gram[k - 1][k - 1] - precise_dot(&shared, &shared) > faint {
+                sound.push(k);
+            } else if !sound.is_empty() {
+                design.take_out((k, None), (&sound, &factor), &terms, &trust);
+            }
         }
-        (design.weights[0], design.vectors[0]) = (weights, residual.into());
+        if sound != all {
+            gram = gram_of(&design);
+        }
+        let Some(factor) = factor_of(&gram, &all) else { return Ok(design) };
+        design.weights[0].fill(0.0);
+        design.take_out((0, Some(dataset.values())), (&all, &factor), &terms, &trust);
         Ok(design)
+    }
+
+    /// Of a vector with `some` of its own, under the rows' `trust`.
+    fn overlaps(&self, vector: &[f64], some: &[usize], trust: &[f64]) -> Vec<f64> {
+        let trusted = Vec::from_iter(vector.iter().zip(trust).map(|(entry, trust)| entry * trust));
+        some.iter().map(|&other| precise_dot(&self.vectors[other], &trusted)).collect()
+    }
+
+    /// Replaces the vector `k`, which has any `values` in it, by what `some` others leave of it. `factor` is of their overlaps.
+    fn take_out(
+        &mut self,
+        (k, values): (usize, Option<&[f64]>),
+        (some, factor): (&[usize], &SmallFactor),
+        terms: &[Vec<f64>],
+        trust: &[f64],
+    ) {
+        let theirs = Vec::from_iter(some.iter().map(|&other| self.weights[other].clone()));
+        let mut vector = values.unwrap_or(&self.vectors[k]).to_vec();
+        for _ in 0..2 {
+            let step =
+                combine(&theirs, &factor.solve(self.overlaps(&vector, some, trust)), None, terms.len());
+            self.weights[k].iter_mut().zip(step).for_each(|(weight, step)| *weight -= step);
+            vector = combine(terms, &self.weights[k], values, trust.len());
+        }
+        self.vectors[k] = vector.into();
     }
 
     /// Writes it to the stored form of its dataset, which has these `rows` in turn.
