@@ -1,11 +1,15 @@
-# Repeated rows with replicates or time can be refused as too large (open)
+# Repeated rows with replicates or time were refused as too large
 
-**How it shows.** 200,000 rows at two sites on three days make a matrix of order six. With `replicate`, or the `spacetime` covariance, a node of 800 MiB refuses them as `too_large`. Without, it answers. No answer is wrong.
+**How it showed.** 200,000 rows at two sites on three days make a matrix of order six. With `replicate`, or the `spacetime` covariance, a node of 800 MiB refused them as `too_large`. Without, it answered.
+Found in a [review](review-of-stored-forms.md).
 
 **Cause.** Admission goes by the census that is taken at upload, which counts repeated sites. It cannot know which column will name the replicates, so it forecasts as if no rows were merged (`Attempt::first_on`).
 
-**Not tried.** Admission would have to read the dataset for each such request. To assume that rows at one site merge would admit work that does not fit, which is worse.
+**Fix.** If that forecast would be refused, for memory or for the quota of `seconds`, the evaluation begins with an attempt that only counts its stations. That is priced by the rows' inputs and by the distinct sites, and
+computes nothing. The real attempt is then admitted or refused at its true size, and like any new work it must leave the spare node out. It has the method that the rows would have had, so the answer does not depend on whether they were counted.
 
-**Test.** `test_many_rows_at_a_few_stations_with_replicates_fit_a_small_node` in `tests/test_memory.py` is expected to fail.
+To count always would cost every evaluation of a network of stations a second admission. To assume that rows at one site merge would admit work that does not fit.
 
-Cost: such data need the memory of their unmerged rows to be admitted, though they do not use it.
+**Tests.** The last two of `tests/test_memory.py`.
+
+Cost: a submission with replicates or time on repeated sites takes two more reads of the ledger. One that is counted first shows one more attempt, and if it is too large after all, its refusal waits for that attempt's turn.

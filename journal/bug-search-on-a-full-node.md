@@ -8,8 +8,8 @@
 and not when the fit is opened, so it also covers a run that comes later and a driver that takes over. One leader moves a fit at most four times, since each move begins the search again.
 
 A request waits two seconds for that memory. Then the fit is opened unchecked, since its driver makes the same check. A refusal would have failed sound work whenever all nodes are busy.
-Only a request that has to find a centre is refused, as `unavailable`, and the clients try the other nodes.
+A centre is [found without that memory](bug-centre-on-a-full-node.md).
 
 **Test.** `tests/bugs/memory/one_analysts_run_keeps_anothers_fit_from_starting.py`.
 
-Cost: on a full node, unsuitable options show as a failed fit, and not as status 400. If all nodes stay too full for a minute to read a large dataset, an anisotropic fit without a `centre` is refused, where it waited.
+Cost: on a full node, unsuitable options show as a failed fit, and not as status 400.

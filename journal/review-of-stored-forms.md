@@ -31,4 +31,4 @@ Timing decides where a seed's faults fall, and the machine was very busy, so the
 - The kernels of low rank, the shields, layers' bases, centring, and the lending of tasks were not read.
 - The proofs of Lemmas 25 to 29 were not gone through again.
 - No gradient or leave-one-out on a stored form was held against a dense one, and nothing over 100,000 distinct sites was run. No disk was damaged under a keeper.
-- With replicates or time, admission does not know that rows will be merged. So 200,000 rows at six stations [are refused](bug-repeats-with-replicates.md) as `too_large` on 800 MiB, though they would fit.
+- With replicates or time, admission does not know that rows will be merged. So 200,000 rows at six stations [were refused](bug-repeats-with-replicates.md) as `too_large` on 800 MiB, though they would fit.

@@ -197,10 +197,24 @@ def test_draws_of_a_very_smooth_field_stay_within_a_small_nodes_memory_and_warn(
         assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] <= limit
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-repeats-with-replicates.md")
 def test_many_rows_at_a_few_stations_with_replicates_fit_a_small_node(tmp_path):
     rng, rows = np.random.default_rng(1), np.arange(200_000)
     table = pd.DataFrame({"x": rows % 2, "y": 0, "day": rows % 3, "value": rng.normal(size=len(rows))})
     with Cluster(1, tmp_path, flags=["--memory", "800MiB"]) as cluster:
         fit = cluster.new_fit(cluster.upload(table.to_csv(index=False)))
         assert cluster.evaluate(fit, POINT, replicate="day", method="cholesky")["state"] == "saved"
+
+
+def test_rows_at_a_few_stations_in_time_are_counted_before_they_are_refused(tmp_path):
+    rng, rows = np.random.default_rng(1), np.arange(200_000)
+    table = pd.DataFrame({"x": rows % 20, "y": 0, "time": rows % 3, "hour": rows // 20, "value": rng.normal(size=len(rows))})
+    point, way = POINT | {"time_range": 2}, {"covariance": "spacetime", "precision": "double"}
+    with Cluster(1, tmp_path, flags=["--memory", "800MiB"]) as cluster:
+        dataset = cluster.upload(table.to_csv(index=False))
+        fit, new = cluster.new_fit(dataset), cluster.upload(table[:5].to_csv(index=False))
+        counted, usual = cluster.evaluate(fit, point, predict_at=new, **way), cluster.evaluate(fit, point, covariance="spacetime")
+        assert counted["loglik"] == pytest.approx(usual["loglik"], rel=1e-8)
+        search = cluster.new_fit(dataset, optimize=way | {"fixed": {name: point[name] for name in point if name != "nugget"}})
+        assert cluster.request("GET", f"/v1/fits/{search}?wait=300", timeout=310)["converged"]
+        # These replicates leave no two rows at one station.
+        assert cluster.evaluate(fit, POINT, replicate="hour", precision="double")["error"]["code"] == "too_large"

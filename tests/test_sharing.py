@@ -179,6 +179,13 @@ def test_a_refusal_names_the_quota_and_an_operator_can_change_it(analysts):
     assert quota("set", "--datasets", 3)["defaults"]["datasets"] == 3 and is_over("datasets", ann.upload, sites(10))
 
 
+def test_an_operators_fit_does_not_wait_for_the_quota_of_optimizers(tmp_path):
+    with Cluster(1, tmp_path) as cluster:
+        cluster.request("POST", "/v1/quotas", {"optimizers": 0})
+        fit = cluster.new_fit(cluster.upload(sites(50)), optimize={})
+        assert cluster.request("GET", f"/v1/fits/{fit}?wait=60", timeout=70)["state"] == "done"
+
+
 def test_optimizers_beyond_a_quota_wait_and_then_run(analysts):
     _, ann = analysts
     ann.cluster.request("POST", "/v1/quotas", {"name": "ann", "optimizers": 1})

@@ -266,7 +266,9 @@ impl Ledger {
     ) -> Result<Fit, Error> {
         let most_bytes = self.context.config.fit_bytes;
         let order = spec.map_or(Order::CreateFit { dataset, spec: None }, |(spec, result_bytes)| {
-            Order::CreateSearch { dataset, bytes: spec.len() as u64 + result_bytes, spec, most_bytes }
+            let (bytes, operators_optimizers) =
+                (spec.len() as u64 + result_bytes, crate::quota::USUAL_OPTIMIZERS);
+            Order::CreateSearch { dataset, bytes, spec, most_bytes, operators_optimizers }
         });
         expect!(self.order(caller, key, order).await, Fit)
     }

@@ -86,8 +86,10 @@ impl Evaluation {
                 Box::new(Extended::new(problem, setup.clone(), tiling, new_sites))
             }
         };
-        let is_last = attempt.method == Method::Cholesky && budget == 0.0;
-        let spares_loglik = is_last && attempt.maps() && attempt.request.gradient.is_empty();
+        let is_last = attempt.method == Method::Cholesky
+            && budget == 0.0
+            && !attempt.may_extend(problem.dataset().len());
+        let spares_loglik = is_last && attempt.request.targets(1) > 0 && attempt.request.gradient.is_empty();
         let setting = Setting { spares_loglik, ..setting(&attempt, &setup, &*factor, targets.as_deref()) };
         let mapping = || {
             Arc::new(Mapping::new(

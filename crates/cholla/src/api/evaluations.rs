@@ -194,7 +194,7 @@ pub struct Evaluation {
     /// Its mean, unless that is zero.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mean: Option<Mean>,
-    /// Within `error_bound` of the exact value. A map has neither if this is too near zero to be vouched for.
+    /// Within `error_bound` of the exact value. A prediction has neither if this is too near zero to be vouched for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loglik: Option<f64>,
     /// The log-determinant of the covariance matrix.

@@ -8,7 +8,6 @@ use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
-use geometry::{Centre, DataError};
 use ledger::{Caller, DatasetId, Upload};
 use serde::Deserialize;
 
@@ -16,12 +15,10 @@ use super::app::App;
 use super::body::Arriving;
 use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
-use super::holding::do_without;
 use super::listing::{self, Range};
 use super::loans::Loan;
 use crate::api::{Dataset, DatasetCentre, Datasets, Error, StoredDataset, invalid};
 use crate::node::datasets::{LARGEST_FILE, PART, Verified};
-use crate::node::memory::sizes;
 
 /// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
 const UPLOAD_BYTES: u64 = 3 << 20;
@@ -139,12 +136,7 @@ pub async fn stream(
 pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>) -> Reply<DatasetCentre> {
     let dataset = app.ledger.dataset(&caller, id).await?;
     let _turn = app.checks.take(&caller, 1).await?;
-    let find = |dataset: &geometry::Dataset, _: &_| {
-        let lack = if dataset.is_geographic() { DataError::NoCentre } else { DataError::CentreInPlane };
-        Centre::of(dataset.sites()).ok_or_else(|| invalid(lack))
-    };
-    let need = (sizes::check(dataset.n, 0, &Default::default()), "finding the centre");
-    let centre = app.node.datasets.examine(&caller, (&dataset, 1), need, || do_without(None), find).await?;
+    let centre = app.node.datasets.centre(&caller, (&dataset, 1)).await?.map_err(invalid)?;
     app.ledger.confirm_token().await?;
     Ok(Json(DatasetCentre { centre }))
 }

@@ -44,7 +44,8 @@ pub async fn submit(
     let census = geometry::Census { rows: fit.n, repeats: fit.repeats, checks_labels: fit.checks_labels };
     let machine = app.node.machine;
     let price = move || records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), machine);
-    let (mut submission, apart) = app.aside(price).await?;
+    let (submission, apart) = app.aside(price).await?;
+    let mut submission = records::counting_if_refused(&app.node, (&caller, id, fit.n), submission).await?;
     let mut _arrival = None;
     if let Some(columns) = apart {
         let (sites, arrival) = maps::store_sites(&app.node, &caller, columns).await?;
@@ -230,7 +231,7 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
                 nodes_lost: evaluation.nodes_lost.into(),
                 ..saved.report
             };
-            // A map is saved even if its log-likelihood is too near zero to be vouched for.
+            // A prediction is saved even if its log-likelihood is too near zero to be vouched for.
             let is_vouched_for = saved.error_bound <= PROMISED;
             Evaluation {
                 state: api::State::Saved,

@@ -13,7 +13,7 @@ use super::app::App;
 use super::errors::{Reply, not_found};
 use super::evaluations;
 use super::extract::{Bearer, Document, Key, Path, Query};
-use super::holding::do_without;
+use super::holding::PATIENCE_WITH_RUNS;
 use super::listing::{self, Range};
 use super::loans::Loan;
 use crate::api::{self, DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
@@ -75,7 +75,7 @@ pub async fn open_fit(
 
 /// Checks a search, and fills in its centre. That is then saved with the fit, and never derived again.
 ///
-/// The driver makes the same check. So a node that has no memory for it leaves it to that, unless a centre may be needed.
+/// The driver makes the same check. So a node that has no memory for it leaves it to that, and only finds the centre.
 async fn resolve_search(
     app: &App,
     caller: &Caller,
@@ -93,18 +93,23 @@ async fn resolve_search(
     let threads = sizes::search_threads(app.node.machine.threads, app.node.account.budget.work);
     app.node.account.check_size(sizes::search(rows, terms, &marks, threads), what)?;
     let is_anisotropic = optimize.covariance.as_ref().is_some_and(|name| name.contains("anisotropic"));
-    let unchecked = (optimize.centre.is_some() || !is_anisotropic).then(|| optimize.clone());
+    let asked = optimize.clone();
+    let unchecked = || async {
+        tokio::time::sleep(PATIENCE_WITH_RUNS).await;
+        let centre = match asked.centre {
+            None if is_anisotropic => match app.node.datasets.centre(caller, (&dataset, thinning)).await? {
+                Err(geometry::DataError::CentreInPlane) => None,
+                found => Some(found.map_err(api::invalid)?),
+            },
+            given => given,
+        };
+        Ok(Optimize { centre, ..asked.clone() })
+    };
     let resolve =
         move |dataset: &geometry::Dataset, _: &_| Ok(Search::new(dataset, &optimize)?.options().clone());
     app.node
         .datasets
-        .examine(
-            caller,
-            (&dataset, thinning),
-            (sizes::check(rows, terms, &marks), what),
-            || do_without(unchecked.clone()),
-            resolve,
-        )
+        .examine(caller, (&dataset, thinning), (sizes::check(rows, terms, &marks), what), unchecked, resolve)
         .await
 }
 

@@ -23,19 +23,11 @@ const COPIES_OF_AN_ANSWER: u64 = 4;
 /// How long a request that holds memory waits for more. If it waited for long, requests could wait for each other.
 const GROWTH_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a request waits for the memory that evaluations have, since those can last for hours.
-const PATIENCE_WITH_RUNS: Duration = Duration::from_secs(2);
+pub const PATIENCE_WITH_RUNS: Duration = Duration::from_secs(2);
 /// How long slow work goes on before it gives way.
 const LEAST_TURN: Duration = Duration::from_secs(2);
 /// How often slow work looks whether it is in the way.
 const GLANCE: Duration = Duration::from_millis(250);
-
-/// Ends a request's wait for the memory that evaluations have: with the `fallback`, if it has one.
-pub async fn do_without<T>(fallback: Option<T>) -> Result<T, Error> {
-    sleep(PATIENCE_WITH_RUNS).await;
-    let message =
-        "other work holds the memory in which this node would read the dataset; wait, or try another node";
-    fallback.ok_or_else(|| Error::new(Code::Unavailable, message))
-}
 
 /// Asked again and again while an answer is being sent. The connection is closed once it says no.
 pub type Condition = Arc<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;

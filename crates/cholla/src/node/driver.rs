@@ -223,13 +223,17 @@ impl Driver<'_> {
             gradient,
             ..NewEvaluation::new(&model, self.spec.marks(), mean, precision)
         };
-        let (mut submission, _) = records::submission(
+        let (submission, _) = records::submission(
             request,
             records::census(&self.drive.dataset),
             None,
             self.earlier.as_ref(),
             self.node.machine,
         )?;
+        let Drive { caller, fit, dataset, .. } = self.drive;
+        let place = (caller, *fit, dataset.n);
+        let mut submission =
+            persist(|| records::counting_if_refused(self.node, place, submission.clone())).await?;
         submission.attempt = records::for_a_search(&submission.attempt);
         if leads.is_some() {
             let mut asked: records::Asked = records::decode(&submission.request)?;

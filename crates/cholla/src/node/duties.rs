@@ -294,6 +294,13 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             Err(error) => tracing::debug!(run, %error, "a retry asks for all that it wants"),
         }
     }
+    if let Verdict::Again(next) = &verdict
+        && records::attempt(&assigned.attempt).is_some_and(|before| before.only_counts())
+        && let Ok([_, all]) = node.ledger.memories(assigned.fit).await
+        && let Err(error) = records::leave_the_spare(next, assigned.dataset.n, node.machine, &all)
+    {
+        return refuse(&node, run, &error);
+    }
     let mut apart = records::Apart::default();
     if let Verdict::Answer(answer) = &mut verdict
         && let Some(predictors) = answer.predictors.take()

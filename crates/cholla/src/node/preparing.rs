@@ -66,6 +66,9 @@ pub async fn prepare(
     let build = move || {
         let gang = Gang { nodes, fast_bf16, shares: &shares };
         let (started, is_traced) = (Instant::now(), attempt.request().trace);
+        if let Some(next) = attempt.counted(&holdings.lease.problem).map_err(Verdict::Refused)? {
+            return Err(Verdict::Again(next).into());
+        }
         let evaluation = Evaluation::new(&holdings.lease.problem, attempt, gang).map_err(Verdict::Refused)?;
         // If that is stopped for want of memory, so is the graph's first task.
         if let Ok(Some(verdict)) = allowance.watching(|| Ok(evaluation.foregone())) {

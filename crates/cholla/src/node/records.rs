@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use geometry::{Census, Columns, Marks, TIME};
-use ledger::{DatasetId, Demand, Submission};
+use ledger::{Caller, DatasetId, Demand, FitId, Submission};
 use likelihood::{
     Attempt, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request,
     Verdict,
@@ -16,6 +16,7 @@ use likelihood::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::Node;
 use super::memory::sizes;
 use super::secrets::BUILD;
 use super::traces::Location;
@@ -281,6 +282,41 @@ pub fn submission(
         return Err(api::invalid(message));
     }
     Ok((Submission { request, attempt, demand, nodes, seq: None, sites, result_bytes }, apart))
+}
+
+/// Nothing is refused for rows that may merge until its stations have been counted. So a submission on `n` rows that would
+/// be refused begins with that.
+pub async fn counting_if_refused(
+    node: &Node,
+    (caller, fit, n): (&Caller, FitId, usize),
+    mut submission: Submission,
+) -> Result<Submission, ledger::Error> {
+    let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) else {
+        return Ok(submission);
+    };
+    let ([_, memories], most) =
+        tokio::try_join!(node.ledger.memories(fit), node.ledger.most_seconds(caller))?;
+    let is_too_dear = most.is_some_and(|most| submission.demand.work.div_ceil(1000) > most);
+    if is_too_dear || !ledger::accepts(&memories, &submission.demand) {
+        (submission.attempt, submission.demand) = price(counting, n, node.machine);
+    }
+    Ok(submission)
+}
+
+/// An attempt whose stations have just been counted is new work, so it must do without the member that is the spare.
+pub fn leave_the_spare(
+    counted: &Attempt,
+    n: usize,
+    machine: Machine,
+    memories: &[u64],
+) -> Result<(), api::Error> {
+    let demand = demand(counted, n, &Forecast::new(n, counted, machine));
+    if ledger::could_hold(memories, &demand) && !ledger::accepts(memories, &demand) {
+        let message =
+            "this needs the memory of every node, and so could not outlive the loss of one; add a node";
+        return Err(api::Error::new(Code::TooLarge, message));
+    }
+    Ok(())
 }
 
 /// A submission's `attempt` for a search, which [may borrow](Attempt::borrowing_gradient) its gradient.

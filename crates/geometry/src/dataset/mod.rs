@@ -12,8 +12,8 @@ pub use columns::Columns;
 pub use error::{CellProblem, DataError};
 pub use table::{MAX_ROWS, Table, is_gap};
 
-use crate::marks::Distinct;
-use crate::{MarkedSites, Metric, Sites};
+use crate::marks::{Directions, Distinct};
+use crate::{Centre, MarkedSites, Metric, Sites};
 
 /// A plain or gzipped CSV file that can be read any number of times.
 pub trait Source: Debug + Send + Sync {
@@ -120,6 +120,24 @@ impl Dataset {
             distinct.add(point.into_iter());
         })?;
         Ok(Census { rows, repeats: rows.saturating_sub(distinct.estimate()), checks_labels: true })
+    }
+
+    /// The [centre](Centre::of) of a file's [sample](Self::sample), without holding its rows.
+    pub fn centre(source: &dyn Source, thinning: u64) -> Result<Centre, DataError> {
+        const AT_ONCE: usize = 1024;
+        let table = Table::open(source.open())?.thinned(thinning);
+        if axes_among(table.header())?[0].0 != "lon" {
+            return Err(DataError::CentreInPlane);
+        }
+        let (mut sum, mut places) = (Directions::default(), Vec::new());
+        each_row(table, |[lon, lat, _], _| {
+            if places.len() == AT_ONCE {
+                sum.add(&Sites::from_lon_lat(places.drain(..)));
+            }
+            places.push([lon, lat]);
+        })?;
+        sum.add(&Sites::from_lon_lat(places));
+        sum.centre().ok_or(DataError::NoCentre)
     }
 
     /// The columns that would be the coordinates of a file with this header.

@@ -22,15 +22,36 @@ impl Centre {
     /// It is the same for every order of the sites, and on every CPU.
     pub fn of(sites: &Sites) -> Option<Self> {
         sites.degrees()?;
-        let [x, y, z] = [0, 1, 2].map(|axis| {
-            let sum: i128 = sites.parts()[axis].iter().map(|km| i128::from((km / QUANTUM_KM) as i64)).sum();
-            sum as f64 * QUANTUM_KM / (EARTH_RADIUS_KM * sites.len() as f64)
-        });
+        let mut sum = Directions::default();
+        sum.add(sites);
+        sum.centre()
+    }
+}
+
+/// The exact sum of some sites on the sphere, which may come a few at a time.
+#[derive(Default)]
+pub(crate) struct Directions {
+    quanta: [i128; 3],
+    count: usize,
+}
+
+impl Directions {
+    pub fn add(&mut self, sites: &Sites) {
+        for (sum, part) in self.quanta.iter_mut().zip(sites.parts()) {
+            *sum += part.iter().map(|km| i128::from((km / QUANTUM_KM) as i64)).sum::<i128>();
+        }
+        self.count += sites.len();
+    }
+
+    /// See [`Centre::of`].
+    pub fn centre(&self) -> Option<Centre> {
+        let [x, y, z] =
+            self.quanta.map(|sum| sum as f64 * QUANTUM_KM / (EARTH_RADIUS_KM * self.count as f64));
         let from_axis = libm::hypot(x, y);
         // Sites that surround a pole evenly have the pole as their centre, and no longitude of their own.
         let lon = if from_axis < SHORTEST_MEAN { 0.0 } else { whole_degrees(libm::atan2(y, x)) };
         let centre = [if lon == -180.0 { 180.0 } else { lon }, whole_degrees(libm::atan2(z, from_axis))];
-        (libm::hypot(from_axis, z) >= SHORTEST_MEAN).then_some(Self(centre))
+        (libm::hypot(from_axis, z) >= SHORTEST_MEAN).then_some(Centre(centre))
     }
 }
 

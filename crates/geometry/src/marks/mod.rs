@@ -17,6 +17,7 @@ pub use centre::Centre;
 pub use metric::{Anisotropy, Metric};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::centre::Directions;
 use self::labels::{Labels, Spellings};
 use self::metric::Extent;
 pub(crate) use self::repeats::Distinct;

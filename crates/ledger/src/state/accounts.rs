@@ -112,8 +112,9 @@ impl State {
         let Some(quotas) = &self.quotas else { return self.undriven.first().copied() };
         let running = self.optimizers_running();
         self.undriven.iter().copied().find(|&fit| {
-            let owner = self.series(fit).owner.as_str();
-            running.get(owner).copied().unwrap_or(0) < quotas.quota(owner, Resource::Optimizers)
+            let series = self.series(fit);
+            let most = quotas.quota(&series.owner, Resource::Optimizers).max(series.least_optimizers);
+            running.get(series.owner.as_str()).copied().unwrap_or(0) < most
         })
     }
 

@@ -158,6 +158,9 @@ pub enum Order {
         spec: Bytes,
         bytes: u64,
         most_bytes: u64,
+        /// If it is an operator's, it does not wait while its owner has fewer than this many running, whatever the quota.
+        #[serde(default)]
+        operators_optimizers: u64,
     },
     /// A step in this member's dismissal. Only the key is recorded.
     NoteDismissal(MemberId),

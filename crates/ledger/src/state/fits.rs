@@ -49,6 +49,9 @@ pub struct Series {
     /// An operator opened it, so no quota stops its optimizer.
     #[serde(default)]
     is_operators: bool,
+    /// A quota of optimizers that is lower than this counts as this for it.
+    #[serde(default)]
+    pub least_optimizers: u64,
     /// It is deleted when this ends.
     #[serde(default)]
     pub loan: Option<LoanId>,
@@ -176,6 +179,7 @@ impl State {
             charged,
             record_bytes: 0,
             is_operators: caller.role == Role::Operator,
+            least_optimizers: 0,
             loan: None,
             first_memories: match self.memories(id)[1][..] {
                 [only] => [only, 0],
@@ -194,6 +198,7 @@ impl State {
         dataset: DatasetId,
         spec: Bytes,
         (bytes, most_bytes): (u64, u64),
+        operators_optimizers: u64,
     ) -> Result<Subject, Error> {
         let own = self.fits.values().filter(|series| series.owner == caller.owner);
         let total = own.map(|series| series.record_bytes).fold(bytes, u64::saturating_add);
@@ -203,6 +208,10 @@ impl State {
         }
         let created = self.create_fit(caller, dataset, Some(spec))?;
         self.series_mut(self.last_fit).record_bytes = bytes;
+        if caller.role == Role::Operator && operators_optimizers > 0 {
+            self.series_mut(self.last_fit).least_optimizers = operators_optimizers;
+            self.appoint_drivers();
+        }
         Ok(created)
     }
 

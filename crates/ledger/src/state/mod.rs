@@ -196,8 +196,8 @@ impl State {
             Order::RecordDataset(upload) => self.record_upload(caller, upload),
             Order::DeleteDataset(id) => self.delete_dataset(caller, id),
             Order::CreateFit { dataset, spec } => self.create_fit(caller, dataset, spec),
-            Order::CreateSearch { dataset, spec, bytes, most_bytes } => {
-                self.create_search(caller, dataset, spec, (bytes, most_bytes))
+            Order::CreateSearch { dataset, spec, bytes, most_bytes, operators_optimizers } => {
+                self.create_search(caller, dataset, spec, (bytes, most_bytes), operators_optimizers)
             }
             Order::LendFit { dataset, loan } => self.lend_fit(caller, dataset, loan),
             Order::EndLoan(loan) => self.end_loan(caller, loan),

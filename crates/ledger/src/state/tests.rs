@@ -648,6 +648,24 @@ fn optimizers_beyond_the_quota_wait_for_their_turn() {
     assert_eq!(driven(&state), [4, 5]);
 }
 
+#[test]
+fn a_low_quota_of_optimizers_holds_back_an_operators_fits_only_in_an_older_log() {
+    for (operators_optimizers, role, expected) in
+        [(2, Role::Operator, 2), (2, Role::Analyst, 1), (0, Role::Operator, 1)]
+    {
+        let mut state = State::sample(3);
+        limit(&mut state, Resource::Optimizers, 1);
+        for _ in 0..3 {
+            let (spec, caller) = ("s".into(), Caller { owner: "ann".into(), role });
+            let order =
+                Order::CreateSearch { dataset: 1, spec, bytes: 1, most_bytes: 100, operators_optimizers };
+            let key = Key::Drawn(state.index.into());
+            state.take(Command::Client { caller, key, order, lookup: Lookup::default() }).unwrap();
+        }
+        assert_eq!((3..=5).filter(|&fit| state.show_fit(fit).driver.is_some()).count(), expected);
+    }
+}
+
 /// One of everything that can happen, aimed at things that may or may not exist.
 fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
     let (id, run) = (a % 5 + 1 + b % 3 * 10, state.last_run.saturating_sub(b % 4));
@@ -902,7 +920,13 @@ fn answers_do_not_pile_up_behind_a_slow_evaluation() {
 #[test]
 fn an_analysts_fits_have_a_limit_in_bytes() {
     let mut state = State::sample(3);
-    let create = || Order::CreateSearch { dataset: 1, spec: "s".into(), bytes: 60, most_bytes: 100 };
+    let create = || Order::CreateSearch {
+        dataset: 1,
+        spec: "s".into(),
+        bytes: 60,
+        most_bytes: 100,
+        operators_optimizers: 0,
+    };
     state.order(create()).unwrap();
     assert_eq!(state.order(create()), Err(Error::FitsTooLarge { most_bytes: 100 }));
     state.order(Order::CancelFit(3)).and_then(|_| state.order(Order::DeleteFit(3))).unwrap();

@@ -200,7 +200,7 @@ pub(crate) struct Setting {
     pub log_volume: f64,
     pub restricted: bool,
     pub predicts: bool,
-    /// Whether it is a map's last attempt. That can do without a log-likelihood which is too near zero to be vouched for.
+    /// Whether it is a prediction's last attempt. That can do without a log-likelihood which is too near zero to be vouched for.
     pub spares_loglik: bool,
     /// Whether measuring the quadratic forms again takes longer than another attempt with a better factor.
     pub forms_are_dear: bool,

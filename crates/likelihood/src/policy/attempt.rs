@@ -16,7 +16,7 @@ use crate::predictors::Predictors;
 use crate::problem::Problem;
 use crate::queries::Gradient;
 use crate::report::{Reason, Retry};
-use crate::request::{Method, Mode, Request};
+use crate::request::{Method, Mode, Places, Request};
 use crate::setup::Setup;
 use crate::stations::Stations;
 use crate::tiled::{Arithmetic, Tiling};
@@ -66,6 +66,10 @@ pub struct Attempt {
     pub(crate) lesson: Option<Lesson>,
     /// How many stations the rows make, if they are known to be merged. Its forecast goes by that.
     pub(crate) stations: Option<usize>,
+    /// The fewest that they may make, if that depends on their times or replicates and is not known.
+    pub(crate) fewest_stations: Option<usize>,
+    /// Whether it is priced by those, and so may only [count](Self::counted) its stations.
+    pub(crate) only_counts: bool,
     /// Whether all double may supply the gradient and leave the value to double-double, which has no gradient.
     pub(crate) may_borrow_gradient: bool,
     /// The gradient that all double has then supplied.
@@ -125,6 +129,8 @@ impl Attempt {
             restarts: 0,
             lesson: None,
             stations: None,
+            fewest_stations: None,
+            only_counts: false,
             may_borrow_gradient: false,
             borrowed_gradient: None,
             predictors: None,
@@ -139,8 +145,32 @@ impl Attempt {
         // This allows for the error of the estimate.
         let sites = ((rows - repeats) as f64 * 1.05) as usize;
         let goes_by_site = request.marks.replicate.is_none() && !request.model.has(Extension::Spacetime);
-        let stations = Some(sites).filter(|&sites| goes_by_site && Stations::are_few(sites, rows));
-        Self { stations, ..Self::first(request, stations.unwrap_or(rows)) }
+        let few = Some(sites).filter(|&sites| Stations::are_few(sites, rows));
+        let (stations, fewest_stations) = if goes_by_site { (few, None) } else { (None, few) };
+        Self { stations, fewest_stations, ..Self::first(request, stations.unwrap_or(rows)) }
+    }
+
+    /// For a first try whose rows would be refused for their number: one that finds out whether they merge. Nothing if
+    /// that is known.
+    pub fn counting_stations(self) -> Option<Self> {
+        Some(Self { stations: Some(self.fewest_stations?), fewest_stations: None, only_counts: true, ..self })
+    }
+
+    /// Whether it came from [`counting_stations`](Self::counting_stations).
+    pub fn only_counts(&self) -> bool {
+        self.only_counts
+    }
+
+    /// What follows if it [only counts](Self::only_counts): the same try, which must be admitted again at its true size.
+    pub fn counted(&self, problem: &Problem) -> Result<Option<Self>, Refusal> {
+        if !self.only_counts {
+            return Ok(None);
+        }
+        let merged = problem.merged(&self.request.model, &self.request.marks);
+        let stations = merged.map_err(|why| Refusal::Input(why.to_string()))?.map(|it| it.dataset().len());
+        let mut next = Self { stations, only_counts: false, ..self.clone() };
+        next.request.predict.take_if(|_| self.request.places != Places::Listed);
+        Ok(Some(next))
     }
 
     /// For a search, which must follow a smooth surface to matrices that are nearly singular. If the value needs
@@ -179,6 +209,12 @@ impl Attempt {
     /// Whether it predicts by [regressions](crate::queries::map) instead.
     pub(crate) fn maps(&self) -> bool {
         !self.sweeps_new_sites() && self.request.targets(1) > 0
+    }
+
+    /// Whether double-double is left to try on so many `sites`. It has no gradient, and no map.
+    pub(crate) fn may_extend(&self, sites: usize) -> bool {
+        let is_possible = self.request.model.family().expansions().is_some() && sites <= extended::MOST_SITES;
+        is_possible && !self.maps() && self.request.gradient.is_empty() && self.budget != Budget::Extended
     }
 
     /// Gives a small problem the levels of a large one, for the simulator.

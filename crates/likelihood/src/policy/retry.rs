@@ -6,7 +6,6 @@ use super::attempt::{Attempt, Budget};
 use super::verdict::{Refusal, Verdict};
 use crate::check::{Checked, Probes, ProductRounding, TOLERANCE};
 use crate::graph::{Failure, Tally};
-use crate::methods::extended;
 use crate::problem::Ordered;
 use crate::queries::Gradient;
 use crate::report::{Reason, Retry};
@@ -233,16 +232,7 @@ impl Failed<'_> {
 
     /// All double gives way to double-double, if the family has that and the matrix is small enough.
     fn last_resort(self, reason: Reason, otherwise: Refusal) -> Verdict {
-        let Attempt { request, budget, .. } = self.attempt;
-        let is_possible =
-            request.model.family().expansions().is_some() && self.order.rows.len() <= extended::MOST_SITES;
-        // There is no gradient in double-double, and no map.
-        if !is_possible
-            || self.attempt.maps()
-            || !request.gradient.is_empty()
-            || *budget == Budget::Extended
-            || otherwise == Refusal::Overflow
-        {
+        if !self.attempt.may_extend(self.order.rows.len()) || otherwise == Refusal::Overflow {
             return Verdict::Refused(otherwise);
         }
         Verdict::Again(Attempt { budget: Budget::Extended, memory_factor: 1.0, ..self.next(reason) })

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use geometry::{Centre, DataError};
 use ledger::{Caller, Dataset, Role};
 use likelihood::Problem;
 use tokio::time::sleep;
@@ -36,6 +37,27 @@ impl Datasets {
     ) -> Result<T, api::Error> {
         tokio::select! {
             outcome = self.examine_to_the_end(caller, (dataset, thinning), need, meanwhile, chore) => outcome,
+            gone = self.deletion_of(dataset) => Err(gone.into()),
+        }
+    }
+
+    /// The centre of a dataset, or of its sample, or else why it has none. Like the check of an upload this keeps no rows,
+    /// and so needs none of the memory that runs may have filled.
+    pub async fn centre(
+        &self,
+        caller: &Caller,
+        (dataset, thinning): (&Dataset, usize),
+    ) -> Result<Result<Centre, DataError>, api::Error> {
+        let scan = async {
+            let (file, files) = (self.obtain(dataset, &[]).await?, self.files.clone());
+            let find = move || match geometry::Dataset::centre(&file.verified, thinning as u64) {
+                found @ (Ok(_) | Err(DataError::NoCentre | DataError::CentreInPlane)) => Ok(found),
+                Err(error) => Err(files.blame(&file.verified, api::invalid(error))),
+            };
+            self.transfers.take(&caller.owner, 1).await.hold_during(find).await
+        };
+        tokio::select! {
+            outcome = scan => outcome,
             gone = self.deletion_of(dataset) => Err(gone.into()),
         }
     }
