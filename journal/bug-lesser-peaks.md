@@ -36,4 +36,4 @@ times that, and a test as much again. A plain field takes no more exact evaluati
 **Found since,** by [a check on other designs](fits-checked.md). A `spacetime` fit missed a peak by 0.24, as the grids in space were laid only round a first peak with a tiny range in time.
 They are now also laid round the guess (`a_short_time_range_hides_a_peak`). Cost: one more set of grids in such a survey.
 
-**Still open:** [a narrow peak in the angle](bug-narrow-peaks.md) can be missed.
+[Narrow peaks in the angle](bug-narrow-peaks.md) need a search of their own.

@@ -28,12 +28,13 @@ contrasts_beyond <- function(others, design) {
   qr.Q(both)[, which(both$pivot[seq_len(both$rank)] > ncol(others)), drop = FALSE]
 }
 
-# How many times larger an error's variance is than if the rows were independent, for the worst contrast of the mean that is
-# orthogonal to the columns of `others`.
-inflation <- function(fit, others) {
+# How many times larger an error's variance is than if the rows were independent, for each principal contrast of the mean that
+# is orthogonal to the columns of `others`.
+inflations <- function(fit, others) {
   deviations <- sqrt(row_variances(fit))
   beyond <- qr.resid(qr(cbind(0, others) / deviations), stats::model.matrix(fit) / deviations)
-  max(Re(eigen(fit$vcov$mean %*% crossprod(beyond), only.values = TRUE)$values))
+  all <- Re(eigen(fit$vcov$mean %*% crossprod(beyond), only.values = TRUE)$values)
+  sort(all, decreasing = TRUE)[seq_len(max(ncol(beyond) - ncol(others), 1))]
 }
 
 # The `value`, which is worked out only the first time that a fit needs it under this name.

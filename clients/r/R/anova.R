@@ -69,7 +69,7 @@ TOO_SMOOTH <- "the data span too few ranges for so smooth a term, and no simple 
 # How many independent observations would estimate a contrast as well as the fit does, for the worst contrast of the
 # mean that is orthogonal to the columns of `others`. Rows that are simply few do not count against it.
 effective_observations <- function(fit, others) {
-  times <- inflation(fit, others)
+  times <- max(inflations(fit, others))
   if (times > 2) sum(row_weights(fit)) / times else Inf
 }
 

@@ -42,8 +42,8 @@ reference_as_fitted <- function(fit, others) {
   weights <- row_weights(fit)
   observations <- effective_observations(fit, others)
   # Rows at one station count as one, if the term does not tell them apart. A smoother term is allowed for below.
-  units <- sum(weights) / if (observations >= FEWEST_OBSERVATIONS) max(inflation(fit, others), 1) else 1
-  left <- max(units - fit$df + 1, 1)
+  units <- sum(weights) / if (observations >= FEWEST_OBSERVATIONS) max(mean(inflations(fit, others)), 1) else 1
+  left <- max(units - fit$df + 1, min(sum(weights) - fit$df + 1, SMOOTH_DF), 1)
   scale <- left / max(units - fit$reml * ncol(design), left)
   is_plain <- observations >= FEWEST_OBSERVATIONS && isTRUE(has_plain_field(fit))
   answer <- function(df) list(scale = scale, df = df, is_plain = is_plain, units = units)
