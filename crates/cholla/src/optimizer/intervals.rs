@@ -26,6 +26,10 @@ const MOST_EVALUATIONS: usize = 25;
 const RADIUS: f64 = 2.0;
 /// A step that is shorter, in squared standard errors, is the last, and is taken without an evaluation.
 const LAST_STEP: f64 = 0.01;
+/// It must also move the parameter by less than this, in the space's coordinates. On a plateau every step is short.
+const LAST_MOVE: f64 = 0.2;
+/// The nugget's floor is lowered once it is so many of the nugget's standard errors, and by this factor.
+const FELT_FLOOR: (f64, f64) = (0.03, 1e-3);
 /// A point whose log-likelihood is this much below what was expected halves the trust region.
 const SURPRISE: f64 = 1.0;
 /// One that is this much below is not stepped from either.
@@ -134,7 +138,7 @@ impl End {
             expected,
             state: State::Lost,
         };
-        end.state = end.plan(space, &peak.local);
+        end.state = end.plan(&peak.local);
         end
     }
 
@@ -209,7 +213,7 @@ impl End {
             let Ok(value) = outcome else { return self.state = State::Lost };
             self.space.centre_on(&value);
             self.last = self.space.point(value);
-            return self.state = self.plan(&self.space.clone(), &self.last.local.clone());
+            return self.state = self.plan(&self.last.local.clone());
         }
         let space = &self.space.clone();
         let point = outcome.ok().filter(|it| it.loglik > self.expected - SHOCK).map(|it| space.point(it));
@@ -224,7 +228,7 @@ impl End {
                     .curvature;
             (model, self.last) = (Quadratic { curvature, gradient: point.local.gradient.clone() }, point);
         }
-        self.state = self.plan(space, &model);
+        self.state = self.plan(&model);
     }
 
     /// Lowers the floor by the bias that is to be expected there. That grows about as the root of the drop from the peak.
@@ -261,12 +265,38 @@ impl End {
             && crosses(moved(x, next, 1.0))
     }
 
-    fn plan(&mut self, space: &Space, model: &Quadratic) -> State {
+    /// Whether the least nugget that it tries could be told from none at the last point. That grows with the variance.
+    fn feels_least_nugget(&self) -> bool {
+        let Value { model, gradient, .. } = &self.last.value;
+        let Some(axis) = self.space.axis("nugget").filter(|_| !self.space.is_unbounded) else { return false };
+        let at = gradient.parameters.iter().position(|&it| it == self.space.parameters()[axis]);
+        at.is_some_and(|at| {
+            self.space.floor * model.sill() * gradient.information[at][at].sqrt() > FELT_FLOOR.0
+        })
+    }
+
+    /// Whether a bound of the search holds the parameter back at `x`: its own, or that of a range which grows with it.
+    fn is_held_back(&self, x: &[f64], outward: &[f64]) -> bool {
+        let role = |axis: usize| self.space.guess.role(self.space.parameters()[axis]);
+        let is_endless = |axis: usize| {
+            role(axis) == Role::Range && self.space.bound(x, axis) == Some(1.0) && outward[axis] > LAST_MOVE
+        };
+        self.space.bound(x, self.axis) == Some(self.side) || (0..x.len()).any(is_endless)
+    }
+
+    fn plan(&mut self, model: &Quadratic) -> State {
+        if self.feels_least_nugget() {
+            self.space.floor *= FELT_FLOOR.1;
+            self.space.centre_on(&self.last.value);
+            (self.last, self.step) = (self.space.point(self.last.value.clone()), Vec::new());
+            return self.plan(&self.last.local.clone());
+        }
+        let space = &self.space.clone();
         let (x, needed) = (&self.last.x, self.floor - self.last.value.loglik);
-        if needed <= 0.0 && space.bound(x, self.axis) == Some(self.side) {
+        let outward = self.outward(space, x);
+        if needed <= 0.0 && self.is_held_back(x, &outward) {
             return State::Open;
         }
-        let outward = self.outward(space, x);
         let (mut whole, _) = furthest(model, &outward, needed, &space.room(x, RADIUS));
         if let Some(polar) = space.polar.filter(|&polar| self.circles_isotropy(polar, &whole)) {
             let mut room = space.room(x, RADIUS);
@@ -274,8 +304,14 @@ impl End {
             whole = furthest(model, &outward, needed, &room).0;
         }
         let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP && !self.is_sinking;
-        if is_on_floor && model.squared_length(&whole) < LAST_STEP && self.evaluations > 0 {
-            return State::Found(self.value_in(&space.model(&moved(x, &whole, 1.0))));
+        let is_short = model.squared_length(&whole) < LAST_STEP && dot(&outward, &whole).abs() < LAST_MOVE;
+        if is_on_floor && is_short && self.evaluations > 0 {
+            let end = moved(x, &whole, 1.0);
+            let [value, inside] = [space.model(&end), self.inside].map(|model| self.value_in(&model));
+            return match self.is_held_back(&end, &outward) {
+                true => State::Open,
+                false => State::Found(if self.is_beyond(&self.inside, value) { inside } else { value }),
+            };
         }
         // A step that turns back has overshot.
         if model.product(&whole, &self.step) < 0.0 {

@@ -10,6 +10,8 @@ use super::space::{Point, Space, moved};
 
 /// The longest step of a difference: in standard errors, and in coordinates.
 const STEP: (f64, f64) = (0.03, 0.003);
+/// A step that turns out longer than this, in true standard errors, is taken again at a tenth of its length.
+const TOO_LONG: f64 = 0.1;
 /// The tip of a cone has no curvature, so nothing is measured within so many steps of one.
 const FROM_A_TIP: f64 = 10.0;
 /// Jacobi's method has diagonalized a small matrix after so many sweeps.
@@ -61,8 +63,13 @@ impl Gauge {
     /// Takes the point there.
     pub fn tell(&mut self, beside: &Point) {
         let change = moved(&self.centre.local.gradient, &beside.local.gradient, -1.0);
-        let step = self.directions[self.bends.len()].1;
-        self.bends.push(self.directions.iter().map(|(unit, _)| dot(&change, unit) / step).collect());
+        let (nth, step) = (self.bends.len(), self.directions[self.bends.len()].1);
+        let bends = self.directions.iter().map(|(unit, _)| dot(&change, unit) / step).collect_vec();
+        if bends[nth].abs() * step * step > TOO_LONG * TOO_LONG {
+            self.directions[nth].1 /= 10.0;
+        } else {
+            self.bends.push(bends);
+        }
     }
 
     /// The model at its centre, once it is complete. Where the likelihood curves upwards, the model is straight.

@@ -107,6 +107,12 @@ fn typical(model: &Model) -> f64 {
     model.metric().anisotropy.map_or(1.0, |it| it.ratio.sqrt())
 }
 
+/// The larger Cartesian coordinate of an anisotropy at this angle, over its distance from isotropy.
+fn larger_share(angle: f64) -> f64 {
+    let (sin, cos) = libm::sincos(2.0 * angle.to_radians());
+    sin.abs().max(cos.abs())
+}
+
 /// A first model, from the scales of the data. Two fields start apart, the second with the longer range.
 fn first_guess(model: Model, scales: &Scales) -> Model {
     let mut guess = model.with("variance", scales.mean_square).with("range", scales.diameter / 15.0);
@@ -195,13 +201,17 @@ impl Space {
             space.axes.push(Axis { parameter, role, lower, upper });
         }
         if let (Some(ratio), Some(angle)) = (space.axis("ratio"), space.axis("angle")) {
-            let most = -space.axes[ratio].lower / LOG_SHAPE_WEIGHT;
+            // The square grows only for a start outside it, so that a fit from another's estimates has the same bounds.
+            let Role::Ratio(search) = guess.role(space.axes[ratio].parameter) else {
+                unreachable!("it is the ratio")
+            };
+            let start = guess.metric().anisotropy.expect("it has both parameters");
+            let most = f64::max(-log(search.least), -log(start.ratio) * larger_share(start.angle));
             for axis in [ratio, angle] {
                 (space.axes[axis].lower, space.axes[axis].upper) = (-most, most);
             }
             space.polar = Some([ratio, angle]);
-            let start = guess.values()[space.axes[ratio].parameter];
-            space.guess = space.guess.with("ratio", start.min(ROUNDEST_START));
+            space.guess = space.guess.with("ratio", start.ratio.min(ROUNDEST_START));
         }
         Ok(space)
     }
@@ -338,9 +348,8 @@ impl Space {
 
     /// The least ratio that it has at this angle.
     pub fn least_ratio(&self, angle: f64) -> f64 {
-        let (sin, cos) = libm::sincos(2.0 * angle.to_radians());
         match (self.polar, self.axis("ratio")) {
-            (Some([axis, _]), _) => exp(self.axes[axis].lower / sin.abs().max(cos.abs())),
+            (Some([axis, _]), _) => exp(self.axes[axis].lower / larger_share(angle)),
             (None, Some(axis)) => exp(self.axes[axis].lower / LOG_SHAPE_WEIGHT),
             (None, None) => self.guess.metric().anisotropy.map_or(1.0, |it| it.ratio),
         }
