@@ -94,7 +94,9 @@ class RatioTest(Question):
         def loss(logs):
             return -self.loglik(without | {name: (peak[name] + peak[variance]) * np.exp(it) for name, it in zip(others, logs)})[0]
 
-        least = optimize.minimize(loss, np.zeros(len(others)), method="L-BFGS-B", bounds=[(-15, 15)] * len(others)).fun if others else loss([])
+        # From one start alone, the first step may land on the plain where a variance has vanished.
+        start = min((np.full(len(others), it) for it in np.arange(-6.0, 2)), key=loss)
+        least = optimize.minimize(loss, start, method="L-BFGS-B", bounds=[(-15, 15)] * len(others)).fun if others else loss([])
         return self.loglik(peak)[0] + least
 
     def check_peak(self, what, parameters, free, loglik):

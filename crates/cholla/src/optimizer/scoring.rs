@@ -50,8 +50,9 @@ const STALLED: (usize, f64) = (6, 50.0);
 /// Newton's method aims at this share of the tolerance. Just beside a ridge that bends, the curvature along it looks
 /// larger than it is on it.
 const NEWTONS_AIM: f64 = 0.1;
-/// It gives up once it has stalled in turn for so many evaluations for each parameter.
-const NEWTONS_PATIENCE: usize = 16;
+/// Once it has stalled in turn for so many evaluations for each parameter, the whole tolerance will do. After so many it
+/// gives up.
+const NEWTONS_PATIENCE: [usize; 2] = [12, 28];
 /// A step that is expected to gain less than these many tolerances may be the last, and is evaluated without a gradient:
 /// with no [`Correction`], and with one. A curvature that is off by 45% or by 20% then leaves one tolerance.
 const LAST_GAIN: (f64, f64) = (5.0, 25.0);
@@ -303,8 +304,9 @@ impl Climb {
         let step = model.best_step(&self.space.room(&best.x, RADIUS.0));
         let gain = model.gain(&step);
         tracing::debug!(loglik = best.value.loglik, gain, "a step of Newton's method");
-        let is_spent = self.evaluations > self.last_rise.0 + NEWTONS_PATIENCE * best.x.len();
-        if gain < self.tolerance * if is_spent || self.setbacks > 0 { 1.0 } else { NEWTONS_AIM } {
+        let [is_late, is_spent] =
+            NEWTONS_PATIENCE.map(|each| self.evaluations > self.last_rise.0 + each * best.x.len());
+        if gain < self.tolerance * if is_late || self.setbacks > 0 { 1.0 } else { NEWTONS_AIM } {
             let end = moved(&best.x, &step, 1.0);
             let next = self.finish(best, end);
             (self.gauge, self.last_rise.0) =

@@ -15,6 +15,8 @@ use crate::optimizer::space::Space;
 const RUNGS: (f64, f64) = (2.5, 16.0);
 /// The values of a shape, as shares of its interval. They give a Matérn a smoothness of 0.2, 0.9 and 6.
 const SHAPES: [f64; 3] = [0.25, 0.55, 0.9];
+/// And one that is next to the end of its interval.
+const SMOOTHEST: f64 = 0.99;
 /// A field's variance and the nugget, in units of the values' mean square.
 const SPLITS: [(f64, f64); 6] =
     [(0.02, 0.98), (0.15, 0.85), (0.5, 0.5), (0.95, 0.05), (1.0, 1e-3), (10.0, 1e-4)];
@@ -57,6 +59,13 @@ pub fn shaped(model: Model, suffix: &str, share: f64) -> Model {
         _ => value,
     };
     model.with_values(&model.values().iter().enumerate().map(value).collect_vec())
+}
+
+/// The model with its first field as smooth as may be and reaching as far, unless it is that already.
+pub fn smoothest(base: Model, space: &Space) -> Option<Model> {
+    let (smooth, range) = (space.holding(&shaped(base, "", SMOOTHEST)), |it| reaching(it, "", 1.0).range());
+    let is_smoother = range(smooth) < range(base);
+    is_smoother.then(|| smooth.with("range", base.range() * range(smooth) / range(base)))
 }
 
 /// For each field and each of a few shapes, a ladder of its ranges with a choice of variances.

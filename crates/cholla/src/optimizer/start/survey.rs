@@ -121,6 +121,10 @@ impl<'a> Survey<'a> {
                 break;
             }
         }
+        // With few rows, the smoothest field can have a peak of its own beyond a shallow dip.
+        if let Some(base) = survey.highest().first().filter(|_| ground.likelihood.is_exact()) {
+            seeds::smoothest(*base, &survey.space).iter().for_each(|seed| survey.climb_from(seed));
+        }
         if let Some(&base) = survey.highest().first().filter(|_| survey.may_hide_narrow_peaks()) {
             survey.climb_ladders(alignments::ladders(base, &survey.space, ground));
             if let Some(&narrow) = survey.highest().first().filter(|&&peak| peak != base) {
