@@ -26,10 +26,8 @@ const MOST_EVALUATIONS: usize = 25;
 const RADIUS: f64 = 2.0;
 /// A step that is shorter, in squared standard errors, is the last, and is taken without an evaluation.
 const LAST_STEP: f64 = 0.01;
-/// It must also move the parameter by less than this, in its logarithm or its coordinate. On a plateau every step is short.
+/// It must also move the parameter by less than this, in the space's coordinates. On a plateau every step is short.
 const LAST_MOVE: f64 = 0.2;
-/// A parameter grows with an axis that has this share of its steepest direction.
-const GROWS_WITH: f64 = 0.01;
 /// The nugget's floor is lowered once it is so many of the nugget's standard errors, and by this factor.
 const FELT_FLOOR: (f64, f64) = (0.03, 1e-3);
 /// A point whose log-likelihood is this much below what was expected halves the trust region.
@@ -281,7 +279,7 @@ impl End {
     fn is_held_back(&self, x: &[f64], outward: &[f64]) -> bool {
         let role = |axis: usize| self.space.guess.role(self.space.parameters()[axis]);
         let is_endless = |axis: usize| {
-            role(axis) == Role::Range && self.space.bound(x, axis) == Some(1.0) && outward[axis] > GROWS_WITH
+            role(axis) == Role::Range && self.space.bound(x, axis) == Some(1.0) && outward[axis] > LAST_MOVE
         };
         self.space.bound(x, self.axis) == Some(self.side) || (0..x.len()).any(is_endless)
     }
@@ -306,16 +304,10 @@ impl End {
             whole = furthest(model, &outward, needed, &room).0;
         }
         let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP && !self.is_sinking;
-        let end = moved(x, &whole, 1.0);
-        let [now, value, inside] =
-            [self.last.value.model, space.model(&end), self.inside].map(|it| self.value_in(&it));
-        let is_scale = matches!(
-            space.guess.role(space.parameters()[self.axis]),
-            Role::Variance | Role::Range | Role::TimeRange
-        );
-        let change = if is_scale { libm::log(value / now) } else { dot(&outward, &whole) };
-        let is_short = model.squared_length(&whole) < LAST_STEP && change.abs() < LAST_MOVE;
+        let is_short = model.squared_length(&whole) < LAST_STEP && dot(&outward, &whole).abs() < LAST_MOVE;
         if is_on_floor && is_short && self.evaluations > 0 {
+            let end = moved(x, &whole, 1.0);
+            let [value, inside] = [space.model(&end), self.inside].map(|model| self.value_in(&model));
             return match self.is_held_back(&end, &outward) {
                 true => State::Open,
                 false => State::Found(if self.is_beyond(&self.inside, value) { inside } else { value }),
