@@ -1,14 +1,19 @@
-# A REML fit of a strong trend does not converge (open)
+# A fit of a strong trend does not converge (open)
 
-**How it shows.** Five of 1,200 [drawn fits](fits-checked.md) ended unconverged: 7006:687, and 7007:112, 138, 152 and 174. Each is by REML, and has a strong trend that is not in its mean. They say that the peak may lie
-beyond a refused point, so no answer is wrong.
+**How it shows.** About one in a hundred [drawn fits](fits-checked.md) ends unconverged, such as 7006:687, and 7007:112, 138, 152 and 174. Each has a strong trend that is not in its mean, and most are by REML.
+They say that the peak may lie beyond a refused point, so no answer is wrong.
 
-**Cause.** The restricted likelihood ignores a constant, so it goes on rising, ever more slowly, as the range and the variance grow together. The matrix is then too ill-conditioned for the promised 1e-8.
+**Cause.** The restricted likelihood ignores a constant, so it goes on rising, ever more slowly, as the range and the variance grow together. Once the nugget is about 1e-12 of the variance, all double
+gives no gradient. Double-double still gives the value, but has no gradient of its own.
+
+**Tried.** Some of these fits were held by a floor of the nugget that a refusal far away had raised. A climb that has risen since now tries below that floor again
+(`a_floor_that_was_raised_elsewhere_does_not_keep_a_climb_from_its_peak` in `optimizer/tests.rs`). Case 7007:112 then ends 0.55 higher, but all five meet a true wall.
+
+So there is much to gain beyond the first refusals, and a bound on the range there would call a lesser point `converged`. Taking the constant out of the covariances would not be enough either,
+as the smoother of these fields grow in their slopes too. What is left to try is a gradient in double-double, at about six factorizations for each parameter.
 
 **What to do.** Put the trend in the mean, or fix the range.
 
-**Why it is open.** No fix was tried. One would take the constant out of the covariances before they are rounded, or bound the range where the refusals begin.
-
 **Test.** `tests/bugs/fits/a_strong_trend_keeps_reml_from_converging.py`, which is expected to fail.
 
-Cost: none.
+Cost: such a fit takes up to three times as many evaluations before it gives up.

@@ -1,17 +1,22 @@
-# A fit misses a narrow peak in the angle (open)
+# A fit missed a narrow peak in the angle (mended, but for the ratio's bound)
 
-**How it shows.** An anisotropic fit of nearly uncorrelated sites says `converged`, and a peak at a tiny ratio and another angle is higher. Both are peaks of chance, where a few sites with like values line up.
+**How it showed.** An anisotropic fit of nearly uncorrelated sites said `converged`, and a peak at a tiny ratio and another angle was higher. Both were peaks of chance, where a few sites with like values line up.
+Found by the [checks on drawn designs](fits-checked.md).
 
 **Cause.** The survey's grids have at most 24 angles, and such a peak is a degree wide or far less.
 
-**What is mended.** Once the best peak has a ratio below 0.05, the survey turns that model through all angles, a peak's width apart, in at most 360 steps. The width is the ratio, times the range
-in diameters of the region if that is more than one. Of 62 fits of 100 nearly uncorrelated sites, 13 then ended over 0.1 higher, and none lower. The directions of the 200 pairs with the likest values found the same peak
-in the first such case, and those of the 200 closest pairs did not. Even steps need no search for pairs.
+**Fix.** Once the best peak has a ratio below 0.05, the survey turns that model through all angles, a peak's width apart, in at most 360 steps.
 
-**What is left.** If the best peak is not narrow, there is no such sweep, and no warning. Two restarts from a tiny ratio beat one of 19 of those fits, by 0.57. A peak much narrower than half a degree can be missed too.
-A `nested` fit has no sweep: with one, `a_nested_anisotropic_fit_never_converges` found a peak that was 0.07 higher, and crept along it until its evaluations ran out.
-The next thing to try is a sweep at a tiny ratio for every small fit whose anisotropy is poorly known. The test of isotropy puts such peaks down to chance.
+That needs a narrow peak to start from. So up to 320 rows, if noise alone is within 20 of the peak, the survey also looks where such peaks must be (`start/alignments.rs`). At a tiny ratio the log-likelihood
+is about the sum of what each aligned pair gains by itself. That sum is taken in the directions of the 600 likest pairs, for twelve ratios and ranges. The best are evaluated, and climbed from.
+Of 179 fits of 100 nearly uncorrelated sites, 27 then ended over 0.1 higher. One ended 0.24 lower, and the sweep is now repeated round the new peak, which finds it.
 
-**Tests.** `tests/bugs/fits/a_narrow_peak_hides_a_higher_one.py`, and `a_narrow_peak_in_the_angle_is_missed.py`, which is expected to fail.
+A fit from another's estimates used to widen the ratio's bound, and so found other peaks than the first. It now keeps the same bound.
 
-Cost: speed. Those 62 fits took 23% longer. A survey that meets no ratio below 0.05 is unchanged.
+**Still open.** These peaks go on rising as the ratio falls, so such a fit often ends on the ratio's bound, which it says. A wider bound only moves that: two values can be as alike as chance makes them.
+The search among combinations reports it now and then, as in case 60106902:11. Pairs are not searched above 320 rows, where the approximation does not see far pairs, or for a `nested` fit.
+The test of isotropy puts all such peaks down to chance.
+
+**Tests.** `a_narrow_peak_hides_a_higher_one` and `a_narrow_peak_in_the_angle_is_missed` in `tests/bugs/fits`. `the_bound_on_the_ratio_hides_a_higher_peak` is expected to fail.
+
+Cost: those fits took about 60% longer. More of them now report a tiny ratio, with its warning, since that is where their likelihood is highest.

@@ -15,6 +15,8 @@ CELLS_A_CONTRAST <- 3
 # and the data are worth so many observations for each.
 MOST_ABSORBED <- 2.5
 OBSERVATIONS_A_CONTRAST <- 100
+# So does any mean that has fewer rows than this for each contrast.
+ROWS_A_COEFFICIENT <- 4
 
 # For the contrasts of the mean that are orthogonal to the columns of `others`: Wald's statistic, times `scale` and
 # divided by their number, is taken to have an F distribution with `df` degrees of freedom below.
@@ -23,7 +25,8 @@ reference <- function(fit, others) {
   own <- reference_as_fitted(fit, others)
   absorbed <- max(0, vapply(cells(fit), `[[`, 0, "absorbed"))
   is_ample <- own$is_plain && own$units >= OBSERVATIONS_A_CONTRAST * absorbed
-  if (absorbed <= MOST_ABSORBED || is_ample) return(own)
+  has_few_rows <- sum(row_weights(fit)) < ROWS_A_COEFFICIENT * (length(fit$coefficients) - 1)
+  if (!has_few_rows && (absorbed <= MOST_ABSORBED || is_ample)) return(own)
   # The restricted likelihood allows for what the mean absorbs, so the errors are taken to be at least as large as its own.
   restricted <- by_reml(fit)
   theirs <- reference_as_fitted(restricted, others)
