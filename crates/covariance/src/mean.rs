@@ -7,7 +7,7 @@
 use geometry::stored::{Reader, Writer};
 use geometry::{Columns, DataError, Dataset, Paged};
 use serde::{Deserialize, Serialize};
-use tile::CompensatedSum;
+use tile::{CompensatedSum, Intact, checksum_of};
 
 use crate::SmallFactor;
 
@@ -90,6 +90,8 @@ pub struct Design {
     /// Each vector as a combination of the mean's terms, to which the residual adds the values.
     weights: Vec<Vec<f64>>,
     log_volume: f64,
+    /// Of the weights and the volume.
+    seal: u64,
 }
 
 impl Design {
@@ -100,7 +102,7 @@ impl Design {
         let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
         let lengths: Vec<f64> = terms.iter().map(|term| precise_dot(term, term).sqrt()).collect();
         let mut design =
-            Self { mean: mean.clone(), vectors: Vec::new(), weights: Vec::new(), log_volume: 0.0 };
+            Self { mean: mean.clone(), vectors: Vec::new(), weights: Vec::new(), log_volume: 0.0, seal: 0 };
         for (index, name) in mean.names().into_iter().enumerate() {
             let unit = (0..terms.len()).map(|other| f64::from(other == index)).collect();
             let (mut weights, vector) = design.orthogonalize(&terms, unit, None);
@@ -121,7 +123,7 @@ impl Design {
         design.log_volume = design.vectors.iter().map(|vector| libm::log(precise_dot(vector, vector))).sum();
         design.vectors.insert(0, residual.into());
         design.weights.insert(0, weights);
-        Ok(design)
+        Ok(design.sealed())
     }
 
     /// The same, with the residual of a fit that gives flagged rows little [weight](trust). Their values may be wild, and
@@ -148,7 +150,7 @@ impl Design {
             residual = combine(&terms, &weights, Some(dataset.values()), dataset.len());
         }
         (design.weights[0], design.vectors[0]) = (weights, residual.into());
-        Ok(design)
+        Ok(design.sealed())
     }
 
     /// Writes it to the stored form of its dataset, which has these `rows` in turn.
@@ -163,7 +165,15 @@ impl Design {
     pub fn load(from: &mut Reader) -> Option<Self> {
         let (mean, weights, log_volume): (_, Vec<_>, _) = from.value()?;
         let vectors = weights.iter().map(|_| from.list()).collect::<Option<_>>()?;
-        Some(Self { mean, vectors, weights, log_volume })
+        Some(Self { mean, vectors, weights, log_volume, seal: 0 }.sealed())
+    }
+
+    fn checksum(&self) -> u64 {
+        checksum_of(&(&self.weights, self.log_volume))
+    }
+
+    fn sealed(self) -> Self {
+        Self { seal: self.checksum(), ..self }
     }
 
     /// Gram-Schmidt, twice, on the weights. The vector is always made afresh from the columns as given,
@@ -211,6 +221,12 @@ impl Design {
         let covariates = self.mean.covariates.iter().map(|name| sites.column(name).map(<[f64]>::to_vec));
         let terms = self.mean.columns(sites.rows(), covariates.collect::<Result<_, _>>()?);
         Ok(self.weights.iter().map(|weights| combine(&terms, weights, None, sites.rows())).collect())
+    }
+}
+
+impl Intact for Design {
+    fn is_intact(&self) -> bool {
+        self.vectors.is_intact() && self.checksum() == self.seal
     }
 }
 

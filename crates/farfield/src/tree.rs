@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use geometry::Sites;
 use serde::{Deserialize, Serialize};
+use tile::{Intact, Sealed, checksum_of};
 
 use crate::Frame;
 use crate::interpolation::{coordinates, margins};
@@ -31,17 +32,31 @@ pub struct Tree {
     regions: Arc<[OnceLock<Region>]>,
     /// If the tree has been [loosened](Self::loosened), these take the place of the parts.
     loose: Option<Vec<Cluster>>,
+    /// Of the margins and the parts.
+    seal: u64,
 }
 
 /// The inside of a region.
 struct Region {
     /// The place of each site in the caller's run.
-    rows: Vec<u32>,
+    rows: Sealed<Vec<u32>>,
     sites: Sites,
     /// The whole region comes first.
-    clusters: Vec<Cluster>,
+    clusters: Sealed<Vec<Cluster>>,
     /// The same, for a loosened tree.
-    loose: OnceLock<Vec<Cluster>>,
+    loose: OnceLock<Sealed<Vec<Cluster>>>,
+}
+
+impl Intact for Tree {
+    fn is_intact(&self) -> bool {
+        checksum_of(&(self.margins, &self.parts)) == self.seal && self.regions.is_intact()
+    }
+}
+
+impl Intact for Region {
+    fn is_intact(&self) -> bool {
+        self.rows.is_intact() && self.sites.is_intact() && self.clusters.is_intact() && self.loose.is_intact()
+    }
 }
 
 /// The name of a cluster.
@@ -64,7 +79,7 @@ impl Id {
 }
 
 /// Some consecutive sites.
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(crate) struct Cluster {
     pub sites: Range<usize>,
     pub frame: Frame,
@@ -111,14 +126,15 @@ impl Tree {
     /// Of the sites that the outline was made from. It reads none of them yet.
     pub fn new(sites: Arc<dyn Borrow<Sites> + Send + Sync>, outline: Outline) -> Self {
         let regions = outline.regions.iter().map(|_| OnceLock::new()).collect();
-        let mut tree = Self { margins: outline.margins, sites, parts: Vec::new(), regions, loose: None };
+        let mut tree =
+            Self { margins: outline.margins, sites, parts: Vec::new(), regions, loose: None, seal: 0 };
         let mut corners = Vec::new();
         for (run, own) in outline.regions {
             corners.push(own);
             tree.parts.push(tree.cluster(run, own, true));
         }
         tree.join(0, &corners);
-        tree
+        Self { seal: checksum_of(&(tree.margins, &tree.parts)), ..tree }
     }
 
     /// The same clusters, with frames that are wider in their last few bits. A site's place in its frame is rounded, and
@@ -132,13 +148,14 @@ impl Tree {
             parts: parts.clone(),
             regions: regions.clone(),
             loose,
+            seal: self.seal,
         }
     }
 
     /// About how much memory it takes now, without the caller's sites.
     pub fn heap_bytes(&self) -> usize {
         let inside =
-            |it: &Region| size_of_val(&*it.rows) + it.sites.heap_bytes() + 2 * size_of_val(&*it.clusters);
+            |it: &Region| size_of_val(&**it.rows) + it.sites.heap_bytes() + 2 * size_of_val(&**it.clusters);
         size_of_val(&*self.parts) + self.regions.iter().filter_map(OnceLock::get).map(inside).sum::<usize>()
     }
 
@@ -292,7 +309,7 @@ impl Tree {
         let rows: Vec<_> = order.iter().map(|site| site.1).collect();
         let sites =
             self.all_sites().select(&rows.iter().map(|row| row + run.start as u32).collect::<Vec<_>>());
-        Region { rows, sites, clusters, loose: OnceLock::new() }
+        Region { rows: rows.into(), sites, clusters: clusters.into(), loose: OnceLock::new() }
     }
 }
 
@@ -304,7 +321,8 @@ impl Index<Id> for Tree {
             return &self.loose.as_ref().unwrap_or(&self.parts)[id.part()];
         }
         let Region { clusters, loose, .. } = self.region(id.part());
-        let clusters = if self.loose.is_some() { loose.get_or_init(|| loosened(clusters)) } else { clusters };
+        let clusters =
+            if self.loose.is_some() { loose.get_or_init(|| loosened(clusters).into()) } else { clusters };
         &clusters[id.inner as usize]
     }
 }

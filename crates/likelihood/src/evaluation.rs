@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use covariance::Covariance;
 use geometry::Sites;
+use tile::{Intact, Sealed};
 
 use crate::check::{Checked, Parts, Setting, Sums, TOLERANCE};
 use crate::graph::totals::Judge;
@@ -22,6 +23,7 @@ use crate::report::{Reason, Report};
 use crate::request::{Method, Product};
 use crate::setup::Setup;
 use crate::tiled::{Rule, Tiling};
+use crate::trusted::Trusted;
 
 /// What the graph needs to know about its nodes.
 #[derive(Clone, Copy, Debug)]
@@ -36,16 +38,17 @@ pub struct Gang<'a> {
 
 /// One attempt, ready to run. Every node of the gang builds its own.
 pub struct Evaluation {
-    attempt: Attempt,
+    attempt: Arc<Sealed<Attempt>>,
     setup: Arc<Setup>,
     budget: f64,
-    factor: Box<dyn Factor>,
-    setting: Setting,
+    factor: Arc<dyn Factor>,
+    setting: Arc<Sealed<Setting>>,
     targets: Option<Arc<Targets>>,
     /// Unless the factor kriges by itself.
     kriging: Option<Kriging>,
     /// If predictions are by regressions, and not by sweeps.
     mapping: Option<Arc<Mapping>>,
+    trusted: Arc<Trusted>,
 }
 
 impl Evaluation {
@@ -58,6 +61,7 @@ impl Evaluation {
         let (rows, problem) = (problem, placed.as_deref().unwrap_or(problem));
         let mut setup = attempt.setup(rows, problem)?;
         attempt.stations = problem.stations().map(|stations| stations.count());
+        let attempt = Arc::new(Sealed::from(attempt));
         let targets = attempt
             .request
             .predict
@@ -69,13 +73,13 @@ impl Evaluation {
         let budget =
             budget::choose(problem, &mut setup, &attempt, &layout).map_err(|why| in_rows(why, &setup))?;
         let setup = Arc::new(setup);
-        let factor: Box<dyn Factor> = match layout {
+        let factor: Arc<dyn Factor> = match layout {
             Layout::Whole(tiling) => {
                 let rule = Rule::new(tiling.tile, budget, gang.fast_bf16);
                 let whole = Whole::new(problem, setup.clone(), tiling, rule);
-                Box::new(whole.shared_out(gang.shares).shielded(attempt.trusts_shields()))
+                Arc::new(whole.shared_out(gang.shares).shielded(attempt.trusts_shields()))
             }
-            Layout::Multiscale(shape) => Box::new(
+            Layout::Multiscale(shape) => Arc::new(
                 Multiscale::new(problem, setup.clone(), shape, budget)
                     .shared_out(gang.shares)
                     .deflating(attempt.deflates)
@@ -83,12 +87,13 @@ impl Evaluation {
             ),
             Layout::Extended(tiling) => {
                 let new_sites = targets.as_ref().map(|targets| targets.sites.clone());
-                Box::new(Extended::new(problem, setup.clone(), tiling, new_sites))
+                Arc::new(Extended::new(problem, setup.clone(), tiling, new_sites))
             }
         };
         let is_last = attempt.method == Method::Cholesky && budget == 0.0;
         let spares_loglik = is_last && attempt.maps() && attempt.request.gradient.is_empty();
         let setting = Setting { spares_loglik, ..setting(&attempt, &setup, &*factor, targets.as_deref()) };
+        let setting = Arc::new(Sealed::from(setting));
         let mapping = || {
             Arc::new(Mapping::new(
                 [rows, problem],
@@ -100,11 +105,20 @@ impl Evaluation {
             ))
         };
         let mapping = attempt.maps().then(mapping);
+        let trusted = Arc::new(Trusted {
+            sources: std::iter::once(rows).chain(placed.as_deref()).map(|it| it.source().clone()).collect(),
+            attempt: attempt.clone(),
+            setup: setup.clone(),
+            setting: setting.clone(),
+            factor: factor.clone(),
+            targets: targets.clone(),
+            mapping: mapping.clone(),
+        });
         let targets = targets.filter(|_| mapping.is_none());
         let kriging = targets.clone().filter(|_| !matches!(layout, Layout::Extended(_))).map(|targets| {
             Kriging { setup: setup.clone(), order: factor.order().clone(), tiling: factor.tiling(), targets }
         });
-        Ok(Self { attempt, setup, budget, factor, setting, targets, kriging, mapping })
+        Ok(Self { attempt, setup, budget, factor, setting, targets, kriging, mapping, trusted })
     }
 
     /// The verdict, if it is known without running the graph. It is the same on every node.
@@ -123,13 +137,15 @@ impl Evaluation {
         let nodes = self.tiling().nodes;
         let mut graph = LikelihoodGraph::new(nodes);
         graph.schedule.sites = self.setting.sites;
+        graph.has_queries =
+            self.trusted.targets.is_some() || self.mapping.is_some() || !self.setup.gradient.is_empty();
         let mut measured = self.factor.add_to(&mut graph);
         measured.extend(self.kriging.iter().flat_map(|kriging| kriging.add_to(&mut graph)));
         if let Some(mapping) = &self.mapping {
             let solutions = self.factor.add_solutions(&mut graph);
             mapping.add_to(&mut graph, self.factor.order(), solutions);
         }
-        ending::add_to(&mut graph, nodes, measured, Arc::new(self.setting.clone()));
+        ending::add_to(&mut graph, nodes, measured, self.setting.clone(), self.trusted.clone());
         Arc::new(graph)
     }
 
@@ -168,7 +184,20 @@ impl Evaluation {
     pub fn verdict(&self, ending: &Ending) -> Verdict {
         let mut spent = self.attempt.spent.clone();
         spent.add(&ending.tally);
-        let verdict = match &ending.sums {
+        let verdict = self.conclude(ending, spent.clone());
+        let is_intact =
+            self.trusted.is_intact() && ending.sums.iter().all(Intact::is_intact) && ending.map.is_intact();
+        match is_intact {
+            true => self.attempt.unlearning(&self.setup, verdict),
+            // The next attempt would be made from this one.
+            false if !self.attempt.is_intact() => Verdict::Refused(Refusal::Damaged),
+            false => self.attempt.unlearning(&self.setup, self.failed(spent).stopped(Failure::Damaged)),
+        }
+    }
+
+    /// The verdict, if all that it is made from is intact.
+    fn conclude(&self, ending: &Ending, spent: Tally) -> Verdict {
+        match &ending.sums {
             Ok(sums) if sums.unmatched.0 == 0 => self.judge(sums, ending, spent),
             Ok(_) => self.failed(spent).stopped(Failure::Damaged),
             Err(Failure::Memory)
@@ -180,8 +209,7 @@ impl Evaluation {
                 Verdict::Refused(why) => Verdict::Refused(in_rows(why, &self.setup)),
                 verdict => verdict,
             },
-        };
-        self.attempt.unlearning(&self.setup, verdict)
+        }
     }
 
     fn judge(&self, sums: &Sums, ending: &Ending, spent: Tally) -> Verdict {
@@ -293,7 +321,7 @@ fn shares(checked: &Checked) -> String {
     format!("{:.3} tolerances ({})", checked.error() / allowed, checked.terms.as_shares_of(2.0 * allowed))
 }
 
-impl Judge for Setting {
+impl Judge for Sealed<Setting> {
     fn worth_remeasuring(&self, sums: &Sums) -> Parts {
         let parts = Checked::worth_remeasuring(sums, self);
         if parts != Parts::NONE {

@@ -1,8 +1,9 @@
 //! A few hundred sites that tell most of what only a few sites can tell. See `queries/information.rs` for their use.
 
-use geometry::Sites;
+use geometry::{Paged, Sites};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use tile::Intact;
 
 use crate::problem::{Cached, Curve, Problem};
 
@@ -16,7 +17,7 @@ const RUN: usize = tile::STRIP;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Landmarks {
     /// Their rows in the dataset, in order.
-    rows: Vec<u32>,
+    rows: Paged<u32>,
     /// They lie all over the dataset, of which a node may hold only a part. Nothing if there are no rows.
     sites: Option<Sites>,
 }
@@ -24,6 +25,12 @@ pub(crate) struct Landmarks {
 impl Cached for Landmarks {
     fn heap_bytes(&self) -> usize {
         size_of_val(&*self.rows) + self.sites.as_ref().map_or(0, Sites::heap_bytes)
+    }
+}
+
+impl Intact for Landmarks {
+    fn is_intact(&self) -> bool {
+        self.rows.is_intact() && self.sites.is_intact()
     }
 }
 
@@ -44,9 +51,9 @@ impl Landmarks {
 
     /// The same landmarks, of a dataset that has these `rows` of theirs in turn.
     pub fn reordered(&self, rows: &[u32]) -> Self {
-        let (own, places): (Vec<u32>, _) =
+        let (own, places): (Vec<u32>, Vec<u32>) =
             rows.iter().zip(0..).filter(|(row, _)| self.contains(**row)).unzip();
-        Self { rows: places, sites: self.select(own.into_iter()) }
+        Self { rows: places.into(), sites: self.select(own.into_iter()) }
     }
 
     fn choose(sites: &Sites, curve: &[u32]) -> Self {
@@ -65,6 +72,6 @@ impl Landmarks {
         let pairs = curve.chunks(RUN).flat_map(nearest);
         let rows =
             spread.chain(pairs.k_smallest(PAIRS).flat_map(|(_, pair)| pair)).sorted().dedup().collect_vec();
-        Self { sites: Some(sites.select(&rows)), rows }
+        Self { sites: Some(sites.select(&rows)), rows: rows.into() }
     }
 }

@@ -19,6 +19,7 @@
 //! | `methods`    | the ways to a checked factor: `whole`, `multiscale` and `extended`      |
 //! | `queries`    | what is read off a checked factor besides the log-likelihood            |
 //! | `policy`     | which method to try, with what budget, and what to do if it fails       |
+//! | `trusted`    | what the check takes as given, and the seals that show it is unchanged  |
 //! | `evaluation` | one attempt from end to end; `forecast` says what it will cost          |
 //! | `notice`     | what an analyst is told when an evaluation takes a slow path            |
 //! | `stored`     | a problem whose sites a node fetches only as it reads them              |
@@ -47,6 +48,7 @@ mod setup;
 mod stations;
 mod stored;
 mod tiled;
+mod trusted;
 
 pub use evaluation::{Evaluation, Gang};
 pub use forecast::{Demand, Forecast};

@@ -3,12 +3,14 @@
 use std::any::{Any, TypeId};
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use covariance::{Design, Extension, Mean, MeanError, Model};
 use farfield::Frame;
 use geometry::stored::Fetched;
 use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Paged, Sites};
+use tile::Intact;
 
 use crate::stations::Stations;
 
@@ -32,6 +34,12 @@ impl Ordered {
 
     pub fn heap_bytes(&self) -> usize {
         self.rows.heap_bytes() + self.sites.heap_bytes()
+    }
+}
+
+impl Intact for Ordered {
+    fn is_intact(&self) -> bool {
+        self.rows.is_intact() && self.sites.is_intact()
     }
 }
 
@@ -66,17 +74,45 @@ type Slot = Arc<Mutex<Option<Arc<dyn Cached>>>>;
 
 /// A dataset that is ready to be evaluated on.
 pub struct Problem {
-    dataset: Dataset,
+    source: Arc<Source>,
     /// Each with the column of known noise that it was made for.
     designs: Mutex<VecDeque<(Option<String>, Arc<Design>)>>,
     /// The one made last comes first.
     placements: Mutex<VecDeque<Placement>>,
     /// One value of each type.
     cache: Mutex<HashMap<TypeId, Slot>>,
-    /// Only if it was [loaded](Self::load) from its stored form.
-    stored: Option<Stored>,
     /// If its sites are the stations of another problem's rows.
     stations: Option<Arc<Stations>>,
+}
+
+/// What all else in a problem is worked out from.
+pub(crate) struct Source {
+    dataset: Dataset,
+    /// Only if it was [loaded](Problem::load) from its stored form.
+    stored: OnceLock<Stored>,
+    is_damaged: AtomicBool,
+}
+
+impl Source {
+    /// Notes that it, or something that was worked out from it, has changed in memory.
+    pub fn condemn(&self) {
+        self.is_damaged.store(true, Relaxed);
+    }
+}
+
+impl Intact for Source {
+    fn is_intact(&self) -> bool {
+        self.dataset.is_intact() && self.stored.is_intact()
+    }
+}
+
+impl Intact for Stored {
+    fn is_intact(&self) -> bool {
+        self.fetched.is_intact()
+            && self.rows.is_intact()
+            && self.values.is_intact()
+            && self.frames.is_intact()
+    }
 }
 
 /// The stations that the rows make under some marks, if they are few enough to merge.
@@ -104,7 +140,7 @@ pub(crate) struct Stored {
     pub rows: Paged<u32>,
     pub values: Paged<f64>,
     /// The sites of each span, and the frame round them.
-    pub frames: Vec<(Range<usize>, Frame)>,
+    pub frames: Paged<(Range<usize>, Frame)>,
 }
 
 /// The same rows, as one model sees them.
@@ -119,33 +155,45 @@ impl Problem {
     /// Cheap: the sites are ordered when first needed.
     pub fn new(dataset: Dataset) -> Self {
         let (designs, placements, cache) = Default::default();
-        Self { dataset, designs, placements, cache, stored: None, stations: None }
+        let source = Arc::new(Source { dataset, stored: OnceLock::new(), is_damaged: false.into() });
+        Self { source, designs, placements, cache, stations: None }
     }
 
     /// The same, once all that is stored with the dataset has been put in its cache.
     pub(crate) fn of_stored(self, design: Design, stored: Stored) -> Self {
         lock(&self.designs).push_front((None, Arc::new(design)));
-        Self { stored: Some(stored), ..self }
+        self.source.stored.get_or_init(|| stored);
+        self
     }
 
     /// Whether it was [loaded](Self::load) from its stored form. Its dataset then has no values, and a pass over its
     /// sites fetches them all.
     pub(crate) fn is_stored(&self) -> bool {
-        self.stored.is_some()
+        self.stored().is_some()
     }
 
     pub(crate) fn stored(&self) -> Option<&Stored> {
-        self.stored.as_ref()
+        self.source.stored.get()
+    }
+
+    pub(crate) fn source(&self) -> &Arc<Source> {
+        &self.source
+    }
+
+    /// Whether an attempt has found that its numbers, or any that came from them, have changed in memory. Its owner should
+    /// then read it afresh.
+    pub fn is_damaged(&self) -> bool {
+        self.source.is_damaged.load(Relaxed)
     }
 
     /// How many of the sites are in memory.
     pub fn sites_held(&self) -> usize {
-        self.stored().map_or(usize::MAX, |it| it.fetched.sites()).min(self.dataset.len())
+        self.stored().map_or(usize::MAX, |it| it.fetched.sites()).min(self.dataset().len())
     }
 
     /// The data, as uploaded.
     pub fn dataset(&self) -> &Dataset {
-        &self.dataset
+        &self.source.dataset
     }
 
     /// Which rows its sites stand for, if it is a [merged](Self::merged) problem.
@@ -160,15 +208,15 @@ impl Problem {
         let find = || {
             // A dataset with many repeats is never stored.
             if self.is_stored()
-                || !Stations::are_few(self.dataset.sites().estimate_distinct(), self.dataset.len())
+                || !Stations::are_few(self.dataset().sites().estimate_distinct(), self.dataset().len())
             {
                 return Ok(None);
             }
-            let marked = MarkedSites::read(&self.dataset, marks, has_time)?;
+            let marked = MarkedSites::read(self.dataset(), marks, has_time)?;
             Ok(Stations::find(&marked).map(|stations| {
                 let rows = Vec::from_iter((0..stations.count()).map(|station| stations.first_row(station)));
                 let problem =
-                    Self { stations: Some(stations.into()), ..Self::new(self.dataset.as_stations(&rows)) };
+                    Self { stations: Some(stations.into()), ..Self::new(self.dataset().as_stations(&rows)) };
                 (Arc::new(marked.as_stations(&rows)), Arc::new(problem))
             }))
         };
@@ -187,7 +235,7 @@ impl Problem {
     /// The problem in which this model depends on distance alone, and whose sites carry any known noise. Nothing if
     /// that is this one.
     pub(crate) fn placed(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
-        let read = || MarkedSites::read(&self.dataset, marks, model.has(Extension::Spacetime)).map(Arc::new);
+        let read = || MarkedSites::read(self.dataset(), marks, model.has(Extension::Spacetime)).map(Arc::new);
         self.placed_from(model, marks, read)
     }
 
@@ -201,7 +249,7 @@ impl Problem {
         let uses_reach = marks.replicate.is_some() || !metric.is_euclidean();
         let metric = if uses_reach { metric } else { Metric { reach: 0.0, ..metric } };
         // Only by a pole can sites as they are given be nearer than a model resolves.
-        let is_resolved = metric.resolution == 0.0 || !self.dataset.is_geographic();
+        let is_resolved = metric.resolution == 0.0 || !self.dataset().is_geographic();
         if metric.is_euclidean() && *marks == Marks::default() && is_resolved {
             return Ok(None);
         }
@@ -214,7 +262,7 @@ impl Problem {
             Some(placement) => placement.marked.clone(),
             None => read()?,
         };
-        let dataset = self.dataset.placed(marked.clone(), metric)?;
+        let dataset = self.dataset().placed(marked.clone(), metric)?;
         let problem = Arc::new(Self { stations: self.stations.clone(), ..Self::new(dataset) });
         kept.push_front(Placement { marks: marks.clone(), metric, marked, problem: problem.clone() });
         kept.truncate(PLACEMENTS);
@@ -228,7 +276,7 @@ impl Problem {
         {
             return Ok(design.clone());
         }
-        let design = Arc::new(Design::with_noise(&self.dataset, mean, marks.noise.as_ref())?);
+        let design = Arc::new(Design::with_noise(self.dataset(), mean, marks.noise.as_ref())?);
         designs.push_front((marks.noise.clone(), design.clone()));
         designs.truncate(DESIGNS);
         Ok(design)
@@ -241,7 +289,7 @@ impl Problem {
             designs.iter().flat_map(|(_, design)| design.vectors()).map(Paged::heap_bytes).sum()
         });
         // A placement also keeps the marked sites that it was made from.
-        let placed = |it: &Placement| it.problem.own_bytes() + it.problem.dataset.sites().heap_bytes();
+        let placed = |it: &Placement| it.problem.own_bytes() + it.problem.dataset().sites().heap_bytes();
         self.own_bytes() + designs + self.placements.try_lock().map_or(0, |all| all.iter().map(placed).sum())
     }
 
@@ -252,8 +300,8 @@ impl Problem {
         let fetched = self
             .stored()
             .map_or(0, |it| it.fetched.heap_bytes() + it.rows.heap_bytes() + it.values.heap_bytes());
-        self.dataset.sites().heap_bytes()
-            + size_of_val(self.dataset.values())
+        self.dataset().sites().heap_bytes()
+            + size_of_val(self.dataset().values())
             + fetched
             + cached.sum::<usize>()
     }

@@ -9,7 +9,7 @@ use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
-use tile::{Cast, Dense, PANEL};
+use tile::{Cast, Dense, Intact, PANEL};
 
 use crate::check::{DataRounding, DerivativeSums, Grams, Probes, Term, Within};
 use crate::landmarks::Landmarks;
@@ -42,7 +42,6 @@ pub(crate) struct Setup {
     /// What the rows' deviations from those stations' means add to the log-likelihood.
     pub within: Option<Arc<Within>>,
     centred: OnceLock<Arc<Covariance>>,
-    precise: OnceLock<Option<Arc<Precise>>>,
     /// The parameters that the gradient is by, as places in the model.
     pub gradient: Vec<usize>,
     /// By every parameter, each with tables that fill as they are used. None unless there is a gradient.
@@ -64,6 +63,17 @@ pub(crate) struct Setup {
     pub deflated: usize,
     seed: [u8; 32],
     method: Method,
+}
+
+impl Intact for Setup {
+    fn is_intact(&self) -> bool {
+        self.covariance.is_intact()
+            && self.centred.is_intact()
+            && self.by_parameter.is_intact()
+            && self.design.is_intact()
+            && self.merged.is_intact()
+            && self.landmarks.is_intact()
+    }
 }
 
 impl Setup {
@@ -102,7 +112,6 @@ impl Setup {
             generated,
             landmarks,
             centred: OnceLock::new(),
-            precise: OnceLock::new(),
             exponent,
             probes: Probes::FEWEST,
             has_unlike_kernels: false,
@@ -124,7 +133,6 @@ impl Setup {
             merged: self.merged.clone(),
             within: self.within.clone(),
             centred: self.centred().clone().into(),
-            precise: self.precise.clone(),
             predictors: self.predictors.clone(),
             gradient,
             by_parameter,
@@ -150,7 +158,7 @@ impl Setup {
 
     /// The same covariance in double-double, if its family has that.
     pub fn precise(&self) -> Option<&Arc<Precise>> {
-        self.precise.get_or_init(|| Precise::new(self.covariance.model()).map(Arc::new)).as_ref()
+        self.covariance.precise()
     }
 
     /// Draws entries to compare with those, independently of the probes.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use farfield::Outline;
 use geometry::stored::{Body, CHUNK, Reader, Writer};
 use geometry::{Dataset, Marks, Paged, Sites};
+use tile::Intact;
 
 use crate::landmarks::Landmarks;
 use crate::methods::multiscale::Kept;
@@ -31,6 +32,8 @@ const MOST_REPEATS: f64 = 0.1;
 pub enum NotStored {
     #[error("too many of its sites are repeated")]
     Repeats,
+    #[error("numbers changed in a node's memory while it ordered the dataset; submit again")]
+    Damaged,
     #[error(transparent)]
     Mean(#[from] covariance::MeanError),
     #[error("a node has no room for the ordered dataset ({0})")]
@@ -88,7 +91,12 @@ impl Problem {
         design.store(rows, &mut to);
         samples.store(self.dataset(), &design, &mut to);
         kept.store(&mut to);
-        Ok(to.finish(append)?)
+        let head = to.finish(append)?;
+        let is_intact = self.source().is_intact()
+            && design.is_intact()
+            && kept.order.is_intact()
+            && landmarks.is_intact();
+        if is_intact { Ok(head) } else { Err(NotStored::Damaged) }
     }
 
     /// Reads the head, and nothing of the body yet. Returns `None` if the head cannot be decoded.

@@ -16,7 +16,7 @@ struct Miscounting(u64);
 
 impl Spy for Miscounting {
     fn after(&self, _: Node, _: Tile, outcome: &mut Outcome<Kernels>) {
-        if let Outcome::Finished(Summary::Tally(tally), _) = outcome {
+        if let Outcome::Finished(Summary::Tally(tally, _), _) = outcome {
             let flops = &mut Arc::make_mut(tally).regressed.flops;
             (flops.f64, flops.f32) = (self.0 * flops.f64, self.0 * flops.f32);
         }

@@ -4,6 +4,7 @@ mod common;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -12,9 +13,9 @@ use covariance::Model;
 use covariance::simulate::Case;
 use geometry::Columns;
 use itertools::iproduct;
-use likelihood::graph::{Class, Tile};
-use likelihood::{Answer, Attempt, Held, Kernels, Mode, Places, Problem, Request, Verdict};
-use ptg::{Node, Stint};
+use likelihood::graph::{Class, Summary, Tile};
+use likelihood::{Answer, Attempt, Held, Kernels, Mode, Places, Problem, Reason, Request, Verdict};
+use ptg::{Node, Outcome, Stint};
 use tile::{Original, Precision};
 
 /// A tile, one of its steps, and one of that step's operands.
@@ -163,4 +164,60 @@ fn in_double_double() {
     let model = Model::matern(1.0, 0.5, 2.5, 1e-10);
     let classes = [Class::ExtendedCheck, Class::ExtendedKriged];
     spoil_the_last_reads(&drawn(Case::Medium, model, 100), with_new_sites(model).extended(), &classes);
+}
+
+fn is_damaged(verdict: &Verdict) -> bool {
+    matches!(verdict, Verdict::Again(next) if next.retries()[0].reason == Reason::Damaged)
+}
+
+/// Flips a bit of the sum of the pivots' logarithms, in all the sums that a class announces.
+#[derive(Clone, Copy)]
+struct FlipSums(Class);
+
+impl Spy for FlipSums {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if let Outcome::Finished(Summary::Sums(sums) | Summary::Checksummed { sums, .. }, _) = outcome
+            && tile.class == self.0
+        {
+            let mut bytes = postcard::to_stdvec(sums).unwrap();
+            bytes[5] ^= 1;
+            *sums = postcard::from_bytes(&bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn in_the_last_sums() {
+    let (problem, attempt) = (problem(Case::Medium, 300), attempt(Case::Medium.model(), Mode::Mixed, 32));
+    for class in [Class::Check, Class::Subtotal, Class::Total, Class::Remeasured, Class::WithGradient] {
+        let (verdict, _) = Trial::on(2).run(&problem, attempt.clone(), FlipSums(class)).unwrap();
+        assert!(is_damaged(&verdict), "{class:?}: {verdict:?}");
+    }
+}
+
+/// Changes a byte of the tiles that a class reads, where they lie in memory.
+#[derive(Clone, Copy)]
+struct FlipInPlace(Class);
+
+impl Spy for FlipInPlace {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        let operands = stint.steps.iter().flat_map(|step| &step.operands).map(Held::numbers);
+        for tile in operands.filter(|it| stint.tile.class == self.0 && it.precision() == Precision::F64) {
+            let memory = std::fs::OpenOptions::new().write(true).open("/proc/self/mem").unwrap();
+            memory.write_all_at(&[0x55], tile.all_squares().as_ptr() as u64 + 5).unwrap();
+        }
+    }
+}
+
+/// These all come after the check.
+#[test]
+#[cfg(target_os = "linux")]
+fn in_what_only_a_gradient_reads() {
+    let request = Request { gradient: vec![0, 1, 2, 3], ..Request::at(Case::Medium.model()) };
+    let attempt = Attempt::first(Request { precision: Mode::Double, tile: Some(64), ..request }, 0);
+    for class in [Class::Inverse, Class::Drawn, Class::InverseTrace] {
+        let (verdict, _) =
+            Trial::on(2).run(&problem(Case::Medium, 300), attempt.clone(), FlipInPlace(class)).unwrap();
+        assert!(is_damaged(&verdict), "{class:?}: {verdict:?}");
+    }
 }

@@ -10,7 +10,7 @@ use crate::format::{from_bf16_pair, from_f16};
 use crate::kernels::convert;
 use crate::low_rank::{FORMATS, Profile, stored};
 use crate::wire::{Header, WireError};
-use crate::{Dense, PANEL, Precision, Square};
+use crate::{Dense, Intact, PANEL, Precision, Square};
 
 /// An immutable tile in one precision. Clones share their memory.
 ///
@@ -41,6 +41,8 @@ use crate::{Dense, PANEL, Precision, Square};
 pub struct Cast {
     pub(crate) header: Header,
     buffer: Arc<Buffer>,
+    /// Its checksum when it was made.
+    seal: u64,
 }
 
 impl Cast {
@@ -48,7 +50,7 @@ impl Cast {
         // The kernels rely on this for every address that they compute.
         assert_eq!(buffer.bytes().len(), header.size());
         buffer.set_header(header.encode());
-        Self { header, buffer: Arc::new(buffer) }
+        Self { header, seal: twox_hash::XxHash3_64::oneshot(buffer.bytes()), buffer: Arc::new(buffer) }
     }
 
     /// The memory of a dense tile. Kernels reach it only through here, so none can mistake pairs for entries.
@@ -109,6 +111,11 @@ impl Cast {
     /// A hash of the shape, the format and every bit of the entries. Each call reads the whole tile.
     pub fn checksum(&self) -> u64 {
         twox_hash::XxHash3_64::oneshot(self.buffer.bytes())
+    }
+
+    /// Whether the two share their memory.
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.buffer, &other.buffer)
     }
 
     /// One entry, exactly.
@@ -193,6 +200,12 @@ impl Cast {
             buffer.grow::<u8>(header.shape.stride(header.precision) - len);
         }
         Ok(Self::new(header, buffer))
+    }
+}
+
+impl Intact for Cast {
+    fn is_intact(&self) -> bool {
+        self.checksum() == self.seal
     }
 }
 

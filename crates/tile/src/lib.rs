@@ -24,6 +24,7 @@ mod low_rank;
 mod original;
 mod precision;
 mod scalar;
+mod sealed;
 mod singles;
 mod slab;
 #[cfg(test)]
@@ -56,6 +57,7 @@ pub use low_rank::{Factors, Leading, Profile};
 pub use original::{Original, Widening};
 pub use precision::Precision;
 pub use scalar::{CompensatedSum, dot};
+pub use sealed::{Intact, Sealed, checksum_of};
 pub use singles::Singles;
 pub use twofold::{Twofold, TwofoldColumn};
 pub use wire::WireError;

@@ -10,7 +10,7 @@ use crate::format::Scale;
 use crate::kernels::convert;
 use crate::low_rank::stored;
 use crate::wire::{Header, WireError};
-use crate::{Cast, Dense, Factors, PANEL, Precision, STRIP, Singles};
+use crate::{Cast, Dense, Factors, Intact, PANEL, Precision, STRIP, Singles};
 
 /// A tile was asked for in more precision than it was kept in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +36,12 @@ impl From<Dense> for Original {
     /// Finishes a tile in double.
     fn from(tile: Dense) -> Self {
         Self::new(tile, Precision::F64)
+    }
+}
+
+impl Intact for Original {
+    fn is_intact(&self) -> bool {
+        self.whole.is_intact() && self.narrowed.is_intact()
     }
 }
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use geometry::Sites;
+use serde::Serialize;
 use tile::Twofold;
 
 use super::{Covariance, ROUNDOFF};
@@ -17,7 +18,7 @@ const SAMPLE: usize = 1_024;
 const UNINFORMATIVE: f64 = 100.0;
 
 /// The noise of the means of [stations](Sites::station).
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub struct StationNoise {
     /// For each station, its noise and the derivative of that by the nugget.
     pub table: Arc<[[f64; 2]]>,
@@ -26,7 +27,7 @@ pub struct StationNoise {
 }
 
 /// How the diagonal differs from site to site.
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub(super) enum Diagonal {
     Constant,
     /// Any [known noise](Sites::noise) is added to it, after being multiplied by this factor.
@@ -53,7 +54,7 @@ impl Covariance {
 
     /// The covariance of the means of stations, whose noise takes the place of the nugget.
     pub fn of_stations(self, noise: StationNoise) -> Self {
-        Self { own: Diagonal::Stations(noise), ..self }
+        Self { own: Diagonal::Stations(noise), ..self }.sealed()
     }
 
     /// The variance of the measurement error at one site, with the nugget. Only a station's is rounded.

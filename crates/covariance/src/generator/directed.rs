@@ -22,7 +22,7 @@ pub(super) struct Directed {
     /// The squared distance times the derivative of the covariance by it.
     pub slope: Covariance,
     /// The derivative of the squared distance, as weights of `across^2`, `along * across` and `time^2`.
-    weights: [f64; 3],
+    pub weights: [f64; 3],
 }
 
 impl Directed {

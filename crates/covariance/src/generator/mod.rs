@@ -10,7 +10,7 @@ pub(crate) mod precise;
 mod profile;
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use diagonal::Diagonal;
 pub use diagonal::{NoiseLevels, StationNoise};
@@ -22,7 +22,7 @@ use octave::{OCTAVE_SHIFT, SUM_ROUNDINGS};
 pub use precise::{Draw, Draws, Precise, Sample, Sampler, Sampling, Urn};
 pub(crate) use precise::{Expand, Expansions};
 pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
-use tile::{Dense, PANEL, Twofold};
+use tile::{Dense, Intact, PANEL, Sealed, Twofold, checksum_of};
 
 use crate::{BranchCut, Model, Role};
 
@@ -64,11 +64,24 @@ pub struct Covariance {
     /// Its value where all correlations vanish.
     far_away: f64,
     /// `None` where a table would not be accurate enough.
-    octaves: Box<[OnceLock<Option<Box<Octave>>>; OCTAVES]>,
+    octaves: Box<[OnceLock<Option<Sealed<Box<Octave>>>>; OCTAVES]>,
     table: Table,
     /// By the parts of a site that are used.
     kernels: [Kernel; PARTS + 1],
     evaluator: Evaluator,
+    precise: OnceLock<Option<Arc<Precise>>>,
+    /// Of all its numbers but the tables.
+    seal: u64,
+}
+
+impl Intact for Covariance {
+    fn is_intact(&self) -> bool {
+        self.checksum() == self.seal
+            && self.octaves.is_intact()
+            && self.table.agrees_with(|exponent| self.octave(exponent))
+            && self.directed.as_ref().is_none_or(|it| it.slope.is_intact())
+            && self.precise.is_intact()
+    }
 }
 
 impl Covariance {
@@ -84,6 +97,7 @@ impl Covariance {
             own: Diagonal::Known(factor),
             ..Self::of(model, model.fields().map(Profile::covariance).collect())
         }
+        .sealed()
     }
 
     /// The covariance less the model's sill, which between different measurements is minus the variogram. Between near sites
@@ -92,11 +106,8 @@ impl Covariance {
     /// Nothing for a derivative, or if the family has no values in double-double to take the difference from.
     pub fn centred(&self) -> Option<Self> {
         let centred = || Self::of(self.model, self.model.fields().map(Profile::centred).collect());
-        (self.model.family().expansions().is_some() && !self.is_derivative).then(|| Self {
-            own: self.own.clone(),
-            sill: 0.0,
-            ..centred()
-        })
+        (self.model.family().expansions().is_some() && !self.is_derivative)
+            .then(|| Self { own: self.own.clone(), sill: 0.0, ..centred() }.sealed())
     }
 
     /// What [`Self::centred`] has subtracted from every entry. Otherwise zero.
@@ -140,7 +151,7 @@ impl Covariance {
             Diagonal::Stations(noise) if model.role(index) == Role::Nugget => Diagonal::Slopes(noise.clone()),
             _ => Diagonal::Constant,
         };
-        Self { directed, own, is_derivative: true, ..Self::of(model, vec![profile]) }
+        Self { directed, own, is_derivative: true, ..Self::of(model, vec![profile]) }.sealed()
     }
 
     /// Whether it was made by [`Self::derivative`].
@@ -151,6 +162,11 @@ impl Covariance {
     /// The model that it was prepared for.
     pub fn model(&self) -> &Model {
         &self.model
+    }
+
+    /// Its model's covariance in double-double, if the family has that.
+    pub fn precise(&self) -> Option<&Arc<Precise>> {
+        self.precise.get_or_init(|| Precise::new(&self.model).map(Arc::new)).as_ref()
     }
 
     /// A bound on the error of every entry of the covariance among these sites, the rounding of their distances
@@ -252,7 +268,27 @@ impl Covariance {
             profiles,
             evaluator: Evaluator::new(tile::arithmetic()),
             kernels: std::array::from_fn(|used| Kernel::new(tile::arithmetic(), used)),
+            precise: OnceLock::new(),
+            seal: 0,
         }
+        .sealed()
+    }
+
+    fn checksum(&self) -> u64 {
+        let Self { model, profiles, diagonal, own, sill, far_away, .. } = self;
+        checksum_of(&(
+            model,
+            profiles,
+            diagonal,
+            own,
+            sill,
+            far_away,
+            self.directed.as_ref().map(|it| it.weights),
+        ))
+    }
+
+    fn sealed(self) -> Self {
+        Self { seal: self.checksum(), ..self }
     }
 
     /// The covariance of two different measurements, so without the nugget. It lacks any [directed](Self::is_directed) part.
@@ -369,7 +405,7 @@ impl Covariance {
     #[inline(always)]
     fn octave(&self, exponent: usize) -> Option<&Octave> {
         let exponent = exponent % OCTAVES;
-        self.octaves[exponent].get_or_init(|| self.tabulate(exponent)).as_deref()
+        Some(self.octaves[exponent].get_or_init(|| self.tabulate(exponent).map(Sealed::from)).as_ref()?)
     }
 
     /// The octave of squared distances whose biased exponent is `exponent`.

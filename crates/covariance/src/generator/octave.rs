@@ -3,6 +3,7 @@
 //! The bits of the squared distance are the index: its exponent picks the octave, the top of its
 //! mantissa the piece, and the rest is the argument. No root or logarithm is ever taken.
 
+use serde::{Serialize, Serializer};
 use tile::Twofold;
 
 /// What summing the tables of two Matérns adds to the error of an entry, in roundoffs of their whole variance. No
@@ -23,7 +24,7 @@ pub(crate) const GROUP_TERMS: usize = 15;
 pub(crate) type Series = [f64; GROUP_TERMS];
 
 /// Five coefficients in one 256-bit load. The last two terms are below 2e-9, so they can share a word.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize)]
 #[repr(C, align(32))]
 pub(crate) struct Piece([f64; 4]);
 
@@ -31,6 +32,12 @@ pub(crate) struct Piece([f64; 4]);
 #[derive(Clone)]
 #[repr(transparent)]
 pub struct Octave([Piece; PIECES]);
+
+impl Serialize for Octave {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0[..].serialize(serializer)
+    }
+}
 
 impl Octave {
     pub(super) fn constant(value: f64) -> Box<Self> {

@@ -1,5 +1,6 @@
 //! The function of distance that a generator tabulates: one field's covariance, or one of its derivatives.
 
+use serde::Serialize;
 use tile::Twofold;
 
 use super::octave::{OCTAVE_SHIFT, Octave};
@@ -9,7 +10,7 @@ use crate::{Model, Role};
 pub(crate) const NEGLIGIBLE: f64 = 1e-30;
 
 /// Which of a family's functions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub(crate) enum Curve {
     /// [`Family::correlation`](crate::Family::correlation).
     Correlation,
@@ -20,7 +21,7 @@ pub(crate) enum Curve {
 }
 
 /// Between two measurements, `factor * curve((distance / range)^2)`. A measurement with itself has `diagonal`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct Profile {
     pub(crate) model: Model,
     pub(crate) curve: Curve,

@@ -44,7 +44,7 @@ pub struct Expander {
     /// What was [subtracted](Covariance::subtracted) from the covariance.
     sill: f64,
     /// The values in double-double, if the covariance is centred.
-    precise: Option<Precise>,
+    precise: Option<Arc<Precise>>,
 }
 
 /// The error that an expansion aims at, in each covariance between sites.
@@ -82,7 +82,7 @@ impl Expander {
         let bound = ErrorBound::new(&covariance)?;
         let misplacement = NODE_ROUNDINGS * bound.steepness() * ROUNDOFF * bound.largest(0.0);
         let sill = covariance.subtracted().hi;
-        let precise = Precise::new(covariance.model()).filter(|_| sill > 0.0);
+        let precise = covariance.precise().filter(|_| sill > 0.0).cloned();
         Some(Self { covariance, bound, accuracy, misplacement, sill, precise })
     }
 

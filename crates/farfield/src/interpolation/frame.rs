@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use geometry::{EARTH_RADIUS_KM, Sites, precise_sin_cos};
+use serde::Serialize;
 use tile::Twofold;
 
 use super::chebyshev::rule;
@@ -17,7 +18,7 @@ const LOOSENING: f64 = 1.0 + 101.0 * f64::EPSILON;
 /// A box round some sites. Any side may have no length.
 ///
 /// On the sphere its axes are longitude and latitude, in degrees. It may then cross the date line or touch a pole.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Frame {
     centre: [f64; 3],
     half: [f64; 3],

@@ -12,6 +12,8 @@ pub use columns::Columns;
 pub use error::{CellProblem, DataError};
 pub use table::{MAX_ROWS, Table, is_gap};
 
+use tile::{Intact, Sealed};
+
 use crate::marks::Distinct;
 use crate::{MarkedSites, Metric, Sites};
 
@@ -42,7 +44,7 @@ pub struct Census {
 #[derive(Clone, Debug)]
 pub struct Dataset {
     sites: Sites,
-    values: Vec<f64>,
+    values: Sealed<Vec<f64>>,
     axes: Axes,
     /// Other columns are parsed only when asked for, so a bad cell in an unused one does no harm.
     source: Arc<dyn Source>,
@@ -70,7 +72,14 @@ impl Dataset {
             points.push(point);
             values.push(value);
         })?;
-        Ok(Self { sites: sites(axes[0].0 == "lon", points), values, axes, source, thinning, placement: None })
+        Ok(Self {
+            sites: sites(axes[0].0 == "lon", points),
+            values: values.into(),
+            axes,
+            source,
+            thinning,
+            placement: None,
+        })
     }
 
     /// Whether it is a [sample](Self::sample) that leaves some rows out.
@@ -84,7 +93,7 @@ impl Dataset {
         let axes = axes_among(axes).ok()?;
         Some(Self {
             sites,
-            values: Vec::new(),
+            values: Vec::new().into(),
             axes,
             source: Arc::new(Vec::new()),
             thinning: 1,
@@ -101,7 +110,7 @@ impl Dataset {
     /// These rows, each of which stands for a [station](Sites::station). The file's other columns are still those of all rows.
     pub fn as_stations(&self, rows: &[u32]) -> Self {
         let (sites, values) =
-            (self.sites.select(rows).numbered(), crate::sites::selected(&self.values, rows));
+            (self.sites.select(rows).numbered(), crate::sites::selected(&self.values, rows).into());
         Self {
             sites,
             values,
@@ -178,6 +187,14 @@ impl Dataset {
 
     pub(crate) fn table(&self) -> Result<Table<'_>, DataError> {
         Ok(Table::open(self.source.open())?.thinned(self.thinning))
+    }
+}
+
+impl Intact for Dataset {
+    fn is_intact(&self) -> bool {
+        self.sites.is_intact()
+            && self.values.is_intact()
+            && self.placement.as_ref().is_none_or(|it| it.0.is_intact())
     }
 }
 

@@ -16,13 +16,14 @@ use std::sync::Arc;
 pub use centre::Centre;
 pub use metric::{Anisotropy, Metric};
 use serde::{Deserialize, Serialize};
+use tile::Intact;
 
 use self::labels::{Labels, Spellings};
 use self::metric::Extent;
 pub(crate) use self::repeats::Distinct;
 pub(crate) use self::stack::Stack;
 use crate::dataset::{coordinate, variance};
-use crate::{Columns, DataError, Dataset, Sites};
+use crate::{Columns, DataError, Dataset, Paged, Sites};
 
 /// The column that a model in space and time reads.
 pub const TIME: &str = "time";
@@ -59,9 +60,9 @@ struct Schema {
 pub struct MarkedSites {
     /// They carry the known noise.
     sites: Sites,
-    times: Option<Vec<f64>>,
+    times: Option<Paged<f64>>,
     /// As the schema's labels number them.
-    replicates: Option<Vec<u32>>,
+    replicates: Option<Paged<u32>>,
     schema: Arc<Schema>,
     /// For new sites: of them together with the dataset. It only bounds their rounding errors.
     joint_extent: Option<Extent>,
@@ -101,6 +102,7 @@ impl MarkedSites {
             labels: labels.unwrap_or_default(),
             marks,
         };
+        let (times, replicates) = (times.map(Paged::from), replicates.map(Paged::from));
         Self { sites, times, replicates, schema: Arc::new(schema), joint_extent: None }
     }
 
@@ -110,9 +112,9 @@ impl MarkedSites {
         let times = self.times.as_ref().map(|_| columns.column_within(TIME, coordinate)).transpose()?;
         let numbered = |name: &String| labels.of_new_sites(name, columns.column(name)?, marks.new_replicates);
         Ok(Self {
-            replicates: marks.replicate.as_ref().map(numbered).transpose()?,
+            replicates: marks.replicate.as_ref().map(numbered).transpose()?.map(Paged::from),
             joint_extent: Some(Extent::of(&[&self.sites, &sites], &[self.times(), times])),
-            times: times.map(<[f64]>::to_vec),
+            times: times.map(|times| times.to_vec().into()),
             schema: self.schema.clone(),
             sites,
         })
@@ -150,11 +152,17 @@ impl MarkedSites {
         use crate::sites::selected;
         Self {
             sites: self.sites.select(indices),
-            times: self.times.as_ref().map(|all| selected(all, indices)),
-            replicates: self.replicates.as_ref().map(|all| selected(all, indices)),
+            times: self.times.as_ref().map(|all| selected(all, indices).into()),
+            replicates: self.replicates.as_ref().map(|all| selected(all, indices).into()),
             schema: self.schema.clone(),
             joint_extent: self.joint_extent,
         }
+    }
+}
+
+impl Intact for MarkedSites {
+    fn is_intact(&self) -> bool {
+        self.sites.is_intact() && self.times.is_intact() && self.replicates.is_intact()
     }
 }
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 pub use bounds::Bounds;
 use shell::Shell;
 pub use sphere::{EARTH_RADIUS_KM, precise_sin_cos};
-use tile::{PANEL, Twofold};
+use tile::{Intact, PANEL, Twofold};
 
 use crate::Paged;
 use crate::marks::Stack;
@@ -36,10 +36,10 @@ pub struct Sites {
     /// On the sphere, longitude and latitude as they were given.
     degrees: Option<Paged<[f64; 2]>>,
     /// Only sites with both a height and a time have a fourth coordinate.
-    fourth: Option<Vec<Twofold>>,
-    noise: Option<Vec<f64>>,
+    fourth: Option<Paged<Twofold>>,
+    noise: Option<Paged<f64>>,
     /// Only if each site stands for the mean of some rows.
-    stations: Option<Vec<u32>>,
+    stations: Option<Paged<u32>>,
     blur: Blur,
     /// Only if they are of replicates.
     stack: Option<Stack>,
@@ -85,7 +85,7 @@ impl Sites {
             fourth.push(last);
             [x, y, z]
         }));
-        Self { fourth: fourth.iter().any(|it| it.hi != 0.0).then_some(fourth), blur, ..sites }
+        Self { fourth: fourth.iter().any(|it| it.hi != 0.0).then(|| fourth.into()), blur, ..sites }
     }
 
     pub(crate) fn with_stack(self, stack: Option<Stack>) -> Self {
@@ -99,8 +99,8 @@ impl Sites {
 
     /// How much memory they take.
     pub fn heap_bytes(&self) -> usize {
-        fn of<T>(list: &Option<Vec<T>>) -> usize {
-            list.as_deref().map_or(0, size_of_val)
+        fn of<T: serde::Serialize>(list: &Option<Paged<T>>) -> usize {
+            list.as_ref().map_or(0, Paged::heap_bytes)
         }
         let used = self.parts[..self.parts_used].iter().map(Paged::heap_bytes);
         used.chain(self.degrees.iter().map(Paged::heap_bytes)).sum::<usize>()
@@ -111,7 +111,7 @@ impl Sites {
 
     /// The same sites with this [known noise](Self::noise).
     pub fn with_noise(self, noise: Option<Vec<f64>>) -> Self {
-        Self { noise, ..self }
+        Self { noise: noise.map(Paged::from), ..self }
     }
 
     /// The same sites as [stations](Self::station), numbered in their order, and without known noise.
@@ -292,9 +292,9 @@ impl Sites {
         let part = |all: &Paged<f64>| indices.iter().map(|&index| all[index as usize]).collect();
         Self {
             degrees: self.degrees().map(|all| indices.iter().map(|&index| all[index as usize]).collect()),
-            fourth: self.fourth.as_ref().map(|all| selected(all, indices)),
-            noise: self.noise().map(|all| selected(all, indices)),
-            stations: self.stations.as_ref().map(|all| selected(all, indices)),
+            fourth: self.fourth.as_ref().map(|all| selected(all, indices).into()),
+            noise: self.noise().map(|all| selected(all, indices).into()),
+            stations: self.stations.as_ref().map(|all| selected(all, indices).into()),
             blur: self.blur,
             stack: self.stack,
             shell: self.shell,
@@ -358,6 +358,16 @@ impl Sites {
             3 => 5.0,
             _ => 7.0,
         }
+    }
+}
+
+impl Intact for Sites {
+    fn is_intact(&self) -> bool {
+        self.parts.is_intact()
+            && self.degrees.is_intact()
+            && self.fourth.is_intact()
+            && self.noise.is_intact()
+            && self.stations.is_intact()
     }
 }
 

@@ -16,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 pub use paged::Paged;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tile::Intact;
 use twox_hash::XxHash3_128;
 
 /// The sites in a chunk.
@@ -141,6 +142,14 @@ impl Fetched {
     }
 }
 
+impl Intact for Fetched {
+    fn is_intact(&self) -> bool {
+        let mut records = self.volumes.iter().flatten();
+        records
+            .all(|(record, kept)| kept.get().is_none_or(|bytes| XxHash3_128::oneshot(bytes) == record.hash))
+    }
+}
+
 /// Reads back what a [`Writer`] was given. Each call gives nothing if the head has something else in that place.
 pub struct Reader<'a> {
     values: &'a [u8],
@@ -166,7 +175,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The next list, whether it went [along the sites](Writer::along_sites) or [apart](Writer::apart).
-    pub fn list<T: DeserializeOwned>(&mut self) -> Option<Paged<T>> {
+    pub fn list<T: Serialize + DeserializeOwned>(&mut self) -> Option<Paged<T>> {
         let ([volume, list, len, page], fetched) = (self.value::<[usize; 4]>()?, self.fetched.clone());
         Some(Paged::lazy(len, page, move |items| {
             fetched

@@ -5,16 +5,18 @@ use std::ops::{Deref, Index, Range};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tile::{Intact, Sealed};
 
 /// A list that is either all in memory, or is read a page at a time as it is used.
 ///
 /// Indexing reads one page, and so does taking a range that lies within one. **Using it as a slice reads all of it.**
+/// Whatever is in memory is [sealed](Sealed).
 #[derive(Clone)]
 pub struct Paged<T>(Storage<T>);
 
 #[derive(Clone)]
 enum Storage<T> {
-    Whole(Vec<T>),
+    Whole(Sealed<Vec<T>>),
     Pages(Arc<Pages<T>>),
 }
 
@@ -22,12 +24,12 @@ struct Pages<T> {
     len: usize,
     /// A page has `2^shift` items.
     shift: u32,
-    pages: Box<[OnceLock<Vec<T>>]>,
+    pages: Box<[OnceLock<Sealed<Vec<T>>>]>,
     read: Box<dyn Fn(Range<usize>) -> Vec<T> + Send + Sync>,
-    whole: OnceLock<Vec<T>>,
+    whole: OnceLock<Sealed<Vec<T>>>,
 }
 
-impl<T> Paged<T> {
+impl<T: Serialize> Paged<T> {
     /// A list of `len` items, with a power of two of them on each `page`. `read` gives the items of one page.
     pub fn lazy(
         len: usize,
@@ -63,7 +65,7 @@ impl<T> Paged<T> {
     /// The memory that it takes now, without any that the items point to.
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
-            Storage::Whole(all) => size_of_val(&**all),
+            Storage::Whole(all) => size_of_val(all.as_slice()),
             Storage::Pages(it) => size_of_val(&*it.pages) + self.held().map(size_of_val).sum::<usize>(),
         }
     }
@@ -74,11 +76,11 @@ impl<T> Paged<T> {
             Storage::Whole(all) => (Some(all), &[][..]),
             Storage::Pages(it) => (it.whole.get(), &*it.pages),
         };
-        whole.into_iter().chain(pages.iter().filter_map(OnceLock::get)).map(Vec::as_slice)
+        whole.into_iter().chain(pages.iter().filter_map(OnceLock::get)).map(|run| run.as_slice())
     }
 }
 
-impl<T: Clone + Send + Sync + 'static> Paged<T> {
+impl<T: Serialize + Clone + Send + Sync + 'static> Paged<T> {
     /// The first `len` items.
     pub fn first(&self, len: usize) -> Self {
         match &self.0 {
@@ -91,7 +93,7 @@ impl<T: Clone + Send + Sync + 'static> Paged<T> {
     }
 }
 
-impl<T> Pages<T> {
+impl<T: Serialize> Pages<T> {
     fn read(&self, page: usize) -> Vec<T> {
         (self.read)(page << self.shift..self.len.min((page + 1) << self.shift))
     }
@@ -100,16 +102,17 @@ impl<T> Pages<T> {
     #[inline]
     fn from(&self, first: usize) -> &[T] {
         let page = first >> self.shift;
-        &self.pages[page].get_or_init(|| self.read(page))[first - (page << self.shift)..]
+        &self.pages[page].get_or_init(|| self.read(page).into())[first - (page << self.shift)..]
     }
 
     #[cold]
     fn whole(&self) -> &[T] {
-        self.whole.get_or_init(|| (0..self.pages.len()).flat_map(|page| self.read(page)).collect())
+        self.whole
+            .get_or_init(|| (0..self.pages.len()).flat_map(|page| self.read(page)).collect::<Vec<_>>().into())
     }
 }
 
-impl<T> Index<usize> for Paged<T> {
+impl<T: Serialize> Index<usize> for Paged<T> {
     type Output = T;
 
     #[inline(always)]
@@ -121,7 +124,7 @@ impl<T> Index<usize> for Paged<T> {
     }
 }
 
-impl<T> Index<Range<usize>> for Paged<T> {
+impl<T: Serialize> Index<Range<usize>> for Paged<T> {
     type Output = [T];
 
     #[inline(always)]
@@ -136,7 +139,7 @@ impl<T> Index<Range<usize>> for Paged<T> {
     }
 }
 
-impl<T> Deref for Paged<T> {
+impl<T: Serialize> Deref for Paged<T> {
     type Target = [T];
 
     #[inline]
@@ -148,25 +151,40 @@ impl<T> Deref for Paged<T> {
     }
 }
 
-impl<T> From<Vec<T>> for Paged<T> {
-    fn from(all: Vec<T>) -> Self {
-        Self(Storage::Whole(all))
+impl<T: Serialize> Intact for Paged<T> {
+    fn is_intact(&self) -> bool {
+        match &self.0 {
+            Storage::Whole(all) => all.is_intact(),
+            Storage::Pages(it) => it.pages.is_intact() && it.whole.is_intact(),
+        }
     }
 }
 
-impl<T> FromIterator<T> for Paged<T> {
+impl<T: Serialize> From<Vec<T>> for Paged<T> {
+    fn from(all: Vec<T>) -> Self {
+        Self(Storage::Whole(all.into()))
+    }
+}
+
+impl<T: Serialize> Default for Paged<T> {
+    fn default() -> Self {
+        Vec::new().into()
+    }
+}
+
+impl<T: Serialize> FromIterator<T> for Paged<T> {
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
         Vec::from_iter(items).into()
     }
 }
 
-impl<T: PartialEq> PartialEq for Paged<T> {
+impl<T: Serialize + PartialEq> PartialEq for Paged<T> {
     fn eq(&self, other: &Self) -> bool {
         **self == **other
     }
 }
 
-impl<T: fmt::Debug> fmt::Debug for Paged<T> {
+impl<T: Serialize + fmt::Debug> fmt::Debug for Paged<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_list().entries(self.held()).finish()
     }
@@ -178,7 +196,7 @@ impl<T: Serialize> Serialize for Paged<T> {
     }
 }
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Paged<T> {
+impl<'de, T: Serialize + Deserialize<'de>> Deserialize<'de> for Paged<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Vec::deserialize(deserializer).map(Self::from)
     }

@@ -3,10 +3,12 @@
 //! A very noisy site may have a wild value, whose rounding is large but matters as little as the value does. So it is
 //! measured against that site's noise.
 
+use serde::Serialize;
+
 use super::{Direction, ROUNDOFF};
 
 /// For each of the data's vectors, the squared length of its error, in roundoffs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub(crate) struct DataRounding {
     /// On the sites whose noise is at most `most_noise`.
     plain: Vec<f64>,

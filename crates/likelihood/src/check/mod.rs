@@ -168,7 +168,7 @@ fn accumulate<T: AddAssign + Copy + Default>(sums: &mut Vec<T>, more: &[T]) {
 }
 
 /// What the check needs to know besides its sums. All refers to the matrix after it was scaled to a diagonal near 1.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub(crate) struct Setting {
     /// The order of the matrix: the rows, or their stations if they are merged.
     pub sites: usize,
@@ -209,7 +209,7 @@ pub(crate) struct Setting {
 }
 
 /// Sums over the scales by which the wavelet basis multiplies the sites (Lemma 25).
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) struct Scaling {
     /// The sum of their squares, each taken as at least 1.
     pub mass: f64,

@@ -1,12 +1,13 @@
 //! What the rows' deviations from their stations' means add to the log-likelihood, and to its bound (Lemma 26).
 
+use serde::Serialize;
 use tile::Twofold;
 
 use super::{Direction, ROUNDOFF};
 
 /// Sums over all stations. `Pi` is the precision matrix of the deviations. The lists are indexed by the data's vectors: the
 /// values, and the terms of the mean.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub(crate) struct Within {
     /// How many more rows there are than stations.
     pub rows: usize,

@@ -1,11 +1,11 @@
 //! What it takes to define a task class. As in DPLASMA's graphs, all of a class is in one place.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use arrayvec::ArrayVec;
 use ptg::{Form, Home, MAX_READS, ROUTINE, Slice};
-use tile::{Cast, Dense, Original, Precision};
+use tile::{Cast, Dense, Intact, Original, Precision};
 
 use super::failure::Failure;
 use super::held::Held;
@@ -176,12 +176,37 @@ pub(crate) struct Node {
     pub memory: Arc<Allowance>,
     columns: [AtomicU64; 4],
     regressed: Mutex<Regressed>,
+    /// Whether a tile that it has [inspected](Self::inspect) had changed.
+    saw_damage: AtomicBool,
+    /// See [`Self::inspect_at_the_end`].
+    to_inspect: Mutex<Vec<Held>>,
     take_tally: Box<dyn Fn() -> Tally + Send + Sync>,
 }
 
 impl Node {
     pub(super) fn new(memory: Arc<Allowance>, take_tally: Box<dyn Fn() -> Tally + Send + Sync>) -> Self {
-        Self { memory, columns: Default::default(), regressed: Mutex::default(), take_tally }
+        let (columns, regressed, saw_damage, to_inspect) = Default::default();
+        Self { memory, columns, regressed, saw_damage, to_inspect, take_tally }
+    }
+
+    /// Looks at the seal of a tile that has just been used.
+    pub(super) fn inspect(&self, tile: &Held) {
+        self.saw_damage.fetch_or(!tile.is_intact(), Relaxed);
+    }
+
+    /// The same but once, for a large tile that many tasks read, and that is kept to the end anyway.
+    pub(super) fn inspect_at_the_end(&self, tile: &Held) {
+        let mut all = self.to_inspect.lock().unwrap_or_else(PoisonError::into_inner);
+        if !all.iter().any(|other| other.numbers().is_same(tile.numbers())) {
+            all.push(tile.clone());
+        }
+    }
+
+    /// Whether all those tiles were intact.
+    pub(super) fn passes_inspection(&self) -> bool {
+        let last = std::mem::take(&mut *self.to_inspect.lock().unwrap_or_else(PoisonError::into_inner));
+        last.iter().for_each(|tile| self.inspect(tile));
+        !self.saw_damage.load(Relaxed)
     }
 
     /// Takes the memory to keep a finished tile in double.

@@ -49,6 +49,8 @@ pub struct LikelihoodGraph {
     pub(super) for_gradient: Vec<Tile>,
     /// The tiles whose predictors go into the answer.
     pub(crate) choices: Vec<Tile>,
+    /// Whether it has a gradient or predictions.
+    pub(crate) has_queries: bool,
 }
 
 impl LikelihoodGraph {
@@ -66,6 +68,7 @@ impl LikelihoodGraph {
             reads_total: [false; _],
             for_gradient,
             choices: Vec::new(),
+            has_queries: false,
         }
     }
 
@@ -220,6 +223,13 @@ impl Kernels {
         Self { stop, ..self }
     }
 
+    /// To be told of each tile from which a copy has been made for another node. The copy gets a new seal there.
+    pub fn note_copied(&self, tile: &Held) {
+        if self.graph.has_queries {
+            self.node.inspect(tile);
+        }
+    }
+
     /// Whether the node is above its ceiling, or the attempt has been stopped for want of memory. It is quick.
     pub fn is_short_of_memory(&self) -> bool {
         self.node.memory.is_short()
@@ -344,7 +354,12 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
             }
         });
         let run = || self.0.run(node, stint.tile.indices(), &mut state, &steps.collect_vec());
-        match if C::CAN_FAIL { node.memory.watching(run) } else { run() } {
+        let ran = if C::CAN_FAIL { node.memory.watching(run) } else { run() };
+        if stint.tile.lacks_witness() {
+            let inspect = if C::CLASS == Class::MapBatch { Node::inspect_at_the_end } else { Node::inspect };
+            stint.steps.iter().flat_map(|step| &step.operands).for_each(|tile| inspect(node, tile));
+        }
+        match ran {
             Ok(None) => match self.0.jump(stint.tile.indices(), &state) {
                 Some(step) => Outcome::Jump(state as Work, step as u32),
                 None => Outcome::Open(state as Work),

@@ -1,4 +1,5 @@
-//! The end of every graph: [add up the check's sums](super::totals), then ask every node what the attempt cost it.
+//! The end of every graph: [add up the check's sums](super::totals), then ask every node what the attempt cost it, and
+//! whether all that it took on trust is still intact.
 //!
 //! These tiles are all summary and no data. Since they are tiles, they survive a loss like any other, and a
 //! gang needs no coordinator.
@@ -6,29 +7,37 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home, ROUTINE};
-use tile::Precision;
+use tile::{Intact, Precision};
 
 use super::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use super::classes::LikelihoodGraph;
+use super::failure::Failure;
 use super::order::Stage;
 use super::summary::{Ending, Summary};
 use super::tally::Tally;
 use super::tile::{Class, Tile};
 use super::totals::{self, FIRST_NODE, Judge};
 
-/// Ends a graph whose `measured` tiles announce parts of the check's sums.
-pub(crate) fn add_to(graph: &mut LikelihoodGraph, nodes: usize, measured: Vec<Tile>, judge: Arc<dyn Judge>) {
+/// Ends a graph whose `measured` tiles announce parts of the check's sums, and which takes the `trusted` numbers as given.
+pub(crate) fn add_to(
+    graph: &mut LikelihoodGraph,
+    nodes: usize,
+    measured: Vec<Tile>,
+    judge: Arc<dyn Judge>,
+    trusted: Arc<dyn Intact + Send + Sync>,
+) {
     totals::add_to(graph, measured, judge);
     let last = if graph.has(Class::Map) { Class::Map } else { Class::WithGradient };
-    graph.add(Counters { nodes, last: last.at([]) });
+    graph.add(Counters { nodes, last: last.at([]), trusted });
     let choices = std::mem::take(&mut graph.choices);
     graph.add(Outcome { nodes, last: last.at([]), choices });
 }
 
-/// One node's counters, read once the `last` tile of the work is finished.
+/// One node's counters and seals, read once the `last` tile of the work is finished.
 struct Counters {
     nodes: usize,
     last: Tile,
+    trusted: Arc<dyn Intact + Send + Sync>,
 }
 
 impl TaskClass<1> for Counters {
@@ -73,7 +82,8 @@ impl TaskClass<1> for Counters {
     }
 
     fn run(&self, node: &Node, _: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
-        announce(Summary::Tally(Arc::new(node.take_tally())))
+        let is_intact = self.trusted.is_intact() && node.passes_inspection();
+        announce(Summary::Tally(Arc::new(node.take_tally()), is_intact))
     }
 }
 
@@ -156,7 +166,11 @@ impl TaskClass<0> for Outcome {
                 }
                 (&Summary::Failed(failure), _) => *ending = start(Err(failure)),
                 (Summary::Something, Some(ending)) => ending.map = Some(step.operand(0).clone()),
-                (Summary::Tally(tally), Some(ending)) => {
+                (Summary::Tally(tally, is_intact), Some(ending)) => {
+                    // Damage also explains any other failure.
+                    if !is_intact {
+                        ending.sums = Err(Failure::Damaged);
+                    }
                     ending.tally.add(tally);
                     ending.seconds.push(tally.task_seconds);
                 }

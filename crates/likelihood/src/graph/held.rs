@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ptg::{Form, Slice};
-use tile::{Cast, Original, PANEL, Precision};
+use tile::{Cast, Intact, Original, PANEL, Precision};
 
 /// A finished tile, as a node holds it.
 #[derive(Clone)]
@@ -14,6 +14,15 @@ pub enum Held {
     Narrowed(Cast),
     /// The columns that one reader asked for, side by side.
     Sliced(Cast),
+}
+
+impl Intact for Held {
+    fn is_intact(&self) -> bool {
+        match self {
+            Self::Whole(original) => original.is_intact(),
+            Self::Narrowed(cast) | Self::Sliced(cast) => cast.is_intact(),
+        }
+    }
 }
 
 impl Held {

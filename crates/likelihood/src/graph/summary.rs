@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tile::{Cast, Precision, Profile, QUADS_IN_PANEL};
+use tile::{Cast, Precision, Profile, QUADS_IN_PANEL, Sealed};
 
 use super::failure::Failure;
 use super::seal::Seal;
@@ -33,7 +33,7 @@ pub enum Summary {
         /// Of the tile as it was finished.
         checksum: u64,
         /// Its part of the check's sums.
-        sums: Arc<Sums>,
+        sums: Arc<Sealed<Sums>>,
     },
     /// A block of the check's solution.
     Sealed(Seal),
@@ -50,16 +50,16 @@ pub enum Summary {
         /// Which parts, in order.
         parts: Arc<[u32]>,
         /// Its part of the check's sums, if it has one.
-        sums: Option<Arc<Sums>>,
+        sums: Option<Arc<Sealed<Sums>>>,
     },
     /// A few numbers that steer later tasks.
     Numbers(Arc<[f64]>),
     /// What each of the far field's two operators needs of the vectors on one part of its tree.
     Packages(Arc<[farfield::Contents; 2]>),
     /// The check's sums over one block, or over all.
-    Sums(Arc<Sums>),
-    /// A node's counters.
-    Tally(Arc<Tally>),
+    Sums(Arc<Sealed<Sums>>),
+    /// A node's counters, and whether all that it took on trust was intact after its last use.
+    Tally(Arc<Tally>, bool),
     /// The graph's result.
     Ending(Arc<Ending>),
     /// See [`Failure`].
@@ -69,7 +69,7 @@ pub enum Summary {
 impl Summary {
     /// Of a tile that has only these sums to announce.
     pub(crate) fn of_sums(sums: Sums) -> Self {
-        Self::Sums(Arc::new(sums))
+        Self::Sums(Arc::new(sums.into()))
     }
 
     /// The parts of the sites on which the tile has vectors, if it lists them.
@@ -78,7 +78,7 @@ impl Summary {
     }
 
     /// What the tile adds to the check's sums.
-    pub(crate) fn sums(&self) -> Option<&Arc<Sums>> {
+    pub(crate) fn sums(&self) -> Option<&Arc<Sealed<Sums>>> {
         match self {
             Self::Sums(sums) | Self::Checksummed { sums, .. } => Some(sums),
             Self::Parts { sums, .. } => sums.as_ref(),
@@ -110,7 +110,7 @@ pub struct Patch {
     /// Their cells, in order.
     pub(crate) cells: Arc<[u32]>,
     /// Its share of the log-determinant, and the fingerprint of the entries that this was computed from.
-    pub(crate) sums: Sums,
+    pub(crate) sums: Sealed<Sums>,
     /// The size of its tile.
     pub(crate) bytes: u64,
     /// Its predictors with their losses, if they are to be kept. Otherwise it has no blocks.
@@ -138,10 +138,10 @@ impl Patch {
 /// All that is needed for a verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ending {
-    pub(crate) sums: Result<Arc<Sums>, Failure>,
+    pub(crate) sums: Result<Arc<Sealed<Sums>>, Failure>,
     /// What the check's first pass found, even if a later stage has failed.
     #[serde(skip)]
-    pub(crate) first: Option<Arc<Sums>>,
+    pub(crate) first: Option<Arc<Sealed<Sums>>>,
     pub(crate) tally: Tally,
     /// What each node spent on tasks.
     pub(crate) seconds: Vec<f64>,

@@ -148,6 +148,15 @@ impl Tile {
         Self { is_second: !self.is_second, ..self }
     }
 
+    /// Whether it only serves a gradient or a prediction, so that no probe vouches for what it reads.
+    pub(super) fn lacks_witness(self) -> bool {
+        use Class::*;
+        match (self.class, self.indices()) {
+            (Band | Bands | Package | Export | Distant | SpanProduct, [matrix]) => matrix > 0,
+            (class, _) => matches!(class.kind(), "gradient" | "krige"),
+        }
+    }
+
     /// The kind of work that it takes, for a timeline.
     pub fn kind(self) -> &'static str {
         match (self.class, self.indices()) {

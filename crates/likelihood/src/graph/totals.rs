@@ -14,7 +14,7 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home, ROUTINE};
-use tile::Precision;
+use tile::{Intact, Precision, Sealed, checksum_of};
 
 use super::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use super::classes::LikelihoodGraph;
@@ -61,21 +61,35 @@ pub(super) fn add_to(graph: &mut LikelihoodGraph, measured: Vec<Tile>, judge: Ar
 }
 
 /// Plans a step that adds a tile's sums.
-fn adding(input: &Summary) -> Plan<Option<Arc<Sums>>> {
+fn adding(input: &Summary) -> Plan<Option<Arc<Sealed<Sums>>>> {
     match input {
         &Summary::Failed(failure) => Plan::Conclude(Summary::Failed(failure)),
         summary => Plan::RunOn(summary.sums().cloned(), Reads::new()),
     }
 }
 
-/// How many terms a sum has taken. Nothing else would show that one was lost, or added twice.
+/// A sum that waits for its next term.
 #[derive(Default)]
-struct Steps(usize);
+struct Running {
+    total: Sums,
+    /// How many terms it has taken. Nothing else would show that one was lost, or added twice.
+    taken: usize,
+    /// The total's checksum after the last of those.
+    seal: Option<u64>,
+}
 
-impl Steps {
-    fn count(&mut self, index: usize) -> Result<(), Failure> {
-        self.0 += 1;
-        if self.0 == index + 1 { Ok(()) } else { Err(Failure::Damaged) }
+impl Running {
+    /// Takes a step's term by `add`. It fails if the term or the total has changed while it waited.
+    fn take(
+        &mut self,
+        step: &Step<Option<Arc<Sealed<Sums>>>>,
+        add: impl FnOnce(&mut Sums, &Sums),
+    ) -> Result<(), Failure> {
+        let was_sound =
+            self.taken == step.index && self.seal.is_none_or(|seal| seal == checksum_of(&self.total));
+        step.task.as_ref().inspect(|term| add(&mut self.total, term));
+        (self.taken, self.seal) = (self.taken + 1, Some(checksum_of(&self.total)));
+        if was_sound && step.task.is_intact() { Ok(()) } else { Err(Failure::Damaged) }
     }
 }
 
@@ -101,8 +115,8 @@ impl Subtotals {
 }
 
 impl TaskClass<1> for Subtotals {
-    type Task = Option<Arc<Sums>>;
-    type State = (Sums, Steps);
+    type Task = Option<Arc<Sealed<Sums>>>;
+    type State = Running;
 
     const CLASS: Class = Class::Subtotal;
     const CAN_FAIL: bool = false;
@@ -140,19 +154,12 @@ impl TaskClass<1> for Subtotals {
         0
     }
 
-    fn run(
-        &self,
-        _: &Node,
-        at: [usize; 1],
-        (total, taken): &mut Self::State,
-        steps: &[Step<Self::Task>],
-    ) -> Ran {
+    fn run(&self, _: &Node, at: [usize; 1], running: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran {
         for step in steps {
-            taken.count(step.index)?;
-            step.task.iter().for_each(|sums| total.add(sums));
+            running.take(step, Sums::add)?;
         }
         match steps.iter().any(|step| step.index + 1 == self.steps(at)) {
-            true => announce(Summary::of_sums(std::mem::take(total))),
+            true => announce(Summary::of_sums(std::mem::take(&mut running.total))),
             false => Ok(None),
         }
     }
@@ -170,8 +177,8 @@ struct Total<const WHICH: u8> {
 }
 
 impl<const WHICH: u8> TaskClass<0> for Total<WHICH> {
-    type Task = Option<Arc<Sums>>;
-    type State = (Sums, Steps);
+    type Task = Option<Arc<Sealed<Sums>>>;
+    type State = Running;
 
     const CLASS: Class =
         [Class::Total, Class::Remeasured, Class::WithGradient, Class::Deflated][WHICH as usize];
@@ -217,21 +224,15 @@ impl<const WHICH: u8> TaskClass<0> for Total<WHICH> {
         0
     }
 
-    fn run(
-        &self,
-        _: &Node,
-        []: [usize; 0],
-        (total, taken): &mut Self::State,
-        steps: &[Step<Self::Task>],
-    ) -> Ran {
+    fn run(&self, _: &Node, []: [usize; 0], running: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran {
         for step in steps {
-            taken.count(step.index)?;
-            match step.task {
+            running.take(step, |total, term| match WHICH {
                 // A copy rounds nothing, so the verdict reads the very sums that were judged here.
-                Some(first) if WHICH == WITH_GRADIENT && step.index == 0 => *total = Sums::clone(first),
-                Some(more) if WHICH == WITH_GRADIENT => total.derivatives.add(&more.derivatives),
-                sums => sums.iter().for_each(|sums| total.add(sums)),
-            }
+                WITH_GRADIENT if step.index == 0 => total.clone_from(term),
+                WITH_GRADIENT => total.derivatives.add(&term.derivatives),
+                _ => total.add(term),
+            })?;
+            let total = &mut running.total;
             let has_failed = WHICH == WITH_GRADIENT && step.index == 0 && !self.judge.passes(total);
             if has_failed || step.index + 1 == self.terms.len() {
                 if WHICH == CHECK {

@@ -6,6 +6,8 @@ pub(crate) mod whole;
 
 use std::sync::Arc;
 
+use tile::Intact;
+
 use crate::check::Setting;
 use crate::graph::{LikelihoodGraph, Tile};
 use crate::operator::Solution;
@@ -23,6 +25,11 @@ pub(crate) trait Factor: Send + Sync {
 
     /// Fills in what the check must know of this method: how its sums round, and what it can measure again.
     fn complete(&self, setting: Setting) -> Setting;
+
+    /// Whether all that it has made of the sites, and that its check takes on trust, is [intact](tile::Intact).
+    fn is_intact(&self) -> bool {
+        self.order().is_intact()
+    }
 
     /// Whether a short trial shows that it cannot reach its budget, so that its graph is not worth running.
     fn is_hopeless(&self) -> bool {

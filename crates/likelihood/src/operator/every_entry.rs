@@ -245,7 +245,7 @@ impl EveryEntry {
             let part = part.squares(panel);
             product.squares_mut(panel)[place * cells..][..part.len()].copy_from_slice(part);
         }
-        let sums = Some(Arc::new(Sums { unmatched: *entries, ..Sums::default() }));
+        let sums = Some(Arc::new(Sums { unmatched: *entries, ..Sums::default() }.into()));
         finish(
             Summary::Parts { parts: spans.iter().map(|entry| entry.0).collect(), sums },
             node.keep(product)?,

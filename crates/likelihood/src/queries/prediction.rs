@@ -3,6 +3,7 @@
 use covariance::Design;
 use geometry::{Columns, DataError, Dataset, Sites};
 use serde::{Deserialize, Serialize};
+use tile::{Intact, Sealed};
 
 use super::map::allowed_error;
 use crate::check::{Checked, Sums};
@@ -49,7 +50,13 @@ impl Prediction {
 pub(crate) struct Targets {
     pub sites: Sites,
     /// See [`Design::extend`].
-    trend: Vec<Vec<f64>>,
+    trend: Sealed<Vec<Vec<f64>>>,
+}
+
+impl Intact for Targets {
+    fn is_intact(&self) -> bool {
+        self.sites.is_intact() && self.trend.is_intact()
+    }
 }
 
 impl Targets {
@@ -63,7 +70,7 @@ impl Targets {
         if draws.count > 0 && sites.is_torn() {
             return Err(DataError::TooLongToDraw);
         }
-        Ok(Self { sites, trend: design.extend(columns)? })
+        Ok(Self { sites, trend: design.extend(columns)?.into() })
     }
 
     /// What the data's vectors would be at a new site whose value is zero.

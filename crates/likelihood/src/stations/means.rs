@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use covariance::{Design, StationNoise};
-use tile::{Cast, Dense, Original, Twofold};
+use serde::Serialize;
+use tile::{Cast, Dense, Intact, Original, Sealed, Twofold};
 
 use super::Stations;
 use super::weights::Split;
 use crate::check::{DataRounding, DerivativeSums, Member, Term, Within};
 
 /// The stations' means at one nugget, in the data's own units. Every number has the same bits on every CPU.
+#[derive(Serialize)]
 pub(super) struct Means {
     nugget: f64,
     /// For each station, the noise of its mean and the derivative of that by the nugget.
@@ -27,7 +29,7 @@ pub(super) struct Means {
 }
 
 /// What the deviations add to the derivative by the nugget. `Pi` is their precision matrix.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize)]
 pub(crate) struct ByNugget {
     /// `tr Pi`.
     pub trace: f64,
@@ -126,15 +128,21 @@ impl Means {
 #[derive(Clone)]
 pub(crate) struct Merged {
     pub stations: Arc<Stations>,
-    means: Arc<Means>,
+    means: Arc<Sealed<Means>>,
     /// Every row's noise is this many times what `means` assumed. So means without known noise serve for any nugget.
     times: f64,
     /// What a value of 1 is in the data's units, once the matrix is scaled. It is a power of two.
     unit: f64,
 }
 
+impl Intact for Merged {
+    fn is_intact(&self) -> bool {
+        self.stations.is_intact() && self.means.is_intact()
+    }
+}
+
 impl Merged {
-    pub(super) fn new(stations: Arc<Stations>, means: Arc<Means>, times: f64) -> Self {
+    pub(super) fn new(stations: Arc<Stations>, means: Arc<Sealed<Means>>, times: f64) -> Self {
         Self { stations, means, times, unit: 1.0 }
     }
 
@@ -192,7 +200,7 @@ impl Merged {
     /// With known noise the rows' weights change with the nugget. This adds what that does to its derivative and to its
     /// information, from a block of `X` whose first columns are at these `stations`.
     pub fn measure_drift(&self, stations: &[u32], x: &Cast, sums: &mut DerivativeSums) {
-        let (Means { drifts, couplings, .. }, data) = (&*self.means, self.means.vectors.len());
+        let (Means { drifts, couplings, .. }, data) = (&**self.means, self.means.vectors.len());
         let drift = |vector: usize, c: usize| {
             Some(drifts.get(vector)?[*stations.get(c)? as usize] * self.scale_of(vector) / self.factor())
         };

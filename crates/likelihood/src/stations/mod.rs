@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use covariance::{Design, Model};
 use geometry::MarkedSites;
 use itertools::Itertools;
+use tile::{Intact, Sealed, checksum_of};
 
 use self::means::Means;
 pub(crate) use self::means::{ByNugget, Merged};
@@ -34,7 +35,15 @@ pub(crate) struct Stations {
     /// The least known noise of a row that is not first in its station.
     second_least: f64,
     /// Without known noise the weights do not depend on the nugget, so the means of the last design are kept.
-    kept: Mutex<Option<(Arc<Design>, Arc<Means>)>>,
+    kept: Mutex<Option<(Arc<Design>, Arc<Sealed<Means>>)>>,
+    /// Of all the rest.
+    seal: u64,
+}
+
+impl Intact for Stations {
+    fn is_intact(&self) -> bool {
+        self.checksum() == self.seal
+    }
 }
 
 impl Stations {
@@ -61,7 +70,12 @@ impl Stations {
         }
         let rows = keys.into_iter().map(|key| key.2).collect_vec();
         let known = known.map(|_| rows.iter().map(|&row| noise(row)).collect());
-        Some(Self { rows, starts, known, second_least, kept: Mutex::default() })
+        let stations = Self { rows, starts, known, second_least, kept: Mutex::default(), seal: 0 };
+        Some(Self { seal: stations.checksum(), ..stations })
+    }
+
+    fn checksum(&self) -> u64 {
+        checksum_of(&(&self.rows, &self.starts, &self.known, self.second_least))
     }
 
     /// Whether this model leaves each station at most one row without noise.
@@ -95,12 +109,17 @@ impl Stations {
     pub fn merge(self: &Arc<Self>, design: &Arc<Design>, model: &Model) -> Merged {
         let nugget = model.nugget();
         if self.known.is_some() {
-            return Merged::new(self.clone(), Arc::new(Means::new(self, design, nugget, model.sill())), 1.0);
+            return Merged::new(
+                self.clone(),
+                Arc::new(Means::new(self, design, nugget, model.sill()).into()),
+                1.0,
+            );
         }
         let mut kept = self.kept.lock().unwrap_or_else(PoisonError::into_inner);
         kept.take_if(|(its, _)| !Arc::ptr_eq(its, design));
-        let (_, means) = kept
-            .get_or_insert_with(|| (design.clone(), Arc::new(Means::new(self, design, 1.0, f64::INFINITY))));
+        let (_, means) = kept.get_or_insert_with(|| {
+            (design.clone(), Arc::new(Means::new(self, design, 1.0, f64::INFINITY).into()))
+        });
         Merged::new(self.clone(), means.clone(), nugget)
     }
 

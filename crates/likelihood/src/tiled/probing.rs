@@ -194,6 +194,6 @@ impl<S: System> Sweep for Check<S> {
             ..self.system.measure(t, &g, operands[1].numbers(), &vectors)
         };
         let z = Original::new(vectors, Precision::F64);
-        finish(Summary::Checksummed { checksum: z.checksum(), sums: Arc::new(sums) }, z)
+        finish(Summary::Checksummed { checksum: z.checksum(), sums: Arc::new(sums.into()) }, z)
     }
 }

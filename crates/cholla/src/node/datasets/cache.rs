@@ -56,7 +56,8 @@ pub struct Lease {
 
 impl Entry {
     fn is_parsed(&self, hash: &Digest) -> bool {
-        matches!(&self.origin, Origin::Parsed(it) if it.verified.hash == *hash && !it.verified.content.is_damaged())
+        !self.problem.is_damaged()
+            && matches!(&self.origin, Origin::Parsed(it) if it.verified.hash == *hash && !it.verified.content.is_damaged())
     }
 
     fn is_loaded_from(&self, stored: &Arc<Stored>) -> bool {
@@ -103,7 +104,7 @@ impl Cache {
     }
 
     pub fn lease_stored(self: &Arc<Self>, stored: &Arc<Stored>) -> Option<Lease> {
-        self.lease_any(&stored.view, |entry| entry.is_loaded_from(stored))
+        self.lease_any(&stored.view, |entry| entry.is_loaded_from(stored) && !entry.problem.is_damaged())
     }
 
     fn lease_any(self: &Arc<Self>, view: &View, serves: impl Fn(&Entry) -> bool) -> Option<Lease> {
@@ -195,7 +196,7 @@ impl Drop for Lease {
             return;
         }
         entry.bytes = ENTRY_BYTES + entry.problem.heap_bytes() as u64;
-        if !entry.may_idle() {
+        if !entry.may_idle() || entry.problem.is_damaged() {
             entries.remove(place);
         }
         drop(entries);

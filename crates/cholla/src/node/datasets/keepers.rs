@@ -199,6 +199,7 @@ impl Datasets {
             match written.and_then(|bytes| Ok(head.append(&bytes)?)) {
                 Ok(()) => Ok(Ok((head.finish(), body.finish()))),
                 Err(NotStored::Mean(why)) => Err(files.blame(&file.verified, api::invalid(why))),
+                Err(why @ NotStored::Damaged) => Err(api::Error::new(Code::Unavailable, why)),
                 Err(why @ (NotStored::Repeats | NotStored::Disk(_))) => Ok(Err(why)),
             }
         };

@@ -10,6 +10,7 @@ use geometry::DataError;
 use ledger::{Caller, Dataset, Digest, FEWEST_STAYING, Ledger, Role};
 use likelihood::Problem;
 use parking_lot::Mutex;
+use tile::Intact;
 use tokio::sync::{Semaphore, mpsc};
 use transport::{Endpoint, Peer};
 
@@ -232,8 +233,9 @@ impl Datasets {
 
 /// Copies the dataset from the cache, or else parses it. It blocks.
 pub(super) fn parse(cache: &Cache, files: &Arc<Files>, file: &File) -> Result<geometry::Dataset, api::Error> {
-    if let Some(problem) = cache.find(&file.verified.hash) {
-        return Ok(problem.dataset().clone());
+    let copy = cache.find(&file.verified.hash).map(|problem| problem.dataset().clone());
+    if let Some(dataset) = copy.filter(Intact::is_intact) {
+        return Ok(dataset);
     }
     let blame = |error: DataError| files.blame(&file.verified, api::invalid(error));
     let dataset = geometry::Dataset::read(Arc::new(file.verified.clone())).map_err(blame)?;

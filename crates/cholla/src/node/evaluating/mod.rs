@@ -102,6 +102,7 @@ impl Program for Evaluating {
             Held::Whole(original) => original.to_wire(),
             Held::Narrowed(cast) | Held::Sliced(cast) => cast.to_wire(),
         };
+        self.kernels.note_copied(held);
         for (precision, bytes) in copy.numbers().bytes_by_precision() {
             self.meter.sent_copy(tile, precision, bytes);
         }

@@ -5,6 +5,8 @@ use std::mem::MaybeUninit;
 use std::sync::Once;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use tile::checksum_of;
+
 use crate::generator::octave::{OCTAVE_SHIFT, Octave, PIECE_SHIFT, PIECES, Piece};
 
 /// Distances from a millionth of the range to four thousand ranges.
@@ -74,6 +76,16 @@ impl Table {
             }
         }
         Source::Pieces(self.slots.as_ptr().cast())
+    }
+
+    /// Whether each slot that is in use still has the bits of the `octave` that it was copied from.
+    pub fn agrees_with<'a>(&self, octave: impl Fn(usize) -> Option<&'a Octave>) -> bool {
+        let ready = self.ready.load(Ordering::Acquire);
+        (0..SLOTS).filter(|nth| ready >> nth & 1 == 1).map(|nth| self.first + nth).all(|exponent| {
+            // SAFETY: its bit is set, so the slot has been written, and is not written again.
+            let copy = unsafe { &*UnsafeCell::raw_get(self.slots[exponent % SLOTS].as_ptr()) };
+            octave(exponent).is_some_and(|octave| checksum_of(octave) == checksum_of(copy))
+        })
     }
 
     #[cold]

@@ -13,7 +13,8 @@ use std::sync::OnceLock;
 use geometry::Sites;
 use piece::Piece;
 pub use sample::{Draw, Draws, Sample, Sampler, Sampling, Urn};
-use tile::{PANEL, Twofold, TwofoldColumn, vectorized};
+use serde::{Serialize, Serializer};
+use tile::{Intact, PANEL, Sealed, Twofold, TwofoldColumn, vectorized};
 
 use super::octave::{OCTAVE_SHIFT, PIECE_SHIFT, PIECES};
 use super::{OCTAVES, Profile};
@@ -44,15 +45,27 @@ type Points<'a> = (&'a Sites, Range<usize>);
 /// An entry has the same bits on every CPU, and whichever of its two sites is the row.
 pub struct Precise {
     /// One for each field.
-    profiles: Vec<Profile>,
+    profiles: Sealed<Vec<Profile>>,
     expand: Expand,
-    octaves: Box<[OnceLock<Box<Tables>>; OCTAVES]>,
+    octaves: Box<[OnceLock<Sealed<Box<Tables>>>; OCTAVES]>,
 }
 
 /// Of one octave, with the variance multiplied in.
 struct Tables {
     pieces: [Piece; PIECES],
     expansions: Expansions,
+}
+
+impl Serialize for Tables {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.pieces[..], &self.expansions).serialize(serializer)
+    }
+}
+
+impl Intact for Precise {
+    fn is_intact(&self) -> bool {
+        self.profiles.is_intact() && self.octaves.is_intact()
+    }
 }
 
 impl Precise {
@@ -66,7 +79,7 @@ impl Precise {
     pub fn new(model: &Model) -> Option<Self> {
         let octaves = || Box::new([const { OnceLock::new() }; OCTAVES]);
         model.family().expansions().map(|expand| Self {
-            profiles: model.fields().map(Profile::covariance).collect(),
+            profiles: model.fields().map(Profile::covariance).collect::<Vec<_>>().into(),
             expand,
             octaves: octaves(),
         })
@@ -154,13 +167,13 @@ impl Precise {
     #[inline(always)]
     fn tables(&self, square: f64) -> &Tables {
         let exponent = (square.to_bits() >> OCTAVE_SHIFT) as usize % OCTAVES;
-        self.octaves[exponent].get_or_init(|| self.tabulate(exponent))
+        self.octaves[exponent].get_or_init(|| self.tabulate(exponent).into())
     }
 
     #[cold]
     fn tabulate(&self, exponent: usize) -> Box<Tables> {
         let mut expansions = [[Twofold::default(); TERMS]; EXPANSIONS];
-        for profile in &self.profiles {
+        for profile in self.profiles.iter() {
             let (model, terms) = (&profile.model, expansions.as_flattened_mut());
             if exponent == 0 {
                 terms.iter_mut().step_by(TERMS).for_each(|constant| *constant += model.variance());

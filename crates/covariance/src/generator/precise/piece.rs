@@ -2,6 +2,7 @@
 //!
 //! The argument is at most 2^-9, so only the constant and the linear term need more than a double.
 
+use serde::Serialize;
 use tile::{PANEL, Twofold, TwofoldColumn};
 
 use super::TERMS;
@@ -12,7 +13,7 @@ const DEGREE: usize = 6;
 const UPPER_HALF: u64 = u64::MAX << 32;
 
 /// The coefficients from the constant up. The last word has the upper halves of the low parts of the first two.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize)]
 #[repr(align(64))]
 pub(super) struct Piece(pub Line);
 

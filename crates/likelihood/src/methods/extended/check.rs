@@ -128,7 +128,7 @@ impl TaskClass<0> for Check {
             if t == 0 {
                 swept.z = Rows::zeros(vectors, extended.width());
             } else if t == extended.blocks() {
-                let sums = Arc::new(self.measure(swept, extended.solution(step.operand(0))));
+                let sums = Arc::new(self.measure(swept, extended.solution(step.operand(0))).into());
                 step.task.check(step.operand(0))?;
                 let z = node.keep(Rows::tile(&[&swept.z]))?;
                 return finish(Summary::Checksummed { checksum: z.checksum(), sums }, z);

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use covariance::Covariance;
 use geometry::stored::{Reader, Writer};
 use geometry::{Cells, Hierarchy, Level, Rotations, SIBLINGS};
+use tile::{Intact, Sealed};
 
 use super::influence::Influence;
 use super::lazy::Lazy;
@@ -33,21 +34,21 @@ pub(super) struct Basis {
     pub order: Arc<Ordered>,
     pub levels: Vec<Level>,
     /// Unless all sites have the same noise.
-    pub scales: Option<Scales>,
+    pub scales: Option<Sealed<Scales>>,
     /// By level and block.
     pub rotations: Lazy<Rotations>,
     /// Unless all smooth variables are polynomials.
     pub influence: Option<Influence>,
     /// Set up for the first model that can use them.
     moments: OnceLock<Moments>,
-    cuboids: Arc<OnceLock<Arc<Cuboids>>>,
+    cuboids: Arc<OnceLock<Arc<Sealed<Cuboids>>>>,
 }
 
 /// What all bases of a dataset share, and the one that was used last.
 pub(crate) struct Kept {
     pub order: Arc<Ordered>,
     cells: Vec<Arc<Cells>>,
-    cuboids: Arc<OnceLock<Arc<Cuboids>>>,
+    cuboids: Arc<OnceLock<Arc<Sealed<Cuboids>>>>,
     last: Mutex<Option<Arc<Basis>>>,
 }
 
@@ -78,14 +79,20 @@ impl Kept {
     }
 
     pub fn load(order: Arc<Ordered>, from: &mut Reader) -> Option<Self> {
-        let (levels, cuboids) = from.value()?;
+        let (levels, cuboids): (_, Cuboids) = from.value()?;
         let cells = (0..levels).map(|level| Cells::load(level, from).map(Arc::new)).collect::<Option<_>>()?;
         Some(Self {
             order,
             cells,
-            cuboids: Arc::new(Arc::<Cuboids>::new(cuboids).into()),
+            cuboids: Arc::new(Arc::new(Sealed::from(cuboids)).into()),
             last: Mutex::default(),
         })
+    }
+}
+
+impl Intact for Basis {
+    fn is_intact(&self) -> bool {
+        self.order.is_intact() && self.scales.is_intact() && self.cuboids.is_intact()
     }
 }
 
@@ -123,7 +130,7 @@ impl Basis {
         let basis = Self {
             order: kept.order.clone(),
             rotations: Lazy::new(levels.iter().map(|level| level.count() / SIBLINGS)),
-            scales: scales.map(|scales| Scales::new(scales, levels.len())),
+            scales: scales.map(|scales| Scales::new(scales, levels.len()).into()),
             levels,
             influence,
             moments: OnceLock::new(),
@@ -155,7 +162,7 @@ impl Basis {
     }
 
     fn all_scales(&self) -> Option<&[f64]> {
-        self.scales.as_ref().map(Scales::of_sites)
+        self.scales.as_deref().map(Scales::of_sites)
     }
 
     /// Those of the sites in a block of the finest level.
@@ -168,7 +175,7 @@ impl Basis {
     #[inline]
     pub fn mass(&self, level: usize, [a, b]: [usize; 2]) -> f64 {
         let scaled = |scales: &Scales| scales.root_of_mass(level, a) * scales.root_of_mass(level, b);
-        self.scales.as_ref().map_or(Hierarchy::sites_in_cell(level) as f64, scaled)
+        self.scales.as_deref().map_or(Hierarchy::sites_in_cell(level) as f64, scaled)
     }
 
     /// That for each site. It is 1 without scales.
@@ -204,7 +211,9 @@ impl Basis {
     pub fn moments(&self) -> &Moments {
         self.moments.get_or_init(|| {
             Moments::new(
-                self.cuboids.get_or_init(|| Arc::new(Cuboids::new(&self.order, self.levels.len()))).clone(),
+                self.cuboids
+                    .get_or_init(|| Arc::new(Cuboids::new(&self.order, self.levels.len()).into()))
+                    .clone(),
             )
         })
     }
@@ -212,7 +221,7 @@ impl Basis {
     fn heap_bytes(&self) -> usize {
         self.rotations.heap_bytes()
             + self.influence.as_ref().map_or(0, Influence::heap_bytes)
-            + self.scales.as_ref().map_or(0, Scales::heap_bytes)
+            + self.scales.as_deref().map_or(0, Scales::heap_bytes)
             + self.moments.get().map_or(0, |moments| moments.cells.heap_bytes())
     }
 }

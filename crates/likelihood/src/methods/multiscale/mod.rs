@@ -29,6 +29,7 @@ mod wavelets;
 use std::sync::Arc;
 
 use geometry::Level;
+use tile::Intact;
 
 use self::basis::Basis;
 pub(crate) use self::basis::Kept;
@@ -191,6 +192,10 @@ impl Factor for Multiscale {
             measurable: setting.measurable.with(traces),
             ..setting
         }
+    }
+
+    fn is_intact(&self) -> bool {
+        self.basis.is_intact() && self.far_field.is_intact()
     }
 
     fn parts(&self) -> Vec<f64> {

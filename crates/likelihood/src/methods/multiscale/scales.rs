@@ -7,6 +7,7 @@
 
 use covariance::Covariance;
 use geometry::{Cells, Hierarchy, SIBLINGS};
+use serde::Serialize;
 use tile::{PANEL, Twofold};
 
 use super::basis::detail_variance;
@@ -22,6 +23,7 @@ const HIDDEN_SHARE: f64 = 0.25;
 /// a higher one widens the bound on rounding (`journal/unequal-noise.md`).
 const MOST_PRECISION: f64 = 1e4;
 
+#[derive(Serialize)]
 pub(super) struct Scales {
     /// For each site in order. The padding's are 1.
     of_sites: Vec<f64>,

@@ -30,7 +30,7 @@ use std::sync::Arc;
 use covariance::Covariance;
 use farfield::Tree;
 use ptg::Home;
-use tile::{Dense, STRIP};
+use tile::{Dense, Intact, STRIP};
 
 use self::matrix::Matrix;
 pub(super) use self::regions::FEWEST_SITES;
@@ -63,6 +63,12 @@ pub(crate) struct FarField {
 
 /// `Sigma`, and then each derivative. One node's classes share these.
 type Matrices = Arc<[Matrix]>;
+
+impl Intact for FarField {
+    fn is_intact(&self) -> bool {
+        self.regions.tree.is_intact()
+    }
+}
 
 impl FarField {
     /// For vectors on sites in this order. Nothing if every entry is to be taken.

@@ -42,7 +42,7 @@ use farfield::{Accuracy, Frame, Treecode};
 use geometry::{Dataset, Half, Paged, Sites, halving_order};
 use itertools::Itertools;
 use ptg::{Graph, Home};
-use tile::STRIP;
+use tile::{Intact, STRIP, Sealed};
 
 use self::draws::Drawn;
 use self::loose::Loose;
@@ -95,6 +95,12 @@ impl Cached for Boxes {
     }
 }
 
+impl Intact for Boxes {
+    fn is_intact(&self) -> bool {
+        self.rows.is_intact() && self.sites.is_intact()
+    }
+}
+
 impl Boxes {
     fn of_data(problem: &Problem) -> Arc<Self> {
         problem.cached(|_| true, || Self::new(Dataset::sites(problem.dataset())))
@@ -113,7 +119,7 @@ impl Boxes {
 /// What the task classes share.
 pub(crate) struct Mapping {
     setup: Arc<Setup>,
-    setting: Setting,
+    setting: Arc<Sealed<Setting>>,
     nodes: usize,
     draws: Draws,
     data: Arc<Boxes>,
@@ -123,7 +129,7 @@ pub(crate) struct Mapping {
     /// The data's values, if they are the targets: in the order of the file, or of a stored problem.
     values: Paged<f64>,
     /// The sites and the frame of each parcel. There are none unless the problem is stored.
-    frames: Vec<(Range<usize>, Frame)>,
+    frames: Paged<(Range<usize>, Frame)>,
     /// The most by which a covariance of any two sites is off, new or old.
     entry_error: f64,
     /// The most results that a batch has.
@@ -131,7 +137,18 @@ pub(crate) struct Mapping {
     /// That of the targets, if there are draws.
     sequence: OnceLock<Sequence>,
     /// The last total that was [judged](Self::checked), and what it came to.
-    judged: Mutex<Option<(Arc<Sums>, Option<Checked>)>>,
+    judged: Mutex<Option<(Arc<Sealed<Sums>>, Option<Checked>)>>,
+}
+
+impl Intact for Mapping {
+    fn is_intact(&self) -> bool {
+        self.setting.is_intact()
+            && self.data.is_intact()
+            && self.targets.is_intact()
+            && self.new.is_intact()
+            && self.values.is_intact()
+            && self.frames.is_intact()
+    }
 }
 
 impl Mapping {
@@ -139,7 +156,7 @@ impl Mapping {
     pub fn new(
         [rows, problem]: [&Problem; 2],
         setup: Arc<Setup>,
-        setting: Setting,
+        setting: Arc<Sealed<Setting>>,
         nodes: usize,
         new: Option<Arc<Targets>>,
         draws: Draws,
@@ -151,7 +168,7 @@ impl Mapping {
             }
             None => {
                 let values = if new.is_none() { rows.dataset().values() } else { &[] };
-                (Boxes::of_data(problem), values.to_vec().into(), Vec::new())
+                (Boxes::of_data(problem), values.to_vec().into(), Paged::default())
             }
         };
         let targets = new.as_ref().map_or_else(|| data.clone(), |new| Arc::new(Boxes::new(&new.sites)));

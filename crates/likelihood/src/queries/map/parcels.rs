@@ -139,7 +139,7 @@ impl Parcels {
             let share = (diagonal(frame).max(reach) / gap).powi(2).min(1.0);
             (gap > reach).then(|| ((share * Digest::SAMPLE as f64) as usize).max(FEWEST_OFFERED))
         };
-        gaps.iter().zip(&mapping.frames).map(offer).collect()
+        gaps.iter().zip(mapping.frames.iter()).map(offer).collect()
     }
 
     /// About the greatest distance of any of these new sites from the data.

@@ -106,7 +106,7 @@ impl TaskClass<2> for Coarse {
             // A square's mirror image counts for nothing, unless it differs.
             entries += if i == j { of(r, c) + of(r, c) - of(c, r) } else { of(r, c) };
         }
-        let sums = Arc::new(Sums { unmatched: entries, coarse_errors, ..Sums::default() });
+        let sums = Arc::new(Sums { unmatched: entries, coarse_errors, ..Sums::default() }.into());
         finish(Summary::Checksummed { checksum, sums }, tile)
     }
 }

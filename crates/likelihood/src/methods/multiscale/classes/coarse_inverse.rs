@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{Dense, Original, PANEL, Precision};
+use tile::{Dense, Original, PANEL, Precision, Sealed};
 
 use super::coarse;
 use crate::check::{CoarseError, Sums, weigh_by_inverse};
@@ -23,7 +23,7 @@ const WORTH_WEIGHING: f64 = 0.1;
 pub(super) struct CoarseErrors(pub Arc<Context>);
 
 impl TaskClass<0> for CoarseErrors {
-    type Task = Option<Arc<Sums>>;
+    type Task = Option<Arc<Sealed<Sums>>>;
     type State = Sums;
 
     const CLASS: Class = Class::CoarseErrors;
@@ -81,7 +81,7 @@ pub(super) enum Task {
     Factor([usize; 2]),
     /// Copy a block of `X`, and draw its probes again.
     Solved(usize),
-    Weigh(Arc<Sums>),
+    Weigh(Arc<Sealed<Sums>>),
 }
 
 impl CoarseInverse {

@@ -144,7 +144,7 @@ impl TaskClass<1> for Patches {
                 is_single,
                 reached,
                 cells,
-                sums,
+                sums: sums.into(),
                 bytes: tile.bytes() as u64,
                 choice: Arc::new(choice),
                 checksum: tile.whole().checksum(),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ptg::{Form, Home, Slice};
-use tile::{Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
+use tile::{Dense, Intact, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
 
 use super::columns::{Block, announced, blocks_of_pass, inputs_of_pass, within};
 use super::images;
@@ -154,7 +154,10 @@ impl<const IMAGES: bool> PatchChecks<IMAGES> {
             return Err(Failure::Damaged);
         }
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
-        let mut sums = if setup.deflated > 0 { Sums::default() } else { patch.sums.clone() };
+        let mut sums = if setup.deflated > 0 { Sums::default() } else { Sums::clone(&patch.sums) };
+        if !patch.sums.is_intact() {
+            return Err(Failure::Damaged);
+        }
         let cells = patch.quads.len() * TARGET_PANELS;
         let (mut g, mut z, mut gathered) = (setup.zeros(cells), setup.zeros(cells), Vec::new());
         for (nth, Block { weights, probes, .. }) in blocks_of_pass(setup, patch, operands)?.enumerate() {

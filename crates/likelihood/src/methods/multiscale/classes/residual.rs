@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use ptg::{Form, Home, Slice};
-use tile::{Dense, Original, PANEL, Precision};
+use tile::{Dense, Original, PANEL, Precision, Sealed};
 
 use crate::check::Sums;
 use crate::graph::class::{
@@ -14,7 +14,7 @@ use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::wavelets;
 
 /// For each span of the first tier, the sums that its residuals' task has taken on this node.
-type Taken = Arc<[OnceLock<Arc<Sums>>]>;
+type Taken = Arc<[OnceLock<Arc<Sealed<Sums>>>]>;
 
 /// Adds both classes, given the `terms` of each span of any tier.
 pub(super) fn add_to(graph: &mut LikelihoodGraph, context: &Arc<Context>, terms: Vec<Vec<Tile>>) {
@@ -113,7 +113,7 @@ impl TaskClass<1> for Residuals {
                             setup.measure_drawn(&basis.order, first, step.operand(0), y.whole());
                     }
                     seal.check(step.operand(0))?;
-                    self.taken[span].get_or_init(|| Arc::new(sums));
+                    self.taken[span].get_or_init(|| Arc::new(sums.into()));
                     self.subtract_data(span, product);
                     return finish(Summary::Something, node.keep(self.analyse(span, product))?);
                 }

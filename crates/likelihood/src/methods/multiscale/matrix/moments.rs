@@ -5,7 +5,7 @@ use std::sync::Arc;
 use farfield::{Cuboid, Expansion, Multipole};
 use geometry::{Hierarchy, SIBLINGS};
 use serde::{Deserialize, Serialize};
-use tile::{MOST_ORDER, PANEL};
+use tile::{MOST_ORDER, PANEL, Sealed};
 
 use crate::faults::{self, Place};
 use crate::methods::multiscale::basis::Basis;
@@ -25,7 +25,7 @@ pub(crate) struct Cuboids {
 }
 
 pub(crate) struct Moments {
-    cuboids: Arc<Cuboids>,
+    cuboids: Arc<Sealed<Cuboids>>,
     /// By level and cell. Level 0 has none, and the coarse variables are not rotated.
     pub(in crate::methods::multiscale) cells: Lazy<OfCell>,
 }
@@ -63,7 +63,7 @@ impl Cuboids {
 }
 
 impl Moments {
-    pub fn new(cuboids: Arc<Cuboids>) -> Self {
+    pub fn new(cuboids: Arc<Sealed<Cuboids>>) -> Self {
         Self { cells: Lazy::new([0].into_iter().chain(cuboids.levels.iter().map(Vec::len))), cuboids }
     }
 

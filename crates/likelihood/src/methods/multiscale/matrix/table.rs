@@ -6,6 +6,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use geometry::Paged;
 use rustc_hash::FxHashMap;
+use serde::{Serialize, Serializer};
 
 use crate::graph::{note_freed, note_kept};
 
@@ -14,8 +15,17 @@ const ROWS_A_PAGE: usize = 256;
 
 /// A value for each of some pairs of cells of one level. When it is full it takes no more.
 pub(super) struct Table<T> {
-    rows: Paged<Mutex<FxHashMap<u32, T>>>,
+    rows: Paged<Row<T>>,
     room: AtomicUsize,
+}
+
+/// It changes, so the seal of its page does not cover it.
+struct Row<T>(Mutex<FxHashMap<u32, T>>);
+
+impl<T> Serialize for Row<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_unit()
+    }
 }
 
 impl<T> Table<T> {
@@ -24,7 +34,7 @@ impl<T> Table<T> {
 
     pub fn new(cells: usize, room: usize) -> Self {
         Self {
-            rows: Paged::lazy(cells, ROWS_A_PAGE, |rows| rows.map(|_| Mutex::default()).collect()),
+            rows: Paged::lazy(cells, ROWS_A_PAGE, |rows| rows.map(|_| Row(Mutex::default())).collect()),
             room: room.into(),
         }
     }
@@ -56,13 +66,13 @@ impl<T> Table<T> {
     /// Gives back its memory.
     pub fn clear(&self) {
         for row in self.rows.held().flatten() {
-            let pairs = std::mem::take(&mut *row.lock().unwrap_or_else(PoisonError::into_inner));
+            let pairs = std::mem::take(&mut *row.0.lock().unwrap_or_else(PoisonError::into_inner));
             self.room.fetch_add(pairs.len(), Relaxed);
             note_freed(pairs.len() * Self::BYTES);
         }
     }
 
     fn row(&self, a: usize) -> MutexGuard<'_, FxHashMap<u32, T>> {
-        self.rows[a].lock().unwrap_or_else(PoisonError::into_inner)
+        self.rows[a].0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

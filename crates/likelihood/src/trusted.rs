@@ -1,0 +1,47 @@
+//! What the check takes on trust: the data, the model, and all that a node has worked out from them before the graph.
+//!
+//! A number that changes there is wrong for the factor and for the check alike, so no probe can show it. Each is therefore
+//! [sealed](tile::Sealed) when it is made. A copy gets a seal of its own, so whatever it was copied from is looked at too.
+//! Every node does that once the last sum is in, and the one that judges does it again after its judgement.
+
+use std::sync::Arc;
+
+use tile::{Intact, Sealed};
+
+use crate::check::Setting;
+use crate::methods::Factor;
+use crate::policy::Attempt;
+use crate::problem::Source;
+use crate::queries::Targets;
+use crate::queries::map::Mapping;
+use crate::setup::Setup;
+
+/// Those of one attempt, on one node.
+pub(crate) struct Trusted {
+    /// The rows as they were read, and then as the model has placed them if that differs.
+    pub sources: Vec<Arc<Source>>,
+    pub attempt: Arc<Sealed<Attempt>>,
+    pub setup: Arc<Setup>,
+    pub setting: Arc<Sealed<Setting>>,
+    pub factor: Arc<dyn Factor>,
+    pub targets: Option<Arc<Targets>>,
+    pub mapping: Option<Arc<Mapping>>,
+}
+
+impl Intact for Trusted {
+    /// If it is not, the problem is [marked](crate::Problem::is_damaged), so that no later attempt is given it.
+    fn is_intact(&self) -> bool {
+        let Self { sources, attempt, setup, setting, factor, targets, mapping } = self;
+        let is_intact = sources.is_intact()
+            && attempt.is_intact()
+            && setup.is_intact()
+            && setting.is_intact()
+            && factor.is_intact()
+            && targets.is_intact()
+            && mapping.is_intact();
+        if !is_intact {
+            sources[0].condemn();
+        }
+        is_intact
+    }
+}

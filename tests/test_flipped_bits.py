@@ -1,0 +1,148 @@
+"""A bit flips in a real node, in a number that the check takes on trust. The answer must be right all the same."""
+
+import contextlib
+import re
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+from audit import jobs
+from cluster import Cluster, wait_until
+
+POINT = {"variance": 1.2, "range": 0.1, "smoothness": 0.5, "nugget": 0.16}
+WHOLE, MULTISCALE = {"method": "cholesky"}, {"method": "multiscale"}
+SITE, BIT = 77, 50
+BYTES_AT_ONCE = 1 << 20
+
+
+@contextlib.contextmanager
+def memory_of(cluster, node):
+    try:
+        memory = open(f"/proc/{cluster.nodes[node]['pid']}/mem", "r+b", buffering=0)
+    except OSError:
+        pytest.skip("it needs to write to another process's memory")
+    with memory:
+        yield memory
+
+
+def places_of(memory, number):
+    """The addresses of all doubles that are this number to twelve digits, in pages that are in use."""
+    folder, places = Path(memory.name).parent, []
+    with open(folder / "pagemap", "rb", buffering=0) as pagemap:
+        for ends in re.findall(r"^(\w+)-(\w+) rw-p \w+ 00:00", (folder / "maps").read_text(), re.M):
+            first, end = (int(it, 16) for it in ends)
+            pagemap.seek(first // 512)
+            pages = np.flatnonzero(np.frombuffer(pagemap.read((end - first) // 512), np.uint64) >> np.uint64(62))
+            for start in first + np.unique(pages * 4096 // BYTES_AT_ONCE) * BYTES_AT_ONCE:
+                with contextlib.suppress(OSError), np.errstate(all="ignore"):
+                    memory.seek(start)
+                    words = np.frombuffer(memory.read(min(BYTES_AT_ONCE, end - start)))
+                    places.extend(start + 8 * np.flatnonzero(np.abs(words / number - 1) < 1e-12))
+    return places
+
+
+def ticks_of(memory):
+    return int(Path(memory.name).with_name("stat").read_text().rpartition(")")[2].split()[11])
+
+
+def flip(memory, place):
+    memory.seek(place + BIT // 8)
+    byte = memory.read(1)[0]
+    memory.seek(place + BIT // 8)
+    memory.write(bytes([byte ^ 1 << BIT % 8]))
+
+
+def assert_alike(answer, calm):
+    assert answer["state"] == "saved" and answer["loglik"] == pytest.approx(calm["loglik"], rel=1e-8), answer
+    if "prediction" in calm:
+        both = answer["prediction"], calm["prediction"]
+        assert both[0]["mean"] == pytest.approx(both[1]["mean"], abs=sum(it["mean_error_bound"] for it in both))
+
+
+def was_damaged(answer):
+    return any(retry["reason"] == "damaged" for retry in answer["report"]["retries"])
+
+
+def flip_each_copy(cluster, table, number, fields, node=0):
+    """Evaluates after a flip in each copy of a number that the node keeps between evaluations."""
+    fit, fields = cluster.new_fit(cluster.upload(table.to_csv(index=False))), fields | {"nodes": len(cluster.nodes)}
+    calm = cluster.evaluate(fit, POINT, **fields)
+    with memory_of(cluster, node) as memory:
+        for nth in range(min(len(places_of(memory, number)), 10)):
+            places = places_of(memory, number)
+            flip(memory, places[nth % len(places)])
+            assert_alike(cluster.evaluate(fit, POINT, **fields), calm)
+        # Some copies are in freed memory. This time the flip is sure to matter.
+        for place in places_of(memory, number):
+            flip(memory, place)
+    assert_alike(answer := cluster.evaluate(fit, POINT, **fields), calm)
+    assert was_damaged(answer)
+    assert not was_damaged(cluster.evaluate(fit, POINT, **fields)), "the node has kept its damaged copy"
+
+
+CASES = {
+    "a coordinate": ("x", WHOLE),
+    "a value": ("value", MULTISCALE),
+    "a residual": ("residual", WHOLE | {"mean": {}}),
+    "a known noise": ("noise", MULTISCALE | {"noise": "noise"}),
+    "a coordinate in the far field": ("y", MULTISCALE | {"product": "far_field"}),
+    "a coordinate for a map": ("x", MULTISCALE | {"predict": {"x": [0.1, 0.5], "y": [0.2, 0.5]}}),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_in_the_data(tmp_path, case):
+    rng, (column, fields) = np.random.default_rng(1), CASES[case]
+    table = jobs.plane(rng, 1200).assign(noise=rng.uniform(0.01, 0.3, 1200))
+    with Cluster(1, tmp_path) as cluster:
+        flip_each_copy(cluster, table, table.assign(residual=table.value - table.value.mean())[column][SITE], fields)
+
+
+def test_in_a_stations_mean(tmp_path):
+    rng = np.random.default_rng(1)
+    table = pd.concat([jobs.plane(rng, 400)] * 3).assign(value=rng.normal(size=1200))
+    with Cluster(1, tmp_path) as cluster:
+        flip_each_copy(cluster, table, table.value[SITE].mean(), WHOLE)
+
+
+def test_on_a_node_that_does_not_judge(tmp_path):
+    """Each node reads the values of its own rows only, so both are tried."""
+    with Cluster(2, tmp_path) as cluster:
+        for node in range(2):
+            table = jobs.plane(np.random.default_rng(node), 800)
+            flip_each_copy(cluster, table, table.value[SITE], WHOLE, node)
+
+
+def test_in_a_stored_dataset(tmp_path):
+    rng = np.random.default_rng(1)
+    table = pd.DataFrame({"x": rng.random(80_000), "y": rng.random(80_000), "value": rng.normal(size=80_000)})
+    with Cluster(1, tmp_path, threads=4) as cluster, memory_of(cluster, 0) as memory:
+        calm = cluster.evaluate(fit := cluster.new_fit(cluster.upload(table.to_csv(index=False))), POINT)
+        for place in places_of(memory, table.value[SITE]):
+            flip(memory, place)
+        assert_alike(answer := cluster.evaluate(fit, POINT), calm)
+        assert was_damaged(answer)
+
+
+def test_in_the_table_of_covariances(tmp_path):
+    """The sites are on a lattice, but for one that is near another. Only that pair reads its piece of the table."""
+    x, y = np.indices((90, 90)).reshape(2, -1) / 64
+    x[SITE], y[SITE] = x[0] + 0.01, y[0]
+    table = pd.DataFrame({"x": x, "y": y, "value": np.random.default_rng(1).normal(size=len(x))})
+    middle = (np.float64(0.01**2).view(np.int64) >> 44 << 44 | 1 << 43).view(float)
+    constant = POINT["variance"] * np.exp(-np.sqrt(middle) / POINT["range"])
+    with Cluster(1, tmp_path) as cluster, memory_of(cluster, 0) as memory:
+        fit = cluster.new_fit(cluster.upload(table.to_csv(index=False)))
+        seq = cluster.submit(fit, POINT, precision="double")
+        wait_until(lambda: places_of(memory, constant), "the table")
+        # A number is sealed a moment after it is made.
+        began = ticks_of(memory)
+        wait_until(lambda: ticks_of(memory) > began + 3, "some more work")
+        cluster.pause(0)
+        for place in places_of(memory, constant):
+            flip(memory, place)
+        cluster.resume(0)
+        answer = cluster.result(fit, seq)
+        assert_alike(answer, cluster.evaluate(fit, POINT, precision="double"))
+        assert was_damaged(answer)
