@@ -14,7 +14,7 @@ On 8,000 sites the multiscale method's standard errors were wrong too, and no bo
 is above 0.3 standard errors plus a hundredth of the gradient's length. That brought it to 0.001 as well.
 The information now takes the mean's own terms, and those standard errors are within 6%. At first the node with the verdict read those terms at every landmark, and so fetched all the sites, which `tests/test_domains.py` caught.
 
-The multiscale method's bound does not yet count on the cancelling. It holds, but can be above 100,000 for such a model. Far longer ranges [are beyond double precision](bug-derivatives-below-rounding.md).
+The multiscale method's bound does not yet count on the cancelling. It holds, but can be above 100,000 for such a model. Far longer ranges [have no standard errors](bug-derivatives-below-rounding.md).
 
 **Test.** `test_the_gradient_by_a_nearly_constant_field_is_sharp` and `test_the_multiscale_method_keeps_the_mean_out_of_the_information` in `tests/test_gradient.py`.
 

@@ -4,7 +4,7 @@ import numpy as np
 import reference
 from scipy.interpolate import CubicSpline
 from scipy.linalg import qr, solve_triangular
-from scipy.special import gamma, kv
+from scipy.special import digamma, gamma, kv
 
 NAMES = ("variance", "range", "smoothness", "nugget")
 KNOTS = 60_000
@@ -30,6 +30,25 @@ def matrices(points, geographic, parameters):
     knots = np.linspace(logs.min() - 0.1, logs.max() + 0.1, KNOTS)
     by_range, by_smoothness = (variance * CubicSpline(knots, np.nan_to_num(curve))(logs) * (x > 0) for curve in curves(np.exp(knots), smoothness))
     return sigma + nugget * identity, [sigma / variance, by_range / length, by_smoothness, identity]
+
+
+def centred_matrices(points, parameters):
+    """The same less the sill, which REML ignores, for a range far beyond the sites. They come from the Matérn's two power series."""
+    variance, length, smoothness, nugget = (parameters[name] for name in NAMES)
+    square, step = (reference.distances(points, points, False) / length / 2) ** 2, 1e-30
+
+    def centred(t, shift):
+        """At `t` and `smoothness + shift`, to first order in their imaginary parts."""
+        order, even, odd, terms = smoothness + shift, 0, 1, [1, 1]
+        for k in range(1, 6):
+            terms = [terms[0] * t / (k * (k - order)), terms[1] * t / (k * (k + order))]
+            even, odd = even + terms[0], odd + terms[1]
+        factor = gamma(1 - smoothness) / gamma(1 + smoothness) * (1 - shift * (digamma(1 - smoothness) + digamma(1 + smoothness)))
+        return (even - factor * np.where(square > 0, t, 1) ** order * odd) * (square > 0)
+
+    by_range, by_smoothness = centred(square * (1 - 2j * step), 0).imag / length, centred(square, 1j * step).imag
+    field, identity = centred(square, 0), np.eye(len(points))
+    return variance * field + nugget * identity, [field, variance * by_range / step, variance * by_smoothness / step, identity]
 
 
 def score(points, geographic, values, parameters, design=None, reml=False):

@@ -13,7 +13,7 @@ import pandas as pd
 import pytest
 import test_models
 from cluster import as_flags, printed, refusal
-from dense_gradient import NAMES, inverse, matrices, probes_deviations, sums_of, whiten
+from dense_gradient import NAMES, centred_matrices, inverse, matrices, probes_deviations, sums_of, whiten
 
 # What the reference's own derivatives may be off by, in standard errors.
 REFERENCE_ERROR = 1e-5
@@ -140,11 +140,45 @@ def test_the_multiscale_method_keeps_the_mean_out_of_the_information(cluster):
     assert found == pytest.approx(whole, rel=0.15)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-derivatives-below-rounding.md")
-def test_a_field_that_is_constant_to_ten_digits_has_a_gradient_of_use(cluster):
-    table = pd.DataFrame(np.random.default_rng(1).random((1500, 3)), columns=["x", "y", "value"])
-    fit, parameters = cluster.new_fit(cluster.upload(table.to_csv(index=False))), POINT | {"range": 1e5, "smoothness": 1.4}
-    assert cluster.evaluate(fit, parameters, gradient=True, mean={"reml": True})["gradient_error_bound"] < 1
+BY_EACH = pytest.mark.parametrize("way", [{"precision": "double"}, {"method": "cholesky"}, {"method": "multiscale"}], ids=str)
+
+
+def near_rounding(cluster, parameters, way, reml):
+    """An answer, the largest error of a derivative in that parameter's own standard errors, and the right information."""
+    table = pd.DataFrame(np.random.default_rng(1).random((1000, 3)) - [0, 0, 0.5], columns=["x", "y", "value"])
+    fit = cluster.new_fit(cluster.upload(table.to_csv(index=False)))
+    answer = cluster.evaluate(fit, parameters, gradient=True, mean={"reml": True} if reml else None, **way)
+    points, values = table[["x", "y"]].to_numpy(), table.value.to_numpy()
+    dense = centred_matrices(points, parameters) if reml else matrices(points, False, parameters)
+    whitened, white = whiten(*dense, values, np.ones((len(values), 1)) if reml else None, reml)
+    forms, traces, information = sums_of(whitened, white)
+    errors = np.array([answer["gradient"][name] for name in NAMES]) - (forms - traces) / 2
+    return answer, abs(errors / np.sqrt(information.diagonal())).max(), information
+
+
+@BY_EACH
+def test_a_field_that_is_all_but_constant_has_a_right_gradient_and_no_standard_errors(cluster, way):
+    """They were a small part of the right ones."""
+    answer, error, _ = near_rounding(cluster, POINT | {"range": 1e5, "smoothness": 1.4}, way, reml=True)
+    assert error < GRADIENT_ERROR and "gradient_error_bound" not in answer
+    if "information" in answer:
+        found = np.array([[answer["information"][a][b] for b in NAMES] for a in NAMES])
+        assert np.linalg.eigvalsh(found / np.sqrt(np.outer(found.diagonal(), found.diagonal())))[0] < 1e-15, "it must be singular"
+    else:
+        assert "lost in rounding" in answer["information_withheld"]
+
+
+@BY_EACH
+def test_a_long_field_that_can_be_resolved_keeps_its_standard_errors(cluster, way):
+    answer, error, information = near_rounding(cluster, POINT | {"range": 300, "smoothness": 1.4}, way, reml=True)
+    assert error < GRADIENT_ERROR
+    assert standard_errors(answer, NAMES) == pytest.approx(np.sqrt(inverse(information).diagonal()), rel=0.2)
+
+
+@BY_EACH
+def test_a_field_below_the_nuggets_rounding_has_a_right_gradient(cluster, way):
+    """The derivative by the variance was taken from the matrix less its nugget."""
+    assert near_rounding(cluster, POINT | {"variance": 1e-17}, way, reml=False)[1] < GRADIENT_ERROR
 
 
 SMALL_DERIVATIVES = {

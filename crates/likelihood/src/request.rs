@@ -113,12 +113,15 @@ impl Request {
     }
 
     /// The parameters of the gradient whose derivatives must be generated. That by the nugget is the identity, and that
-    /// by the variance follows from the matrix itself, unless the matrix has further terms. With known noise the identity
-    /// is generated too, since the wavelet basis is then not orthogonal.
+    /// by the variance follows from the matrix itself, unless the matrix has further terms, or is all but the nugget.
+    /// With known noise the identity is generated too, since the wavelet basis is then not orthogonal.
     pub(crate) fn generated(&self) -> impl Iterator<Item = usize> {
-        self.gradient.iter().copied().filter(|&index| match self.model.role(index) {
+        /// Taking the nugget off the matrix leaves fewer than eight digits of a field with less than this share of it.
+        const FAINT: f64 = 1e-8;
+        let is_faint = self.model.variance() < FAINT * self.model.nugget();
+        self.gradient.iter().copied().filter(move |&index| match self.model.role(index) {
             Role::Nugget => self.marks.noise.is_some(),
-            Role::Variance => self.model.has(Extension::Nested) || self.marks.noise.is_some(),
+            Role::Variance => self.model.has(Extension::Nested) || self.marks.noise.is_some() || is_faint,
             _ => true,
         })
     }

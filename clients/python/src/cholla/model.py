@@ -226,8 +226,9 @@ class Model:
             coefficients=Estimates.from_json(json.get("coefficients"), self.coefficient_names),
             report=json["report"],
             gradient=pd.Series(json["gradient"], names, dtype=float) if gradient else None,
-            information=pd.DataFrame(json["information"], names, names, dtype=float) if gradient else None,
+            information=pd.DataFrame(json["information"], names, names, dtype=float) if "information" in json else None,
             gradient_error_bound=json.get("gradient_error_bound"),
+            information_withheld=json.get("information_withheld"),
         )
 
     def loglik(self, parameters: Point) -> float:

@@ -45,6 +45,7 @@ class Evaluation:
     """One log-likelihood. `error_bound` is relative to its size, and `report` says what it cost.
 
     If asked for, it has the `gradient`, Fisher's `information`, and a bound on the gradient's error in standard errors.
+    If the last two are lost in rounding they are None, and `information_withheld` says so.
     """
 
     parameters: Parameters
@@ -57,6 +58,7 @@ class Evaluation:
     gradient: "pd.Series[float] | None" = field(default=None, repr=False)
     information: pd.DataFrame | None = field(default=None, repr=False)
     gradient_error_bound: float | None = field(default=None, repr=False)
+    information_withheld: str | None = field(default=None, repr=False)
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,9 @@ use utoipa::ToSchema;
 
 use super::{Error, Parameters, invalid};
 
+/// Why there are no standard errors, for an evaluation or a fit.
+pub const LOST_IN_ROUNDING: &str = "what tells the parameters apart here is lost in rounding";
+
 /// Which derivatives of the log-likelihood are wanted.
 #[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 #[serde(untagged)]
@@ -71,6 +74,9 @@ pub struct Derivatives {
     /// information is singular.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gradient_error_bound: Option<f64>,
+    /// Why the information is left out, and with it the bound, if it is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub information_withheld: Option<String>,
 }
 
 impl Derivatives {
@@ -80,10 +86,13 @@ impl Derivatives {
         let names = || gradient.parameters.iter().map(|&place| all[place]);
         let named = |values: &[f64]| names().zip(values.iter().copied()).collect();
         let rows = names().zip(&gradient.information).map(|(name, row)| (name.into(), named(row)));
+        let is_lost = gradient.is_lost_in_rounding();
         Self {
             gradient: Some(named(&gradient.of_loglik())),
-            information: Some(rows.collect()),
-            gradient_error_bound: gradient.error_bound,
+            information: (!is_lost).then(|| rows.collect()),
+            gradient_error_bound: gradient.error_bound.filter(|_| !is_lost),
+            information_withheld: is_lost
+                .then(|| format!("{LOST_IN_ROUNDING}; ask for the gradient by fewer of them")),
         }
     }
 }

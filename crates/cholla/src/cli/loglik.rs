@@ -127,5 +127,8 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
         let rows = gradient.iter().map(|(name, value)| model::row(name, value, None));
         text += &format!("\n\nThe gradient{bound}:\n\n{}", output::table(rows));
     }
+    if let Some(why) = &evaluation.derivatives.information_withheld {
+        text += &format!("\n\nIt has no bound in standard errors: {why}.");
+    }
     text
 }

@@ -12,8 +12,8 @@ use super::uncertainty::{Directions, Isotropy};
 use super::value::Value;
 use super::{Estimate, Leads, TOLERANCE};
 use crate::api::{
-    Error, Estimates, Inference, Information, Interval, Mean, Optimize, Parameters, RatioTest, covariance_of,
-    invalid,
+    Error, Estimates, Inference, Information, Interval, LOST_IN_ROUNDING, Mean, Optimize, Parameters,
+    RatioTest, covariance_of, invalid,
 };
 
 /// The most evaluations of the climbs under a test's hypothesis.
@@ -274,6 +274,9 @@ impl Ending {
         let stencil: Vec<_> = self.stencil.iter().filter_map(|(_, outcome)| outcome.clone()).collect();
         if let Some(error) = stencil.iter().find_map(|outcome| outcome.as_ref().err()) {
             return Err(format!("{none}, as a point beside them was refused: {error}"));
+        }
+        if self.directions.as_ref().is_some_and(|it| !it.are_resolved(&self.space, &self.best)) {
+            return Err(format!("{none}, as {LOST_IN_ROUNDING}; fix one of them"));
         }
         let directions = match self.directions.clone() {
             Some(expected) if !stencil.is_empty() => expected.observed(&self.space, &self.best, &stencil),

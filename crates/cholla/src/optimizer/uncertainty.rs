@@ -111,6 +111,16 @@ impl Directions {
         self.inside
     }
 
+    /// Whether the information along them is more than rounding.
+    pub fn are_resolved(&self, space: &Space, peak: &Point) -> bool {
+        let jacobian = space.jacobian(&peak.x);
+        let in_parameters = |step: &Vec<f64>| {
+            let parameters = 0..peak.value.model.values().len();
+            parameters.map(|parameter| dot(step, jacobian.iter().map(|row| &row[parameter]))).collect()
+        };
+        peak.value.gradient.resolves(&Vec::from_iter(self.steps.iter().map(in_parameters)))
+    }
+
     /// The parameters that are free and not on a bound, with their covariance, unless that overflows.
     pub fn estimates(&self, space: &Space, peak: &Point) -> Option<Estimates> {
         let (jacobian, model, free) = (space.jacobian(&peak.x), peak.value.model, space.parameters());

@@ -20,6 +20,11 @@ use crate::setup::Setup;
 const PROBE_MARGIN: f64 = 2.5;
 /// A bound is of use up to so many standard errors, plus this share of the gradient's own length.
 const USEFUL_BOUND: (f64, f64) = (0.3, 0.01);
+/// The information is lost in rounding if the worst case of the entries' errors could move the gradient by this many standard
+/// errors. Their real effect on it is about a thousandth of that (`journal/bug-derivatives-below-rounding.md`).
+const MOST_BLUR: f64 = 100.0;
+/// It is lost too if the rounding of its own entries could change it by this share along some direction.
+const MOST_ROUNDING: f64 = 0.02;
 
 /// The derivatives of a log-likelihood by some parameters, in their own units. Saved answers keep these field names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +39,9 @@ pub struct Gradient {
     pub information: Vec<Vec<f64>>,
     /// A bound on `sqrt(e' inv(information) e)`, for the gradient's error `e`. Nothing if the information is singular.
     pub error_bound: Option<f64>,
+    /// The most by which the errors of its own entries can have moved each derivative. Older answers have none.
+    #[serde(default)]
+    pub roundings: Vec<f64>,
 }
 
 impl Gradient {
@@ -44,6 +52,36 @@ impl Gradient {
             .zip(&self.of_quadratic)
             .map(|(logdet, quadratic)| -0.5 * (logdet + quadratic))
             .collect()
+    }
+
+    /// Whether the information is more than rounding along some `steps`, each of which is one standard error long, and has a
+    /// change for every parameter of the model.
+    pub fn resolves(&self, steps: &[Vec<f64>]) -> bool {
+        let at_worst = |sizes: &[f64]| -> f64 {
+            let of_step = |step: &Vec<f64>| {
+                self.parameters.iter().zip(sizes).map(|(&index, size)| step[index].abs() * size).sum::<f64>()
+            };
+            steps.iter().map(|step| of_step(step).powi(2)).sum()
+        };
+        let lengths = Vec::from_iter((0..self.roundings.len()).map(|nth| self.information[nth][nth].sqrt()));
+        !(at_worst(&self.roundings) > MOST_BLUR.powi(2) || f64::EPSILON * at_worst(&lengths) > MOST_ROUNDING)
+    }
+
+    /// Whether the standard errors that its information would give are only rounding. A singular information gives none.
+    pub fn is_lost_in_rounding(&self) -> bool {
+        let (count, places) =
+            (self.parameters.len(), self.parameters.iter().max().map_or(0, |last| last + 1));
+        SmallFactor::new(count, count, |r, c| self.information[r][c]).is_some_and(|factor| {
+            let step = |nth: usize| {
+                let (mut step, unit) = (vec![0.0; places], (0..count).map(|row| f64::from(row == nth)));
+                self.parameters
+                    .iter()
+                    .zip(factor.backward(unit.collect()))
+                    .for_each(|(&at, by)| step[at] = by);
+                step
+            };
+            !self.resolves(&Vec::from_iter((0..count).map(step)))
+        })
     }
 
     /// How many times too wide its bound is to be of use. Nothing unless it is.
@@ -121,8 +159,9 @@ impl Gradient {
         });
         let entry_errors: Vec<_> = entry_errors.collect();
         let error_bound = error_bound(checked, sums, &probed, removed, &information, &entry_errors);
+        let roundings = entry_errors.iter().map(|error| error * checked.effect_of_entries()).collect();
         let given = model.scaled(setup.unit() * setup.unit());
-        Self { parameters, of_logdet, of_quadratic, information, error_bound }
+        Self { parameters, of_logdet, of_quadratic, information, error_bound, roundings }
             .divided(|index| given.unit(index))
     }
 
@@ -132,6 +171,9 @@ impl Gradient {
         for (row, unit) in units.iter().enumerate() {
             self.of_logdet[row] /= unit;
             self.of_quadratic[row] /= unit;
+            if let Some(rounding) = self.roundings.get_mut(row) {
+                *rounding = (*rounding / unit).min(f64::MAX);
+            }
             self.information[row]
                 .iter_mut()
                 .zip(&units)

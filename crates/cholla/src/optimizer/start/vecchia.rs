@@ -414,7 +414,7 @@ impl Vecchia {
             of_logdet: derivatives.iter().map(of_logdet).collect(),
             of_quadratic: derivatives.iter().map(|(_, form)| -quadratic * along(width - 1, form)).collect(),
             information: information.chunks(derivatives.len().max(1)).map(<[f64]>::to_vec).collect(),
-            error_bound: None,
+            ..Gradient::default()
         };
         let gradient = gradient.divided(|index| model.unit(index) / model.scaled(scale * scale).unit(index));
         let loglik = -0.5 * (self.observations * TAU.ln() + logdet + quadratic);
