@@ -11,7 +11,8 @@ use std::sync::{Arc, OnceLock};
 
 use covariance::Covariance;
 use geometry::{Half, Sites};
-use tile::{PANEL, Strided, add_matrix_product};
+use serde::Serialize;
+use tile::{Intact, PANEL, Sealed, Strided, add_matrix_product};
 
 use crate::{ErrorBound, Frame, Orders, Points, lebesgue, rank};
 
@@ -29,8 +30,14 @@ pub struct Treecode {
     bound: Option<ErrorBound>,
     roots: Vec<Half>,
     /// By [`Half::index`].
-    boxes: Vec<OnceLock<Grid>>,
-    moments: Vec<OnceLock<Vec<f64>>>,
+    boxes: Vec<OnceLock<Sealed<Grid>>>,
+    moments: Vec<OnceLock<Sealed<Vec<f64>>>>,
+}
+
+impl Intact for Treecode {
+    fn is_intact(&self) -> bool {
+        self.boxes.is_intact() && self.moments.is_intact()
+    }
 }
 
 /// The vectors on the data's sites. A treecode must always be given the same numbers.
@@ -77,6 +84,7 @@ pub struct Accuracy {
 }
 
 /// A frame with its nodes.
+#[derive(Serialize)]
 struct Grid {
     frame: Frame,
     /// Nothing if the frame has fewer sites than it would have nodes.
@@ -149,7 +157,7 @@ impl Treecode {
         };
         let treecode = Self::of(roots.iter().enumerate().map(root).collect(), sites, covariance);
         for (root, (_, frame)) in treecode.roots.iter().zip(roots) {
-            _ = treecode.boxes[root.index].set(Grid::framed(*frame, root.count()));
+            _ = treecode.boxes[root.index].set(Grid::framed(*frame, root.count()).into());
         }
         treecode
     }
@@ -253,7 +261,7 @@ impl Treecode {
 impl Walk<'_> {
     fn grid(&self, source: Half) -> &Grid {
         let Treecode { sites, boxes, .. } = self.treecode;
-        boxes[source.index].get_or_init(|| Grid::new(sites, source.range(), self.targets))
+        boxes[source.index].get_or_init(|| Grid::new(sites, source.range(), self.targets).into())
     }
 
     /// The grid of some new sites, and how it takes these boxes of the data.
@@ -338,7 +346,7 @@ impl Product<'_> {
 
     fn moments(&self, source: Half, orders: Orders) -> &[f64] {
         let (treecode, grid) = (self.walk.treecode, (&self.walk.grid(source).frame, orders));
-        let make = || treecode.make_moments(source, grid, self.sources);
+        let make = || treecode.make_moments(source, grid, self.sources).into();
         let given = treecode.as_root(source).and_then(|root| self.sources.moments(root));
         given.unwrap_or_else(|| treecode.moments[source.index].get_or_init(make))
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use farfield::{Rows, Sources, Treecode};
 use geometry::Half;
 use ptg::{Form, Home};
-use tile::{Dense, Precision};
+use tile::{Dense, Intact, Precision, Sealed, checksum};
 
 use super::draws::Drawn;
 use super::group::{Groups, Measured};
@@ -28,11 +28,22 @@ pub(super) struct Batches {
 enum Collection {
     AllSites {
         treecode: Box<Treecode>,
-        norms: OnceLock<Vec<f64>>,
-        stations: OnceLock<Box<Stations>>,
+        norms: OnceLock<Sealed<Vec<f64>>>,
+        stations: OnceLock<Sealed<Box<Stations>>>,
     },
     /// With a layout for each node, since one may stand in for another.
     Parcels(Arc<Parcels>, Vec<OnceLock<Layout>>),
+}
+
+impl Intact for Collection {
+    fn is_intact(&self) -> bool {
+        match self {
+            Self::AllSites { treecode, norms, stations } => {
+                treecode.is_intact() && norms.is_intact() && stations.is_intact()
+            }
+            Self::Parcels(parcels, _) => parcels.treecode.is_intact(),
+        }
+    }
 }
 
 /// What a batch reads of that.
@@ -91,8 +102,9 @@ impl Batches {
                 let collected = Collected {
                     treecode,
                     x: &Rows { numbers: x, first: 0, width },
-                    norms: norms.get_or_init(|| mapping.norms(x)),
-                    stations: stations.get_or_init(|| Box::new(mapping.stations(mapping.data.sites.clone()))),
+                    norms: norms.get_or_init(|| mapping.norms(x).into()),
+                    stations: stations
+                        .get_or_init(|| Box::new(mapping.stations(mapping.data.sites.clone())).into()),
                     residuals,
                     simulated,
                 };
@@ -196,8 +208,13 @@ impl TaskClass<1> for Batches {
 
     fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         let (checked, seal) = steps[0].task;
-        let (rows, checksum) = self.rows(&node.memory, index, checked, steps[0].operand(0).carried())?;
-        seal.check_with(|| checksum)?;
+        // No probe sees a fault in the treecode or a regression. So all is worked out twice, and what both times share is sealed.
+        let make = || self.rows(&node.memory, index, checked, steps[0].operand(0).carried());
+        let (first, (rows, of_solutions)) = (checksum(&make()?.0), make()?);
+        seal.check_with(|| of_solutions)?;
+        if checksum(&rows) != first || !self.collection.is_intact() {
+            return Err(Failure::Damaged);
+        }
         Seal::finish(node.keep_verbatim(Dense::carrying_numbers(&[&rows]))?)
     }
 }

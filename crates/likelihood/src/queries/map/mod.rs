@@ -70,7 +70,7 @@ const BATCHES: usize = 128;
 const FEWEST_IN_BATCH: usize = 256;
 const MOST_IN_BATCH: usize = 4_096;
 /// A target takes about as long as this many flops.
-const FLOPS_A_TARGET: f64 = 6e6;
+const FLOPS_A_TARGET: f64 = 1.2e7;
 
 /// The treecode aims to move a mean by at most this share of a standard error, for each box.
 const INTERPOLATED: f64 = 1e-5;

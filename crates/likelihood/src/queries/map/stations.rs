@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use geometry::{Bounds, Sites};
 use itertools::Itertools;
+use serde::Serialize;
 
 /// Three of space, and one for time if there is a height too.
 pub(super) const AXES: usize = 4;
@@ -47,6 +48,7 @@ impl Cell {
 }
 
 /// One measurement of a station.
+#[derive(Serialize)]
 pub(super) struct Member {
     pub site: u32,
     /// Its weight in the station's mean.
@@ -54,7 +56,10 @@ pub(super) struct Member {
 }
 
 /// In the order of the tree.
+#[derive(Serialize)]
 pub(super) struct Stations {
+    /// They have seals of their own.
+    #[serde(skip)]
     sites: Arc<Sites>,
     members: Vec<Member>,
     /// Where each station's members start, and where the last one's end.
@@ -64,6 +69,8 @@ pub(super) struct Stations {
     least_noise: f64,
     /// The total precision of the stations before each.
     precision_before: Vec<f64>,
+    /// They only steer the choice of predictors.
+    #[serde(skip)]
     bounds: HashMap<Cell, Bounds<AXES>>,
     /// The station of each site.
     of_site: Vec<u32>,
