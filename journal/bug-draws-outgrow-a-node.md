@@ -7,6 +7,6 @@
 **Fix.** The simulation is given its room, and factors only as many blocks at once as fit there. In a node it takes the place of one workspace, and looks at the ceiling before each round.
 If there is no room even so, the attempt is stopped, like any that outgrows its node. Both small nodes now save that map.
 
-**Test.** `test_draws_of_a_very_smooth_field_stay_within_a_small_nodes_memory_and_warn` in `tests/test_memory.py`. It also checks the warning about such draws.
+**Test.** `test_draws_of_a_very_smooth_field_stay_within_a_small_nodes_memory` in `tests/test_memory.py`.
 
 Cost: a node prepares at most eight blocks at once, and the largest one at a time. That map took 19 s and not 10, on 32 cores. On a node with one workspace, other regressions wait for the simulation. No draw changes.

@@ -188,7 +188,8 @@ of its own, which runs while the gang waits for the coarse factor. In 300 accura
 *My mistake:* the total now reads the products' summaries, and it had the critical path's priority. So every product was also *sent* to its node, and 800,000
 sites failed on real machines. No test of mine counted the bytes.
 
-**What is still trusted.** As in the first check: the sites, the covariance function's table and code, and the last sums over sites. Besides:
+**What is still trusted.** As in the first check, the code. The sites, the data, the covariance function's tables and the sums were too, until
+[they were sealed](bug-flipped-bit-in-a-node.md); now they are trusted only while they are made. Besides:
 
 - A rotated square may be wrong by up to 64 `eps` times the sites in its cell, which is up to three times what its rounding is charged. The most that rounding
   did was 13.8, over the accuracy tests and three runs at 101,000 sites.

@@ -65,7 +65,8 @@ We have no proved bound, so there are two checks, and either adds to the predict
   over all sites. This sees any cause, but only a large effect: at 1,000 sites, a tenth of the standard deviation with 2,000 draws, and a third with 200.
   It does not test covariances.
 - **The simulation says if it was cut short**: if at the limit the further half of some block's neighbours still explained more than 10%. That flagged
-  both cases above 1%, and three that were within 0.5%. It is an indicator and no bound, as the starved member shows.
+  both cases above 1%, and three that were within 0.5%. It is an indicator and no bound, as the starved member shows. Such a block now
+  [takes more neighbours, or is refused](bug-smooth-draws-in-a-volume.md), and this warning is gone.
 
 The backward pass would be a far sharper check. But it needs every block's weights at once, which is about 4 KB a site, and a pass for each site that it checks.
 

@@ -187,13 +187,13 @@ def test_searches_on_many_threads_stay_within_a_small_nodes_memory(tmp_path, thr
         assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] <= memory * MIB
 
 
-def test_draws_of_a_very_smooth_field_stay_within_a_small_nodes_memory_and_warn(tmp_path):
+def test_draws_of_a_very_smooth_field_stay_within_a_small_nodes_memory(tmp_path):
     limit, smooth = 512 * MIB, {"variance": 1, "range": 0.03, "smoothness": 10, "nugget": 1e-3}
     table = pd.DataFrame(np.random.default_rng(0).random((7000, 3)), columns=["x", "y", "z"]).eval("value = sin(9 * x)")
     with Cluster(1, tmp_path, 4, ["--memory", limit]) as cluster, memory_limit(cluster.nodes[0]["pid"], limit):
         data, new = (cluster.upload(part.to_csv(index=False)) for part in (table[:1000], table[1000:]))
         ended = cluster.evaluate(cluster.new_fit(data), smooth, predict_at=new, draws=2, seed=1)
-        assert "too smooth for the simulation" in ended["prediction"]["warnings"][0]
+        assert ended["state"] == "saved" and not ended["prediction"].get("warnings"), ended
         assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] <= limit
 
 

@@ -68,7 +68,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     if let Some(path) = &options.like {
         let data = Data::read(path, &options.columns, &Terms::default(), &model)?;
         let sites = data.marked.place(&model.metric()).map_err(invalid)?;
-        let draws = draws_at(&sites, model, options.draws.into(), seed);
+        let draws = draws_at(&sites, model, options.draws.into(), seed).map_err(invalid)?;
         drop(spinner);
         return print_columns(&draws).map_err(cannot("write the draws"));
     }

@@ -18,10 +18,13 @@ const TOLERANCE: f64 = 0.01;
 /// or until the limit. That is the larger of this number, and what the flops of a level pay for.
 const MOST_NEIGHBOURS: usize = 768;
 const FLOPS_A_LEVEL: f64 = 5e10;
-/// A simulation that is more [unsettled](super::joint_draws) than this may have its spread wrong by a percent.
-pub const UNSETTLED: f64 = 0.1;
-/// So such a block goes on, with up to this many neighbours.
-const UTMOST_NEIGHBOURS: usize = 3_072;
+/// A block that is more [unsettled](Field::further_half) than this goes on,
+const UNSETTLED: f64 = 0.1;
+/// with up to this many neighbours.
+const FURTHER_NEIGHBOURS: usize = 3_072;
+/// A standard error is off by about a fortieth of the most that any block is unsettled. So one above this takes twice as many
+/// again, and if that does not help then nothing is drawn.
+const MOST_UNSETTLED: f64 = 0.25;
 /// A block has about so many members and landmarks, at most.
 const BESIDE_NEAREST: usize = 400;
 /// This much room is wanted for each block of a batch. Its weights take up to a quarter of that.
@@ -30,7 +33,7 @@ const BYTES_A_BLOCK: usize = 20 << 20;
 /// The scratch memory of a simulation, which decides how many blocks are prepared at once. It changes no draw.
 #[derive(Clone, Copy)]
 pub struct Room {
-    /// About the most that it takes. The largest blocks take 100 MB even alone.
+    /// About the most that it takes. The largest blocks take 350 MB even alone.
     pub bytes: usize,
     /// Is told of what is about to be taken for a moment, on the caller's thread. It may unwind.
     pub before_taking: fn(usize),
@@ -40,6 +43,13 @@ impl Room {
     /// For a process that does nothing else.
     pub(super) const AMPLE: Self = Self { bytes: 32 * BYTES_A_BLOCK, before_taking: |_| () };
 }
+
+/// No affordable number of neighbours screens off the other sites.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[error(
+    "the field is too smooth to be drawn accurately at so many sites; draw at fewer, or lower the smoothness"
+)]
+pub struct TooSmooth;
 
 /// A field of variance one, at distinct sites.
 pub(super) struct Field<'a> {
@@ -57,8 +67,6 @@ pub(super) struct Conditional {
     pub neighbours: usize,
     /// A row for each member. A column for each neighbour's value, and then for each member's normal.
     pub weights: Vec<f64>,
-    /// The most that the further half of the neighbours explained, as for [`TOLERANCE`]. Zero if none is left out.
-    pub unsettled: f64,
 }
 
 impl<'a> Field<'a> {
@@ -70,7 +78,7 @@ impl<'a> Field<'a> {
     }
 
     /// Of every block in turn.
-    pub fn conditionals(&self, room: Room) -> impl Iterator<Item = Conditional> {
+    pub fn conditionals(&self, room: Room) -> impl Iterator<Item = Result<Conditional, TooSmooth>> {
         self.blocks.levels.iter().enumerate().flat_map(move |(nth, level)| {
             let paid = libm::cbrt(3.0 * FLOPS_A_LEVEL / level.len() as f64) as usize;
             let batches = level.chunks(room.bytes.div_ceil(BYTES_A_BLOCK));
@@ -79,7 +87,13 @@ impl<'a> Field<'a> {
     }
 
     /// The more neighbours its blocks come to, the fewer of them are factored at once.
-    fn batch(&self, level: usize, batch: &[Vec<u32>], most: usize, room: Room) -> Vec<Conditional> {
+    fn batch(
+        &self,
+        level: usize,
+        batch: &[Vec<u32>],
+        most: usize,
+        room: Room,
+    ) -> Vec<Result<Conditional, TooSmooth>> {
         let (mut blocks, mut nearest) = (Vec::from_iter(batch.iter().map(|_| None)), FEWEST_NEIGHBOURS);
         while blocks.iter().any(Option::is_none) {
             let mut open = Vec::from_iter(blocks.iter_mut().zip(batch).filter(|(block, _)| block.is_none()));
@@ -89,6 +103,9 @@ impl<'a> Field<'a> {
                 (room.before_taking)(some.len() * bytes);
                 some.par_iter_mut()
                     .for_each(|(block, members)| **block = self.conditional(level, members, nearest, most));
+                if some.iter().any(|(block, _)| matches!(block, Some(Err(TooSmooth)))) {
+                    return vec![Err(TooSmooth)];
+                }
             }
             nearest *= 2;
         }
@@ -96,7 +113,13 @@ impl<'a> Field<'a> {
     }
 
     /// Given its landmarks and so many of the `nearest` sites. Nothing if it should have twice as many.
-    fn conditional(&self, level: usize, members: &[u32], nearest: usize, most: usize) -> Option<Conditional> {
+    fn conditional(
+        &self,
+        level: usize,
+        members: &[u32],
+        nearest: usize,
+        most: usize,
+    ) -> Option<Result<Conditional, TooSmooth>> {
         let landmarks = self.blocks.landmarks(level, members);
         let mut earlier =
             self.blocks.nearest(members).filter(|site| landmarks.binary_search(site).is_err()).peekable();
@@ -107,12 +130,14 @@ impl<'a> Field<'a> {
         let rows = Vec::from_iter(sites.iter().map(|&site| self.blocks.row(site)));
         let factor = self.factor(&self.sites.select(&rows));
         let unsettled = earlier.peek().map_or(0.0, |_| self.further_half(&factor, neighbours, nearest / 2));
-        let most = if unsettled > UNSETTLED || nearest > most { UTMOST_NEIGHBOURS } else { most };
-        (unsettled <= TOLERANCE || 2 * nearest > most).then(|| Conditional {
-            weights: weights(factor, neighbours),
-            sites: rows,
-            neighbours,
-            unsettled,
+        let most = match unsettled {
+            _ if unsettled > MOST_UNSETTLED => 2 * FURTHER_NEIGHBOURS,
+            _ if unsettled > UNSETTLED || nearest > most => FURTHER_NEIGHBOURS,
+            _ => most,
+        };
+        (unsettled <= TOLERANCE || 2 * nearest > most).then(|| match unsettled > MOST_UNSETTLED {
+            true => Err(TooSmooth),
+            false => Ok(Conditional { weights: weights(factor, neighbours), sites: rows, neighbours }),
         })
     }
 
@@ -131,7 +156,8 @@ impl<'a> Field<'a> {
         more.take_while(|jitter| jitter.is_finite()).find_map(attempt).expect("correlations are at most one")
     }
 
-    /// See [`Conditional::unsettled`]. What is left of a member's variance is taken given the members before it too.
+    /// How *unsettled* a block is: the most that the further half of its neighbours explains, as for [`TOLERANCE`]. What is
+    /// left of a member's variance is taken given the members before it too.
     fn further_half(&self, factor: &Dense, neighbours: usize, half: usize) -> f64 {
         let members = factor.rows() - neighbours;
         let own = Dense::from_fn(members, members, |r, c| factor.get(neighbours + r, neighbours + c));
@@ -174,5 +200,27 @@ impl Conditional {
             count,
         );
         values
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// The whole simulation would take minutes to come to that block.
+    #[test]
+    fn a_block_that_no_neighbours_settle_is_not_drawn() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let points = (0..80_000).map(|_| random.random::<[f64; 4]>().map(Into::into));
+        let sites = Sites::from_placed(points, Default::default());
+        let blocks = Blocks::new(&sites);
+        let field = Field::new(&blocks, &sites, Model::matern(1.0, 0.04, 10.0, 0.0), 0.0);
+        let level = blocks.levels.iter().rposition(|level| level.len() > 100).unwrap();
+        let members = &blocks.levels[level][blocks.levels[level].len() / 2];
+        let with = |nearest| field.conditional(level, members, nearest, MOST_NEIGHBOURS);
+        assert!(with(FURTHER_NEIGHBOURS).is_none(), "it goes on");
+        assert!(matches!(with(2 * FURTHER_NEIGHBOURS), Some(Err(TooSmooth))));
     }
 }

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
 use super::blocks::Blocks;
-use super::conditional::{Field, JITTER, Room};
+use super::conditional::{Field, JITTER, Room, TooSmooth};
 use crate::Model;
 
 /// So many draws of a block are made at once, which bounds the memory that they take in double.
@@ -19,28 +19,25 @@ const AT_ONCE: usize = 256;
 /// Fills `draws` with a row of `count` for each site: of the measurements at those of the `data`, and then of the field
 /// at the `new` ones. `noise` gives the whole error variance of a measurement, and the variances should be near one.
 /// Each field but the first takes as much memory again, for a while.
-///
-/// Returns how *unsettled* the simulation is: the most that the further half of a site's neighbours explained, as a
-/// share of the variance that they left. That is 0.01 or less, unless a limit on the work was reached.
 pub fn joint_draws(
     [data, new]: [&Sites; 2],
     (model, noise): (&Model, impl Fn(usize) -> f64),
     (count, seed): (usize, u64),
     room: Room,
     draws: &mut [f32],
-) -> f64 {
+) -> Result<(), TooSmooth> {
     let mut streams = Stream::for_draws(count, seed);
     let at_sites = &mut draws[..(data.len() + new.len()) * count];
     // Even if they were all at one place, the measurements would leave this much doubt.
     let least_variance = (0..data.len()).map(|site| noise(site).recip()).sum::<f64>().recip();
-    let unsettled = fields(&[data, new], (model, least_variance), room, &mut streams, at_sites);
+    fields(&[data, new], (model, least_variance), room, &mut streams, at_sites)?;
     let measured = (0..data.len()).map(|site| deviation(noise(site), model)).zip(at_sites.chunks_mut(count));
     for (deviation, row) in measured {
         row.iter_mut()
             .zip(&mut streams)
             .for_each(|(draw, stream)| *draw += (deviation * stream.normal()) as f32);
     }
-    unsettled
+    Ok(())
 }
 
 /// Some `rows` of `count` standard normals, which are independent of the [`joint_draws`] from the same seed.
@@ -50,7 +47,7 @@ pub fn spare_normals(rows: usize, (count, seed): (usize, u64)) -> Vec<Vec<f64>> 
 }
 
 /// `count` draws of a valid model's field plus noise, at sites that were placed for it.
-pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Vec<Vec<f64>> {
+pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Result<Vec<Vec<f64>>, TooSmooth> {
     let (mut streams, mut field) = (Stream::for_draws(count, seed), vec![0.0; sites.len() * count]);
     let (sill, least_variance) = (model.sill(), model.nugget() / sites.len() as f64);
     fields(
@@ -59,13 +56,13 @@ pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Vec<Vec
         Room::AMPLE,
         &mut streams,
         &mut field,
-    );
+    )?;
     let mut measure = |site: usize, draw: usize| {
         let noise = model.nugget() + sites.noise().map_or(0.0, |known| known[site]);
         sill.sqrt() * f64::from(field[site * count + draw])
             + deviation(noise, &model) * streams[draw].normal()
     };
-    (0..count).map(|draw| (0..sites.len()).map(|site| measure(site, draw)).collect()).collect()
+    Ok((0..count).map(|draw| (0..sites.len()).map(|site| measure(site, draw)).collect()).collect())
 }
 
 /// What a site's field is still to get, if its measurement has an error of this `variance`.
@@ -82,20 +79,20 @@ fn fields(
     room: Room,
     streams: &mut [Stream],
     draws: &mut [f32],
-) -> f64 {
+) -> Result<(), TooSmooth> {
     let (places, copies) = Places::of(lists);
-    let (blocks, mut unsettled) = (Blocks::new(&places.sites), 0.0_f64);
+    let blocks = Blocks::new(&places.sites);
     for (nth, model) in model.fields().enumerate() {
         let field = Field::new(&blocks, &places.sites, model, least_variance);
         let mut further = vec![0.0; if nth > 0 { draws.len() } else { 0 }];
         let own = if nth > 0 { &mut further[..] } else { &mut *draws };
-        unsettled = unsettled.max(places.draw(&field, room, model.variance().sqrt(), streams, own));
+        places.draw(&field, room, model.variance().sqrt(), streams, own)?;
         draws.iter_mut().zip(further).for_each(|(sum, further)| *sum += further);
     }
     for [from, to] in copies.into_iter().map(|rows| rows.map(|row| row as usize * streams.len())) {
         draws.copy_within(from..from + streams.len(), to);
     }
-    unsettled
+    Ok(())
 }
 
 /// One draw's random numbers. Each draw has its own, so that asking for more draws leaves the first ones as they were.
@@ -146,7 +143,7 @@ impl Places {
         )
     }
 
-    /// Writes the places' rows, with `deviation` times the field. Returns how unsettled that is.
+    /// Writes the places' rows, with `deviation` times the field.
     fn draw(
         &self,
         field: &Field,
@@ -154,9 +151,10 @@ impl Places {
         deviation: f64,
         streams: &mut [Stream],
         draws: &mut [f32],
-    ) -> f64 {
-        let (count, mut inputs, mut unsettled) = (streams.len(), Vec::new(), 0.0_f64);
+    ) -> Result<(), TooSmooth> {
+        let (count, mut inputs) = (streams.len(), Vec::new());
         for block in field.conditionals(room) {
+            let block = block?;
             for (nth, streams) in streams.chunks_mut(AT_ONCE).enumerate() {
                 let columns = |&place: &u32| {
                     let start = self.rows[place as usize] as usize * count + nth * AT_ONCE;
@@ -180,8 +178,7 @@ impl Places {
                     draws[columns.clone()].iter_mut().zip(row).for_each(|(to, &value)| *to = value as f32);
                 }
             }
-            unsettled = unsettled.max(block.unsettled);
         }
-        unsettled
+        Ok(())
     }
 }

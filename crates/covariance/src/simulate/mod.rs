@@ -16,7 +16,7 @@ mod tree;
 
 use std::io::{self, BufWriter, Write};
 
-pub use conditional::{Room, UNSETTLED};
+pub use conditional::{Room, TooSmooth};
 use geometry::{DataError, MAX_ROWS, MarkedSites, Sites, TIME};
 pub use joint::{draws_at, joint_draws, spare_normals};
 pub use layout::{Case, Layout, UnknownName};
@@ -48,6 +48,9 @@ pub enum SimulationError {
     /// The model does not suit the layout.
     #[error(transparent)]
     Placement(#[from] DataError),
+    /// The model cannot be drawn accurately.
+    #[error(transparent)]
+    TooSmooth(#[from] TooSmooth),
     /// There are no sites, or too many.
     #[error("cannot simulate {0} sites; ask for 1 to {MAX_ROWS}")]
     Size(usize),
@@ -69,7 +72,7 @@ impl Simulation {
             MarkedSites::at_times(sample.sites(), sample.times.clone()).place(&self.model.metric())?;
         sample.values = match field::suits(&self.model) {
             true => field::draw(&placed, &self.model, &mut random),
-            false => draws_at(&placed, self.model, 1, random.random()).remove(0),
+            false => draws_at(&placed, self.model, 1, random.random())?.remove(0),
         };
         Ok(sample)
     }

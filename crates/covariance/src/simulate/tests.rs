@@ -80,7 +80,8 @@ fn ratios(points: &[[f64; 4]], used: usize, model: Model) -> Vec<f64> {
     let blocks = Blocks::new(&sites);
     let conditionals = Vec::from_iter(
         Field::new(&blocks, &sites, model, model.nugget() / points.len() as f64)
-            .conditionals(super::Room::AMPLE),
+            .conditionals(super::Room::AMPLE)
+            .map(Result::unwrap),
     );
     for block in conditionals.iter().rev() {
         let own = block.members().iter().flat_map(|&site| &terms[site as usize * width..][..width]);
@@ -135,9 +136,7 @@ fn a_very_smooth_field_in_a_cube_has_its_standard_errors() {
     assert_right_in_a_cube(9_000, 2_500, 1e-6);
 }
 
-/// Expected to fail: see `journal/bug-smooth-draws-in-a-volume.md`.
 #[test]
-#[should_panic = "a standard error is off"]
 fn so_has_one_with_more_sites_and_next_to_no_noise() {
     assert_right_in_a_cube(13_000, 4_000, 1e-8);
 }
@@ -150,7 +149,7 @@ fn sites_that_coincide_or_nearly_do_are_drawn() {
             [Twofold { hi: 1.0, lo: (nth / 2) as f64 * 1e-21 }, 0.0.into(), 0.0.into(), 0.0.into()]
         };
         let sites = Sites::from_placed((0..2 * count).map(point), Default::default());
-        let draw = &super::draws_at(&sites, Model::matern(1e80, 1.0, 2.5, 0.0), 1, 1)[0];
+        let draw = &super::draws_at(&sites, Model::matern(1e80, 1.0, 2.5, 0.0), 1, 1).unwrap()[0];
         assert!(draw.chunks(2).all(|pair| pair[0] == pair[1] && (pair[0] - draw[0]).abs() < 1e36));
         assert!((1e37..1e41).contains(&draw[0].abs()));
     }
@@ -160,6 +159,6 @@ fn sites_that_coincide_or_nearly_do_are_drawn() {
 fn more_draws_leave_the_first_as_they_were() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let sites = Sites::from_points((0..2_500).map(|_| [random.random(), random.random(), 0.0]));
-    let draws = |count| super::draws_at(&sites, Model::matern(2.0, 0.1, 1.5, 0.1), count, 1);
+    let draws = |count| super::draws_at(&sites, Model::matern(2.0, 0.1, 1.5, 0.1), count, 1).unwrap();
     assert!(draws(2) == draws(300)[..2]);
 }

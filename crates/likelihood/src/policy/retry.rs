@@ -82,6 +82,7 @@ impl Failed<'_> {
             }
             Failure::Pivot { .. } => self.give_way(Reason::Pivot, None),
             Failure::Unpredictable => Verdict::Refused(Refusal::Unpredictable),
+            Failure::TooSmooth => Verdict::Refused(Refusal::TooSmooth),
             Failure::Crowded => self.give_way(Reason::Crowded, None),
         }
     }

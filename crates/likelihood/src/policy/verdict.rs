@@ -72,6 +72,9 @@ pub enum Refusal {
          the range or the smoothness"
     )]
     Unpredictable,
+    /// The simulation behind its draws cannot be vouched for.
+    #[error("{}, or predict without draws", covariance::simulate::TooSmooth)]
+    TooSmooth,
     /// A pivot failed in double precision.
     #[error(
         "the covariance matrix is not positive definite in double precision: the site in data row {row} \
@@ -160,9 +163,11 @@ impl Refusal {
         match self {
             Self::Input(_) => "invalid_input",
             Self::NotPositiveDefinite { .. } | Self::RepeatedSite { .. } => "not_positive_definite",
-            Self::IllConditioned { .. } | Self::NearZero { .. } | Self::Overflow | Self::Unpredictable => {
-                "inaccurate"
-            }
+            Self::IllConditioned { .. }
+            | Self::NearZero { .. }
+            | Self::Overflow
+            | Self::Unpredictable
+            | Self::TooSmooth => "inaccurate",
             Self::ReceiveBudget { .. } | Self::OutOfMemory => "too_large",
             Self::Damaged | Self::Bug(_) | Self::Stuck(_) => "internal",
         }

@@ -67,7 +67,6 @@ struct Batch<'a> {
     part: Half,
     /// See [`Mapping::simulated`].
     simulated: &'a [f32],
-    unsettled: f64,
     /// `c'X` for each target.
     products: &'a [f64],
     /// A bound on the Euclidean norm of the errors of any `c` in that.
@@ -122,7 +121,7 @@ impl Batches {
                     norms: &norms,
                     stations: &stations,
                     residuals: &residuals,
-                    simulated: &[0.0],
+                    simulated: &[],
                 };
                 let mut rows = self.predict(memory, index, checked, collected)?;
                 for (row, site) in rows.chunks_mut(mapping.columns()).zip(mapping.batch(index).range()) {
@@ -143,7 +142,7 @@ impl Batches {
         let (mapping, Collected { treecode, x, norms, stations, residuals, simulated }) =
             (&*self.mapping, collected);
         let (Mapping { setup, setting, .. }, part) = (mapping, mapping.batch(index));
-        let (unsettled, simulated) = (simulated[0], bytemuck::cast_slice(&simulated[1..]));
+        let simulated = bytemuck::cast_slice(simulated);
         let (products, slip) = match mapping.new_sites() {
             Some(sites) => treecode.multiply((x, mapping.accuracy(checked)), sites, part, index),
             None => (x.rows(part.range()).to_vec(), 0.0),
@@ -152,7 +151,7 @@ impl Batches {
         let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
         let mut rows = Vec::with_capacity(part.count() * mapping.columns());
         let groups = Groups { mapping, memory, stations, judge, residuals };
-        Batch { mapping, groups, judge, part, simulated, unsettled, products: &products, slip }
+        Batch { mapping, groups, judge, part, simulated, products: &products, slip }
             .predict(part, &mut rows)?;
         Ok(rows)
     }
@@ -266,8 +265,7 @@ impl Batch<'_> {
             if let Some(trend) = trend.filter(|_| draws.count > 0) {
                 let innovations = &self.innovations(target, &ties[nth], &kriged[nth * draws.count..]);
                 let doubts = &Vec::from_iter(self.judge.doubts(gaps, &trend));
-                Drawn { unsettled: self.unsettled, ties: &ties[nth], innovations, doubts }
-                    .write(self.mapping, rows);
+                Drawn { ties: &ties[nth], innovations, doubts }.write(self.mapping, rows);
             }
         }
         Ok(true)

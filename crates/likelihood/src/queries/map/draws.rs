@@ -1,7 +1,7 @@
-//! Conditional draws from the targets' rows, and two checks of them, since their simulation has no proved bound. See
+//! Conditional draws from the targets' rows, and a check of them, since their simulation has no proved bound. See
 //! `journal/draws.md`.
 
-use covariance::simulate::{UNSETTLED, spare_normals};
+use covariance::simulate::spare_normals;
 use itertools::izip;
 
 use super::ties::{TIES, Tie};
@@ -14,8 +14,6 @@ const JITTER: f64 = 1e-11;
 
 /// What follows the estimates in a target's row, if there are draws. It is in the units of the scaled matrix.
 pub(super) struct Drawn<'a> {
-    /// [That](covariance::simulate::joint_draws) of the whole simulation.
-    pub unsettled: f64,
     pub ties: &'a [Tie],
     /// One for each draw.
     pub innovations: &'a [f64],
@@ -26,14 +24,13 @@ pub(super) struct Drawn<'a> {
 impl Drawn<'_> {
     /// How many numbers it takes, for so many draws and terms of the mean.
     pub fn numbers(count: usize, terms: usize) -> usize {
-        if count > 0 { 1 + 2 * TIES + count + terms } else { 0 }
+        if count > 0 { 2 * TIES + count + terms } else { 0 }
     }
 
     pub fn write(&self, mapping: &Mapping, rows: &mut Vec<f64>) {
         let start = rows.len();
-        rows.push(self.unsettled);
         rows.extend(self.ties.iter().flat_map(|&(target, weight)| [target.into(), weight]));
-        rows.resize(start + 1 + 2 * TIES, 0.0);
+        rows.resize(start + 2 * TIES, 0.0);
         rows.extend(self.innovations.iter().chain(self.doubts));
         rows.resize(start + mapping.columns() - ESTIMATES, 0.0);
     }
@@ -44,7 +41,7 @@ pub(super) fn assemble(mapping: &Mapping, rows: &[f64], sources: &[usize]) -> (V
     let (Mapping { setup, targets, draws, .. }, count) = (mapping, mapping.draws.count);
     let rows = Vec::from_iter(rows.chunks(mapping.columns()).take(sources.len()));
     let parts = |site: usize| {
-        let (ties, rest) = rows[site][ESTIMATES + 1..].split_at(2 * TIES);
+        let (ties, rest) = rows[site][ESTIMATES..].split_at(2 * TIES);
         (ties.as_chunks().0, rest.split_at(count))
     };
     let (mut all, mut errors) = (vec![0.0; rows.len() * count], vec![0.0; count]);
@@ -66,26 +63,11 @@ pub(super) fn assemble(mapping: &Mapping, rows: &[f64], sources: &[usize]) -> (V
         errors.iter_mut().for_each(|error| *error = rows[site][0] + *error * setup.unit());
     }
     let sill = mapping.sill() * setup.unit().powi(2);
-    let warnings = warnings(&rows, &all, rows[0][ESTIMATES], sill).collect();
+    let warnings = Vec::from_iter(wrong_spread(&rows, &all, sill));
     for (site, source) in sources.iter().enumerate() {
         all.copy_within(source * count..(source + 1) * count, site * count);
     }
     (all, warnings)
-}
-
-/// For the `draws` of a field with the variance `sill`, at targets whose `rows` begin with their estimates.
-fn warnings(
-    rows: &[&[f64]],
-    draws: &[f64],
-    unsettled: f64,
-    sill: f64,
-) -> impl Iterator<Item = String> + use<> {
-    let cut_short = (unsettled > UNSETTLED).then(|| {
-        "the field is too smooth for the simulation behind the draws, which reached its limit of work. The spread of \
-         the draws, and so a region's standard error, may be off by a percent or more. Means and variances are not affected"
-            .into()
-    });
-    cut_short.into_iter().chain(wrong_spread(rows, draws, sill))
 }
 
 /// Tests each site's draws against its variance, which was found without the simulation.
@@ -128,19 +110,18 @@ mod tests {
     #[test]
     fn one_wrong_site_in_a_thousand_is_reported_and_right_ones_are_not() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
-        let mut found = |count: usize, factor: f64, unsettled: f64| {
+        let mut found = |count: usize, factor: f64| {
             let (rows, mut draws) = ([&[5.0, 4.0, 0.0, 0.0][..]; 1000], Vec::new());
             for site in 1..=1000 {
                 let deviation = if site == 700 { 2.0 * factor } else { 2.0 };
                 draws.extend((0..count).map(|_| 5.0 + deviation * random.sample::<f64, _>(StandardNormal)));
             }
-            Vec::from_iter(warnings(&rows, &draws, unsettled, 10.0)).join("\n")
+            wrong_spread(&rows, &draws, 10.0).unwrap_or_default()
         };
-        assert!([1, 2, 30, 2000].into_iter().all(|count| found(count, 1.0, 0.01).is_empty()));
+        assert!([1, 2, 30, 2000].into_iter().all(|count| found(count, 1.0).is_empty()));
         for factor in [0.8, 1.2] {
-            let text = found(2000, factor, 0.01);
+            let text = found(2000, factor);
             assert!(text.starts_with("at 1 of 1000") && text.contains("site 700"), "{text}");
         }
-        assert!(found(30, 1.0, 0.5).contains("limit of work"));
     }
 }

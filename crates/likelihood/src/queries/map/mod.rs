@@ -342,11 +342,11 @@ impl Mapping {
         self.setup.vectors().next_multiple_of(8)
     }
 
-    /// The doubles that the [joint draws](covariance::simulate::joint_draws) take. The first says how unsettled they are.
-    /// The others hold two singles each: a row for each site and each target.
+    /// The doubles that the [joint draws](covariance::simulate::joint_draws) take. They hold
+    /// two singles each: a row for each site and each target.
     fn simulated(&self) -> usize {
         let rows = self.setting.sites + self.targets.rows.len();
-        1 + (rows * self.draws.count).div_ceil(2)
+        (rows * self.draws.count).div_ceil(2)
     }
 
     /// A checksum of the data's vectors in some rows of a `Solutions` tile, from which the means are made. It leaves out the probes,

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use covariance::simulate::{Room, joint_draws};
+use covariance::simulate::{Room, TooSmooth, joint_draws};
 use ptg::{Form, Home};
 use tile::{Cast, Dense, Original, Precision};
 
 use super::Mapping;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
-use crate::graph::{Class, Seal, Stage, Summary, WORKSPACE_BYTES, note_freed, note_kept};
+use crate::graph::{Class, Failure, Seal, Stage, Summary, WORKSPACE_BYTES, note_freed, note_kept};
 use crate::operator::Solution;
 
 /// The simulation takes the place of a workspace, and is stopped before it would take the node beyond its ceiling.
@@ -93,16 +93,19 @@ impl TaskClass<1> for Solutions {
                         setup.covariance.precise_noise(&data.sites, site).hi
                     });
                     let (sites, singles) =
-                        ([&*data.sites, &targets.sites], &mut simulated[1..self.mapping.simulated()]);
-                    simulated[0] = node.memory.workspaces().lend_room(|| {
-                        joint_draws(
-                            sites,
-                            model,
-                            (draws.count, draws.seed),
-                            ROOM,
-                            bytemuck::cast_slice_mut(singles),
-                        )
-                    });
+                        ([&*data.sites, &targets.sites], &mut simulated[..self.mapping.simulated()]);
+                    node.memory
+                        .workspaces()
+                        .lend_room(|| {
+                            joint_draws(
+                                sites,
+                                model,
+                                (draws.count, draws.seed),
+                                ROOM,
+                                bytemuck::cast_slice_mut(singles),
+                            )
+                        })
+                        .map_err(|TooSmooth| Failure::TooSmooth)?;
                 }
                 return Seal::finish_with(
                     self.mapping.checksum(&tile.carried_mut()[..2 * half]),
