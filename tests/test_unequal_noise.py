@@ -179,3 +179,18 @@ def test_unequal_noise_needs_about_as_many_predictors_as_equal_noise(cluster, na
     assert answer["loglik"] == pytest.approx(whole["loglik"], rel=answer["error_bound"] + whole["error_bound"])
     weights = [it["report"]["weight_bytes"]["f32"] / 4 + it["report"]["weight_bytes"]["f64"] / 8 for it in (usual, answer)]
     assert weights[1] < 1.5 * weights[0]
+
+
+@pytest.mark.parametrize("method", ["cholesky", "multiscale"])
+@pytest.mark.parametrize("precise", [[1e-4, 1e-4, 0.3], [1e-7, 1e-5, 0.3], [0.3, 0.3, 0.3]], ids=str)
+def test_reml_knows_which_deviations_the_mean_uses_up(cluster, method, precise):
+    """One station has precise rows, whose difference tells much of the nugget unless the covariates need it."""
+    rng, point = np.random.default_rng(1), {"variance": 1, "range": 0.15, "smoothness": 1.5, "nugget": 1e-6}
+    table = pd.DataFrame(np.repeat(rng.random((150, 2)), 3, axis=0), columns=["x", "y"]).assign(noise=np.r_[precise, np.full(447, 0.3)])
+    table[[*"abc", "value"]] = rng.normal(size=(450, 4))
+    answer = evaluate(cluster, table, point, gradient=True, method=method, noise="noise", mean={"covariates": [*"abc"], "reml": True})
+    sigma, derivatives = dense_gradient.matrices(table[["x", "y"]].to_numpy(), False, point)
+    design = np.c_[np.ones(450), table[[*"abc"]]]
+    *_, right = dense_gradient.parts_of(sigma + np.diag(table.noise), derivatives, table.value.to_numpy(), design, True)
+    found = np.array([[answer["information"][a][b] for b in point] for a in point])
+    assert dense_gradient.inverse(found).diagonal() ** 0.5 == pytest.approx(dense_gradient.inverse(right).diagonal() ** 0.5, rel=0.05)

@@ -20,6 +20,9 @@ pub(crate) enum Term {
     By(usize),
     /// Not a matrix, but what the [drift](crate::stations::Merged::measure_drift) of the stations' weights adds.
     Drift,
+    /// Likewise, what the information needs of it: the products with its next order, and with the couplings.
+    SecondDrift,
+    Coupled,
 }
 
 /// With `X = U [w G]`, and `Q` for the approximate inverse `U U'`. Padding takes no part in any `D`.

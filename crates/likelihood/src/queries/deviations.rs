@@ -2,6 +2,8 @@
 //!
 //! They depend on no parameter but the nugget. `Pi` is their precision matrix.
 
+use tile::{Cast, Dense, Original};
+
 use super::gradient::padded;
 use crate::check::{Checked, DerivativeSums, Direction, Term, Within, form};
 use crate::setup::Setup;
@@ -37,18 +39,73 @@ impl<'a> Deviations<'a> {
         of_logdet[self.place] += self.unit * self.by_nugget.trace;
     }
 
-    /// Adds their part to the information. REML has `removed` some directions of the mean. Each of those takes a degree of
-    /// freedom from the deviations, times the share of its squared length that lies within stations.
+    /// Adds their part to the information. REML has `removed` some directions `w` of the mean, and the `probes` are free of those.
+    /// `forms` has each parameter's `X'DX` on the rows.
+    ///
+    /// On the rows, a probe would be that on the stations plus some `d` with the covariance `Pi`. Taking the mean out of `d`
+    /// leaves `q = d - sum u w'd`, where `u = inv(Sigma) w`. The information is half the mean square of the form between two
+    /// probes. This adds, in closed form, the terms that have one `q` or two. The mean can use up the very deviations that
+    /// tell most of the nugget, so none of them is small.
     pub fn add_information(
         &self,
         sums: &DerivativeSums,
-        removed: &[Direction],
+        forms: &[Vec<f64>],
+        (removed, probes): (&[Direction], &[Vec<f64>]),
         information: &mut [Vec<f64>],
     ) {
+        let (vectors, terms) = (sums.vectors(), removed.len());
+        let data = self.by_nugget.forms.len().isqrt();
+        let square = |side: usize, all: &[f64]| {
+            made(vectors, vectors, |a, b| if a.max(b) < side { all[a * side + b] } else { 0.0 })
+        };
+        let [drift, second, coupled] =
+            [Term::Drift, Term::SecondDrift, Term::Coupled].map(|term| square(vectors, &sums.form(term)));
         let gram = Vec::from_iter(self.within.gram.iter().map(|sum| sum.hi));
-        let used: f64 = removed.iter().map(|along| form(&gram, &along.weights, &along.weights)).sum();
-        let own = self.by_nugget.squared_norm * (1.0 - used / self.within.rows as f64).max(0.0);
-        information[self.place][self.place] += self.unit * self.unit * (own / 2.0 + sums.trace(Term::Drift));
+        let [once, twice, thrice] =
+            [&gram, &self.by_nugget.forms, &self.by_nugget.cubes].map(|all| square(data, all));
+        // Between all vectors, each on the rows as a `u` or a probe: `w' Pi u`, `w' Pi^2 u` and `u' Pi u`.
+        let with_u = made(vectors, vectors, |a, b| twice.get(a, b) + drift.get(b, a) / 2.0);
+        let squared_with_u = made(vectors, vectors, |a, b| thrice.get(a, b) + second.get(b, a));
+        let among_u =
+            made(vectors, vectors, |a, b| squared_with_u.get(a, b) + second.get(a, b) + coupled.get(a, b));
+
+        // Each has a vector to a row. Zeros stand in if there is none.
+        let w = made(terms.max(1), vectors, |k, a| {
+            removed.get(k).and_then(|along| along.weights.get(a)).copied().unwrap_or(0.0)
+        });
+        let c = made(probes.len(), vectors, |nth, a| probes[nth][a]);
+        let between = |left: &Cast, matrix: &Cast, right: &Cast| times(left, &times(right, matrix));
+        let [g, h, r] = [&once, &twice, &with_u].map(|matrix| between(&w, matrix, &w));
+        let (r_by_probe, mean) = (between(&c, &transposed(&with_u), &w), 2.0 / probes.len() as f64);
+        let forms = forms.iter().map(|all| {
+            let form = made(vectors, vectors, |a, b| (all[a * vectors + b] + all[b * vectors + a]) / 2.0);
+            let (m, by_probe) = (between(&w, &form, &w), between(&c, &form, &w));
+            [times(&m, &g), times(&by_probe, &g), m, by_probe]
+        });
+        let forms = Vec::from_iter(forms);
+
+        let of_two = self.by_nugget.squared_norm - 4.0 * trace(&between(&w, &squared_with_u, &w))
+            + 2.0 * (g.inner_product(&between(&w, &among_u, &w)) + r.inner_product(&transposed(&r)));
+        let alone = self.unit * self.unit * (of_two + mean * trace(&between(&c, &among_u, &c)));
+        let with_nugget = |[mg, _, m, by_probe]: &[Cast; 4]| {
+            self.unit
+                * (m.inner_product(&h)
+                    - 2.0 * r.inner_product(mg)
+                    - mean * r_by_probe.inner_product(by_probe))
+        };
+        for (i, j) in (0..forms.len()).flat_map(|i| (0..=i).map(move |j| (i, j))) {
+            let ([mg, by_probe_g, ..], [other_mg, .., other_by_probe]) = (&forms[i], &forms[j]);
+            let mut sum =
+                mg.inner_product(&transposed(other_mg)) + mean * by_probe_g.inner_product(other_by_probe);
+            for (_, other) in [(i, j), (j, i)].into_iter().filter(|pair| pair.0 == self.place) {
+                sum += with_nugget(&forms[other]);
+            }
+            if [i, j] == [self.place; 2] {
+                sum = (sum + alone).max(0.0);
+            }
+            information[i][j] += sum / 2.0;
+            information[j][i] = information[i][j];
+        }
     }
 
     /// Bounds what the errors of the mean's coefficients do to a direction's `x'Dx / 2`, for the part of a `combination`
@@ -67,4 +124,21 @@ impl<'a> Deviations<'a> {
         let moved = checked.mean_error() * checked.basis.iter().map(square).sum::<f64>().sqrt();
         combination[self.place].abs() * moved * (square(along).sqrt() + moved / 2.0)
     }
+}
+
+fn made(rows: usize, cols: usize, entry: impl Fn(usize, usize) -> f64) -> Cast {
+    Original::verbatim(Dense::from_fn(rows, cols, entry)).whole().clone()
+}
+
+/// `a b'`.
+fn times(a: &Cast, b: &Cast) -> Cast {
+    Original::verbatim(Dense::product_transposed(a, b)).whole().clone()
+}
+
+fn transposed(matrix: &Cast) -> Cast {
+    made(matrix.cols(), matrix.rows(), |r, c| matrix.get(c, r))
+}
+
+fn trace(matrix: &Cast) -> f64 {
+    (0..matrix.rows()).map(|d| matrix.get(d, d)).sum()
 }

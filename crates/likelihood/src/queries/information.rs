@@ -81,7 +81,9 @@ impl<'a> Probed<'a> {
         let all = || 0..self.forms.len();
         let mut information =
             Vec::from_iter(all().map(|a| all().map(|b| entry(a.max(b), a.min(b))).collect()));
-        self.within.iter().for_each(|within| within.add_information(self.sums, removed, &mut information));
+        self.within.iter().for_each(|within| {
+            within.add_information(self.sums, self.forms, (removed, &probes), &mut information)
+        });
         information
     }
 

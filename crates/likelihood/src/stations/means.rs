@@ -21,6 +21,10 @@ pub(super) struct Means {
     /// The negated derivatives of the means by the nugget, in the same order. Empty without known noise, as they are then
     /// zero.
     drifts: Vec<Vec<f64>>,
+    /// The same of `Pi v` in place of the vectors `v`, times the `reference`.
+    second_drifts: Vec<Vec<f64>>,
+    /// A variance in the data's units, which keeps cubes of precisions within range.
+    reference: f64,
     /// For each station, [`Weights::coupling`](super::Weights::coupling). Empty without known noise.
     couplings: Vec<f64>,
     rounding: DataRounding,
@@ -37,6 +41,8 @@ pub(crate) struct ByNugget {
     pub squared_norm: f64,
     /// `(Pi a)'(Pi b)`, for each two of the data's vectors.
     pub forms: Vec<f64>,
+    /// `(Pi a)' Pi (Pi b)`. In [`Means`] it is times their reference.
+    pub cubes: Vec<f64>,
 }
 
 /// A sum of outer products, of which only [a few](Within::RUN) at a time are added up in double.
@@ -82,15 +88,16 @@ impl Means {
             (Vec::new(), Vec::new(), DataRounding::new(data, most_noise));
         let (mut vectors, mut drifts) =
             (vec![Vec::new(); data], vec![Vec::new(); if has_known { data } else { 0 }]);
-        let (mut gram, mut forms) = (Gram::new(data), Gram::new(data));
-        let (mut deviations, mut weighted) = (vec![0.0; data], vec![0.0; data]);
+        let (mut gram, mut forms, mut cubes) = (Gram::new(data), Gram::new(data), Gram::new(data));
+        let (mut second_drifts, reference) = (drifts.clone(), if has_known { most_noise } else { 1.0 });
+        let [mut deviations, mut weighted, mut twice] = [(); 3].map(|()| vec![0.0; data]);
         for station in 0..stations.count() {
             let (rows, weights) = (stations.rows(station), stations.weights(station, nugget));
             let entry = |vector: usize, row: usize| design.vectors()[vector][rows[row] as usize];
             let splits = Vec::from_iter((0..data).map(|vector| weights.split(|row| entry(vector, row))));
             noise.push([weights.noise(), weights.slope()]);
             couplings.extend(has_known.then(|| weights.coupling()));
-            drifts.iter_mut().for_each(|drift| drift.push(0.0));
+            drifts.iter_mut().chain(&mut second_drifts).for_each(|drift| drift.push(0.0));
             weights.logarithms().for_each(|term| within.add_logarithm(term));
             by_nugget.squared_norm += weights.squared_norm();
             for (vector, split) in splits.iter().enumerate() {
@@ -101,26 +108,43 @@ impl Means {
                 rounding.add(vector, split.mean().abs() + in_mean, noise[station][0]);
                 within.deviation_sizes[vector] += apart;
             }
+            let once = |vector: usize, row| reference * splits[vector].deviation(row, entry(vector, row))[1];
+            let again = Vec::from_iter((0..data).map(|vector| weights.split(|row| once(vector, row))));
             for row in (0..rows.len()).filter(|_| rows.len() > 1) {
                 for (vector, split) in splits.iter().enumerate() {
                     [deviations[vector], weighted[vector]] = split.deviation(row, entry(vector, row));
+                    twice[vector] = again[vector].deviation(row, reference * weighted[vector])[1];
                 }
+                cubes.add(&twice, &weighted);
                 gram.add(&weighted, &deviations);
                 forms.add(&weighted, &weighted);
                 by_nugget.trace += weights.own_precision(row);
                 drifts
                     .iter_mut()
                     .zip(&weighted)
+                    .chain(second_drifts.iter_mut().zip(&twice))
                     .for_each(|(drift, it)| drift[station] += weights.share(row) * it);
             }
         }
         within.gram = gram.finish();
         by_nugget.forms = forms.finish().iter().map(|form| form.hi).collect();
-        Self { nugget, noise: noise.into(), vectors, drifts, couplings, rounding, within, by_nugget }
+        by_nugget.cubes = cubes.finish().iter().map(|cube| cube.hi).collect();
+        Self {
+            nugget,
+            noise: noise.into(),
+            vectors,
+            drifts,
+            second_drifts,
+            reference,
+            couplings,
+            rounding,
+            within,
+            by_nugget,
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {
-        size_of::<f64>() * self.noise.len() * (3 + self.vectors.len() + self.drifts.len())
+        size_of::<f64>() * self.noise.len() * (3 + self.vectors.len() + 2 * self.drifts.len())
     }
 }
 
@@ -185,7 +209,7 @@ impl Merged {
     }
 
     pub fn by_nugget(&self) -> ByNugget {
-        let (ByNugget { trace, squared_norm, forms }, factor) = (&self.means.by_nugget, self.factor());
+        let (ByNugget { trace, squared_norm, forms, cubes }, factor) = (&self.means.by_nugget, self.factor());
         ByNugget {
             trace: trace / factor,
             squared_norm: squared_norm / factor / factor,
@@ -194,25 +218,29 @@ impl Merged {
                 .zip(self.scales_of_pairs())
                 .map(|(sum, scale)| sum * scale / factor / factor)
                 .collect(),
+            cubes: cubes
+                .iter()
+                .zip(self.scales_of_pairs())
+                .map(|(sum, scale)| sum * scale / factor / factor / (factor * self.means.reference))
+                .collect(),
         }
     }
 
     /// With known noise the rows' weights change with the nugget. This adds what that does to its derivative and to its
     /// information, from a block of `X` whose first columns are at these `stations`.
     pub fn measure_drift(&self, stations: &[u32], x: &Cast, sums: &mut DerivativeSums) {
-        let (Means { drifts, couplings, .. }, data) = (&**self.means, self.means.vectors.len());
-        let drift = |vector: usize, c: usize| {
-            Some(drifts.get(vector)?[*stations.get(c)? as usize] * self.scale_of(vector) / self.factor())
+        let (Means { drifts, second_drifts, reference, couplings, .. }, factor) =
+            (&**self.means, self.factor());
+        let mut add = |term, weight, entry: &dyn Fn(usize, usize, usize) -> Option<f64>| {
+            let entry =
+                |r, c| stations.get(c).and_then(|&station| entry(r, c, station as usize)).unwrap_or(0.0);
+            sums.add_form(term, weight, x, Original::from(Dense::from_fn(x.rows(), x.cols(), entry)).whole());
         };
-        let drifts = Original::from(Dense::from_fn(x.rows(), x.cols(), |r, c| drift(r, c).unwrap_or(0.0)));
-        sums.add_form(Term::Drift, 2.0, x, drifts.whole());
-        // The mean square of the probes' entries at a station estimates the diagonal of the inverse there.
-        let coupled = |(c, &station): (usize, &u32)| {
-            let squares: f64 = (data..x.rows()).map(|probe| x.get(probe, c).powi(2)).sum();
-            Some(couplings.get(station as usize)? * squares / (x.rows() - data) as f64)
-        };
-        let coupled: f64 = stations.iter().enumerate().filter_map(coupled).sum();
-        sums.add_trace(Term::Drift, coupled / self.factor());
+        add(Term::Drift, 2.0, &|r, _, station| Some(drifts.get(r)?[station] * self.scale_of(r) / factor));
+        add(Term::SecondDrift, 1.0, &|r, _, station| {
+            Some(second_drifts.get(r)?[station] * self.scale_of(r) / factor / (factor * reference))
+        });
+        add(Term::Coupled, 1.0, &|r, c, station| Some(couplings.get(station)? / factor * x.get(r, c)));
     }
 
     /// What leave-one-out needs to know of each of a station's [rows](Stations::rows).
