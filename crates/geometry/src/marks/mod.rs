@@ -18,6 +18,7 @@ pub use metric::{Anisotropy, Metric};
 use serde::{Deserialize, Serialize};
 use tile::Intact;
 
+pub(crate) use self::centre::Directions;
 use self::labels::{Labels, Spellings};
 use self::metric::Extent;
 pub(crate) use self::repeats::Distinct;
