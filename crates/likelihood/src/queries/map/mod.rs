@@ -42,7 +42,7 @@ use farfield::{Accuracy, Frame, Treecode};
 use geometry::{Dataset, Half, Paged, Sites, halving_order};
 use itertools::Itertools;
 use ptg::{Graph, Home};
-use tile::STRIP;
+use tile::{Intact, STRIP, Sealed};
 
 use self::draws::Drawn;
 use self::loose::Loose;
@@ -70,7 +70,7 @@ const BATCHES: usize = 128;
 const FEWEST_IN_BATCH: usize = 256;
 const MOST_IN_BATCH: usize = 4_096;
 /// A target takes about as long as this many flops.
-const FLOPS_A_TARGET: f64 = 6e6;
+const FLOPS_A_TARGET: f64 = 1.2e7;
 
 /// The treecode aims to move a mean by at most this share of a standard error, for each box.
 const INTERPOLATED: f64 = 1e-5;
@@ -95,6 +95,12 @@ impl Cached for Boxes {
     }
 }
 
+impl Intact for Boxes {
+    fn is_intact(&self) -> bool {
+        self.rows.is_intact() && self.sites.is_intact()
+    }
+}
+
 impl Boxes {
     fn of_data(problem: &Problem) -> Arc<Self> {
         problem.cached(|_| true, || Self::new(Dataset::sites(problem.dataset())))
@@ -113,7 +119,7 @@ impl Boxes {
 /// What the task classes share.
 pub(crate) struct Mapping {
     setup: Arc<Setup>,
-    setting: Setting,
+    setting: Arc<Sealed<Setting>>,
     nodes: usize,
     draws: Draws,
     data: Arc<Boxes>,
@@ -123,7 +129,7 @@ pub(crate) struct Mapping {
     /// The data's values, if they are the targets: in the order of the file, or of a stored problem.
     values: Paged<f64>,
     /// The sites and the frame of each parcel. There are none unless the problem is stored.
-    frames: Vec<(Range<usize>, Frame)>,
+    frames: Paged<(Range<usize>, Frame)>,
     /// The most by which a covariance of any two sites is off, new or old.
     entry_error: f64,
     /// The most results that a batch has.
@@ -131,7 +137,18 @@ pub(crate) struct Mapping {
     /// That of the targets, if there are draws.
     sequence: OnceLock<Sequence>,
     /// The last total that was [judged](Self::checked), and what it came to.
-    judged: Mutex<Option<(Arc<Sums>, Option<Checked>)>>,
+    judged: Mutex<Option<(Arc<Sealed<Sums>>, Option<Checked>)>>,
+}
+
+impl Intact for Mapping {
+    fn is_intact(&self) -> bool {
+        self.setting.is_intact()
+            && self.data.is_intact()
+            && self.targets.is_intact()
+            && self.new.is_intact()
+            && self.values.is_intact()
+            && self.frames.is_intact()
+    }
 }
 
 impl Mapping {
@@ -139,7 +156,7 @@ impl Mapping {
     pub fn new(
         [rows, problem]: [&Problem; 2],
         setup: Arc<Setup>,
-        setting: Setting,
+        setting: Arc<Sealed<Setting>>,
         nodes: usize,
         new: Option<Arc<Targets>>,
         draws: Draws,
@@ -151,7 +168,7 @@ impl Mapping {
             }
             None => {
                 let values = if new.is_none() { rows.dataset().values() } else { &[] };
-                (Boxes::of_data(problem), values.to_vec().into(), Vec::new())
+                (Boxes::of_data(problem), values.to_vec().into(), Paged::default())
             }
         };
         let targets = new.as_ref().map_or_else(|| data.clone(), |new| Arc::new(Boxes::new(&new.sites)));
@@ -325,11 +342,11 @@ impl Mapping {
         self.setup.vectors().next_multiple_of(8)
     }
 
-    /// The doubles that the [joint draws](covariance::simulate::joint_draws) take. The first says how unsettled they are.
-    /// The others hold two singles each: a row for each site and each target.
+    /// The doubles that the [joint draws](covariance::simulate::joint_draws) take. They hold
+    /// two singles each: a row for each site and each target.
     fn simulated(&self) -> usize {
         let rows = self.setting.sites + self.targets.rows.len();
-        1 + (rows * self.draws.count).div_ceil(2)
+        (rows * self.draws.count).div_ceil(2)
     }
 
     /// A checksum of the data's vectors in some rows of a `Solutions` tile, from which the means are made. It leaves out the probes,
