@@ -64,7 +64,8 @@ def one_round(cluster, rng, route, counts):
     for moment in np.sort(rng.uniform(0, calm["report"]["seconds"], 8)):
         time.sleep(max(0, began + moment - time.monotonic()))
         counts["flips"] += bool(flip_a_number(cluster.nodes[rng.integers(len(cluster.nodes))]["pid"], rng, ()))
-    counts[outcome(cluster.result(fit, seq), calm)] += 1
+    # With a spoilt probe a map refines its regressions up to its limit of work, before the seal is looked at.
+    counts[outcome(cluster.result(fit, seq, seconds=3600), calm)] += 1
     for path in f"fits/{fit}", f"datasets/{dataset}":
         cluster.request("DELETE", f"/v1/{path}")
 

@@ -38,6 +38,9 @@ const CENTRED_ROUNDINGS: f64 = 8.0;
 /// The [swing](Covariance::swing) is taken at this many distances, each half of the last.
 const SWING_HALVINGS: i32 = 24;
 
+/// `None` where a table would not be accurate enough.
+type Tabulated = Option<Sealed<Box<Octave>>>;
+
 /// A generated entry is off by at most `relative` times its own size, plus `absolute`.
 #[derive(Clone, Copy, Debug)]
 #[expect(missing_docs, reason = "the sentence above defines both")]
@@ -63,8 +66,7 @@ pub struct Covariance {
     is_derivative: bool,
     /// Its value where all correlations vanish.
     far_away: f64,
-    /// `None` where a table would not be accurate enough.
-    octaves: Box<[OnceLock<Option<Sealed<Box<Octave>>>>; OCTAVES]>,
+    octaves: Box<[OnceLock<Tabulated>; OCTAVES]>,
     table: Table,
     /// By the parts of a site that are used.
     kernels: [Kernel; PARTS + 1],

@@ -24,6 +24,8 @@ const MOST_SHARE: f64 = 0.8;
 /// rows are left unmerged, so that the refusal can name one.
 const LEAST_NOISE: f64 = 1e-30;
 
+type OfDesign = (Arc<Design>, Arc<Sealed<Means>>);
+
 /// Which rows make each station. Stations are numbered in the order of their first rows.
 pub(crate) struct Stations {
     /// The rows of each station in turn. Within a station, the one with the least noise comes first.
@@ -35,7 +37,7 @@ pub(crate) struct Stations {
     /// The least known noise of a row that is not first in its station.
     second_least: f64,
     /// Without known noise the weights do not depend on the nugget, so the means of the last design are kept.
-    kept: Mutex<Option<(Arc<Design>, Arc<Sealed<Means>>)>>,
+    kept: Mutex<Option<OfDesign>>,
     /// Of all the rest.
     seal: u64,
 }

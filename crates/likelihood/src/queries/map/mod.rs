@@ -116,6 +116,9 @@ impl Boxes {
     }
 }
 
+/// A total of the sums, and its check if that suffices.
+type Judged = (Arc<Sealed<Sums>>, Option<Checked>);
+
 /// What the task classes share.
 pub(crate) struct Mapping {
     setup: Arc<Setup>,
@@ -137,7 +140,7 @@ pub(crate) struct Mapping {
     /// That of the targets, if there are draws.
     sequence: OnceLock<Sequence>,
     /// The last total that was [judged](Self::checked), and what it came to.
-    judged: Mutex<Option<(Arc<Sealed<Sums>>, Option<Checked>)>>,
+    judged: Mutex<Option<Judged>>,
 }
 
 impl Intact for Mapping {
