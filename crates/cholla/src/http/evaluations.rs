@@ -45,7 +45,8 @@ pub async fn submit(
     let machine = app.node.machine;
     let price = move || records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), machine);
     let (submission, apart) = app.aside(price).await?;
-    let mut submission = records::counting_if_refused(&app.node, (&caller, id, fit.n), submission).await?;
+    let mut submission =
+        records::counting_if_refused((&app.ledger, machine), (&caller, id, fit.n), submission).await?;
     let mut _arrival = None;
     if let Some(columns) = apart {
         let (sites, arrival) = maps::store_sites(&app.node, &caller, columns).await?;

@@ -231,9 +231,9 @@ impl Driver<'_> {
             self.node.machine,
         )?;
         let Drive { caller, fit, dataset, .. } = self.drive;
-        let place = (caller, *fit, dataset.n);
+        let (pricing, place) = ((&self.node.ledger, self.node.machine), (caller, *fit, dataset.n));
         let mut submission =
-            persist(|| records::counting_if_refused(self.node, place, submission.clone())).await?;
+            persist(|| records::counting_if_refused(pricing, place, submission.clone())).await?;
         submission.attempt = records::for_a_search(&submission.attempt);
         if leads.is_some() {
             let mut asked: records::Asked = records::decode(&submission.request)?;

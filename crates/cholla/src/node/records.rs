@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use geometry::{Census, Columns, Marks, TIME};
-use ledger::{Caller, DatasetId, Demand, FitId, Submission};
+use ledger::{Caller, DatasetId, Demand, FitId, Ledger, Submission};
 use likelihood::{
     Attempt, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request,
     Verdict,
@@ -16,7 +16,6 @@ use likelihood::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Node;
 use super::memory::sizes;
 use super::secrets::BUILD;
 use super::traces::Location;
@@ -287,18 +286,17 @@ pub fn submission(
 /// Nothing is refused for rows that may merge until its stations have been counted. So a submission on `n` rows that would
 /// be refused begins with that.
 pub async fn counting_if_refused(
-    node: &Node,
+    (ledger, machine): (&Ledger, Machine),
     (caller, fit, n): (&Caller, FitId, usize),
     mut submission: Submission,
 ) -> Result<Submission, ledger::Error> {
     let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) else {
         return Ok(submission);
     };
-    let ([_, memories], most) =
-        tokio::try_join!(node.ledger.memories(fit), node.ledger.most_seconds(caller))?;
+    let ([_, memories], most) = tokio::try_join!(ledger.memories(fit), ledger.most_seconds(caller))?;
     let is_too_dear = most.is_some_and(|most| submission.demand.work.div_ceil(1000) > most);
     if is_too_dear || !ledger::accepts(&memories, &submission.demand) {
-        (submission.attempt, submission.demand) = price(counting, n, node.machine);
+        (submission.attempt, submission.demand) = price(counting, n, machine);
     }
     Ok(submission)
 }
