@@ -443,7 +443,7 @@ impl Ledger {
         }
     }
 
-    /// Says whether this node's disk keeps it from doing its part. It is then taken out of its gangs, and is in no later
+    /// Says whether this node's disk or its links keep it from doing its part. It is then taken out of its gangs, and is in no later
     /// one that can do without it.
     pub fn report_sickness(&self, is_sick: bool) {
         self.context.health.lock().is_sick = is_sick;

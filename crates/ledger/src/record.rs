@@ -537,6 +537,8 @@ pub struct Assignments {
     pub drives: Vec<Drive>,
     /// Files to have on disk: fetch each unless it is there and whole, sync it, and say so.
     pub fetches: Vec<Dataset>,
+    /// How many such files there are. If they are many, `fetches` has only the next few.
+    pub owed_copies: usize,
     /// How often a file has lost its last dataset. When this changes, ask which of one's own are condemned.
     pub condemnations: u64,
 }

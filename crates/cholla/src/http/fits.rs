@@ -86,12 +86,11 @@ async fn resolve_search(
     records::check_tile(optimize.tile, dataset.n)?;
     let _turn = app.checks.take(caller, 1).await?;
     let (terms, marks) = (api::Mean::model(optimize.mean.as_ref()).terms(), optimize.marks());
-    // A fit that no node like this one could search for is refused now.
     let what = "the search for a starting point";
     let thinning = sizes::thinning(dataset.n);
     let rows = dataset.n / thinning;
     let threads = sizes::search_threads(app.node.machine.threads, app.node.account.budget.work);
-    app.node.account.check_size(sizes::search(rows, terms, &marks, threads), what)?;
+    let bytes = sizes::search(rows, terms, &marks, threads);
     let is_anisotropic = optimize.covariance.as_ref().is_some_and(|name| name.contains("anisotropic"));
     let asked = optimize.clone();
     let unchecked = || async {
@@ -105,6 +104,15 @@ async fn resolve_search(
         };
         Ok(Optimize { centre, ..asked.clone() })
     };
+    if let Err(too_large) = app.node.account.check_size(bytes, what) {
+        // Only a fit that no member could search for is refused now.
+        let [_, members] = app.ledger.memories(FitId::MAX).await?;
+        return if members.iter().any(|&memory| memory >= bytes) {
+            unchecked().await
+        } else {
+            Err(too_large)
+        };
+    }
     let resolve =
         move |dataset: &geometry::Dataset, _: &_| Ok(Search::new(dataset, &optimize)?.options().clone());
     app.node

@@ -79,7 +79,7 @@ pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
             app.node.datasets.peak_sites() as u64,
         ),
         ("optimizers", "Fits that this node drives", assigned.drives.len() as u64),
-        ("owed_copies", "Datasets that this node has yet to save", assigned.fetches.len() as u64),
+        ("owed_copies", "Datasets that this node has yet to save", assigned.owed_copies as u64),
     ];
     render(registry, &counters, &gauges)
 }

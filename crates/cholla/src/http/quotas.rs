@@ -47,9 +47,14 @@ pub async fn set_quotas(
 /// Give a name the default quotas again. For operators.
 #[utoipa::path(delete, path = "/v1/quotas/{name}", tag = "quotas", params(("name" = String, Path)),
     responses((status = OK, body = Quotas)))]
-pub async fn reset_quotas(app: App, Bearer(caller): Bearer, Path(name): Path<String>) -> Reply<Quotas> {
+pub async fn reset_quotas(
+    app: App,
+    Bearer(caller): Bearer,
+    Key(key): Key,
+    Path(name): Path<String>,
+) -> Reply<Quotas> {
     check_name(&name)?;
-    app.ledger.set_quotas(&caller, None, Some(name), ledger::Amounts::new()).await?;
+    app.ledger.set_quotas(&caller, key, Some(name), ledger::Amounts::new()).await?;
     show(&app, &caller).await
 }
 

@@ -35,7 +35,8 @@ pub async fn issue_token(
     let hash = Secrets::hash(&secret);
     let issued = app.ledger.issue_token(&caller, Some(key), hash, grantee.clone(), inherit).await?;
     // A key gives the same secret for ever, and so the same token, even after the ledger has forgotten the key.
-    if issued.caller != grantee {
+    // But not once the cluster has another secret, as after a restore.
+    if issued.caller != grantee || issued.hash != hash {
         let message = "this idempotency key was once used to issue a different token; choose a new one";
         return Err(Error::new(Code::Conflict, message));
     }

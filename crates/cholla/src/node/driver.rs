@@ -106,6 +106,13 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
     let (rows, thinning) = (drive.dataset.n, sizes::thinning(drive.dataset.n));
     let bytes =
         sizes::search(rows / thinning, Mean::model(spec.mean.as_ref()).terms(), &spec.marks(), threads);
+    let (began, what) = (Instant::now(), "the search for a starting point");
+    if let Err(too_large) = node.account.check_size(bytes, what) {
+        return Err(tokio::select! {
+            halt = lack_of_a_larger_node(node, drive, (bytes, too_large), give_up_at()) => halt,
+            never = node.ledger.report_stalled_search(drive.fit, bytes) => never,
+        });
+    }
     loop {
         // Taken first, so that a fit holds no memory while it waits.
         let turn = node.searches.take(owner, 1).await;
@@ -119,16 +126,34 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
             let first = earlier.clone().unwrap_or_else(|| search.warm_start(dataset, threads, stop));
             Ok((search.over(rows), first, seq))
         };
-        let need = (bytes, "the search for a starting point");
+        let need = (bytes, what);
         let stalled = || node.ledger.report_stalled_search(drive.fit, bytes);
         let examined = node.datasets.examine(&drive.caller, (&dataset, thinning), need, stalled, chore);
-        match node.datasets.ailments().duty(examined).await {
+        match node.datasets.ailments().duty(node.is_late(began), examined).await {
             Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
             begun => return Ok(begun?),
         }
         drop(turn);
         sleep(PAUSE).await;
     }
+}
+
+/// Waits while the leader may give the fit to a member that has the `bytes` which this one lacks.
+async fn lack_of_a_larger_node(
+    node: &Node,
+    drive: &Drive,
+    (bytes, too_large): (u64, api::Error),
+    deadline: Instant,
+) -> Halt {
+    while Instant::now() < deadline {
+        match node.ledger.memories(drive.fit).await {
+            Ok([_, all]) if all.iter().all(|&memory| memory < bytes) => return too_large.into(),
+            Ok(_) => sleep(4 * PAUSE).await,
+            Err(error) => return error.into(),
+        }
+    }
+    let message = "no node that is large enough to search for a starting point is at work; bring one back, and fit again";
+    api::Error::new(Code::Unavailable, message).into()
 }
 
 struct Driver<'a> {

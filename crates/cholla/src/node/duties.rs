@@ -204,18 +204,20 @@ where
     let withdrawn =
         async { drop(assignments.wait_for(|now| now.runs.iter().all(|mine| mine.run != run)).await) };
     let tries = async {
-        let mut first_failure = None;
+        let (began, mut first_failure, mut was_late) = (Instant::now(), None, false);
         loop {
-            let error = match node.datasets.ailments().duty(step(assigned(node, run)?)).await {
+            let is_late = node.is_late(began);
+            let error = match node.datasets.ailments().duty(is_late, step(assigned(node, run)?)).await {
                 Ok(done) => return Some(done),
                 Err(error) => error,
             };
-            if !error.retryable
-                || first_failure.get_or_insert_with(Instant::now).elapsed() > node.dataset_patience
-            {
+            // One try can outlast the patience. If it has made the node sick, the leader needs the next to act on that.
+            let is_overdue = first_failure.get_or_insert_with(Instant::now).elapsed() > node.dataset_patience;
+            if !error.retryable || is_overdue && was_late {
                 refuse(node, run, &error);
                 return None;
             }
+            was_late = is_late;
             sleep(FETCH_PAUSE).await;
         }
     };

@@ -36,6 +36,11 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// Whether a duty has waited for its dataset so long that a holder which was dead when it `began` has been evicted.
+    pub(super) fn is_late(&self, began: tokio::time::Instant) -> bool {
+        began.elapsed() > self.dataset_patience / 4
+    }
+
     /// Makes [`leave_when_asked`](Self::leave_when_asked) go on.
     pub fn ask_to_leave(&self) {
         self.asked_to_leave.notify_one();

@@ -310,9 +310,10 @@ pub fn leave_the_spare(
 ) -> Result<(), api::Error> {
     let demand = demand(counted, n, &Forecast::new(n, counted, machine));
     if ledger::could_hold(memories, &demand) && !ledger::accepts(memories, &demand) {
-        let message =
-            "this needs the memory of every node, and so could not outlive the loss of one; add a node";
-        return Err(api::Error::new(Code::TooLarge, message));
+        let others = memories.len() - 1;
+        let needed = ledger::footprint(&demand, others).saturating_mul(others as u64);
+        let available = memories.iter().sum::<u64>() - memories.iter().max().unwrap_or(&0);
+        return Err((&ledger::Failure::TooLargeForALoss { needed, available }).into());
     }
     Ok(())
 }

@@ -31,7 +31,7 @@ pub struct Health {
     pub occupied: u64,
     /// Its runs that have not begun to compute, and then zeros.
     pub preparing: [RunId; MOST_RUNS_PER_NODE],
-    /// Whether its disk hangs, or has lately had no room for what a run needs.
+    /// Whether its disk hangs, or it has lately had no room for what a run needs, or no way to it.
     pub is_sick: bool,
     /// The least bytes that any of its searches has been waiting for, and that search's fit.
     pub stalled_search: Option<(u64, FitId)>,

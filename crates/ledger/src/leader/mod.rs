@@ -237,7 +237,11 @@ impl Office {
         let before = std::mem::replace(sick, now.collect());
         let exclude = |&member: &MemberId| {
             state.runs_of(member).map(move |run| {
-                tracing::warn!(run, member, "taking a member whose disk is full or hangs out of a gang");
+                tracing::warn!(
+                    run,
+                    member,
+                    "taking a member that cannot get or keep its files out of a gang"
+                );
                 Command::Exclude { run, member }
             })
         };
@@ -245,7 +249,8 @@ impl Office {
         fallen.flat_map(exclude).chain(state.handovers(sick)).collect()
     }
 
-    /// Gives each fit whose search waits for memory to a member that has some free, and counts its `moves`.
+    /// Gives each fit whose search waits for memory to a member that has some free, and counts its `moves`. If its driver
+    /// could never hold it, any member that could will do.
     fn verdicts_on_searches(&self, moves: &mut BTreeMap<FitId, u8>) -> Vec<Command> {
         let (state, detector, now) = (self.voter.record.state(), self.detector.lock(), Instant::now());
         moves.retain(|&fit, _| state.is_open(fit));
@@ -257,8 +262,11 @@ impl Office {
         };
         let hand_over = |from| {
             let (bytes, fit) = detector.health(from).stalled_search.filter(|it| state.drives(from, it.1))?;
-            let (room, to) =
-                state.nodes().iter().filter(|node| node.peer.id != from).filter_map(free).max()?;
+            let is_suited = |node: &&Node| node.peer.id != from && node.memory >= bytes;
+            let (room, to) = state.nodes().iter().filter(is_suited).filter_map(free).max()?;
+            if state.member(from)?.profile.memory < bytes {
+                return Some(Command::HandOver { fit, from, to });
+            }
             let moves =
                 Some(moves.entry(fit).or_default()).filter(|it| room >= bytes && **it < MOST_MOVES)?;
             *moves += 1;

@@ -15,6 +15,8 @@ use crate::{Error, Kind};
 const TARGETS: usize = 8;
 /// Stalled fetches of one file that are made up for. Or a file with no source would be asked of every member.
 const MOST_STALLED: usize = 16;
+/// A member is told of this many of its fetches at a time.
+const FETCHES_SHOWN: usize = 32;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Recorded {
@@ -160,6 +162,7 @@ impl State {
         let Some(file) = self.files.get_mut(&hash) else { return };
         if file.fetching.contains(&id) && file.stalled.len() < MOST_STALLED {
             file.stalled.insert(id);
+            self.touch(id);
             self.replenish(hash);
         }
     }
@@ -231,6 +234,25 @@ impl State {
             enrolled.fetches.insert(hash);
             self.files.entry(hash).or_default().fetching.insert(id);
         }
+    }
+
+    /// What a member is told of its fetches. Each that ends has its assignments sent again, so those must be short.
+    ///
+    /// One that may never end takes no place from the others, and even adds one. So a member whose disk is full soon
+    /// owns up to all that it lacks.
+    pub(super) fn next_fetches<'a>(&'a self, enrolled: &'a Enrolled) -> impl Iterator<Item = &'a Digest> {
+        let mut places = FETCHES_SHOWN;
+        let is_stuck = |hash: &Digest| {
+            let file = &self.files[hash];
+            file.stalled.contains(&enrolled.member.peer.id)
+                || file.stalled.len() >= MOST_STALLED
+                || self.sources(file).next().is_none()
+        };
+        enrolled.fetches.iter().take_while(move |hash| {
+            let has_place = places > 0;
+            places = if is_stuck(hash) { places + 1 } else { places.saturating_sub(1) };
+            has_place
+        })
     }
 
     /// Tells every member that may be looking for the file that its sources have changed.

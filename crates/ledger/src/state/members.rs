@@ -164,7 +164,8 @@ impl State {
             me: Some(enrolled.member.peer),
             runs: enrolled.runs.iter().map(|&run| self.show_run(run)).collect(),
             drives: enrolled.drives.iter().filter_map(|&fit| self.show_drive(fit)).collect(),
-            fetches: enrolled.fetches.iter().map(|hash| self.show_file(hash)).collect(),
+            fetches: self.next_fetches(enrolled).map(|hash| self.show_file(hash)).collect(),
+            owed_copies: enrolled.fetches.len(),
             condemnations: self.condemnations,
         })
     }

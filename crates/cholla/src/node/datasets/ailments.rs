@@ -1,4 +1,4 @@
-//! Whether this node's disk keeps it from doing its part. Its heartbeats go on, so it has to say so itself.
+//! Whether this node's disk or its links keep it from doing its part. Its heartbeats go on, so it has to say so itself.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,7 +15,7 @@ use crate::api;
 const TICK: Duration = Duration::from_millis(250);
 /// The disk hangs once it has taken this many over one short read or write: 15 s.
 const HUNG: u64 = 60;
-/// A node is sick for this many after it has lacked the room for a run's files: a minute.
+/// A node is sick for this many after it has lacked the room for a run's files, or a way to them: a minute.
 const SHUNNED: u64 = 240;
 
 /// Clones share it.
@@ -35,6 +35,7 @@ struct State {
     calls: BTreeMap<u64, u64>,
     last_call: u64,
     shortages: u64,
+    silences: u64,
     sick_until: u64,
 }
 
@@ -76,12 +77,26 @@ impl Ailments {
         self.0.state.lock().shortages
     }
 
-    /// Tries something that the ledger has assigned. If it fails for such a shortage, the node is sick, and the leader gives
-    /// the work to others if they can do it.
-    pub async fn duty<T>(&self, step: impl Future<Output = Result<T, api::Error>>) -> Result<T, api::Error> {
-        let before = self.shortages();
+    /// Notes that a node did not answer a request for a file.
+    pub fn note_silence(&self) {
+        self.0.state.lock().silences += 1;
+    }
+
+    /// Tries something that the ledger has assigned. If it fails for a shortage, the node is sick, and the leader gives
+    /// the work to others if they can do it. Likewise if it fails for a silence, and `is_late`: by then a source that had
+    /// died would have been evicted, so it is this node that is cut off.
+    pub async fn duty<T>(
+        &self,
+        is_late: bool,
+        step: impl Future<Output = Result<T, api::Error>>,
+    ) -> Result<T, api::Error> {
+        let troubles = || {
+            let state = self.0.state.lock();
+            state.shortages + if is_late { state.silences } else { 0 }
+        };
+        let before = troubles();
         let outcome = step.await;
-        if outcome.as_ref().is_err_and(|error| error.retryable) && self.shortages() > before {
+        if outcome.as_ref().is_err_and(|error| error.retryable) && troubles() > before {
             self.fall_sick();
         }
         outcome

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledger::Digest;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{AtFlags, CWD};
 
 use super::ailments::Ailments;
@@ -38,6 +38,9 @@ struct Parts {
     reservation: Option<Reservation>,
     /// A reading has failed, or has found another hash.
     damaged: AtomicBool,
+    /// For each chunk, a short hash of all up to its end, from the first reading that got so far. A parser that stops at
+    /// a bad row never comes to the file's own hash, so only a second reading can show that it was given a wrong byte.
+    seen: Mutex<Vec<[u8; 8]>>,
     /// Of the disk that `file` is on.
     ailments: Ailments,
 }
@@ -184,7 +187,7 @@ impl Verified {
     /// the hash differs.
     pub fn reader(&self) -> impl BufRead + use<> {
         let (chunk, hasher) = Default::default();
-        BufReader::new(Reader { file: self.clone(), chunk, hasher })
+        BufReader::new(Reader { file: self.clone(), chunk, chunks: 0, hasher })
     }
 }
 
@@ -203,7 +206,8 @@ impl fmt::Debug for Verified {
 struct Reader {
     file: Verified,
     chunk: io::Cursor<Vec<u8>>,
-    /// Has taken all chunks so far, and so also counts them.
+    chunks: usize,
+    /// Has taken all chunks so far, and so also counts their bytes.
     hasher: blake3::Hasher,
 }
 
@@ -211,12 +215,25 @@ impl Reader {
     fn next_chunk(&mut self) -> io::Result<Vec<u8>> {
         geometry::checkpoint();
         let chunk = self.file.content.chunk(self.hasher.count(), READ_BYTES)?;
-        if chunk.is_empty() && self.hasher.finalize() != self.file.hash {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a node's copy of the file is damaged"));
-        }
-        self.hasher.update(&chunk);
-        Ok(chunk)
+        let hash = self.hasher.update(&chunk).finalize();
+        let is_sound = if chunk.is_empty() { hash == self.file.hash } else { self.agrees_with_others(hash) };
+        if is_sound { Ok(chunk) } else { Err(damage()) }
     }
+
+    /// About the chunks so far, which have this `hash`.
+    fn agrees_with_others(&mut self, hash: blake3::Hash) -> bool {
+        let (parts, own) = (self.file.content.0.read(), std::array::from_fn(|byte| hash.as_bytes()[byte]));
+        let mut seen = parts.seen.lock();
+        if seen.len() == self.chunks {
+            seen.push(own);
+        }
+        self.chunks += 1;
+        seen[self.chunks - 1] == own
+    }
+}
+
+pub(super) fn damage() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a node's copy of the file is damaged, or could not be read")
 }
 
 impl Read for Reader {
@@ -257,6 +274,16 @@ mod tests {
         assert_eq!(io::copy(&mut file.reader(), &mut io::sink()).unwrap(), 70_000_000);
         file.content.0.read().file.as_ref().unwrap().write_all_at(b"!", 12_345_678).unwrap();
         assert!(io::copy(&mut file.reader(), &mut io::sink()).is_err());
+    }
+
+    #[test]
+    fn a_wrong_byte_is_noticed_though_its_reading_stops_early_and_it_does_not_recur() {
+        let file = large(std::env::temp_dir());
+        let write = |byte: &[u8]| file.content.0.read().file.as_ref().unwrap().write_all_at(byte, 5).unwrap();
+        write(b"!");
+        file.reader().read_exact(&mut [0; 10]).unwrap();
+        write(&[0]);
+        assert!(file.check().is_err());
     }
 
     #[test]

@@ -17,7 +17,7 @@ use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore, mpsc, watch
 use tokio::time::{Instant, timeout, timeout_at};
 use transport::Endpoint;
 
-use super::content::{Content, Draft, Verified};
+use super::content::{Content, Draft, Verified, damage};
 use super::disk::Disk;
 use super::spread::Sources;
 use crate::api;
@@ -182,10 +182,11 @@ impl Files {
         &self.disk
     }
 
-    /// A file that was damaged after it was opened can look like bad input. If so, this returns an error that says to
+    /// A file that was damaged after it was opened, or misread just once, can look like bad input. If so, this returns an error that says to
     /// try again, and the next try fetches another copy. Otherwise it returns `error`. It blocks.
     pub fn blame(&self, file: &Verified, error: api::Error) -> api::Error {
-        let Err(damage) = file.check() else { return error };
+        let checked = if file.content.is_damaged() { Err(damage()) } else { file.check() };
+        let Err(damage) = checked else { return error };
         self.doubt(file.hash);
         api::Error::new(api::Code::Unavailable, damage)
     }
@@ -309,7 +310,11 @@ impl Files {
             // A source takes a turn only once it has answered, or silent ones could hold them all.
             let _turn =
                 if next.expected || next.offset == 0 { None } else { self.chunks.acquire().await.ok() };
-            match calls::ask(&self.endpoint, source, &next, CHUNK_TIMEOUT).await? {
+            let Some(piece) = calls::ask(&self.endpoint, source, &next, CHUNK_TIMEOUT).await else {
+                self.disk.ailments.note_silence();
+                return None;
+            };
+            match piece {
                 Piece::Here(piece) if !piece.is_empty() => {
                     next.offset += piece.len() as u64;
                     let appended = blocking(move || draft.append(&piece).map(|()| draft)).await;

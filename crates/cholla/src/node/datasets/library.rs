@@ -168,9 +168,12 @@ impl Datasets {
 
     /// Becomes one of the dataset's holders, or makes sure that it still is one.
     pub async fn hold(&self, dataset: &Dataset) -> Result<(), api::Error> {
-        let _turn = self.copying.acquire().await;
+        let turn = self.copying.acquire().await;
         // Thousands may wait for their turn, so the large state of a copy is made only now.
-        Box::pin(self.check_or_copy(dataset)).await
+        Box::pin(self.check_or_copy(dataset)).await?;
+        // The ledger commits many of these together.
+        drop(turn);
+        Ok(Box::pin(self.ledger.holds(dataset.hash, dataset.era)).await?)
     }
 
     async fn check_or_copy(&self, dataset: &Dataset) -> Result<(), api::Error> {
@@ -183,7 +186,7 @@ impl Datasets {
             let file = self.obtain_from(dataset, &sources).await?;
             self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
         }
-        Ok(self.ledger.holds(dataset.hash, dataset.era).await?)
+        Ok(())
     }
 
     /// Becomes a holder of each dataset that lacks copies, if this disk has a sound one that the ledger does not count.

@@ -123,7 +123,10 @@ impl Datasets {
     /// Checks a file as a dataset, in its `owner`'s turn.
     pub async fn check(&self, owner: &str, file: Verified) -> Result<Census, api::Error> {
         let turn = self.transfers.take(owner, 1).await;
-        turn.hold_during(move || geometry::Dataset::check(&file)).await.map_err(api::invalid)
+        let files = self.files.clone();
+        let check =
+            move || geometry::Dataset::check(&file).map_err(|why| files.blame(&file, api::invalid(why)));
+        turn.hold_during(check).await
     }
 
     /// Returns once the file has passed its `check`, and would survive the loss of any one node.
