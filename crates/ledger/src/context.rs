@@ -139,6 +139,17 @@ impl Context {
         is_kin && !theirs.halted && !self.halt.holds()
     }
 
+    /// Whether a caller may tell this node which cluster it is of. A blank node joins that of its seeds, and no other that
+    /// has the secret, such as a restored copy. If its seeds are blank too, only a caller can say which that is.
+    fn heeds(&self, caller: &Greeting) -> bool {
+        let alone = [self.address];
+        let seeds = if self.config.seeds.is_empty() { &alone[..] } else { &self.config.seeds };
+        let Some(lineage) = caller.directory.lineage else { return true };
+        self.directory.borrow().lineage.is_some()
+            || seeds.iter().any(|&seed| seed == caller.from || lineage.began_at(seed))
+            || (caller.to_a_seed && !caller.directory.has_one_voter())
+    }
+
     /// Whether this node's cluster was founded over that of a node of another.
     fn is_second_to(&self, ours: &Directory, theirs: &Greeting) -> bool {
         let seeds = &self.config.seeds;
@@ -153,6 +164,11 @@ impl Context {
             // Every seed was blank at the founding, so whatever a seed brings is younger.
             is_rival && theirs.to_a_seed && !seeds.contains(&theirs.from)
         }
+    }
+
+    /// Whether the ledger's file is open, on a disk that has stopped answering.
+    pub fn disk_hangs(&self) -> bool {
+        self.store.lock().as_ref().is_some_and(|store| store.pulse.hangs())
     }
 
     /// The voters and then the seeds, without this node.
@@ -230,7 +246,7 @@ impl Context {
                 else {
                     return Bytes::new();
                 };
-                let is_welcome = context.meet(&theirs);
+                let is_welcome = context.heeds(&theirs) && context.meet(&theirs);
                 let lineage = context.directory.borrow().lineage;
                 let answer = if is_welcome { handler(context.clone(), question).await } else { None };
                 let ours = context.greeting(false);

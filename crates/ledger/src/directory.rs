@@ -41,8 +41,17 @@ struct Branch {
 
 impl Lineage {
     pub fn found(founder: SocketAddr) -> Self {
-        let cluster = XxHash3_64::oneshot(&encode(&founder)) << 32 | u64::from(rand::random::<u32>());
+        let cluster = Self::mark_of(founder) << 32 | u64::from(rand::random::<u32>());
         Self { cluster, recoveries: 0, kept: None, draw: 0, branch: Branch::default() }
+    }
+
+    fn mark_of(founder: SocketAddr) -> u64 {
+        XxHash3_64::oneshot(&encode(&founder)) & u64::from(u32::MAX)
+    }
+
+    /// Whether the cluster was founded, or restored from a backup, at this address.
+    pub fn began_at(self, address: SocketAddr) -> bool {
+        self.cluster >> 32 == Self::mark_of(address)
     }
 
     /// For a node that founds a cluster by itself. That is no other's rival, even at its founder's address.

@@ -54,11 +54,13 @@ impl Presence {
         while !context.stop.is_cancelled() {
             let (peer, profile) = (context.endpoint.me(), context.config.profile.clone());
             let leaving = self.hindrance.borrow().is_some();
+            let (hangs, mut health) = (context.disk_hangs(), *context.health.lock());
+            health.is_sick |= hangs;
             let beat = Beat {
                 member: Member { peer, disk: context.disk, profile, leaving },
                 version,
-                can_vote: context.store.lock().is_some(),
-                health: *context.health.lock(),
+                can_vote: context.store.lock().is_some() && !hangs,
+                health,
                 complaints: std::mem::take(&mut *self.complaints.lock()).into_iter().collect(),
             };
             let reply = match router.ask(Request::Beat(beat)).await {

@@ -28,7 +28,8 @@ pub type ArrivalId = u64;
 pub type HoldId = u64;
 /// A cryptographic hash, of a dataset's file or of a token.
 pub type Digest = [u8; 32];
-/// Milliseconds since 1970 on the leader's clock. Never decreases, and nothing but a gang's width depends on it.
+/// Milliseconds on the leaders' clock, which neither goes back nor stands still. It counts from 1970, but stays ahead if
+/// a leader's time of day once was. So only differences mean anything.
 pub type Stamp = u64;
 
 /// Of a dataset's file, on living members: one more than is promised, so that a loss leaves two.

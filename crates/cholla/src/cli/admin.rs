@@ -1,6 +1,6 @@
 //! Looking after a cluster: `status`, `fits`, `token`, `leave` and `recover`.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use indicatif::HumanBytes;
@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::output::{Failure, Output, count, titled};
 use super::session::Server;
-use super::{cannot, fit, invalid};
+use super::{cannot, fit};
 use crate::api::{self, NodeRole};
 
 #[derive(clap::Args)]
@@ -183,8 +183,7 @@ pub fn recover(options: &RecoverOptions, output: Output) -> Result<(), Failure> 
 }
 
 pub fn resolve(address: &str) -> Result<SocketAddr, api::Error> {
-    let mut resolved = address.to_socket_addrs().map_err(cannot(format!("resolve {address}")))?;
-    resolved.next().ok_or_else(|| invalid(format!("{address} has no address")))
+    crate::node::address_of(address).map_err(cannot(format!("resolve {address}")))
 }
 
 fn node_table(status: &api::Status) -> String {

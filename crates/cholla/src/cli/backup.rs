@@ -59,6 +59,7 @@ pub async fn backup(options: BackupOptions, output: Output) -> Result<(), Failur
     // A hold that is not released lapses.
     drop(tokio::time::timeout(RELEASE_PATIENCE, client.release_hold(hold)).await);
     let inventory = downloaded?;
+    sync(draft.path()).map_err(writing())?;
     fs::rename(draft.path(), &folder).and_then(|()| sync(parent)).map_err(writing())?;
     report(output, &inventory, |held| format!("Backed up {held} to {}", options.folder.display()))
 }

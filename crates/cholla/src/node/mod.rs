@@ -33,5 +33,5 @@ pub use host::{affords_huge_pages, cores, usable_memory};
 pub use memory::{Budget, Excess};
 pub use options::{Options, USUAL_NETWORK_RATE, parse_size};
 pub(crate) use parts::Node;
-pub(crate) use startup::{start, work};
+pub(crate) use startup::{address_of, start, work};
 pub use tls::TlsError;

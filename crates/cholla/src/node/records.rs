@@ -294,13 +294,17 @@ pub async fn counting_if_refused(
     let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) else {
         return Ok(submission);
     };
-    let ([_, memories], most) =
-        tokio::try_join!(node.ledger.memories(fit), node.ledger.most_seconds(caller))?;
+    let (memories, most) = tokio::try_join!(node.ledger.memories(fit), node.ledger.most_seconds(caller))?;
     let is_too_dear = most.is_some_and(|most| submission.demand.work.div_ceil(1000) > most);
-    if is_too_dear || !ledger::accepts(&memories, &submission.demand) {
+    if is_too_dear || !is_accepted(&memories, &submission.demand) {
         (submission.attempt, submission.demand) = price(counting, n, node.machine);
     }
     Ok(submission)
+}
+
+/// Whether the members that are there would accept new work, by themselves or with those that are awaited.
+fn is_accepted(memories: &[Vec<u64>; 2], demand: &Demand) -> bool {
+    memories.iter().any(|memories| ledger::accepts(memories, demand))
 }
 
 /// An attempt whose stations have just been counted is new work, so it must do without the member that is the spare.
@@ -308,10 +312,10 @@ pub fn leave_the_spare(
     counted: &Attempt,
     n: usize,
     machine: Machine,
-    memories: &[u64],
+    memories: &[Vec<u64>; 2],
 ) -> Result<(), api::Error> {
     let demand = demand(counted, n, &Forecast::new(n, counted, machine));
-    if ledger::could_hold(memories, &demand) && !ledger::accepts(memories, &demand) {
+    if ledger::could_hold(&memories[1], &demand) && !is_accepted(memories, &demand) {
         let message =
             "this needs the memory of every node, and so could not outlive the loss of one; add a node";
         return Err(api::Error::new(Code::TooLarge, message));

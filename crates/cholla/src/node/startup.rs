@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::future::ready;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -174,10 +174,14 @@ fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(1024)
 }
 
-/// The least address of a name, so that every node resolves it alike.
+/// The least address of a name, so that every node and every command resolves it alike. Blocks.
+pub fn address_of(name: &str) -> io::Result<SocketAddr> {
+    name.to_socket_addrs()?.min().ok_or(io::ErrorKind::NotFound.into())
+}
+
 async fn resolve(name: &str) -> Result<SocketAddr, Error> {
-    let found =
-        tokio::net::lookup_host(name).await.and_then(|all| all.min().ok_or(io::ErrorKind::NotFound.into()));
+    let owned = name.to_owned();
+    let found = super::blocking(move || address_of(&owned)).await;
     found.map_err(Error::doing(format!("resolve {name} as HOST:PORT")))
 }
 

@@ -120,6 +120,8 @@ pub struct Queue {
     pub opened: Stamp,
     /// The memory of each member then, if they were too few to keep a spare. The rest is zero.
     pub first_memories: [u64; 2],
+    /// Whether it was opened by an earlier release, which accepted work that needs every member.
+    pub predates_the_spare: bool,
     /// The first of its waiting evaluations, in order.
     pub jobs: VecDeque<Job>,
     pub running: Vec<Running>,

@@ -46,9 +46,13 @@ impl Roster<'_> {
         // A fit keeps the members that it began with, so the time that they stay away changes no verdict.
         let mut members = self.with_those_awaited_at(fit.opened);
         // Work that was accepted and has outgrown its forecast may have the spare too. So may a fit from before smaller
-        // nodes were added, for which its own node would now be the spare.
-        let is_accepted =
-            job.has_started || job.demand.is_raised || could_hold(&fit.first_memories, &job.demand);
+        // nodes were added, for which its own node would now be the spare, or from a release that kept none. And members
+        // that are away never count against work that the others would accept by themselves.
+        let is_accepted = job.has_started
+            || job.demand.is_raised
+            || could_hold(&fit.first_memories, &job.demand)
+            || fit.predates_the_spare
+            || accepts(&self.present.0, &job.demand);
         let has_spare = !is_accepted && members.set_spare_aside();
         if let Some((needed, available)) = members.shortfall(&job.demand) {
             return Some(match has_spare {

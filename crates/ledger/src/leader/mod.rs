@@ -15,7 +15,7 @@ mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Instant, SystemTime};
 
 use futures_util::FutureExt;
@@ -49,6 +49,8 @@ pub struct Office {
     context: Arc<Context>,
     voter: Arc<Voter>,
     began: Instant,
+    /// The first [`stamp`](Self::stamp), and when it was taken.
+    clock: OnceLock<(Stamp, Instant)>,
     detector: Mutex<Detector>,
     complaints: Mutex<Complaints>,
     rates: Mutex<Rates>,
@@ -74,10 +76,6 @@ pub async fn lead_when_elected(context: &Arc<Context>, voter: &Arc<Voter>) {
     }
 }
 
-fn stamp() -> Stamp {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
-}
-
 /// Withdraws the office however its holder's task ends.
 struct Tenure<'a>(&'a Office);
 
@@ -100,6 +98,7 @@ impl Office {
             context,
             voter,
             began,
+            clock: OnceLock::new(),
             detector,
             complaints,
             rates: Mutex::default(),
@@ -117,6 +116,9 @@ impl Office {
         }
         if !self.voter.record.state().has_accounts() {
             drop(self.propose(Command::OpenAccounts(DEFAULT_QUOTAS.into())).await?);
+        }
+        if !self.voter.record.state().keeps_spare() {
+            drop(self.propose(Command::KeepSpare).await?);
         }
         Some(())
     }
@@ -136,6 +138,7 @@ impl Office {
             () = self.inquire_after(predecessor.zip(last_beat)).then(|()| pending()) => {}
             () = self.keep_admitting() => {}
             () = self.keep_voters() => {}
+            () = self.make_way_if_hung() => {}
             () = self.keep_tidy() => {}
             () = self.keep_forgetting() => {}
             () = self.keep_knocking() => {}
@@ -153,8 +156,23 @@ impl Office {
         self.propose(Command::Admit(Vec::new())).await.map(drop)
     }
 
+    /// The record's time never goes back, so it would stand still behind a clock that was once ahead. An office
+    /// therefore reads the time of day once, begins no earlier than the record, and counts on from there.
+    fn stamp(&self) -> Stamp {
+        let (first, taken) = self.clock.get_or_init(|| {
+            let of_day = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+            (of_day.max(self.voter.record.now()), Instant::now())
+        });
+        first + taken.elapsed().as_millis() as u64
+    }
+
     async fn propose(&self, command: Command) -> Option<Outcome> {
-        self.voter.raft.client_write(Proposal { at: stamp(), command }).await.ok().map(|written| written.data)
+        self.voter
+            .raft
+            .client_write(Proposal { at: self.stamp(), command })
+            .await
+            .ok()
+            .map(|written| written.data)
     }
 
     /// Puts the voters and the length of the log in the directory, from where they spread to every node.
@@ -312,13 +330,13 @@ impl Office {
     }
 
     fn decide(&self, history: &mut History, now: Instant) -> Vec<Decision> {
-        let state = self.voter.record.state();
-        let mut queues = state.queues(stamp());
+        let (stamp, state) = (self.stamp(), self.voter.record.state());
+        let mut queues = state.queues(stamp);
         history.complete(&mut queues, |fit| state.is_open(fit), now);
         if queues.iter().all(|queue| queue.jobs.is_empty()) {
             return Vec::new();
         }
-        let (mut nodes, absent) = (state.nodes(), state.absent(stamp()));
+        let (mut nodes, absent) = (state.nodes(), state.absent(stamp));
         drop(state);
         let detector = self.detector.lock();
         nodes.iter_mut().for_each(|node| node.answering = detector.is_answering(node.peer.id, now));

@@ -96,6 +96,31 @@ impl Office {
         }
     }
 
+    /// Hands the lead on while this node's disk hangs, if the sound voters can do without it. They commit all the same,
+    /// but only the leader's disk is asked for pages.
+    pub(super) async fn make_way_if_hung(&self) {
+        loop {
+            sleep(self.context.config.beat()).await;
+            if self.context.disk_hangs()
+                && let Some(heir) = self.heir()
+            {
+                tracing::warn!(%heir, "handing the lead on, because this node's disk hangs");
+                drop(self.voter.raft.trigger().transfer_leader(heir).await);
+            }
+        }
+    }
+
+    /// Of the other sound voters, if they are a majority, the one with the longest log.
+    fn heir(&self) -> Option<SocketAddr> {
+        let voters = BTreeSet::from_iter(self.voter.record.membership().voter_ids());
+        let standings = self.standings(&voters, &BTreeMap::new());
+        let is_sound = |it: &&SocketAddr| **it != self.context.address && standings[it] == Standing::Sound;
+        let sound = Vec::from_iter(voters.iter().filter(is_sound).copied());
+        let matched = self.voter.raft.data_metrics().borrow_watched().replication.clone()?;
+        let longest = sound.iter().copied().max_by_key(|voter| matched.get(voter).copied());
+        longest.filter(|_| sound.len() > voters.len() / 2)
+    }
+
     fn standings(
         &self,
         voters: &BTreeSet<SocketAddr>,

@@ -50,8 +50,12 @@ impl Voter {
 }
 
 /// Reads the ledger's file in `dir` through, checking every page, and says what it holds. Blocks.
+///
+/// It opens a copy, because opening converts a file, and the release that wrote this one must still be able to restore it.
 pub fn inspect_backup(dir: &Path) -> io::Result<Inventory> {
-    offline(dir, async |store| {
+    let scratch = tempfile::tempdir_in(dir)?;
+    fs::copy(dir.join(FILE), scratch.path().join(FILE))?;
+    offline(scratch.path(), async |store| {
         let (applied, _) = replay(store)?;
         for ids in applied.state.manifest().pages.chunks(PAGES_AT_ONCE) {
             archive::read(store, ids).await?;
@@ -68,6 +72,7 @@ pub fn restore_backup(dir: &Path, address: SocketAddr) -> io::Result<()> {
     offline(dir, async move |store| {
         let ((mut applied, _), disk) = (replay(store)?, rand::random());
         applied.state.move_onto(disk);
+        applied.state.disown_members(address);
         restart_history(store, applied, Lineage::found(address), address).await?;
         store.write(vec![Write::Disk(disk)]).await
     })

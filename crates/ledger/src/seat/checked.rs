@@ -13,6 +13,8 @@ use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 use twox_hash::XxHash3_64;
 
+use super::pulse::Pulse;
+
 /// Every page is a whole number of these. Only the header is not, and it is read once.
 const BLOCK: usize = 4096;
 const UNKNOWN: u64 = 0;
@@ -21,12 +23,13 @@ const UNKNOWN: u64 = 0;
 pub struct CheckedFile {
     file: FileBackend,
     hashes: Mutex<Vec<u64>>,
+    pulse: Pulse,
 }
 
 impl CheckedFile {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    pub fn open(path: &Path, pulse: Pulse) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Self { file: FileBackend::new(file), hashes: Mutex::default() })
+        Ok(Self { file: FileBackend::new(file), hashes: Mutex::default(), pulse })
     }
 
     /// Visits each block that these bytes touch, with what is remembered of it, and its hash if they cover it.
@@ -45,7 +48,7 @@ impl CheckedFile {
 
 impl StorageBackend for CheckedFile {
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        self.file.read(offset, out)?;
+        self.pulse.during(|| self.file.read(offset, out))?;
         let mut is_sound = true;
         self.for_blocks(offset, out, |known, found| match found {
             Some(found) if *known == UNKNOWN => *known = found,
@@ -58,20 +61,20 @@ impl StorageBackend for CheckedFile {
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         self.for_blocks(offset, data, |known, written| *known = written.unwrap_or(UNKNOWN));
-        self.file.write(offset, data)
+        self.pulse.during(|| self.file.write(offset, data))
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
         self.hashes.lock().truncate(len as usize / BLOCK);
-        self.file.set_len(len)
+        self.pulse.during(|| self.file.set_len(len))
     }
 
     fn len(&self) -> Result<u64, BackendError> {
-        self.file.len()
+        self.pulse.during(|| self.file.len())
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        self.file.sync_data()
+        self.pulse.during(|| self.file.sync_data())
     }
 
     fn close(&self) -> Result<(), BackendError> {

@@ -142,6 +142,21 @@ pub fn is_first_start(store: &Store) -> bool {
         && contents.directory.lineage.is_some_and(Lineage::is_first_branch)
 }
 
+/// A folder that was restored or recovered for another address waits for a voter that may not exist.
+pub fn warn_if_misplaced(store: &Store, me: SocketAddr) {
+    let contents = store.contents();
+    if let [voter] = contents.directory.voters[..]
+        && voter != me
+        && contents.log.is_empty()
+        && contents.snapshot.is_some()
+    {
+        tracing::warn!(
+            "this folder's only voter is at {voter}, and this node is at {me}; if they are meant to be the same node, \
+             stop it and run `cholla recover` with `--address {me}`"
+        );
+    }
+}
+
 /// Works on the ledger's file of a folder that no node is using.
 pub(super) fn offline<T: Send>(
     dir: &Path,

@@ -3,12 +3,13 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
-use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::task::spawn_blocking;
@@ -16,6 +17,7 @@ use tokio::task::spawn_blocking;
 use super::archive;
 use super::raft::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types};
 use super::store::Store;
+use crate::record::Stamp;
 use crate::state::{Manifest, Outcome, Reply, State, Topic};
 use crate::stored::{decode_pair, encode_pair};
 
@@ -65,6 +67,8 @@ pub struct Record {
     applied: RwLock<Applied>,
     bells: [Notify; BELLS],
     bulk: AtomicU64,
+    /// When this node last took in a command or a snapshot.
+    advanced: Mutex<Instant>,
     /// Rung after every command, for the one task that does admission.
     pub changed: Notify,
 }
@@ -80,6 +84,12 @@ impl Record {
 
     pub fn last(&self) -> Option<LogId> {
         self.applied.read().last
+    }
+
+    /// The least that the record's time can be by now.
+    pub fn now(&self) -> Stamp {
+        let stamped = self.state().now();
+        stamped + self.advanced.lock().elapsed().as_millis() as u64
     }
 
     /// A copy, which shares most of its memory with the record.
@@ -116,6 +126,7 @@ impl Machine {
         let record = Record {
             applied,
             bulk: 0.into(),
+            advanced: Mutex::new(Instant::now()),
             bells: std::array::from_fn(|_| Notify::new()),
             changed: Notify::new(),
         };
@@ -139,6 +150,7 @@ impl RaftStateMachine<Types> for Machine {
         while let Some((entry, responder)) = entries.try_next().await? {
             if let EntryPayload::Normal(proposal) = &entry.payload {
                 self.record.bulk.fetch_add(proposal.command.bulk() as u64, Ordering::Relaxed);
+                *self.record.advanced.lock() = Instant::now();
             }
             let (outcome, topics, pages) = {
                 let mut applied = self.record.applied.write();
@@ -166,6 +178,7 @@ impl RaftStateMachine<Types> for Machine {
         let (theirs, encoded) = (meta.clone(), bytes.clone());
         let applied = spawn_blocking(move || Applied::from_snapshot(&theirs, &encoded)).await??;
         self.store.write(archive::with_snapshot(&self.store, meta.clone(), bytes)?).await?;
+        *self.record.advanced.lock() = Instant::now();
         *self.record.applied.write() = applied;
         Ok(())
     }

@@ -15,6 +15,7 @@ mod log;
 mod machine;
 mod network;
 mod outdated;
+mod pulse;
 mod raft;
 mod store;
 mod survey;
@@ -104,6 +105,7 @@ pub async fn open(dir: &Path, me: SocketAddr) -> io::Result<(Option<Store>, Disk
         }
         opened => opened.ok(),
     };
+    store.iter().for_each(|store| founding::warn_if_misplaced(store, me));
     let known = store.as_ref().and_then(|store| store.contents().disk);
     Ok((store, known.unwrap_or_else(rand::random)))
 }
@@ -171,6 +173,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 () = context.halt.imposed() => {}
                 () = store.closed() => {}
                 Err(error) = sit_unopposed(&context, &store, is_first_start) => tracing::error!(%error, "giving up the vote for now"),
+                () = store.pulse.keep_watching() => {}
                 () = remember(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
             }

@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::checked::CheckedFile;
 use super::fence::{Fences, Raising};
+use super::pulse::Pulse;
 use super::raft::{Entry, LogId, SnapshotMeta, Vote};
 use crate::directory::Directory;
 use crate::record::DiskId;
@@ -82,6 +83,7 @@ pub struct Store {
     jobs: mpsc::Sender<Job>,
     /// Whether a damaged file lies beside this one, so that the node is not new however blank it looks.
     pub scarred: bool,
+    pub pulse: Pulse,
 }
 
 impl Contents {
@@ -134,14 +136,14 @@ impl Contents {
 impl Store {
     /// Opens the folder's file, setting it aside and starting a blank one if it is damaged. Blocks.
     pub fn open(dir: &Path) -> io::Result<Self> {
-        let path = dir.join(FILE);
+        let (path, pulse) = (dir.join(FILE), Pulse::default());
         // A file of no length would be taken for a new one.
         let truncated = fs::metadata(&path).is_ok_and(|file| file.len() == 0);
-        let (database, contents) = match load(&path) {
+        let (database, contents) = match load(&path, &pulse) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(%error, "the ledger's file is damaged; it is set aside as {DAMAGED}");
                 set_aside(dir, DAMAGED)?;
-                load(&path)?
+                load(&path, &pulse)?
             }
             loaded => loaded?,
         };
@@ -153,7 +155,7 @@ impl Store {
         let writer = move || write_all(database, queue, is_only_copy);
         std::thread::Builder::new().name("ledger-store".into()).spawn(writer)?;
         let scarred = truncated || dir.join(DAMAGED).exists();
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred })
+        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse })
     }
 
     /// Sets aside a closed file whose lineage has been replaced.
@@ -224,12 +226,12 @@ fn closed() -> io::Error {
 }
 
 /// Damage comes back as `InvalidData`, and a file in use as `ResourceBusy`.
-fn load(path: &Path) -> io::Result<(Database, Contents)> {
+fn load(path: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
     let attempt = || -> Result<_, redb::Error> {
         let database = Database::builder()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
-            .create_with_backend(CheckedFile::open(path)?)?;
+            .create_with_backend(CheckedFile::open(path, pulse.clone())?)?;
         upgrade(&database)?;
         let contents = read(&database)?;
         Ok((database, contents))
@@ -458,6 +460,24 @@ mod tests {
 
     fn places_of_the_number(file: &[u8]) -> Vec<usize> {
         Vec::from_iter((0..file.len()).filter(|&at| file[at..].starts_with(NUMBER)))
+    }
+
+    #[tokio::test]
+    async fn reading_a_backup_back_leaves_it_in_the_format_of_the_release_that_wrote_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, path) = (Store::open(dir.path()).unwrap(), dir.path().join(FILE));
+        let lineage = Some(crate::directory::Lineage::unrelated());
+        store.write(vec![Write::Directory(Directory { lineage, ..Directory::default() })]).await.unwrap();
+        store.close().await;
+        let database = Database::open(&path).unwrap();
+        let transaction = database.begin_write().unwrap();
+        transaction.open_table(VALUES).unwrap().insert("format", &*wire::encode(&(FORMAT - 1))).unwrap();
+        transaction.commit().unwrap();
+        drop(database);
+        let written = fs::read(&path).unwrap();
+        crate::inspect_backup(dir.path()).unwrap();
+        assert!(fs::read(&path).unwrap() == written);
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
     }
 
     #[tokio::test]

@@ -94,6 +94,8 @@ pub enum Command {
     OfferToLeave(MemberId),
     /// From the leader: move idempotency keys to pages.
     ShelveKeys,
+    /// From the first leader of a release that keeps a spare: the fits so far were opened without one, and go on so.
+    KeepSpare,
 }
 
 impl Command {

@@ -181,9 +181,9 @@ impl State {
             is_operators: caller.role == Role::Operator,
             least_optimizers: 0,
             loan: None,
-            first_memories: match self.memories(id)[1][..] {
-                [only] => [only, 0],
-                [one, other] => [one, other],
+            first_memories: match self.memories(id).each_ref().map(Vec::as_slice) {
+                [_, &[one, other]] | [&[one, other], _] => [one, other],
+                [_, &[only]] | [&[only], _] => [only, 0],
                 _ => [0; 2],
             },
         };

@@ -42,6 +42,7 @@ impl State {
             dataset,
             opened: series.created,
             first_memories: series.first_memories,
+            predates_the_spare: self.last_fit_without_spare.is_some_and(|last| fit <= last),
             submitted,
             want: Want::ONE_NODE,
             ..Queue::default()

@@ -110,6 +110,9 @@ pub struct State {
     /// Datasets that exist only for these loans.
     #[serde(default)]
     lent: BTreeMap<DatasetId, BTreeSet<LoanId>>,
+    /// The last fit of an earlier release, or zero. `None` until the leader has noted it.
+    #[serde(default)]
+    last_fit_without_spare: Option<FitId>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -165,6 +168,7 @@ impl State {
             Command::Forget { remains, astray } => self.forget(&remains, &astray),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
+            Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
         }
         Ok(Reply::Done)
     }
@@ -235,9 +239,25 @@ impl State {
         self.set_voters(BTreeSet::from([voter]));
     }
 
+    /// For a restored backup. Its members may still be at work in their own cluster, so the new one must not call them.
+    pub fn disown_members(&mut self, voter: SocketAddr) {
+        self.restart_with(voter);
+        self.missing.clear();
+    }
+
     /// The log index of the latest command.
     pub fn index(&self) -> u64 {
         self.index
+    }
+
+    /// The stamp of the latest command.
+    pub fn now(&self) -> Stamp {
+        self.now
+    }
+
+    /// Whether [`Command::KeepSpare`] has been applied.
+    pub fn keeps_spare(&self) -> bool {
+        self.last_fit_without_spare.is_some()
     }
 
     /// Evaluations saved since the cluster was founded.

@@ -473,6 +473,34 @@ fn small_nodes_that_join_take_nothing_from_a_fit_that_is_under_way() {
 }
 
 #[test]
+fn members_that_are_away_never_count_against_what_the_others_would_accept() {
+    let mut state = State::sample(3);
+    state.disown_members(member(9).peer.address);
+    assert!(state.missing().is_empty());
+    let large = member(9);
+    state
+        .take(Command::Join(Member { profile: Profile { memory: 9000, ..large.profile }, ..large }))
+        .unwrap();
+    state.set_voters((1..=2).map(|id| member(id).peer.address).collect());
+    state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+    state.send_for(1, 5);
+    assert_eq!(state.fate(1, 0), "running");
+    assert_eq!(state.series(3).first_memories, [9000, 0]);
+}
+
+#[test]
+fn a_fit_of_an_earlier_release_keeps_no_spare() {
+    let mut state = State::sample(3);
+    state.take(Command::KeepSpare).unwrap();
+    state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+    state.take(Command::KeepSpare).unwrap();
+    for (fit, fate) in [(3, "too large"), (2, "running")] {
+        state.send_for(fit, 3);
+        assert_eq!(state.fate(fit, 0), fate);
+    }
+}
+
+#[test]
 fn the_key_of_an_upload_on_loan_does_not_pass_for_one_that_is_kept() {
     let mut state = State::sample(3);
     let mut upload = |loan| {
