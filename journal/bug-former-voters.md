@@ -6,9 +6,8 @@ started before the present voters, they elected the first, showed none of the re
 **Cause.** The gate opened whenever all the voters named in the newest log had answered, however many of them were empty. But an empty disk
 cannot say that it has retired.
 
-**Fix.** Every majority must include a disk with a log, also when all have answered (`seat/gate.rs`). There are two exceptions. A log with no command
-in it is that of a cluster being founded. And two voters that have held their seats all along vouch for the log, so three of five can still be
-wiped under a running cluster.
+**Fix.** Every majority must include a disk with a log, also when all have answered (`seat/gate.rs`). The exception is a log with no command
+in it, which is that of a cluster being founded. At first two voters that had held their seats all along could vouch for the log too, [which was wrong](bug-suspended-voters.md).
 
 Some old majorities cannot be told from sound ones: an old disk of two voters beside the other's empty one, say. So a log that lacks a committed change of voters is
 *outdated*, whatever its term (`seat/outdated.rs`). It leads nobody, gets no vote and sets no floor, and is set aside when a leader's entries contradict what it has applied. A node that is not outdated refuses such a leader.

@@ -7,7 +7,7 @@ from pathlib import Path
 from urllib.error import HTTPError
 
 import pytest
-from cluster import DIRECT, Cluster, Refused, history, refusal, wait_until
+from cluster import DIRECT, Cluster, Refused, history, printed, refusal, wait_until
 from lone_node import lone_node
 from samples import point, sites
 
@@ -71,6 +71,18 @@ def await_record(cluster, fit, saved):
         assert history(cluster, fit, node) == saved
 
 
+def recover(cluster):
+    """The two that are left may have been voted out while they were paused, so an operator has to vouch for them."""
+    node = OTHERS[0]
+    assert refusal(history, cluster, 1, node).code == "unavailable"
+    cluster.kill(node)
+    wait_until(lambda: not is_listening(cluster, node), "its death")
+    command = cluster.nodes[node]["command"]
+    address = command[command.index("--listen") + 1]
+    printed("recover", "--data", cluster.nodes[node]["data"], "--address", address, "--accept-loss")
+    cluster.start(node)
+
+
 def test_wiped_seeds_found_nothing_and_catch_up(tmp_path):
     with Cluster(5, tmp_path, flags=QUICK) as cluster:
         fit, saved = save_and_cut_off(cluster)
@@ -81,6 +93,7 @@ def test_wiped_seeds_found_nothing_and_catch_up(tmp_path):
         assert (refused.status, refused.code, refused.retryable) == (503, "unavailable", True)
         for node in OTHERS:
             cluster.resume(node)
+        recover(cluster)
         await_record(cluster, fit, saved)
 
 
@@ -112,6 +125,7 @@ def test_a_second_cluster_halts_when_the_first_calls(tmp_path):
         for node in OTHERS:
             cluster.resume(node)
         wipe(cluster, SEEDS)
+        recover(cluster)
         await_record(cluster, fit, saved)
 
 

@@ -32,8 +32,6 @@ pub struct Testimony {
     pub leads: bool,
     /// Whether its log has no command yet, as just after the founding.
     pub is_unused: bool,
-    /// Whether it has passed the gate and caught up, and so has not gone back in time.
-    pub is_seated: bool,
     /// The log index of its last change of voters.
     pub as_of: u64,
 }
@@ -106,7 +104,8 @@ pub fn unheard(disks: &BTreeMap<SocketAddr, Testimony>) -> BTreeSet<SocketAddr> 
 /// Whether every majority shares two disks with those heard, and one with those that are not empty.
 ///
 /// Empty disks may be those of voters that retired long ago, so even all the voters together are too few if most are
-/// empty. The exceptions are a log that is still unused, and two voters that have kept their seats meanwhile.
+/// empty. That the rest have kept running proves nothing: they may have been voted out while they were suspended or
+/// cut off. The exception is a log that is still unused.
 fn outvote_a_stale_disk(
     voters: &BTreeSet<SocketAddr>,
     disks: &BTreeMap<SocketAddr, Testimony>,
@@ -118,7 +117,7 @@ fn outvote_a_stale_disk(
     if heard.len() < voters.len() {
         return heard.len() >= minority + 2 && written > minority;
     }
-    written > minority || is_unused || heard.iter().filter(|disk| disk.is_seated).count() >= 2
+    written > minority || is_unused
 }
 
 #[cfg(test)]
@@ -165,11 +164,10 @@ mod tests {
             let says = |node| (address(node), written.get(node).cloned().unwrap_or_default());
             weigh(&(0..voters).map(says).collect(), 0) != Finding::TooFew
         };
-        let seated = |voters| Testimony { is_seated: true, ..disk(voters, 5) };
-        assert!(!among_empty(3, &[disk(3, 5)]) && !among_empty(3, &[seated(3)]));
+        assert!(!among_empty(3, &[disk(3, 5)]));
         assert!(!among_empty(5, &[disk(5, 5), disk(5, 5)]));
         assert!(among_empty(3, &[Testimony { is_unused: true, ..disk(3, 0) }]));
-        assert!(among_empty(5, &[seated(5), seated(5)]));
+        assert!(among_empty(5, &[disk(5, 5), disk(5, 5), disk(5, 5)]));
     }
 
     #[test]

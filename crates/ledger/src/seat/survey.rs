@@ -100,8 +100,7 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
             if lineage.is_some() && lineage != context.directory.borrow().lineage {
                 return None;
             }
-            let is_seated = context.voter.borrow().as_ref().is_some_and(|voter| voter.is_caught_up());
-            Statement::Disk(Testimony { leads, is_seated, ..testify(&store) })
+            Statement::Disk(Testimony { leads, ..testify(&store) })
         }
     })
 }
