@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use farfield::{Rows, Sources, Treecode};
 use geometry::Half;
 use ptg::{Form, Home};
-use tile::{Dense, Precision};
+use tile::{Dense, Intact, Precision, Sealed, checksum};
 
 use super::draws::Drawn;
 use super::group::{Groups, Measured};
@@ -28,11 +28,22 @@ pub(super) struct Batches {
 enum Collection {
     AllSites {
         treecode: Box<Treecode>,
-        norms: OnceLock<Vec<f64>>,
-        stations: OnceLock<Box<Stations>>,
+        norms: OnceLock<Sealed<Vec<f64>>>,
+        stations: OnceLock<Sealed<Box<Stations>>>,
     },
     /// With a layout for each node, since one may stand in for another.
     Parcels(Arc<Parcels>, Vec<OnceLock<Layout>>),
+}
+
+impl Intact for Collection {
+    fn is_intact(&self) -> bool {
+        match self {
+            Self::AllSites { treecode, norms, stations } => {
+                treecode.is_intact() && norms.is_intact() && stations.is_intact()
+            }
+            Self::Parcels(parcels, _) => parcels.treecode.is_intact(),
+        }
+    }
 }
 
 /// What a batch reads of that.
@@ -56,7 +67,6 @@ struct Batch<'a> {
     part: Half,
     /// See [`Mapping::simulated`].
     simulated: &'a [f32],
-    unsettled: f64,
     /// `c'X` for each target.
     products: &'a [f64],
     /// A bound on the Euclidean norm of the errors of any `c` in that.
@@ -91,8 +101,9 @@ impl Batches {
                 let collected = Collected {
                     treecode,
                     x: &Rows { numbers: x, first: 0, width },
-                    norms: norms.get_or_init(|| mapping.norms(x)),
-                    stations: stations.get_or_init(|| Box::new(mapping.stations(mapping.data.sites.clone()))),
+                    norms: norms.get_or_init(|| mapping.norms(x).into()),
+                    stations: stations
+                        .get_or_init(|| Box::new(mapping.stations(mapping.data.sites.clone())).into()),
                     residuals,
                     simulated,
                 };
@@ -110,7 +121,7 @@ impl Batches {
                     norms: &norms,
                     stations: &stations,
                     residuals: &residuals,
-                    simulated: &[0.0],
+                    simulated: &[],
                 };
                 let mut rows = self.predict(memory, index, checked, collected)?;
                 for (row, site) in rows.chunks_mut(mapping.columns()).zip(mapping.batch(index).range()) {
@@ -131,7 +142,7 @@ impl Batches {
         let (mapping, Collected { treecode, x, norms, stations, residuals, simulated }) =
             (&*self.mapping, collected);
         let (Mapping { setup, setting, .. }, part) = (mapping, mapping.batch(index));
-        let (unsettled, simulated) = (simulated[0], bytemuck::cast_slice(&simulated[1..]));
+        let simulated = bytemuck::cast_slice(simulated);
         let (products, slip) = match mapping.new_sites() {
             Some(sites) => treecode.multiply((x, mapping.accuracy(checked)), sites, part, index),
             None => (x.rows(part.range()).to_vec(), 0.0),
@@ -140,7 +151,7 @@ impl Batches {
         let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
         let mut rows = Vec::with_capacity(part.count() * mapping.columns());
         let groups = Groups { mapping, memory, stations, judge, residuals };
-        Batch { mapping, groups, judge, part, simulated, unsettled, products: &products, slip }
+        Batch { mapping, groups, judge, part, simulated, products: &products, slip }
             .predict(part, &mut rows)?;
         Ok(rows)
     }
@@ -196,8 +207,13 @@ impl TaskClass<1> for Batches {
 
     fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         let (checked, seal) = steps[0].task;
-        let (rows, checksum) = self.rows(&node.memory, index, checked, steps[0].operand(0).carried())?;
-        seal.check_with(|| checksum)?;
+        // No probe sees a fault in the treecode or a regression. So all is worked out twice, and what both times share is sealed.
+        let make = || self.rows(&node.memory, index, checked, steps[0].operand(0).carried());
+        let (first, (rows, of_solutions)) = (checksum(&make()?.0), make()?);
+        seal.check_with(|| of_solutions)?;
+        if checksum(&rows) != first || !self.collection.is_intact() {
+            return Err(Failure::Damaged);
+        }
         Seal::finish(node.keep_verbatim(Dense::carrying_numbers(&[&rows]))?)
     }
 }
@@ -249,8 +265,7 @@ impl Batch<'_> {
             if let Some(trend) = trend.filter(|_| draws.count > 0) {
                 let innovations = &self.innovations(target, &ties[nth], &kriged[nth * draws.count..]);
                 let doubts = &Vec::from_iter(self.judge.doubts(gaps, &trend));
-                Drawn { unsettled: self.unsettled, ties: &ties[nth], innovations, doubts }
-                    .write(self.mapping, rows);
+                Drawn { ties: &ties[nth], innovations, doubts }.write(self.mapping, rows);
             }
         }
         Ok(true)
