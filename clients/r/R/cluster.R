@@ -94,7 +94,12 @@ has_stopped <- function(cluster) {
 }
 
 default_cluster <- function() {
-  if (nzchar(Sys.getenv("CHOLLA_SERVER"))) return(cholla_connect())
+  settings <- Sys.getenv(c("CHOLLA_SERVER", "CHOLLA_TOKEN", "SSL_CERT_FILE"))
+  if (nzchar(settings[1])) {
+    # It is kept, as it knows nodes to turn to if the ones that were named are lost.
+    if (!identical(session[["named"]]$settings, settings)) session$named <- list(settings = settings, cluster = cholla_connect())
+    return(session$named$cluster)
+  }
   if (is.null(session$cluster) || has_stopped(session$cluster)) session$cluster <- cholla_local()
   session$cluster
 }

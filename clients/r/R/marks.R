@@ -11,7 +11,18 @@ choose_marks <- function(covariance, time, replicate, noise) {
   for (role in names(marks)) {
     if (!inherits(marks[[role]], "formula") || length(marks[[role]]) != 2) invalid("give `", role, "` as a one-sided formula, as in ~ day")
   }
+  if (length(joined <- joined_labels(marks[["replicate"]][[2]])) > 1) {
+    marks$replicate[[2]] <- as.call(c(quote(interaction), joined, drop = TRUE, sep = " / "))
+  }
   marks
+}
+
+# The columns of `year + month`, `year:month` or `year/month`, whose arithmetic would merge replicates. Nothing for any other sum.
+joined_labels <- function(expression) {
+  callee <- if (is.call(expression)) deparse1(expression[[1]]) else ""
+  if (is.name(expression) || callee %in% MAKES_LABELS) return(list(expression))
+  sides <- if (callee %in% c("+", ":", "*", "/", "(")) lapply(as.list(expression)[-1], joined_labels)
+  if (all(lengths(sides) > 0)) unlist(sides)
 }
 
 read_marks <- function(marks, data) {

@@ -32,6 +32,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   model$tied <- unlist(lapply(evaluated_again, tied_variables, located$data), use.names = FALSE)
   columns <- with_outside(located$data, evaluated_again)
   model$learnt <- learn_columns(columns, uses_at_new_sites(model))
+  model$site_units <- learn_columns(Filter(function(it) inherits(it, c("units", "difftime")), as.list(located$data)), uses_of_terms(located$coords, located$data, "number"))
   model$constants <- constants_of(evaluated_again, columns)
   if (any(vapply(as.list(attr(evaluated_again[[1]], "variables"))[-1], is.call, NA))) {
     inputs <- columns[intersect(all.vars(evaluated_again[[1]]), names(model$learnt))]

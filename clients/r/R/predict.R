@@ -72,6 +72,9 @@ new_sites <- function(model, source) {
   model[c("terms", "coords")] <- lapply(model[c("terms", "coords")], with_constants, constants)
   model$marks <- lapply(model[["marks"]], with_constants, constants)
   source$frame[intersect(names(constants), names(source$frame))] <- NULL
+  for (name in intersect(names(model[["site_units"]]), names(source$frame))) {
+    if (is.object(source$frame[[name]]) && !is.character(source$frame[[name]])) source$frame[[name]] <- in_units_of(model$site_units[[name]], source$frame[[name]], name)
+  }
   data <- source$frame
   sites <- locate_new_sites(model, source)
   # A trend in the coordinates is a trend in the model's own coordinates. Any other `x` or `y` of the data may be in any system.
@@ -179,14 +182,27 @@ krige <- function(fit, columns, options, cluster, progress) {
   structure(found[match(seq_len(rows), complete), ], row.names = seq_len(rows), error_bound = attr(found, "error_bound"))
 }
 
-# One evaluation on the columns of `data`. It predicts at the `sites`, or without them leaves out each row in turn.
+most_listed <- function(sites) min(LISTED_SITES, LISTED_NUMBERS %/% max(1, length(sites)))
+
+# Only listed sites can be kriged in double-double. So a map that is refused as inaccurate is tried again in parts.
 run_kriging <- function(fit, data, sites, options, cluster, progress) {
+  run <- function(sites) krige_at_once(fit, data, sites, options, cluster, progress)
+  rows <- seq_along(sites[[1]])
+  if (length(rows) <= most_listed(sites) || !is.null(options[["draws"]])) return(run(sites))
+  tryCatch(run(sites), cholla_inaccurate = function(...) {
+    parts <- lapply(unname(split(rows, (rows - 1) %/% most_listed(sites))), function(part) run(lapply(sites, `[`, part)))
+    structure(do.call(rbind, parts), error_bound = do.call(pmax, lapply(parts, attr, "error_bound")))
+  })
+}
+
+# One evaluation on the columns of `data`. It predicts at the `sites`, or without them leaves out each row in turn.
+krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   loan <- new_loan()
   rows <- NULL
   on.exit(end_loan(cluster, loan, !is.null(rows)))
   places <- if (is.null(sites)) {
     list(leave_one_out = TRUE)
-  } else if (length(sites[[1]]) <= min(LISTED_SITES, LISTED_NUMBERS %/% length(sites))) {
+  } else if (length(sites[[1]]) <= most_listed(sites)) {
     list(predict = lapply(sites, I))
   } else {
     # A dataset must have values, though those of new sites are never read.

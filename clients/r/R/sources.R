@@ -25,14 +25,41 @@ cholla_read <- function(path) {
 read_file <- function(path) {
   if (!utils::file_test("-f", path)) invalid("there is no file ", path)
   switch(ending(path),
-    gpkg = , shp = , geojson = , fgb = {
-      need("sf")
-      sf::st_read(path, quiet = TRUE)
-    },
+    gpkg = , shp = , geojson = , fgb = read_points(path),
     tif = , tiff = read_geotiff(path),
     nc = , nc4 = read_netcdf(path),
     read_table(path)
   )
+}
+
+# Dates become text in UTC, as in any other file. sf drops a moment's offset and takes the rest for local time, so GDAL writes them out.
+read_points <- function(path) {
+  need("sf")
+  points <- sf::st_read(path, quiet = TRUE)
+  moments <- which(vapply(points, inherits, NA, "POSIXt"))
+  if (length(moments)) {
+    copy <- tempfile(fileext = ".gpkg")
+    on.exit(unlink(copy))
+    options <- c("-fieldTypeToString", "DateTime", "-nlt", "NONE", "-unsetFid", "-lco", "FID=cholla_row", sf::st_layers(path)$name[1])
+    sf::gdal_utils("vectortranslate", path.expand(path), copy, options)
+    texts <- suppressWarnings(sf::st_read(copy, quiet = TRUE))
+    for (name in names(moments)) points[[name]] <- in_utc(texts[[name]], name)
+  }
+  for (place in which(vapply(points, inherits, NA, "Date"))) points[[place]] <- as.character(points[[place]])
+  points
+}
+
+# GDAL writes `2021/03/04 05:06:07.8+0530`.
+in_utc <- function(text, name) {
+  parts <- utils::strcapture(
+    "^([0-9/]{10} [0-9:]{8})(\\.[0-9]+)?(?:([+-])([0-9]{2}):?([0-9]{2})?)?$", text, perl = TRUE,
+    data.frame(clock = "", fraction = "", sign = "", hours = 0, minutes = 0)
+  )
+  offset <- ifelse(parts$sign == "-", -1, 1) * rowSums(cbind(3600 * parts$hours, 60 * parts$minutes), na.rm = TRUE)
+  moments <- as.POSIXct(parts$clock, "UTC", format = "%Y/%m/%d %H:%M:%S") - offset
+  refuse_cell(text, name, is.na(moments) & !is.na(text), "is not a date")
+  if (!any(!is.na(moments) & (as.double(moments) %% 86400 != 0 | nzchar(parts$fraction)))) return(format(moments, "%Y-%m-%d"))
+  replace(paste0(format(moments, "%Y-%m-%d %H:%M:%S"), parts$fraction), is.na(moments), NA)
 }
 
 # If a file names no coordinate system and its coordinates are small, terra guesses that they are degrees.

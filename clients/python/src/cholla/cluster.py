@@ -1,6 +1,7 @@
 """A connection that fails over between nodes, to a cluster that is up or to one started here."""
 
 import contextlib
+import functools
 import importlib.metadata
 import itertools
 import json
@@ -14,6 +15,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
 
+import numpy as np
 import urllib3
 
 from . import errors
@@ -196,7 +198,9 @@ class Cluster:
             "Idempotency-Key": uuid.uuid4().hex,
         }
         if body is not None and not isinstance(body, bytes):
-            body = json.dumps(body, allow_nan=False).encode()
+            # A request's length is limited, and an escaped letter would take six bytes.
+            text = json.dumps(body, allow_nan=False, ensure_ascii=False, separators=(",", ":"), default=_plain)
+            body = text.encode(errors="backslashreplace")
         first, limit, spent = self._current, ANSWER_SECONDS, 0.0
         for tries in itertools.count():
             if self.stopped:
@@ -273,15 +277,27 @@ def default_cluster() -> Cluster:
     """The cluster in $CHOLLA_SERVER, or else a local one that the whole session shares."""
     global _default
     if os.environ.get("CHOLLA_SERVER"):
-        return Cluster()
+        return _connected(*map(os.environ.get, ("CHOLLA_SERVER", "CHOLLA_TOKEN", "SSL_CERT_FILE")))
     with _default_lock:
         if _default is None or _default.stopped:
             _default = Cluster.local()
         return _default
 
 
+@functools.lru_cache(maxsize=1)
+def _connected(*_settings: str | None) -> Cluster:
+    """It is kept while those stay the same, as it knows nodes to turn to if the ones that were named are lost."""
+    return Cluster()
+
+
 def on_loan(path: str, loan: str | None) -> str:
     return f"{path}?loan={loan}" if loan else path
+
+
+def _plain(number: Any) -> Any:
+    if not isinstance(number, np.generic):
+        raise TypeError(f"{number!r} cannot be sent as JSON")
+    return number.item()
 
 
 def _url(server: str) -> str:

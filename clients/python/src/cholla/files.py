@@ -120,11 +120,17 @@ def read_parquet(path: str | PathLike[str]) -> pd.DataFrame | None:
         if isinstance(error, FileNotFoundError | PermissionError):
             raise
         raise InvalidInput(f"the Parquet file {path} cannot be read ({error}); write it again") from None
+    return tidied(frame)
+
+
+def tidied(frame: pd.DataFrame) -> pd.DataFrame:
+    """What pandas or GeoPandas has read of a Parquet file, as other programs see it."""
     # To other programs, the named levels of pandas' index are columns like any other.
     if named := [name for name in frame.index.names if name is not None and name not in frame]:
         frame = frame.reset_index(named)
     for place in range(frame.shape[1]):
-        frame.isetitem(place, _tidied(frame.iloc[:, place]))
+        if (tidy := _tidied(column := frame.iloc[:, place])) is not column:
+            frame.isetitem(place, tidy)
     return frame
 
 

@@ -28,8 +28,21 @@ class Kriged:
 
 def krige(placement: Placement, request: dict[str, Any], sites: pd.DataFrame | None, progress: bool | None) -> Kriged:
     """At `sites`, which have the cluster's columns. Without them, each row of the data is left out in turn."""
-    with placement.cluster.loan() as loan:
-        return _krige(placement, request, sites, progress, loan)
+    try:
+        with placement.cluster.loan() as loan:
+            return _krige(placement, request, sites, progress, loan)
+    except errors.Inaccurate:
+        if sites is None or len(sites) <= _most_listed(sites) or "draws" in request:
+            raise
+    # Only listed sites can be kriged in double-double.
+    most = _most_listed(sites)
+    parts = [krige(placement, request, sites[first : first + most], progress) for first in range(0, len(sites), most)]
+    bounds = max(part.mean_error_bound for part in parts), max(part.variance_error_bound for part in parts)
+    return Kriged(np.vstack([part.rows for part in parts]), *bounds)
+
+
+def _most_listed(sites: pd.DataFrame) -> int:
+    return min(LISTED_SITES, LISTED_NUMBERS // sites.shape[1])
 
 
 def _krige(
@@ -37,7 +50,7 @@ def _krige(
 ) -> Kriged:
     if sites is None:
         request = request | {"leave_one_out": True}
-    elif len(sites) <= LISTED_SITES and sites.size <= LISTED_NUMBERS:
+    elif len(sites) <= _most_listed(sites):
         request = request | {"predict": sites.to_dict("list")}
     else:
         # A dataset must have values, though those of new sites are never read.

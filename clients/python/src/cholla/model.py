@@ -85,6 +85,8 @@ class Model:
 
     # The user's whole table and the rows that were kept of it. It is neither saved nor pickled.
     _table: tuple[Source, NDArray[np.bool_]] | None = None
+    # Whether the rows' index is the user's own.
+    _is_indexed = False
 
     def __init__(
         self,
@@ -120,6 +122,7 @@ class Model:
         marks = Marks((time or "time") if "spacetime" in covariance else None, replicate, noise, source.is_file)
         prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
+        self._is_indexed = isinstance(data, pd.DataFrame)
         cluster = cluster or default_cluster()
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}")
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
@@ -209,14 +212,22 @@ class Model:
         geographic: bool = False,
         **options: Any,
     ) -> Self:
-        """A model of n values at n x 2 or n x 3 sites. The n x p covariates get the names x1, x2, ..."""
+        """A model of n values at n x 2 or n x 3 sites. The n x p covariates get the names x1, x2, ...
+
+        A frame that has such a name in another place, as `table[["y", "x"]]` does, keeps its own names.
+        """
         frame = _frame_of_arrays(sites, GEOGRAPHIC if geographic else EUCLIDEAN, covariates, None)
         if geographic and isinstance(sites, pd.DataFrame):
             refuse_latitude_first(list(sites.columns))
         if np.shape(values) != (len(frame),):
             raise errors.InvalidInput(f"give one value for each of the {len(frame)} sites")
-        names = [name for name in frame.columns if name not in GEOGRAPHIC + EUCLIDEAN]
-        return cls(frame.assign(value=floats(values)), covariates=names, **options)
+        axes = [name for name in frame.columns if name in GEOGRAPHIC + EUCLIDEAN]
+        axes, names = _own_names(sites, axes), _own_names(covariates, list(frame.columns[len(axes) :]))
+        table = dict(frame.set_axis(axes + names, axis=1).assign(value=floats(values)).items())
+        if len(table) <= frame.shape[1]:
+            raise errors.InvalidInput(f"the names {[*axes, *names, 'value']} clash; give arrays, or one table to `Model`")
+        # Unlike a frame, a mapping does not say that the index is the user's.
+        return cls(table, **{"coordinates": axes} | options, geographic=geographic, covariates=names)
 
     def __repr__(self) -> str:
         return f"Model({self._spec.value!r} at {self.n} sites, mean={self.coefficient_names})"
@@ -416,6 +427,7 @@ class Model:
             draws=rows[:, 2:] if draws else None,
             mean_error_bound=kriged.mean_error_bound,
             variance_error_bound=kriged.variance_error_bound,
+            _is_indexed=isinstance(sites, pd.DataFrame),
         )
 
     def validate(
@@ -447,7 +459,8 @@ class Model:
         """One for each row that was kept."""
         if not isinstance(groups, str):
             is_raster = extras.belongs_to(groups, "xarray")
-            return by_row(sources.at_sites(groups, self._data.sites) if is_raster else groups, self._data.sites.index)
+            labels = sources.at_sites(groups, self._data.sites) if is_raster else groups
+            return by_row(labels, self._data.sites.index, self._is_indexed)
         if self._table is None:
             if groups not in self._data.frame:
                 raise errors.InvalidInput(f"a saved model lacks the column {groups!r}; give a label for each row")
@@ -490,6 +503,12 @@ def _raise_if_failed(json: Any) -> Any:
     if "error" in json:
         raise errors.from_json(json["error"])
     return json
+
+
+def _own_names(array: Any, usual: list[str]) -> list[str]:
+    """New sites in a frame are read by name, so no column of the data may get the name of another."""
+    own = list(map(str, array.columns)) if sources.is_table(array) and hasattr(array, "columns") else usual
+    return own if any(name in usual and name != usual[place] for place, name in enumerate(own)) else usual
 
 
 def _frame_of_arrays(

@@ -38,6 +38,7 @@ class Prediction:
     raster: tuple[Any, Any] | None = field(default=None, repr=False)
     draws: NDArray[np.float64] | None = field(default=None, repr=False)
     marks: pd.DataFrame = field(default_factory=pd.DataFrame, repr=False)
+    _is_indexed: bool = field(default=False, repr=False)
 
     def places(self) -> pd.DataFrame:
         """What tells the rows apart: the sites, with any times and replicates."""
@@ -86,7 +87,7 @@ class Prediction:
             shape = len(self.raster[1]), len(self.raster[0])
             if np.shape(given)[-2:] != shape:
                 raise InvalidInput(f"an array for the raster's cells needs the shape {shape}, with a row for each y")
-        return by_row(given if np.size(given) == len(self.sites) else np.ravel(given), self.sites.index)
+        return by_row(given if np.size(given) == len(self.sites) else np.ravel(given), self.sites.index, self._is_indexed)
 
     def to_geopandas(self) -> Any:
         """A GeoDataFrame of points, with the other columns of `to_frame`. A third coordinate is their Z, and unless it is

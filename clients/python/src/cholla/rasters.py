@@ -52,6 +52,8 @@ def to_xarray(prediction: "Prediction") -> Any:
     if prediction.draws is not None:
         variables["draws"] = (["draw", *names], cube(prediction.draws), {})
         labels["draw"] = np.arange(1, prediction.draws.shape[1] + 1)
+    # GDAL takes the rows of unmarked axes to run from south to north, whatever their coordinates say.
+    labels |= {name: (name, labels[name], {"axis": axis}) for name, axis in zip(names[-2:], "YX", strict=True)}
     raster = xarray.Dataset(variables, labels | constants).rio.set_spatial_dims(names[-1], names[-2])
     return raster.rio.write_crs(prediction.crs).rio.write_coordinate_system() if prediction.crs else raster
 

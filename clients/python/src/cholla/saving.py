@@ -8,7 +8,7 @@ from os import PathLike
 from typing import Any
 
 import pandas as pd
-from pandas.api.types import is_numeric_dtype
+from pandas.api.types import infer_dtype, is_numeric_dtype
 
 from .cluster import Cluster
 from .data import Data, choose_terms
@@ -39,12 +39,29 @@ def save(fit: Fit, path: str | PathLike[str]) -> None:
     for name, column in frame.select_dtypes("category").items():
         if isinstance(column.cat.categories, pd.IntervalIndex):
             frame[name] = column.cat.rename_categories(str)
-    members = {"data.parquet": frame.to_parquet(index=False)}
+    # Levels of other kinds, such as durations, keep their type and their order only as a column of their own.
+    levels = {}
+    for place, (name, column) in enumerate(frame.items()):
+        if isinstance(column.dtype, pd.SparseDtype):
+            frame[name] = column.sparse.to_dense()
+        elif isinstance(column.dtype, pd.CategoricalDtype) and column.cat.categories.dtype.kind not in "iufb":
+            if infer_dtype(categories := column.cat.categories) != "string":
+                frame[name], levels[f"levels-{place}.parquet"] = column.astype(categories.dtype), categories
+                described.setdefault("ordered", {})[place] = bool(column.cat.ordered)
+    members = {"data.parquet": _as_parquet(frame)}
+    members |= {member: _as_parquet(pd.DataFrame({"levels": them})) for member, them in levels.items()}
     members["sites.parquet"] = _with_index(data.sites.rename(columns=str))
     members["fit.json"] = json.dumps(described, indent=1).encode()
     with zipfile.ZipFile(path, "w") as archive:
         for name, contents in members.items():
             archive.writestr(name, contents)
+
+
+def _as_parquet(table: pd.DataFrame) -> bytes:
+    for name, column in table.items():
+        if column.dtype == object and infer_dtype(column) in ("mixed", "mixed-integer"):
+            raise InvalidInput(f"a file cannot hold the labels of {name!r}; fit them as text, with `.map(str)`, or use pickle")
+    return table.to_parquet(index=False)
 
 
 def _with_index(table: pd.DataFrame) -> bytes:
@@ -68,6 +85,10 @@ def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
         with zipfile.ZipFile(path) as archive:
             described = json.loads(archive.read("fit.json"))
             frame, sites = (pd.read_parquet(io.BytesIO(archive.read(f"{name}.parquet"))) for name in ("data", "sites"))
+            for place, is_ordered in described.get("ordered", {}).items():
+                categories = pd.read_parquet(io.BytesIO(archive.read(f"levels-{place}.parquet")))["levels"]
+                name = frame.columns[int(place)]
+                frame[name] = pd.Categorical(frame[name], pd.Index(categories).rename(None), is_ordered)
     except (zipfile.BadZipFile, KeyError):
         raise InvalidInput(f"{path} was not written by `Fit.save`") from None
     if described["format"] > FORMAT:

@@ -13,11 +13,14 @@ from .cluster import Cluster
 from .covariance import Parameters
 from .errors import FitWarning, Inaccurate, InvalidInput, NotPositiveDefinite
 from .model import Model
+from .records import Precision
 from .sites import refuse_latitude_first
 from .table import floats
 
 # A covariate is left out if the earlier ones explain all but this share of it.
 COLLINEAR = 1e-6
+# From so many sites, all double costs far more than the fit did.
+LARGE = 6000
 
 
 class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
@@ -73,12 +76,11 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         """The means, and with `return_std` the standard deviations of new measurements, which include the nugget."""
         check_is_fitted(self)
         table = validate_data(self, _unmasked(X), dtype=float, reset=False)
-        # In double, a site's prediction does not depend on the sites that come with it.
         found = self.fit_.model.predict(
             self.parameters_,
             table[:, self.coordinates_],
             table[:, self.covariates_],
-            precision="double",
+            precision=_precision(self.fit_.model),
             progress=False,
         )
         return (found.mean, np.sqrt(found.variance + self.parameters_.nugget)) if return_std else found.mean
@@ -111,12 +113,17 @@ def _unmasked(array: ArrayLike) -> ArrayLike:
     return floats(array) if np.ma.isMaskedArray(array) else array
 
 
+def _precision(model: Model) -> Precision:
+    """In double, a site's prediction does not depend on the sites that come with it, even within its bound."""
+    return "double" if model.n < LARGE else "mixed"
+
+
 def _usable(model: Model, estimates: Parameters, site: ArrayLike, covariates: ArrayLike) -> Parameters:
     """On data without noise a search ends where the matrix is nearly singular, and kriging there may be refused."""
     parameters = estimates
     while True:
         try:
-            model.predict(parameters, site, covariates, precision="double", progress=False)
+            model.predict(parameters, site, covariates, precision=_precision(model), progress=False)
             break
         except (Inaccurate, NotPositiveDefinite):
             if parameters.nugget > parameters.variance:

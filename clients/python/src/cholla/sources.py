@@ -69,12 +69,12 @@ def _open(path: str | PathLike[str]) -> Source:
     match ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower():
         case ".parquet" | ".pq" | ".geoparquet":
             if (frame := files.read_parquet(path)) is None:
-                return read(extras.geographic("geopandas").read_parquet(path))
+                frame = files.tidied(extras.geographic("geopandas").read_parquet(path))
             # True and false are the same two words in every kind of file.
             words = {name: it.map(str, na_action="ignore") for name, it in frame.items() if infer_dtype(it) == "boolean"}
             for name, column in words.items():
                 frame[name] = column
-            return Source(frame, raw=frozenset(map(str, words)))
+            return replace(read(frame), raw=frozenset(map(str, words)))
         case ".gpkg" | ".shp" | ".geojson" | ".fgb":
             return read(extras.geographic("geopandas").read_file(path))
         case ".tif" | ".tiff":
@@ -171,14 +171,34 @@ def decoded(layer: Any) -> Any:
     about = layer.attrs
     if layer.dtype.kind not in "iuf":
         return layer
-    marks = (np.ravel(about[name]) for name in ("_FillValue", "missing_value", "nodata", "nodatavals") if name in about)
-    empty = np.array([mark for some in marks for mark in some if mark is not None], float)
+    empty = _marks(about)
     with np.errstate(over="ignore"):
         is_empty = layer.isin(empty.astype(layer.dtype) if layer.dtype.kind == "f" else empty) | _is_invalid(layer)
     scale, offset = _packing(about)
     if not is_empty.any() and (scale, offset) == (1, 0):
         return layer
+    if (scale, offset) != (1, 0) and not _is_surely_packed(layer, scale, offset):
+        raise InvalidInput(
+            f"the layer {layer.name!r} has a `scale_factor` or an `add_offset`, but has been computed on and may be "
+            "in its true units already; if so, call `.drop_attrs(deep=False)`, or else open it with `mask_and_scale=True`"
+        )
     return layer.astype(float).where(~is_empty) * scale + offset
+
+
+def _is_surely_packed(layer: Any, scale: float, offset: float) -> bool:
+    """xarray carries a layer's attributes through arithmetic, and drops its encoding."""
+    stored = layer.encoding.get("dtype", layer.encoding.get("rasterio_dtype"))
+    if stored is not None and np.dtype(stored).kind == "f":
+        return True
+    cells = layer.values[np.isfinite(layer.values)]
+    would_stay_whole = scale.is_integer() and offset.is_integer()
+    return bool((cells % 1 == 0).all()) and (stored is not None or not would_stay_whole)
+
+
+def _marks(about: Mapping[str, Any]) -> Any:
+    """What stands in an empty cell."""
+    marks = (np.ravel(about[name]) for name in ("_FillValue", "missing_value", "nodata", "nodatavals") if name in about)
+    return np.array([mark for some in marks for mark in some if mark is not None], float)
 
 
 def _packing(about: Mapping[str, Any]) -> tuple[float, float]:
@@ -187,9 +207,12 @@ def _packing(about: Mapping[str, Any]) -> tuple[float, float]:
 
 def _is_invalid(layer: Any) -> Any:
     """NetCDF's other empty cells, which xarray leaves in: those outside the valid range, and those never written."""
-    # Only a layer that is still as its file has it knows its stored type.
-    if "dtype" not in layer.encoding or "rasterio_dtype" in layer.encoding:
+    if "rasterio_dtype" in layer.encoding:
         return False
+    # Only a layer that is still as its file has it knows its stored type.
+    if "dtype" not in layer.encoding:
+        _refuse_partly_valid(layer)
+        return np.isclose(layer.values, UNWRITTEN["f4"], rtol=1e-6, atol=0)
     about, kind, (scale, offset) = layer.encoding | layer.attrs, np.dtype(layer.encoding["dtype"]), _packing(layer.encoding)
     stored = (layer.values.astype(float) - offset) / scale
     stored = stored if kind.kind == "f" else np.round(stored)
@@ -203,6 +226,21 @@ def _is_invalid(layer: Any) -> Any:
             scale, offset = _packing(about) if kind.kind != "f" and not isinstance(limit, Integral) else (1, 0)
             is_invalid |= side * (stored * scale + offset - limit) > 1e-6 * abs(float(limit)) * (not isinstance(limit, Integral))
     return is_invalid
+
+
+def _refuse_partly_valid(layer: Any) -> None:
+    """After `.where` a layer's valid range still holds, and after `- 273.15` it does not. Both look the same."""
+    about, cells = layer.attrs, layer.values[~np.isnan(layer.values)]
+    limits = np.ravel(about.get("valid_range", [about.get("valid_min", -np.inf), about.get("valid_max", np.inf)]))
+    if limits.dtype.kind not in "iuf" or len(limits) != 2:
+        return
+    cells = cells[~np.isclose(cells[:, None], [*_marks(about), UNWRITTEN["f4"]], rtol=1e-6, atol=0).any(axis=1)]
+    low, high = limits + 1e-6 * abs(limits.astype(float)) * [-1, 1]
+    if 0 < (outside := ((cells < low) | (cells > high)).sum()) < len(cells):
+        raise InvalidInput(
+            f"the layer {layer.name!r} has been computed on, and {outside:,} of its cells are outside its valid range of "
+            f"{limits[0]:g} to {limits[1]:g}; mask them with `.where`, or call `.drop_attrs(deep=False)` to keep them"
+        )
 
 
 def at_sites(layer: Any, sites: pd.DataFrame) -> Any:

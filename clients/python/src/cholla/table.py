@@ -36,15 +36,26 @@ def floats(array: ArrayLike) -> NDArray[np.float64]:
     return np.asarray(np.ma.asarray(array, dtype=float).filled(np.nan))
 
 
-def by_row(labels: Any, index: "pd.Index[Any]") -> "pd.Series[Any]":
-    """Labels or weights, with gaps where they are masked. A series that has every row of the index is put in its order."""
+def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool) -> "pd.Series[Any]":
+    """Labels or weights, with gaps where they are masked. A series that has every row of the index is put in its order.
+
+    The index `is_users` if it came with a table of pandas. Otherwise it merely counts the rows of an array or a file.
+    """
     if not isinstance(labels, pd.Series):
         return pd.Series(np.ma.ravel(labels) if np.ma.isMaskedArray(labels) else np.ravel(labels))
     has_every_row = labels.index.is_unique and index.is_unique and index.isin(labels.index).all()
-    # Rows that are merely counted, as those of an array are, go by their order.
-    counted = pd.RangeIndex(len(index))
-    is_positional = len(labels) == len(index) and (labels.index.equals(counted) or index.equals(counted))
-    return (labels.loc[index] if has_every_row and not is_positional else labels).reset_index(drop=True)
+    in_order = labels.reset_index(drop=True)
+    if not has_every_row:
+        return in_order
+    aligned, counted = labels.loc[index].reset_index(drop=True), pd.RangeIndex(len(index))
+    # An index that merely counts may or may not mean the same rows as the other.
+    is_doubtful = labels.index.equals(counted) or (index.equals(counted) and not is_users)
+    if is_doubtful and len(labels) == len(index) and not aligned.equals(in_order):
+        raise InvalidInput(
+            "the series of labels or weights has its index in another order than the sites; give `.to_numpy()` of it "
+            "to go by position, or put it in the sites' order with `.loc` first"
+        )
+    return aligned
 
 
 def complete_rows(frames: Iterable[pd.DataFrame], fate: str | None) -> NDArray[np.bool_]:

@@ -1,0 +1,39 @@
+"""Python decodes a raster by attributes that xarray has carried through, or dropped in, the user's own steps. A layer that the user
+has scaled is scaled again, and after `.where()` the cells outside the valid range are fitted as data. That breaks P83 and docs/data.md.
+"""
+
+import warnings
+
+import cholla
+import numpy as np
+import rasterio
+import rioxarray
+import xarray
+from _maps_common import PARAMETERS, UTM, Findings, node, unless_refused
+from verdict import verdict
+
+warnings.simplefilter("ignore")
+stored, findings = 14000 + np.random.default_rng(0).integers(0, 60, (12, 15)), Findings()
+stored[0, 0] = 0
+
+
+def loglik(layer):
+    return unless_refused(lambda: cholla.Model(layer).loglik(PARAMETERS))
+
+
+with node() as folder:
+    grid = rasterio.Affine(1000, 0, 5e5, 0, -1000, 55e5)
+    with rasterio.open(folder / "t.tif", "w", "GTiff", 15, 12, 1, UTM, grid, "uint16", 0) as file:
+        file.write(stored.astype("uint16"), 1)
+        file.scales = [0.02]
+    raw = rioxarray.open_rasterio(folder / "t.tif", masked=True)
+    celsius = raw * raw.scale_factor - 273.15
+    findings.loglik("a. scaled by hand", loglik(celsius), loglik(celsius.drop_attrs(deep=False)))
+
+    axes = {"y": 1e3 * np.arange(12), "x": 1e3 * np.arange(15)}
+    xarray.Dataset({"t": (("y", "x"), 0.02 * stored, {"valid_range": [150.0, 350.0]})}, axes).to_netcdf(folder / "t.nc")
+    layer = xarray.load_dataset(folder / "t.nc").t
+    right = loglik(layer.where((layer.x < 10e3) & (layer > 0)))
+    findings.loglik("b. control, isel", loglik(layer.isel(x=slice(10))), right)
+    findings.loglik("b. where", loglik(layer.where(layer.x < 10e3)), right)
+verdict(findings.is_bug, findings.seen)
