@@ -88,6 +88,23 @@ def test_a_deleted_fit_leaves_the_page(browser, cluster):
     assert not browser.find_element("id", "export").is_displayed()
 
 
+def test_a_fit_that_is_deleted_once_it_is_listed_is_no_trouble(browser, cluster):
+    sign_in(browser, cluster.urls[0], cluster.token)
+    # As for a prediction's fit, the lists have one that is gone when the page asks for it.
+    browser.execute_script("""
+        const gone = { id: "999999", fit: "999999", seq: 1, n: 1, nodes: 1, owner: "", dataset: "", state: "running", ended: 0, evaluations: 1 };
+        const real = fetch, trouble = document.getElementById("trouble");
+        Object.assign(window, { lists: { fits: 0, runs: 0 }, troubles: [] });
+        new MutationObserver(() => trouble.textContent && troubles.push(trouble.textContent)).observe(trouble, { childList: true });
+        window.fetch = async (path, options) => {
+            const name = path.slice("v1/".length), response = await real(path, options);
+            return name in lists ? (lists[name]++, Response.json({ ...(await response.json()), [name]: [gone] })) : response;
+        };
+    """)
+    wait_until(lambda: min(browser.execute_script("return lists").values()) >= 3, "three looks at each list")
+    assert browser.execute_script("return troubles") == []
+
+
 def test_a_multiscale_map_is_said_to_be_of_the_coarse_matrix(browser, cluster):
     sign_in(browser, cluster.urls[0], cluster.token)
     fit = cluster.new_fit(cluster.upload(sites(30_000)))

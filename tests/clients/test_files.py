@@ -119,6 +119,7 @@ CASES = {
     "nanoseconds": Case(parquet([0, 1, 10**15], pyarrow.timestamp("ns")), "covariate", [*"abc"]),
     "dates": Case(csv(["2020-02-28", "2020-03-01T12:00:00Z", "NA"]), "time", [0, 2.5, None], csv(["2020-02-29"], new=True), [1]),
     "stored dates": Case(parquet([0, 2], pyarrow.date32()), "time", [0, 2], csv(["1970-01-02"], new=True), [1]),
+    "times of day": Case(parquet([0, 10**9, 10**13], pyarrow.time64("ns")), "covariate", [*"abc"]),
     "stored moments": Case(parquet([0, 43_200 * 10**9], pyarrow.timestamp("ns", "Asia/Tokyo")), "time", [0, 0.5]),
     "dates in doubt": Case(csv(["2020-02-28", "03/01/2020"]), "time", "row 2, column"),
     "numbers for dates": Case(csv(["2020-02-28", "2020-03-01"]), "time", "row 1, column", csv([1], new=True)),

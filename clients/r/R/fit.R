@@ -32,7 +32,7 @@
 #' @param covariance The field's covariance, by a name that `cholla covariances` lists at the shell, or several
 #'   as in `c("nested", "anisotropic")`.
 #' @param noise A known error variance for each row, which is added to the nugget, as in `~ sd^2`.
-#' @param replicate Rows that differ in this, as in `~ day`, are independent and share the parameters.
+#' @param replicate Rows that differ in this, as in `~ day` or `~ year + month`, are independent and share the parameters.
 #' @param time What a `"spacetime"` covariance takes lags in; by default `~ time`. Dates are counted in days.
 #' @param centre For `"anisotropic"` on the sphere, the longitude and latitude at which east and north are taken; by
 #'   default the mean direction of the sites.
@@ -70,7 +70,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)
   structure(class = "cholla", list(
-    call = match.call(), terms = model$terms, na.action = model$na.action, spatial = model,
+    call = without_token(match.call(), cluster), terms = model$terms, na.action = model$na.action, spatial = model,
     domains = stats::setNames(covariance$parameters, covariance$names),
     covariance = covariance$name, parameters = unlist(fit$parameters) + 0, coefficients = mean$estimates,
     vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
@@ -173,6 +173,13 @@ remember <- function(cluster) {
   if (is.null(cluster$name)) cluster$name <- new_key()
   session$clusters[[cluster$name]] <- cluster
   cluster$name
+}
+
+# Likewise its call, into which do.call() and Map() put the cluster itself. update() still finds that.
+without_token <- function(called, cluster) {
+  if (is.null(called[["cluster"]]) || is.name(called[["cluster"]])) return(called)
+  called$cluster <- as.call(list(call(":::", quote(cholla), quote(recall)), remember(cluster)))
+  called
 }
 
 recall <- function(name) {

@@ -89,6 +89,13 @@ read_netcdf <- function(path) {
   if (is.null(x) || is.null(y) || !length(variables)) {
     invalid("a raster needs the coordinates x and y, or lon and lat; ", path, " has ", toString(names(file$dim)))
   }
+  # ncdf4 does not unpack an axis.
+  unpacked <- function(axis) {
+    about <- ncdf4::ncatt_get(file, axis$name)
+    `[[<-`(axis, "vals", as.double(axis$vals) * c(about[["scale_factor"]], 1)[1] + c(about[["add_offset"]], 0)[1])
+  }
+  x <- unpacked(x)
+  y <- unpacked(y)
   edges <- function(axis) {
     centres <- sort(axis$vals)
     side <- diff(range(centres)) / (axis$len - 1)
@@ -103,9 +110,9 @@ read_netcdf <- function(path) {
     cells <- matrix(array(cells, c(x$len, y$len, length(cells) / x$len / y$len))[order(x$vals), order(-y$vals), ], x$len * y$len)
     `colnames<-`(cells, if (ncol(cells) == 1) variable$name else paste0(variable$name, "_", seq_len(ncol(cells))))
   }))
-  crs <- netcdf_system(path, file, variables, y)
-  raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = crs)
-  stats::setNames(terra::setValues(raster, layers), colnames(layers))
+  crs <- netcdf_system(path, file, variables, x, y)
+  raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = c(crs))
+  `attr<-`(stats::setNames(terra::setValues(raster, layers), colnames(layers)), "lost_system", attr(crs, "lost"))
 }
 
 # What NetCDF leaves in a cell that was never written, by its type.
@@ -129,24 +136,6 @@ read_cells <- function(file, variable) {
     cells[which(c(-1, 1)[side] * (compared - limit) > 1e-6 * abs(limit) * is.double(limit))] <- NA
   }
   cells
-}
-
-netcdf_system <- function(path, file, variables, y) {
-  stated <- function(name, variables) unlist(lapply(variables, function(it) ncdf4::ncatt_get(file, it)[[name]]))
-  mappings <- stated("grid_mapping", variables)
-  # Not every program names the variable that describes the system.
-  described <- if (any(mappings %in% names(file$var))) file$var[intersect(mappings, names(file$var))] else file$var
-  crs <- unique(stated("crs_wkt", described))
-  if (length(crs) > 1) invalid(path, " has several coordinate systems; keep the layers of one")
-  has_wkt <- length(crs) == 1
-  if (!has_wkt) crs <- if (length(mappings)) terra::crs(suppressWarnings(terra::rast(path, names(mappings)[1]))) else ""
-  if (!nzchar(crs)) return(if (startsWith(tolower(y$name), "lat") || startsWith(y$units, "degree")) "EPSG:4326" else "")
-  if (!grepl("^(km|kilomet)", tolower(y$units))) return(crs)
-  words <- strsplit(terra::crs(terra::rast(crs = crs), proj = TRUE), " ", fixed = TRUE)[[1]]
-  # A false origin is in the axes' unit, which terra may have taken for metres.
-  is_scaled <- grepl("^\\+[xy]_0=", words) & !has_wkt & !"+units=km" %in% words
-  words[is_scaled] <- sprintf("%s%.17g", substring(words[is_scaled], 1, 5), 1000 * as.double(substring(words[is_scaled], 6)))
-  paste(c(grep("^\\+(units|to_meter)=", words, value = TRUE, invert = TRUE), "+units=km"), collapse = " ")
 }
 
 #' @rdname cholla_read
@@ -280,6 +269,9 @@ varies <- function(numbers) length(unique(stats::na.omit(numbers))) > 1
 # The first two coordinates of points or cells, in the model's coordinate system.
 project <- function(source, model) {
   sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[1:2])
+  if (!is.null(lost <- attr(source$given, "lost_system")) && is.null(source[["crs"]]) && !is.null(model[["crs"]])) {
+    invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system; use cholla_read(), and set terra::crs()")
+  }
   if (is.null(source[["crs"]])) return(sites)
   if (is.null(model[["crs"]])) {
     if (is_in_degrees(source$crs)) invalid("the new sites are in degrees; give the model its `crs`, to project them")

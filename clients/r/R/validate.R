@@ -1,4 +1,7 @@
 USUAL_FOLDS <- 10
+# What the earlier terms leave of a covariate is only rounding below the first share of its length, and sets a row apart above the second.
+ROUNDING <- 1e-12
+APART <- 1e-9
 
 #' Cross-validation, and means over regions
 #'
@@ -23,7 +26,8 @@ USUAL_FOLDS <- 10
 #' @param x A validation. `plot()` maps its standardized residuals.
 #' @param ... Passed to [plot()].
 #' @return `cholla_validate()` returns a list. Its `scores` are the RMSE, MAE, CRPS, interval score and coverage. Its `rows` have the
-#'   coordinates, `value`, `mean`, the `variance` of the measurement and the standardized residual `z`.
+#'   coordinates, `value`, `mean`, the `variance` of the measurement and the standardized residual `z`. A row that alone, or with
+#'   its fold, determines a coefficient of the mean has no prediction, and is not scored.
 #'   `cholla_regions()` returns a data frame with a row for each region.
 #' @export
 cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, level = 0.95, cluster = NULL,
@@ -94,9 +98,37 @@ hold_out <- function(fit, fold, cluster, progress) {
   found <- data.frame(mean = numeric(length(fold)), variance = fit$parameters[["nugget"]] + if (is.null(known)) 0 else known)
   for (held in split(seq_along(fold), fold)) {
     rest <- list(columns = lapply(columns, `[`, -held))
-    found[held, ] <- found[held, ] + run_kriging(fit, rest, lapply(columns, `[`, held), options, cluster, progress)
+    narrow <- narrowed(fit, held)
+    found[held, ] <- found[held, ] + run_kriging(narrow$fit, rest, lapply(columns, `[`, held), options, cluster, progress)
+    found$variance[narrow$unknown] <- Inf
   }
+  unscored <- sum(is.infinite(found$variance))
+  if (unscored == length(fold)) invalid("no row can be predicted from the other folds; use other folds, or fewer covariates")
+  if (unscored) message(sprintf("%d of %d rows are not scored, as their fold alone determines a coefficient", unscored, length(fold)))
   found
+}
+
+# The fit without each covariate that only the `held` rows tell from the terms before it, such as a level that the other rows
+# lack. And the rows that need those, and so are `unknown`.
+narrowed <- function(fit, held) {
+  mean <- fit$spatial[["mean"]]
+  rows <- nrow(fit$spatial$sites)
+  dot <- function(one, other) sum((one * other)[-held])
+  basis <- if (isTRUE(mean$intercept)) list(rep((rows - length(held))^-0.5, rows))
+  unknown <- integer()
+  for (name in mean$covariates) {
+    rest <- fit$spatial$columns[[name]]
+    size <- sqrt(dot(rest, rest))
+    for (unit in c(basis, basis)) rest <- rest - unit * dot(unit, rest)
+    left <- sqrt(dot(rest, rest))
+    if (left > ROUNDING * size) {
+      basis <- c(basis, list(rest / left))
+    } else if (length(apart <- held[abs(rest[held]) > APART * size])) {
+      unknown <- c(unknown, apart)
+      fit$spatial$mean$covariates <- I(setdiff(fit$spatial$mean$covariates, name))
+    }
+  }
+  list(fit = fit, unknown = unknown)
 }
 
 # A raster lists its cells row by row, and a matrix column by column.

@@ -79,7 +79,7 @@ fit's \code{intervals} has a row for each, with \code{NA} for an end that was no
 
 \item{noise}{A known error variance for each row, which is added to the nugget, as in \code{~ sd^2}.}
 
-\item{replicate}{Rows that differ in this, as in \code{~ day}, are independent and share the parameters.}
+\item{replicate}{Rows that differ in this, as in \code{~ day} or \code{~ year + month}, are independent and share the parameters.}
 
 \item{time}{What a \code{"spacetime"} covariance takes lags in; by default \code{~ time}. Dates are counted in days.}
 

@@ -54,7 +54,7 @@ another are projected into it. Points and rasters bring their own.}
 
 \item{noise}{A known error variance for each row, which is added to the nugget, as in \code{~ sd^2}.}
 
-\item{replicate}{Rows that differ in this, as in \code{~ day}, are independent and share the parameters.}
+\item{replicate}{Rows that differ in this, as in \code{~ day} or \code{~ year + month}, are independent and share the parameters.}
 
 \item{time}{What a \code{"spacetime"} covariance takes lags in; by default \code{~ time}. Dates are counted in days.}
 

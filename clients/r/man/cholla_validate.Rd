@@ -50,7 +50,8 @@ matrix that is laid out as the map is.}
 }
 \value{
 \code{cholla_validate()} returns a list. Its \code{scores} are the RMSE, MAE, CRPS, interval score and coverage. Its \code{rows} have the
-coordinates, \code{value}, \code{mean}, the \code{variance} of the measurement and the standardized residual \code{z}.
+coordinates, \code{value}, \code{mean}, the \code{variance} of the measurement and the standardized residual \code{z}. A row that alone, or with
+its fold, determines a coefficient of the mean has no prediction, and is not scored.
 \code{cholla_regions()} returns a data frame with a row for each region.
 }
 \description{

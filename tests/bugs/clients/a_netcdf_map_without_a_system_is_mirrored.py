@@ -8,7 +8,7 @@ import numpy as np
 from _maps_common import PARAMETERS, UTM, Findings, node, r, survey
 from verdict import verdict
 
-findings = Findings()
+findings = Findings(is_sound=True)
 with node() as folder:
     for crs in UTM, None:  # The first is the control.
         model = cholla.Model(survey(), crs=crs)

@@ -1,5 +1,6 @@
 """Python decodes a raster by attributes that xarray has carried through, or dropped in, the user's own steps. A layer that the user
 has scaled is scaled again, and after `.where()` the cells outside the valid range are fitted as data. That breaks P83 and docs/data.md.
+Nothing tells those steps from others that leave the attributes true, so a right client refuses.
 """
 
 import warnings
@@ -13,7 +14,7 @@ from _maps_common import PARAMETERS, UTM, Findings, node, unless_refused
 from verdict import verdict
 
 warnings.simplefilter("ignore")
-stored, findings = 14000 + np.random.default_rng(0).integers(0, 60, (12, 15)), Findings()
+stored, findings = 14000 + np.random.default_rng(0).integers(0, 60, (12, 15)), Findings(is_sound=True)
 stored[0, 0] = 0
 
 
@@ -28,12 +29,15 @@ with node() as folder:
         file.scales = [0.02]
     raw = rioxarray.open_rasterio(folder / "t.tif", masked=True)
     celsius = raw * raw.scale_factor - 273.15
-    findings.loglik("a. scaled by hand", loglik(celsius), loglik(celsius.drop_attrs(deep=False)))
+    findings.refusal("a. scaled by hand", loglik(celsius))
+    right = loglik((raw.astype(float) * 0.02).drop_attrs(deep=False))
+    findings.loglik("a. as it was opened", loglik(raw), right)
+    findings.loglik("a. masked, and still packed", loglik(raw.where(raw > 0)), right)
 
     axes = {"y": 1e3 * np.arange(12), "x": 1e3 * np.arange(15)}
     xarray.Dataset({"t": (("y", "x"), 0.02 * stored, {"valid_range": [150.0, 350.0]})}, axes).to_netcdf(folder / "t.nc")
     layer = xarray.load_dataset(folder / "t.nc").t
     right = loglik(layer.where((layer.x < 10e3) & (layer > 0)))
     findings.loglik("b. control, isel", loglik(layer.isel(x=slice(10))), right)
-    findings.loglik("b. where", loglik(layer.where(layer.x < 10e3)), right)
+    findings.refusal("b. where", loglik(layer.where(layer.x < 10e3)))
 verdict(findings.is_bug, findings.seen)

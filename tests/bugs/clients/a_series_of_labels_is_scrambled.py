@@ -4,10 +4,10 @@ pandas' default index. Regions and folds are then scrambled in silence. With any
 
 import cholla
 import pandas as pd
-from _maps_common import PARAMETERS, Findings, node, sites, survey
+from _maps_common import PARAMETERS, Findings, node, sites, survey, unless_refused
 from verdict import verdict
 
-findings = Findings()
+findings = Findings(is_sound=True)
 with node():
     for first in 1, 0:  # Rows that count from 1 are the control.
         data, new = survey(), sites(200, 5)
@@ -22,4 +22,6 @@ with node():
         folds = model.validate(PARAMETERS, groups=station).rows.fold
         split = (folds.groupby(station).nunique() > 1).sum()
         findings.note(split, f"{split} of {station.nunique()} groups are in several folds")
+    of_array = model.predict(PARAMETERS, new.to_numpy(), draws=20, seed=1)
+    findings.refusal("an array's rows, which the index may not mean", unless_refused(lambda: of_array.regions(labels)))
 verdict(findings.is_bug, findings.seen)

@@ -4,22 +4,28 @@ forgotten the other nodes. So a loop of fits, `cross_val_score` or `step()` ends
 
 import os
 import tempfile
-import time
+from pathlib import Path
 
 import cholla
-from _maps_common import PARAMETERS, survey
+from _maps_common import PARAMETERS, Dense, Findings, r, survey
 from cluster import Cluster
 from verdict import verdict
 
-with tempfile.TemporaryDirectory() as folder, Cluster(3, folder) as running:
+data, findings = survey(), Findings(is_sound=True)
+with tempfile.TemporaryDirectory() as name, Cluster(3, Path(name, "cluster")) as running:
     os.environ.update(CHOLLA_SERVER=running.urls[0], CHOLLA_TOKEN=running.token)
-    first = cholla.Model(survey())
-    right = first.loglik(PARAMETERS)
-    running.kill(0)
-    first.loglik(PARAMETERS)  # The control: the cluster works, and this session knows how to reach it.
-    start = time.monotonic()
+    data.to_csv(Path(name, "data.csv"), index=False)
+    first = cholla.Model(data)
+    # R kills the node, once both sessions have used it.
+    found = r(Path(name), f"""
+        first <- cholla_likelihood(value ~ 1, "data.csv")
+        stopifnot(tools::pskill({running.nodes[0]['pid']}, tools::SIGKILL))
+        c(first(p), tryCatch(cholla_likelihood(value ~ 1, "data.csv")(p), cholla_unavailable = function(error) NaN))""")
+    findings.loglik("R's first model", found[0], Dense(data).loglik)
+    findings.loglik("its second", found[1], Dense(data).loglik)
+    findings.loglik("Python's first model", first.loglik(PARAMETERS), Dense(data).loglik)
     try:
-        found = cholla.Model(survey()).loglik(PARAMETERS)
+        findings.loglik("its second", cholla.Model(data).loglik(PARAMETERS), Dense(data).loglik)
     except cholla.Unavailable as error:
-        verdict(True, f"the first model goes on, but a second fails after {time.monotonic() - start:.0f} s: {str(error)[:60]}")
-verdict(abs(found - right) > 2e-8 * abs(right), f"{found}, where {right} is right")
+        findings.note(True, f"its second: {str(error)[:60]}")
+verdict(findings.is_bug, findings.seen)

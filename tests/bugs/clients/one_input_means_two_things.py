@@ -7,10 +7,11 @@ import geopandas
 import numpy as np
 import pandas as pd
 from _maps_common import FLAGS, PARAMETERS, UTM, Dense, Findings, node, r, shell, sites, survey
+from cholla.sklearn import ChollaRegressor
 from verdict import verdict
 
 warnings.simplefilter("ignore")
-data, new, findings = survey(), sites(20, 2), Findings()
+data, new, findings = survey(), sites(20, 2), Findings(is_sound=True)
 code = np.random.default_rng(0).integers(0, 3, len(data))
 with node() as folder:
     points = geopandas.GeoDataFrame(data, geometry=geopandas.points_from_xy(data.x, data.y, crs=UTM))
@@ -26,6 +27,15 @@ with node() as folder:
     model = cholla.Model.from_arrays(data[["y", "x"]], data.value)
     findings.means("c. control, an array", model.predict(PARAMETERS, new[["y", "x"]].to_numpy()).mean, Dense(data).predict(new)[0])
     findings.means("c. a frame", model.predict(PARAMETERS, new[["y", "x"]]).mean, Dense(data).predict(new)[0])
+    with_terms = lambda table: table.assign(x1=np.sin(table.x / 3e3), x2=np.cos(table.y / 2e3), z=table.y)
+    known, wanted = with_terms(data), with_terms(new)
+    for axes, terms in (["y", "x"], ["x2", "x1"]), (["x", "y"], ["x2"]), (["x", "z"], ["x1"]):
+        design = lambda table: table[terms].assign(constant=1)
+        right = Dense(known.drop(columns="z"), design=design(known)).predict(new, design(wanted))[0]
+        other = cholla.Model.from_arrays(known[axes], known.value, known[terms])
+        table = wanted.assign(y=0) if "z" in axes else wanted
+        findings.means(f"c. {axes} and {terms}, a frame", other.predict(PARAMETERS, table).mean, right)
+        findings.means("arrays", other.predict(PARAMETERS, wanted[axes].to_numpy(), wanted[terms].to_numpy()).mean, right)
 
     data.assign(район=[f"Александровский муниципальный район {row % 80}" for row in range(len(data))]).to_csv(folder / "data.csv", index=False)
     assert shell("fit", folder / "data.csv", "--covariates", "район")["state"] == "done"
@@ -59,4 +69,10 @@ with node() as folder:
         model.predict(PARAMETERS, new, draws=np.int64(2), seed=np.int64(1))
     except TypeError as error:
         findings.note(True, f"g. {error}")
+
+    degrees = pd.DataFrame({"lon": data.x / 1e4, "lat": data.y / 1e5})
+    fixed = PARAMETERS | {"range": 50}
+    right = cholla.Model(degrees.assign(value=data.value)).predict(fixed, degrees[:9] + 0.1).mean
+    estimator = ChollaRegressor(["lon", "lat"], fixed=fixed).fit(degrees, data.value)
+    findings.means("h. the estimator with lon and lat", estimator.predict(degrees[:9] + 0.1), right)
 verdict(findings.is_bug, findings.seen)

@@ -1,12 +1,12 @@
 """R takes the bare numbers of new sites' coordinates, though they are quantities in another unit than the data's.
 
-That breaks docs/data.md: "In R, durations and quantities get its units". A right client converts them, or refuses.
+That breaks docs/data.md: "In R, durations and quantities get its units". A right client converts them.
 """
 
 from _maps_common import Dense, Findings, node, r, survey
 from verdict import verdict
 
-data, findings = survey(), Findings()
+data, findings = survey(), Findings(is_sound=True)
 new = data.head(5).assign(x=lambda it: it.x + 100)
 with node() as folder:
     data.to_csv(folder / "data.csv", index=False)

@@ -6,7 +6,6 @@ step is tried both ways.
 
 import ast
 import copy
-import warnings
 from collections.abc import Mapping
 from typing import Any
 
@@ -49,8 +48,7 @@ def _as_doubles(operand: Any) -> Any:
 def _outcome(step: Any, columns: Mapping[Any, Any]) -> Outcome:
     names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_as_doubles": _as_doubles}
     try:
-        with warnings.catch_warnings(), np.errstate(all="ignore"):
-            warnings.simplefilter("ignore")
+        with np.errstate(all="ignore"):
             found = eval(compile(ast.fix_missing_locations(ast.Expression(step)), "formula", "eval"), names)
             return np.ravel(np.asarray(list(found.values()) if isinstance(found, dict) else found))
     except Exception:  # What fails both ways is reported when the whole formula is evaluated.

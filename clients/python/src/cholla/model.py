@@ -1,13 +1,14 @@
 """A dataset on a cluster, with the mean that is to be fitted to it."""
 
 import copy
+import re
 import secrets
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote
 
 import numpy as np
@@ -34,6 +35,8 @@ if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
 EVALUATIONS_IN_FLIGHT = 32
+
+Found = TypeVar("Found")
 
 
 @dataclass(frozen=True)
@@ -158,6 +161,13 @@ class Model:
     def _placement(self) -> Placement:
         return self._ticket.redeem(self._data.csv)
 
+    def _with_data(self, work: Callable[[Placement], Found]) -> Found:
+        """Uploads the data again if the cluster has lost it, as one does that is restored from an earlier backup."""
+        with suppress(errors.NotFound):
+            return work(self._placement)
+        self._placement = self._ticket.place(self.cluster, self._data.csv())
+        return work(self._placement)
+
     @property
     def cluster(self) -> Cluster:
         """Where it computes. A model that was unpickled uses the default cluster if its own is gone."""
@@ -222,12 +232,14 @@ class Model:
         if np.shape(values) != (len(frame),):
             raise errors.InvalidInput(f"give one value for each of the {len(frame)} sites")
         axes = [name for name in frame.columns if name in GEOGRAPHIC + EUCLIDEAN]
-        axes, names = _own_names(sites, axes), _own_names(covariates, list(frame.columns[len(axes) :]))
+        names = _own_names(covariates, list(frame.columns[len(axes) :]), r"x\d+")
+        axes = _own_names(sites, axes, "|".join(GEOGRAPHIC if geographic else EUCLIDEAN))
         table = dict(frame.set_axis(axes + names, axis=1).assign(value=floats(values)).items())
         if len(table) <= frame.shape[1]:
             raise errors.InvalidInput(f"the names {[*axes, *names, 'value']} clash; give arrays, or one table to `Model`")
+        options.setdefault("coordinates", axes)
         # Unlike a frame, a mapping does not say that the index is the user's.
-        return cls(table, **{"coordinates": axes} | options, geographic=geographic, covariates=names)
+        return cls(table, geographic=geographic, covariates=names, **options)
 
     def __repr__(self) -> str:
         return f"Model({self._spec.value!r} at {self.n} sites, mean={self.coefficient_names})"
@@ -237,7 +249,7 @@ class Model:
     def evaluate(self, parameters: Point, *, gradient: bool = False, progress: bool | None = None) -> Evaluation:
         """The log-likelihood with its parts, its error bound, and the coefficients that maximize it."""
         request = self._request(parameters, self.precision) | {"gradient": gradient}
-        [json] = self._placement.series.run([request], 1, progress)
+        [json] = self._with_data(lambda it: it.series.run([request], 1, progress))
         _raise_if_failed(json)
         names = list(self.covariance.names)
         return Evaluation(
@@ -279,9 +291,8 @@ class Model:
         inside = [index for index, point in enumerate(batch) if self.covariance.allows(point)]
         requests = [self._request(batch[index], self.precision) for index in inside]
         logliks = np.full(len(batch), -np.inf)
-        for index, json in zip(
-            inside, self._placement.series.run(requests, EVALUATIONS_IN_FLIGHT, progress), strict=True
-        ):
+        evaluations = self._with_data(lambda it: it.series.run(requests, EVALUATIONS_IN_FLIGHT, progress))
+        for index, json in zip(inside, evaluations, strict=True):
             try:
                 logliks[index] = _raise_if_failed(json)["loglik"]
             except errors.NotPositiveDefinite:
@@ -352,8 +363,8 @@ class Model:
             "method": self.method,
             "product": self.product,
         }
-        body = {"dataset": self._placement.dataset, "optimize": optimize}
-        return str(self.cluster.request("POST", "/v1/fits", body)["id"])
+        fit = self._with_data(lambda it: it.cluster.request("POST", "/v1/fits", {"dataset": it.dataset, "optimize": optimize}))
+        return str(fit["id"])
 
     def wait(self, fit: str, *, progress: bool | None = None) -> Fit:
         """Follows a fit that `submit` started for this model, perhaps in another session."""
@@ -411,7 +422,7 @@ class Model:
         (located, marks, columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
         if draws:
             request |= {"draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
-        kriged = krige(self._placement, request, columns, progress)
+        kriged = self._with_data(lambda it: krige(it, request, columns, progress))
         rows = np.full((len(complete), 2 + draws), np.nan)
         rows[complete] = kriged.rows
         if source.sites is not None:
@@ -449,9 +460,8 @@ class Model:
         """
         sites, request = self._data.sites, self._request(parameters, "mixed")
         labels = None if groups is None else self._labels(groups)
-        rows = hold_out(
-            self._placement, request, self._data.table(), deal(sites, folds, labels, blocks, seed), progress
-        )
+        dealt = deal(sites, folds, labels, blocks, seed)
+        rows = self._with_data(lambda it: hold_out(it, request, self._data.table(), dealt, progress))
         sites = sites.rename(columns={name: f"({name})" for name in rows.columns})
         return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic)
 
@@ -505,10 +515,10 @@ def _raise_if_failed(json: Any) -> Any:
     return json
 
 
-def _own_names(array: Any, usual: list[str]) -> list[str]:
+def _own_names(array: Any, usual: list[str], pattern: str) -> list[str]:
     """New sites in a frame are read by name, so no column of the data may get the name of another."""
     own = list(map(str, array.columns)) if sources.is_table(array) and hasattr(array, "columns") else usual
-    return own if any(name in usual and name != usual[place] for place, name in enumerate(own)) else usual
+    return own if any(re.fullmatch(pattern, name) and name != other for name, other in zip(own, usual, strict=True)) else usual
 
 
 def _frame_of_arrays(

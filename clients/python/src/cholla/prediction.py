@@ -59,7 +59,7 @@ class Prediction:
     def regions(self, labels: ArrayLike, weights: ArrayLike = 1, limit: float | None = None) -> pd.DataFrame:
         """The weighted mean of the field over the sites with each label, and the chance that it is above a `limit`.
 
-        Labels and weights in a raster are matched with the sites by their coordinates.
+        Labels and weights in a raster are matched with the sites by their coordinates, and in a series by its index.
         Standard errors come from the K draws, and so are good to one part in sqrt(2K).
         """
         if self.draws is None:

@@ -40,16 +40,16 @@ def save(fit: Fit, path: str | PathLike[str]) -> None:
         if isinstance(column.cat.categories, pd.IntervalIndex):
             frame[name] = column.cat.rename_categories(str)
     # Levels of other kinds, such as durations, keep their type and their order only as a column of their own.
-    levels = {}
+    apart = {}
     for place, (name, column) in enumerate(frame.items()):
         if isinstance(column.dtype, pd.SparseDtype):
-            frame[name] = column.sparse.to_dense()
+            frame[name] = column.astype(column.dtype.subtype)
         elif isinstance(column.dtype, pd.CategoricalDtype) and column.cat.categories.dtype.kind not in "iufb":
             if infer_dtype(categories := column.cat.categories) != "string":
-                frame[name], levels[f"levels-{place}.parquet"] = column.astype(categories.dtype), categories
+                frame[name], apart[f"levels-{place}.parquet"] = column.astype(categories.dtype), categories
                 described.setdefault("ordered", {})[place] = bool(column.cat.ordered)
     members = {"data.parquet": _as_parquet(frame)}
-    members |= {member: _as_parquet(pd.DataFrame({"levels": them})) for member, them in levels.items()}
+    members |= {member: _as_parquet(pd.DataFrame({"levels": them})) for member, them in apart.items()}
     members["sites.parquet"] = _with_index(data.sites.rename(columns=str))
     members["fit.json"] = json.dumps(described, indent=1).encode()
     with zipfile.ZipFile(path, "w") as archive:

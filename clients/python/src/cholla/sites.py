@@ -10,7 +10,8 @@ import pandas as pd
 from . import extras
 from .cells import Use, of_data
 from .errors import InvalidInput
-from .sources import DEGREES, WGS84, Source
+from .sources import DEGREES, Source
+from .systems import WGS84
 from .table import require
 
 GEOGRAPHIC = ("lon", "lat")
@@ -55,7 +56,6 @@ class Axes:
             origin = "table"
             if crs is None and source.crs is not None and geographic in (None, is_geographic(source.crs)):
                 crs = source.crs
-        lowered = [str(name).lower() for name in names]
         if crs is not None:
             system = _system(crs)
             if geographic not in (None, system.is_geographic):
@@ -64,9 +64,7 @@ class Axes:
                 raise InvalidInput(f"{system.name!r} is not in degrees; reproject the data to {WGS84}")
             geographic, crs = system.is_geographic, system.to_wkt()
         if geographic is None:
-            geographic = lowered[0] in ("lon", "long", "longitude") and lowered[1:] in (["lat"], ["latitude"])
-            if not geographic and {"lat", "latitude"} & set(lowered):
-                raise InvalidInput("give longitude before latitude, and say geographic=True or False")
+            geographic = are_named_as_degrees(names)
         if len(names) not in ((2,) if geographic else (2, 3)):
             raise InvalidInput("sites need a longitude and a latitude, or two or three Euclidean coordinates")
         if geographic:
@@ -90,6 +88,11 @@ class Axes:
 
     def with_system(self, source: Source) -> Source:
         """New sites, with the coordinate system that a raster's axes `lon` and `lat` imply if it has no other."""
+        if source.lost_system and self.crs:
+            raise InvalidInput(
+                f"the raster lacks the variable {source.lost_system!r} that has its coordinate system; open it with "
+                '`decode_coords="all"`, or name the system with `.rio.write_crs`'
+            )
         if source.sites is None or source.crs is not None or self.geographic:
             return source
         names = tuple(source.sites.columns)
@@ -161,6 +164,14 @@ def columns_of(source: Source, names: Sequence[str]) -> pd.DataFrame:
         raise InvalidInput(f"a column is named twice among the coordinates {list(names)}")
     columns = require(source.frame, names)
     return pd.DataFrame({name: of_data(columns[name], {Use.NUMBER}, name in source.raw) for name in names})
+
+
+def are_named_as_degrees(names: Sequence[Any]) -> bool:
+    lowered = [str(name).lower() for name in names]
+    geographic = lowered[0] in ("lon", "long", "longitude") and lowered[1:] in (["lat"], ["latitude"])
+    if not geographic and {"lat", "latitude"} & set(lowered):
+        raise InvalidInput("give longitude before latitude, and say geographic=True or False")
+    return geographic
 
 
 def refuse_latitude_first(names: Sequence[Any]) -> None:

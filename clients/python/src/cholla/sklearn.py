@@ -14,7 +14,7 @@ from .covariance import Parameters
 from .errors import FitWarning, Inaccurate, InvalidInput, NotPositiveDefinite
 from .model import Model
 from .records import Precision
-from .sites import refuse_latitude_first
+from .sites import are_named_as_degrees, refuse_latitude_first
 from .table import floats
 
 # A covariate is left out if the earlier ones explain all but this share of it.
@@ -30,7 +30,8 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         coordinates: The two or three columns of `X` that hold the sites, by place or by name. The others are
             covariates. As in R's `lm`, one that adds nothing to those before it is left out, with a warning.
         fixed: Parameters to hold, such as `{"smoothness": 0.5}`.
-        geographic, covariance, intercept, reml, cluster: As for `cholla.Model`.
+        geographic: Whether they are longitude and latitude in degrees; by default, if `X` is a table that names them so.
+        covariance, intercept, reml, cluster: As for `cholla.Model`.
 
     Attributes:
         fit_: The `cholla.Fit`, with the estimates and their standard errors.
@@ -42,9 +43,7 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         self,
         coordinates: Sequence[int | str] = (0, 1),
         *,
-        # Measures distances on the sphere. Off, since bare numbers do not say that they are degrees. Turn it on
-        # for longitude and latitude. Nothing was measured. No journal entry covers it.
-        geographic: bool = False,
+        geographic: bool | None = None,
         covariance: str = "matern",
         fixed: Mapping[str, float] | None = None,
         intercept: bool = True,
@@ -59,10 +58,11 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         limits = {"ensure_min_samples": 3, "ensure_min_features": len(self.coordinates)}
         table, values = validate_data(self, _unmasked(X), _unmasked(y), dtype=float, y_numeric=True, **limits)
         self.coordinates_ = [self._place(column) for column in self.coordinates]
-        if self.geographic and hasattr(self, "feature_names_in_"):
-            refuse_latitude_first(self.feature_names_in_[self.coordinates_])
+        names = self.feature_names_in_[self.coordinates_] if hasattr(self, "feature_names_in_") else self.coordinates_
+        if geographic := are_named_as_degrees(names) if self.geographic is None else self.geographic:
+            refuse_latitude_first(names)
         self.covariates_ = self._informative(table)
-        options = {name: getattr(self, name) for name in ("geographic", "covariance", "intercept", "reml", "cluster")}
+        options = {name: getattr(self, name) for name in ("covariance", "intercept", "reml", "cluster")} | {"geographic": geographic}
         model = Model.from_arrays(table[:, self.coordinates_], values, table[:, self.covariates_], **options)
         self.fit_ = model.fit(fixed=self.fixed, progress=False)
         self.parameters_ = _usable(

@@ -11,7 +11,7 @@ import numpy as np
 import pandas as pd
 from pandas.api.types import infer_dtype
 
-from . import extras, files
+from . import extras, files, systems
 from .errors import InvalidInput
 
 Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
@@ -19,7 +19,6 @@ Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
 
 RASTER_AXES = [("lon", "lat"), ("longitude", "latitude"), ("x", "y"), ("easting", "northing")]
 DEGREES = ("lon", "lat", "longitude", "latitude")
-WGS84 = "EPSG:4326"
 # What NetCDF leaves in a cell that was never written, by its type.
 UNWRITTEN = {"i2": -32767, "u2": 65535, "i4": -2147483647, "u4": 4294967295, "f4": 9.96921e36, "f8": 9.96921e36}
 
@@ -35,6 +34,7 @@ class Source:
         raw: The columns that hold a file's cells as text, whatever they mean.
         added: The columns that only repeat the `sites` or the `heights`.
         heights: The points' Z, if any has one.
+        lost_system: The variable that a raster names for its coordinate system, if it has come without that.
     """
 
     frame: pd.DataFrame
@@ -45,6 +45,7 @@ class Source:
     added: frozenset[str] = frozenset()
     is_file: bool = False
     heights: "pd.Series[float] | None" = None
+    lost_system: str | None = None
 
 
 def is_table(data: object) -> bool:
@@ -84,7 +85,13 @@ def _open(path: str | PathLike[str]) -> Source:
                 names = {band: bands[band].attrs.get("long_name", band) for band in bands.data_vars}
                 return read(bands.load().rename(names if len(set(names.values())) == len(names) else {}))
         case ".nc" | ".nc4":
-            return read(extras.geographic("xarray").load_dataset(path, decode_coords="all"))
+            xarray = extras.geographic("xarray")
+            raster = xarray.load_dataset(path, decode_coords="all")
+            # That forgets the name of a variable that the file lacks.
+            with xarray.open_dataset(path, decode_cf=False) as stored:
+                for name, layer in raster.items():
+                    layer.encoding["grid_mapping"] = stored[name].attrs.get("grid_mapping")
+            return read(raster)
     cells = files.read_csv(path)
     return Source(cells, raw=frozenset(cells.columns))
 
@@ -117,7 +124,7 @@ def _cells(raster: Any) -> Source:
     x, y = next((names for names in RASTER_AXES if set(names) <= set(raster.dims)), (None, None))
     if x is None or y is None or not {x, y} <= set(raster.coords):
         raise InvalidInput(f"a raster needs the coordinates x and y, or lon and lat; this has {list(raster.coords)}")
-    crs = _raster_system(raster, x, y)
+    crs, lost = systems.of_raster(raster, x, y)
     raster = raster.drop_vars([name for name in raster.data_vars if not {x, y} <= set(raster[name].dims)])
     if "draws" in raster and "draw" in raster["draws"].dims:
         # A map's draws are layers, with the names that they have in a table.
@@ -135,35 +142,8 @@ def _cells(raster: Any) -> Source:
     layers = layers.reset_coords([name for name in DEGREES if name in layers.coords and layers[name].ndim == 2])
     layers = layers.assign({name: decoded(layer) for name, layer in layers.items()})
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
-    return _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))
-
-
-def _raster_system(raster: Any, x: str, y: str) -> Any:
-    """The coordinate system of its axes, if it says."""
-    # Unless it is told otherwise, xarray takes the variable that describes the system for a layer.
-    raster = raster.set_coords([name for name, it in raster.items() if not {x, y} <= set(it.dims)])
-    units = str(raster[x].attrs.get("units", "")).lower()
-    is_in_km, system = units.startswith(("km", "kilomet")), extras.geographic("pyproj").CRS
-    for name, line in list(raster.coords.items()):
-        if any(float(number) for number in str(line.attrs.get("GeoTransform", "")).split()[2:5:2]):
-            raise InvalidInput("the raster is rotated; warp it so that its rows run from west to east")
-        # A false origin is in the axes' unit, and pyproj takes it for metres.
-        if is_in_km and (origin := {it: 1000 * line.attrs[it] for it in ("false_easting", "false_northing") if it in line.attrs}):
-            raster = raster.assign_coords({name: line.assign_attrs(origin)})
-    # Arithmetic makes a layer forget the name of that variable.
-    stated = {line.attrs["crs_wkt"] for line in raster.coords.values() if "crs_wkt" in line.attrs}
-    if not raster.rio.set_spatial_dims(x, y).rio.crs and len(stated) == 1:
-        raster = raster.rio.write_crs(stated.pop())
-    if not (crs := raster.rio.set_spatial_dims(x, y).rio.crs):
-        return system(WGS84) if x == "x" and units.startswith("degree") else None
-    if is_in_km and crs.is_projected and crs.linear_units_factor[1] != 1000:
-        described = system(crs.to_wkt()).to_json_dict()
-        projected = described.get("source_crs", described)
-        projected.pop("id", None)
-        for axis in projected["coordinate_system"]["axis"]:
-            axis["unit"] = {"type": "LinearUnit", "name": "kilometre", "conversion_factor": 1000}
-        return system.from_json_dict(described)
-    return crs
+    source = _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))
+    return replace(source, lost_system=lost)
 
 
 def decoded(layer: Any) -> Any:

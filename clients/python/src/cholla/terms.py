@@ -3,7 +3,6 @@
 import ast
 import builtins
 import re
-import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -11,12 +10,15 @@ import formulaic  # type: ignore[import-untyped]
 import numpy as np
 import pandas as pd
 from formulaic.errors import DataMismatchWarning, FormulaicError  # type: ignore[import-untyped]
+from formulaic.materializers import PandasMaterializer  # type: ignore[import-untyped]
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
 from . import integers
 from .cells import LABELS, Use
 from .errors import InvalidInput
 from .table import numeric
+
+UNKNOWN_LEVEL = "a factor has a value that is not among its levels in the data"
 
 
 class Columns:
@@ -216,12 +218,17 @@ def _matrix(terms: Any, frame: pd.DataFrame) -> Any:
 
 
 def _evaluate(terms: Any, frame: pd.DataFrame) -> Any:
+    materializer = PandasMaterializer(frame.reset_index(drop=True), context={})
     try:
-        with warnings.catch_warnings(), np.errstate(all="ignore"):
-            # A level that the data did not have would be taken for the first.
-            warnings.simplefilter("error", DataMismatchWarning)
-            return formulaic.model_matrix(terms, frame.reset_index(drop=True), context={}, na_action="ignore")
+        with np.errstate(all="ignore"):
+            matrix = materializer.get_model_matrix(terms, na_action="ignore")
     except DataMismatchWarning as warning:
-        raise InvalidInput(f"a factor has a value that is not among its levels in the data: {warning}") from None
-    except (FormulaicError, SyntaxError) as error:
+        raise InvalidInput(f"{UNKNOWN_LEVEL}: {warning}") from None
+    except (FormulaicError, SyntaxError, TypeError) as error:
         raise InvalidInput(f"the formula cannot be evaluated on the columns {list(frame.columns)}: {error}") from None
+    # A level that the data did not have is taken for the first. Formulaic warns of it, but all threads share the filters of warnings.
+    for factor, contrasts in matrix.model_spec.factor_contrasts.items():
+        labels = pd.Series(materializer.factor_cache[factor.expr].values.__wrapped__)
+        if unknown := set(labels.unique()).difference(contrasts.levels):
+            raise InvalidInput(f"{UNKNOWN_LEVEL}: {factor.expr} has {', '.join(sorted(map(str, unknown))[:10])}")
+    return matrix

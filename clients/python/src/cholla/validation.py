@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from .errors import InvalidInput
+from .errors import DataWarning, InvalidInput, warn
 from .kriging import krige
 from .placement import Placement
 from .prediction import exceedance
@@ -17,6 +17,9 @@ if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
 USUAL_FOLDS = 10
+# What the earlier terms leave of a covariate is only rounding below the first share of its length, and sets a row apart
+# above the second.
+ROUNDING, APART = 1e-12, 1e-9
 
 
 @dataclass(frozen=True, eq=False)
@@ -25,8 +28,8 @@ class Validation:
 
     Attributes:
         rows: The coordinates, `value`, `mean`, the `variance` of the measurement, the standardized residual `z`, and
-            perhaps the `fold`. A row that alone determines a coefficient has no mean, and is not scored.
-            A coordinate with one of those names is put in brackets, as in `(z)`.
+            perhaps the `fold`. A row that alone, or with its fold, determines a coefficient has no mean, and is not
+            scored. A coordinate with one of those names is put in brackets, as in `(z)`.
     """
 
     rows: pd.DataFrame = field(repr=False)
@@ -97,11 +100,38 @@ def hold_out(
         # A fold may hold all the rows of a replicate.
         request = request | ({"new_replicates": True} if "replicate" in request else {})
         for fold in range(folds.max() + 1):
+            narrowed, unknown = _narrowed(request, table, folds == fold)
             with cluster.loan() as loan:
                 rest = Placement(cluster, cluster.upload(table[folds != fold].to_csv(index=False).encode(), loan))
-                rows[folds == fold] = krige(rest, request, table[folds == fold], progress).rows
+                rows[folds == fold] = krige(rest, narrowed, table[folds == fold], progress).rows
+            rows[unknown, 1] = np.inf
+        if (unscored := np.isinf(rows[:, 1]).sum()) == len(rows):
+            raise InvalidInput("no row can be predicted from the other folds; use other folds, or fewer covariates")
+        if unscored:
+            warn(f"{unscored:,} of {len(rows):,} rows are not scored, as their fold alone determines a coefficient", DataWarning)
         known = table[request["noise"]].to_numpy() if "noise" in request else 0
         rows[:, 1] += request["parameters"]["nugget"] + known
     value, mean, variance = table["value"].to_numpy(), np.where(np.isinf(rows[:, 1]), np.nan, rows[:, 0]), rows[:, 1]
     found = pd.DataFrame({"value": value, "mean": mean, "variance": variance, "z": (value - mean) / np.sqrt(variance)})
     return found if folds is None else found.assign(fold=folds + 1)
+
+
+def _narrowed(request: Any, table: pd.DataFrame, is_held: NDArray[np.bool_]) -> tuple[Any, NDArray[np.bool_]]:
+    """The request without each covariate that only the held rows tell from the terms before it, such as a level that
+    the other rows lack. And the rows that need those, and so cannot be predicted."""
+    is_kept, unknown, covariates = ~is_held, np.zeros(len(table), bool), []
+    if "mean" not in request:
+        return request, unknown
+    basis = [np.full(len(table), is_kept.sum() ** -0.5)] * request["mean"]["intercept"]
+    for name in request["mean"]["covariates"]:
+        rest = table[name].to_numpy()
+        length = np.linalg.norm(rest * is_kept)
+        for unit in basis * 2:
+            rest = rest - unit * (unit @ (rest * is_kept))
+        if (left := np.linalg.norm(rest * is_kept)) > ROUNDING * length:
+            basis.append(rest / left)
+        elif (apart := is_held & (abs(rest) > APART * length)).any():
+            unknown |= apart
+            continue
+        covariates.append(name)
+    return request | {"mean": request["mean"] | {"covariates": covariates}}, unknown

@@ -199,6 +199,11 @@ impl Data {
         self.axes.iter().map(|axis| axis.source.clone()).collect()
     }
 
+    /// The cluster's names for the time and the replicate, where the model has them.
+    pub fn layer_names(&self) -> Vec<String> {
+        self.beside.iter().flat_map(Column::names).collect()
+    }
+
     /// Every column that the model reads, under the cluster's names.
     pub fn table(&self) -> Result<Columns, Error> {
         let columns = self.axes.iter().chain(&self.beside).chain(&self.terms).flat_map(Column::names);

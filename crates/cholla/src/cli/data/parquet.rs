@@ -83,10 +83,13 @@ fn text(cell: &Field, kind: Option<&LogicalType>) -> String {
             Ok(text) if !text.contains(char::is_control) => text.into(),
             _ => format!("0x{}", hexadecimal(bytes.data())),
         },
-        // The library knows moments only down to microseconds, and would give a count that passes for a measurement.
+        // The library knows moments and times only down to microseconds, and would give a count that passes for a measurement.
         (&Field::Long(nanos), Some(LogicalType::Timestamp(moment))) if moment.unit == TimeUnit::NANOS => {
             let rough = Field::TimestampMicros(nanos.div_euclid(1000)).to_string();
             rough.replace(" +", &format!("{:03} +", nanos.rem_euclid(1000)))
+        }
+        (&Field::Long(nanos), Some(LogicalType::Time(clock))) if clock.unit == TimeUnit::NANOS => {
+            format!("{}{:03}", Field::TimeMicros(nanos.div_euclid(1000)), nanos.rem_euclid(1000))
         }
         (other, _) => other.to_string(),
     }

@@ -120,6 +120,10 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     if options.map.is_some() && places.axes.len() > 2 {
         return Err(invalid("a map needs sites in a plane or on the sphere; drop --map").into());
     }
+    if options.map.is_some() && data.layer_names().iter().any(|name| places.are_stacked_by(name)) {
+        let remedy = "list the sites of one, or drop --map";
+        return Err(invalid(format!("a map shows one time or replicate at each place; {remedy}")).into());
+    }
     let (mut kept, mut regions) = (Vec::new(), None);
     if let Some((path, rows)) = &places.file {
         kept = options.keep.iter().map(|name| rows.texts(path, name)).collect::<Result<_, _>>()?;

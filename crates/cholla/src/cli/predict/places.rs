@@ -1,5 +1,6 @@
 //! Where to predict: the rows of a file, or a grid.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use geometry::{Columns, MAX_ROWS};
@@ -94,6 +95,15 @@ impl Places {
 
     pub fn coordinates(&self, axis: usize) -> &[f64] {
         &self.columns.0[&self.axes[axis]]
+    }
+
+    /// Whether two rows at one place in the plane differ in this column.
+    pub fn are_stacked_by(&self, name: &str) -> bool {
+        let mut layers = HashMap::new();
+        // Adding zero makes -0 into 0.
+        itertools::izip!(self.coordinates(0), self.coordinates(1), &self.columns.0[name]).any(
+            |(x, y, layer)| *layers.entry([x, y].map(|it| (it + 0.0).to_bits())).or_insert(layer) != layer,
+        )
     }
 }
 

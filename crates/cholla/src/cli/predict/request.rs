@@ -62,6 +62,11 @@ impl Predictor {
         Ok(())
     }
 
+    /// The mean of its evaluations.
+    pub fn mean(&mut self) -> &mut Option<api::Mean> {
+        &mut self.request.mean
+    }
+
     /// A few new sites go in the request, and more are uploaded. Only listed sites can be kriged in double-double, so
     /// a matrix that is refused as `inaccurate` is tried again with the sites in chunks.
     pub async fn at(&mut self, client: &mut Client, sites: &Columns) -> Result<Found, Error> {

@@ -4,15 +4,20 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::path::Path;
 
+use geometry::Columns;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::api::Error;
+use crate::api::{Error, Mean};
 use crate::cli::data::Data;
 use crate::cli::invalid;
 
 const USUAL_FOLDS: usize = 10;
+/// What the earlier terms leave of a covariate is only rounding below this share of its length,
+const ROUNDING: f64 = 1e-12;
+/// and sets a row apart above this share.
+const APART: f64 = 1e-9;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -64,6 +69,36 @@ impl Options {
         order.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed));
         let count = self.folds.map_or(USUAL_FOLDS, usize::from).min(order.len());
         Ok(Some(Folds { scheme, count, of_row: units.iter().map(|&unit| order[unit] % count).collect() }))
+    }
+}
+
+impl Folds {
+    /// Takes from the mean each covariate that only this fold's rows tell from the terms before it, such as a level that
+    /// the other rows lack. Returns the rows that need those, and so cannot be predicted.
+    pub fn narrow(&self, fold: usize, mean: &mut Mean, table: &Columns) -> Vec<usize> {
+        let (held, kept): (Vec<_>, Vec<_>) =
+            (0..self.of_row.len()).partition(|&row| self.of_row[row] == fold);
+        let dot = |a: &[f64], b: &[f64]| kept.iter().map(|&row| a[row] * b[row]).sum::<f64>();
+        let constant = vec![(kept.len() as f64).sqrt().recip(); self.of_row.len()];
+        let (mut basis, mut unknown) = (Vec::from_iter(mean.intercept.then_some(constant)), Vec::new());
+        mean.covariates.retain(|name| {
+            let mut rest = table.0[name].clone();
+            let length = dot(&rest, &rest).sqrt();
+            for unit in basis.iter().chain(&basis) {
+                let share = dot(unit, &rest);
+                rest.iter_mut().zip(unit).for_each(|(rest, unit)| *rest -= share * unit);
+            }
+            let left = dot(&rest, &rest).sqrt();
+            if left > ROUNDING * length {
+                basis.push(rest.iter().map(|rest| rest / left).collect());
+                return true;
+            }
+            let before = unknown.len();
+            unknown.extend(held.iter().filter(|&&row| rest[row].abs() > APART * length));
+            // One that no row at all sets apart is left for the cluster to refuse.
+            unknown.len() == before
+        });
+        unknown
     }
 }
 

@@ -69,7 +69,7 @@ struct Summary {
     folds: Option<usize>,
     #[serde(flatten)]
     scores: Scores,
-    /// Rows that alone determine a coefficient of the mean.
+    /// Rows that alone, or with their fold, determine a coefficient of the mean.
     unscored: usize,
     mean_error_bound: f64,
     variance_error_bound: f64,
@@ -95,7 +95,7 @@ struct Outcome {
     /// On the errors of a mean and of a variance.
     bounds: [f64; 2],
     warnings: Vec<String>,
-    /// Of the last evaluation.
+    /// Of the last evaluation that had all the terms, if any had.
     coefficients: Option<Estimates>,
 }
 
@@ -169,6 +169,7 @@ async fn hold_out(
     };
     let rows = data.dataset.values().iter().enumerate().map(unseen).collect();
     let mut outcome = Outcome { rows, bounds: [0.0; 2], warnings: Vec::new(), coefficients: None };
+    let whole = predictor.mean().clone();
     for fold in 0..folds.count {
         let (held, kept): (Vec<_>, Vec<_>) =
             (0..folds.of_row.len()).partition(|&row| folds.of_row[row] == fold);
@@ -178,6 +179,9 @@ async fn hold_out(
         };
         let in_fold =
             |error: Error| Error { message: format!("in fold {}: {}", fold + 1, error.message), ..error };
+        let mut mean = whole.clone();
+        let unknown = mean.as_mut().map_or(Vec::new(), |mean| folds.narrow(fold, mean, table));
+        *predictor.mean() = mean;
         predictor.part = (fold, folds.count);
         predictor.replace_data(client, &select(&kept)).await.map_err(in_fold)?;
         let (found, coefficients) = predictor.at(client, &select(&held)).await.map_err(in_fold)?;
@@ -188,7 +192,10 @@ async fn hold_out(
         let [of_mean, of_variance] = outcome.bounds;
         outcome.bounds = [of_mean.max(found.mean_error_bound), of_variance.max(found.variance_error_bound)];
         outcome.warnings.extend(found.warnings);
-        outcome.coefficients = coefficients;
+        if unknown.is_empty() || outcome.coefficients.is_none() {
+            outcome.coefficients = coefficients;
+        }
+        unknown.into_iter().for_each(|row| outcome.rows[row].variance = f64::INFINITY);
     }
     Ok(outcome)
 }

@@ -16,6 +16,9 @@ export async function get(path) {
   return body;
 }
 
+/** The same, or nothing if it has been deleted since it was listed, as a prediction's fit soon is. */
+export const getIfThere = (path) => get(path).catch((error) => (error.code === "not_found" ? undefined : Promise.reject(error)));
+
 export function element(tag, properties, ...children) {
   const made = Object.assign(document.createElement(tag), properties);
   made.append(...children);

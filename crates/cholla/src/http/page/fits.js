@@ -1,6 +1,6 @@
 // The list of fits, and how one of them converges.
 
-import { $, count, element, fillList, fillTable, get, mark, whole } from "./common.js";
+import { $, count, element, fillList, fillTable, get, getIfThere, mark, whole } from "./common.js";
 
 const MOST_LISTED = 200;
 const MOODS = { running: "wary", open: "idle", done: "good", failed: "bad", cancelled: "idle" };
@@ -42,7 +42,8 @@ async function showFits() {
   const version = shown && `${shown.id} ${shown.ended} ${shown.state}`;
   if (version === charted) return;
   if (!shown) return clearFit();
-  const [fit, csv] = await Promise.all([get(`fits/${shown.id}`), get(`fits/${shown.id}/history`)]);
+  const [fit, csv] = await Promise.all([getIfThere(`fits/${shown.id}`), getIfThere(`fits/${shown.id}/history`)]);
+  if (fit === undefined || csv === undefined) return;
   charted = version;
   showFit(fit, csv);
 }

@@ -1,6 +1,6 @@
 // The evaluations under way, and the tile map of one of them.
 
-import { $, bar, count, element, fillTable, get, mark, percent, whole } from "./common.js";
+import { $, bar, count, element, fillTable, get, getIfThere, mark, percent, whole } from "./common.js";
 
 /** By the API's letters. Each has a colour of that name in the style sheet. */
 const KINDS = [["d", "double"], ["s", "single"], ["h", "half"], ["b", "bfloat"], ["0", "dropped"], [".", "unfinished"]];
@@ -25,8 +25,8 @@ export async function refreshTiles() {
   const asked = runs.filter((run, place) => place < MOST_ASKED || run === shown);
   followed = shown ?? followed;
   const [map] = await Promise.all([
-    shown && get(`${path(shown)}/tiles`),
-    ...asked.map(async (run) => (run.now = await get(path(run)))),
+    shown && getIfThere(`${path(shown)}/tiles`),
+    ...asked.map(async (run) => (run.now = await getIfThere(path(run)))),
   ]);
 
   const row = (run) => ({
@@ -39,7 +39,7 @@ export async function refreshTiles() {
     draw(map.rows);
     drawn = shown.method === "multiscale" ? "its coarse matrix" : "it";
     const sampled = map.rows.length < map.tiles ? `, sampled to ${map.rows.length}` : "";
-    const waiting = shown.now.waiting_for ? ` Waiting for ${shown.now.waiting_for}.` : "";
+    const waiting = shown.now?.waiting_for ? ` Waiting for ${shown.now.waiting_for}.` : "";
     $("run-title").textContent = `fit ${shown.fit}, evaluation ${shown.seq}, on ${count(shown.nodes, "node")}`;
     const side = `${count(map.tiles, "tile")} a side${sampled}, by the precision each is kept in.`;
     $("run-note").textContent = `${SUBJECTS[shown.method] ?? ""}${side}${waiting}`;

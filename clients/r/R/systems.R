@@ -1,0 +1,100 @@
+# The coordinate system of a NetCDF file's axes, as the CF conventions and common programs state it.
+
+# The attributes that may state a system, the most trusted first. `grid_mapping_name` stands for CF's parameters.
+STATEMENTS <- c("crs_wkt", "spatial_ref", "grid_mapping_name", "esri_pe_string", "proj4", "proj4text", "proj4string", "proj4_params", "epsg_code", "epsg")
+METRES <- c(
+  "m|met(er|re)s?" = 1, "km|kilomet(er|re)s?" = 1000, "cm|centimet(er|re)s?" = 0.01, "ft|(international)?f(oo|ee)t" = 0.3048,
+  "us(survey)?(ft|foot|feet)|(ft|foot|feet)us" = 1200 / 3937, "mi|miles?" = 1609.344
+)
+RADIANS <- c("rad|radians?" = 1, "urad|microrad(ians?)?" = 1e-6)
+# The two kinds of foot differ by less, and files seldom tell them apart.
+SAME_UNIT <- 1e-5
+
+# Empty if the file does not say. Then its attribute `lost` names any variable that would say, but is missing.
+netcdf_system <- function(path, file, layers, x, y) {
+  beside <- lapply(file$var[setdiff(names(file$var), names(layers))], function(it) ncdf4::ncatt_get(file, it))
+  stated <- unlist(lapply(layers, function(it) ncdf4::ncatt_get(file, it)[["grid_mapping"]]))
+  named <- unique(vapply(stated[nzchar(stated)], mapping_of, "", x$name))
+  # Not every program names the variable that describes the system.
+  mappings <- intersect(named, names(beside))
+  if (!length(mappings)) mappings <- names(Filter(function(about) any(STATEMENTS %in% names(about)), beside))
+  # For a raster with no system, some programs keep a variable that has only the cells' places.
+  mappings <- Filter(function(name) !all(names(beside[[name]]) == "GeoTransform"), mappings)
+  crs <- unique(vapply(mappings, function(name) system_of_axes(beside[[name]], x, y, paste0("`", name, "` of ", path)), ""))
+  if (length(crs) > 1) invalid(path, " has several coordinate systems; keep the layers of one")
+  if (length(crs)) return(crs)
+  if (startsWith(tolower(y$name), "lat") || startsWith(y$units, "degree")) return("EPSG:4326")
+  structure("", lost = Find(nzchar, setdiff(named, names(beside))))
+}
+
+# Of CF's long form, `crs: x y wgs84: lat lon`.
+mapping_of <- function(stated, axis) {
+  parts <- strsplit(trimws(strsplit(gsub("(\\S+)\\s*:", "\n\\1 ", stated), "\n")[[1]]), "\\s+")
+  c(Find(function(part) axis %in% part[-1], parts), trimws(stated))[1]
+}
+
+# What one variable's attributes state, in the unit of the axes.
+system_of_axes <- function(about, x, y, where) {
+  crs <- read_system(about, 1, where)
+  words <- function(crs) strsplit(terra::crs(terra::rast(crs = crs), proj = TRUE), " ", fixed = TRUE)[[1]]
+  if (any(grepl("proj=(longlat|latlon)", words(crs)))) {
+    if (length(unit_size(x$units, RADIANS))) invalid("the longitudes and latitudes beside ", where, " are in radians; convert them to degrees")
+    return(crs)
+  }
+  height <- as.double(substring(grep("^\\+h=", words(crs), value = TRUE), 4))
+  size <- unique(c(axis_metres(x, height), axis_metres(y, height)))
+  if (length(size) > 1) invalid("the raster's two axes have different units; give them the same")
+  if (!length(size) || abs(size / terra::linearUnits(terra::rast(crs = crs)) - 1) < SAME_UNIT) return(crs)
+  if (size == 1) {
+    # GDAL and terra call other units metres too. They are known by this attribute, which is in the system's own.
+    if ("geotransform" %in% tolower(names(about))) return(crs)
+    invalid("the raster's axes say that they are in metres, and its system has another unit; correct one of them")
+  }
+  unitless <- grep("^\\+(units|to_meter)=", words(read_system(about, size, where)), value = TRUE, invert = TRUE)
+  paste(c(unitless, if (size == 1000) "+units=km" else paste0("+to_meter=", exact(size))), collapse = " ")
+}
+
+# Among CF's parameters a false origin is in the axes' unit, of so many `metres`.
+read_system <- function(about, metres, where) {
+  for (key in intersect(STATEMENTS, names(about))) {
+    read <- function() if (key == "grid_mapping_name") system_of_parameters(about, metres) else sub("^([0-9]+)$", "EPSG:\\1", about[[key]])
+    crs <- tryCatch(suppressWarnings(terra::crs(terra::rast(crs = read()))), error = function(...) "")
+    if (nzchar(crs)) return(crs)
+  }
+  invalid("the coordinate system in ", where, " cannot be read; open the file with terra, and set terra::crs()")
+}
+
+# GDAL reads them from a small file in metres, since what it makes of other units depends on its version.
+system_of_parameters <- function(about, metres) {
+  path <- tempfile(fileext = ".nc")
+  on.exit(unlink(path))
+  # terra would take small numbers for degrees.
+  axes <- lapply(c("x", "y"), ncdf4::ncdim_def, "m", c(1e5, 2e5))
+  file <- ncdf4::nc_create(path, list(ncdf4::ncvar_def("layer", "", axes), ncdf4::ncvar_def("crs", "", list())))
+  for (axis in c("x", "y")) ncdf4::ncatt_put(file, axis, "standard_name", paste0("projection_", axis, "_coordinate"))
+  ncdf4::ncatt_put(file, "layer", "grid_mapping", "crs")
+  for (name in setdiff(names(about), c(setdiff(STATEMENTS, "grid_mapping_name"), "_FillValue"))) {
+    value <- if (name %in% c("false_easting", "false_northing")) metres * as.double(about[[name]]) else about[[name]]
+    ncdf4::ncatt_put(file, "crs", name, value, prec = if (is.character(value)) "text" else "double")
+  }
+  ncdf4::nc_close(file)
+  terra::crs(terra::rast(path))
+}
+
+# The unit of a projected axis, if it has one. A geostationary satellite's angles become lengths by its `height`.
+axis_metres <- function(axis, height) {
+  if (tolower(trimws(axis$units)) %in% c("", "1", "none", "unknown")) return(NULL)
+  if (length(size <- unit_size(axis$units, METRES))) return(size)
+  angle <- unit_size(axis$units, RADIANS)
+  # An axis that has been multiplied by that may still have its attributes.
+  if (length(angle) && length(height)) return(if (angle * max(abs(axis$vals)) < 1) angle * height)
+  invalid("the raster is projected, but its axis `", axis$name, "` is in `", axis$units, "`; give it in metres, with `units` of `m`")
+}
+
+# Of a unit such as `km` or `1000 m`.
+unit_size <- function(units, sizes) {
+  text <- gsub("[\\s_]|-(?!\\d)", "", tolower(units), perl = TRUE)
+  parts <- regmatches(text, regexec("^(\\d+\\.?\\d*(?:e[+-]?\\d+)?)?\\*?(.*)$", text, perl = TRUE))[[1]]
+  is_named <- vapply(sprintf("^(%s)$", names(sizes)), grepl, NA, parts[3])
+  unname(sizes[is_named]) * if (nzchar(parts[2])) as.double(parts[2]) else 1
+}

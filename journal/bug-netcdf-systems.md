@@ -1,0 +1,14 @@
+# NetCDF cells were misplaced, and a map was upside down
+
+**How it showed.** New sites were put in the wrong place if a file's axes were in a satellite's radians, in `1000 m` or in feet. So they were if its system was given as `proj4` or `epsg_code`, or named in CF's long form
+or not at all. A map that Python saved without a system was upside down to GDAL and terra. Found by a tester of the clients. Their developer found that R did not unpack packed axes.
+
+**Cause.** Both clients knew only km, and took a system that they could not read for none, and so for the model's. GDAL takes the rows of unmarked axes to run northwards.
+
+**Fix.** `systems.py` and `systems.R` follow the same steps: find the variable, read the first statement in it that can be read, and give the system the unit of the axes. An unknown unit or system is refused.
+So are new sites whose raster names a variable that it lacks, unless its axes are degrees or the model has no system. Axes in metres beside a system in another unit are refused too, except
+from GDAL and terra, which write that of any unit. Python marks the axes of every map.
+
+**Tests.** `tests/bugs/clients/a_netcdf_files_units_or_system_are_misread.py`, `tests/bugs/clients/a_netcdf_map_without_a_system_is_mirrored.py`.
+
+Cost: a projected layer that was taken from a dataset without its system, as by `xarray.open_dataset(path).layer`, must be opened with `decode_coords="all"` to serve as new sites.
