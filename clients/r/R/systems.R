@@ -15,9 +15,12 @@ netcdf_system <- function(path, file, layers, x, y) {
   beside <- lapply(file$var[setdiff(names(file$var), names(layers))], function(it) ncdf4::ncatt_get(file, it))
   stated <- unlist(lapply(layers, function(it) ncdf4::ncatt_get(file, it)[["grid_mapping"]]))
   named <- unique(vapply(stated[nzchar(stated)], mapping_of, "", x$name))
+  having <- function(keys) names(Filter(function(about) any(keys %in% names(about)), beside))
+  # Longitudes need no such variable, and a grid that was resampled to them may keep its former one.
+  is_longitude <- startsWith(tolower(x$name), "lon") || grepl("^degrees?_?e", tolower(x$units))
+  mappings <- intersect(named, if (is_longitude) having(STATEMENTS) else names(beside))
   # Not every program names the variable that describes the system.
-  mappings <- intersect(named, names(beside))
-  if (!length(mappings)) mappings <- names(Filter(function(about) any(STATEMENTS %in% names(about)), beside))
+  if (!length(mappings)) mappings <- having(if (is_longitude) STATEMENTS[1:2] else STATEMENTS)
   # For a raster with no system, some programs keep a variable that has only the cells' places.
   mappings <- Filter(function(name) !all(names(beside[[name]]) == "GeoTransform"), mappings)
   crs <- unique(vapply(mappings, function(name) system_of_axes(beside[[name]], x, y, paste0("`", name, "` of ", path)), ""))

@@ -45,6 +45,8 @@ SOUND = {
     "no name, spatial_ref": (EUROPE, "m", 1, {"spatial_ref": wkt(EUROPE)["crs_wkt"]}, None),
     "epsg_code": (EUROPE, "metres", 1, {"epsg_code": EUROPE}, "crs"),
     "a rotated pole": (ROTATED, "degrees", 1, parameters(ROTATED), "crs"),
+    "degrees beside a former system": ("EPSG:4326", "degrees_east", 1, parameters(ROTATED), None),
+    "degrees that are described in prose": ("EPSG:4326", "degrees_east", 1, {"comment": "WGS 84"}, "crs"),
 }
 UNREADABLE = {
     "an unknown unit": (EUROPE, "furlong", 201.168, wkt(EUROPE), "crs"),
@@ -58,13 +60,13 @@ UNREADABLE = {
 
 def write(path, is_packed, crs, unit, size, described, mapping):
     """Returns the cells' centres in the model's system."""
-    projection, step = pyproj.Transformer.from_crs(UTM, crs, always_xy=True), 0.05 if crs == ROTATED else 4 if crs == IN_KM else 4000
+    projection, step = pyproj.Transformer.from_crs(UTM, crs, always_xy=True), 0.05 if "degrees" in unit else 4 if crs == IN_KM else 4000
     east, north = projection.transform(525e3, 5525e3)
     with netCDF4.Dataset(path, "w") as file:
         for name, centre, steps in ("x", east, np.arange(-2, 2)), ("y", north, np.arange(1, -2, -1)):
             file.createDimension(name, len(steps))
             file.createVariable(name, "i2" if is_packed else "f8", (name,))[:] = steps if is_packed else (centre + step * steps) / size
-            file[name].setncatts({"units": unit} | ({"scale_factor": step / size, "add_offset": centre / size} if is_packed else {}))
+            file[name].setncatts({"units": unit.replace("east", "north") if name == "y" else unit} | ({"scale_factor": step / size, "add_offset": centre / size} if is_packed else {}))
         file.createVariable("crs", "i4").setncatts(described)
         file.createVariable("layer", "f8", ("y", "x"))[:] = 1
         file["layer"].setncatts({"grid_mapping": mapping} if mapping else {})

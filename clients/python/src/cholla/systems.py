@@ -36,8 +36,13 @@ def of_raster(raster: Any, x: str, y: str) -> tuple[Any, str | None]:
     layers = [it.attrs | it.encoding for name, it in raster.variables.items() if name not in beside]
     stated = [str(about["grid_mapping"]) for about in layers if about.get("grid_mapping")]
     named = {name if name in beside else _mapping_of(name, x) for name in stated}
+    units = str(raster[x].attrs.get("units", "")).lower()
+    # Longitudes need no such variable, and a grid that was resampled to them may keep its former one.
+    is_longitude = x.startswith("lon") or re.match("degrees?_?e", units)
+    mappings = {name for name in named & set(beside) if not is_longitude or set(STATEMENTS) & set(beside[name])}
     # Arithmetic makes a layer forget the name of that variable, and not every program writes it.
-    mappings = named & set(beside) or {name for name, about in beside.items() if set(STATEMENTS) & set(about)}
+    telling = set(STATEMENTS[:2] if is_longitude else STATEMENTS)
+    mappings = mappings or {name for name, about in beside.items() if telling & set(about)}
     systems = [_system(name, beside[name], raster[x], raster[y]) for name in sorted(mappings)]
     if systems := [it for it in systems if it is not None]:
         if not all(systems[0].equals(it, ignore_axis_order=True) for it in systems):
@@ -46,9 +51,9 @@ def of_raster(raster: Any, x: str, y: str) -> tuple[Any, str | None]:
     for about in [raster.attrs, *layers]:
         if "crs" in about:
             return _system("crs", {"crs_wkt": about["crs"]}, raster[x], raster[y]), None
-    if str(raster[x].attrs.get("units", "")).lower().startswith("degree") and x == "x":
+    if units.startswith("degree") and x == "x":
         return extras.geographic("pyproj").CRS(WGS84), None
-    return None, None if x.startswith("lon") else min(named - set(beside), default=None)
+    return None, None if is_longitude else min(named - set(beside), default=None)
 
 
 def _mapping_of(stated: str, axis: str) -> str:
