@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use geometry::{Census, Columns, Marks, TIME};
-use ledger::{Caller, DatasetId, Demand, FitId, Submission};
+use ledger::{Caller, DatasetId, Demand, FitId, Ledger, Submission};
 use likelihood::{
     Attempt, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request,
     Verdict,
@@ -16,7 +16,6 @@ use likelihood::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Node;
 use super::memory::sizes;
 use super::secrets::BUILD;
 use super::traces::Location;
@@ -287,20 +286,24 @@ pub fn submission(
 /// Nothing is refused for rows that may merge until its stations have been counted. So a submission on `n` rows that would
 /// be refused begins with that.
 pub async fn counting_if_refused(
-    node: &Node,
+    (ledger, machine): (&Ledger, Machine),
     (caller, fit, n): (&Caller, FitId, usize),
     mut submission: Submission,
 ) -> Result<Submission, ledger::Error> {
     let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) else {
         return Ok(submission);
     };
-    let ([_, memories], most) =
-        tokio::try_join!(node.ledger.memories(fit), node.ledger.most_seconds(caller))?;
+    let (memories, most) = tokio::try_join!(ledger.memories(fit), ledger.most_seconds(caller))?;
     let is_too_dear = most.is_some_and(|most| submission.demand.work.div_ceil(1000) > most);
-    if is_too_dear || !ledger::accepts(&memories, &submission.demand) {
-        (submission.attempt, submission.demand) = price(counting, n, node.machine);
+    if is_too_dear || !is_accepted(&memories, &submission.demand) {
+        (submission.attempt, submission.demand) = price(counting, n, machine);
     }
     Ok(submission)
+}
+
+/// Whether the members that are there would accept new work, by themselves or with those that are awaited.
+fn is_accepted(memories: &[Vec<u64>; 2], demand: &Demand) -> bool {
+    memories.iter().any(|memories| ledger::accepts(memories, demand))
 }
 
 /// An attempt whose stations have just been counted is new work, so it must do without the member that is the spare.
@@ -308,13 +311,15 @@ pub fn leave_the_spare(
     counted: &Attempt,
     n: usize,
     machine: Machine,
-    memories: &[u64],
+    memories: &[Vec<u64>; 2],
 ) -> Result<(), api::Error> {
     let demand = demand(counted, n, &Forecast::new(n, counted, machine));
-    if ledger::could_hold(memories, &demand) && !ledger::accepts(memories, &demand) {
-        let message =
-            "this needs the memory of every node, and so could not outlive the loss of one; add a node";
-        return Err(api::Error::new(Code::TooLarge, message));
+    let [_, members] = memories;
+    if ledger::could_hold(members, &demand) && !is_accepted(memories, &demand) {
+        let others = members.len() - 1;
+        let needed = ledger::footprint(&demand, others).saturating_mul(others as u64);
+        let available = members.iter().sum::<u64>() - members.iter().max().unwrap_or(&0);
+        return Err((&ledger::Failure::TooLargeForALoss { needed, available }).into());
     }
     Ok(())
 }

@@ -10,6 +10,7 @@ use geometry::DataError;
 use ledger::{Caller, Dataset, Digest, FEWEST_STAYING, Ledger, Role};
 use likelihood::Problem;
 use parking_lot::Mutex;
+use tile::Intact;
 use tokio::sync::{Semaphore, mpsc};
 use transport::{Endpoint, Peer};
 
@@ -168,9 +169,12 @@ impl Datasets {
 
     /// Becomes one of the dataset's holders, or makes sure that it still is one.
     pub async fn hold(&self, dataset: &Dataset) -> Result<(), api::Error> {
-        let _turn = self.copying.acquire().await;
+        let turn = self.copying.acquire().await;
         // Thousands may wait for their turn, so the large state of a copy is made only now.
-        Box::pin(self.check_or_copy(dataset)).await
+        Box::pin(self.check_or_copy(dataset)).await?;
+        // The ledger commits many of these together.
+        drop(turn);
+        Ok(Box::pin(self.ledger.holds(dataset.hash, dataset.era)).await?)
     }
 
     async fn check_or_copy(&self, dataset: &Dataset) -> Result<(), api::Error> {
@@ -183,7 +187,7 @@ impl Datasets {
             let file = self.obtain_from(dataset, &sources).await?;
             self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
         }
-        Ok(self.ledger.holds(dataset.hash, dataset.era).await?)
+        Ok(())
     }
 
     /// Becomes a holder of each dataset that lacks copies, if this disk has a sound one that the ledger does not count.
@@ -232,8 +236,9 @@ impl Datasets {
 
 /// Copies the dataset from the cache, or else parses it. It blocks.
 pub(super) fn parse(cache: &Cache, files: &Arc<Files>, file: &File) -> Result<geometry::Dataset, api::Error> {
-    if let Some(problem) = cache.find(&file.verified.hash) {
-        return Ok(problem.dataset().clone());
+    let copy = cache.find(&file.verified.hash).map(|problem| problem.dataset().clone());
+    if let Some(dataset) = copy.filter(Intact::is_intact) {
+        return Ok(dataset);
     }
     let blame = |error: DataError| files.blame(&file.verified, api::invalid(error));
     let dataset = geometry::Dataset::read(Arc::new(file.verified.clone())).map_err(blame)?;
