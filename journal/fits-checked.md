@@ -66,11 +66,20 @@ By someone else, at 0140830, where all those fixes were in. Every fit of these d
 but for the nugget's lower end in five, where the data allow a nugget of zero.
 
 **R's tests of the mean** were run on 671 flat datasets of 150 or 300 rows: plain, with known noise, with replicates, and with a weak field. Each had five terms, and a likelihood ratio for one. All but one of those tests rejected at most 8.3%,
-each of about 168 datasets. The one is [a factor of patches](bug-patches-in-a-weak-field.md), which is open. The interval of a covariate of six replicates missed in 12.5%, and no other in more than 10.1%.
+each of about 168 datasets. The one is [a factor of patches](bug-patches-in-a-weak-field.md), which has since been mended. The interval of a covariate of six replicates missed in 12.5%, and no other in more than 10.1%.
 That led to [the fix for times and replicates](bug-flat-mean.md).
 
 **The search among combinations** had 1,176 cases of seed 60106351 in 21 minutes. One fit [did not converge](bug-repeated-step-at-the-tip.md), and now does. After these fixes and [that of narrow peaks](bug-narrow-peaks.md),
 and with the [stricter check of p-values](second-reading.md), seed 60106560 found nothing in 456 cases.
+
+## After Newton's method and the search along pairs
+
+These ran on the last build of those fixes, but for a trial change to the last step of an interval.
+
+- **Peaks** (seed 8401, 100 to 200 sites): of 997 fits, none converged over 0.1 too low, and shuffling changed none. Four [strong trends](bug-endless-range.md) did not converge. An earlier run of 576 found [one lesser peak](bug-dip-in-the-smoothness.md).
+- **Tests** (seed 8302, 207 to 225 datasets each): `isotropy-faint` rejected 2.9%, `angle` 6.2%, `trend` 1.3% and `tiny-nugget` 1.8%. No interval missed in more than 6.2%. In `trend`, 7% had an end that was not found, where 3% had before.
+- **Combinations** (seed 60106904): nothing in 488 cases. Seed 60106902 had two findings in 312, which the program before these fixes shows too. One is [the ratio's bound](bug-narrow-peaks.md). In the other the check's own
+  optimizer missed a maximum, and it now starts from a grid. The check also asks for the warning of an absorbing mean now.
 
 ## Not run
 
