@@ -228,3 +228,14 @@ def test_mistakes_are_named(cluster):
         assert error["code"] == "invalid_input" and words in error["message"]
     # One site twice is no repeat, if it is in two replicates.
     assert cluster.evaluate(fit, TRUTH | {"nugget": 0}, replicate="day")["state"] == "saved"
+
+
+def test_an_angle_that_is_fitted_alone_is_reported_within_half_a_turn(tmp_path):
+    rng = np.random.default_rng(0)
+    table = pd.DataFrame(rng.random((80, 2)), columns=["x", "y"])
+    apart = np.linalg.norm((table.to_numpy()[:, None] - table.to_numpy()) / [1, 0.3], axis=2)
+    table.assign(value=np.linalg.cholesky(np.exp(-apart / 0.3) + 0.01 * np.eye(80)) @ rng.normal(size=80)).to_csv(file := tmp_path / "data.csv", index=False)
+    fit = printed("fit", file, "--covariance=anisotropic", "--fix=smoothness=0.5,ratio=0.3", "--intervals=angle", "--nodes=1", "--threads=1")
+    angle, [interval], errors = fit["parameters"]["angle"], fit["intervals"], fit["uncertainty"]
+    assert 170 < angle < 180 and angle - 45 < interval["lower"] < angle < interval["upper"] < angle + 45
+    assert errors["estimates"][errors["names"].index("angle")] == angle

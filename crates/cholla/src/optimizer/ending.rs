@@ -253,7 +253,7 @@ impl Ending {
         let uncertainty = wants_errors.then(|| self.uncertainty().map_err(|why| warnings.push(why)));
         let uncertainty = uncertainty.and_then(Result::ok).filter(|some| !some.names.is_empty());
         let freedom = self.space.parameters().len() + Mean::model(options.mean.as_ref()).terms();
-        let inference = Inference {
+        let mut inference = Inference {
             mean: options.mean.clone(),
             coefficients,
             information: uncertainty.as_ref().map(|_| options.information.unwrap_or_default()),
@@ -264,9 +264,24 @@ impl Ending {
             intervals: self.intervals(options, &mut warnings),
             test: self.test(&mut warnings),
         };
+        let model = self.within_half_a_turn(model, &mut inference);
         let (covariance, parameters) = (covariance_of(&model), (&model).into());
         let (converged, withholds_loglik) = (self.converged, self.best.value.vouched().is_none());
         Estimate { covariance, parameters, loglik, withholds_loglik, converged, warnings, inference }
+    }
+
+    /// The same model with a free angle from 0 to 180, which one that is searched alone need not be. All that is said of
+    /// the angle is turned with it.
+    fn within_half_a_turn(&self, model: Model, inference: &mut Inference) -> Model {
+        let Some(free) = self.space.axis("angle").and(model.index("angle").ok()) else { return model };
+        let turn = -180.0 * (model.values()[free] / 180.0).floor();
+        let estimates =
+            inference.uncertainty.iter_mut().flat_map(|it| it.names.iter().zip(&mut it.estimates));
+        let ends = inference.intervals.iter_mut().flat_map(|Interval { name, lower, upper, .. }| {
+            lower.iter_mut().chain(upper).map(|end| (&*name, end))
+        });
+        estimates.chain(ends).filter(|(name, _)| *name == "angle").for_each(|(_, angle)| *angle += turn);
+        model.with("angle", model.values()[free] + turn)
     }
 
     fn uncertainty(&self) -> Result<Estimates, String> {
