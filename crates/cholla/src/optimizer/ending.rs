@@ -264,7 +264,7 @@ impl Ending {
             intervals: self.intervals(options, &mut warnings),
             test: self.test(&mut warnings),
         };
-        let (covariance, parameters) = (covariance_of(&model), (&model).into());
+        let (covariance, parameters) = (covariance_of(&model), (&self.space.reported(&model)).into());
         let (converged, withholds_loglik) = (self.converged, self.best.value.vouched().is_none());
         Estimate { covariance, parameters, loglik, withholds_loglik, converged, warnings, inference }
     }

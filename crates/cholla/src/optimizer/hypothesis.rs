@@ -164,7 +164,7 @@ impl Hypothesis {
         let doubt = doubt.filter(|doubt| plain < doubt.0.min(NO_EVIDENCE));
         let test = RatioTest {
             hypothesis: self.tested.clone(),
-            parameters: (&model).into(),
+            parameters: (&self.space.reported(&model)).into(),
             loglik: under.vouched(),
             statistic,
             degrees_of_freedom: degrees as u64,

@@ -21,15 +21,15 @@ use super::{Doubtful, chi_squared};
 use crate::api::{Error, Optimize};
 
 pub const DEFAULT_LEVEL: f64 = 0.95;
-const MOST_EVALUATIONS: usize = 25;
+const MOST_EVALUATIONS: usize = 40;
 /// The longest step along an axis.
 const RADIUS: f64 = 2.0;
 /// A step that is shorter, in squared standard errors, is the last, and is taken without an evaluation.
 const LAST_STEP: f64 = 0.01;
-/// It must also move the parameter by less than this, in the space's coordinates. On a plateau every step is short.
-const LAST_MOVE: f64 = 0.2;
-/// The nugget's floor is lowered once it is so many of the nugget's standard errors, and by this factor.
-const FELT_FLOOR: (f64, f64) = (0.03, 1e-3);
+/// It must also [move](End::advance) the parameter by less than this. On a plateau any step is short in standard errors.
+const LAST_MOVE: f64 = 0.05;
+/// The least nugget that is tried is kept below this many of the nugget's standard errors.
+const UNFELT: f64 = 0.01;
 /// A point whose log-likelihood is this much below what was expected halves the trust region.
 const SURPRISE: f64 = 1.0;
 /// One that is this much below is not stepped from either.
@@ -116,7 +116,7 @@ impl End {
     fn new(space: &Space, peak: &Point, axis: usize, side: f64, drop: f64) -> Self {
         let (floor, last) = (peak.value.loglik - drop, peak.clone());
         let (evaluations, step, tilt, expected) = Default::default();
-        let estimate = peak.value.model.values()[space.parameters()[axis]];
+        let estimate = space.reported(&peak.value.model).values()[space.parameters()[axis]];
         let mut end = Self {
             space: space.clone(),
             axis,
@@ -138,7 +138,8 @@ impl End {
             expected,
             state: State::Lost,
         };
-        end.state = end.plan(&peak.local);
+        end.centre_on(peak.value.clone());
+        end.state = end.plan(&end.last.local.clone());
         end
     }
 
@@ -147,6 +148,11 @@ impl End {
         let mut space = self.space.clone();
         let state = State::Try(space.enter(model));
         Self { space, state, is_led: true, radius: RADIUS, evaluations: 0, step: Vec::new(), ..self.clone() }
+    }
+
+    /// The last model that it has stepped from.
+    pub fn last(&self) -> Model {
+        self.last.value.model
     }
 
     /// That of its parameter.
@@ -210,25 +216,37 @@ impl End {
             }
         }
         if std::mem::take(&mut self.is_led) {
-            let Ok(value) = outcome else { return self.state = State::Lost };
-            self.space.centre_on(&value);
-            self.last = self.space.point(value);
+            let Ok(value) = outcome else {
+                // The interval reaches that model for all that is known, so no nearer end may be claimed.
+                if let State::Try(lead) = std::mem::replace(&mut self.state, State::Lost) {
+                    self.inside = lead;
+                }
+                return;
+            };
+            self.centre_on(value);
             return self.state = self.plan(&self.last.local.clone());
         }
-        let space = &self.space.clone();
-        let point = outcome.ok().filter(|it| it.loglik > self.expected - SHOCK).map(|it| space.point(it));
-        let is_as_expected =
-            point.as_ref().is_some_and(|point| point.value.loglik > self.expected - SURPRISE);
+        let value = outcome.ok().filter(|it| it.loglik > self.expected - SHOCK);
+        let is_as_expected = value.as_ref().is_some_and(|it| it.loglik > self.expected - SURPRISE);
         self.radius = if is_as_expected { RADIUS.min(1.5 * self.radius) } else { longest(&self.step) / 2.0 };
         let mut model = self.last.local.clone();
-        if let Some(point) = point {
+        if let Some(value) = value {
+            let before = self.last.value.clone();
+            self.centre_on(value);
             // What bends is the Lagrangian: the parameter is itself curved in the coordinates.
-            let curvature =
-                corrected(point.local.clone(), &self.tilted(space, &point), &self.tilted(space, &self.last))
-                    .curvature;
-            (model, self.last) = (Quadratic { curvature, gradient: point.local.gradient.clone() }, point);
+            let [point, before] = [&self.last, &self.space.point(before)].map(|point| self.tilted(point));
+            let curvature = corrected(self.last.local.clone(), &point, &before).curvature;
+            model = Quadratic { curvature, gradient: self.last.local.gradient.clone() };
         }
         self.state = self.plan(&model);
+    }
+
+    /// Makes this the point that it steps from. The least nugget is a share of the sill, so it is lowered as the variance
+    /// grows. Otherwise it would push the nugget up, and use up the drop.
+    fn centre_on(&mut self, value: Value) {
+        self.space.floor /= (self.space.floor_in_errors(&value) / UNFELT).max(1.0);
+        self.space.centre_on(&value);
+        self.last = self.space.point(value);
     }
 
     /// Lowers the floor by the bias that is to be expected there. That grows about as the root of the drop from the peak.
@@ -242,15 +260,16 @@ impl End {
     }
 
     /// The direction in which the parameter moves fastest towards this end.
-    fn outward(&self, space: &Space, x: &[f64]) -> Vec<f64> {
+    fn outward(&self, x: &[f64]) -> Vec<f64> {
+        let space = &self.space;
         let slopes: Vec<_> = space.jacobian(x).iter().map(|row| row[space.parameters()[self.axis]]).collect();
         let length = dot(&slopes, &slopes).sqrt();
         slopes.iter().map(|slope| self.side * slope / length).collect()
     }
 
-    fn tilted(&self, space: &Space, point: &Point) -> Point {
+    fn tilted(&self, point: &Point) -> Point {
         let mut point = point.clone();
-        point.local.gradient = moved(&point.local.gradient, &self.outward(space, &point.x), self.tilt);
+        point.local.gradient = moved(&point.local.gradient, &self.outward(&point.x), self.tilt);
         point
     }
 
@@ -265,53 +284,55 @@ impl End {
             && crosses(moved(x, next, 1.0))
     }
 
-    /// Whether the least nugget that it tries could be told from none at the last point. That grows with the variance.
-    fn feels_least_nugget(&self) -> bool {
-        let Value { model, gradient, .. } = &self.last.value;
-        let Some(axis) = self.space.axis("nugget").filter(|_| !self.space.is_unbounded) else { return false };
-        let at = gradient.parameters.iter().position(|&it| it == self.space.parameters()[axis]);
-        at.is_some_and(|at| {
-            self.space.floor * model.sill() * gradient.information[at][at].sqrt() > FELT_FLOOR.0
-        })
+    /// How far a step from the last point moves the parameter outward: in the coordinates, or for the variance, which has
+    /// none of its own, in its logarithm.
+    fn advance(&self, step: &[f64]) -> f64 {
+        let (Point { x, value, .. }, index) = (&self.last, self.space.parameters()[self.axis]);
+        if index > 0 {
+            return dot(&self.outward(x), step);
+        }
+        self.side * dot(step, self.space.jacobian(x).iter().map(|row| &row[index])) / value.model.variance()
     }
 
-    /// Whether a bound of the search holds the parameter back at `x`: its own, or that of a range which grows with it.
-    fn is_held_back(&self, x: &[f64], outward: &[f64]) -> bool {
-        let role = |axis: usize| self.space.guess.role(self.space.parameters()[axis]);
-        let is_endless = |axis: usize| {
-            role(axis) == Role::Range && self.space.bound(x, axis) == Some(1.0) && outward[axis] > LAST_MOVE
-        };
-        self.space.bound(x, self.axis) == Some(self.side) || (0..x.len()).any(is_endless)
+    /// What it has found, if this step is the last one within this room.
+    fn conclude(&self, model: &Quadratic, step: &[f64], room: Room) -> State {
+        let (x, needed) = (&self.last.x, self.floor - self.last.value.loglik);
+        let (further, _) = furthest(model, &self.outward(x), needed, &self.space.widened(room, RADIUS));
+        let value = self.value_in(&self.space.model(&moved(x, step, 1.0)));
+        if self.advance(&further) > self.advance(step) + 2.0 * LAST_MOVE {
+            // Only the bound on another parameter has stopped it, as that on the range may stop the variance.
+            State::Open
+        } else if !self.is_beyond(&self.inside, value) {
+            State::Found(value)
+        } else if self.is_near(&self.inside) {
+            State::Found(self.value_in(&self.inside))
+        } else {
+            // It has strayed on to a lower ridge.
+            State::Lost
+        }
+    }
+
+    /// Whether one step from the last point could reach this model.
+    fn is_near(&self, model: &Model) -> bool {
+        longest(&moved(&self.space.coordinates(model), &self.last.x, -1.0)) < RADIUS
     }
 
     fn plan(&mut self, model: &Quadratic) -> State {
-        if self.feels_least_nugget() {
-            self.space.floor *= FELT_FLOOR.1;
-            self.space.centre_on(&self.last.value);
-            (self.last, self.step) = (self.space.point(self.last.value.clone()), Vec::new());
-            return self.plan(&self.last.local.clone());
-        }
-        let space = &self.space.clone();
+        let space = &self.space;
         let (x, needed) = (&self.last.x, self.floor - self.last.value.loglik);
-        let outward = self.outward(space, x);
-        if needed <= 0.0 && self.is_held_back(x, &outward) {
+        if needed <= 0.0 && space.bound(x, self.axis) == Some(self.side) {
             return State::Open;
         }
-        let (mut whole, _) = furthest(model, &outward, needed, &space.room(x, RADIUS));
+        let (outward, mut room) = (self.outward(x), space.room(x, RADIUS));
+        let (mut whole, _) = furthest(model, &outward, needed, &room);
         if let Some(polar) = space.polar.filter(|&polar| self.circles_isotropy(polar, &whole)) {
-            let mut room = space.room(x, RADIUS);
             polar.iter().for_each(|&axis| room[axis] = (0.0, 0.0));
             whole = furthest(model, &outward, needed, &room).0;
         }
         let is_on_floor = (model.gain(&whole) - needed).abs() < LAST_STEP && !self.is_sinking;
-        let is_short = model.squared_length(&whole) < LAST_STEP && dot(&outward, &whole).abs() < LAST_MOVE;
+        let is_short = model.squared_length(&whole) < LAST_STEP && self.advance(&whole).abs() < LAST_MOVE;
         if is_on_floor && is_short && self.evaluations > 0 {
-            let end = moved(x, &whole, 1.0);
-            let [value, inside] = [space.model(&end), self.inside].map(|model| self.value_in(&model));
-            return match self.is_held_back(&end, &outward) {
-                true => State::Open,
-                false => State::Found(if self.is_beyond(&self.inside, value) { inside } else { value }),
-            };
+            return self.conclude(model, &whole, room);
         }
         // A step that turns back has overshot.
         if model.product(&whole, &self.step) < 0.0 {

@@ -426,7 +426,10 @@ impl Climb {
             let is_hindered = promise(&freed, &open) - promise(&point, &self.space) >= self.tolerance;
             if is_hindered && self.walled_at.is_some_and(|it| point.value.loglik < it + self.tolerance) {
                 next = Next::Stuck;
-            } else if is_hindered {
+            } else if is_hindered
+                || self.walled_at.is_none() && self.space.floor_in_errors(&point.value) > 1.0
+            {
+                // A floor that the data can tell from zero must not pass for a nugget of none.
                 (self.space, self.correction, self.has_met_tip) = (open, None, false);
                 return self.step_from(self.model_at(&freed), freed);
             }

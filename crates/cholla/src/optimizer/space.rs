@@ -303,6 +303,12 @@ impl Space {
         self.guess.with_values(&values)
     }
 
+    /// The same covariance with a free angle from 0 to 180. Beside a fixed ratio it is searched beyond those, without a jump.
+    pub fn reported(&self, model: &Model) -> Model {
+        let angle = self.axis("angle").and(model.metric().anisotropy).map(|it| it.angle);
+        angle.map_or(*model, |angle| model.with("angle", angle.rem_euclid(180.0)))
+    }
+
     /// Where a climb from `other` starts. The floor goes if it would keep that model out.
     pub fn enter(&mut self, other: &Model) -> Model {
         let mut model = self.holding(other);
@@ -355,6 +361,13 @@ impl Space {
         }
     }
 
+    /// The least nugget that is tried near a value, in standard errors of the nugget. Zero if it cannot be lowered.
+    pub fn floor_in_errors(&self, Value { model, gradient, .. }: &Value) -> f64 {
+        let nugget = self.axes.iter().find(|axis| axis.role == Role::Nugget && !self.is_unbounded);
+        let at = nugget.and_then(|axis| gradient.parameters.iter().position(|&it| it == axis.parameter));
+        at.map_or(0.0, |at| self.floor * model.sill() * gradient.information[at][at].sqrt())
+    }
+
     /// Of the nugget over the least that is tried.
     fn excess(&self, model: &Model) -> f64 {
         model.nugget() - self.floor * model.sill()
@@ -365,6 +378,19 @@ impl Space {
         let room =
             |(axis, x): (&Axis, _)| (f64::max(axis.lower - x, -radius), f64::min(axis.upper - x, radius));
         self.axes.iter().zip(x).map(room).collect()
+    }
+
+    /// The same room without the bounds that only the search has: any range could be longer, and any ratio less.
+    pub fn widened(&self, mut room: Room, radius: f64) -> Room {
+        for (axis, room) in self.axes.iter().zip(&mut room).filter(|(_, room)| room.0 < room.1) {
+            match self.guess.role(axis.parameter) {
+                Role::Range | Role::TimeRange | Role::Variance => room.1 = radius,
+                Role::Ratio(_) if self.polar.is_none() => room.0 = -radius,
+                Role::Ratio(_) | Role::Angle(_) => *room = (-radius, radius),
+                Role::Shape(_) | Role::Nugget => {}
+            }
+        }
+        room
     }
 
     /// For each axis, the derivative of every parameter along it.

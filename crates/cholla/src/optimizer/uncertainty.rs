@@ -11,6 +11,11 @@ use crate::api::{Error, Estimates};
 
 /// The steps of the differences that give the observed information: in standard errors, and at most in coordinates.
 const STEP: (f64, f64) = (0.25, 0.1);
+/// A straight step leaves a ridge that bends, and then shows the curvature across it. So a step of the observed information
+/// is at most this many standard errors over the square of their length in coordinates.
+const ON_A_RIDGE: f64 = 0.01;
+/// But it stays this many times the bound on the gradient's error.
+const ABOVE_ERROR: f64 = 5.0;
 
 /// Directions from a peak that are independent under Fisher's information, each one standard error long.
 #[derive(Clone, Debug)]
@@ -60,7 +65,7 @@ impl Directions {
     /// A short step each way along every direction, whose gradients give the observed information.
     pub fn stencil(&self, space: &Space, peak: &Point) -> Vec<Model> {
         let ends = |step: &Vec<f64>| {
-            let share = share(space, peak, step);
+            let share = fine_share(space, peak, step);
             [share, -share].map(|share| space.model(&moved(&peak.x, step, share)))
         };
         self.steps.iter().flat_map(ends).collect()
@@ -71,7 +76,7 @@ impl Directions {
         let stencil: Vec<_> = stencil.iter().map(|point| point.as_ref().ok()).collect::<Option<_>>()?;
         let bend = |a: usize, b: usize| {
             let slope = |end: usize| dot(&stencil[2 * a + end].local.gradient, &self.steps[b]);
-            (slope(1) - slope(0)) / (2.0 * share(space, peak, &self.steps[a]))
+            (slope(1) - slope(0)) / (2.0 * fine_share(space, peak, &self.steps[a]))
         };
         let count = self.steps.len();
         let factor = SmallFactor::new(count, count, |a, b| (bend(a, b) + bend(b, a)) / 2.0)?;
@@ -123,7 +128,8 @@ impl Directions {
 
     /// The parameters that are free and not on a bound, with their covariance, unless that overflows.
     pub fn estimates(&self, space: &Space, peak: &Point) -> Option<Estimates> {
-        let (jacobian, model, free) = (space.jacobian(&peak.x), peak.value.model, space.parameters());
+        let (jacobian, model, free) =
+            (space.jacobian(&peak.x), space.reported(&peak.value.model), space.parameters());
         let shown: Vec<_> = self.inside.iter().map(|&axis| free[axis]).collect();
         let errors = |&parameter: &usize| -> Vec<f64> {
             self.steps.iter().map(|step| dot(step, jacobian.iter().map(|row| &row[parameter]))).collect()
@@ -138,7 +144,13 @@ impl Directions {
     }
 }
 
-/// The share of a direction that the stencil goes, which keeps both of its ends within the bounds.
+/// The share of a direction that the stencil goes.
+fn fine_share(space: &Space, peak: &Point, step: &[f64]) -> f64 {
+    let least = ABOVE_ERROR * peak.value.gradient.error_bound.unwrap_or(f64::INFINITY);
+    share(space, peak, step).min(least.max(ON_A_RIDGE / dot(step, step)))
+}
+
+/// A share of a direction that is short, and within the bounds both ways.
 fn share(space: &Space, peak: &Point, step: &[f64]) -> f64 {
     let limits = space.room(&peak.x, STEP.1).into_iter().zip(step).filter(|pair| *pair.1 != 0.0);
     limits.map(|((down, up), along)| up.min(-down) / along.abs()).fold(STEP.0, f64::min)

@@ -178,7 +178,8 @@ impl<'a> Survey<'a> {
                 let Some(model) = ridge else { break };
                 (end, lead) = (finished(end.led_to(&model)), Some(model));
             }
-            // The exact search from the peak takes other steps, and may stop on the way here.
+            // The exact search from the peak takes other steps, and may stop on the way here. A doubtful field hardly guides it.
+            let lead = lead.or((!doubtful.is_empty()).then(|| end.last()));
             if matches!(end.state, State::Found(_)) { lead } else { Some(end.inside) }
         };
         let ends = End::all(options, &top.space, peak, doubtful).into_iter().map(further).enumerate();
