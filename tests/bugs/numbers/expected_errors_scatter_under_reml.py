@@ -1,0 +1,23 @@
+"""Under REML with covariates and few stations, standard errors from the expected information can be a quarter off.
+
+The information is estimated from random probes, which the model seeds. Thirty models that agree to eight digits show the scatter.
+A right program gives them the same standard errors, within 10%.
+"""
+
+import numpy as np
+from _fits_dense import drawn, fitter
+from verdict import verdict
+
+TRUTH = {"variance": 1, "range": 0.3, "smoothness": 0.5, "nugget": 0.001}
+NAMES = ["variance", "range", "nugget"]
+
+rng = np.random.default_rng(0)
+table = drawn(np.repeat(rng.random((4, 2)), 6, axis=0), TRUTH, rng).assign(**{name: rng.normal(size=24) for name in "abc"})
+errors = []
+with fitter() as program:
+    for nth in range(30):
+        mean = {"covariates": list("abc"), "reml": True}
+        rows = program.evaluate(table, TRUTH | {"variance": 1 + nth * 1e-10}, mean=mean, gradient=NAMES)["information"]
+        errors.append(np.sqrt(np.linalg.inv([[rows[a][b] for a in NAMES] for b in NAMES])[0, 0]))
+
+verdict(bool(max(errors) > 1.1 * min(errors)), f"the variance's standard error is from {min(errors):.3g} to {max(errors):.3g}")
