@@ -1,7 +1,7 @@
 # Profile intervals that ended on a plateau
 
 **How it showed.** Found by a tester of the numbers. A 95% interval ended where the profile had fallen by 0.0 to 1.7, and not 1.92, with no warning.
-That happened in about one of five small fits to awkward data. One interval of a nugget left out its own estimate.
+That happened in about one of four small fits to awkward data. One interval of a nugget left out its own estimate.
 With the ratio fixed, angles such as -5 and 190 were reported.
 
 **Causes, and the fix of each.**
@@ -17,15 +17,17 @@ With the ratio fixed, angles such as -5 and 190 were reported.
 - An end may not lie behind a model that is known to be inside the interval.
 - Beside a fixed ratio the angle is searched from -180 to 270, so that it has no jump. It is now brought within 0 to 180 where it is reported.
 
-**Checked** on fresh drawn cases of 30 to 90 rows, with every finite end against a fit with the parameter fixed there. COUNTS
+**Checked** on fresh drawn cases of 30 to 90 rows, with every finite end against a fit with the parameter fixed there. Of 99 fits, 25 had an end that was short (29 of 400 ends).
+Now none has (0 of 351). Open ends went from 244 to 274, and those not found from 16 to 35.
 
 **What remains.** No search can promise the furthest of all ridges. Above 320 rows, other ridges are [sought only for a weak field](bug-short-intervals.md).
+A floor that refused points have raised stays, and a fit that ends beside it, with a sill of about 1e13 times its nugget, may still warn that the nugget is on its bound.
 
 **Not a bug.** With three repeated sites, a test rejected a true small nugget in 6 of 53 datasets at the 5% level. The dense likelihood ratio rejects 6 of those 53 too,
 and 68 of 1,000. That is how good the chi-squared distribution is with three contrasts.
 
-**Tests.** In `tests/bugs/fits`: `an_interval_ends_on_a_plateau`, `the_nuggets_floor_cuts_an_interval_short`, `a_refused_ridge_leaves_an_interval_short`
-and `a_fixed_ratio_lets_the_angle_pass_180`.
+**Tests.** In `tests/bugs/fits`: `an_interval_ends_on_a_plateau`, `the_nuggets_floor_cuts_an_interval_short`, `a_refused_ridge_leaves_an_interval_short`,
+`a_long_field_hides_its_nugget` and `a_fixed_ratio_lets_the_angle_pass_180`.
 
-Cost: speed. Those small fits, with an interval for every parameter, take about two thirds more evaluations, as a plateau is now crossed. An end may take 40, where it took 25.
+Cost: speed. Those small fits, with an interval for every parameter, take about 55% more evaluations, as a plateau is now crossed. An end may take 40, where it took 25.
 Some ends that were wrong are now null, though a finite one exists among models too nearly singular to evaluate.
