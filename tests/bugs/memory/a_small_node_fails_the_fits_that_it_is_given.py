@@ -19,9 +19,13 @@ class Mixed(Nodes):
             super().start(node)
 
 
-def has_begun_or_ended(fit):
-    seen = patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}"), 20)
-    return seen["state"] == "failed" or patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations"), 20)["evaluations"]
+def get(path):
+    return patiently(lambda: nodes.request("GET", f"/v1/fits/{path}"), 20)
+
+
+def has_begun(fit):
+    """Whether its search has found a starting point. The evaluations are too large for this cluster, which keeps the case short."""
+    return bool(get(f"{fit}/evaluations")["evaluations"])
 
 
 with Mixed(4, seeds=3) as nodes:
@@ -34,7 +38,7 @@ with Mixed(4, seeds=3) as nodes:
     except Refused as refused:
         wrong.append(str(refused))
     for fit in fits:
-        wait_until(lambda: has_begun_or_ended(fit), "a first evaluation", 600)
-        wrong += filter(None, [nodes.request("GET", f"/v1/fits/{fit}").get("error")])
+        wait_until(lambda: has_begun(fit) or get(fit)["state"] == "failed", "a first evaluation", 600)
+        wrong += [] if has_begun(fit) else [get(fit)["error"]]
 
 verdict(bool(wrong), f"the refusals are {wrong}")
