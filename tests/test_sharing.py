@@ -186,6 +186,15 @@ def test_an_operators_fit_does_not_wait_for_the_quota_of_optimizers(tmp_path):
         assert cluster.request("GET", f"/v1/fits/{fit}?wait=60", timeout=70)["state"] == "done"
 
 
+def test_a_fit_that_waits_for_the_quota_of_optimizers_says_so(analysts):
+    _, ann = analysts
+    ann.cluster.request("POST", "/v1/quotas", {"name": "ann", "optimizers": 0})
+    fit = ann.new_fit(ann.upload(sites(60)), optimize={})
+    said = ann("GET", f"/v1/fits/{fit}")["waiting_for"]
+    ann.cluster.request("DELETE", "/v1/quotas/ann")
+    assert "`optimizers` quota" in said and ann("GET", f"/v1/fits/{fit}?wait=40")["state"] == "done"
+
+
 def test_optimizers_beyond_a_quota_wait_and_then_run(analysts):
     _, ann = analysts
     ann.cluster.request("POST", "/v1/quotas", {"name": "ann", "optimizers": 1})

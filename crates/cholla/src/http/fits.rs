@@ -269,8 +269,12 @@ fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
     Ok(match &fit.state {
         ledger::FitState::Open if fit.spec.is_none() => open,
         ledger::FitState::Open => {
-            let waiting_for =
-                (fit.submitted == 0).then(|| "a starting point, from a quick approximation".into());
+            let waiting_for = match fit.driver {
+                None => Some("its turn under the `optimizers` quota, and a node to drive it".into()),
+                Some(_) => {
+                    (fit.submitted == 0).then(|| "a starting point, from a quick approximation".into())
+                }
+            };
             Fit { state: FitState::Running, waiting_for, ..open }
         }
         ledger::FitState::Cancelled => Fit { state: FitState::Cancelled, ..open },

@@ -237,6 +237,8 @@ impl State {
     }
 
     /// What a member is told of its fetches. Each that ends has its assignments sent again, so those must be short.
+    /// The files with the fewest sure copies come first. Among those each member has an order of its own, so that two which
+    /// have lost their disks do not both save the same files while others have one copy.
     ///
     /// One that may never end takes no place from the others, and even adds one. So a member whose disk is full soon
     /// owns up to all that it lacks.
@@ -248,7 +250,16 @@ impl State {
                 || file.stalled.len() >= MOST_STALLED
                 || self.sources(file).next().is_none()
         };
-        enrolled.fetches.iter().take_while(move |hash| {
+        let mut owed = Vec::from_iter(&enrolled.fetches);
+        owed.sort_by_cached_key(|&hash| {
+            let file = &self.files[hash];
+            let is_sure = |source: &&Member| !source.leaving && !file.fetching.contains(&source.peer.id);
+            (
+                self.sources(file).filter(is_sure).count(),
+                XxHash3_64::oneshot_with_seed(!enrolled.member.disk, hash),
+            )
+        });
+        owed.into_iter().take_while(move |hash| {
             let has_place = places > 0;
             places = if is_stuck(hash) { places + 1 } else { places.saturating_sub(1) };
             has_place

@@ -694,6 +694,25 @@ fn a_low_quota_of_optimizers_holds_back_an_operators_fits_only_in_an_older_log()
     }
 }
 
+#[test]
+fn a_member_is_told_of_few_fetches_and_the_scarcest_first_and_none_holds_up_the_others() {
+    let mut state = State::sample(3);
+    let hashes = Vec::from_iter((100..200).map(|byte| [byte; 32]));
+    for &hash in &hashes {
+        let upload = Upload { hash, n: 5, size: 9, holders: vec![1, 2], ..Upload::default() };
+        state.order(Order::RecordDataset(upload)).unwrap();
+        state.take(Command::Holds { member: 1, hash, era: 0 }).unwrap();
+    }
+    let (ample, scarce) = hashes.split_at(95);
+    ample.iter().for_each(|&hash| drop(state.take(Command::Holds { member: 2, hash, era: 0 })));
+    let told = |state: &State| Vec::from_iter(state.assignments(3).unwrap().fetches.iter().map(|it| it.hash));
+    let first = told(&state);
+    assert_eq!((first.len(), state.assignments(3).unwrap().owed_copies), (32, 101));
+    assert!(first[..5].iter().all(|hash| scarce.contains(hash)));
+    first.iter().for_each(|&hash| state.discount_copy(3, hash));
+    assert_eq!(told(&state).len(), 96);
+}
+
 /// One of everything that can happen, aimed at things that may or may not exist.
 fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
     let (id, run) = (a % 5 + 1 + b % 3 * 10, state.last_run.saturating_sub(b % 4));
