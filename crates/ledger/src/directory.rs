@@ -26,6 +26,9 @@ pub struct Lineage {
     draw: u32,
     #[serde(default)]
     branch: Branch,
+    /// After several recoveries, the last entry that the first of them kept.
+    #[serde(default)]
+    first_kept: Option<LogId>,
 }
 
 /// The last start of a voter that was alone.
@@ -42,7 +45,7 @@ struct Branch {
 impl Lineage {
     pub fn found(founder: SocketAddr) -> Self {
         let cluster = Self::mark_of(founder) << 32 | u64::from(rand::random::<u32>());
-        Self { cluster, recoveries: 0, kept: None, draw: 0, branch: Branch::default() }
+        Self { cluster, ..Self::unrelated() }
     }
 
     fn mark_of(founder: SocketAddr) -> u64 {
@@ -56,12 +59,20 @@ impl Lineage {
 
     /// For a node that founds a cluster by itself. That is no other's rival, even at its founder's address.
     pub fn unrelated() -> Self {
-        Self { cluster: rand::random(), recoveries: 0, kept: None, draw: 0, branch: Branch::default() }
+        Self {
+            cluster: rand::random(),
+            recoveries: 0,
+            kept: None,
+            draw: 0,
+            branch: Branch::default(),
+            first_kept: None,
+        }
     }
 
     /// The lineage after a forced recovery, which replaces this one.
     pub fn recovered(self, kept: Option<LogId>) -> Self {
-        Self { recoveries: self.recoveries + 1, kept, draw: rand::random(), ..self.trunk() }
+        let first_kept = if self.recoveries == 1 { self.kept } else { self.first_kept };
+        Self { recoveries: self.recoveries + 1, kept, first_kept, draw: rand::random(), ..self.trunk() }
     }
 
     /// The lineage after a recovery that took no work is recovered again. It replaces this one, and has kept no more.
@@ -81,8 +92,14 @@ impl Lineage {
             // Two recoveries of one history. The entry after the last that was kept only names the new voter.
             Some(0) => self.kept.is_some_and(|kept| entry.index > kept.index + 1),
             Some(1) => later.kept.is_some_and(|kept| entry > kept),
+            Some(_) if self.recoveries == 0 => later.first_kept.is_some_and(|kept| entry > kept),
             _ => false,
         }
+    }
+
+    /// How often the cluster has been recovered. One that took no work and was repeated counts once.
+    pub fn recoveries(self) -> u32 {
+        self.recoveries
     }
 
     /// The lineage of a sole voter that starts, and whose log last changed the voters at `since`.

@@ -551,7 +551,7 @@ pub struct Status {
     pub voters: Vec<SocketAddr>,
     /// The voter that leads.
     pub leader: SocketAddr,
-    /// False for a cluster that has only ever had one node, where nothing is saved twice.
+    /// False for a cluster of one node, and after it has grown until the log and every file have reached a second disk.
     pub replicated: bool,
     /// Evaluations waiting for a gang.
     pub queued: usize,

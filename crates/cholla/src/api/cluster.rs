@@ -12,7 +12,7 @@ pub struct Status {
     pub leader: Option<String>,
     /// The ids of the nodes that hold the ledger.
     pub voters: Vec<String>,
-    /// False on a cluster of one node, where losing its disk loses everything.
+    /// False on a cluster of one node, where losing its disk loses everything, and after it has grown until all is copied.
     pub saved_twice: bool,
     /// The nodes that are alive.
     pub nodes: Vec<Node>,

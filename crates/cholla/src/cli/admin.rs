@@ -107,7 +107,9 @@ pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
     output.result(&server.client()?.status().await?, |status| {
         let nodes = count(status.nodes.len() as u64, "node");
         let mut text = format!("{nodes}; evaluations: {} running, {} queued", status.running, status.queued);
-        if !status.saved_twice {
+        if !status.saved_twice && status.nodes.len() > 1 {
+            text += "\nNot everything is saved twice yet: losing one disk can lose datasets or results.";
+        } else if !status.saved_twice {
             text += "\nNothing is saved twice: losing this node's disk loses every dataset and result.";
         }
         text += &format!("\n\n{}", node_table(status));

@@ -10,6 +10,7 @@ use openraft::EntryPayload;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::knock;
 use super::raft::Entry;
 use super::store::{Contents, Store};
 use crate::Error;
@@ -20,19 +21,15 @@ use crate::directory::{Directory, Lineage};
 pub struct Dissent {
     /// The store that was last opened. Its log counts while it is closed too, as when the node stops or its disk is full.
     store: Mutex<Option<Store>>,
-    /// The recovery that this node refuses.
-    refused: Mutex<Option<Lineage>>,
+    /// The recovery that this node refuses, and its voters.
+    refused: Mutex<Option<(Lineage, Vec<SocketAddr>)>>,
     /// The node that refuses this one's.
     objector: watch::Sender<Option<SocketAddr>>,
 }
 
 impl Dissent {
-    pub fn guard(&self, store: &Store) {
-        *self.store.lock() = Some(store.clone());
-    }
-
     pub fn refused(&self) -> Option<Lineage> {
-        *self.refused.lock()
+        self.refused.lock().as_ref().map(|(recovery, _)| *recovery)
     }
 
     /// Why no leader answers, if this is why.
@@ -55,6 +52,33 @@ impl Dissent {
     }
 }
 
+/// Stands up for the log of a store that has just been opened, and is of the `remembered` cluster.
+///
+/// A node that could not open it was blank meanwhile, and took any cluster's word. That is taken back, unless this log would
+/// have given way to it too.
+pub fn guard(context: &Context, store: &Store, remembered: &Directory) {
+    *context.dissent.store.lock() = Some(store.clone());
+    let heard = context.directory.borrow().clone();
+    let would_refuse = remembered.gives_way_to(&heard) && has_more(&store.contents(), remembered, &heard);
+    if would_refuse || remembered.is_at_odds_with(&heard) {
+        context.directory.send_replace(remembered.clone());
+    }
+}
+
+/// While no leader answers a node with a log, it calls at its seeds, where a recovered node may be, and at one that it refuses.
+/// Its heartbeats would get there too late, if they first try the voters at addresses that they no longer have.
+pub async fn keep_calling(context: &Context, store: &Store) {
+    loop {
+        let is_led = context.last_beat.lock().is_some_and(|at| at.elapsed() < context.config.failure_timeout);
+        let mut doors = Vec::new();
+        if !is_led && store.contents().last_log_id().is_some() {
+            doors.clone_from(&context.config.seeds);
+            doors.extend(context.dissent.refused.lock().iter().flat_map(|(_, voters)| voters));
+        }
+        knock(context, &doors).await;
+    }
+}
+
 /// Whether this node must keep its log, although the other's lineage would replace it.
 pub fn refuses(context: &Context, theirs: &Directory) -> bool {
     let ours = context.directory.borrow().clone();
@@ -62,8 +86,9 @@ pub fn refuses(context: &Context, theirs: &Directory) -> bool {
     if !store.is_some_and(|store| has_more(&store.contents(), &ours, theirs)) {
         return false;
     }
-    let recovery = theirs.lineage.map(Lineage::trunk);
-    if std::mem::replace(&mut *context.dissent.refused.lock(), recovery) != recovery {
+    let recovery = theirs.lineage.map(|lineage| (lineage.trunk(), theirs.voters.clone()));
+    let before = std::mem::replace(&mut *context.dissent.refused.lock(), recovery);
+    if before.map(|(recovery, _)| recovery) != theirs.lineage.map(Lineage::trunk) {
         tracing::error!(recovered_by = ?theirs.voters, "{}", Error::LongerLog(context.address));
     }
     true
@@ -72,7 +97,7 @@ pub fn refuses(context: &Context, theirs: &Directory) -> bool {
 /// Takes in what the node at `from` refuses. Its objection stands until it has joined, or has lost its log.
 pub fn hear(context: &Context, from: SocketAddr, theirs: Option<Lineage>, refused: Option<Lineage>) {
     let ours = context.directory.borrow().clone();
-    let is_alone = ours.voters == [context.address];
+    let is_alone = ours.voters == [context.address] && !has_worked_since(theirs, &ours);
     let objects = refused.is_some() && refused == ours.lineage.map(Lineage::trunk);
     context.dissent.objector.send_if_modified(|objector| match *objector {
         None if objects && is_alone => {
@@ -86,10 +111,16 @@ pub fn hear(context: &Context, from: SocketAddr, theirs: Option<Lineage>, refuse
     });
 }
 
+/// Whether work has gone on under an earlier recovery than this one, which was also later than the `survivor`'s history.
+fn has_worked_since(survivor: Option<Lineage>, recovery: &Directory) -> bool {
+    survivor.zip(recovery.lineage).is_some_and(|(old, new)| new.recoveries() > old.recoveries() + 1)
+}
+
 /// While the recovered node is alone, a refusal costs nothing, so an entry that may have been acknowledged is reason enough.
 /// Once it has a cluster, only one that is known to be committed is. A sole voter's log may itself be an old one.
 fn has_more(contents: &Contents, ours: &Directory, theirs: &Directory) -> bool {
-    let known = if theirs.has_one_voter() { u64::MAX } else { ours.witnessed };
+    let is_alone = theirs.has_one_voter() && !has_worked_since(ours.lineage, theirs);
+    let known = if is_alone { u64::MAX } else { ours.witnessed };
     let acknowledges =
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.acknowledges());
     let logged = contents.log.range(..=known).rev().map(|(_, entry)| entry).find(acknowledges);

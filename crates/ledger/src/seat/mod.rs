@@ -156,7 +156,7 @@ fn publish(context: &Context, store: &Store) {
         (remembered.voters, remembered.as_of) = (committed.voter_ids().collect(), as_of);
     }
     drop(contents);
-    context.dissent.guard(store);
+    dissent::guard(context, store, &remembered);
     context.learn(&remembered);
     *context.store.lock() = Some(store.clone());
 }
@@ -175,6 +175,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 Err(error) = sit_unopposed(&context, &store, is_first_start) => tracing::error!(%error, "giving up the vote for now"),
                 () = store.pulse.keep_watching() => {}
                 () = remember(&context, &store) => {}
+                () = dissent::keep_calling(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
             }
             let is_astray =
@@ -241,13 +242,18 @@ async fn sit_unopposed(context: &Arc<Context>, store: &Store, is_first_start: bo
     tokio::select! {
         biased;
         () = context.dissent.until_opposed() => Err(io::Error::other("another node has a longer log")),
-        failed = sit(context, store, Survey::new(is_first_start)) => failed,
+        failed = sit(context, store, is_first_start) => failed,
     }
 }
 
 /// Takes the seat when called to it, and returns only when Raft has failed.
-async fn sit(context: &Arc<Context>, store: &Store, mut survey: Survey) -> io::Result<()> {
+async fn sit(context: &Arc<Context>, store: &Store, is_first_start: bool) -> io::Result<()> {
     let lineage = belong(context, store).await?;
+    if is_first_start && lineage.recoveries() > 0 {
+        // A survivor that was started at the same time must be able to object, before another node joins.
+        sleep(context.config.failure_timeout).await;
+    }
+    let mut survey = Survey::new(is_first_start);
     let mut directory = context.directory.subscribe();
     if !survey::testify(store).voters.iter().any(|voters| voters.contains(&context.address)) {
         tokio::select! {

@@ -144,6 +144,11 @@ impl State {
         }
     }
 
+    /// Whether each file has reached a second disk. Those of a cluster of one do so only some time after it has grown.
+    pub(super) fn has_copied_every_file(&self) -> bool {
+        self.files.values().all(|file| file.datasets.is_empty() || file.holders.len() > 1)
+    }
+
     pub(super) fn count_copies(&self) -> Copies {
         let mut copies = Copies::default();
         for file in self.files.values().filter(|file| !file.datasets.is_empty()) {

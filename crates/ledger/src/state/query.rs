@@ -196,7 +196,7 @@ impl State {
             members: self.members().cloned().collect(),
             voters: self.voters.iter().copied().collect(),
             leader,
-            replicated: self.replicated,
+            replicated: self.voters.len() > 1 && self.has_copied_every_file(),
             queued: self.active.values().map(|backlog| backlog.waiting.len()).sum(),
             runs: visible.map(|(&run, _)| brief(self.show_run(run))).collect(),
             saved: self.saved,

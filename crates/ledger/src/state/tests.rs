@@ -489,6 +489,22 @@ fn members_that_are_away_never_count_against_what_the_others_would_accept() {
 }
 
 #[test]
+fn a_cluster_that_has_grown_is_saved_twice_only_when_its_files_are() {
+    let mut state = State::sample(3);
+    let is_saved_twice = |state: &State| {
+        let status = state.answer(&Query::Status(analyst("ann")), member(1).peer.address);
+        matches!(status, Ok(Reply::Status(status)) if status.replicated)
+    };
+    state.move_onto(1);
+    state.take(Command::Join(member(4))).unwrap();
+    assert!(!is_saved_twice(&state));
+    state.take(Command::Holds { member: 4, hash: HASH, era: 0 }).unwrap();
+    assert!(is_saved_twice(&state));
+    state.set_voters([member(1).peer.address].into());
+    assert!(!is_saved_twice(&state));
+}
+
+#[test]
 fn a_fit_of_an_earlier_release_keeps_no_spare() {
     let mut state = State::sample(3);
     state.take(Command::KeepSpare).unwrap();

@@ -421,6 +421,51 @@ fn a_survivor_that_returns_after_work_has_gone_on_keeps_its_log_and_stops_nobody
 }
 
 #[test]
+fn so_does_one_that_returns_after_a_second_recovery() {
+    let (mut cluster, fit) = with_one_behind();
+    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.start(0);
+    cluster.start(3);
+    cluster.settle();
+    cluster.save(fit, 0..1);
+    cluster.kill(&[0, 3]);
+    cluster.wipe(3);
+    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.start(1);
+    cluster.start(0);
+    let refusal = Error::LongerLog(cluster.address(1));
+    eventually("it says why", || (cluster.on(1, async |l| l.outage()) == refusal).then_some(()));
+    cluster.start(3);
+    cluster.save(fit, 1..2);
+    assert!(!cluster.dir(1).join("ledger.superseded").exists());
+}
+
+#[test]
+fn a_survivor_whose_file_opens_late_still_refuses_a_recovery_that_lags() {
+    let (mut cluster, fit) = with_one_behind();
+    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    // A folder in the file's place stands for a disk that fails.
+    let (file, aside) = (cluster.store(1), cluster.dir(1).join("aside"));
+    fs::rename(&file, &aside).unwrap();
+    fs::create_dir(&file).unwrap();
+    cluster.start(0);
+    cluster.start(1);
+    eventually("it joins", || cluster.assignments(1).me);
+    // Paused, so that it never finds the place empty.
+    cluster.pause(1);
+    fs::remove_dir(&file).unwrap();
+    fs::rename(&aside, &file).unwrap();
+    cluster.resume(1);
+    let refusal = Error::LongerLog(cluster.address(1));
+    eventually("it says why", || (cluster.on(0, async |l| l.outage()) == refusal).then_some(()));
+    cluster.kill(&[1]);
+    force_recovery(cluster.dir(1), cluster.address(1)).unwrap();
+    cluster.start(1);
+    cluster.settle();
+    cluster.assert_saved(fit, 5);
+}
+
+#[test]
 fn a_recovery_erases_no_file_while_it_may_be_refused() {
     let mut cluster = Cluster::new(3);
     let hash = [9; 32];

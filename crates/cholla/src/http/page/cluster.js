@@ -25,7 +25,8 @@ export async function refreshCluster() {
   });
   $("queue-title").textContent = `${whole(status.running)} running, ${whole(status.queued)} waiting for nodes`;
   const workers = count(sum(nodes.map((node) => node.threads)), "worker");
-  const warning = status.saved_twice ? "" : " · one disk only: nothing is saved twice";
+  const risk = status.nodes.length > 1 ? "not everything is saved twice yet" : "one disk only: nothing is saved twice";
+  const warning = status.saved_twice ? "" : ` · ${risk}`;
   $("nodes-title").textContent = `${workers} · ${count(totals.nodes_lost, "node")} lost so far${warning}`;
 
   nodes.sort((a, b) => b.silent - a.silent || a.address.localeCompare(b.address, "en", { numeric: true }));
