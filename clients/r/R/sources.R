@@ -25,14 +25,41 @@ cholla_read <- function(path) {
 read_file <- function(path) {
   if (!utils::file_test("-f", path)) invalid("there is no file ", path)
   switch(ending(path),
-    gpkg = , shp = , geojson = , fgb = {
-      need("sf")
-      sf::st_read(path, quiet = TRUE)
-    },
+    gpkg = , shp = , geojson = , fgb = read_points(path),
     tif = , tiff = read_geotiff(path),
     nc = , nc4 = read_netcdf(path),
     read_table(path)
   )
+}
+
+# Dates become text in UTC, as in any other file. sf drops a moment's offset and takes the rest for local time, so GDAL writes them out.
+read_points <- function(path) {
+  need("sf")
+  points <- sf::st_read(path, quiet = TRUE)
+  moments <- which(vapply(points, inherits, NA, "POSIXt"))
+  if (length(moments)) {
+    copy <- tempfile(fileext = ".gpkg")
+    on.exit(unlink(copy))
+    options <- c("-fieldTypeToString", "DateTime", "-nlt", "NONE", "-unsetFid", "-lco", "FID=cholla_row", sf::st_layers(path)$name[1])
+    sf::gdal_utils("vectortranslate", path.expand(path), copy, options)
+    texts <- suppressWarnings(sf::st_read(copy, quiet = TRUE))
+    for (name in names(moments)) points[[name]] <- in_utc(texts[[name]], name)
+  }
+  for (place in which(vapply(points, inherits, NA, "Date"))) points[[place]] <- as.character(points[[place]])
+  points
+}
+
+# GDAL writes `2021/03/04 05:06:07.8+0530`.
+in_utc <- function(text, name) {
+  parts <- utils::strcapture(
+    "^([0-9/]{10} [0-9:]{8})(\\.[0-9]+)?(?:([+-])([0-9]{2}):?([0-9]{2})?)?$", text, perl = TRUE,
+    data.frame(clock = "", fraction = "", sign = "", hours = 0, minutes = 0)
+  )
+  offset <- ifelse(parts$sign == "-", -1, 1) * rowSums(cbind(3600 * parts$hours, 60 * parts$minutes), na.rm = TRUE)
+  moments <- as.POSIXct(parts$clock, "UTC", format = "%Y/%m/%d %H:%M:%S") - offset
+  refuse_cell(text, name, is.na(moments) & !is.na(text), "is not a date")
+  if (!any(!is.na(moments) & (as.double(moments) %% 86400 != 0 | nzchar(parts$fraction)))) return(format(moments, "%Y-%m-%d"))
+  replace(paste0(format(moments, "%Y-%m-%d %H:%M:%S"), parts$fraction), is.na(moments), NA)
 }
 
 # If a file names no coordinate system and its coordinates are small, terra guesses that they are degrees.
@@ -62,6 +89,13 @@ read_netcdf <- function(path) {
   if (is.null(x) || is.null(y) || !length(variables)) {
     invalid("a raster needs the coordinates x and y, or lon and lat; ", path, " has ", toString(names(file$dim)))
   }
+  # ncdf4 does not unpack an axis.
+  unpacked <- function(axis) {
+    about <- ncdf4::ncatt_get(file, axis$name)
+    `[[<-`(axis, "vals", as.double(axis$vals) * c(about[["scale_factor"]], 1)[1] + c(about[["add_offset"]], 0)[1])
+  }
+  x <- unpacked(x)
+  y <- unpacked(y)
   edges <- function(axis) {
     centres <- sort(axis$vals)
     side <- diff(range(centres)) / (axis$len - 1)
@@ -76,9 +110,9 @@ read_netcdf <- function(path) {
     cells <- matrix(array(cells, c(x$len, y$len, length(cells) / x$len / y$len))[order(x$vals), order(-y$vals), ], x$len * y$len)
     `colnames<-`(cells, if (ncol(cells) == 1) variable$name else paste0(variable$name, "_", seq_len(ncol(cells))))
   }))
-  crs <- netcdf_system(path, file, variables, y)
-  raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = crs)
-  stats::setNames(terra::setValues(raster, layers), colnames(layers))
+  crs <- netcdf_system(path, file, variables, x, y)
+  raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = c(crs))
+  `attr<-`(stats::setNames(terra::setValues(raster, layers), colnames(layers)), "lost_system", attr(crs, "lost"))
 }
 
 # What NetCDF leaves in a cell that was never written, by its type.
@@ -102,24 +136,6 @@ read_cells <- function(file, variable) {
     cells[which(c(-1, 1)[side] * (compared - limit) > 1e-6 * abs(limit) * is.double(limit))] <- NA
   }
   cells
-}
-
-netcdf_system <- function(path, file, variables, y) {
-  stated <- function(name, variables) unlist(lapply(variables, function(it) ncdf4::ncatt_get(file, it)[[name]]))
-  mappings <- stated("grid_mapping", variables)
-  # Not every program names the variable that describes the system.
-  described <- if (any(mappings %in% names(file$var))) file$var[intersect(mappings, names(file$var))] else file$var
-  crs <- unique(stated("crs_wkt", described))
-  if (length(crs) > 1) invalid(path, " has several coordinate systems; keep the layers of one")
-  has_wkt <- length(crs) == 1
-  if (!has_wkt) crs <- if (length(mappings)) terra::crs(suppressWarnings(terra::rast(path, names(mappings)[1]))) else ""
-  if (!nzchar(crs)) return(if (startsWith(tolower(y$name), "lat") || startsWith(y$units, "degree")) "EPSG:4326" else "")
-  if (!grepl("^(km|kilomet)", tolower(y$units))) return(crs)
-  words <- strsplit(terra::crs(terra::rast(crs = crs), proj = TRUE), " ", fixed = TRUE)[[1]]
-  # A false origin is in the axes' unit, which terra may have taken for metres.
-  is_scaled <- grepl("^\\+[xy]_0=", words) & !has_wkt & !"+units=km" %in% words
-  words[is_scaled] <- sprintf("%s%.17g", substring(words[is_scaled], 1, 5), 1000 * as.double(substring(words[is_scaled], 6)))
-  paste(c(grep("^\\+(units|to_meter)=", words, value = TRUE, invert = TRUE), "+units=km"), collapse = " ")
 }
 
 #' @rdname cholla_read
@@ -253,6 +269,9 @@ varies <- function(numbers) length(unique(stats::na.omit(numbers))) > 1
 # The first two coordinates of points or cells, in the model's coordinate system.
 project <- function(source, model) {
   sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[1:2])
+  if (!is.null(lost <- attr(source$given, "lost_system")) && is.null(source[["crs"]]) && !is.null(model[["crs"]])) {
+    invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system; use cholla_read(), and set terra::crs()")
+  }
   if (is.null(source[["crs"]])) return(sites)
   if (is.null(model[["crs"]])) {
     if (is_in_degrees(source$crs)) invalid("the new sites are in degrees; give the model its `crs`, to project them")
