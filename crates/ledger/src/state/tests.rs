@@ -489,6 +489,22 @@ fn members_that_are_away_never_count_against_what_the_others_would_accept() {
 }
 
 #[test]
+fn a_cluster_that_has_grown_is_saved_twice_only_when_its_files_are() {
+    let mut state = State::sample(3);
+    let is_saved_twice = |state: &State| {
+        let status = state.answer(&Query::Status(analyst("ann")), member(1).peer.address);
+        matches!(status, Ok(Reply::Status(status)) if status.replicated)
+    };
+    state.move_onto(1);
+    state.take(Command::Join(member(4))).unwrap();
+    assert!(!is_saved_twice(&state));
+    state.take(Command::Holds { member: 4, hash: HASH, era: 0 }).unwrap();
+    assert!(is_saved_twice(&state));
+    state.set_voters([member(1).peer.address].into());
+    assert!(!is_saved_twice(&state));
+}
+
+#[test]
 fn a_fit_of_an_earlier_release_keeps_no_spare() {
     let mut state = State::sample(3);
     state.take(Command::KeepSpare).unwrap();
@@ -692,6 +708,25 @@ fn a_low_quota_of_optimizers_holds_back_an_operators_fits_only_in_an_older_log()
         }
         assert_eq!((3..=5).filter(|&fit| state.show_fit(fit).driver.is_some()).count(), expected);
     }
+}
+
+#[test]
+fn a_member_is_told_of_few_fetches_and_the_scarcest_first_and_none_holds_up_the_others() {
+    let mut state = State::sample(3);
+    let hashes = Vec::from_iter((100..200).map(|byte| [byte; 32]));
+    for &hash in &hashes {
+        let upload = Upload { hash, n: 5, size: 9, holders: vec![1, 2], ..Upload::default() };
+        state.order(Order::RecordDataset(upload)).unwrap();
+        state.take(Command::Holds { member: 1, hash, era: 0 }).unwrap();
+    }
+    let (ample, scarce) = hashes.split_at(95);
+    ample.iter().for_each(|&hash| drop(state.take(Command::Holds { member: 2, hash, era: 0 })));
+    let told = |state: &State| Vec::from_iter(state.assignments(3).unwrap().fetches.iter().map(|it| it.hash));
+    let first = told(&state);
+    assert_eq!((first.len(), state.assignments(3).unwrap().owed_copies), (32, 101));
+    assert!(first[..5].iter().all(|hash| scarce.contains(hash)));
+    first.iter().for_each(|&hash| state.discount_copy(3, hash));
+    assert_eq!(told(&state).len(), 96);
 }
 
 /// One of everything that can happen, aimed at things that may or may not exist.
