@@ -11,7 +11,8 @@ With a variance of 1e-16 of the nugget, the derivative by the variance was off b
 
 **Fix.** Below 1e-8 of the nugget, the derivative by the variance is generated like the others.
 
-The information is withheld, with `information_withheld` to say why, if along some direction its own rounding could change it by 2%, or the worst case of the entries' errors could move the gradient by 100 standard errors.
+The information is withheld, with `information_withheld` to say why, if along some direction its own rounding could change it by 2%, or the worst case of the entries' errors could move the gradient by 100 standard errors,
+for values that [fit the model](bug-information-withheld-for-large-values.md).
 The bound is in terms of the information, so it goes too. The gradient itself is still given. A fit applies the same rule to its free parameters, and then has a warning in place of standard errors.
 The limits are measured and not proved. In 19 models, by three methods each, no standard error was off by more than 17% unless the condition number was above 3e14.
 

@@ -113,6 +113,11 @@ def test_gradients_are_within_their_bounds(cluster, pytestconfig, make):
     assert found.off.median() < 0.05 and found.off.quantile(0.75) < 0.1
 
 
+def test_the_gradient_on_few_sites_has_a_margin(cluster):
+    """It was 0.017 standard errors off, by the multiscale method."""
+    assert compare(cluster, plain, 7, 44)["error"] < GRADIENT_ERROR
+
+
 def test_reml_takes_the_mean_out_of_a_field_that_is_nearly_constant(cluster):
     """The second field's range is many times the sites' width. Its standard errors were a twentieth of the right ones."""
     assert compare(cluster, rich, 502319, 107)["off"] < 0.1
@@ -173,6 +178,16 @@ def test_a_long_field_that_can_be_resolved_keeps_its_standard_errors(cluster, wa
     answer, error, information = near_rounding(cluster, POINT | {"range": 300, "smoothness": 1.4}, way, reml=True)
     assert error < GRADIENT_ERROR
     assert standard_errors(answer, NAMES) == pytest.approx(np.sqrt(inverse(information).diagonal()), rel=0.2)
+
+
+@BY_EACH
+def test_the_information_is_kept_for_values_far_beyond_the_models_scale(cluster, way):
+    """It does not depend on the values, but was withheld as lost in rounding."""
+    table = pd.DataFrame(np.random.default_rng(1).random((600, 3)) - [0, 0, 0.5], columns=["x", "y", "value"])
+    fits = (cluster.new_fit(cluster.upload(table.assign(value=scale * table.value).to_csv(index=False))) for scale in (1, 1e7))
+    near, far = (cluster.evaluate(fit, POINT, gradient=True, **way) for fit in fits)
+    assert "information_withheld" not in far and "gradient_error_bound" in far
+    assert standard_errors(far, NAMES) == pytest.approx(standard_errors(near, NAMES), rel=0.1)
 
 
 @BY_EACH

@@ -81,8 +81,30 @@ def test_tiny_datasets_and_one_place_many_times(cluster, rows):
 
 def test_a_site_that_alone_fixes_a_coefficient_cannot_be_left_out(cluster):
     table = draw(200).assign(alone=np.arange(200) == 7).astype(float)
-    _, found = maps.run(cluster, open_fit(cluster, table), PARAMETERS, mean={"covariates": ["alone"]})
-    assert list(np.flatnonzero(np.isinf(found["variance"]))) == [7]
+    evaluation, found = maps.run(cluster, open_fit(cluster, table), PARAMETERS, mean={"covariates": ["alone"]})
+    assert list(np.flatnonzero(np.isinf(found["variance"]))) == [7] and not evaluation["prediction"].get("warnings")
+
+
+@pytest.fixture
+def one_sound_row_in_a_level(cluster):
+    """Leave-one-out where a level has row 0 and ten rows that are flagged, and row 0's variance when it is dropped."""
+    rows = np.arange(200)
+    table = draw(200).assign(level=(rows <= 10) * 1.0, noise=((0 < rows) & (rows <= 10)) * 1e16)
+    way = {"mean": {"covariates": ["level"]}, "noise": "noise"}
+    dropped = cluster.evaluate(open_fit(cluster, table[1:]), PARAMETERS, predict=table[["x", "y", "level"]][:1].to_dict("list"), **way)
+    assert dropped["prediction"]["variance"] == pytest.approx([1e15], rel=0.01)
+    return maps.run(cluster, open_fit(cluster, table), PARAMETERS, **way)
+
+
+def test_an_infinite_variance_in_place_of_a_huge_one_is_announced(one_sound_row_in_a_level):
+    evaluation, found = one_sound_row_in_a_level
+    is_announced = any("1 of 200 rows have no prediction" in it for it in evaluation["prediction"].get("warnings", []))
+    assert is_announced == np.isinf(found["variance"][0])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-huge-variance-left-out.md")
+def test_a_row_that_all_but_alone_fixes_a_coefficient_has_its_variance(one_sound_row_in_a_level):
+    assert one_sound_row_in_a_level[1]["variance"][0] == pytest.approx(1e15, rel=0.02)
 
 
 def test_a_result_is_its_owners_and_comes_in_pieces(cluster):

@@ -218,3 +218,12 @@ def test_rows_at_a_few_stations_in_time_are_counted_before_they_are_refused(tmp_
         assert cluster.request("GET", f"/v1/fits/{search}?wait=300", timeout=310)["converged"]
         # These replicates leave no two rows at one station.
         assert cluster.evaluate(fit, POINT, replicate="hour", precision="double")["error"]["code"] == "too_large"
+
+
+def test_many_repeated_rows_with_replicates_and_no_nugget_are_refused_as_singular(tmp_path):
+    rng, rows = np.random.default_rng(1), np.arange(200_000)
+    table = pd.DataFrame({"x": rows % 2, "y": 0, "day": rows % 3, "value": rng.normal(size=len(rows))})
+    with Cluster(1, tmp_path, flags=["--memory", "800MiB"]) as cluster:
+        fit = cluster.new_fit(cluster.upload(table.to_csv(index=False)))
+        error = cluster.evaluate(fit, POINT | {"nugget": 0}, replicate="day", method="cholesky")["error"]
+        assert error["code"] == "not_positive_definite" and "row 7 repeats that in data row 1," in error["message"], error

@@ -25,6 +25,8 @@ const BEYOND_DOUBT: f64 = 1e4;
 pub const SHOW_SPREAD: usize = 3;
 /// A term rests on the flagged rows if the others see less than this share of its square.
 const FAINT: f64 = 1e-6;
+/// A row alone determines a coefficient if its leverage is this near 1.
+const ALONE: f64 = 1e-12;
 const INTERCEPT: &str = "intercept";
 
 /// A mean that is linear in some columns of the data. The default is the zero mean.
@@ -164,6 +166,19 @@ impl Design {
         design.weights[0].fill(0.0);
         design.take_out((0, Some(dataset.values())), (&all, &factor), &terms, &trust);
         Ok(design)
+    }
+
+    /// How many of these `rows` are such that the other rows determine every coefficient.
+    pub fn count_dispensable(&self, rows: &[usize]) -> usize {
+        let (basis, count) = (&self.vectors[1..], self.vectors.len() - 1);
+        let Some(factor) = SmallFactor::new(count, count, |r, c| precise_dot(&basis[r], &basis[c])) else {
+            return rows.len();
+        };
+        let is_dispensable = |&&row: &&usize| {
+            let whitened = factor.forward(basis.iter().map(|vector| vector[row]).collect());
+            precise_dot(&whitened, &whitened) < 1.0 - ALONE
+        };
+        rows.iter().filter(is_dispensable).count()
     }
 
     /// Of a vector with `some` of its own, under the rows' `trust`.

@@ -148,10 +148,21 @@ impl Checked {
     /// What errors in the entries of a derivative can do to the gradient, if they are as large as the covariance's
     /// (Lemmas 11 and 22).
     pub fn effect_of_entries(&self) -> f64 {
+        self.effect_with_residual_over(1.0)
+    }
+
+    /// The same for values that are scaled down until they fit the model. The information does not depend on the values, so
+    /// how far they are from the model must not decide whether it is trusted.
+    pub fn effect_on_fitting_values(&self) -> f64 {
+        self.effect_with_residual_over((self.residual.reach.whitened.powi(2) / self.defects.sites).max(1.0))
+    }
+
+    /// With the residual's squares divided by a `misfit`.
+    fn effect_with_residual_over(&self, misfit: f64) -> f64 {
         let Defects { unseen, entry_error, .. } = self.defects;
-        let forms =
-            self.basis.iter().chain([&self.residual]).map(|along| self.defects.absolute(along).powi(2));
-        (unseen.worst_trace + entry_error * forms.sum::<f64>()) / 2.0
+        let form = |along| self.defects.absolute(along).powi(2);
+        let forms = self.basis.iter().map(form).sum::<f64>() + form(&self.residual) / misfit;
+        (unseen.worst_trace + entry_error * forms) / 2.0
     }
 
     /// A bound on `|inv(U) (Q - inv(Sigma)) inv(U)'|`, for the `Q` behind the traces (Lemma 22).

@@ -168,6 +168,10 @@ impl Attempt {
         }
         let merged = problem.merged(&self.request.model, &self.request.marks);
         let stations = merged.map_err(|why| Refusal::Input(why.to_string()))?.map(|it| it.dataset().len());
+        // Rows that make the matrix singular are left unmerged. Their number must not hide the reason.
+        if stations.is_none() && self.request.model.nugget() == 0.0 {
+            super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem))?;
+        }
         let mut next = Self { stations, only_counts: false, ..self.clone() };
         next.request.predict.take_if(|_| self.request.places != Places::Listed);
         Ok(Some(next))

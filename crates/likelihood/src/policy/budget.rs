@@ -41,6 +41,8 @@ const THIN: f64 = 0.1;
 const MOST_SIZE: f64 = 30.0;
 /// A gradient is off by about an eigenvalue of `F` times the misfit, in standard errors. That is to stay below this.
 const GRADIENT_AIM: f64 = 0.01;
+/// It scatters, and has been nearly twice its aim. On [few sites](FEW_SITES) a margin for that costs little.
+const GRADIENT_MARGIN: f64 = 4.0;
 /// But far from any maximum, the budget is tightened for it by no more than this.
 const MOST_FOR_GRADIENT: f64 = 100.0;
 /// With at most this many sites a block can be regressed on all earlier variables, in double, at little cost. The budget
@@ -83,7 +85,8 @@ pub(crate) fn choose(
                 setup.probes = Probes::MANY;
             }
             setup.guess = Some(guess);
-            let for_gradient = (GRADIENT_AIM / misfit.max(1.0)).powi(2) * rank(n);
+            let aim = if n <= FEW_SITES { GRADIENT_AIM / GRADIENT_MARGIN } else { GRADIENT_AIM };
+            let for_gradient = (aim / misfit.max(1.0)).powi(2) * rank(n);
             let needed = |setup: &mut Setup, tuning: Option<Tuning>| {
                 let budget = match tuning {
                     Some(tuning) => tuning.apply(setup, n as usize, guess),

@@ -39,7 +39,8 @@ pub struct Gradient {
     pub information: Vec<Vec<f64>>,
     /// A bound on `sqrt(e' inv(information) e)`, for the gradient's error `e`. Nothing if the information is singular.
     pub error_bound: Option<f64>,
-    /// The most by which the errors of its own entries can have moved each derivative. Older answers have none.
+    /// The most by which the errors of its own entries could move each derivative, for values that fit the model. Older
+    /// answers have none.
     #[serde(default)]
     pub roundings: Vec<f64>,
 }
@@ -159,7 +160,7 @@ impl Gradient {
         });
         let entry_errors: Vec<_> = entry_errors.collect();
         let error_bound = error_bound(checked, sums, &probed, removed, &information, &entry_errors);
-        let roundings = entry_errors.iter().map(|error| error * checked.effect_of_entries()).collect();
+        let roundings = entry_errors.iter().map(|error| error * checked.effect_on_fitting_values()).collect();
         let given = model.scaled(setup.unit() * setup.unit());
         Self { parameters, of_logdet, of_quadratic, information, error_bound, roundings }
             .divided(|index| given.unit(index))

@@ -1,5 +1,8 @@
 //! How close a variance is meant to be, and the warning about those that may not be.
 
+use covariance::Design;
+use itertools::Itertools;
+
 /// A variance is meant to be too large by at most this share of the exact one.
 pub(super) const TOLERANCE: f64 = 0.01;
 /// For that purpose no variance is less than this share of the field's.
@@ -8,6 +11,20 @@ pub(super) const LEAST_VARIANCE: f64 = 1e-7;
 /// By how much a `variance` may be off, in a field with the variance `sill`.
 pub(crate) fn allowed_error(variance: f64, sill: f64) -> f64 {
     TOLERANCE * variance.max(LEAST_VARIANCE * sill)
+}
+
+/// The warning about rows that were left out, and whose `variances` are given as infinite though the exact ones are not.
+pub(super) fn unresolved(design: &Design, variances: &[f64]) -> Option<String> {
+    let infinite = variances.iter().positions(|variance| variance.is_infinite()).collect_vec();
+    let count = if infinite.is_empty() { 0 } else { design.count_dispensable(&infinite) };
+    (count > 0).then(|| {
+        format!(
+            "{count} of {} rows have no prediction, and an infinite variance in place of a very large one: what the \
+             other rows say of a coefficient is lost in rounding beside them. Drop such a row from the data and \
+             predict at its site, or use fewer covariates",
+            variances.len()
+        )
+    })
 }
 
 /// Counts the variances whose bounds are beyond the tolerance.

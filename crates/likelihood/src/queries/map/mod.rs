@@ -289,6 +289,10 @@ impl Mapping {
             (all.draws, all.warnings) = draws::assemble(self, rows, &firsts);
         }
         all.warnings.extend(loose.warning(self.new.is_some()));
+        // The node with the verdict holds only a part of a stored problem's design.
+        if self.new.is_none() && !self.has_parcels() {
+            all.warnings.extend(loose::unresolved(&self.setup.design, &all.variance));
+        }
         Some(all)
     }
 
