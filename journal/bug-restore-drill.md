@@ -5,9 +5,14 @@ At its usual address it denied saved results, admitted a revoked token, and ackn
 
 **Cause.** A restore counted the backup's members as lost, and a leader calls at lost members for ever. A blank node took the cluster of whoever called first.
 
-**Fix.** A restore forgets those addresses. And a blank node joins only the cluster of its seeds (`Context::heeds`). It believes a seed, and any node of a cluster that was founded or restored at a seed.
-It also believes a cluster of several voters that calls it as one of its own seeds, since the seeds may have changed since the founding, and may all be blank.
+**Fix.** A restore forgets those addresses. And a blank node joins only the cluster of its seeds (`Context::heeds`). It believes a seed. Since the seeds may all be blank,
+it also believes a caller with the very same seeds, if that one's cluster has several voters or began at a seed. A node that is its own only seed believes such a cluster if it is called as a seed.
 
-**Tests.** `lost-data/a_restored_copy_takes_an_emptied_node.py`, and `members_that_are_away_never_count_against_what_the_others_would_accept`.
+At first it was enough that the caller named this one node as a seed, or that its cluster had begun at one of this node's seeds. A tester of the cluster retired a seed, and reused its machine in a restored copy. The old cluster took it back.
+Its call also halted the copy while that had one voter. A node that is joining such a cluster under other seeds than the caller's no longer halts it.
 
-Cost: a blank node that is no seed, whose seeds are all down and none of them the founder, waits for a seed. The leader's call used to bring it in.
+**What is left.** A copy with several voters, and with the secret and exactly the seeds of the real cluster, cannot be told from it by a blank node that no seed answers.
+
+**Tests.** `lost-data/a_restored_copy_takes_an_emptied_node.py`, `lost-data/a_cluster_takes_back_a_seed_that_has_moved.py` and `members_that_are_away_never_count_against_what_the_others_would_accept`.
+
+Cost: a blank node whose seeds are all down or blank, and differ from the other nodes', waits. Any call used to bring it in. Protocol: one more field in the greeting.

@@ -1,5 +1,6 @@
 //! What the parts of one node's ledger share.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
+use twox_hash::XxHash3_64;
 
 use crate::Config;
 use crate::admission::Health;
@@ -46,6 +48,8 @@ struct Greeting {
     refused: Option<Lineage>,
     /// Whether this is a call to one of the caller's seeds.
     to_a_seed: bool,
+    /// A hash of the sender's seeds.
+    seeds: u64,
 }
 
 pub struct Context {
@@ -53,6 +57,8 @@ pub struct Context {
     pub endpoint: Endpoint,
     pub address: SocketAddr,
     pub disk: DiskId,
+    /// A hash of the seeds, whatever their order.
+    seeds: u64,
     pub directory: watch::Sender<Directory>,
     /// Present while the disk works.
     pub store: Mutex<Option<Store>>,
@@ -80,6 +86,7 @@ impl Context {
     pub fn new(config: Config, endpoint: Endpoint, disk: DiskId) -> Self {
         Self {
             halt: Halt::recall(&config.dir),
+            seeds: XxHash3_64::oneshot(&encode(&BTreeSet::from_iter(&config.seeds))),
             config,
             address: endpoint.me().address,
             endpoint,
@@ -116,7 +123,14 @@ impl Context {
 
     fn greeting(&self, to_a_seed: bool) -> Greeting {
         let (directory, refused) = (self.directory.borrow().clone(), self.dissent.refused());
-        Greeting { from: self.address, directory, halted: self.halt.holds(), refused, to_a_seed }
+        Greeting {
+            from: self.address,
+            directory,
+            halted: self.halt.holds(),
+            refused,
+            to_a_seed,
+            seeds: self.seeds,
+        }
     }
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
@@ -140,14 +154,17 @@ impl Context {
     }
 
     /// Whether a caller may tell this node which cluster it is of. A blank node joins that of its seeds, and no other that
-    /// has the secret, such as a restored copy. If its seeds are blank too, only a caller can say which that is.
+    /// has the secret, such as a restored copy. If its seeds are blank too, only a caller with the same seeds can say which
+    /// that is. One that is alone may be a copy that was given the same command line, unless it began at a seed.
     fn heeds(&self, caller: &Greeting) -> bool {
         let alone = [self.address];
         let seeds = if self.config.seeds.is_empty() { &alone[..] } else { &self.config.seeds };
         let Some(lineage) = caller.directory.lineage else { return true };
+        let shares_seeds = caller.seeds == self.seeds || (seeds == alone && caller.to_a_seed);
+        let is_no_copy = !caller.directory.has_one_voter() || seeds.iter().any(|&it| lineage.began_at(it));
         self.directory.borrow().lineage.is_some()
-            || seeds.iter().any(|&seed| seed == caller.from || lineage.began_at(seed))
-            || (caller.to_a_seed && !caller.directory.has_one_voter())
+            || seeds.contains(&caller.from)
+            || (shares_seeds && is_no_copy)
     }
 
     /// Whether this node's cluster was founded over that of a node of another.
@@ -158,8 +175,10 @@ impl Context {
         if theirs.directory.has_one_voter() || !(seeds.is_empty() || seeds.contains(&self.address)) {
             false
         } else if ours.has_one_voter() {
-            // It would deny the other's results, at an address that the other's clients use.
-            is_rival || theirs.to_a_seed
+            // It would deny the other's results, at an address that the other's clients use. But a node that is just
+            // joining it under other seeds has been moved here on purpose.
+            let has_moved = ours.voters != [self.address] && theirs.seeds != self.seeds;
+            is_rival || (theirs.to_a_seed && !has_moved)
         } else {
             // Every seed was blank at the founding, so whatever a seed brings is younger.
             is_rival && theirs.to_a_seed && !seeds.contains(&theirs.from)
