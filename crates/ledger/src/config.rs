@@ -14,6 +14,8 @@ pub struct Config {
     /// The first nodes' addresses, the same on every node. The lowest founds the cluster, and only if all of
     /// them answer that they have never been in one. None means this node alone.
     pub seeds: Vec<SocketAddr>,
+    /// Whether a seed is left out, because its address is unknown. The node then neither founds a cluster nor leads one alone.
+    pub lacks_a_seed: bool,
     /// Whether founding also takes an operator's [`permit_founding`](crate::permit_founding). Without that, a
     /// first start cannot be told from wiped seeds that are cut off from the rest. It does unless there are no seeds.
     /// A node that founds without a permit admits no second one, so it has no cluster to forget.
@@ -49,6 +51,7 @@ impl Config {
             dir,
             explicit_founding: !seeds.is_empty(),
             seeds,
+            lacks_a_seed: false,
             profile,
             failure_timeout: Duration::from_secs(4),
             call_timeout: Duration::from_secs(10),

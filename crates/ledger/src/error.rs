@@ -70,8 +70,8 @@ pub enum Error {
     UploadDeleted,
     /// As [`Self::Unavailable`]: this node remembers no cluster, has met none, and may not found one.
     #[error(
-        "this node's folder is empty and it has not met its cluster; start the other nodes or, if the cluster \
-         is new, create the file `found` in each seed's data folder"
+        "this node's folder is empty and it has not met its cluster; start its seeds, or name living nodes in \
+         `--seeds` if those are gone for good; only if the cluster is new, create the file `found` in each seed's data folder"
     )]
     Unfounded,
     /// As [`Self::Unavailable`], until an operator acts.

@@ -69,7 +69,7 @@ pub struct Ledger {
 impl Ledger {
     /// Opens the data folder and begins to look for the cluster. Uses transport services 0 to 7.
     pub async fn start(config: Config, endpoint: Endpoint) -> io::Result<Self> {
-        let (store, disk) = seat::open(&config.dir, endpoint.me().address).await?;
+        let (store, disk) = seat::open(&config, endpoint.me().address).await?;
         let context = Arc::new(Context::new(config, endpoint, disk));
         let seat = seat::start(&context, store);
         context.serve(Service::Beats, answer_call);

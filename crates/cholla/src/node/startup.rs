@@ -27,8 +27,8 @@ use super::shares::Shares;
 use super::traces::Traces;
 use super::{Error, Node, Options, duties, host, inquiries, speed, tile_maps};
 
-/// Machines that start together may not know each other's names at first.
-const SEED_LOOKUPS: usize = 60;
+/// Machines that start together may not know each other's names at first. They are given this many failure timeouts.
+const SEEDS_AWAITED_FOR: u32 = 15;
 /// Freeing gigabytes of tiles takes a killed process a while.
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
 /// Searches for a starting point that run at once: two, and one more for every two threads up to this many.
@@ -79,7 +79,9 @@ pub async fn start(
         arithmetic: arithmetic.into(),
         bf16: tile::has_fast_bf16(),
     };
-    let mut config = ledger::Config::new(options.data.clone(), seeds(&options.seeds).await?, profile);
+    let seeds = seeds(&options.seeds, failure_timeout * SEEDS_AWAITED_FOR).await?;
+    let mut config = ledger::Config::new(options.data.clone(), seeds, profile);
+    config.lacks_a_seed = config.seeds.len() < options.seeds.len();
     config.failure_timeout = failure_timeout;
     config.explicit_founding |= options.explicit_founding;
     if options.tethered {
@@ -185,21 +187,30 @@ async fn resolve(name: &str) -> Result<SocketAddr, Error> {
     found.map_err(Error::doing(format!("resolve {name} as HOST:PORT")))
 }
 
-async fn seeds(names: &[String]) -> Result<Vec<SocketAddr>, Error> {
-    let mut seeds = Vec::new();
-    let mut lookups = 0;
-    while let Some(name) = names.get(seeds.len()) {
-        match resolve(name).await {
-            Ok(seed) => seeds.push(seed),
-            Err(Error::System { cause, .. })
-                if cause.kind() != io::ErrorKind::InvalidInput && lookups < SEED_LOOKUPS =>
-            {
-                tracing::warn!(name, %cause, "cannot resolve a seed yet");
-                lookups += 1;
-                sleep(Duration::from_secs(1)).await;
+/// The seeds whose names resolve, once all do or the patience is over. A lost machine's name may have gone with it.
+async fn seeds(names: &[String], patience: Duration) -> Result<Vec<SocketAddr>, Error> {
+    let began = Instant::now();
+    loop {
+        let (mut seeds, mut failure) = (Vec::new(), None);
+        for name in names {
+            match resolve(name).await {
+                Ok(seed) => seeds.push(seed),
+                Err(error) if matches!(&error, Error::System { cause, .. } if cause.kind() != io::ErrorKind::InvalidInput) =>
+                {
+                    tracing::warn!(name, %error, "cannot resolve a seed yet");
+                    failure = Some(error);
+                }
+                Err(error) => return Err(error),
             }
-            Err(error) => return Err(error),
+        }
+        match failure {
+            None => return Ok(seeds),
+            Some(_) if began.elapsed() < patience => sleep(Duration::from_secs(1)).await,
+            Some(error) if seeds.is_empty() => return Err(error),
+            Some(error) => {
+                tracing::warn!(%error, "going on without a seed; until it is restarted, this node can found no cluster");
+                return Ok(seeds);
+            }
         }
     }
-    Ok(seeds)
 }

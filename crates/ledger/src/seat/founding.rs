@@ -15,6 +15,7 @@ use super::machine::Applied;
 use super::raft::{Entry, LogId, Vote};
 use super::store::{Store, Write};
 use super::survey::{Question, Statement, ask, knock};
+use crate::Config;
 use crate::context::Context;
 use crate::directory::{Directory, Lineage};
 
@@ -47,7 +48,7 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     if store.scarred {
         tracing::warn!("this node's ledger was damaged, so it will join a cluster but not found one");
     }
-    if seeds.first() != Some(&context.address) || store.scarred {
+    if seeds.first() != Some(&context.address) || store.scarred || context.config.lacks_a_seed {
         return std::future::pending().await;
     }
     // Every seed may have been wiped. The voters of an earlier cluster would then call meanwhile.
@@ -73,6 +74,17 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     tracing::info!(voters = ?directory.voters, "founded a new cluster");
     context.learn(&directory);
     Ok(())
+}
+
+/// Refuses a node that lacks a seed, if it is to found a cluster or to lead one alone. Both take every seed's answer.
+pub fn require_seeds(config: &Config, store: &Store, me: SocketAddr, is_first_start: bool) -> io::Result<()> {
+    let kept = store.contents().directory.clone();
+    let needs_all = match kept.lineage {
+        None => config.dir.join(PERMIT).exists(),
+        Some(_) => kept.voters == [me] && !is_first_start,
+    };
+    let why = "a node that founds a cluster, or is its only voter, must resolve the name of every seed";
+    if config.lacks_a_seed && needs_all { Err(io::Error::other(why)) } else { Ok(()) }
 }
 
 /// Calls at the seeds for ever, lest they were wiped and are about to found a second cluster.
