@@ -190,6 +190,15 @@ def test_the_information_is_kept_for_values_far_beyond_the_models_scale(cluster,
     assert standard_errors(far, NAMES) == pytest.approx(standard_errors(near, NAMES), rel=0.1)
 
 
+@pytest.mark.parametrize("scale", [1e-6, 0])
+def test_a_lost_information_is_withheld_for_small_values_too(cluster, scale):
+    """A standard error was off by a factor of eleven."""
+    table = pd.DataFrame(np.random.default_rng(1).random((600, 3)) - [0, 0, 0.5], columns=["x", "y", "value"])
+    fit = cluster.new_fit(cluster.upload(table.assign(value=scale * table.value).to_csv(index=False)))
+    answer = cluster.evaluate(fit, POINT | {"range": 3e4, "smoothness": 1.4}, gradient=True, mean={"reml": True}, precision="double")
+    assert "information_withheld" in answer
+
+
 @BY_EACH
 def test_a_field_below_the_nuggets_rounding_has_a_right_gradient(cluster, way):
     """The derivative by the variance was taken from the matrix less its nugget."""

@@ -148,20 +148,23 @@ impl Checked {
     /// What errors in the entries of a derivative can do to the gradient, if they are as large as the covariance's
     /// (Lemmas 11 and 22).
     pub fn effect_of_entries(&self) -> f64 {
-        self.effect_with_residual_over(1.0)
+        self.effect_with(self.defects.absolute(&self.residual).powi(2))
     }
 
-    /// The same for values that are scaled down until they fit the model. The information does not depend on the values, so
-    /// how far they are from the model must not decide whether it is trusted.
-    pub fn effect_on_fitting_values(&self) -> f64 {
-        self.effect_with_residual_over((self.residual.reach.whitened.powi(2) / self.defects.sites).max(1.0))
+    /// The same for values that are scaled to fit the model. The information does not depend on the values, so their size
+    /// must not decide whether it is trusted.
+    pub fn effect_on_fitting_values(&self, sums: &DerivativeSums) -> f64 {
+        let scaled = (self.defects.absolute(&self.residual) / self.residual.reach.whitened).powi(2);
+        // A residual of zero cannot be scaled. Values that fit have an `x'x` of about the inverse's trace.
+        self.effect_with(
+            self.defects.sites * if scaled.is_normal() { scaled } else { sums.trace(Term::Identity) },
+        )
     }
 
-    /// With the residual's squares divided by a `misfit`.
-    fn effect_with_residual_over(&self, misfit: f64) -> f64 {
+    /// For a residual whose `x` has this `square` of its 1-norm.
+    fn effect_with(&self, square: f64) -> f64 {
         let Defects { unseen, entry_error, .. } = self.defects;
-        let form = |along| self.defects.absolute(along).powi(2);
-        let forms = self.basis.iter().map(form).sum::<f64>() + form(&self.residual) / misfit;
+        let forms = self.basis.iter().map(|along| self.defects.absolute(along).powi(2)).sum::<f64>() + square;
         (unseen.worst_trace + entry_error * forms) / 2.0
     }
 

@@ -160,7 +160,8 @@ impl Gradient {
         });
         let entry_errors: Vec<_> = entry_errors.collect();
         let error_bound = error_bound(checked, sums, &probed, removed, &information, &entry_errors);
-        let roundings = entry_errors.iter().map(|error| error * checked.effect_on_fitting_values()).collect();
+        let roundings =
+            entry_errors.iter().map(|error| error * checked.effect_on_fitting_values(sums)).collect();
         let given = model.scaled(setup.unit() * setup.unit());
         Self { parameters, of_logdet, of_quadratic, information, error_bound, roundings }
             .divided(|index| given.unit(index))
