@@ -1,12 +1,17 @@
 //! A node's handle on an upload that it is receiving.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::Mutex;
+use tokio::time::sleep;
 
 use crate::record::{ArrivalId, Caller, Digest};
-use crate::state::{Command, Outcome, Reply};
+use crate::state::{Command, Outcome, Query, Reply};
 use crate::{Error, Ledger};
+
+/// How often an upload asks whether a later try has taken its place. For so long it may go on without being charged.
+const ASKS_EVERY: Duration = Duration::from_secs(2);
 
 /// A file that is arriving, whose bytes count against its owner's quota. When this is dropped they no longer do,
 /// and any copies are erased, unless the file has been recorded as a dataset.
@@ -14,6 +19,7 @@ pub struct Arrival {
     ledger: Ledger,
     id: ArrivalId,
     caller: Caller,
+    key: Option<String>,
     charged: u64,
     /// Held during each call, so that the end of the upload cannot overtake one that its caller has given up.
     turn: Arc<Mutex<()>>,
@@ -23,7 +29,26 @@ impl Arrival {
     /// Charges nothing yet.
     pub fn new(ledger: &Ledger, caller: &Caller) -> Self {
         let (ledger, caller) = (ledger.clone(), caller.clone());
-        Self { ledger, id: rand::random(), caller, charged: 0, turn: Arc::default() }
+        Self { ledger, id: rand::random(), caller, key: None, charged: 0, turn: Arc::default() }
+    }
+
+    /// Makes it a try of the request with this idempotency key. Only the latest try is charged.
+    pub fn with_key(mut self, key: Option<String>) -> Self {
+        self.key = key;
+        self
+    }
+
+    /// Ends once a later try has taken its place. This one must then be given up, since it is no longer charged.
+    pub fn replaced(&self) -> impl Future<Output = Error> + use<> {
+        let (ledger, id, has_key) = (self.ledger.clone(), self.id, self.key.is_some());
+        async move {
+            loop {
+                sleep(ASKS_EVERY).await;
+                if has_key && ledger.read(Query::IsReplaced(id)).await == Ok(Reply::Flag(true)) {
+                    return Error::UploadReplaced;
+                }
+            }
+        }
     }
 
     /// For [`Upload::arrival`](crate::Upload::arrival).
@@ -55,9 +80,25 @@ impl Arrival {
         }
     }
 
+    /// Keeps the leader from giving up on the file for as long as its `copies` are being made. They must end by themselves
+    /// if they make no progress.
+    pub async fn during<T>(&self, hash: Digest, copies: impl Future<Output = T>) -> T {
+        let renew = async {
+            loop {
+                sleep(self.ledger.config().upload_patience / 4).await;
+                // If the file has been condemned meanwhile, the first era shows that when it is recorded.
+                _ = self.begin_copies(hash).await;
+            }
+        };
+        tokio::select! {
+            made = copies => made,
+            never = renew => never,
+        }
+    }
+
     async fn charge(&mut self, bytes: u64) -> Result<(), Error> {
-        let (id, member, caller) = (self.id, self.ledger.me(), self.caller.clone());
-        self.write(Command::Arrive { id, member, caller, bytes }).await.map(|_| self.charged = bytes)
+        let (id, member, caller, key) = (self.id, self.ledger.me(), self.caller.clone(), self.key.clone());
+        self.write(Command::Arrive { id, member, caller, bytes, key }).await.map(|_| self.charged = bytes)
     }
 
     async fn write(&self, command: Command) -> Outcome {

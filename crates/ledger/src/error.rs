@@ -35,6 +35,11 @@ pub enum Error {
     /// The idempotency key was first sent with another request.
     #[error("this idempotency key was used for a different request; choose a new one")]
     KeyReused,
+    /// The same request has arrived again while its file was on its way in.
+    #[error(
+        "a later try with this idempotency key has taken this upload's place; if you have no answer to that, try again"
+    )]
+    UploadReplaced,
     /// The fit has ended.
     #[error("this fit has ended; create a new one")]
     FitClosed,
@@ -185,7 +190,9 @@ impl Error {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
             Self::Unfounded | Self::SecondCluster | Self::NoBackup(_) | Self::Seedless(_) => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
-            Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) => "unavailable",
+            Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
+                "unavailable"
+            }
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",

@@ -104,6 +104,10 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn config(&self) -> &Config {
+        &self.context.config
+    }
+
     /// Whether this node is named as a voter, but is still at the gate or catching up. Until then the cluster
     /// has one voter fewer to spare than it seems.
     pub fn is_taking_its_seat(&self) -> bool {
@@ -166,6 +170,11 @@ impl Ledger {
     /// The memory for runs of each member that takes work, and then the same with the absent members that count for this fit.
     pub async fn memories(&self, fit: FitId) -> Result<[Vec<u64>; 2], Error> {
         expect!(self.read(Query::Memories(fit)).await, Memories)
+    }
+
+    /// What admission would end a new evaluation of this fit with. If nothing, it would start or wait.
+    pub async fn refusal(&self, fit: FitId, demand: Demand) -> Result<Option<Failure>, Error> {
+        expect!(self.read(Query::Refusal(fit, demand)).await, Refusal)
     }
 
     /// Changes some quotas of `owner`, or else the defaults. With no `changes`, `owner` has the defaults again.
@@ -429,16 +438,17 @@ impl Ledger {
     /// Says that the search of a fit waits for `bytes` of memory here, until this is dropped. The leader then gives the
     /// fit to a member that has them. It never returns.
     pub async fn report_stalled_search<T>(&self, fit: FitId, bytes: u64) -> T {
-        struct Stalled<'a>(&'a Ledger, FitId);
+        struct Stalled<'a>(&'a Ledger, usize, FitId);
         impl Drop for Stalled<'_> {
             fn drop(&mut self) {
-                self.0.context.health.lock().stalled_search.take_if(|(_, fit)| *fit == self.1);
+                self.0.context.health.lock().stalled_searches[self.1].take_if(|(_, fit)| *fit == self.2);
             }
         }
-        let _stalled = Stalled(self, fit);
+        let kind = usize::from(bytes > self.context.config.profile.memory);
+        let _stalled = Stalled(self, kind, fit);
         loop {
             sleep(self.context.config.beat()).await;
-            let least = &mut self.context.health.lock().stalled_search;
+            let least = &mut self.context.health.lock().stalled_searches[kind];
             *least = least.iter().copied().chain([(bytes, fit)]).min();
         }
     }
@@ -615,7 +625,7 @@ impl Ledger {
         Box::pin(self.ask(|most_bytes| Request::Write { command: command.clone(), most_bytes })).await
     }
 
-    async fn read(&self, query: Query) -> Outcome {
+    pub(crate) async fn read(&self, query: Query) -> Outcome {
         let (hold, token) = (Duration::ZERO, self.token());
         Box::pin(self.ask(|most_bytes| Request::Read { query: query.clone(), hold, most_bytes, token })).await
     }

@@ -37,16 +37,24 @@ pub async fn upload(
 ) -> Reply<Dataset> {
     let mut body = Arriving::new(body, LARGEST_FILE)?;
     app.holding.reserve(UPLOAD_BYTES).await?;
-    let mut incoming = app.node.datasets.receive(&caller);
-    incoming.expect(body.declared().unwrap_or(0)).await?;
-    while let Some(part) = body.next_part(&app.holding).await? {
-        incoming.append(part).await?;
-    }
-    app.ledger.confirm_token().await?;
-    let (datasets, owner) = (&app.node.datasets, &caller.owner);
-    let check =
-        |file: Verified| app.holding.giving_way(UPLOAD_BYTES, move || datasets.check(owner, file.clone()));
-    let (upload, _arrival) = datasets.copy(incoming, check).await?;
+    let mut incoming = app.node.datasets.receive(&caller, key.clone());
+    let replaced = incoming.replaced();
+    let copied = async {
+        incoming.expect(body.declared().unwrap_or(0)).await?;
+        while let Some(part) = body.next_part(&app.holding).await? {
+            incoming.append(part).await?;
+        }
+        app.ledger.confirm_token().await?;
+        let (datasets, owner) = (&app.node.datasets, &caller.owner);
+        let check = |file: Verified| {
+            app.holding.giving_way(UPLOAD_BYTES, move || datasets.check(owner, file.clone()))
+        };
+        datasets.copy(incoming, check).await
+    };
+    let (upload, _arrival) = tokio::select! {
+        copied = copied => copied?,
+        error = replaced => return Err(error.into()),
+    };
     let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }

@@ -32,6 +32,14 @@ pub async fn submit(
     Document(request): Document<NewEvaluation, LONGEST_REQUEST>,
 ) -> Reply<Evaluation> {
     let fit = app.ledger.fit(&caller, id, Duration::ZERO).await?;
+    // The key comes first: what the request names may have been deleted since it took effect.
+    if let Some(key) = key.clone()
+        && let Some(first) = app.ledger.evaluation_by_key(&caller, key).await?
+    {
+        let asked = app.aside(move || Asked::of(request).map(|(asked, _)| records::encode(&asked))).await?;
+        let is_same = first.fit == id && records::agree::<Asked>(&first.request, &asked);
+        return if is_same { show(&first).map(Json) } else { Err(ledger::Error::KeyReused.into()) };
+    }
     let predict_at = match request.predict_at.as_ref().map(|id| id.parse()) {
         Some(Ok(id)) => Some(app.ledger.dataset(&caller, id).await?),
         Some(Err(_)) => return Err(api::invalid("`predict_at` must be the id of a dataset")),
@@ -49,21 +57,10 @@ pub async fn submit(
         records::counting_if_refused((&app.ledger, machine), (&caller, id, fit.n), submission).await?;
     let mut _arrival = None;
     if let Some(columns) = apart {
-        let (sites, arrival) = maps::store_sites(&app.node, &caller, columns).await?;
+        let (sites, arrival) = maps::store_sites(&app.node, (&caller, key.clone()), columns).await?;
         (submission.sites, _arrival) = (Some(sites), Some(arrival));
     }
-    let (ledger, asked) = (&app.ledger, submission.request.clone());
-    let evaluation = match (ledger.submit(&caller, key.clone(), id, submission).await, key) {
-        // The ledger compares bytes, and an earlier release may have written the same request differently.
-        (Err(ledger::Error::KeyReused), Some(key)) => {
-            let is_same = |first: &ledger::Evaluation| {
-                first.fit == id && records::agree::<records::Asked>(&first.request, &asked)
-            };
-            ledger.evaluation_by_key(&caller, key).await?.filter(is_same).ok_or(ledger::Error::KeyReused)?
-        }
-        (submitted, _) => submitted?,
-    };
-    show(&evaluation).map(Json)
+    show(&app.ledger.submit(&caller, key, id, submission).await?).map(Json)
 }
 
 /// List a fit's evaluations in order.

@@ -44,33 +44,43 @@ pub async fn open_fit(
     if let Some(Optimize { data: Some(data), .. }) = &mut optimize {
         *data = data.vetted("optimize.data")?;
     }
+    // The key comes first: the dataset may have been deleted since the request took effect.
+    if let (Some(key), Some(optimize)) = (key.clone(), &optimize)
+        && let Some(first) = app.ledger.fit_by_key(&caller, key).await?
+    {
+        let is_same = first.dataset == dataset && is_search_of(&app, &caller, &first, optimize).await?;
+        return if is_same { show(&first).map(Json) } else { Err(ledger::Error::KeyReused.into()) };
+    }
     let result_bytes =
         sizes::estimate(api::Mean::model(optimize.as_ref().and_then(|it| it.mean.as_ref())).terms());
-    let asked = optimize.as_ref().map(records::encode);
     let spec = match optimize {
         Some(optimize) => Some(records::encode(&resolve_search(&app, &caller, dataset, optimize).await?)),
         None => None,
     };
-    let ledger = &app.ledger;
-    let fit = match (
-        ledger.create_fit(&caller, key.clone(), dataset, spec.clone().zip(Some(result_bytes))).await,
-        key,
-        asked.zip(spec),
-    ) {
-        // The ledger compares bytes, and an earlier release may have written the same request differently, or
-        // without its centre.
-        (Err(ledger::Error::KeyReused), Some(key), Some((asked, spec))) => {
-            let is_same = |first: &ledger::Fit| {
-                first.dataset == dataset
-                    && first.spec.as_ref().is_some_and(|it| {
-                        [&asked, &spec].iter().any(|ours| records::agree::<Optimize>(it, ours))
-                    })
-            };
-            ledger.fit_by_key(&caller, key).await?.filter(is_same).ok_or(ledger::Error::KeyReused)?
-        }
-        (created, ..) => created?,
-    };
-    show(&fit).map(Json)
+    show(&app.ledger.create_fit(&caller, key, dataset, spec.zip(Some(result_bytes))).await?).map(Json)
+}
+
+/// Whether a fit was opened with these options. Its record may have been written by an earlier release, and may have a
+/// centre that a node filled in.
+async fn is_search_of(
+    app: &App,
+    caller: &Caller,
+    fit: &ledger::Fit,
+    asked: &Optimize,
+) -> Result<bool, Error> {
+    let Some(spec) = &fit.spec else { return Ok(false) };
+    let agrees = |options: &Optimize| records::agree::<Optimize>(spec, &records::encode(options));
+    if agrees(asked) {
+        return Ok(true);
+    }
+    if !agrees(&Optimize { centre: records::decode::<Optimize>(spec)?.centre, ..asked.clone() }) {
+        return Ok(false);
+    }
+    match resolve_search(app, caller, fit.dataset, asked.clone()).await {
+        // Without the dataset, nothing tells a centre that was filled in from one that was given.
+        Err(error) if error.code == api::Code::NotFound => Ok(asked.centre.is_none()),
+        resolved => Ok(agrees(&resolved?)),
+    }
 }
 
 /// Checks a search, and fills in its centre. That is then saved with the fit, and never derived again.

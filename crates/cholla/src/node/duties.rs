@@ -298,8 +298,8 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     }
     if let Verdict::Again(next) = &verdict
         && records::attempt(&assigned.attempt).is_some_and(|before| before.only_counts())
-        && let Ok(memories) = node.ledger.memories(assigned.fit).await
-        && let Err(error) = records::leave_the_spare(next, assigned.dataset.n, node.machine, &memories)
+        && let Some(error) =
+            records::refusal_for_the_spare((&node.ledger, node.machine), &assigned, next).await
     {
         return refuse(&node, run, &error);
     }

@@ -38,7 +38,7 @@ pub(super) async fn new_sites(
 /// evaluation has been submitted.
 pub async fn store_sites(
     node: &Node,
-    caller: &Caller,
+    (caller, key): (&Caller, Option<String>),
     columns: Arc<Columns>,
 ) -> Result<(NewSites, Arrival), api::Error> {
     for name in columns.0.keys() {
@@ -50,8 +50,14 @@ pub async fn store_sites(
         columns.0.values().for_each(|column| _ = write!(text, "{:?},", column[row]));
         text.pop();
     };
-    let incoming = table(node.datasets.receive(caller), header, rows, write).await?;
-    let (upload, arrival) = node.datasets.copy(incoming, |_| census(rows)).await?;
+    let incoming = node.datasets.receive(caller, key);
+    let replaced = incoming.replaced();
+    let copied =
+        async { node.datasets.copy(table(incoming, header, rows, write).await?, |_| census(rows)).await };
+    let (upload, arrival) = tokio::select! {
+        copied = copied => copied?,
+        error = replaced => return Err(error.into()),
+    };
     Ok((NewSites::File(upload.into()), arrival))
 }
 
@@ -72,7 +78,7 @@ pub(super) async fn store(
         _ = write!(text, "{:?},{:?}", prediction.mean[row], prediction.variance[row]);
         prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
     };
-    let incoming = table(node.datasets.receive(&owner), header, rows, write).await?;
+    let incoming = table(node.datasets.receive(&owner, None), header, rows, write).await?;
     let (upload, _arrival) = node.datasets.copy(incoming, |_| census(rows)).await?;
     Ok(node.ledger.record_dataset(&owner, None, Upload { result_of: Some(run.run), ..upload }).await?.id)
 }

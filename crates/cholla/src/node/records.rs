@@ -52,6 +52,20 @@ pub struct Asked {
     pub leads: Option<Leads>,
 }
 
+impl Asked {
+    /// The record of a request, and the new sites that it listed.
+    pub fn of(mut request: NewEvaluation) -> Result<(Self, Option<api::NewSites>), api::Error> {
+        let (predict, model) = (request.predict.take(), request.model()?);
+        // In one order, so that a request that is sent again is recognized whatever the order of its parameters.
+        let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
+        let request = NewEvaluation { covariance, parameters, ..request };
+        Ok((
+            Self { request, new_sites: predict.as_ref().map(digest), correction: None, leads: None },
+            predict,
+        ))
+    }
+}
+
 /// An evaluation's answer.
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
@@ -206,15 +220,15 @@ pub fn census(dataset: &ledger::Dataset) -> Census {
 /// Checks a request on such a dataset, and prices its first attempt. `predict_at` is the dataset that it names as such.
 /// Also returns the listed new sites, if the caller must store them.
 pub fn submission(
-    mut request: NewEvaluation,
+    request: NewEvaluation,
     census @ Census { rows: n, .. }: Census,
     predict_at: Option<&ledger::Dataset>,
     earlier: Option<&Earlier>,
     machine: Machine,
 ) -> Result<(Submission, Option<Arc<Columns>>), api::Error> {
-    let predict = request.predict.take();
-    let NewEvaluation { precision, method, tile, nodes, trace, ref mean, .. } = request;
     let model = request.model()?;
+    let (asked, predict) = Asked::of(request)?;
+    let request @ &NewEvaluation { precision, method, tile, nodes, trace, ref mean, .. } = &asked.request;
     check_tile(tile, n)?;
     if nodes == Some(0) {
         return Err(api::invalid("nodes must be at least 1, or left out"));
@@ -222,7 +236,6 @@ pub fn submission(
     let (precision, method) = (Mode::from(precision), method.map(Method::from));
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
     mean.validate(n).map_err(api::invalid)?;
-    let new_sites = predict.as_ref().map(digest);
     let mut marks = request.marks();
     marks.checks_labels = census.checks_labels && marks.replicate.is_some();
     let predict = predict.map(|columns| check_new_sites(columns, &mean, &marks)).transpose()?;
@@ -266,14 +279,6 @@ pub fn submission(
     let (attempt, mut demand) = price(first, n, machine);
     demand.is_raised =
         plain.is_some_and(|plain| demand.bytes > plain.bytes || demand.bytes_per_node > plain.bytes_per_node);
-    // In one order, so that a request that is sent again is recognized whatever the order of its parameters.
-    let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
-    let asked = Asked {
-        request: NewEvaluation { covariance, parameters, ..request },
-        new_sites,
-        correction: None,
-        leads: None,
-    };
     let (request, sites) = (encode(&asked), predict_at.map(|sites| ledger::NewSites::Dataset(sites.id)));
     if request.len() > LONGEST_ASKED {
         let message =
@@ -293,35 +298,26 @@ pub async fn counting_if_refused(
     let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) else {
         return Ok(submission);
     };
-    let (memories, most) = tokio::try_join!(ledger.memories(fit), ledger.most_seconds(caller))?;
+    let (refusal, most) =
+        tokio::try_join!(ledger.refusal(fit, submission.demand), ledger.most_seconds(caller))?;
     let is_too_dear = most.is_some_and(|most| submission.demand.work.div_ceil(1000) > most);
-    if is_too_dear || !is_accepted(&memories, &submission.demand) {
+    if is_too_dear || refusal.is_some() {
         (submission.attempt, submission.demand) = price(counting, n, machine);
     }
     Ok(submission)
 }
 
-/// Whether the members that are there would accept new work, by themselves or with those that are awaited.
-fn is_accepted(memories: &[Vec<u64>; 2], demand: &Demand) -> bool {
-    memories.iter().any(|memories| ledger::accepts(memories, demand))
-}
-
-/// An attempt whose stations have just been counted is new work, so it must do without the member that is the spare.
-pub fn leave_the_spare(
+/// An attempt whose stations have just been counted is new work, but admission takes it for work that it has accepted,
+/// which may have the spare. So it is asked beforehand.
+pub async fn refusal_for_the_spare(
+    (ledger, machine): (&Ledger, Machine),
+    run: &ledger::Run,
     counted: &Attempt,
-    n: usize,
-    machine: Machine,
-    memories: &[Vec<u64>; 2],
-) -> Result<(), api::Error> {
+) -> Option<api::Error> {
+    let n = run.dataset.n;
     let demand = demand(counted, n, &Forecast::new(n, counted, machine));
-    let [_, members] = memories;
-    if ledger::could_hold(members, &demand) && !is_accepted(memories, &demand) {
-        let others = members.len() - 1;
-        let needed = ledger::footprint(&demand, others).saturating_mul(others as u64);
-        let available = members.iter().sum::<u64>() - members.iter().max().unwrap_or(&0);
-        return Err((&ledger::Failure::TooLargeForALoss { needed, available }).into());
-    }
-    Ok(())
+    let failure = ledger.refusal(run.fit, demand).await.ok()??;
+    matches!(failure, ledger::Failure::TooLargeForALoss { .. }).then(|| (&failure).into())
 }
 
 /// A submission's `attempt` for a search, which [may borrow](Attempt::borrowing_gradient) its gradient.

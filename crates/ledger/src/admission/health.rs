@@ -33,8 +33,9 @@ pub struct Health {
     pub preparing: [RunId; MOST_RUNS_PER_NODE],
     /// Whether its disk hangs, or it has lately had no room for what a run needs, or no way to it.
     pub is_sick: bool,
-    /// The least bytes that any of its searches has been waiting for, and that search's fit.
-    pub stalled_search: Option<(u64, FitId)>,
+    /// The least bytes that any of its searches has been waiting for, and that search's fit: of those that it could
+    /// hold, and of those that it never could. They move by different rules, so neither kind may hide the other.
+    pub stalled_searches: [Option<(u64, FitId)>; 2],
 }
 
 impl Default for Health {
@@ -47,7 +48,7 @@ impl Default for Health {
             occupied: 0,
             preparing: [0; _],
             is_sick: false,
-            stalled_search: None,
+            stalled_searches: [None; 2],
         }
     }
 }

@@ -38,7 +38,7 @@ pub use self::health::{BAD_LINK, Health, grade, have_bad_links};
 pub use self::history::History;
 pub use self::rates::{Rate, Rates, Timing};
 use self::roster::Roster;
-pub use self::roster::{Absent, Gone, accepts, could_hold};
+pub use self::roster::{Absent, Gone, accepts, could_hold, refusal};
 use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId, Stamp};
 use crate::state::{Decision, Place};
 

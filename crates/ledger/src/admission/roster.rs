@@ -1,7 +1,7 @@
 //! Whether an evaluation is accepted at all. That is judged by all the members, and not just by those that are there
 //! at the moment, so that a loss delays work and never gets it refused for good.
 
-use super::{Capacities, Job, Queue};
+use super::{Capacities, Job, Node, Queue};
 use crate::record::{Demand, Failure, Stamp};
 
 /// A smaller cluster does not outlive the loss of a node, so it keeps no memory for that.
@@ -91,6 +91,16 @@ impl Capacities {
     fn could_hold(&self, demand: &Demand) -> bool {
         (1..=self.0.len()).any(|width| self.hold(demand, width))
     }
+}
+
+/// What would end a new evaluation of this fit, as soon as admission saw it. With no nodes, everything waits.
+pub fn refusal(nodes: &[Node], absent: &Absent, fit: &Queue, demand: Demand) -> Option<Failure> {
+    if nodes.is_empty() {
+        return None;
+    }
+    let place = (fit.fit, fit.submitted);
+    let job = Job { place, attempts: 1, demand, forced: None, has_started: false, restarts: 0 };
+    Roster { present: &Capacities::of(nodes), absent }.refusal(&job, fit)
 }
 
 /// Whether a cluster accepts a new evaluation, if its members have these `memories` for runs.

@@ -278,8 +278,7 @@ impl Office {
             (detector.is_answering(id, now) && !health.is_sick)
                 .then(|| (node.memory.saturating_sub(taken), id))
         };
-        let hand_over = |from| {
-            let (bytes, fit) = detector.health(from).stalled_search.filter(|it| state.drives(from, it.1))?;
+        let hand_over = |(from, (bytes, fit))| {
             let is_suited = |node: &&Node| node.peer.id != from && node.memory >= bytes;
             let (room, to) = state.nodes().iter().filter(is_suited).filter_map(free).max()?;
             if state.member(from)?.profile.memory < bytes {
@@ -290,7 +289,10 @@ impl Office {
             *moves += 1;
             Some(Command::HandOver { fit, from, to })
         };
-        state.members().map(|member| member.peer.id).filter_map(hand_over).collect()
+        let stalled = state.members().map(|member| member.peer.id).flat_map(|from| {
+            detector.health(from).stalled_searches.into_iter().flatten().map(move |search| (from, search))
+        });
+        stalled.filter(|&(from, (_, fit))| state.drives(from, fit)).filter_map(hand_over).collect()
     }
 
     fn verdicts_on_members(&self) -> Vec<Command> {

@@ -21,25 +21,52 @@ pub struct Arrival {
     /// The disks that have left the cluster since then. Their copies do not count.
     #[serde(default)]
     left: BTreeSet<DiskId>,
+    /// The idempotency key of its request.
+    #[serde(default)]
+    key: Option<String>,
+    /// A later try of that request is charged in its place. Its node gives it up on hearing so.
+    #[serde(default)]
+    is_replaced: bool,
 }
 
 impl State {
-    /// Charges the caller for the first `bytes` of a file.
+    /// Charges the caller for the first `bytes` of a file, and no longer for earlier tries with the same `key`.
     pub(super) fn arrive(
         &mut self,
         id: ArrivalId,
         member: MemberId,
-        caller: &Caller,
+        (caller, key): (&Caller, Option<String>),
         bytes: u64,
     ) -> Result<(), Error> {
         self.member(member).ok_or(Error::Unavailable)?;
+        if self.is_replaced(id) {
+            return Err(Error::UploadReplaced);
+        }
+        let is_earlier_try = |it: &Arrival| key.is_some() && it.key == key && it.owner == caller.owner;
+        let tries = self.arrivals.iter_mut().filter(|(other, it)| **other != id && is_earlier_try(it));
+        let replace = |(&earlier, it): (&ArrivalId, &mut Arrival)| {
+            it.is_replaced = true;
+            earlier
+        };
+        Vec::from_iter(tries.map(replace)).into_iter().for_each(|earlier| self.refund_arrival(earlier));
         let more = bytes.saturating_sub(self.arrivals.get(&id).map_or(0, |arrival| arrival.bytes));
         self.check_quotas(caller, &[(Resource::Storage, more)])?;
-        let new =
-            Arrival { member, owner: caller.owner.clone(), bytes: 0, hash: None, left: BTreeSet::new() };
+        let new = Arrival {
+            member,
+            owner: caller.owner.clone(),
+            bytes: 0,
+            hash: None,
+            left: BTreeSet::new(),
+            key,
+            is_replaced: false,
+        };
         self.arrivals.entry(id).or_insert(new).bytes += more;
         self.charge(&caller.owner, &[(Resource::Storage, more)]);
         Ok(())
+    }
+
+    pub(super) fn is_replaced(&self, id: ArrivalId) -> bool {
+        self.arrivals.get(&id).is_some_and(|arrival| arrival.is_replaced)
     }
 
     /// Returns the file's era.

@@ -61,8 +61,16 @@ pub enum Command {
     /// From a member: its copy of this file is damaged or missing.
     Unsound { member: MemberId, hash: Digest },
     /// From a member: it is about to have this much of a file of the caller's.
-    Arrive { id: ArrivalId, member: MemberId, caller: Caller, bytes: u64 },
-    /// From a member: that file is whole, and copies are about to be made.
+    Arrive {
+        id: ArrivalId,
+        member: MemberId,
+        caller: Caller,
+        bytes: u64,
+        /// The request's idempotency key.
+        #[serde(default)]
+        key: Option<String>,
+    },
+    /// From a member: that file is whole, and copies are about to be made, or are still being made.
     BeginCopies { id: ArrivalId, hash: Digest },
     /// From a member: that upload is over, whether or not it was recorded.
     EndArrival(ArrivalId),
@@ -241,4 +249,5 @@ pub enum Reply {
     Memories([Vec<u64>; 2]),
     /// Nothing has happened yet. The leader has to read these pages, and ask again.
     KeyPages(KeyPages),
+    Refusal(Option<Failure>),
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::State;
 use super::runs::{Backlog, Task};
-use crate::admission::{Job, Node, Queue, Running, Tenant, Want};
+use crate::admission::{self, Job, Node, Queue, Running, Tenant, Want};
 use crate::record::*;
 
 /// Waiting evaluations of one fit that admission sees at once. It is called again when they have started.
@@ -31,6 +31,12 @@ impl State {
             self.queue(fit, backlog, now, if is_held_back { series.settled } else { u64::MAX })
         });
         queues.chain(searches).collect()
+    }
+
+    /// What would end a new evaluation of this fit, if the fit exists.
+    pub(super) fn refusal(&self, fit: FitId, demand: Demand) -> Option<Failure> {
+        let queue = self.fits.contains_key(&fit).then(|| self.empty_queue(fit))?;
+        admission::refusal(&self.nodes(), &self.absent(self.now), &queue, demand)
     }
 
     fn empty_queue(&self, fit: FitId) -> Queue {

@@ -148,7 +148,9 @@ impl State {
             Command::Holds { member, hash, era } => self.confirm_copy(member, hash, era),
             Command::Lacks { member, hash } => self.discount_copy(member, hash),
             Command::Unsound { member, hash } => self.order_repair(member, hash),
-            Command::Arrive { id, member, caller, bytes } => self.arrive(id, member, &caller, bytes)?,
+            Command::Arrive { id, member, caller, bytes, key } => {
+                self.arrive(id, member, (&caller, key), bytes)?
+            }
             Command::BeginCopies { id, hash } => return self.begin_copies(id, hash).map(Reply::Era),
             Command::EndArrival(id) => self.end_arrival(id),
             Command::TakeHold(id) => self.take_hold(id),

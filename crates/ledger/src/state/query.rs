@@ -70,6 +70,10 @@ pub enum Query {
     /// Whether this key has dismissed this member. It is refused if the key was for something else.
     HasDismissed(Caller, Key, MemberId, Lookup),
     Memories(FitId),
+    /// What admission would end a new evaluation of this fit with.
+    Refusal(FitId, Demand),
+    /// Whether a later try has taken this upload's place.
+    IsReplaced(ArrivalId),
 }
 
 impl Query {
@@ -164,6 +168,8 @@ impl State {
             Query::UnderHold(hold, id) => Reply::Dataset(self.show_held(*hold, *id)?),
             Query::MostSeconds(caller) => Reply::MostSeconds(self.most_seconds(caller)),
             Query::Memories(fit) => Reply::Memories(self.memories(*fit)),
+            Query::Refusal(fit, demand) => Reply::Refusal(self.refusal(*fit, *demand)),
+            Query::IsReplaced(id) => Reply::Flag(self.is_replaced(*id)),
             Query::Quotas(caller) => Reply::Quotas(self.show_quotas(caller)),
             Query::MayUpload(caller, hash, size) => {
                 self.check_upload(caller, hash, *size).map(|()| Reply::Done)?

@@ -337,7 +337,7 @@ fn a_member_retires_only_when_nothing_depends_on_it() {
 #[test]
 fn an_upload_does_not_count_on_a_disk_that_has_left_meanwhile() {
     let mut state = State::sample(4);
-    state.take(Command::Arrive { id: 7, member: 1, caller: analyst("ann"), bytes: 100 }).unwrap();
+    state.take(Command::Arrive { id: 7, member: 1, caller: analyst("ann"), bytes: 100, key: None }).unwrap();
     state.take(Command::BeginCopies { id: 7, hash: [2; 32] }).unwrap();
     state.take(Command::Leave(4)).unwrap();
     assert_eq!(retire(&mut state, 4), None);
@@ -884,7 +884,7 @@ fn uploads_under_way_share_the_quota_and_leave_nothing_when_they_fail() {
     let mut state = State::sample(3);
     limit(&mut state, Resource::Storage, 250);
     let mut arrive =
-        |id, bytes| state.take(Command::Arrive { id, member: id, caller: analyst("ann"), bytes });
+        |id, bytes| state.take(Command::Arrive { id, member: id, caller: analyst("ann"), bytes, key: None });
     assert!(arrive(1, 100).is_ok() && arrive(2, 100).is_ok());
     assert!(matches!(arrive(3, 100), Err(Error::OverQuota { .. })));
     (1..=2).for_each(|id| drop(state.take(Command::BeginCopies { id, hash: [2; 32] })));
@@ -892,6 +892,33 @@ fn uploads_under_way_share_the_quota_and_leave_nothing_when_they_fail() {
     assert!(state.condemned(&[[2; 32]]).is_empty(), "the other upload of that file goes on");
     state.take(Command::Evict(vec![2])).unwrap();
     assert_eq!((state.condemned(&[[2; 32]]).len(), storage(&state)), (1, 9));
+}
+
+#[test]
+fn only_the_latest_try_of_an_upload_is_charged() {
+    let mut state = State::sample(3);
+    limit(&mut state, Resource::Storage, 150);
+    let arrive = |state: &mut State, id, owner, key: &str| {
+        state.take(Command::Arrive {
+            id,
+            member: 1,
+            caller: analyst(owner),
+            bytes: 100,
+            key: Some(key.into()),
+        })
+    };
+    arrive(&mut state, 1, "ann", "a").unwrap();
+    arrive(&mut state, 2, "bob", "a").unwrap();
+    assert!(matches!(arrive(&mut state, 3, "ann", "b"), Err(Error::OverQuota { .. })));
+    assert!(!state.is_replaced(1), "not by another owner, nor by another request");
+    (0..2).for_each(|_| assert!(arrive(&mut state, 4, "ann", "a").is_ok()));
+    assert_eq!(arrive(&mut state, 1, "ann", "a"), Err(Error::UploadReplaced));
+    state.take(Command::BeginCopies { id: 1, hash: [2; 32] }).unwrap();
+    let upload =
+        Upload { hash: [2; 32], size: 100, holders: vec![1, 2], arrival: Some(1), ..Upload::default() };
+    assert_eq!(state.order(Order::RecordDataset(upload)), Err(Error::UploadReplaced));
+    state.take(Command::EndArrival(1)).unwrap();
+    assert_eq!((storage(&state), state.is_replaced(4)), (109, false));
 }
 
 #[test]

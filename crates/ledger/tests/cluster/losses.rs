@@ -107,6 +107,28 @@ fn a_search_that_stalls_on_every_node_is_not_moved_for_ever() {
 }
 
 #[test]
+fn a_search_that_cannot_move_hides_none_that_its_node_could_never_hold() {
+    const SMALL: u64 = 1 << 20;
+    let cluster = Cluster::with(3, 3, |config| {
+        if config.dir.ends_with("node-0") {
+            config.profile.memory = SMALL;
+        }
+    });
+    let drives = || Vec::from_iter(cluster.assignments(0).drives.iter().map(|drive| drive.fit));
+    (0..6).for_each(|_| _ = cluster.fit(Some("spec".into())));
+    let [modest, large] = eventually("it drives two", || drives().try_into().ok());
+    // No node has room at present, so the modest one stays where it is.
+    (0..3).for_each(|node| cluster.on(node, async |ledger| ledger.report_occupied(1 << 30)));
+    std::thread::sleep(TIMEOUT);
+    for (fit, bytes) in [(modest, SMALL), (large, 2 * SMALL)] {
+        let stall = move |ledger: Ledger| async move { ledger.report_stalled_search::<()>(fit, bytes).await };
+        cluster.on(0, async |ledger| drop(tokio::spawn(stall(ledger.clone()))));
+        std::thread::sleep(TIMEOUT);
+    }
+    eventually("the large one moves", || (!drives().contains(&large)).then_some(()));
+}
+
+#[test]
 fn without_a_quorum_calls_fail_and_afterwards_the_work_goes_on() {
     let mut cluster = Cluster::new(3);
     let fit = cluster.fit(None);

@@ -137,3 +137,16 @@ fn the_copies_of_an_upload_that_never_ends_are_condemned() {
     });
     eventually("it is given up", || cluster.insist(async |ledger| ledger.condemned(&[[9; 32]]).await).pop());
 }
+
+#[test]
+fn an_upload_is_kept_for_as_long_as_its_copies_are_being_made() {
+    let cluster = Cluster::with(3, 3, |config| config.upload_patience = TIMEOUT * 2);
+    let condemned = cluster.insist(async |ledger| {
+        let mut arrival = ledger::Arrival::new(ledger, &operator());
+        arrival.allow(1, 0).await?;
+        let era = arrival.begin_copies([9; 32]).await?;
+        arrival.during([9; 32], tokio::time::sleep(TIMEOUT * 4)).await;
+        Ok(arrival.begin_copies([9; 32]).await? > era)
+    });
+    assert!(!condemned);
+}

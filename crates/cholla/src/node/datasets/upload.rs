@@ -48,6 +48,11 @@ struct Excess {
 }
 
 impl Incoming {
+    /// See [`Arrival::replaced`].
+    pub fn replaced(&self) -> impl Future<Output = ledger::Error> + use<> {
+        self.arrival.replaced()
+    }
+
     /// Charges all of a file whose length is known, so that one which cannot fit is refused before it is sent.
     pub async fn expect(&mut self, size: u64) -> Result<(), api::Error> {
         self.allow(size, 0).await
@@ -103,11 +108,11 @@ async fn owned_by(ledger: &Ledger, caller: &Caller) -> Result<Vec<Dataset>, api:
 }
 
 impl Datasets {
-    /// Where a file of the caller's is put as it arrives.
-    pub fn receive(&self, caller: &Caller) -> Incoming {
+    /// Where a file of the caller's is put as it arrives. `key` is the idempotency key of its request.
+    pub fn receive(&self, caller: &Caller, key: Option<String>) -> Incoming {
         let fate = Fate::Kept(Some(Box::new(self.files.draft())));
         Incoming {
-            arrival: Arrival::new(&self.ledger, caller),
+            arrival: Arrival::new(&self.ledger, caller).with_key(key),
             size: 0,
             fate,
             excess: None,
@@ -157,7 +162,7 @@ impl Datasets {
         let Census { rows: n, repeats, checks_labels } = check(csv.clone()).await?;
         let _served = self.files.adopt(csv).await;
         let era = arrival.begin_copies(hash).await?;
-        let holders = self.replicate(hash, size, Vec::new()).await?;
+        let holders = arrival.during(hash, self.replicate(hash, size, Vec::new())).await?;
         let upload = Upload {
             hash,
             n,
