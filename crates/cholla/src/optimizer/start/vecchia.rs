@@ -48,6 +48,9 @@ const BLURRED: f64 = 1e-5;
 /// The coordinates of a block's sites, axis by axis. A short block repeats its last site.
 type Points = [[f64; BLOCK]; 4];
 
+/// A row's place along four axes, and its value.
+pub type Row = ([f64; 4], f64);
+
 /// The sites in blocks, coarse to fine.
 pub struct Blocks {
     rows: Arc<[u32]>,
@@ -382,7 +385,7 @@ impl Vecchia {
     }
 
     /// Where each row lies under a metric, and its value less the mean by ordinary least squares. None if it is out of scale.
-    pub fn rows(&self, metric: &Metric) -> Vec<([f64; 4], f64)> {
+    pub fn rows(&self, metric: &Metric) -> Vec<Row> {
         let Ok(sites) = self.marked.place(metric) else { return Vec::new() };
         let values = self.rows.iter().map(|&row| self.design.vectors()[0][row as usize]);
         (0..sites.len()).map(|site| sites.placed(site).map(|it| it.hi)).zip(values).collect()
