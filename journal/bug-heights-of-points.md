@@ -11,4 +11,7 @@ coordinate of another name as a column. Draws are read back as layers.
 
 **Tests.** The last four of `test_python_frames.py`, and the last of R's `test-sources.R`.
 
+**Found by a tester of the fix.** A value that repeated the Z only to the cm, or in single precision, was a coordinate too. A column now repeats the Z if one is the other rounded, or if they differ by under 1% of its range.
+In R the Z replaced the user's own variable `z`. That now counts as a column, so it is used beside a constant Z, and refused beside one that varies. Test: `tests/bugs/clients/the_z_of_points_makes_another_model.py`.
+
 Cost: points in degrees with altitudes, as from a GPS, now need their coordinates named or their Z dropped. Projected points with elevations give a model in three dimensions unless that is done. terra's `SpatVector` has no Z to read.

@@ -10,4 +10,7 @@ otherwise it needs integers. A column that is needed both ways is refused, with 
 
 **Tests.** `tests/bugs/clients/an_integer_is_spelt_as_a_double.py`. In `test_python_frames.py`, `test_each_step_of_a_formula_*` and the one after it.
 
+**Found by a tester of the fix.** A step that wrapped round within itself and returned doubles, as in `.pipe(lambda s: s**3 / 1e18)`, was taken to need integers. Where the two ways differ, Python's unbounded integers
+now tell which is right. Test: `tests/bugs/clients/integers_wrap_round_within_a_step.py`.
+
 Cost: an expression with integer columns is worked out a few more times. A formula that both spells a column and takes it beyond 2^63 needs that cast. A fit that was saved with such a wrong term now predicts with the right one, so fit it again.

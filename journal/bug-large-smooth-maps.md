@@ -8,4 +8,6 @@
 
 **Tests.** `tests/bugs/clients/a_large_smooth_map_is_refused.py`.
 
+**Still open.** Joint draws need all their sites in one evaluation, so that way is closed to them. Expected to fail: `tests/bugs/clients/many_draws_without_noise_are_refused.py`.
+
 Cost: an evaluation for every 4,096 sites of such a map. Joint draws cannot be made in parts, and are still refused there.

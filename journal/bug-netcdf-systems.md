@@ -11,4 +11,9 @@ from GDAL and terra, which write that of any unit. Python marks the axes of ever
 
 **Tests.** `tests/bugs/clients/a_netcdf_files_units_or_system_are_misread.py`, `tests/bugs/clients/a_netcdf_map_without_a_system_is_mirrored.py`.
 
-Cost: a projected layer that was taken from a dataset without its system, as by `xarray.open_dataset(path).layer`, must be opened with `decode_coords="all"` to serve as new sites.
+**Found by a tester of the fix.** CF's parameters won over an exact code beside them, though the libraries fill in what they lack. They now come last, and a file whose two statements are half a degree apart is refused.
+A system in an attribute of the file or the layer is read by both clients. Axes with a unit but no system have the model's system in that unit. Axes whose unit would put them beyond the Earth were converted by hand:
+beside a system they are refused, and without one that unit is ignored. Five kinds of sound file that the fix refused are read again, such as degrees beside an unknown `grid_mapping_name`.
+Tests: `tests/bugs/clients/a_netcdf_files_system_is_overlooked.py`, `tests/bugs/clients/units_of_coordinates_are_overlooked.py`.
+
+Cost: a projected layer that was taken from a dataset without its system, as by `xarray.open_dataset(path).layer`, must be opened with `decode_coords="all"` to serve as new sites. A model of a raster in km that is given a `crs` in metres now has that system in km; fit an earlier one again before you predict on such a raster.

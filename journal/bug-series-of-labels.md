@@ -9,4 +9,6 @@ differ, the call is refused, and says how to choose.
 
 **Tests.** `tests/bugs/clients/a_series_of_labels_is_scrambled.py`.
 
+**Found by a tester of the fix.** One dropped row hid the doubt, as the lengths then differed. The two readings are now compared with the dropped rows allowed for. Test: `tests/bugs/clients/a_dropped_row_scrambles_a_series.py`.
+
 Cost: a fresh series beside a shuffled table, or a shuffled series beside an array, went by position and now needs `.to_numpy()`.

@@ -9,4 +9,6 @@ raised `NotFound` for good. Suspected by a tester of the clients, and shown by t
 
 **Tests.** `tests/bugs/clients/a_session_forgets_the_other_nodes.py`, `tests/bugs/clients/a_model_does_not_outlive_a_restore.py`.
 
+**Found by a tester of the fix.** The kept connection never learnt of nodes that joined later. While it knows fewer than five, each new model now asks again. Test: `tests/bugs/clients/a_session_misses_nodes_that_join.py`.
+
 Cost: once a session has connected, a cluster that is gone for good is reported after 60 s and not after 3. A dataset that is deleted under a living model comes back when that is next used.

@@ -16,4 +16,8 @@ A saved fit holds such levels in a member of their own, and labels of mixed type
 
 **Tests.** `tests/bugs/clients/one_input_means_two_things.py`, and `times of day` in `tests/clients/test_files.py`.
 
+**Found by a tester of the fix.** `from_arrays` made a third column a coordinate even if it was the time or the noise, and refused a `crs` in degrees. R still added up `~ year(date) + month(date)`, and merged the two hours that
+share a name when the clocks go back. Any operands but constants now make one label, with moments in UTC.
+Tests: `tests/bugs/clients/from_arrays_makes_a_time_a_coordinate.py`, `tests/bugs/clients/r_adds_up_the_parts_of_a_replicate.py`, `tests/bugs/clients/units_of_coordinates_are_overlooked.py`.
+
 Cost: arithmetic on the columns of R's `replicate` needs `I()`. Format: a saved fit may have further members; earlier files load as before.

@@ -5,8 +5,11 @@ and a factor in Python. Found by a tester of the clients.
 
 **Cause.** sf honours only the zone `Z`. It drops any other offset, and takes a moment without one for the session's local time.
 
-**Fix.** GDAL writes such columns out as text, and the client moves them to UTC. From there on they are read as the dates of a CSV file are.
+**Fix.** GDAL writes such columns out as text, and the client moves them to UTC.
 
 **Tests.** `tests/bugs/clients/r_drops_the_zone_of_a_geopackage.py`, `tests/bugs/clients/one_input_means_two_things.py`.
 
-Cost: a file with moments is read twice, and `cholla_read()` returns its dates as text. A covariate of dates from such a file is now a factor in R too.
+**Found by a tester of the fix.** As text, dates could not be computed with, as in `months(date)`. They now keep their class, and are labels only where they are a term by themselves. Moments match their text in UTC.
+Test: `tests/bugs/clients/r_cannot_compute_with_a_files_dates.py`.
+
+Cost: a file with moments is read twice. A covariate of dates from such a file is now a factor in R too.

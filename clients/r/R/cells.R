@@ -15,7 +15,7 @@ DECLARE <- ", or make the column a factor with factor()"
 # A column is used as a "number", as a "time", as a "term" by itself, as an "operand" of an expression, or for its labels: as a
 # "factor", as one whose "levels" the formula may name as numbers, as the "replicate", or as "text" within an expression.
 LABELS <- c("factor", "levels", "replicate", "text")
-MAKES_LABELS <- c("factor", "as.factor", "ordered", "as.ordered", "as.character", "interaction", "paste", "paste0")
+MAKES_LABELS <- c("factor", "as.factor", "ordered", "as.ordered", "as.character", "interaction", "joint_label", "paste", "paste0")
 
 # The uses of the names in an expression, as a named vector.
 uses_in <- function(expression, use) {
@@ -160,8 +160,9 @@ like <- function(column, learnt) {
 match_labels <- function(labels, levels) {
   is_number <- function(it) is.numeric(it) || inherits(it, "POSIXt")
   if (!is_number(labels) && !is_number(levels)) return(match(label_key(as.character(labels)), label_key(as.character(levels))))
-  values <- worth(levels)
-  match(worth(labels), replace(values, values %in% values[duplicated(values)], NA), incomparables = NA)
+  value_of <- if (inherits(labels, "POSIXt") || inherits(levels, "POSIXt")) seconds_of else worth
+  values <- value_of(levels)
+  match(value_of(labels), replace(values, values %in% values[duplicated(values)], NA), incomparables = NA)
 }
 
 # A label is its text. But programs write `7` as `7.0`, and `TRUE` as `True`, so those have one key.
@@ -173,6 +174,13 @@ label_key <- function(labels) {
 worth <- function(labels) {
   if (!is.character(labels) && !is.factor(labels)) return(as.double(labels))
   as.double(replace(as.character(labels), !grepl(NUMBER, labels, perl = TRUE), NA))
+}
+
+# Dates and their text are in UTC.
+seconds_of <- function(labels) {
+  if (!is.character(labels) && !is.factor(labels) && !inherits(labels, "Date")) return(as.double(labels))
+  text <- as.character(labels)
+  ifelse(grepl(MOMENT, text, perl = TRUE), as.double(parse_moments(text)), worth(text))
 }
 
 whole <- function(labels) if (all(abs(worth(labels)) < 2^31, na.rm = TRUE)) as.integer(worth(labels)) else worth(labels)
@@ -212,9 +220,13 @@ as_numbers <- function(text, name, is_label = FALSE, advice = "", is_number = gr
   numbers
 }
 
-as_moments <- function(text, name) {
+parse_moments <- function(text) {
   cells <- replace(text, !grepl(MOMENT, text, perl = TRUE), NA)
-  moments <- as.POSIXct(sub(" $", " 00:00:00", sub(MOMENT, "\\1 \\2", cells, perl = TRUE)), "UTC", format = "%Y-%m-%d %H:%M:%OS")
+  as.POSIXct(sub(" $", " 00:00:00", sub(MOMENT, "\\1 \\2", cells, perl = TRUE)), "UTC", format = "%Y-%m-%d %H:%M:%OS")
+}
+
+as_moments <- function(text, name) {
+  moments <- parse_moments(text)
   advice <- "is not a date; write every time as a number, or as in 2021-03-04 05:06:07 and in UTC"
   refuse_cell(text, name, is.na(moments) & !is_number_gap(text), advice)
   moments

@@ -1,3 +1,5 @@
+KNOWN_SERVERS <- 5
+
 session <- new.env(parent = emptyenv())
 session$clusters <- list()
 session$loans <- new.env(parent = emptyenv())
@@ -38,15 +40,19 @@ cholla_connect <- function(server = Sys.getenv("CHOLLA_SERVER"), token = Sys.get
   cluster$current <- 1
   # Servers that have never answered are more likely a mistyped address than an outage.
   cluster$patience <- min(patience, 3)
-  # Knowing a few more nodes lets a session outlive the only one that it named.
+  learn_nodes(cluster)
+  cluster$patience <- patience
+  cluster
+}
+
+# Knowing a few more nodes lets a session outlive the only one that it named.
+learn_nodes <- function(cluster) {
   members <- request(cluster, "GET", "/v1/status?usage=false")$nodes
   known <- union(cluster$urls, vapply(members, `[[`, "", "url"))
   # A token that was meant to travel under TLS must not go to a node without it.
   is_encrypted <- function(urls) startsWith(tolower(urls), "https://")
   if (all(is_encrypted(cluster$urls))) known <- known[is_encrypted(known)]
-  cluster$urls <- utils::head(known, max(5, length(urls)))
-  cluster$patience <- patience
-  cluster
+  cluster$urls <- utils::head(known, max(KNOWN_SERVERS, length(cluster$urls)))
 }
 
 #' @rdname cholla_connect
@@ -98,6 +104,8 @@ default_cluster <- function() {
   if (nzchar(settings[1])) {
     # It is kept, as it knows nodes to turn to if the ones that were named are lost.
     if (!identical(session[["named"]]$settings, settings)) session$named <- list(settings = settings, cluster = cholla_connect())
+    # The cluster may have grown since.
+    if (length(session$named$cluster$urls) < KNOWN_SERVERS) learn_nodes(session$named$cluster)
     return(session$named$cluster)
   }
   if (is.null(session$cluster) || has_stopped(session$cluster)) session$cluster <- cholla_local()

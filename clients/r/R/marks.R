@@ -12,17 +12,29 @@ choose_marks <- function(covariance, time, replicate, noise) {
     if (!inherits(marks[[role]], "formula") || length(marks[[role]]) != 2) invalid("give `", role, "` as a one-sided formula, as in ~ day")
   }
   if (length(joined <- joined_labels(marks[["replicate"]][[2]])) > 1) {
-    marks$replicate[[2]] <- as.call(c(quote(interaction), joined, drop = TRUE, sep = " / "))
+    marks$replicate[[2]] <- as.call(c(quote(joint_label), joined))
+    marks$replicate <- with_constants(marks$replicate, list(joint_label = joint_label))
   }
   marks
 }
 
-# The columns of `year + month`, `year:month` or `year/month`, whose arithmetic would merge replicates. Nothing for any other sum.
+# The columns of `year + month`, `year:month` or `year/month`, whose arithmetic would merge replicates. Nothing for a sum with a constant in it.
 joined_labels <- function(expression) {
   callee <- if (is.call(expression)) deparse1(expression[[1]]) else ""
-  if (is.name(expression) || callee %in% MAKES_LABELS) return(list(expression))
-  sides <- if (callee %in% c("+", ":", "*", "/", "(")) lapply(as.list(expression)[-1], joined_labels)
+  if (!callee %in% c("+", ":", "*", "/", "(")) return(if (length(all.vars(expression))) list(expression))
+  sides <- lapply(as.list(expression)[-1], joined_labels)
   if (all(lengths(sides) > 0)) unlist(sides)
+}
+
+# One label from several columns. Numbers keep all their digits, and moments are in UTC, whose clock never goes back.
+joint_label <- function(...) {
+  as_text <- function(column) {
+    if (inherits(column, "POSIXt")) return(sub("\\.0+$", "", format(as.POSIXct(column), "%Y-%m-%d %H:%M:%OS6", tz = "UTC")))
+    if (!is.numeric(column) || is.object(column)) return(as.character(column))
+    column <- as.double(column) + 0
+    ifelse(signif(column, 15) == column, sprintf("%.15g", column), sprintf("%.17g", column))
+  }
+  interaction(lapply(list(...), as_text), drop = TRUE, sep = " / ")
 }
 
 read_marks <- function(marks, data) {

@@ -2,12 +2,16 @@
 RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
 # On how many evenly spread rows, beside the extreme ones, a formula's variables are tried alone.
 ROWS_TRIED <- 8
+# A column repeats the points' Z if it is nowhere further from that than this share of its range.
+SAME_HEIGHT <- 0.01
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
 new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL) {
   formula <- stats::as.formula(formula)
-  located <- locate(as_source(data), coords, geographic, crs, formula, marks)
+  source <- as_source(data)
+  located <- locate(source, coords, geographic, crs, formula, marks)
   uses <- c(uses_of_terms(formula, located$data, "term"), uses_of_marks(marks))
+  if (source$is_file) located$data <- with_dates_as_labels(located$data, uses)
   located$data <- with_spelt_integers(read_data(located$data, uses), located$data, formula)
   sites <- located$sites
   marked <- read_marks(marks, located$data)
@@ -24,7 +28,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   design <- refusing(stats::model.matrix(terms, frame))
   model <- list(
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
-    coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin,
+    coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin, scales = located$scales,
     sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
     marks = marks, replicates = replicates, dated = dated, centre = if (!is.null(centre)) as.double(centre)
   )
@@ -141,6 +145,11 @@ tied_variables <- function(formula, data) {
 # of that, or else the "table". A geometry's coordinates are added to the data, for a trend in them, and `added` names
 # every column that is a coordinate.
 locate <- function(source, coords, geographic, crs, formula, marks) {
+  # The user's own `z` counts as a column, so that the points' Z does not take its place.
+  for (user in c(coords, formula, marks)) if (!is.null(source[["heights"]]) && "z" %in% setdiff(all.vars(user), names(source$frame))) {
+    found <- get0("z", environment(user))
+    if (is.atomic(found) && NROW(found) %in% c(if (is.null(coords)) 1, nrow(source$frame))) source$frame$z <- found
+  }
   data <- source$frame
   if ("z" %in% setdiff(c(all.vars(coords), all.vars(formula)), names(data))) data$z <- source[["heights"]]
   origin <- if (is.null(source[["sites"]])) "table" else if (is.null(coords)) "geometry" else "instead"
@@ -162,8 +171,11 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
     if (geographic && tolower(as_crs(crs)$units_gdal) != "degree") {
       invalid(as_crs(crs)$Name, " is not in degrees; reproject the data to EPSG:4326")
     }
+    if (origin == "geometry" && !geographic) crs <- in_unit(as_crs(crs)$wkt, attr(source$given, "axis_metres"))
     crs <- as_crs(crs)$wkt
   }
+  scales <- if (origin == "geometry") numeric() else scales_of(coords, data, crs)
+  if (length(scales)) sites <- scaled(sites, scales)
   if (origin == "geometry") {
     heights <- if (is_solid(source, geographic, crs, formula, marks)) source$heights
     coords <- stats::reformulate(if (isTRUE(geographic)) c("lon", "lat") else c("x", "y", if (length(heights)) "z"), env = baseenv())
@@ -171,10 +183,32 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
     for (name in setdiff(colnames(sites), names(data))) data[[name]] <- sites[, name]
   }
   is_coordinate <- function(name) origin != "geometry" || is.numeric(data[[name]]) && are_alike(data[[name]], sites[, name])
-  added <- Filter(is_coordinate, intersect(colnames(sites), names(data)))
+  added <- Filter(is_coordinate, setdiff(intersect(colnames(sites), names(data)), names(scales)))
   geographic <- is_geographic(colnames(sites), geographic)
   if (geographic && is.null(crs)) crs <- "EPSG:4326"
-  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin)
+  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin, scales = scales)
+}
+
+# What brings coordinates that are lengths to one unit: that of the system, or else of the first. Others are not listed.
+scales_of <- function(coords, data, crs) {
+  columns <- stats::model.frame(coords, read_data(data, uses_of_terms(coords, data, "number")), na.action = stats::na.pass)
+  metres <- unlist(lapply(columns, metres_in))
+  if (!length(metres)) return(numeric())
+  scales <- metres / c(projected_unit(crs), metres)[[1]]
+  scales[abs(scales - 1) > SAME_UNIT]
+}
+
+scaled <- function(sites, scales) {
+  for (name in intersect(names(scales), colnames(sites))) sites[, name] <- sites[, name] * scales[[name]]
+  sites
+}
+
+# Whether a column is the points' Z, but for rounding in either.
+repeats_heights <- function(column, heights) {
+  both <- cbind(as.double(column), heights)[is.finite(as.double(column) + heights), , drop = FALSE]
+  if (!nrow(both) || max(abs(both[, 1] - both[, 2])) <= SAME_HEIGHT * diff(range(both[, 2]))) return(TRUE)
+  is_rounded <- function(it) varies(it) && any(vapply(0:3, function(digits) all(abs(round(both, digits) - it) <= 1e-7 * abs(it)), NA))
+  any(apply(both, 2, is_rounded))
 }
 
 # Whether the points' Z is a third coordinate. It is none if it is the same everywhere, or if it is the value.
@@ -182,7 +216,7 @@ is_solid <- function(source, geographic, crs, formula, marks) {
   if (!varies(source[["heights"]])) return(FALSE)
   data <- source$frame
   used <- intersect(unlist(lapply(c(stats::terms(formula, data = data), marks), all.vars)), names(data))
-  alike <- Filter(function(name) is.numeric(data[[name]]) && are_alike(as.double(data[[name]]), source$heights), used)
+  alike <- Filter(function(name) is.numeric(data[[name]]) && repeats_heights(data[[name]], source$heights), used)
   if (length(formula) == 3 && any(all.vars(formula[[2]]) %in% c(alike, setdiff("z", names(data))))) return(FALSE)
   flat <- "drop it with sf::st_zm()"
   if (isTRUE(geographic)) invalid("the points have a Z, but sites in degrees have none; ", flat, ", or project the points to use it")

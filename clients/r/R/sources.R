@@ -32,7 +32,7 @@ read_file <- function(path) {
   )
 }
 
-# Dates become text in UTC, as in any other file. sf drops a moment's offset and takes the rest for local time, so GDAL writes them out.
+# Moments are in UTC, as in any other file. sf drops a moment's offset and takes the rest for local time, so GDAL writes them out.
 read_points <- function(path) {
   need("sf")
   points <- sf::st_read(path, quiet = TRUE)
@@ -45,7 +45,6 @@ read_points <- function(path) {
     texts <- suppressWarnings(sf::st_read(copy, quiet = TRUE))
     for (name in names(moments)) points[[name]] <- in_utc(texts[[name]], name)
   }
-  for (place in which(vapply(points, inherits, NA, "Date"))) points[[place]] <- as.character(points[[place]])
   points
 }
 
@@ -58,8 +57,15 @@ in_utc <- function(text, name) {
   offset <- ifelse(parts$sign == "-", -1, 1) * rowSums(cbind(3600 * parts$hours, 60 * parts$minutes), na.rm = TRUE)
   moments <- as.POSIXct(parts$clock, "UTC", format = "%Y/%m/%d %H:%M:%S") - offset
   refuse_cell(text, name, is.na(moments) & !is.na(text), "is not a date")
-  if (!any(!is.na(moments) & (as.double(moments) %% 86400 != 0 | nzchar(parts$fraction)))) return(format(moments, "%Y-%m-%d"))
-  replace(paste0(format(moments, "%Y-%m-%d %H:%M:%S"), parts$fraction), is.na(moments), NA)
+  moments + ifelse(is.na(moments) | !nzchar(parts$fraction), 0, as.double(parts$fraction))
+}
+
+# A file's dates are labels where they are a term by themselves, as in a CSV file.
+with_dates_as_labels <- function(data, uses) {
+  for (name in intersect(names(uses)[uses == "term"], names(data))) {
+    if (inherits(data[[name]], c("Date", "POSIXt"))) data[[name]] <- as.character(data[[name]])
+  }
+  data
 }
 
 # If a file names no coordinate system and its coordinates are small, terra guesses that they are degrees.
@@ -112,7 +118,9 @@ read_netcdf <- function(path) {
   }))
   crs <- netcdf_system(path, file, variables, x, y)
   raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = c(crs))
-  `attr<-`(stats::setNames(terra::setValues(raster, layers), colnames(layers)), "lost_system", attr(crs, "lost"))
+  raster <- stats::setNames(terra::setValues(raster, layers), colnames(layers))
+  attr(raster, "lost_system") <- attr(crs, "lost")
+  `attr<-`(raster, "axis_metres", attr(crs, "metres"))
 }
 
 # What NetCDF leaves in a cell that was never written, by its type.
@@ -264,6 +272,15 @@ axis_lengths <- function(crs) {
   vapply(units, function(unit) if (identical(unit[2], "LENGTH")) as.double(unit[3]) else 1, 0)
 }
 
+# In metres. Nothing for degrees, or for no system.
+projected_unit <- function(crs) if (!is.null(crs) && !identical(crs, "EPSG:4326") && !is_in_degrees(crs)) axis_lengths(crs)[1]
+
+# The metres in a quantity's unit, if that is a length.
+metres_in <- function(column) {
+  if (!inherits(column, "units")) return(NULL)
+  tryCatch(as.double(`units<-`(`attributes<-`(1, attributes(column)[c("units", "class")]), "m")), error = function(...) NULL)
+}
+
 varies <- function(numbers) length(unique(stats::na.omit(numbers))) > 1
 
 # The first two coordinates of points or cells, in the model's coordinate system.
@@ -272,7 +289,7 @@ project <- function(source, model) {
   if (!is.null(lost <- attr(source$given, "lost_system")) && is.null(source[["crs"]]) && !is.null(model[["crs"]])) {
     invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system; use cholla_read(), and set terra::crs()")
   }
-  if (is.null(source[["crs"]])) return(sites)
+  if (is.null(source[["crs"]])) return(sites * c(attr(source$given, "axis_metres") / projected_unit(model[["crs"]]), 1)[1])
   if (is.null(model[["crs"]])) {
     if (is_in_degrees(source$crs)) invalid("the new sites are in degrees; give the model its `crs`, to project them")
     return(sites)

@@ -81,14 +81,17 @@ class Cluster:
         self._belongings: dict[int, _Belongings] = {}
         self._current = 0
         self._patience = min(patience, FIRST_PATIENCE_SECONDS)
-        # Knowing a few more nodes lets a session outlive the only one that it named.
+        self._learn_nodes()
+        self._patience = patience
+
+    def _learn_nodes(self) -> None:
+        """Knowing a few more nodes lets a session outlive the only one that it named."""
         nodes = self.request("GET", "/v1/status?usage=false")["nodes"]
         others = [node["url"] for node in nodes if node["url"] not in self.urls]
         # A token that was meant to travel under TLS must not go to a node without it.
         if all(map(_is_encrypted, self.urls)):
             others = list(filter(_is_encrypted, others))
-        self.urls += others[: max(0, KNOWN_SERVERS - len(self.urls))]
-        self._patience = patience
+        self.urls = list(dict.fromkeys(self.urls + others[: max(0, KNOWN_SERVERS - len(self.urls))]))
 
     @classmethod
     def local(cls, nodes: int = 1, *, threads: int | None = None, memory: str | None = None) -> Self:
@@ -277,7 +280,11 @@ def default_cluster() -> Cluster:
     """The cluster in $CHOLLA_SERVER, or else a local one that the whole session shares."""
     global _default
     if os.environ.get("CHOLLA_SERVER"):
-        return _connected(*map(os.environ.get, ("CHOLLA_SERVER", "CHOLLA_TOKEN", "SSL_CERT_FILE")))
+        cluster = _connected(*map(os.environ.get, ("CHOLLA_SERVER", "CHOLLA_TOKEN", "SSL_CERT_FILE")))
+        # The cluster may have grown since.
+        if len(cluster.urls) < KNOWN_SERVERS:
+            cluster._learn_nodes()
+        return cluster
     with _default_lock:
         if _default is None or _default.stopped:
             _default = Cluster.local()

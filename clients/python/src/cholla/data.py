@@ -1,6 +1,7 @@
 """The user's data, and how it and new sites become the columns that the cluster reads."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import cached_property
 from typing import Any, NamedTuple
 
@@ -14,7 +15,7 @@ from .errors import InvalidInput
 from .marks import SENT, Marks
 from .sites import EUCLIDEAN, GEOGRAPHIC, Axes, columns_of
 from .sources import DEGREES, Source
-from .table import complete_rows, numeric, require
+from .table import complete_rows, numeric
 from .terms import Columns, Formula
 
 # A covariate under one of these names would be read as something else.
@@ -75,8 +76,8 @@ class Data:
         # A trend in the coordinates is a trend in the model's own coordinates.
         own = {name for name in sites.columns if name in uses and self._is_coordinate(name)}
         # Any other `x` or `y` of the data may be in any system, so the new geometry cannot stand in for it.
-        table = source.frame.drop(columns=list(source.added & set(EUCLIDEAN)))
-        given, frame = require(table, [name for name in uses if name not in own]), sites[[]].copy()
+        table = replace(source, frame=source.frame.drop(columns=list(source.added & set(EUCLIDEAN))))
+        given, frame = table.columns([name for name in uses if name not in own]), sites[[]].copy()
         for name, use in uses.items():
             column, is_raw = (sites[name], False) if name in own else (given[name], name in source.raw)
             if name in own and name == sites.columns[0] and self.axes.geographic and source.sites is not None:
@@ -108,7 +109,7 @@ class Data:
     def _design_by_row(self) -> pd.DataFrame:
         """The data's design, once its extreme rows and a few others have given the same numbers alone."""
         whole = self.terms.design(self.frame)
-        numbers = np.column_stack([whole, self.frame[self.terms.predictors].select_dtypes("number").astype(float)])
+        numbers = np.column_stack([whole, self.frame[self.terms.predictors].select_dtypes("number", exclude="timedelta").astype(float)])
         spread = np.linspace(0, len(whole) - 1, ROWS_TRIED).astype(int)
         for row in np.unique([*numbers.argmin(axis=0), *numbers.argmax(axis=0), *spread]):
             _refuse_tied(self.terms.design(self.frame.iloc[[row, row]]), whole.to_numpy()[[row, row]], whole)
@@ -152,7 +153,7 @@ def prepare(
 ) -> tuple[Data, NDArray[np.bool_]]:
     """The data, and which rows it kept. `axes` are the names, `geographic` and `crs` that the user gave."""
     uses = _by_column([*terms.uses(), *marks.uses()])
-    frame = require(source.frame, uses).copy()
+    frame = source.columns(uses).copy()
     for name, use in uses.items():
         frame[name] = cells.of_data(frame[name], use, name in source.raw).array
     if isinstance(terms, Formula):

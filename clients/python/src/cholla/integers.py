@@ -1,18 +1,19 @@
 """Whether a step of a formula's expression needs its integers whole, or as doubles.
 
 Integers wrap round. Doubles are spelt `2.0`, lose digits, and are no index. No list could name every function that minds, so each
-step is tried both ways.
+step is tried both ways. Where they differ, Python's unbounded integers tell which is right.
 """
 
 import ast
 import copy
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
 import pandas as pd
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 from numpy.typing import NDArray
+from pandas.api.types import infer_dtype
 
 STEPS = (ast.BinOp, ast.UnaryOp, ast.Compare, ast.Call, ast.Subscript, ast.ListComp)
 
@@ -23,20 +24,31 @@ Outcome = NDArray[Any] | None
 def needs(step: ast.expr, columns: Mapping[Any, Any], integers: set[str]) -> tuple[set[str], set[str]]:
     """Which of the columns of `integers` it needs whole, and which as doubles."""
     whole = _outcome(step, columns)
-    real = _outcome(_OperandsAsDoubles().generic_visit(copy.deepcopy(step)), columns)
+    converted = _OperandsConverted().generic_visit(copy.deepcopy(step))
+    real = _outcome(converted, columns, _as_doubles)
     if _agree(whole, real):
         return set(), set()
     doubled = {name: _outcome(step, {**columns, name: _as_doubles(columns[name])}) for name in integers}
     decisive = {name for name in integers if not _agree(whole, doubled[name])}
-    return (set(), decisive) if whole is None or _exceeds(real, whole.dtype) else (decisive, set())
+    if whole is None or _exceeds(real, whole.dtype):
+        return set(), decisive
+    # A step may also wrap round within, and return something small.
+    exact = _outcome(converted, columns, _as_unbounded)
+    if exact is not None and infer_dtype(exact) in ("integer", "floating", "mixed-integer-float", "boolean"):
+        exact = exact.astype(float)
+    if _agree(exact, whole) or (exact is None and real is None):
+        return decisive, set()
+    # NumPy's functions take no such integers. Then doubles will do, if they have all the digits.
+    is_right = all(columns[name].abs().max() < 2**53 for name in decisive) if exact is None else _agree(exact, real)
+    return set() if is_right else decisive, decisive
 
 
-class _OperandsAsDoubles(ast.NodeTransformer):
+class _OperandsConverted(ast.NodeTransformer):
     """The operands themselves are still worked out from integers, so a difference is due to the one step."""
 
     def visit(self, node: ast.AST) -> ast.AST:
         if isinstance(node, (ast.Name, *STEPS)) and not isinstance(getattr(node, "ctx", None), ast.Store):
-            return ast.Call(ast.Name("_as_doubles", ast.Load()), [node], [])
+            return ast.Call(ast.Name("_convert", ast.Load()), [node], [])
         return self.generic_visit(node)
 
 
@@ -45,8 +57,13 @@ def _as_doubles(operand: Any) -> Any:
     return operand.astype(float) if is_whole else operand
 
 
-def _outcome(step: Any, columns: Mapping[Any, Any]) -> Outcome:
-    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_as_doubles": _as_doubles}
+def _as_unbounded(operand: Any) -> Any:
+    is_whole = isinstance(operand, pd.Series | np.ndarray | np.generic) and operand.dtype.kind in "iu"
+    return operand.astype(object) if is_whole else operand
+
+
+def _outcome(step: Any, columns: Mapping[Any, Any], convert: Callable[[Any], Any] | None = None) -> Outcome:
+    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_convert": convert}
     try:
         with np.errstate(all="ignore"):
             found = eval(compile(ast.fix_missing_locations(ast.Expression(step)), "formula", "eval"), names)

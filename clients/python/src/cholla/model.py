@@ -28,7 +28,7 @@ from .records import Estimates, Evaluation, Information, Method, Precision, Prod
 from .series import progress_bar
 from .sites import EUCLIDEAN, GEOGRAPHIC, is_geographic, refuse_latitude_first
 from .sources import Source, Table
-from .table import by_row, floats, require
+from .table import by_row, floats
 from .validation import Validation, deal, hold_out
 
 if TYPE_CHECKING:
@@ -219,7 +219,7 @@ class Model:
         *,
         # Measures distances on the sphere. Off, since bare numbers do not say that they are degrees. Turn it on
         # for longitude and latitude. Nothing was measured. No journal entry covers it.
-        geographic: bool = False,
+        geographic: bool | None = None,
         **options: Any,
     ) -> Self:
         """A model of n values at n x 2 or n x 3 sites. The n x p covariates get the names x1, x2, ...
@@ -227,7 +227,7 @@ class Model:
         A frame that has such a name in another place, as `table[["y", "x"]]` does, keeps its own names.
         """
         frame = _frame_of_arrays(sites, GEOGRAPHIC if geographic else EUCLIDEAN, covariates, None)
-        if geographic and isinstance(sites, pd.DataFrame):
+        if isinstance(sites, pd.DataFrame) and (geographic or (options.get("crs") and is_geographic(options["crs"]))):
             refuse_latitude_first(list(sites.columns))
         if np.shape(values) != (len(frame),):
             raise errors.InvalidInput(f"give one value for each of the {len(frame)} sites")
@@ -237,7 +237,8 @@ class Model:
         table = dict(frame.set_axis(axes + names, axis=1).assign(value=floats(values)).items())
         if len(table) <= frame.shape[1]:
             raise errors.InvalidInput(f"the names {[*axes, *names, 'value']} clash; give arrays, or one table to `Model`")
-        options.setdefault("coordinates", axes)
+        marks = [options.get(role) for role in ("time", "replicate", "noise")]
+        options.setdefault("coordinates", axes[:2] + [name for name in axes[2:] if name not in marks])
         # Unlike a frame, a mapping does not say that the index is the user's.
         return cls(table, geographic=geographic, covariates=names, **options)
 
@@ -471,13 +472,13 @@ class Model:
         if not isinstance(groups, str):
             is_raster = extras.belongs_to(groups, "xarray")
             labels = sources.at_sites(groups, self._data.sites) if is_raster else groups
-            return by_row(labels, self._data.sites.index, self._is_indexed)
+            return by_row(labels, self._data.sites.index, self._is_indexed, self.dropped)
         if self._table is None:
             if groups not in self._data.frame:
                 raise errors.InvalidInput(f"a saved model lacks the column {groups!r}; give a label for each row")
             return self._data.frame[groups]
         source, kept = self._table
-        return cells.of_data(require(source.frame, [groups])[groups], {cells.Use.FACTOR}, groups in source.raw)[kept]
+        return cells.of_data(source.columns([groups])[groups], {cells.Use.FACTOR}, groups in source.raw)[kept]
 
     def grid(self, size: int | tuple[int, int] = 100, bounds: Sequence[float] | None = None) -> pd.DataFrame:
         """A regular grid in the first two coordinates, over the data or over (x0, x1, y0, y1).

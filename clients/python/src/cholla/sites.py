@@ -11,11 +11,12 @@ from . import extras
 from .cells import Use, of_data
 from .errors import InvalidInput
 from .sources import DEGREES, Source
-from .systems import WGS84
-from .table import require
+from .systems import WGS84, in_unit
 
 GEOGRAPHIC = ("lon", "lat")
 EUCLIDEAN = ("x", "y", "z")
+# A column repeats the points' Z if it is nowhere further from that than this share of its range.
+SAME_HEIGHT = 0.01
 
 
 @dataclass(frozen=True)
@@ -43,6 +44,8 @@ class Axes:
             if crs is not None and source.crs is not None:
                 raise InvalidInput("the data has a coordinate system already; drop `crs`, or reproject the data")
             names, crs = list(source.sites.columns), source.crs or crs
+            if crs is not None and source.metres:
+                crs = in_unit(_system(crs), source.metres)
             names += ["z"] * _is_solid(source, names, geographic, crs, others)
         elif names is None:
             found = [
@@ -87,7 +90,7 @@ class Axes:
         return "m" if name == "metre" else name
 
     def with_system(self, source: Source) -> Source:
-        """New sites, with the coordinate system that a raster's axes `lon` and `lat` imply if it has no other."""
+        """New sites, with the coordinate system that a raster's axes imply if it has no other: degrees, or the model's in their unit."""
         if source.lost_system and self.crs:
             raise InvalidInput(
                 f"the raster lacks the variable {source.lost_system!r} that has its coordinate system; open it with "
@@ -95,6 +98,8 @@ class Axes:
             )
         if source.sites is None or source.crs is not None or self.geographic:
             return source
+        if self.crs and source.metres:
+            return replace(source, crs=in_unit(_system(self.crs), source.metres).to_wkt())
         names = tuple(source.sites.columns)
         return source if names[0] not in DEGREES or names == self.names[:2] else replace(source, crs=WGS84)
 
@@ -140,7 +145,7 @@ def _is_solid(source: Source, names: list[str], geographic: bool | None, crs: An
     """Whether the points' Z is a third coordinate. It is none if it is the same everywhere, or if it is the value."""
     if source.heights is None or source.heights.nunique() < 2:
         return False
-    alike = [name for name in others if _are_alike(others[[name]], source.heights.to_frame())]
+    alike = [name for name in others if _repeats(others[name], source.heights)]
     if others.columns[0] in alike:
         return False
     flat = f"say coordinates={names} to leave it out"
@@ -153,6 +158,17 @@ def _is_solid(source: Source, names: list[str], geographic: bool | None, crs: An
     return True
 
 
+def _repeats(column: "pd.Series[Any]", heights: "pd.Series[float]") -> bool:
+    """Whether a column is the points' Z, but for rounding in either."""
+    if not pd.api.types.is_numeric_dtype(column):
+        return False
+    both = np.array([it.to_numpy(float, na_value=np.nan) for it in (column, heights)])
+    both = both[:, np.isfinite(both).all(axis=0)]
+    if not both.size or abs(both[0] - both[1]).max() <= SAME_HEIGHT * np.ptp(both[1]):
+        return True
+    return any(np.ptp(it) > 0 and np.allclose(both.round(digits), it, rtol=1e-7, atol=0) for it in both for digits in range(4))
+
+
 def _lengths(system: Any) -> set[float]:
     """The units of its axes, in metres. Heights beside degrees are in metres."""
     return {1.0} if system.is_geographic else {axis.unit_conversion_factor for axis in system.axis_info}
@@ -162,7 +178,7 @@ def columns_of(source: Source, names: Sequence[str]) -> pd.DataFrame:
     """Coordinates from the columns with these names."""
     if len(set(names)) < len(names):
         raise InvalidInput(f"a column is named twice among the coordinates {list(names)}")
-    columns = require(source.frame, names)
+    columns = source.columns(names)
     return pd.DataFrame({name: of_data(columns[name], {Use.NUMBER}, name in source.raw) for name in names})
 
 

@@ -1,7 +1,8 @@
 """Reads whatever holds the user's data: tables, points and rasters, in memory or in files."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from numbers import Integral, Real
 from os import PathLike
 from pathlib import Path
@@ -13,6 +14,7 @@ from pandas.api.types import infer_dtype
 
 from . import extras, files, systems
 from .errors import InvalidInput
+from .table import require
 
 Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
 """A pandas, Polars or Arrow table, a mapping of columns, a GeoDataFrame of points, an xarray raster, or a file's path."""
@@ -35,6 +37,8 @@ class Source:
         added: The columns that only repeat the `sites` or the `heights`.
         heights: The points' Z, if any has one.
         lost_system: The variable that a raster names for its coordinate system, if it has come without that.
+        metres: The unit of a raster's axes, if it states that but no system.
+        refusals: Why some of a raster's layers cannot be read. That matters only if they are used.
     """
 
     frame: pd.DataFrame
@@ -46,6 +50,15 @@ class Source:
     is_file: bool = False
     heights: "pd.Series[float] | None" = None
     lost_system: str | None = None
+    metres: float | None = None
+    refusals: Mapping[str, str] = field(default_factory=dict)
+
+    def columns(self, names: Iterable[str]) -> pd.DataFrame:
+        """These, for use."""
+        columns = require(self.frame, names)
+        for name in columns.columns.intersection(list(self.refusals)):
+            raise InvalidInput(self.refusals[name])
+        return columns
 
 
 def is_table(data: object) -> bool:
@@ -140,10 +153,15 @@ def _cells(raster: Any) -> Source:
         raise InvalidInput(f"the raster also varies along {further.pop()!r}; choose one layer, with `.sel` or `.isel`")
     # Each cell's longitude and latitude, beside axes in another system, are columns like any other.
     layers = layers.reset_coords([name for name in DEGREES if name in layers.coords and layers[name].ndim == 2])
-    layers = layers.assign({name: decoded(layer) for name, layer in layers.items()})
+    refusals = {}
+    for name, layer in list(layers.items()):
+        try:
+            layers = layers.assign({name: decoded(layer)})
+        except InvalidInput as refusal:
+            refusals[name] = str(refusal)
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
     source = _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))
-    return replace(source, lost_system=lost)
+    return replace(source, lost_system=lost, metres=None if crs else systems.bare_unit(raster, x, y), refusals=refusals)
 
 
 def decoded(layer: Any) -> Any:
@@ -168,11 +186,25 @@ def decoded(layer: Any) -> Any:
 def _is_surely_packed(layer: Any, scale: float, offset: float) -> bool:
     """xarray carries a layer's attributes through arithmetic, and drops its encoding."""
     stored = layer.encoding.get("dtype", layer.encoding.get("rasterio_dtype"))
-    if stored is not None and np.dtype(stored).kind == "f":
-        return True
     cells = layer.values[np.isfinite(layer.values)]
+    if stored is not None and np.dtype(stored).kind == "f":
+        return _are_in_file(cells, layer)
+    # Such are the results of a comparison.
+    if stored is None and np.isin(cells, (-1, 0, 1)).all():
+        return False
     would_stay_whole = scale.is_integer() and offset.is_integer()
     return bool((cells % 1 == 0).all()) and (stored is not None or not would_stay_whole)
+
+
+def _are_in_file(cells: Any, layer: Any) -> bool:
+    """Arithmetic in place keeps even the encoding. If the layer's file cannot be read any more, that is believed."""
+    with suppress(KeyError, OSError, ValueError, AttributeError):
+        path, is_tiff = layer.encoding["source"], "rasterio_dtype" in layer.encoding
+        opener = extras.geographic("rioxarray").open_rasterio if is_tiff else extras.geographic("xarray").open_dataset
+        with opener(path, mask_and_scale=False) as file:
+            stored = file[layer.name] if hasattr(file, "data_vars") else file
+            return bool(2 * np.isin(cells, stored.values.astype(cells.dtype)).sum() >= cells.size)
+    return True
 
 
 def _marks(about: Mapping[str, Any]) -> Any:
@@ -212,9 +244,16 @@ def _refuse_partly_valid(layer: Any) -> None:
     """After `.where` a layer's valid range still holds, and after `- 273.15` it does not. Both look the same."""
     about, cells = layer.attrs, layer.values[~np.isnan(layer.values)]
     limits = np.ravel(about.get("valid_range", [about.get("valid_min", -np.inf), about.get("valid_max", np.inf)]))
+    kind = np.asarray(about.get("valid_range", about.get("valid_max", about.get("valid_min", 0.0)))).dtype
     if limits.dtype.kind not in "iuf" or len(limits) != 2:
         return
     cells = cells[~np.isclose(cells[:, None], [*_marks(about), UNWRITTEN["f4"]], rtol=1e-6, atol=0).any(axis=1)]
+    # Limits have the type of the stored cells, and a layer that xarray has unpacked forgets its scale when it is computed on.
+    if kind.kind in "iu" and kind.itemsize <= 2 and _packing(about) == (1, 0) and (cells % 1 != 0).any():
+        raise InvalidInput(
+            f"the layer {layer.name!r} has been computed on, and has lost the scale of its valid range; mask any invalid "
+            "cells with `.where`, and call `.drop_attrs(deep=False)`"
+        )
     low, high = limits + 1e-6 * abs(limits.astype(float)) * [-1, 1]
     if 0 < (outside := ((cells < low) | (cells > high)).sum()) < len(cells):
         raise InvalidInput(

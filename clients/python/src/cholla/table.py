@@ -36,10 +36,11 @@ def floats(array: ArrayLike) -> NDArray[np.float64]:
     return np.asarray(np.ma.asarray(array, dtype=float).filled(np.nan))
 
 
-def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool) -> "pd.Series[Any]":
+def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0) -> "pd.Series[Any]":
     """Labels or weights, with gaps where they are masked. A series that has every row of the index is put in its order.
 
     The index `is_users` if it came with a table of pandas. Otherwise it merely counts the rows of an array or a file.
+    It lacks the rows that were `dropped`, which the series may have.
     """
     if not isinstance(labels, pd.Series):
         return pd.Series(np.ma.ravel(labels) if np.ma.isMaskedArray(labels) else np.ravel(labels))
@@ -47,10 +48,13 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool) -> "pd.Series[An
     in_order = labels.reset_index(drop=True)
     if not has_every_row:
         return in_order
-    aligned, counted = labels.loc[index].reset_index(drop=True), pd.RangeIndex(len(index))
+    aligned, counted = labels.loc[index].reset_index(drop=True), pd.RangeIndex(len(labels))
     # An index that merely counts may or may not mean the same rows as the other.
-    is_doubtful = labels.index.equals(counted) or (index.equals(counted) and not is_users)
-    if is_doubtful and len(labels) == len(index) and not aligned.equals(in_order):
+    has_places = index.is_monotonic_increasing and index.isin(pd.RangeIndex(len(index) + dropped)).all()
+    is_doubtful = labels.index.equals(counted) or (has_places and not is_users)
+    if has_places and len(labels) == len(index) + dropped:
+        in_order = in_order.loc[index].reset_index(drop=True)
+    if is_doubtful and len(labels) - len(index) in (0, dropped) and not aligned.equals(in_order):
         raise InvalidInput(
             "the series of labels or weights has its index in another order than the sites; give `.to_numpy()` of it "
             "to go by position, or put it in the sites' order with `.loc` first"

@@ -1,0 +1,34 @@
+"""Coordinates whose stated unit is overlooked or stale, and replicates that merge when the clocks go back."""
+
+import cholla
+import numpy as np
+from _maps_common import PARAMETERS, UTM, Dense, Findings, node, r, survey, unless_refused
+from verdict import verdict
+
+rng, findings = np.random.default_rng(0), Findings(is_sound=True)
+table = survey(120).assign(depth=3000 * rng.random(120), hour=rng.integers(0, 2, 120), farm=1)
+with node() as folder:
+    model = cholla.Model(table, crs=UTM)
+    right = model.predict(PARAMETERS, model.grid(6)).to_xarray()
+    km = right.assign_coords({name: (name, right[name].values / 1e3, {"units": "km"}) for name in "xy"})
+    stale = km.assign_coords(x=km.x * 1000, y=km.y * 1000)
+    findings.refusal("a. km * 1000", unless_refused(lambda: model.predict(PARAMETERS, stale)))
+    for what, grid in [("control, km", km), ("a. km * 1000, without a system", stale.drop_vars("spatial_ref").drop_encoding())]:
+        findings.means(what, unless_refused(lambda: model.predict(PARAMETERS, grid).mean), right["mean"].values.ravel())
+    table.to_csv(folder / "d.csv", index=False)
+    head = 'd <- read.csv("d.csv"); m <- function(it) units::set_units(it, "m"); km <- function(it) units::set_units(m(it), "km");'
+    for unit in "m", "km":
+        code = f"logLik(cholla(value ~ 1, transform(d, x = m(x), y = m(y), depth = {unit}(depth)), coords = ~ x + y + depth, fixed = p))"
+        findings.loglik(f"b. depth in {unit}", r(folder, head + code), Dense(table.assign(z=table.depth)).loglik)
+        code = f"d <- transform(d, x = m(x), y = m(y), depth = {unit}(depth)); predict(cholla(value ~ depth, d, coords = ~ x + y + depth, fixed = p), d)$mean"
+        solid, design = table.assign(z=table.depth), np.column_stack([np.ones(120), table.depth])
+        findings.means("its trend", r(folder, head + code), Dense(solid, design=design).predict(solid, design)[0])
+        code = f'predict(cholla(value ~ 1, d, crs = "{UTM}", fixed = p), transform(d, x = {unit}(x), y = {unit}(y)))$mean'
+        findings.means(f"c. new sites in {unit}", r(folder, head + code), Dense(table).predict(table)[0])
+    for replicate in "t", "farm + t":
+        code = f'd$t <- .POSIXct(1635640200 + 3600 * d$hour, "Europe/Berlin"); logLik(cholla(value ~ 1, d, replicate = ~ {replicate}, fixed = p))'
+        findings.loglik(f"d. ~ {replicate}", r(folder, head + code), Dense(table, replicate="hour").loglik)
+    timed = table.assign(wait=table.depth.astype(int).astype("timedelta64[s]"), seconds=table.depth.astype(int))
+    found, right = (cholla.Model(timed, f"value ~ {it}").predict(PARAMETERS, timed).mean for it in ("I(wait / np.timedelta64(1, 's'))", "seconds"))
+    findings.means("e. a duration", found, right)
+verdict(findings.is_bug, findings.seen)
