@@ -9,6 +9,7 @@ use libm::{exp, log};
 
 use super::seeds::{Ladder, reaching, shaped};
 use super::survey::Ground;
+use super::vecchia::Row;
 use crate::optimizer::space::Space;
 
 /// The ratios that are tried. Each is raised to the least that the space has at the angle.
@@ -73,7 +74,7 @@ pub fn ladders(base: Model, space: &Space, ground: &Ground) -> Vec<Ladder> {
 
 /// Those that are correlated under a `round` model.
 fn pairs(round: &Model, ground: &Ground) -> Vec<Pair> {
-    let pair = |((a, value), (b, other)): (&([f64; 4], f64), &([f64; 4], f64))| {
+    let pair = |((a, value), (b, other)): (&Row, &Row)| {
         let lag: [f64; 4] = std::array::from_fn(|axis| (a[axis] - b[axis]) / round.range());
         let [squares, product] =
             [value * value + other * other, value * other].map(|it| it / ground.scales.mean_square);
