@@ -45,28 +45,56 @@ once <- function(fit, name, value) {
   memo[[name]]
 }
 
-# The replicates, and then ever finer cells of near rows within them. Each level has the number of each row's `cell`, their
-# `count`, and how many contrasts of the mean are constant in them, and so are `absorbed` from the field.
+# The replicates, and then ever finer cells of near rows within them, in each of the `views`. Each level has the number of
+# each row's `cell`, their `count`, and how many contrasts of the mean are constant in them, and so are `absorbed` from the field.
 cells <- function(fit) once(fit, "cells", {
   weights <- row_weights(fit)
-  speed <- fit$parameters["range"] / fit$parameters["time_range"]
-  sites <- cbind(fit$spatial$sites, if (!is.na(speed)) speed * mark_of(fit, "time"))
   basis <- contrasts_beyond(matrix(sqrt(weights)), sqrt(weights) * stats::model.matrix(fit))
   level <- function(cell, is_replicate) {
     absorbed <- ncol(basis) * share_between(cell, basis, weights)
     list(list(cell = cell, count = count_of(cell, weights), absorbed = absorbed, is_replicate = is_replicate))
   }
   replicate <- mark_of(fit, "replicate")
-  cell <- if (length(replicate)) match(replicate, unique(replicate)) else rep(1L, nrow(sites))
-  levels <- if (length(replicate)) level(cell, TRUE) else list()
-  for (halving in seq_len(MOST_HALVINGS)) {
-    finer <- halved(cell, sites)
-    if (max(finer) == max(cell) || count_of(finer, weights) > sum(weights) / 2) break
-    cell <- finer
-    if (max(cell) >= FEWEST_CELLS) levels <- c(levels, level(cell, FALSE))
+  whole <- if (length(replicate)) match(replicate, unique(replicate)) else rep(1L, length(weights))
+  levels <- if (length(replicate)) level(whole, TRUE) else list()
+  for (sites in views(fit, weights)) {
+    cell <- whole
+    for (halving in seq_len(MOST_HALVINGS)) {
+      finer <- halved(cell, sites)
+      if (max(finer) == max(cell) || count_of(finer, weights) > sum(weights) / 2) break
+      cell <- finer
+      if (max(cell) >= FEWEST_CELLS) levels <- c(levels, level(cell, FALSE))
+    }
   }
   levels
 })
+
+# The coordinates in which rows may be near, if the model can stretch time or a direction. The fitted stretch is no guide, as a
+# mean that absorbs the field distorts it. So these are the extremes, in which one axis alone counts, and for each term of
+# several columns the stretch in which its levels are round, where it absorbs most.
+views <- function(fit, weights) {
+  sites <- fit$spatial$sites
+  time <- if ("time_range" %in% names(fit$parameters)) mark_of(fit, "time")
+  has_direction <- "ratio" %in% names(fit$parameters)
+  if (is.null(time) && !has_direction) return(list(sites))
+  design <- stats::model.matrix(fit)
+  terms <- Filter(function(columns) length(columns) > 1, split(seq_len(ncol(design)), attr(design, "assign")))
+  rounded <- lapply(terms, function(columns) {
+    term <- qr(sqrt(weights) * cbind(1, design[, columns]))
+    space <- in_units_within(sites, term, weights, has_direction)
+    c(list(cbind(space, if (!is.null(time)) in_units_within(cbind(time), term, weights, FALSE))), if (has_direction) list(space[, ncol(space)]))
+  })
+  alone <- c(if (!is.null(time)) list(time), if (has_direction) asplit(sites, 2))
+  lapply(c(list(sites), alone, unlist(rounded, recursive = FALSE)), as.matrix)
+}
+
+# Coordinates in units of their spread within the levels of a `term`: one for all, or one for each principal axis, the narrowest last.
+in_units_within <- function(coordinates, term, weights, is_by_axis) {
+  centred <- scale(coordinates, scale = FALSE)
+  axes <- eigen(crossprod(qr.resid(term, sqrt(weights) * centred)), symmetric = TRUE)
+  spreads <- sqrt(pmax(axes$values, 1e-8 * sum(centred^2), .Machine$double.xmin))
+  if (is_by_axis) centred %*% sweep(axes$vectors, 2, spreads, "/") else centred / sqrt(mean(spreads^2))
+}
 
 # Each cell is cut across its longest axis. Rows at one site stay together.
 halved <- function(cell, sites) {

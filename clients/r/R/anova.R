@@ -8,7 +8,8 @@
 #' fewer than 200 independent observations of it, such as a linear trend over ten ranges. The table's heading then says why.
 #' Other tests of the mean are from F distributions, which allow for the covariance being estimated. They are cautious for a
 #' smooth term if the field is weak. The cluster may run the larger fit again: to check a test of the covariance, or by REML
-#' if the mean can absorb much of the field, as a factor of regions does.
+#' if the mean can absorb much of the field, as a factor of regions does. A term gets no p-value if REML then finds a field
+#' that could mimic any effect of it.
 #'
 #' @param object,... Fits from [cholla()], of the same data.
 #' @param test Only `"Chisq"`, which may also be called `"LRT"`.
@@ -31,10 +32,11 @@ drop1.cholla <- function(object, ...) {
   design <- stats::model.matrix(object)
   tail <- function(row) {
     at <- attr(design, "assign") == match(rownames(table)[row], attr(object$terms, "term.labels"))
-    if (is_too_smooth(object, at)) NA else ratio_tail(object, design[, !at, drop = FALSE], max(table$LRT[row], 0), table$Df[row])
+    ratio_tail(object, design[, !at, drop = FALSE], max(table$LRT[row], 0), table$Df[row])
   }
-  table[["Pr(>Chi)"]] <- c(NA, vapply(seq_len(nrow(table))[-1], tail, 0))
-  attr(table, "heading") <- c(attr(table, "heading"), smooth_terms_note(rownames(table)[-1][is.na(table[["Pr(>Chi)"]][-1])]))
+  tails <- lapply(seq_len(nrow(table))[-1], tail)
+  table[["Pr(>Chi)"]] <- c(NA, p_values(tails))
+  attr(table, "heading") <- c(attr(table, "heading"), withheld_notes(rownames(table)[-1], tails))
   table
 }
 
@@ -56,10 +58,9 @@ wald_tests <- function(fit) {
   chisq <- vapply(seq_along(labels), function(index) statistic(term == index), 0)
   df <- tabulate(term, length(labels))[seq_along(labels)]
   table <- data.frame(Df = df, Chisq = chisq, row.names = labels)
-  is_smooth <- vapply(seq_along(labels), function(index) is_too_smooth(fit, term == index), NA)
-  heading <- c("Wald tests of the mean's terms, each given the others\n", smooth_terms_note(labels[is_smooth]))
-  p <- vapply(seq_along(labels), function(index) if (is_smooth[index]) NA else wald_tail(fit, term == index, chisq[index]), 0)
-  as_anova(table, p, heading)
+  tails <- lapply(seq_along(labels), function(index) wald_tail(fit, term == index, chisq[index]))
+  heading <- c("Wald tests of the mean's terms, each given the others\n", withheld_notes(labels, tails))
+  as_anova(table, p_values(tails), heading)
 }
 
 # A test of the mean takes the covariance as known. That needs about this many independent observations.
@@ -78,8 +79,12 @@ is_too_smooth <- function(fit, at, others = stats::model.matrix(fit)[, !at, drop
   fit$df > length(fit$coefficients) && effective_observations(fit, others) < FEWEST_OBSERVATIONS
 }
 
-smooth_terms_note <- function(labels) {
-  if (length(labels)) sprintf("No p-value for %s, as %s.", toString(labels), TOO_SMOOTH)
+# Each of `tails` is a p-value, or why there is none.
+p_values <- function(tails) vapply(tails, function(tail) if (is.character(tail)) NA_real_ else tail, 0)
+
+withheld_notes <- function(labels, tails) {
+  note <- function(why) sprintf("No p-value for %s, as %s.", toString(labels[vapply(tails, identical, NA, why)]), why)
+  unlist(lapply(unique(Filter(is.character, tails)), note))
 }
 
 ratio_tests <- function(fits) {
@@ -139,7 +144,9 @@ ratio_test <- function(small, large) {
     if (statistic <= 0) return(1)
     if (is_mean_tested) ratio_tail(large, stats::model.matrix(small), statistic, df) else stats::pchisq(statistic, df, lower.tail = FALSE)
   }
-  p <- (tail(df) + tail(df - (edges > 0))) / 2
+  p <- tail(df)
+  if (is.character(p)) return(none(p))
+  p <- (p + tail(df - (edges > 0))) / 2
   is_bound <- any(edges > 1, is_half_polar, is_cone, loses_nugget, is_zero("variance"), is_zero("variance2"))
   if (is_mean_tested && any(c("ratio", "angle") %in% names(tested))) {
     p <- min(CHANCE_PEAKS * p, 1)

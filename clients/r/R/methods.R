@@ -22,16 +22,21 @@ summary.cholla <- function(object, ...) {
   chkDots(...)
   errors <- function(which) unname(sqrt(diag(stats::vcov(object, which)))[names(stats::coef(object, which))])
   z <- object$coefficients / errors("mean")
-  is_smooth <- vapply(seq_along(z), function(nth) is_too_smooth(object, seq_along(z) == nth), NA)
-  p <- vapply(seq_along(z), function(nth) if (is_smooth[nth]) NA else wald_tail(object, seq_along(z) == nth, z[[nth]]^2), 0)
+  # A saved fit has its summary without a cluster, which is tried at most once.
+  lacking <- function(error) {
+    if (inherits(error, "cholla_cancelled")) stop(error)
+    sprintf("that takes a fit by REML, which no cluster has run (%s)", conditionMessage(error))
+  }
+  delayedAssign("restricted", tryCatch(by_reml(object), cholla_error = lacking))
+  tails <- lapply(seq_along(z), function(nth) wald_tail(object, seq_along(z) == nth, z[[nth]]^2, restricted))
   structure(class = "summary.cholla", list(
     fit = object,
     parameters = cbind(Estimate = object$parameters, "Std. Error" = errors("covariance")),
     coefficients = cbind(
       Estimate = object$coefficients, "Std. Error" = errors("mean"),
-      "z value" = z, "Pr(>|z|)" = p
+      "z value" = z, "Pr(>|z|)" = p_values(tails)
     ),
-    note = smooth_terms_note(names(z)[is_smooth])
+    note = withheld_notes(names(z), tails)
   ))
 }
 

@@ -17,18 +17,22 @@ MOST_ABSORBED <- 2.5
 OBSERVATIONS_A_CONTRAST <- 100
 # So does any mean that has fewer rows than this for each contrast.
 ROWS_A_COEFFICIENT <- 4
+# If REML makes the variance of a term's errors so many times larger, its field has run off to where it can mimic any effect.
+MOST_GROWTH <- 100
+MIMICKED <- "a field of very long range fits the data as well, and cannot be told from such an effect"
 
 # For the contrasts of the mean that are orthogonal to the columns of `others`: Wald's statistic, times `scale` and
-# divided by their number, is taken to have an F distribution with `df` degrees of freedom below.
-reference <- function(fit, others) {
+# divided by their number, is taken to have an F distribution with `df` degrees of freedom below. There may be a reason
+# why a p-value is `withheld`. `restricted` is the fit by REML, or why it is lacking, and is only evaluated if it is needed.
+reference <- function(fit, others, restricted = by_reml(fit)) {
   if (fit$df == length(fit$coefficients)) return(list(scale = 1, df = Inf))
   own <- reference_as_fitted(fit, others)
   absorbed <- max(0, vapply(cells(fit), `[[`, 0, "absorbed"))
   is_ample <- own$is_plain && own$units >= OBSERVATIONS_A_CONTRAST * absorbed
   has_few_rows <- sum(row_weights(fit)) < ROWS_A_COEFFICIENT * (length(fit$coefficients) - 1)
   if (!has_few_rows && (absorbed <= MOST_ABSORBED || is_ample)) return(own)
+  if (is.character(restricted)) return(list(withheld = restricted))
   # The restricted likelihood allows for what the mean absorbs, so the errors are taken to be at least as large as its own.
-  restricted <- by_reml(fit)
   theirs <- reference_as_fitted(restricted, others)
   contrasts <- crossprod(contrasts_beyond(others, stats::model.matrix(fit)), stats::model.matrix(fit))
   errors <- function(vcov) contrasts %*% vcov %*% t(contrasts)
@@ -36,7 +40,8 @@ reference <- function(fit, others) {
   # Satterthwaite's, from how far the errors move with the covariance.
   spread <- log(vapply(restricted$beside, growth, 0) / growth(restricted$vcov$mean)) / BESIDE
   df <- max(2 / sum(spread^2), SMOOTH_DF)
-  list(scale = min(own$scale, theirs$scale / growth(restricted$vcov$mean)), df = min(own$df, theirs$df, df))
+  grown <- growth(restricted$vcov$mean)
+  list(scale = min(own$scale, theirs$scale / grown), df = min(own$df, theirs$df, df), withheld = if (grown > MOST_GROWTH) MIMICKED)
 }
 
 # The same from the fit's own estimates. It also says whether the field `is_plain`, and how many independent `units` there are.
@@ -70,8 +75,11 @@ reference_as_fitted <- function(fit, others) {
   answer(df)
 }
 
-wald_tail <- function(fit, at, statistic) {
-  against <- reference(fit, stats::model.matrix(fit)[, !at, drop = FALSE])
+# This and `ratio_tail` give a p-value, or else why there is none.
+wald_tail <- function(fit, at, statistic, ...) {
+  if (is_too_smooth(fit, at)) return(TOO_SMOOTH)
+  against <- reference(fit, stats::model.matrix(fit)[, !at, drop = FALSE], ...)
+  if (!is.null(against$withheld)) return(against$withheld)
   stats::pf(statistic * against$scale / sum(at), sum(at), against$df, lower.tail = FALSE)
 }
 
@@ -83,7 +91,9 @@ mean_quantiles <- function(fit, name, level) {
 
 # The tail of a likelihood ratio, by way of Wald's statistic that goes with it in a linear model.
 ratio_tail <- function(large, others, statistic, df) {
+  if (is_too_smooth(large, others = others)) return(TOO_SMOOTH)
   against <- reference(large, others)
+  if (!is.null(against$withheld)) return(against$withheld)
   rows <- sum(row_weights(large))
   wald <- if (is.finite(against$df)) rows * expm1(statistic / rows) else statistic
   stats::pf(wald * against$scale / df, df, against$df, lower.tail = FALSE)

@@ -24,5 +24,6 @@ other, nor if the smaller lacks a whole field. Nor does a term of the mean that 
 fewer than 200 independent observations of it, such as a linear trend over ten ranges. The table's heading then says why.
 Other tests of the mean are from F distributions, which allow for the covariance being estimated. They are cautious for a
 smooth term if the field is weak. The cluster may run the larger fit again: to check a test of the covariance, or by REML
-if the mean can absorb much of the field, as a factor of regions does.
+if the mean can absorb much of the field, as a factor of regions does. A term gets no p-value if REML then finds a field
+that could mimic any effect of it.
 }
