@@ -15,7 +15,7 @@ The information is withheld, with `information_withheld` to say why, if along so
 The bound is in terms of the information, so it goes too. The gradient itself is still given. A fit applies the same rule to its free parameters, and then has a warning in place of standard errors.
 The limits are measured and not proved. In 19 models, by three methods each, no standard error was off by more than 17% unless the condition number was above 3e14.
 
-**Test.** `test_a_field_that_is_all_but_constant_has_a_right_gradient_and_no_standard_errors` and the two after it, in `tests/test_gradient.py`. They replace one that was expected to fail, and asked for a bound below 1.
+**Test.** `test_a_field_that_is_all_but_constant_has_a_right_gradient_and_no_standard_errors` and the tests after it, in `tests/test_gradient.py`. They replace one that was expected to fail, and asked for a bound below 1.
 
 Cost: some standard errors that were about right are withheld too, such as those for a smooth field whose range is 10,000 times the sites' width. A faint field's gradient takes one more product. A saved gradient has one more list.
 Those that were saved earlier read as they did.

@@ -8,11 +8,16 @@ thirty models that agree to eight digits gave the variance standard errors from 
 [the contrasts among them](bug-reml-landmarks.md), so each term of the mean moves one direction to the probes. They estimate a few large eigenvalues badly.
 With few stations those may be all that there are.
 
-**What was tried.** Repeated evaluations of three cases showed scatter on both sides of the dense value, so no term is missing. No fix was built.
-Where every station is a landmark, the information has a closed form, which must include the rows' deviations. Larger data would need more landmarks, whose cost grows as their cube.
+**What was tried.** Repeated evaluations of three cases showed scatter on both sides of the dense value, so no term is missing.
+
+**Fix, for up to 28 sites or stations.** There the 30 probes span every direction, so combinations of them make up an orthogonal basis. A mean over that is the very expectation, also for the rows' deviations.
+
+**Left.** With 29 to 100 stations, the largest of twenty or thirty such standard errors was at most 13% above the least, in ten models. But with 600 sites, a weak smooth field and two covariates that follow it, it was 51% above.
+That would need more landmarks, whose cost grows as their cube.
 
 Log-likelihoods, profile intervals and the observed information do not take their values from this estimate.
 
-**Test.** `tests/bugs/numbers/expected_errors_scatter_under_reml.py`, which is expected to fail.
+**Test.** `test_the_information_of_a_few_stations_is_exact_under_reml` in `tests/test_gradient.py`, and `tests/bugs/numbers/expected_errors_scatter_under_reml.py`.
+Beside that, `a_weak_fields_errors_scatter_under_reml.py` is expected to fail.
 
 Cost: none.

@@ -168,6 +168,28 @@ def test_a_field_that_is_all_but_constant_has_a_right_gradient_and_no_standard_e
         assert "lost in rounding" in answer["information_withheld"]
 
 
+def test_a_fit_withholds_standard_errors_that_are_lost_in_rounding(tmp_path):
+    table = pd.DataFrame(np.random.default_rng(1).random((1000, 3)) - [0, 0, 0.5], columns=["x", "y", "value"])
+    table.to_csv(data := tmp_path / "data.csv", index=False)
+    fit = printed("fit", data, "--reml", "--nodes=1", "--fix=range=1e5,smoothness=1.4")
+    assert not fit.get("uncertainty") and any("lost in rounding" in warning for warning in fit["warnings"]), fit
+
+
+@pytest.mark.parametrize("known_noise", [False, True])
+@pytest.mark.parametrize("stations", [4, 12, 28])
+def test_the_information_of_a_few_stations_is_exact_under_reml(cluster, stations, known_noise):
+    rng, parameters = np.random.default_rng(0), POINT | {"nugget": 0.001}
+    table = pd.DataFrame(np.repeat(rng.random((stations, 2)), 6, axis=0), columns=["x", "y"])
+    table = table.assign(**{name: rng.normal(size=len(table)) for name in ("a", "b", "c", "value")}, noise=rng.uniform(0, 0.01, len(table)))
+    fit, noise = cluster.new_fit(cluster.upload(table.to_csv(index=False))), {"noise": "noise"} if known_noise else {}
+    answer = cluster.evaluate(fit, parameters, gradient=True, mean={"covariates": list("abc"), "reml": True}, **noise)
+    sigma, derivatives = matrices(table[["x", "y"]].to_numpy(), False, parameters)
+    design = table[list("abc")].assign(one=1).to_numpy()
+    right = sums_of(*whiten(sigma + np.diag(table.noise * known_noise), derivatives, table.value.to_numpy(), design, True))[2]
+    found = np.array([[answer["information"][a][b] for b in NAMES] for a in NAMES])
+    assert (abs(found - right) / np.sqrt(np.outer(right.diagonal(), right.diagonal()))).max() < 1e-4
+
+
 @BY_EACH
 def test_a_long_field_that_can_be_resolved_keeps_its_standard_errors(cluster, way):
     answer, error, information = near_rounding(cluster, POINT | {"range": 300, "smoothness": 1.4}, way, reml=True)

@@ -4,7 +4,10 @@
 //! entries of `X'DX`, so nothing is solved for. The estimate is poor where `B` has only a few large eigenvalues, as it
 //! has along the ridge of variance and range, or for a nugget near zero. But then a few hundred sites, the *landmarks*,
 //! tell most of what there is to know. So their own information is computed exactly, and the rest is left to the probes.
+//!
+//! If there are fewer sites than probes, combinations of the probes make up a whole basis, and nothing is left to chance.
 
+use covariance::SmallFactor;
 use itertools::Itertools;
 use tile::{Dense, Original, dot};
 
@@ -16,6 +19,8 @@ use crate::setup::Setup;
 
 /// A direction of the mean, of length 1, has no part at the landmarks if what is left of it there is shorter than this.
 const UNSEEN: f64 = 1e-10;
+/// A basis is made of the probes only if they outnumber the sites by this many, so that it does not magnify their rounding.
+const SPARE_PROBES: usize = 2;
 
 /// What the probes have seen of each derivative.
 pub(super) struct Probed<'a> {
@@ -26,6 +31,8 @@ pub(super) struct Probed<'a> {
     vectors: usize,
     data: usize,
     landmarks: Option<Whitened>,
+    /// See [`Whitened::basis`]. Nothing unless every site is a landmark.
+    basis: Option<Vec<Vec<f64>>>,
     /// If rows are merged, and one of the derivatives is by the nugget.
     within: Option<Deviations<'a>>,
     sums: &'a DerivativeSums,
@@ -50,7 +57,9 @@ impl<'a> Probed<'a> {
         let landmarks = Whitened::new(setup, order, &sums.landmarks, sums.vectors());
         let mut gram = sums.form(Term::Covariance);
         moments.take_defect_from(&mut gram);
-        Self { gram, forms, vectors: sums.vectors(), data: setup.data_vectors(), landmarks, within, sums }
+        let (data, is_all) = (setup.data_vectors(), sums.landmarks.len() == order.rows.len());
+        let basis = landmarks.as_ref().filter(|_| is_all).and_then(|it| it.basis(data));
+        Self { gram, forms, vectors: sums.vectors(), data, landmarks, basis, within, sums }
     }
 
     /// Of the contrasts that some directions of the mean do not enter.
@@ -64,12 +73,21 @@ impl<'a> Probed<'a> {
             }
             weights
         };
-        let probes: Vec<_> = (self.data..self.vectors).map(contrast).collect();
+        let mut probes: Vec<_> = (self.data..self.vectors).map(contrast).collect();
+        let mut pairs: Vec<_> = (0..probes.len()).tuple_combinations().collect();
+        if let Some(basis) = &self.basis {
+            let combined = |weights: &Vec<f64>| {
+                let entry = |at: usize| probes.iter().zip(weights).map(|(probe, by)| by * probe[at]).sum();
+                (0..self.vectors).map(entry).collect()
+            };
+            probes = basis.iter().map(combined).collect();
+            pairs = (0..basis.len()).cartesian_product(0..basis.len()).collect();
+        }
         let landmarks = self.landmarks.as_ref().map(|it| it.without(removed));
         let products = |(nth, whole): (usize, &Vec<f64>)| -> Vec<f64> {
             let explained = landmarks.as_ref().map_or(vec![0.0; whole.len()], |it| it.form(nth));
             let rest: Vec<_> = whole.iter().zip(explained).map(|(whole, part)| whole - part).collect();
-            probes.iter().tuple_combinations().map(|(g, h)| form(&rest, g, h)).collect()
+            pairs.iter().map(|&(g, h)| form(&rest, &probes[g], &probes[h])).collect()
         };
         let products: Vec<_> = self.forms.iter().enumerate().map(products).collect();
         let entry = |a: usize, b: usize| {
@@ -128,6 +146,25 @@ impl Whitened {
         };
         let vectors = Original::from(solved(Dense::from_fn(vectors, count, |vector, c| rows[c].1[vector])));
         Some(Self { vectors, derivatives: setup.gradient.iter().map(whitened).collect() })
+    }
+
+    /// Weights of the probes, which follow the `data`'s vectors, for combinations that are orthogonal at the landmarks and as
+    /// long as a probe is on average. A mean over those is the expectation over all probes. Nothing if the probes are too few.
+    fn basis(&self, data: usize) -> Option<Vec<Vec<f64>>> {
+        let vectors = self.vectors.whole();
+        let (probes, count) = (data..vectors.rows(), vectors.cols());
+        if count + SPARE_PROBES > probes.len() {
+            return None;
+        }
+        let at_site = |c: usize| Vec::from_iter(probes.clone().map(|probe| vectors.get(probe, c)));
+        let factor = SmallFactor::new(count, count, |r, c| dot(&at_site(r), &at_site(c)))?;
+        let of_probe = |probe: usize| {
+            factor.backward(factor.forward((0..count).map(|c| vectors.get(probe, c)).collect()))
+        };
+        let rows = Vec::from_iter(probes.clone().map(of_probe));
+        Some(
+            (0..count).map(|nth| rows.iter().map(|row| row[nth] * (count as f64).sqrt()).collect()).collect(),
+        )
     }
 
     /// Their part of `X'DX`.
