@@ -30,13 +30,15 @@ Seals alone left 6 of 60 maps wrong, since a map's regressions have no witness. 
 | kriging by sweeps | 1 of 60 | 0 of 60 | 21 | 30 |
 | maps (after: two other seeds, of 20 each) | 11 of 60 | 0 of 40 | 8 | 37 |
 
-Two more runs of maps were given up, one after 10 minutes in one evaluation. A profile of the other showed it refining regressions, which a spoilt number can keep from ever being good enough. Only the limit on their work ends that,
-and the seals are looked at afterwards.
+Two more runs of maps were given up, one after 10 minutes in one evaluation. A profile of the other showed it refining regressions, which a spoilt number can keep from ever being good enough. A group that has taken long now
+[looks at the seals](bug-flipped-mean-of-a-map.md) before it goes on.
 
-**Left.** A number has no seal while it is being made: while a file is parsed, a table is filled or a task adds up. Nor are a gradient's partial sums, the simulation behind draws, and an answer on its way to the ledger covered.
+**Left.** A number has no seal while it is being made: while a file is parsed, a table is filled or a task adds up. Nor are a gradient's partial sums and an answer on its way to the ledger covered.
+A seal between a gradient's steps would leave out its products, where its time goes, and the answer changes its form several times before the ledger has a checksum of it.
 A node that is lost is not asked for its seals, though its sums may already count. That takes two faults at once.
 
 **Test.** `tests/test_flipped_bits.py` aims flips at each copy of a number in a real node. `in_the_last_sums` and `in_what_only_a_gradient_reads` are in `crates/likelihood/tests/late_damage.rs`.
+So is `while_a_gradient_is_added_up`, which is expected to fail.
 
 Cost: on a busy machine a log-likelihood took no measurably longer, at 500 to 30,000 sites. A gradient by the whole factor takes about 60% longer at 5,000 sites, and by the multiscale method up to 20% at 30,000.
 A map's regressions take twice as long, which added about 30% to a map of 2,000 sites from 30,000. More flips that would have been harmless now cost an attempt. Messages between nodes carry a checksum with each set of sums.

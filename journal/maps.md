@@ -108,7 +108,7 @@ other request had not: the squared shift of a mean was a constant times the grow
 
 ## Not done
 
-- Checksums guard the copies of the data's vectors and each batch's results. A bit that flips elsewhere in this stage is not noticed, except through the excess.
+- Checksums guard each node's copy of the solutions, [all else that the batches share](bug-flipped-mean-of-a-map.md), and each batch's results.
 - A matrix that needs double-double has no leave-one-out and no draws. `cholla predict` then goes back to chunks of 4,096; Python and R pass on the refusal.
 - A map waits for the log-likelihood's check, so it goes on to all double when that is too near zero, though it has no use for it. That was 5 of the 19 refusals, which are [now answered](bug-map-near-zero.md).
 - There is no cheaper way to get means alone, since their bound comes from the regression.

@@ -1,6 +1,7 @@
 """A bit flips in a real node, in a number that the check takes on trust. The answer must be right all the same."""
 
 import contextlib
+import io
 import re
 from pathlib import Path
 
@@ -145,4 +146,31 @@ def test_in_the_table_of_covariances(tmp_path):
         cluster.resume(0)
         answer = cluster.result(fit, seq)
         assert_alike(answer, cluster.evaluate(fit, POINT, precision="double"))
+        assert was_damaged(answer)
+
+
+def test_in_the_fitted_mean_of_a_map(tmp_path):
+    """The intercept's weight is flipped a third of the way through a map of many batches."""
+    rng = np.random.default_rng(1)
+    table, new = jobs.plane(rng, 400), pd.DataFrame(rng.random((4000, 2)), columns=["x", "y"])
+    with Cluster(1, tmp_path) as cluster, memory_of(cluster, 0) as memory:
+        fit = cluster.new_fit(cluster.upload(table.to_csv(index=False)))
+        fields = {"mean": {}, "predict_at": cluster.upload(new.assign(value=0).to_csv(index=False))}
+
+        def rows(answer):
+            return pd.read_csv(io.StringIO(cluster.request("GET", f"/v1/datasets/{answer['prediction']['file']}/content")))
+
+        began = ticks_of(memory)
+        calm = cluster.evaluate(fit, POINT, **fields)
+        ticks, right = ticks_of(memory) - began, rows(calm)
+        weight = (table.value.mean() - calm["coefficients"]["estimates"][0]) * len(table) ** 0.5
+        began, seq = ticks_of(memory), cluster.submit(fit, POINT, **fields)
+        wait_until(lambda: ticks_of(memory) > began + ticks / 3, "a part of the map")
+        cluster.pause(0)
+        for place in places_of(memory, weight) + places_of(memory, -weight):
+            flip(memory, place)
+        cluster.resume(0)
+        answer = cluster.result(fit, seq)
+        assert answer["state"] == "saved", answer
+        assert rows(answer).to_numpy() == pytest.approx(right.to_numpy(), abs=1e-4)
         assert was_damaged(answer)

@@ -14,7 +14,7 @@ use covariance::simulate::Case;
 use geometry::Columns;
 use itertools::iproduct;
 use likelihood::graph::{Class, Summary, Tile};
-use likelihood::{Answer, Attempt, Held, Kernels, Mode, Places, Problem, Reason, Request, Verdict};
+use likelihood::{Answer, Attempt, Draws, Held, Kernels, Mode, Places, Problem, Reason, Request, Verdict};
 use ptg::{Node, Outcome, Stint};
 use tile::{Original, Precision};
 
@@ -92,14 +92,14 @@ fn in_the_whole_factor_and_its_kriging() {
     spoil_the_last_reads(&problem(Case::Medium, 200), attempt, &[Class::Check, Class::Kriged]);
 }
 
-/// Drops one step of kriging's last sums.
+/// Drops one step of a class.
 #[derive(Clone)]
-struct Lose(u32);
+struct Lose(Class, u32);
 
 impl Spy for Lose {
     fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
-        if stint.tile.class == Class::Kriged {
-            stint.steps.retain(|step| step.index != self.0);
+        if stint.tile.class == self.0 {
+            stint.steps.retain(|step| step.index != self.1);
         }
     }
 }
@@ -108,9 +108,18 @@ impl Spy for Lose {
 fn a_lost_step_of_kriging_gives_no_answer() {
     let (problem, attempt) = (problem(Case::Medium, 200), with_new_sites(Case::Medium.model()));
     for step in 3..6 {
-        let (verdict, _) = Trial::on(2).run(&problem, attempt.clone(), Lose(step)).unwrap();
+        let (verdict, _) = Trial::on(2).run(&problem, attempt.clone(), Lose(Class::Kriged, step)).unwrap();
         assert!(matches!(verdict, Verdict::Again(_)), "step {step}: {verdict:?}");
     }
+}
+
+#[test]
+fn a_maps_collected_rows_must_be_those_of_its_batches() {
+    let request = Request { places: Places::LeftOut, ..Request::at(Case::Medium.model()) };
+    let (verdict, _) = Trial::on(2)
+        .run(&problem(Case::Medium, 600), Attempt::first(request, 0), Lose(Class::Map, 0))
+        .unwrap();
+    assert!(is_damaged(&verdict), "{verdict:?}");
 }
 
 #[test]
@@ -150,6 +159,33 @@ impl Spy for FlipFirst {
             numbers.set(0, 0, f64::from_bits(numbers.get(0, 0).to_bits() ^ 1 << 40));
             step.operands[nth] = Held::Whole(Arc::new(Original::new(numbers, Precision::F64)));
         }
+    }
+}
+
+/// Flips a bit of the last number but zeros, in what every step of a class reads first.
+#[derive(Clone, Copy)]
+struct FlipLast(Class);
+
+impl Spy for FlipLast {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        for step in stint.steps.iter_mut().filter(|_| stint.tile.class == self.0) {
+            let mut numbers = step.operands[0].numbers().to_dense();
+            let last = numbers.carried_mut().iter_mut().rfind(|it| **it != 0.0).unwrap();
+            *last = f64::from_bits(last.to_bits() ^ 1 << 54);
+            step.operands[0] = Held::Whole(Arc::new(Original::verbatim(numbers)));
+        }
+    }
+}
+
+/// A node's `Solutions` end with the simulated draws, or else with a probe, which decides how long a map is refined.
+#[test]
+fn in_a_maps_draws_and_probes() {
+    let (problem, model) = (problem(Case::Medium, 300), Case::Medium.model());
+    let drawn = Request { draws: Draws { count: 2, seed: 1 }, ..with_new_sites(model).request().clone() };
+    for request in [drawn, Request { places: Places::LeftOut, ..Request::at(model) }] {
+        let (verdict, _) =
+            Trial::on(2).run(&problem, Attempt::first(request, 0), FlipLast(Class::MapBatch)).unwrap();
+        assert!(is_damaged(&verdict), "{verdict:?}");
     }
 }
 
@@ -219,5 +255,22 @@ fn in_what_only_a_gradient_reads() {
         let (verdict, _) =
             Trial::on(2).run(&problem(Case::Medium, 300), attempt.clone(), FlipInPlace(class)).unwrap();
         assert!(is_damaged(&verdict), "{class:?}: {verdict:?}");
+    }
+}
+
+/// Expected to fail: see `journal/bug-flipped-bit-in-a-node.md`. The flip is in one task's own copy of `X`.
+#[test]
+#[should_panic = "the gradient is wrong"]
+fn while_a_gradient_is_added_up() {
+    let request = Request { gradient: vec![0, 1, 2, 3], ..Request::at(Case::Medium.model()) };
+    let (trial, problem, reads) = (Trial::on(2), problem(Case::Medium, 500), Reads::default());
+    let attempt = trial.last_multiscale_attempt(&problem, multiscale(request, 1, 32));
+    let Verdict::Answer(calm) = trial.run(&problem, attempt.clone(), reads.clone()).unwrap().0 else {
+        panic!("it must pass when it is left alone")
+    };
+    let read =
+        *reads.0.borrow().iter().find(|read| read.0.class == Class::DerivativeForm).expect("it has read");
+    if let Verdict::Answer(answer) = trial.run(&problem, attempt, Flip(read, 51)).unwrap().0 {
+        assert!(answer.gradient.of_loglik() == calm.gradient.of_loglik(), "the gradient is wrong");
     }
 }

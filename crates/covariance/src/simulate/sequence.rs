@@ -1,10 +1,12 @@
 //! Sites taken one by one, from coarse to fine.
 
 use geometry::Sites;
+use serde::Serialize;
 
 use super::tree::{Search, Tree};
 
 /// The sites before each are spread about evenly at its own scale. They keep the numbers that they were given.
+#[derive(Serialize)]
 pub struct Sequence {
     search: Search,
     /// Where each site is in the tree.

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use geometry::{Half, Sites};
+use serde::Serialize;
 
 /// A box with no more sites than this is not searched by halves.
 const LEAF: usize = 16;
@@ -13,6 +14,7 @@ type Point = [f64; 4];
 type Corners = [Point; 2];
 
 /// Its sites are numbered in halving order, so that a [`Half`] is a box.
+#[derive(Serialize)]
 pub(super) struct Tree {
     /// The original index of each site.
     pub rows: Vec<u32>,
@@ -101,6 +103,7 @@ impl Tree {
 }
 
 /// A [`Tree`] whose sites are drawn in turns.
+#[derive(Serialize)]
 pub(super) struct Search {
     pub tree: Tree,
     turns: Vec<u32>,

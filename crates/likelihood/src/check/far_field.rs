@@ -133,7 +133,7 @@ impl FarFieldSums {
 }
 
 /// The bounds of Lemma 14. A list has a number for each of the data's vectors.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub(super) struct FarFieldBounds {
     /// On `|U'RU|`.
     pub norm: f64,

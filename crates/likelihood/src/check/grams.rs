@@ -33,7 +33,7 @@ pub(crate) struct Grams {
 }
 
 /// A linear combination of the data's vectors, with bounds on the lengths of what the solves made of it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub(crate) struct Direction {
     pub weights: Vec<f64>,
     /// `v'x - w'z`.
@@ -51,7 +51,7 @@ pub(crate) struct Direction {
 
 /// The lengths of a direction's `w`, `z`, `x` and `v` by the triangle inequality, as if nothing in the combination
 /// cancelled. Rounding errors are in proportion to these, and not to the true lengths.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) struct Reach {
     pub whitened: f64,
     pub residual: f64,

@@ -254,7 +254,7 @@ struct LogDeterminant {
 }
 
 /// What turns the products `z'Fg` into a bound on `|Fz|`, for a residual `z` (Lemma 16).
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 struct ImageBound {
     /// The factor on their root mean square.
     margin: f64,
@@ -265,7 +265,7 @@ struct ImageBound {
 }
 
 /// Bounds on the errors of the factor and of the generated matrix. The bound on each quadratic form is built from them.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 struct Defects {
     /// A bound on the spectral norm of `F`, which the paper calls `m`.
     norm: f64,
@@ -504,7 +504,7 @@ impl Defects {
 }
 
 /// A log-likelihood and how far off it can be.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub(crate) struct Checked {
     pub loglik: f64,
     pub logdet: f64,

@@ -141,7 +141,7 @@ impl Sensitivity {
 }
 
 /// Bounds on the effects of the errors `E` of the entries, which the probes do not see.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Unseen {
     /// On the rounding error of the regressions' share of `tr F`: `tr U'EU`, and what the rotations and the sums add (Lemma 11).
     pub in_regressions: f64,

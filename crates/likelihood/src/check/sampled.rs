@@ -2,11 +2,12 @@
 //! data's vectors, and at its worst for what differs from that (Lemma 24).
 
 use covariance::{Sample, Sampling};
+use serde::Serialize;
 
 use super::{Direction, Setting};
 
 /// Bounds on `x_a' E x_b`, where `E` has the errors of the entries that the data's vectors were multiplied by.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub(super) struct EntryRounding {
     /// For each of the data's vectors. The worst case for two of them is the product of theirs.
     roots: Vec<f64>,

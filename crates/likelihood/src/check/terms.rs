@@ -3,11 +3,13 @@
 use std::fmt;
 use std::ops::AddAssign;
 
+use serde::Serialize;
+
 /// Declares [`Terms`] from its two groups of fields.
 macro_rules! terms {
     (factor { $($(#[$factor_doc:meta])* $factor:ident,)* } rounding { $($(#[$rounding_doc:meta])* $rounding:ident,)* }) => {
         /// The terms of the bound on the error of `-2 loglik`, as in the table of the paper's Theorem.
-        #[derive(Clone, Copy, Debug, Default)]
+        #[derive(Clone, Copy, Debug, Default, Serialize)]
         pub(crate) struct Terms {
             $($(#[$factor_doc])* pub $factor: f64,)*
             $($(#[$rounding_doc])* pub $rounding: f64,)*

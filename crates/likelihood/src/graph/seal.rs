@@ -17,12 +17,7 @@ pub struct Seal(Option<u64>);
 impl Seal {
     /// Finishes a tile, and announces its seal.
     pub(crate) fn finish(numbers: Original) -> Ran {
-        Self::finish_with(numbers.checksum(), numbers)
-    }
-
-    /// The same with a checksum of only the numbers that matter, for a tile that is too large to be read whole each time.
-    pub(crate) fn finish_with(checksum: u64, numbers: Original) -> Ran {
-        finish(Summary::Sealed(Self(Some(checksum))), numbers)
+        finish(Summary::Sealed(Self(Some(numbers.checksum()))), numbers)
     }
 
     /// That of the last of a step's inputs.
@@ -32,11 +27,10 @@ impl Seal {
 
     /// Fails if the tile has changed. Call it after the tile's use.
     pub(crate) fn check(self, tile: &Cast) -> Result<(), Failure> {
-        self.check_with(|| tile.checksum())
-    }
-
-    /// The same for a tile that was [finished with](Self::finish_with) a checksum of its own kind.
-    pub(crate) fn check_with(self, checksum: impl FnOnce() -> u64) -> Result<(), Failure> {
-        if self.0.is_none_or(|announced| announced == checksum()) { Ok(()) } else { Err(Failure::Damaged) }
+        if self.0.is_none_or(|announced| announced == tile.checksum()) {
+            Ok(())
+        } else {
+            Err(Failure::Damaged)
+        }
     }
 }

@@ -13,7 +13,7 @@ use super::parcels::{Gathered, Layout, Parcels};
 use super::regression::Errors;
 use super::stations::Stations;
 use super::ties::{Tie, tie};
-use super::{Mapping, surroundings};
+use super::{Judgement, Mapping};
 use crate::check::{Checked, Estimate, Judge, Regressed};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
 use crate::graph::{Allowance, Class, Failure, Seal, Stage, Summary};
@@ -32,7 +32,7 @@ enum Collection {
         stations: OnceLock<Sealed<Box<Stations>>>,
     },
     /// With a layout for each node, since one may stand in for another.
-    Parcels(Arc<Parcels>, Vec<OnceLock<Layout>>),
+    Parcels(Arc<Parcels>, Vec<OnceLock<Sealed<Layout>>>),
 }
 
 impl Intact for Collection {
@@ -41,7 +41,7 @@ impl Intact for Collection {
             Self::AllSites { treecode, norms, stations } => {
                 treecode.is_intact() && norms.is_intact() && stations.is_intact()
             }
-            Self::Parcels(parcels, _) => parcels.treecode.is_intact(),
+            Self::Parcels(parcels, layouts) => parcels.treecode.is_intact() && layouts.is_intact(),
         }
     }
 }
@@ -85,14 +85,15 @@ impl Batches {
         Self { mapping: parcels.mapping.clone(), collection: Collection::Parcels(parcels, layouts) }
     }
 
-    /// The rows of a batch, and the checksum that the node's `solutions` have afterwards.
+    /// The rows of a batch, from the node's `solutions`.
     fn rows(
         &self,
         memory: &Allowance,
         index: usize,
         checked: &Checked,
         solutions: &[f64],
-    ) -> Result<(Vec<f64>, u64), Failure> {
+        inspect: &dyn Fn() -> Result<(), Failure>,
+    ) -> Result<Vec<f64>, Failure> {
         let (mapping, width) = (&*self.mapping, self.mapping.width());
         match &self.collection {
             Collection::AllSites { treecode, norms, stations } => {
@@ -107,11 +108,12 @@ impl Batches {
                     residuals,
                     simulated,
                 };
-                Ok((self.predict(memory, index, checked, collected)?, mapping.checksum(both)))
+                self.predict(memory, index, checked, collected, inspect)
             }
             Collection::Parcels(parcels, layouts) => {
                 let node = parcels.homes[index];
-                let layout = layouts[node].get_or_init(|| parcels.layout(&parcels.reads(node, checked)));
+                let layout =
+                    layouts[node].get_or_init(|| parcels.layout(&parcels.reads(node, checked)).into());
                 let gathered = Gathered { parcels, layout, solutions };
                 let (mut norms, (stations, residuals)) = (vec![0.0; width], gathered.stations(index));
                 (0..parcels.count()).for_each(|parcel| add(&mut norms, gathered.digest(parcel).norms));
@@ -123,11 +125,11 @@ impl Batches {
                     residuals: &residuals,
                     simulated: &[],
                 };
-                let mut rows = self.predict(memory, index, checked, collected)?;
+                let mut rows = self.predict(memory, index, checked, collected, inspect)?;
                 for (row, site) in rows.chunks_mut(mapping.columns()).zip(mapping.batch(index).range()) {
                     row[0] += if mapping.new.is_none() { mapping.values[site] } else { 0.0 };
                 }
-                Ok((rows, surroundings::checksum(mapping, layout, solutions)))
+                Ok(rows)
             }
         }
     }
@@ -138,6 +140,7 @@ impl Batches {
         index: usize,
         checked: &Checked,
         collected: Collected,
+        inspect: &dyn Fn() -> Result<(), Failure>,
     ) -> Result<Vec<f64>, Failure> {
         let (mapping, Collected { treecode, x, norms, stations, residuals, simulated }) =
             (&*self.mapping, collected);
@@ -150,7 +153,7 @@ impl Batches {
         let absolute = norms[setup.data_vectors()..].iter().copied().fold(0.0, f64::max);
         let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
         let mut rows = Vec::with_capacity(part.count() * mapping.columns());
-        let groups = Groups { mapping, memory, stations, judge, residuals };
+        let groups = Groups { mapping, memory, stations, judge, residuals, inspect };
         Batch { mapping, groups, judge, part, simulated, products: &products, slip }
             .predict(part, &mut rows)?;
         Ok(rows)
@@ -158,7 +161,7 @@ impl Batches {
 }
 
 impl TaskClass<1> for Batches {
-    type Task = (Checked, Seal);
+    type Task = (Judgement, Seal);
     type State = ();
 
     const CLASS: Class = Class::MapBatch;
@@ -206,12 +209,17 @@ impl TaskClass<1> for Batches {
     }
 
     fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
-        let (checked, seal) = steps[0].task;
+        let ((checked, seal), solutions) = (steps[0].task, steps[0].operand(0));
+        let inspect = || {
+            let is_intact =
+                checked.is_intact() && self.collection.is_intact() && self.mapping.setup.is_intact();
+            if is_intact { seal.check(solutions) } else { Err(Failure::Damaged) }
+        };
         // No probe sees a fault in the treecode or a regression. So all is worked out twice, and what both times share is sealed.
-        let make = || self.rows(&node.memory, index, checked, steps[0].operand(0).carried());
-        let (first, (rows, of_solutions)) = (checksum(&make()?.0), make()?);
-        seal.check_with(|| of_solutions)?;
-        if checksum(&rows) != first || !self.collection.is_intact() {
+        let make = || self.rows(&node.memory, index, checked, solutions.carried(), &inspect);
+        let (first, rows) = (checksum(&make()?), make()?);
+        inspect()?;
+        if checksum(&rows) != first {
             return Err(Failure::Damaged);
         }
         Seal::finish(node.keep_verbatim(Dense::carrying_numbers(&[&rows]))?)

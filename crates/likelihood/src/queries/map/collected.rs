@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{Dense, Precision};
+use tile::{Dense, Precision, checksum};
 
 use super::Mapping;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs};
 use crate::graph::totals::FIRST_NODE;
-use crate::graph::{Class, Seal, Stage, Summary};
+use crate::graph::{Class, Failure, Seal, Stage, Summary};
 
 /// A step for each batch.
 pub(super) struct Collected(pub Arc<Mapping>);
 
 impl TaskClass<0> for Collected {
     type Task = Seal;
-    type State = Option<Dense>;
+    /// The rows so far, and the sum of their checksums.
+    type State = Option<(Dense, u64)>;
 
     const CLASS: Class = Class::Map;
 
@@ -58,18 +59,27 @@ impl TaskClass<0> for Collected {
 
     fn run(&self, node: &Node, []: [usize; 0], open: &mut Self::State, steps: &[Step<Seal>]) -> Ran {
         let columns = self.0.columns();
-        let mut tile = open.take().unwrap_or_else(|| Dense::carrying_zeros(self.0.results() * columns));
+        let (mut tile, mut seal) =
+            open.take().unwrap_or_else(|| (Dense::carrying_zeros(self.0.results() * columns), 0));
         for step in steps {
             let (all, batch) = (tile.carried_mut(), self.0.results_of(self.0.batch(step.index)));
             for (row, numbers) in batch.zip(step.operand(0).carried().chunks(columns)) {
                 all[row as usize * columns..][..columns].copy_from_slice(numbers);
+                seal = seal.wrapping_add(checksum(numbers));
             }
             step.task.check(step.operand(0))?;
             if step.index + 1 == self.0.batches() {
-                return finish(Summary::Something, node.keep_verbatim(tile)?);
+                let tile = node.keep_verbatim(tile)?;
+                let rows = (0..self.0.batches()).flat_map(|batch| self.0.results_of(self.0.batch(batch)));
+                let of_row =
+                    |row: u32| checksum(&tile.whole().carried()[row as usize * columns..][..columns]);
+                if rows.map(of_row).fold(0, u64::wrapping_add) != seal {
+                    return Err(Failure::Damaged);
+                }
+                return finish(Summary::Something, tile);
             }
         }
-        *open = Some(tile);
+        *open = Some((tile, seal));
         Ok(None)
     }
 }

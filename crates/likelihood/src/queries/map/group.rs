@@ -36,6 +36,9 @@ const MOST_AT_FIRST: usize = 1_200;
 const ADDED: usize = 600;
 /// Each further round asks for twice the stations, in case those that are passed over matter more than they seem to.
 const USUAL_ROUNDS: i32 = 4;
+/// A number that has changed in memory can keep every regression from being good enough. So a group that still needs more
+/// after this many flops looks at the seals first.
+const SUSPECT_FLOPS: f64 = 5e9;
 
 /// Regresses the targets of one batch.
 pub(super) struct Groups<'a> {
@@ -45,6 +48,8 @@ pub(super) struct Groups<'a> {
     pub judge: &'a Judge<'a>,
     /// `Sigma X - [v 0]`.
     pub residuals: &'a [f64],
+    /// Looks at the seals of all that the batch reads.
+    pub inspect: &'a dyn Fn() -> Result<(), Failure>,
 }
 
 /// A regression that the probes have measured.
@@ -71,7 +76,7 @@ impl<'a> Groups<'a> {
         let Some(mut cover) = self.first_cover(part) else { return Ok(None) };
         let Mapping { setup, setting, entry_error, .. } = self.mapping;
         let (field, group) =
-            ((&*setup.covariance, *entry_error), Group { new_sites: self.mapping.new_sites(), part });
+            ((&*setup.covariance, **entry_error), Group { new_sites: self.mapping.new_sites(), part });
         let (mut best, mut spent, allowed) = (None::<Measured>, 0.0, self.allowed_flops(part));
         let mut rounds = 0;
         loop {
@@ -86,6 +91,9 @@ impl<'a> Groups<'a> {
             let Some(regression) = Regression::new(field, setting, predictors, group) else { break };
             let measured = self.measure(regression, products);
             let is_needed = spent < allowed && !best.iter().chain([&measured]).any(Measured::will_do);
+            if is_needed && spent > SUSPECT_FLOPS {
+                (self.inspect)()?;
+            }
             let has_room = cover.predictors() < MOST_PREDICTORS;
             if is_needed && !has_room && part.count() > 1 {
                 return Ok(None);

@@ -116,15 +116,17 @@ impl Boxes {
     }
 }
 
+/// What all batches read of the check: the fitted mean, and what their bounds are made from.
+type Judgement = Arc<Sealed<Checked>>;
 /// A total of the sums, and its check if that suffices.
-type Judged = (Arc<Sealed<Sums>>, Option<Checked>);
+type Judged = (Arc<Sealed<Sums>>, Option<Judgement>);
 
 /// What the task classes share.
 pub(crate) struct Mapping {
     setup: Arc<Setup>,
     setting: Arc<Sealed<Setting>>,
     nodes: usize,
-    draws: Draws,
+    draws: Sealed<Draws>,
     data: Arc<Boxes>,
     targets: Arc<Boxes>,
     /// Unless the targets are the data's own sites.
@@ -134,18 +136,23 @@ pub(crate) struct Mapping {
     /// The sites and the frame of each parcel. There are none unless the problem is stored.
     frames: Paged<(Range<usize>, Frame)>,
     /// The most by which a covariance of any two sites is off, new or old.
-    entry_error: f64,
+    entry_error: Sealed<f64>,
     /// The most results that a batch has.
     most_in_batch: usize,
     /// That of the targets, if there are draws.
-    sequence: OnceLock<Sequence>,
+    sequence: OnceLock<Sealed<Sequence>>,
     /// The last total that was [judged](Self::checked), and what it came to.
     judged: Mutex<Option<Judged>>,
 }
 
 impl Intact for Mapping {
     fn is_intact(&self) -> bool {
+        let judged = self.judged.lock().unwrap_or_else(PoisonError::into_inner).clone();
         self.setting.is_intact()
+            && judged.is_none_or(|(_, checked)| checked.is_intact())
+            && self.draws.is_intact()
+            && self.entry_error.is_intact()
+            && self.sequence.is_intact()
             && self.data.is_intact()
             && self.targets.is_intact()
             && self.new.is_intact()
@@ -180,13 +187,13 @@ impl Mapping {
             setup,
             setting,
             nodes,
-            draws,
+            draws: draws.into(),
             data,
             targets,
             new,
             values,
             frames,
-            entry_error,
+            entry_error: entry_error.into(),
             most_in_batch: 0,
             sequence: OnceLock::new(),
             judged: Mutex::default(),
@@ -207,7 +214,7 @@ impl Mapping {
         }
         let mut of_row = vec![0; self.data.rows.len()];
         self.data.rows.iter().zip(0..).for_each(|(&row, place)| of_row[row as usize] = place);
-        let places = order.rows.iter().map(|&row| of_row[row as usize]).collect();
+        let places = Vec::from_iter(order.rows.iter().map(|&row| of_row[row as usize])).into();
         graph.add(solutions::Solutions { mapping: self.clone(), parts, places });
         graph.add(batch::Batches::on_all_sites(self.clone()));
     }
@@ -248,7 +255,7 @@ impl Mapping {
         // If the model fits, this is about the diagonal of the inverse.
         let precision = checked.residual.solution.powi(2) / checked.residual.quadratic.hi;
         let tolerance = INTERPOLATED / (precision.max(1.0) * (self.setting.sites as f64).sqrt());
-        Accuracy { tolerance: tolerance.max(1e-13), entry_error: self.entry_error }
+        Accuracy { tolerance: tolerance.max(1e-13), entry_error: *self.entry_error }
     }
 
     /// The 1-norm of each column of some rows of `X`.
@@ -295,17 +302,18 @@ impl Mapping {
     /// The check, if its total says that it suffices. Otherwise there is nothing to predict from.
     ///
     /// Every batch asks while it is planned, and with many covariates the judgement takes long, so it is kept.
-    fn checked(&self, total: &Summary) -> Option<Checked> {
+    fn checked(&self, total: &Summary) -> Option<Judgement> {
         let (sums, mut judged) = (total.sums()?, self.judged.lock().unwrap_or_else(PoisonError::into_inner));
         judged.take_if(|(judged, _)| !Arc::ptr_eq(judged, sums));
         let judge = || {
-            (sums.clone(), Some(Checked::new(sums, &self.setting)).filter(|it| it.suffices(&self.setting)))
+            let checked = Arc::new(Sealed::from(Checked::new(sums, &self.setting)));
+            (sums.clone(), Some(checked).filter(|it| it.suffices(&self.setting)))
         };
         judged.get_or_insert_with(judge).1.clone()
     }
 
     fn sequence(&self) -> &Sequence {
-        self.sequence.get_or_init(|| Sequence::new(&self.targets.sites))
+        self.sequence.get_or_init(|| Sequence::new(&self.targets.sites).into())
     }
 
     fn new_sites(&self) -> Option<&Sites> {
@@ -350,13 +358,6 @@ impl Mapping {
     fn simulated(&self) -> usize {
         let rows = self.setting.sites + self.targets.rows.len();
         (rows * self.draws.count).div_ceil(2)
-    }
-
-    /// A checksum of the data's vectors in some rows of a `Solutions` tile, from which the means are made. It leaves out the probes,
-    /// which are most of the tile and enter only the bounds.
-    fn checksum(&self, rows: &[f64]) -> u64 {
-        let entries = rows.chunks(self.width()).flat_map(|row| &row[..self.setup.data_vectors()]);
-        entries.fold(0, |sum, entry| sum.rotate_left(1) ^ entry.to_bits())
     }
 
     /// The numbers in a target's row.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use farfield::{Frame, Sources, Treecode};
 use geometry::{Half, PARTS, Sites};
 use itertools::{Itertools, izip};
+use serde::Serialize;
 use tile::{Cast, PANEL, Twofold};
 
 use super::Mapping;
@@ -53,6 +54,7 @@ pub(super) fn wanted(parcel: usize, is_image: bool) -> u32 {
 }
 
 /// Where everything is in a node's `Solutions`. The digests come first.
+#[derive(Serialize)]
 pub(super) struct Layout {
     pub digests: Vec<Range<usize>>,
     /// Indexed by the number that [`wanted`] gives.
@@ -63,11 +65,6 @@ pub(super) struct Layout {
 impl Layout {
     pub fn rows(&self, parcel: usize, is_image: bool) -> Range<usize> {
         self.rows[wanted(parcel, is_image) as usize].clone()
-    }
-
-    /// Where the digests end.
-    pub fn first_row(&self) -> usize {
-        self.digests.last().map_or(0, |last| last.end)
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use covariance::simulate::{Room, TooSmooth, joint_draws};
 use ptg::{Form, Home};
-use tile::{Cast, Dense, Original, Precision};
+use tile::{Cast, Dense, Intact, Original, Precision, Sealed, checksum};
 
 use super::Mapping;
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
@@ -26,7 +26,7 @@ pub(super) struct Solutions {
     pub mapping: Arc<Mapping>,
     pub parts: Vec<Solution>,
     /// Where each site of the factor's order is in the halving order.
-    pub places: Vec<u32>,
+    pub places: Sealed<Vec<u32>>,
 }
 
 impl TaskClass<1> for Solutions {
@@ -71,7 +71,7 @@ impl TaskClass<1> for Solutions {
     }
 
     fn run(&self, node: &Node, _: [usize; 1], open: &mut Self::State, steps: &[Step<Seal>]) -> Ran {
-        let Mapping { setup, data, targets, draws, .. } = &*self.mapping;
+        let Mapping { setup, data, .. } = &*self.mapping;
         let (width, half) = (self.mapping.width(), self.places.len() * self.mapping.width());
         let mut tile = match open.take() {
             Some(tile) => tile,
@@ -88,29 +88,13 @@ impl TaskClass<1> for Solutions {
                 for (residuals, &row) in residuals.chunks_mut(width).zip(data.rows.iter()) {
                     (0..setup.data_vectors()).for_each(|nth| residuals[nth] -= setup.value_in_row(nth, row));
                 }
-                if draws.count > 0 {
-                    let model = (setup.covariance.model(), |site| {
-                        setup.covariance.precise_noise(&data.sites, site).hi
-                    });
-                    let (sites, singles) =
-                        ([&*data.sites, &targets.sites], &mut simulated[..self.mapping.simulated()]);
-                    node.memory
-                        .workspaces()
-                        .lend_room(|| {
-                            joint_draws(
-                                sites,
-                                model,
-                                (draws.count, draws.seed),
-                                ROOM,
-                                bytemuck::cast_slice_mut(singles),
-                            )
-                        })
-                        .map_err(|TooSmooth| Failure::TooSmooth)?;
+                // Nothing else would show a fault in the simulation, so it is done twice.
+                let simulated = &mut simulated[..self.mapping.simulated()];
+                let first = self.simulate(node, simulated)?;
+                if self.simulate(node, simulated)? != first || !self.places.is_intact() {
+                    return Err(Failure::Damaged);
                 }
-                return Seal::finish_with(
-                    self.mapping.checksum(&tile.carried_mut()[..2 * half]),
-                    Original::verbatim(tile),
-                );
+                return Seal::finish(Original::verbatim(tile));
             };
             self.add(part, step.operand(0), if part.is_image { residuals } else { x });
             step.task.check(step.operand(0))?;
@@ -121,6 +105,19 @@ impl TaskClass<1> for Solutions {
 }
 
 impl Solutions {
+    /// Fills in the [simulated](Mapping::simulated) draws, if there are any, and returns their checksum.
+    fn simulate(&self, node: &Node, simulated: &mut [f64]) -> Result<u64, Failure> {
+        let Mapping { setup, data, targets, draws, .. } = &*self.mapping;
+        if draws.count > 0 {
+            let model =
+                (setup.covariance.model(), |site| setup.covariance.precise_noise(&data.sites, site).hi);
+            let (sites, singles) = ([&*data.sites, &targets.sites], bytemuck::cast_slice_mut(simulated));
+            let draw = || joint_draws(sites, model, (draws.count, draws.seed), ROOM, singles);
+            node.memory.workspaces().lend_room(draw).map_err(|TooSmooth| Failure::TooSmooth)?;
+        }
+        Ok(checksum(simulated))
+    }
+
     fn add(&self, part: &Solution, vectors: &Cast, rows: &mut [f64]) {
         let (width, places) = (self.mapping.width(), self.places.iter().skip(part.sites.start));
         let vectors = vectors.to_dense();

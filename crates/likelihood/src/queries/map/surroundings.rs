@@ -6,9 +6,8 @@ use itertools::Itertools;
 use ptg::{Form, Home};
 use tile::{Dense, Original, Precision};
 
-use super::Mapping;
 use super::parcels::{Layout, Parcels, wanted};
-use crate::check::Checked;
+use super::{Judgement, Mapping};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs, whole};
 use crate::graph::{Class, Seal, Stage, Summary, Tile};
 
@@ -20,7 +19,7 @@ fn working_nodes(parcels: &Parcels) -> impl Iterator<Item = [usize; 1]> + Send +
 }
 
 impl TaskClass<1> for MapReads {
-    type Task = Checked;
+    type Task = Judgement;
     type State = ();
 
     const CLASS: Class = Class::MapReads;
@@ -45,7 +44,7 @@ impl TaskClass<1> for MapReads {
         inputs([Class::Remeasured.at([])])
     }
 
-    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Checked> {
+    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Judgement> {
         self.0
             .mapping
             .checked(inputs[0])
@@ -56,7 +55,7 @@ impl TaskClass<1> for MapReads {
         0
     }
 
-    fn run(&self, _: &Node, [node]: [usize; 1], (): &mut (), steps: &[Step<Checked>]) -> Ran {
+    fn run(&self, _: &Node, [node]: [usize; 1], (): &mut (), steps: &[Step<Judgement>]) -> Ran {
         announce(Summary::Parts { parts: self.0.reads(node, steps[0].task).into(), sums: None })
     }
 }
@@ -152,7 +151,7 @@ impl TaskClass<1> for Surroundings {
             let Some(Source { parcel, is_image, .. }) = self.source(step.index) else {
                 (0..parcels.count())
                     .for_each(|parcel| parcels.subtract_data(parcel, &mut all[layout.rows(parcel, true)]));
-                return Seal::finish_with(checksum(&parcels.mapping, &layout, all), Original::verbatim(tile));
+                return Seal::finish(Original::verbatim(tile));
             };
             match is_image {
                 Some(is_image) => parcels.add(step.operand(0), &mut all[layout.rows(parcel, is_image)]),
@@ -166,10 +165,4 @@ impl TaskClass<1> for Surroundings {
         *open = Some((layout, tile));
         Ok(None)
     }
-}
-
-/// A checksum of the digests, and of the data's vectors in the rows.
-pub(super) fn checksum(mapping: &Mapping, layout: &Layout, solutions: &[f64]) -> u64 {
-    let (digests, rows) = solutions[..layout.numbers].split_at(layout.first_row());
-    tile::checksum(digests) ^ mapping.checksum(rows)
 }
