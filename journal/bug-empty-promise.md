@@ -9,6 +9,7 @@ A first fix let such a climb end while it expected up to 0.05. The audit found t
 Fisher's information. It ends by the old rule, that its model promises less than 0.002. If it cannot get there, it has not converged.
 
 - It aims at a tenth of that while its steps succeed, since a ridge that bends looks more curved from just beside it. One such fit still ended 0.01 below its peak.
+- A step that leaves such a ridge [is led back to it](bug-bent-ridge.md).
 - The tip at isotropy has no curvature, so the steps round it go on instead, and may fail 14 times in place of 7.
 - A fit on a floor of the nugget that refusals had raised could expect 0.02 below it. That is now 0.002 too.
 

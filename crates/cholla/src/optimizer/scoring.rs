@@ -79,6 +79,8 @@ pub struct Climb {
     last_rise: (usize, f64),
     /// The true curvature at the best point, once the climb has stalled.
     gauge: Option<Gauge>,
+    /// Whether the step of Newton's method that is being tried leads back to a ridge.
+    is_returning: bool,
     /// Whether a short step across a cone's tip has been taken.
     has_met_tip: bool,
     refusals: Vec<Error>,
@@ -127,6 +129,7 @@ impl Climb {
             setbacks: 0,
             last_rise: (0, f64::NEG_INFINITY),
             gauge: None,
+            is_returning: false,
             has_met_tip: false,
             refusals,
             walled_at: None,
@@ -238,7 +241,7 @@ impl Climb {
             }
             Err(error) => {
                 self.refusals.push(error);
-                (self.gauge, self.last_rise.0) = (None, self.evaluations);
+                (self.gauge, self.is_returning, self.last_rise.0) = (None, false, self.evaluations);
                 self.after_refusal(&tried)
             }
         };
@@ -327,9 +330,9 @@ impl Climb {
             return self.newton_step(gauge);
         }
         let (step, gained) = (moved(&point.x, &best.x, -1.0), point.value.loglik - best.value.loglik);
-        let model = gauge.model();
+        let has_returned = std::mem::take(&mut self.is_returning);
         if gained > 0.0 {
-            if gained > 0.5 * model.gain(&step) {
+            if gained > 0.5 * gauge.model().gain(&step) {
                 self.radius = self.radius.max(2.0 * longest(&step)).min(RADIUS.1);
             }
             self.setbacks = 0;
@@ -341,12 +344,12 @@ impl Climb {
             self.best = Some(best);
             return self.newton_step(gauge);
         }
-        self.setbacks += 1;
-        // A straight step leaves a curved ridge, and a short one may lead back to it.
-        let here = Quadratic { gradient: point.local.gradient, ..model };
-        let back = here.best_step(&self.space.room(&point.x, longest(&step) / 4.0));
-        if self.setbacks % 2 == 1 && gained + here.gain(&back) > 0.0 {
-            self.gauge = Some(gauge);
+        self.setbacks += usize::from(!has_returned);
+        // A straight step leaves a curved ridge, and a short one may lead back to it. The ridge has turned since the gauge,
+        // so only the point's own information shows the way.
+        let back = point.local.best_step(&self.space.room(&point.x, longest(&step) / 4.0));
+        if !has_returned && gained + point.local.gain(&back) > 0.0 {
+            (self.gauge, self.is_returning) = (Some(gauge), true);
             return self.attempt(&moved(&point.x, &back, 1.0));
         }
         self.radius = self.radius.min(longest(&step)) / 4.0;
