@@ -32,4 +32,4 @@ A white covariate in the same fits was rejected in 3 to 8.5%. Regions that diffe
 **Tests.** In `tests/bugs/fits`: `anova_finds_patches_in_a_weak_field`, `anova_finds_an_effect_of_regions`, `anova_finds_an_effect_of_the_day`, `anova_counts_rows_and_not_stations`,
 `anova_counts_rows_that_are_set_aside` and `known_noise_withholds_every_p_value`.
 
-Cost: power, above all for days and stations, whose tests are now far below their level. With such a mean, the first `summary`, `anova`, `drop1` or `confint` needs a cluster. It takes a fit, and an evaluation for each free parameter.
+Cost: power, above all for days and stations, whose tests are now far below their level. With such a mean, the first `anova`, `drop1` or `confint` needs a cluster, as do the p-values of a `summary`. It takes a fit, and an evaluation for each free parameter.
