@@ -22,6 +22,7 @@ by then. It now halts as a second cluster when the two meet (`Directory::is_offs
 **What no fix can remove.** Take a node whose only seed is itself, and two runs. In one it is a cluster of one, and restarts. In the other the cluster grows, stops, and the node restarts first on its old disk.
 Its folder, its flags and its silence are the same in both, and a backup or a mark in the folder goes back with the disk. It must answer in the first, because a restarted node needs no operator.
 So it answers in the second, until another node calls. The same holds if all its other seeds are emptied, which is what new nodes look like, and for a copy made between a restore and the first start.
+We could make every such restart wait for an operator, or refuse to grow a cluster with one seed. Either would stop sound clusters, to guard against an old disk while all other nodes are down.
 The evidence has to be on the command line, so a node of a larger cluster that is its own only seed says so in its log.
 
 **Tests.** In `lost-data/`: `one_old_disk_erases_saved_results_on_every_node.py`, `a_disk_from_before_growth_answers_alone.py`, `an_old_disk_grows_a_second_history.py`, and, expected to fail,

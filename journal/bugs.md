@@ -13,11 +13,16 @@ Every file ends with its own costs. These are the ones that a user is likeliest 
 | Speed | All traffic between nodes is under TLS: about a core-second a gigabyte, and 44 KiB for a connection in place of 18 | [the borrowed proof](bug-borrowed-proof.md) |
 | Speed | Draws take longer, and a seed gives other values than it did | [seams](bug-seams-in-draws.md), [volumes](bug-smooth-draws-in-a-volume.md) |
 | Speed | R's `confint` and `anova` of the covariance run the fit again. The clients read CSV more slowly | [R's inference](bug-r-covariance-inference.md), [readers](bug-three-readers.md) |
+| Speed | A map's regressions and draws are worked out twice, which added about 30% to one map. A gradient takes up to 20% longer, or 60% by the whole factor | [flipped bits](bug-flipped-bit-in-a-node.md), [in a map](bug-flipped-mean-of-a-map.md) |
+| Speed | On small data, intervals take about 55% more evaluations, and weak anisotropic fits about 60% longer | [plateaus](bug-intervals-on-a-plateau.md), [narrow peaks](bug-narrow-peaks.md) |
+| Power | R's tests of days, stations and regions are far below their level, and need a cluster for a second fit | [patches](bug-patches-in-a-weak-field.md), [days](bug-days-and-strips.md) |
 | Power | With a trend or a faint field, intervals are wider and p-values larger. A long range often has no upper end | [trends](bug-absorbed-field.md), [faint fields](bug-doubtful-fields.md), [the mean](bug-flat-mean.md) |
 | Capacity | Three nodes or more accept only what they could hold without the largest. 800,000 sites need six nodes of 3.5 GiB, and not five | [a spare node](bug-spare-node.md) |
-| Availability | With two disks of three lost at once, the cluster waits for `cholla recover`. A sole voter waits for its other seeds | [former voters](bug-former-voters.md), [an old sole voter](bug-old-sole-voter.md) |
+| Availability | With two disks of three or [three of five](bug-suspended-voters.md) lost at once, the cluster waits for `cholla recover`. A sole voter waits for its other seeds | [former voters](bug-former-voters.md), [an old sole voter](bug-old-sole-voter.md) |
 | Availability | A cluster that is started by hand needs the file `found`, once. It cannot shrink below two nodes | [founding](bug-second-founding.md), [leaving](bug-leave.md) |
-| Format | The ledger's format is 11. Older folders and backups open, but an older program refuses a newer folder. After a restore, ids have 16 digits | [ids](bug-repeated-ids.md), and many others |
+| Availability | One call to a voter's disk that takes over 15 s costs an election or a change of voters | [a hung voter](bug-hung-voter.md) |
+| API | A Z of points that varies is a third coordinate. Doubtful series of labels, and some rasters that were computed on, are refused | [heights](bug-heights-of-points.md), [series](bug-series-of-labels.md), [rasters](bug-rasters-computed-on.md) |
+| Format | The ledger's format is 12. Older folders and backups open, but an older program refuses a newer folder. After a restore, ids have 16 digits | [ids](bug-repeated-ids.md), and many others |
 | Protocol | Nodes speak another protocol. They had to be of one build already | [long messages](bug-long-messages.md), and others |
 | API | A fit or a map may have no `loglik`. What a command makes for one call is deleted afterwards, through the new route `/v1/loans` | [a fit's `loglik`](bug-fit-loglik.md), [loans](bug-clients-leave-things-behind.md) |
 
@@ -36,7 +41,7 @@ Every file ends with its own costs. These are the ones that a user is likeliest 
 | Peak on a node, GB | 3.9 | 1.9; 1.9; 2.1 |
 
 **The gain is not from the fixes.** It is in the third row, most likely from [merging repeated sites](../docs/models.md#repeated-sites), which came between the two commits. The second row is the fairer one:
-the median is 4% lower, and the ranges overlap. No answer was wrong, but few of the third row had a second opinion. This is one seed, and it times evaluations, so it does not show what a fit's survey costs.
+the median is 4% lower, and the ranges overlap. No answer was wrong, but few of the third row had a second opinion. This is one seed, and it times evaluations, so it does not show what a fit's survey costs. The seals against flipped bits came after it.
 
 ## The cases before any fix
 
@@ -69,6 +74,16 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A seed that once ran alone halted the sound cluster](bug-stray-seed.md)
 - [One disk that could not be opened kept the cluster down](bug-unreadable-disk.md)
 - [`ports.json` was spoilt by a command that failed](bug-spoilt-ports.md)
+- [Two suspended voters brought an old ledger back](bug-suspended-voters.md)
+- [A restored copy took a node of the real cluster](bug-restore-drill.md)
+- [A recovery went on without a survivor that had more](bug-unheard-survivor.md)
+- [A cluster that had just grown said that all was saved twice](bug-saved-twice-too-soon.md)
+- [Handing over many datasets took quadratic time](bug-many-fetches.md)
+- [The backup for going back was converted](bug-converted-backup.md)
+- [A restored or recovered cluster never started on a host with two addresses](bug-restore-address.md)
+- [No node could start once a seed's name was gone](bug-lost-seed-name.md)
+- [A voter whose disk hung kept its seat, and a leader its office](bug-hung-voter.md)
+- [A slow shutdown by SIGTERM leaves two voters](bug-slow-sigterm.md)
 
 ### Access
 
@@ -82,10 +97,12 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Long bodies silenced a node, and took memory that nobody had reserved](bug-long-bodies.md)
 - [`optimize.data` broke listings and filled a node](bug-fit-data.md)
 - [A column's name could command the operator's terminal](bug-terminal-escapes.md)
+- [An R fit could hold the token](bug-token-in-a-call.md)
+- [Two of an operator's requests went wrong when they were repeated](bug-repeats-of-operators-requests.md)
 
 ### Numbers
 
-- [A bit that flipped in a running node gave a wrong log-likelihood (open)](bug-flipped-bit-in-a-node.md)
+- [A bit that flipped in a running node gave a wrong log-likelihood](bug-flipped-bit-in-a-node.md)
 - [Standard errors under REML were far too small with the far field](bug-reml-standard-errors.md)
 - [The far field gave a weak field an information that was far too large](bug-weak-field-information.md)
 - [Under REML, a field of very long range had too much information](bug-reml-landmarks.md)
@@ -95,7 +112,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A lost node changed the bits of a fit's later evaluations](bug-advice-from-counters.md)
 - [A repair that ran out of memory started over with another factor](bug-a-repair-starts-over-differently.md)
 - [Draws had seams between groups of new sites](bug-seams-in-draws.md)
-- [Draws of a very smooth field in a volume can have a spread that is 1% off (open)](bug-smooth-draws-in-a-volume.md)
+- [Draws of a very smooth field in a volume could have a spread that was 1% off](bug-smooth-draws-in-a-volume.md)
 - [Small variances by the whole factor were far off](bug-small-swept-variances.md)
 - [`cholla simulate --sites` did not draw a smooth field from the model](bug-simulate-smooth-fields.md)
 - [A map was refused for its log-likelihood](bug-map-near-zero.md)
@@ -104,8 +121,16 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Tiny values were blamed on the hardware](bug-tiny-values.md)
 - [A fit in extreme units had a bad start](bug-warm-start-in-extreme-units.md)
 - [Under REML, the gradient by a field of very long range was far off](bug-reml-gradient-of-a-long-field.md)
-- [The gradient by a field that is lost in rounding is of no use (open)](bug-derivatives-below-rounding.md)
-- [A mean is refused if it has more terms than there are sound rows (open)](bug-fewer-sound-rows-than-terms.md)
+- [The gradient and the standard errors of a field that is lost in rounding were wrong](bug-derivatives-below-rounding.md)
+- [A mean was refused if a term rested on flagged rows (open beyond 1e40)](bug-fewer-sound-rows-than-terms.md)
+- [A bit that flipped in a map's fitted mean gave wrong means](bug-flipped-mean-of-a-map.md)
+- [Under REML, repeated rows with unequal known noise could make the nugget's standard error far too small](bug-deviations-that-the-mean-uses-up.md)
+- [Expected standard errors scatter under REML (open)](bug-scattered-information.md)
+- [A sound information was withheld when the values were far beyond the model's scale](bug-information-withheld-for-large-values.md)
+- [A gradient on few sites missed its aim](bug-gradient-without-a-margin.md)
+- [Leave-one-out gives an infinite variance in place of a huge one](bug-huge-variance-left-out.md)
+- [A short prediction was refused for its log-likelihood](bug-short-prediction-near-zero.md)
+- [Repeated rows with replicates and no nugget were refused as too large](bug-singular-rows-called-too-large.md)
 
 ### Fits and tests
 
@@ -117,12 +142,17 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Profile intervals that stopped short, or admitted rejected isotropy](bug-short-intervals.md)
 - [R found effects in flat data](bug-flat-mean.md)
 - [R's own tests and intervals of the covariance were wrong](bug-r-covariance-inference.md)
-- [A fit at its peak did not converge](bug-empty-promise.md)
+- [A fit that stalled did not converge, and then said `converged` too soon](bug-empty-promise.md)
 - [A rare level got a fit of millions of rows refused](bug-rare-level-in-a-sample.md)
-- [A fit misses a narrow peak in the angle (open)](bug-narrow-peaks.md)
-- [R's test of a factor of patches is too ready on a weak field (open)](bug-patches-in-a-weak-field.md)
-- [A REML fit of a strong trend does not converge (open)](bug-endless-range.md)
+- [A fit missed a narrow peak in the angle (mended, but for the ratio's bound)](bug-narrow-peaks.md)
+- [R found effects of patches, regions, days and stations in flat data](bug-patches-in-a-weak-field.md)
+- [A fit of a strong trend does not converge (open)](bug-endless-range.md)
 - [A fit at isotropy tried one point five times, and gave up](bug-repeated-step-at-the-tip.md)
+- [R found effects of days in a spacetime model, and of strips under anisotropy](bug-days-and-strips.md)
+- [Profile intervals that ended on a plateau](bug-intervals-on-a-plateau.md)
+- [Observed standard errors were too small on a flat ridge](bug-observed-errors-on-a-ridge.md)
+- [A shallow dip in the smoothness hid a higher peak](bug-dip-in-the-smoothness.md)
+- [Newton's method crept along a ridge that bends](bug-bent-ridge.md)
 
 ### Files and formulas
 
@@ -136,6 +166,19 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [`--no-intercept` pinned a factor's first level to zero](bug-no-intercept.md)
 - [Two plain calls on a validation failed](bug-validation-calls.md)
 - [`cholla simulate --like --json` advised a flag that it refuses](bug-advice-of-simulate.md)
+- [R misread the moments of points in files](bug-zones-of-points.md)
+- [A raster was scaled twice, or its invalid cells fitted](bug-rasters-computed-on.md)
+- [A series of labels was matched with the wrong rows](bug-series-of-labels.md)
+- [NetCDF cells were misplaced, and a map was upside down](bug-netcdf-systems.md)
+- [The Z of points was ignored, and Python refused its own maps](bug-heights-of-points.md)
+- [Python spelt an integer as `2.0`](bug-integers-spelt-as-doubles.md)
+- [R ignored the units of new sites' coordinates](bug-units-of-new-coordinates.md)
+- [Among threads, a new level was taken for the first](bug-new-level-among-threads.md)
+- [A picture hid all times but one](bug-picture-of-layers.md)
+- [One input meant two things, or a sound one was refused](bug-small-misreadings.md)
+- [A fold with a whole level failed the validation](bug-fold-with-a-whole-level.md)
+- [Python and R refused a large map that the shell answered](bug-large-smooth-maps.md)
+- [The scikit-learn estimator refused large data](bug-estimator-on-large-data.md)
 
 ### Hangs and losses
 
@@ -155,6 +198,13 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [An evaluation whose whole gang died reported no loss](bug-unreported-restart.md)
 - [Members with unlike kernels could choose different numbers of probes](bug-unlike-pilots.md)
 - [On 512 machines, one analyst of twelve had no answer in a minute (open)](bug-unanswered-analyst.md)
+- [One failed read was blamed on the data](bug-passing-read-error.md)
+- [A node that was cut off from a dataset's holders refused its evaluations](bug-cut-off-from-holders.md)
+- [A session did not outlive its one node, nor a model a restore](bug-sessions-forget.md)
+- [A repeated POST got 404 although it had taken effect](bug-repeat-not-found.md)
+- [An upload with slow copies was condemned while they were being made](bug-slow-copies-condemned.md)
+- [A clock that was once ahead stopped the ledger's time](bug-clock-ahead.md)
+- [The page went stale while its analyst predicted](bug-page-and-deleted-fits.md)
 
 ### Memory and sharing
 
@@ -172,6 +222,13 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One task held a worker for half a minute after its fit was cancelled](bug-long-task-after-cancellation.md)
 - [Quotas refused an operator's work, and maps that were already computed](bug-quotas-refuse-accepted-work.md)
 - [The clients left a fit or a dataset behind at each call](bug-clients-leave-things-behind.md)
-- [Repeated rows with replicates or time can be refused as too large (open)](bug-repeats-with-replicates.md)
+- [Repeated rows with replicates or time were refused as too large](bug-repeats-with-replicates.md)
 - [The simulation behind a map's draws could get a node killed](bug-draws-outgrow-a-node.md)
 - [A node that borrowed much work held over half of the sites](bug-borrowers-hold-too-much.md)
+- [A spare was kept where none was due](bug-false-spare.md)
+- [The node and admission disagreed about the spare](bug-two-rules-for-the-spare.md)
+- [A small node failed the fits that it was given](bug-small-driver.md)
+- [One waiting search hid another from the leader](bug-hidden-search.md)
+- [A full node could not find a centre](bug-centre-on-a-full-node.md)
+- [Both tries of an upload were charged](bug-two-tries-charged.md)
+- [An operator's fits waited under the quota of optimizers](bug-operators-optimizers.md)
