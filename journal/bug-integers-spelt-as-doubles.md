@@ -13,4 +13,7 @@ otherwise it needs integers. A column that is needed both ways is refused, with 
 **Found by a tester of the fix.** A step that wrapped round within itself and returned doubles, as in `.pipe(lambda s: s**3 / 1e18)`, was taken to need integers. Where the two ways differ, Python's unbounded integers
 now tell which is right. Test: `tests/bugs/clients/integers_wrap_round_within_a_step.py`.
 
+**Found by a tester of that fix.** It refused `C(qa & 3)` and `np.where(code > 2, code, "other")`, because pandas and NumPy do other things with unbounded integers there. A step that fails with doubles now keeps its integers, and so does one
+that makes labels, unless the unbounded integers agree with the doubles. Test: `tests/bugs/clients/bit_masks_are_refused.py`.
+
 Cost: an expression with integer columns is worked out a few more times. A formula that both spells a column and takes it beyond 2^63 needs that cast. A fit that was saved with such a wrong term now predicts with the right one, so fit it again.

@@ -12,8 +12,13 @@ from GDAL and terra, which write that of any unit. Python marks the axes of ever
 **Tests.** `tests/bugs/clients/a_netcdf_files_units_or_system_are_misread.py`, `tests/bugs/clients/a_netcdf_map_without_a_system_is_mirrored.py`.
 
 **Found by a tester of the fix.** CF's parameters won over an exact code beside them, though the libraries fill in what they lack. They now come last, and a file whose two statements are half a degree apart is refused.
-A system in an attribute of the file or the layer is read by both clients. Axes with a unit but no system have the model's system in that unit. Axes whose unit would put them beyond the Earth were converted by hand:
+A system in an attribute of the file or the layer is read by both clients. Axes with no system are refused if they state another unit than the model's. Axes whose unit would put them beyond the Earth were converted by hand:
 beside a system they are refused, and without one that unit is ignored. Five kinds of sound file that the fix refused are read again, such as degrees beside an unknown `grid_mapping_name`.
 Tests: `tests/bugs/clients/a_netcdf_files_system_is_overlooked.py`, `tests/bugs/clients/units_of_coordinates_are_overlooked.py`.
 
-Cost: a projected layer that was taken from a dataset without its system, as by `xarray.open_dataset(path).layer`, must be opened with `decode_coords="all"` to serve as new sites. A model of a raster in km that is given a `crs` in metres now has that system in km; fit an earlier one again before you predict on such a raster.
+**Found by a tester of that fix.** At first such axes were converted, and gave the model's system their unit. But terra writes `meter` of any axes, xarray keeps `units` through `x / 1000`, and R kept the unit after `terra::project`.
+So a right `crs`, and even a raster's own system, was rewritten in silence. The conversion is taken back: that unit can now only cause a refusal, and never where the raster has a system. In the data, metres yield to the user's `crs`.
+An attribute that names no system, such as an empty `proj4`, is ignored. One that cannot be read counts as a missing system, so it is refused only at new sites that need it.
+Tests: `tests/bugs/clients/a_stale_unit_overrules_the_users_system.py`, `tests/bugs/clients/r_believes_stale_units_and_remarks.py`.
+
+Cost: a projected layer that was taken from a dataset without its system, as by `xarray.open_dataset(path).layer`, must be opened with `decode_coords="all"` to serve as new sites. A raster without a system must be given one if its axes state another unit than the model's, even if they state it wrongly.

@@ -11,4 +11,6 @@ differ, the call is refused, and says how to choose.
 
 **Found by a tester of the fix.** One dropped row hid the doubt, as the lengths then differed. The two readings are now compared with the dropped rows allowed for. Test: `tests/bugs/clients/a_dropped_row_scrambles_a_series.py`.
 
+**Found by a tester of that fix.** It raised a `ValueError` beside a sorted `MultiIndex`, which it compared with row numbers. Such an index never merely counts. Test: `tests/bugs/clients/labels_beside_a_multiindex_raise.py`.
+
 Cost: a fresh series beside a shuffled table, or a shuffled series beside an array, went by position and now needs `.to_numpy()`.

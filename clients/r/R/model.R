@@ -28,7 +28,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   design <- refusing(stats::model.matrix(terms, frame))
   model <- list(
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
-    coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin, scales = located$scales,
+    coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin,
     sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
     marks = marks, replicates = replicates, dated = dated, centre = if (!is.null(centre)) as.double(centre)
   )
@@ -171,11 +171,11 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
     if (geographic && tolower(as_crs(crs)$units_gdal) != "degree") {
       invalid(as_crs(crs)$Name, " is not in degrees; reproject the data to EPSG:4326")
     }
-    if (origin == "geometry" && !geographic) crs <- in_unit(as_crs(crs)$wkt, attr(source$given, "axis_metres"))
     crs <- as_crs(crs)$wkt
   }
-  scales <- if (origin == "geometry") numeric() else scales_of(coords, data, crs)
-  if (length(scales)) sites <- scaled(sites, scales)
+  if (origin != "geometry") refuse_mixed_units(data, colnames(sites), crs)
+  # Many programs call any unit metres, so that says less than the user's `crs` does.
+  if (origin == "geometry" && !isTRUE(attr(source$given, "axis_metres") == 1)) refuse_other_unit(source, crs)
   if (origin == "geometry") {
     heights <- if (is_solid(source, geographic, crs, formula, marks)) source$heights
     coords <- stats::reformulate(if (isTRUE(geographic)) c("lon", "lat") else c("x", "y", if (length(heights)) "z"), env = baseenv())
@@ -183,24 +183,21 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
     for (name in setdiff(colnames(sites), names(data))) data[[name]] <- sites[, name]
   }
   is_coordinate <- function(name) origin != "geometry" || is.numeric(data[[name]]) && are_alike(data[[name]], sites[, name])
-  added <- Filter(is_coordinate, setdiff(intersect(colnames(sites), names(data)), names(scales)))
+  added <- Filter(is_coordinate, intersect(colnames(sites), names(data)))
   geographic <- is_geographic(colnames(sites), geographic)
   if (geographic && is.null(crs)) crs <- "EPSG:4326"
-  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin, scales = scales)
+  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin)
 }
 
-# What brings coordinates that are lengths to one unit: that of the system, or else of the first. Others are not listed.
-scales_of <- function(coords, data, crs) {
-  columns <- stats::model.frame(coords, read_data(data, uses_of_terms(coords, data, "number")), na.action = stats::na.pass)
-  metres <- unlist(lapply(columns, metres_in))
-  if (!length(metres)) return(numeric())
-  scales <- metres / c(projected_unit(crs), metres)[[1]]
-  scales[abs(scales - 1) > SAME_UNIT]
-}
-
-scaled <- function(sites, scales) {
-  for (name in intersect(names(scales), colnames(sites))) sites[, name] <- sites[, name] * scales[[name]]
-  sites
+# Columns that are lengths need one unit, and the system's. None is converted, since `x / 1000` keeps the unit of `x`.
+refuse_mixed_units <- function(data, names, crs) {
+  metres <- unlist(lapply(intersect(names, names(data)), function(name) metres_in(data[[name]])))
+  if (length(metres) && any(abs(metres / c(projected_unit(crs), metres)[1] - 1) > SAME_UNIT)) {
+    invalid(
+      "the coordinates' units differ from each other, or from the coordinate system's; ",
+      "convert them with units::set_units(), or use units::drop_units() if the numbers are right"
+    )
+  }
 }
 
 # Whether a column is the points' Z, but for rounding in either.

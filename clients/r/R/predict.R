@@ -75,11 +75,6 @@ new_sites <- function(model, source) {
   for (name in intersect(names(model[["site_units"]]), names(source$frame))) {
     if (is.object(source$frame[[name]]) && !is.character(source$frame[[name]])) source$frame[[name]] <- in_units_of(model$site_units[[name]], source$frame[[name]], name)
   }
-  # Where the data has bare numbers, they are in its system's unit. A fit of an earlier version does not say whether it has.
-  for (name in if (!is.null(model[["scales"]])) setdiff(colnames(model$sites), names(model$site_units))) {
-    metres <- metres_in(source$frame[[name]])
-    if (length(metres) && length(own <- projected_unit(model[["crs"]]))) source$frame[[name]] <- as.double(source$frame[[name]]) * metres / own
-  }
   data <- source$frame
   sites <- locate_new_sites(model, source)
   # A trend in the coordinates is a trend in the model's own coordinates. Any other `x` or `y` of the data may be in any system.
@@ -160,7 +155,8 @@ locate_new_sites <- function(model, source) {
   )
   if (!is_geometry) {
     if (length(missing)) invalid("the model's sites are the columns ", toString(names), ", so the new sites need them too")
-    return(scaled(site_matrix(model$coords, source$frame), model[["scales"]]))
+    refuse_mixed_units(source$frame, colnames(model$sites), model[["crs"]])
+    return(site_matrix(model$coords, source$frame))
   }
   sites <- project(source, model)
   if (ncol(model$sites) == 2) return(sites)
@@ -174,7 +170,8 @@ locate_new_sites <- function(model, source) {
   }
   third <- stats::reformulate(labels(stats::terms(model$coords))[3], env = environment(model$coords))
   if (!all(all.vars(third) %in% names(source$frame))) invalid("the new sites need the column ", colnames(model$sites)[3])
-  cbind(sites, scaled(site_matrix(third, source$frame), model[["scales"]]))
+  refuse_mixed_units(source$frame, colnames(model$sites)[3], model[["crs"]])
+  cbind(sites, site_matrix(third, source$frame))
 }
 
 krige <- function(fit, columns, options, cluster, progress) {

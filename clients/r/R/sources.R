@@ -63,7 +63,11 @@ in_utc <- function(text, name) {
 # A file's dates are labels where they are a term by themselves, as in a CSV file.
 with_dates_as_labels <- function(data, uses) {
   for (name in intersect(names(uses)[uses == "term"], names(data))) {
-    if (inherits(data[[name]], c("Date", "POSIXt"))) data[[name]] <- as.character(data[[name]])
+    if (!inherits(data[[name]], c("Date", "POSIXt"))) next
+    if ("operand" %in% uses[names(uses) == name]) {
+      invalid("the dates `", name, "` are computed with, and are a term too; write that term as factor(", name, ") or as.numeric(", name, ")")
+    }
+    data[[name]] <- as.character(data[[name]])
   }
   data
 }
@@ -281,15 +285,24 @@ metres_in <- function(column) {
   tryCatch(as.double(`units<-`(`attributes<-`(1, attributes(column)[c("units", "class")]), "m")), error = function(...) NULL)
 }
 
+# A file's axes may state a wrong unit, and terra keeps it whatever is done to the raster. So it counts only where that has no system.
+refuse_other_unit <- function(source, crs) {
+  metres <- if (is.null(source[["crs"]])) attr(source$given, "axis_metres")
+  if (length(metres) && any(abs(metres / projected_unit(crs) - 1) > SAME_UNIT)) {
+    invalid("the raster has no coordinate system, and its axes state another unit than the model's; use cholla_read(), and set terra::crs()")
+  }
+}
+
 varies <- function(numbers) length(unique(stats::na.omit(numbers))) > 1
 
 # The first two coordinates of points or cells, in the model's coordinate system.
 project <- function(source, model) {
   sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[1:2])
   if (!is.null(lost <- attr(source$given, "lost_system")) && is.null(source[["crs"]]) && !is.null(model[["crs"]])) {
-    invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system; use cholla_read(), and set terra::crs()")
+    invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system, or it cannot be read; use cholla_read(), and set terra::crs()")
   }
-  if (is.null(source[["crs"]])) return(sites * c(attr(source$given, "axis_metres") / projected_unit(model[["crs"]]), 1)[1])
+  refuse_other_unit(source, model[["crs"]])
+  if (is.null(source[["crs"]])) return(sites)
   if (is.null(model[["crs"]])) {
     if (is_in_degrees(source$crs)) invalid("the new sites are in degrees; give the model its `crs`, to project them")
     return(sites)

@@ -2,6 +2,7 @@
 
 # The attributes that may state a system, the most trusted first. `grid_mapping_name` stands for CF's parameters, which are often incomplete.
 STATEMENTS <- c("crs_wkt", "spatial_ref", "esri_pe_string", "epsg_code", "epsg", "proj4", "proj4text", "proj4string", "proj4_params", "grid_mapping_name")
+NO_SYSTEM <- c("", "0", "none", "unknown")
 METRES <- c(
   "m|met(er|re)s?" = 1, "km|kilomet(er|re)s?" = 1000, "cm|centimet(er|re)s?" = 0.01, "ft|(international)?f(oo|ee)t" = 0.3048,
   "us(survey)?(ft|foot|feet)|(ft|foot|feet)us" = 1200 / 3937, "mi|miles?" = 1609.344
@@ -14,7 +15,7 @@ BEYOND_THE_EARTH <- 1e8
 # Two statements of a system may put a place this many degrees apart for want of a datum, or of the Earth's shape.
 SAME_PLACE <- 0.5
 
-# Empty if the file does not say. Then its attribute `lost` names any variable that would say, but is missing, and `metres` is the axes' unit.
+# Empty if the file does not say. Then its attribute `lost` names any variable that would say, but is missing or cannot be read, and `metres` is the axes' unit.
 netcdf_system <- function(path, file, layers, x, y) {
   beside <- lapply(file$var[setdiff(names(file$var), names(layers))], function(it) ncdf4::ncatt_get(file, it))
   stated <- unlist(lapply(layers, function(it) ncdf4::ncatt_get(file, it)[["grid_mapping"]]))
@@ -36,8 +37,14 @@ netcdf_system <- function(path, file, layers, x, y) {
   if (!is_named && length(metres)) crs <- Filter(is_projected, crs)
   if (length(crs) > 1) invalid(path, " has several coordinate systems; keep the layers of one")
   if (length(crs)) return(crs)
+  missing <- setdiff(named, names(beside))
   for (about in lapply(c(layers, 0), function(it) ncdf4::ncatt_get(file, it))) {
     for (key in intersect(c("crs", setdiff(STATEMENTS, "grid_mapping_name")), names(about))) {
+      # Such an attribute may be a mere remark, which matters only where a system is needed.
+      if (!is_longitude && is.null(read_system(list(crs_wkt = about[[key]]), 1))) {
+        if (!all(tolower(trimws(about[[key]])) %in% NO_SYSTEM)) missing <- c(missing, key)
+        next
+      }
       crs <- stated_in(list(crs_wkt = about[[key]]), key)
       if (length(crs) && !(if (is_projected(crs)) is_longitude else length(metres))) return(crs)
     }
@@ -47,7 +54,7 @@ netcdf_system <- function(path, file, layers, x, y) {
   is_stated <- length(metres) && identical(metres, unit_size(y$units, METRES)) && (metres != 1 || !length(having("GeoTransform")))
   # Axes that were converted by hand may still have their attributes.
   is_stated <- is_stated && metres * max(abs(c(mean(x$vals), mean(y$vals)))) <= BEYOND_THE_EARTH
-  structure("", lost = Find(nzchar, setdiff(named, names(beside))), metres = if (is_stated) metres)
+  structure("", lost = Find(nzchar, missing), metres = if (is_stated) metres)
 }
 
 proj_words <- function(crs) strsplit(terra::crs(terra::rast(crs = crs), proj = TRUE), " ", fixed = TRUE)[[1]]

@@ -45,7 +45,7 @@ with node() as folder:
     for nth, (what, right) in enumerate(cases.items()):
         in_python = unless_refused(lambda: model.predict(PARAMETERS, folder / f"{nth}.nc").mean)
         for door, found in ("Python", in_python), ("R", None if np.isnan(in_r[nth]).all() else in_r[nth]):
-            if what.startswith("e."):
+            if what.startswith(("c.", "e.")):
                 findings.refusal(f"{what}, {door}", found)
             else:
                 findings.means(f"{what}, {door}", found, right)

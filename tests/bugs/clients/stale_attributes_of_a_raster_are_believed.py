@@ -39,7 +39,7 @@ with node() as folder:
     compare("packed in 32 bits, and masked", layer.where(layer.x < 10), layer.where((layer.x < 10) & (layer > 0)))
 
     model = cholla.Model(survey(120).eval("x = x - 500e3").eval("y = y - 5500e3"), crs=UTM)
-    km = xarray.Dataset(coords={name: (name, 1.0 + np.arange(5), {"units": "km"}) for name in "xy"})
+    km = xarray.Dataset(coords={name: (name, 1.0 + np.arange(5), {"units": "km"}) for name in "xy"}).rio.write_crs(UTM)
     converted = km.assign_coords(x=km.x * 1000, y=km.y * 1000)
     findings.means("km * 1000, near the origin", unless_refused(lambda: model.predict(PARAMETERS, converted).mean), model.predict(PARAMETERS, km).mean)
 verdict(findings.is_bug, findings.seen)

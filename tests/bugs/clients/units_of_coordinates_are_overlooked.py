@@ -17,14 +17,21 @@ with node() as folder:
         findings.means(what, unless_refused(lambda: model.predict(PARAMETERS, grid).mean), right["mean"].values.ravel())
     table.to_csv(folder / "d.csv", index=False)
     head = 'd <- read.csv("d.csv"); m <- function(it) units::set_units(it, "m"); km <- function(it) units::set_units(m(it), "km");'
+    solid, design = table.assign(z=table.depth), np.column_stack([np.ones(120), table.depth])
     for unit in "m", "km":
-        code = f"logLik(cholla(value ~ 1, transform(d, x = m(x), y = m(y), depth = {unit}(depth)), coords = ~ x + y + depth, fixed = p))"
-        findings.loglik(f"b. depth in {unit}", r(folder, head + code), Dense(table.assign(z=table.depth)).loglik)
-        code = f"d <- transform(d, x = m(x), y = m(y), depth = {unit}(depth)); predict(cholla(value ~ depth, d, coords = ~ x + y + depth, fixed = p), d)$mean"
-        solid, design = table.assign(z=table.depth), np.column_stack([np.ones(120), table.depth])
-        findings.means("its trend", r(folder, head + code), Dense(solid, design=design).predict(solid, design)[0])
-        code = f'predict(cholla(value ~ 1, d, crs = "{UTM}", fixed = p), transform(d, x = {unit}(x), y = {unit}(y)))$mean'
-        findings.means(f"c. new sites in {unit}", r(folder, head + code), Dense(table).predict(table)[0])
+        data = f"d <- transform(d, x = m(x), y = m(y), depth = {unit}(depth));"
+        loglik, trend, new = (r(folder, head + code) for code in (
+            data + "logLik(cholla(value ~ 1, d, coords = ~ x + y + depth, fixed = p))",
+            data + "predict(cholla(value ~ depth, d, coords = ~ x + y + depth, fixed = p), d)$mean",
+            f'predict(cholla(value ~ 1, d, crs = "{UTM}", fixed = p), transform(d, x = {unit}(x), y = {unit}(y)))$mean',
+        ))
+        if unit == "m":
+            findings.loglik("b. depth in m", loglik, Dense(solid).loglik)
+            findings.means("its trend", trend, Dense(solid, design=design).predict(solid, design)[0])
+            findings.means("c. new sites in m", new, Dense(table).predict(table)[0])
+        else:
+            for what, found in ("b. depth in km", loglik), ("its trend", trend), ("c. new sites in km", new):
+                findings.refusal(what, found)
     for replicate in "t", "farm + t":
         code = f'd$t <- .POSIXct(1635640200 + 3600 * d$hour, "Europe/Berlin"); logLik(cholla(value ~ 1, d, replicate = ~ {replicate}, fixed = p))'
         findings.loglik(f"d. ~ {replicate}", r(folder, head + code), Dense(table, replicate="hour").loglik)

@@ -36,7 +36,8 @@ def needs(step: ast.expr, columns: Mapping[Any, Any], integers: set[str]) -> tup
     exact = _outcome(converted, columns, _as_unbounded)
     if exact is not None and infer_dtype(exact) in ("integer", "floating", "mixed-integer-float", "boolean"):
         exact = exact.astype(float)
-    if _agree(exact, whole) or (exact is None and real is None):
+    # They are objects, of which `&` gives truths and NumPy spells no labels. So they cannot speak against bit masks or labels.
+    if real is None or _agree(exact, whole) or (whole.dtype.kind not in "biuf" and not _agree(exact, real)):
         return decisive, set()
     # NumPy's functions take no such integers. Then doubles will do, if they have all the digits.
     is_right = all(columns[name].abs().max() < 2**53 for name in decisive) if exact is None else _agree(exact, real)

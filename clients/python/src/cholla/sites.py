@@ -11,7 +11,7 @@ from . import extras
 from .cells import Use, of_data
 from .errors import InvalidInput
 from .sources import DEGREES, Source
-from .systems import WGS84, in_unit
+from .systems import SAME_UNIT, WGS84
 
 GEOGRAPHIC = ("lon", "lat")
 EUCLIDEAN = ("x", "y", "z")
@@ -44,8 +44,9 @@ class Axes:
             if crs is not None and source.crs is not None:
                 raise InvalidInput("the data has a coordinate system already; drop `crs`, or reproject the data")
             names, crs = list(source.sites.columns), source.crs or crs
-            if crs is not None and source.metres:
-                crs = in_unit(_system(crs), source.metres)
+            # Many programs call any unit metres, so that says less than the user's `crs` does.
+            if source.metres != 1:
+                _refuse_other_unit(source, crs)
             names += ["z"] * _is_solid(source, names, geographic, crs, others)
         elif names is None:
             found = [
@@ -90,16 +91,15 @@ class Axes:
         return "m" if name == "metre" else name
 
     def with_system(self, source: Source) -> Source:
-        """New sites, with the coordinate system that a raster's axes imply if it has no other: degrees, or the model's in their unit."""
+        """New sites, with the coordinate system that a raster's axes `lon` and `lat` imply if it has no other."""
         if source.lost_system and self.crs:
             raise InvalidInput(
-                f"the raster lacks the variable {source.lost_system!r} that has its coordinate system; open it with "
+                f"the raster lacks the variable {source.lost_system!r} that has its coordinate system, or it cannot be read; open it with "
                 '`decode_coords="all"`, or name the system with `.rio.write_crs`'
             )
         if source.sites is None or source.crs is not None or self.geographic:
             return source
-        if self.crs and source.metres:
-            return replace(source, crs=in_unit(_system(self.crs), source.metres).to_wkt())
+        _refuse_other_unit(source, self.crs)
         names = tuple(source.sites.columns)
         return source if names[0] not in DEGREES or names == self.names[:2] else replace(source, crs=WGS84)
 
@@ -139,6 +139,17 @@ class Axes:
         projection = extras.geographic("pyproj").Transformer.from_crs(crs, self.crs, always_xy=True)
         projected = projection.transform(*sites.to_numpy(float).T)
         return pd.DataFrame(dict(zip(sites.columns, projected, strict=True)), sites.index)
+
+
+def _refuse_other_unit(source: Source, crs: Any) -> None:
+    """Axes keep their `units` when they are converted by hand, so either those or the system may be what is meant."""
+    if crs is None or not source.metres or not (system := _system(crs)).is_projected:
+        return
+    if abs(source.metres / system.axis_info[0].unit_conversion_factor - 1) > SAME_UNIT:
+        raise InvalidInput(
+            "the raster has no coordinate system, and its axes state another unit than the model's; "
+            "give it its system with `.rio.write_crs`, and correct the axes' `units` if they are wrong"
+        )
 
 
 def _is_solid(source: Source, names: list[str], geographic: bool | None, crs: Any, others: pd.DataFrame) -> bool:

@@ -14,6 +14,7 @@ STATEMENTS = (
     *("crs_wkt", "spatial_ref", "esri_pe_string", "epsg_code", "epsg"),
     *("proj4", "proj4text", "proj4string", "proj4_params", "grid_mapping_name"),
 )
+NO_SYSTEM = ("", "0", "none", "unknown")
 METRES = {
     "m|met(er|re)s?": 1,
     "km|kilomet(er|re)s?": 1000,
@@ -32,7 +33,7 @@ SAME_PLACE = 0.5
 
 
 def of_raster(raster: Any, x: str, y: str) -> tuple[Any, str | None]:
-    """The system of a dataset's axes, if it says. Or else the name of a variable that would say, but is missing."""
+    """The system of a dataset's axes, if it says. Or else the name of a variable that would say, but is missing or cannot be read."""
     beside = {name: it.attrs for name, it in raster.variables.items() if not {x, y} <= set(it.dims)}
     for about in beside.values():
         if any(float(number) for number in str(about.get("GeoTransform", "")).split()[2:5:2]):
@@ -54,14 +55,20 @@ def of_raster(raster: Any, x: str, y: str) -> tuple[Any, str | None]:
         if not all(systems[0].equals(it, ignore_axis_order=True) for it in systems):
             raise InvalidInput(f"the raster has several coordinate systems, in {sorted(mappings)}; keep the layers of one")
         return systems[0], None
+    missing = named - set(beside)
     for about in [*layers, raster.attrs]:
         for key in filter(about.__contains__, ("crs", *STATEMENTS[:-1])):
+            # Such an attribute may be a mere remark, which matters only where a system is needed.
+            if not is_longitude and _read({"crs_wkt": about[key]}, 1) is None:
+                if str(about[key]).strip().lower() not in NO_SYSTEM:
+                    missing.add(key)
+                continue
             system = _system(key, {"crs_wkt": about[key]}, raster[x], raster[y], is_longitude)
             if system is not None and not (is_longitude if system.is_projected else _size(units, METRES)):
                 return system, None
     if units.startswith("degree") and x == "x":
         return extras.geographic("pyproj").CRS(WGS84), None
-    return None, None if is_longitude else min(named - set(beside), default=None)
+    return None, None if is_longitude else min(missing, default=None)
 
 
 def bare_unit(raster: Any, x: str, y: str) -> float | None:
@@ -113,7 +120,7 @@ def _system(name: str, about: Mapping[str, Any], x: Any, y: Any, is_longitude: b
         if "geotransform" in map(str.lower, about):
             return system
         raise InvalidInput("the raster's axes say that they are in metres, and its system has another unit; correct one of them")
-    return in_unit(_read(about, size), size)
+    return _in_unit(_read(about, size), size)
 
 
 def _refuse_contradiction(name: str, about: Mapping[str, Any], metres: float, middle: list[float]) -> None:
@@ -133,7 +140,7 @@ def _refuse_contradiction(name: str, about: Mapping[str, Any], metres: float, mi
         raise InvalidInput(f"the raster's {name!r} states two different coordinate systems; name the right one with `.rio.write_crs`")
 
 
-def in_unit(system: Any, size: float) -> Any:
+def _in_unit(system: Any, size: float) -> Any:
     """A projected system, with axes in a unit of so many metres."""
     if not system.is_projected or abs(size / system.axis_info[0].unit_conversion_factor - 1) < SAME_UNIT:
         return system

@@ -50,7 +50,7 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
         return in_order
     aligned, counted = labels.loc[index].reset_index(drop=True), pd.RangeIndex(len(labels))
     # An index that merely counts may or may not mean the same rows as the other.
-    has_places = index.is_monotonic_increasing and index.isin(pd.RangeIndex(len(index) + dropped)).all()
+    has_places = index.nlevels == 1 and index.is_monotonic_increasing and index.isin(pd.RangeIndex(len(index) + dropped)).all()
     is_doubtful = labels.index.equals(counted) or (has_places and not is_users)
     if has_places and len(labels) == len(index) + dropped:
         in_order = in_order.loc[index].reset_index(drop=True)
