@@ -5,9 +5,12 @@ Found by a tester of the cluster.
 
 **Cause.** An upload is charged as it arrives, and the charge did not know the request's idempotency key.
 
-**Fix.** It does now, also for the new sites that an evaluation lists. A later try takes over the charge. The earlier one asks every two seconds whether that has happened, and then ends as `unavailable`,
-wherever it is stuck. So a key is no way round the quota.
+**Fix.** It does now, also for the new sites that an evaluation lists. If there is no room for both, a later try waits up to 20 s for the earlier one's. That asks every two seconds whether its room is wanted, and then ends as `unavailable`,
+wherever it is stuck.
 
-**Tests.** `memory/both_tries_of_an_upload_are_charged.py` and `only_the_latest_try_of_an_upload_is_charged`.
+At first every later try took over the charge at once. A tester of that fix found that two senders then ended each other's tries for ever, that a dead try from a paused node ended a sound one, and that 24 tries at once
+held 24 times the quota. So a try that has taken over keeps its place, and each is charged until it has ended.
 
-Cost: one read of the ledger every two seconds of an upload. Of two tries that run side by side, the earlier may get a 503. Format: one more field in a command, and two in the record.
+**Tests.** In `memory/`: `both_tries_of_an_upload_are_charged.py`, `two_senders_end_each_others_uploads.py`, `a_dead_try_ends_a_sound_upload.py` and `one_key_gets_round_the_quota.py`. Also `tries_of_an_upload_make_way_for_each_other`.
+
+Cost: one read of the ledger every two seconds of an upload. Of two tries that run side by side near the quota, one may get a 503. Format: one more field in a command, and three in the record.

@@ -152,7 +152,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Profile intervals that ended on a plateau](bug-intervals-on-a-plateau.md)
 - [Observed standard errors were too small on a flat ridge](bug-observed-errors-on-a-ridge.md)
 - [A shallow dip in the smoothness hid a higher peak](bug-dip-in-the-smoothness.md)
-- [Newton's method crept along a ridge that bends](bug-bent-ridge.md)
+- [Newton's method gave up on a ridge that bends](bug-bent-ridge.md)
 
 ### Files and formulas
 

@@ -10,8 +10,11 @@ use crate::record::{ArrivalId, Caller, Digest};
 use crate::state::{Command, Outcome, Query, Reply};
 use crate::{Error, Ledger};
 
-/// How often an upload asks whether a later try has taken its place. For so long it may go on without being charged.
+/// How often an upload asks whether another try waits for its room.
 const ASKS_EVERY: Duration = Duration::from_secs(2);
+
+/// How often a try asks for the room of another, which has to hear of that and end, or lose its node.
+const WAITS_FOR_ROOM: usize = 20;
 
 /// A file that is arriving, whose bytes count against its owner's quota. When this is dropped they no longer do,
 /// and any copies are erased, unless the file has been recorded as a dataset.
@@ -32,13 +35,13 @@ impl Arrival {
         Self { ledger, id: rand::random(), caller, key: None, charged: 0, turn: Arc::default() }
     }
 
-    /// Makes it a try of the request with this idempotency key. Only the latest try is charged.
+    /// Makes it a try of the request with this idempotency key. Near the quota, such tries make way for each other.
     pub fn with_key(mut self, key: Option<String>) -> Self {
         self.key = key;
         self
     }
 
-    /// Ends once a later try has taken its place. This one must then be given up, since it is no longer charged.
+    /// Ends once another try waits for its room. This one must then be given up.
     pub fn replaced(&self) -> impl Future<Output = Error> + use<> {
         let (ledger, id, has_key) = (self.ledger.clone(), self.id, self.key.is_some());
         async move {
@@ -66,10 +69,14 @@ impl Arrival {
         if bytes <= self.charged {
             return Ok(());
         }
-        match self.charge(bytes + ahead).await {
-            Err(Error::OverQuota { .. }) if ahead > 0 => self.charge(bytes).await,
-            outcome => outcome,
+        for _ in 0..WAITS_FOR_ROOM {
+            match self.charge(bytes + ahead).await {
+                Err(Error::OverQuota { .. }) if ahead > 0 => return self.charge(bytes).await,
+                Err(Error::UploadReplaced) => sleep(ASKS_EVERY / 2).await,
+                outcome => return outcome,
+            }
         }
+        Err(Error::UploadReplaced)
     }
 
     /// Keeps nodes from erasing the file that is about to be copied, and returns the [`Upload::era`](crate::Upload::era).

@@ -37,7 +37,7 @@ pub enum Error {
     KeyReused,
     /// The same request has arrived again while its file was on its way in.
     #[error(
-        "a later try with this idempotency key has taken this upload's place; if you have no answer to that, try again"
+        "an earlier or a later try with this idempotency key has this upload's room in the quota; if you have no answer to that, try again"
     )]
     UploadReplaced,
     /// The fit has ended.

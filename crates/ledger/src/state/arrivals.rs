@@ -24,13 +24,17 @@ pub struct Arrival {
     /// The idempotency key of its request.
     #[serde(default)]
     key: Option<String>,
-    /// A later try of that request is charged in its place. Its node gives it up on hearing so.
+    /// Another try of that request waits for its room. Its node gives it up on hearing so.
     #[serde(default)]
     is_replaced: bool,
+    /// It has taken the place of such a try, and keeps it. Or two senders could end each other's tries for ever.
+    #[serde(default)]
+    has_replaced: bool,
 }
 
 impl State {
-    /// Charges the caller for the first `bytes` of a file, and no longer for earlier tries with the same `key`.
+    /// Charges the caller for the first `bytes` of a file. If other tries with the same `key` have the room, they are
+    /// told to end, and this one must ask again when they have.
     pub(super) fn arrive(
         &mut self,
         id: ArrivalId,
@@ -42,15 +46,20 @@ impl State {
         if self.is_replaced(id) {
             return Err(Error::UploadReplaced);
         }
-        let is_earlier_try = |it: &Arrival| key.is_some() && it.key == key && it.owner == caller.owner;
-        let tries = self.arrivals.iter_mut().filter(|(other, it)| **other != id && is_earlier_try(it));
-        let replace = |(&earlier, it): (&ArrivalId, &mut Arrival)| {
-            it.is_replaced = true;
-            earlier
-        };
-        Vec::from_iter(tries.map(replace)).into_iter().for_each(|earlier| self.refund_arrival(earlier));
         let more = bytes.saturating_sub(self.arrivals.get(&id).map_or(0, |arrival| arrival.bytes));
-        self.check_quotas(caller, &[(Resource::Storage, more)])?;
+        let room = self.check_quotas(caller, &[(Resource::Storage, more)]);
+        let is_rival = |it: &Arrival| key.is_some() && it.key == key && it.owner == caller.owner;
+        let rivals =
+            self.arrivals.iter_mut().filter(|(other, it)| **other != id && it.bytes > 0 && is_rival(it));
+        let rivals = Vec::from_iter(rivals.map(|(_, it)| it));
+        let must_wait = room.is_err() && !rivals.is_empty();
+        if !must_wait {
+            room?;
+        } else if rivals.iter().any(|it| it.has_replaced) {
+            return Err(Error::UploadReplaced);
+        } else {
+            rivals.into_iter().for_each(|it| it.is_replaced = true);
+        }
         let new = Arrival {
             member,
             owner: caller.owner.clone(),
@@ -59,8 +68,14 @@ impl State {
             left: BTreeSet::new(),
             key,
             is_replaced: false,
+            has_replaced: false,
         };
-        self.arrivals.entry(id).or_insert(new).bytes += more;
+        let arrival = self.arrivals.entry(id).or_insert(new);
+        if must_wait {
+            arrival.has_replaced = true;
+            return Err(Error::UploadReplaced);
+        }
+        arrival.bytes += more;
         self.charge(&caller.owner, &[(Resource::Storage, more)]);
         Ok(())
     }

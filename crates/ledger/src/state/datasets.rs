@@ -64,12 +64,7 @@ impl State {
         arrival.into_iter().for_each(|id| self.refund_arrival(id));
         if let Err(refusal) = self.check_upload(caller, &hash, size) {
             self.drop_upload(hash);
-            // Its room has gone to the later try, so this is not the request's final answer.
-            return Err(if arrival.is_some_and(|id| self.is_replaced(id)) {
-                Error::UploadReplaced
-            } else {
-                refusal
-            });
+            return Err(refusal);
         }
         self.expected_uploads.remove(&hash);
         let next = self.last_dataset() + 1;

@@ -911,7 +911,7 @@ fn uploads_under_way_share_the_quota_and_leave_nothing_when_they_fail() {
 }
 
 #[test]
-fn only_the_latest_try_of_an_upload_is_charged() {
+fn tries_of_an_upload_make_way_for_each_other() {
     let mut state = State::sample(3);
     limit(&mut state, Resource::Storage, 150);
     let arrive = |state: &mut State, id, owner, key: &str| {
@@ -927,14 +927,14 @@ fn only_the_latest_try_of_an_upload_is_charged() {
     arrive(&mut state, 2, "bob", "a").unwrap();
     assert!(matches!(arrive(&mut state, 3, "ann", "b"), Err(Error::OverQuota { .. })));
     assert!(!state.is_replaced(1), "not by another owner, nor by another request");
-    (0..2).for_each(|_| assert!(arrive(&mut state, 4, "ann", "a").is_ok()));
+    assert_eq!(arrive(&mut state, 4, "ann", "a"), Err(Error::UploadReplaced), "until the first has ended");
     assert_eq!(arrive(&mut state, 1, "ann", "a"), Err(Error::UploadReplaced));
-    state.take(Command::BeginCopies { id: 1, hash: [2; 32] }).unwrap();
-    let upload =
-        Upload { hash: [2; 32], size: 100, holders: vec![1, 2], arrival: Some(1), ..Upload::default() };
-    assert_eq!(state.order(Order::RecordDataset(upload)), Err(Error::UploadReplaced));
+    assert_eq!((storage(&state), state.is_replaced(1)), (109, true));
     state.take(Command::EndArrival(1)).unwrap();
+    (0..2).for_each(|_| assert!(arrive(&mut state, 4, "ann", "a").is_ok()));
     assert_eq!((storage(&state), state.is_replaced(4)), (109, false));
+    assert_eq!(arrive(&mut state, 5, "ann", "a"), Err(Error::UploadReplaced), "the second keeps its place");
+    assert!(!state.is_replaced(4));
 }
 
 #[test]
