@@ -4,10 +4,14 @@
 
 **Cause.** A node needed the address of every seed.
 
-**Fix.** After 15 failure timeouts it goes on with those that resolve. Founding takes every seed's answer, and so does a sole voter's start, so such a node still exits (`founding::require_seeds`).
+**Fix.** It goes on at once with those that resolve, and looks the others up every second (`Seeds`). Founding takes every seed's answer, and so does a sole voter's start, so both wait for the names.
+A node whose new folder has `found` exits after 15 failure timeouts, as does one that resolves no seed.
+
+The first fix waited those 15 timeouts at each start, and then gave the name up for good. A tester of the fix broke it in three ways. A survivor was silent for that minute, so a recovery went on without its results.
+A cluster whose last name came late was never founded. And emptied seeds did not heed their own cluster, since they had resolved fewer seeds than their callers. The names are now compared too.
 
 The same tester retired all three seeds, and a new node then advised founding a cluster. It now says to name living nodes, and so does the manual.
 
-**Test.** `lost-data/a_lost_seeds_name_keeps_every_node_from_starting.py`.
+**Tests.** In `lost-data`: `a_lost_seeds_name_keeps_every_node_from_starting.py`, `a_lost_seeds_name_keeps_a_survivor_from_being_heard.py`, `a_late_seeds_name_keeps_a_cluster_from_being_founded.py` and `a_lost_seeds_name_keeps_emptied_seeds_out.py`.
 
-Cost: none. Each start still waits that minute, until the name is taken out of `--seeds`.
+Cost: a lookup a second and a warning a minute, until the name is taken out of `--seeds`. Protocol: a hash of the names in the greeting.

@@ -4,8 +4,10 @@
 
 **Cause.** `saved_twice` turned true when a second node joined. The log and the files are copied after that.
 
-**Fix.** It is true once there are two voters and every dataset's file has reached a second disk. Until then `cholla status` and the page say that not everything is saved twice yet.
+**Fix.** It is true once there are two voters and every dataset's file has sound copies on two members. Until then `cholla status` and the page say that not everything is saved twice yet.
 
-**Test.** `a_cluster_that_has_grown_is_saved_twice_only_when_its_files_are`.
+At first every disk that had ever held the file counted. A tester of the fix found that these include the disks that `cholla recover` gives up.
 
-Cost: none.
+**Tests.** `a_cluster_that_has_grown_is_saved_twice_only_when_its_files_are` and `lost-data/saved_twice_counts_disks_that_were_given_up.py`.
+
+Cost: the warning also shows while a node is away and its files have not been copied again.

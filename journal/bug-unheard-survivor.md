@@ -10,6 +10,8 @@
 A file that opens late is judged as at a start, and the node takes back what it had believed (`dissent::guard`). A lineage also names what the first recovery kept. A survivor from before that
 keeps its log and stays out. It does not stop the later recovery, since work has gone on.
 
+A tester of the fix found a fourth: the survivor [spent a minute on a lost seed's name](bug-lost-seed-name.md) before it called.
+
 **What is left.** A survivor of a history that was itself recovered, and that missed two more recoveries, still sets its log aside as `ledger.superseded`.
 
 **Tests.** `lost-data/recover_at_new_addresses_goes_on_without_a_survivor.py`, `a_survivor_whose_file_opens_late_still_refuses_a_recovery_that_lags` and `so_does_one_that_returns_after_a_second_recovery`.

@@ -14,8 +14,9 @@ pub struct Config {
     /// The first nodes' addresses, the same on every node. The lowest founds the cluster, and only if all of
     /// them answer that they have never been in one. None means this node alone.
     pub seeds: Vec<SocketAddr>,
-    /// Whether a seed is left out, because its address is unknown. The node then neither founds a cluster nor leads one alone.
-    pub lacks_a_seed: bool,
+    /// The seeds as the operator named them, if by name. While some are not in `seeds` and have not been
+    /// [added](crate::Ledger::add_seed), the node neither founds a cluster nor leads one alone.
+    pub seed_names: Vec<String>,
     /// Whether founding also takes an operator's [`permit_founding`](crate::permit_founding). Without that, a
     /// first start cannot be told from wiped seeds that are cut off from the rest. It does unless there are no seeds.
     /// A node that founds without a permit admits no second one, so it has no cluster to forget.
@@ -51,7 +52,7 @@ impl Config {
             dir,
             explicit_founding: !seeds.is_empty(),
             seeds,
-            lacks_a_seed: false,
+            seed_names: Vec::new(),
             profile,
             failure_timeout: Duration::from_secs(4),
             call_timeout: Duration::from_secs(10),

@@ -1,6 +1,5 @@
 //! What the parts of one node's ledger share.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
-use twox_hash::XxHash3_64;
 
 use crate::Config;
 use crate::admission::Health;
@@ -22,6 +20,7 @@ use crate::record::DiskId;
 use crate::seat::dissent::{self, Dissent};
 use crate::seat::{Store, Voter};
 use crate::second::Halt;
+use crate::seeds::{Fingerprint, Seeds};
 use crate::wire::{Service, decode, encode};
 
 const WARNING_EVERY: Duration = Duration::from_secs(60);
@@ -48,8 +47,7 @@ struct Greeting {
     refused: Option<Lineage>,
     /// Whether this is a call to one of the caller's seeds.
     to_a_seed: bool,
-    /// A hash of the sender's seeds.
-    seeds: u64,
+    seeds: Fingerprint,
 }
 
 pub struct Context {
@@ -57,8 +55,7 @@ pub struct Context {
     pub endpoint: Endpoint,
     pub address: SocketAddr,
     pub disk: DiskId,
-    /// A hash of the seeds, whatever their order.
-    seeds: u64,
+    pub seeds: Seeds,
     pub directory: watch::Sender<Directory>,
     /// Present while the disk works.
     pub store: Mutex<Option<Store>>,
@@ -86,7 +83,7 @@ impl Context {
     pub fn new(config: Config, endpoint: Endpoint, disk: DiskId) -> Self {
         Self {
             halt: Halt::recall(&config.dir),
-            seeds: XxHash3_64::oneshot(&encode(&BTreeSet::from_iter(&config.seeds))),
+            seeds: Seeds::new(&config),
             config,
             address: endpoint.me().address,
             endpoint,
@@ -129,7 +126,7 @@ impl Context {
             halted: self.halt.holds(),
             refused,
             to_a_seed,
-            seeds: self.seeds,
+            seeds: self.seeds.fingerprint(),
         }
     }
 
@@ -157,19 +154,33 @@ impl Context {
     /// has the secret, such as a restored copy. If its seeds are blank too, only a caller with the same seeds can say which
     /// that is. One that is alone may be a copy that was given the same command line, unless it began at a seed.
     fn heeds(&self, caller: &Greeting) -> bool {
-        let alone = [self.address];
-        let seeds = if self.config.seeds.is_empty() { &alone[..] } else { &self.config.seeds };
+        let (alone, known) = ([self.address], self.seeds.known());
+        if known.contains(&caller.from) {
+            return self.heeds_seed(caller.from, caller);
+        }
+        let seeds = if known.is_empty() { &alone[..] } else { &known };
         let Some(lineage) = caller.directory.lineage else { return true };
-        let shares_seeds = caller.seeds == self.seeds || (seeds == alone && caller.to_a_seed);
+        let is_sole_seed = seeds == alone && self.seeds.are_all_known();
+        let shares_seeds = self.seeds.are_like(caller.seeds) || (is_sole_seed && caller.to_a_seed);
         let is_no_copy = !caller.directory.has_one_voter() || seeds.iter().any(|&it| lineage.began_at(it));
-        self.directory.borrow().lineage.is_some()
-            || seeds.contains(&caller.from)
-            || (shares_seeds && is_no_copy)
+        self.directory.borrow().lineage.is_some() || (shares_seeds && is_no_copy)
+    }
+
+    /// The same for a seed's call or answer.
+    fn heeds_seed(&self, seed: SocketAddr, theirs: &Greeting) -> bool {
+        if self.directory.borrow().lineage.is_some() {
+            true
+        } else if theirs.directory.lineage.is_none() {
+            self.seeds.note_blank(seed);
+            true
+        } else {
+            self.seeds.believe(self.address, seed, theirs.seeds)
+        }
     }
 
     /// Whether this node's cluster was founded over that of a node of another.
     fn is_second_to(&self, ours: &Directory, theirs: &Greeting) -> bool {
-        let seeds = &self.config.seeds;
+        let seeds = &self.seeds.known();
         let is_rival = ours.is_rival(&theirs.directory, seeds);
         // A node that brings a cluster of one from elsewhere is a mistake, and no reason to stop this one.
         if theirs.directory.has_one_voter() || !(seeds.is_empty() || seeds.contains(&self.address)) {
@@ -177,7 +188,7 @@ impl Context {
         } else if ours.has_one_voter() {
             // It would deny the other's results, at an address that the other's clients use. But a node that is just
             // joining it under other seeds has been moved here on purpose.
-            let has_moved = ours.voters != [self.address] && theirs.seeds != self.seeds;
+            let has_moved = ours.voters != [self.address] && !self.seeds.are_like(theirs.seeds);
             is_rival || (theirs.to_a_seed && !has_moved)
         } else {
             // Every seed was blank at the founding, so whatever a seed brings is younger.
@@ -193,7 +204,8 @@ impl Context {
     /// The voters and then the seeds, without this node.
     pub fn contacts(&self) -> Vec<SocketAddr> {
         let mut contacts = self.directory.borrow().voters.clone();
-        contacts.extend(self.config.seeds.iter().filter(|seed| !contacts.contains(seed)).collect::<Vec<_>>());
+        contacts
+            .extend(self.seeds.known().iter().filter(|seed| !contacts.contains(seed)).collect::<Vec<_>>());
         contacts.retain(|&contact| contact != self.address);
         contacts
     }
@@ -218,7 +230,8 @@ impl Context {
         message: &impl Serialize,
         timeout: Duration,
     ) -> Result<A, transport::Error> {
-        let request = encode(&(self.greeting(self.config.seeds.contains(&to)), message));
+        let to_a_seed = self.seeds.known().contains(&to);
+        let request = encode(&(self.greeting(to_a_seed), message));
         let reply = self.endpoint.call(to, service as u8, request, timeout).await.inspect_err(|error| {
             if matches!(error, transport::Error::Stranger | transport::Error::OtherVersion { .. }) {
                 self.note_refusal(crate::Error::Refused { node: to, why: error.to_string() });
@@ -229,7 +242,8 @@ impl Context {
         })?;
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
-        let answer = self.meet(&theirs).then_some(answer).flatten();
+        let is_heeded = !to_a_seed || self.heeds_seed(to, &theirs);
+        let answer = (is_heeded && self.meet(&theirs)).then_some(answer).flatten();
         let is_stranger = self.directory.borrow().is_at_odds_with(&theirs.directory);
         answer.or(of_a_stranger.filter(|_| is_stranger)).ok_or(transport::Error::Declined)
     }

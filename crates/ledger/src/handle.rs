@@ -69,7 +69,7 @@ pub struct Ledger {
 impl Ledger {
     /// Opens the data folder and begins to look for the cluster. Uses transport services 0 to 7.
     pub async fn start(config: Config, endpoint: Endpoint) -> io::Result<Self> {
-        let (store, disk) = seat::open(&config, endpoint.me().address).await?;
+        let (store, disk) = seat::open(&config.dir, endpoint.me().address).await?;
         let context = Arc::new(Context::new(config, endpoint, disk));
         let seat = seat::start(&context, store);
         context.serve(Service::Beats, answer_call);
@@ -78,6 +78,11 @@ impl Ledger {
         tokio::spawn(presence.clone().keep(context.clone(), router.clone()));
         let _running = Arc::new(context.stop.clone().drop_guard());
         Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), room: None, _running })
+    }
+
+    /// Takes in the address of a seed whose name did not resolve at the start.
+    pub fn add_seed(&self, seed: std::net::SocketAddr) {
+        self.context.seeds.add(seed);
     }
 
     /// A handle that has `room` made for each long answer. Its orders and reads fail with [`Error::Revoked`] from the

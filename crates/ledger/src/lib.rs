@@ -29,6 +29,7 @@ mod record;
 mod route;
 mod seat;
 mod second;
+mod seeds;
 mod share;
 mod state;
 mod stored;
@@ -42,6 +43,7 @@ pub use handle::{LONGEST_PAGE, Ledger, Room};
 pub use quota::{Account, Amounts, Quotas, Resource};
 pub use record::*;
 pub use seat::{
-    Inventory, LEDGER_FILE, Recovered, force_recovery, inspect_backup, permit_founding, restore_backup,
+    Inventory, LEDGER_FILE, Recovered, force_recovery, inspect_backup, is_to_found, permit_founding,
+    restore_backup,
 };
 pub use share::share_of;

@@ -29,6 +29,8 @@ use super::{Error, Node, Options, duties, host, inquiries, speed, tile_maps};
 
 /// Machines that start together may not know each other's names at first. They are given this many failure timeouts.
 const SEEDS_AWAITED_FOR: u32 = 15;
+const LOOKUP_EVERY: Duration = Duration::from_secs(1);
+const LOOKUPS_PER_WARNING: u64 = 60;
 /// Freeing gigabytes of tiles takes a killed process a while.
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
 /// Searches for a starting point that run at once: two, and one more for every two threads up to this many.
@@ -79,9 +81,10 @@ pub async fn start(
         arithmetic: arithmetic.into(),
         bf16: tile::has_fast_bf16(),
     };
-    let seeds = seeds(&options.seeds, failure_timeout * SEEDS_AWAITED_FOR).await?;
+    let needs_all = ledger::is_to_found(&options.data);
+    let (seeds, unknown) = seeds(&options.seeds, needs_all, failure_timeout * SEEDS_AWAITED_FOR).await?;
     let mut config = ledger::Config::new(options.data.clone(), seeds, profile);
-    config.lacks_a_seed = config.seeds.len() < options.seeds.len();
+    config.seed_names.clone_from(&options.seeds);
     config.failure_timeout = failure_timeout;
     config.explicit_founding |= options.explicit_founding;
     if options.tethered {
@@ -95,6 +98,9 @@ pub async fn start(
 
     let ledger = once_free(|| Ledger::start(config.clone(), endpoint.clone())).await;
     let ledger = ledger.map_err(Error::doing(format!("use {}", options.data.display())))?;
+    for name in unknown {
+        tokio::spawn(add_once_resolved(name, ledger.clone()));
+    }
     let account = Account::new(budget, threads);
     let pool = likelihood::Pool::new(budget.work, threads, host::ceiling(&budget, capacity));
     account.add_cache(&pool);
@@ -187,30 +193,45 @@ async fn resolve(name: &str) -> Result<SocketAddr, Error> {
     found.map_err(Error::doing(format!("resolve {name} as HOST:PORT")))
 }
 
-/// The seeds whose names resolve, once all do or the patience is over. A lost machine's name may have gone with it.
-async fn seeds(names: &[String], patience: Duration) -> Result<Vec<SocketAddr>, Error> {
+/// The seeds that resolve, and the names that do not. A lost machine's name may have gone with it, so one seed is enough
+/// to begin with, unless the node `needs_all`.
+async fn seeds(
+    names: &[String],
+    needs_all: bool,
+    patience: Duration,
+) -> Result<(Vec<SocketAddr>, Vec<String>), Error> {
     let began = Instant::now();
     loop {
-        let (mut seeds, mut failure) = (Vec::new(), None);
+        let (mut seeds, mut unknown, mut failure) = (Vec::new(), Vec::new(), None);
         for name in names {
             match resolve(name).await {
                 Ok(seed) => seeds.push(seed),
                 Err(error) if matches!(&error, Error::System { cause, .. } if cause.kind() != io::ErrorKind::InvalidInput) =>
                 {
                     tracing::warn!(name, %error, "cannot resolve a seed yet");
+                    unknown.push(name.clone());
                     failure = Some(error);
                 }
                 Err(error) => return Err(error),
             }
         }
-        match failure {
-            None => return Ok(seeds),
-            Some(_) if began.elapsed() < patience => sleep(Duration::from_secs(1)).await,
-            Some(error) if seeds.is_empty() => return Err(error),
-            Some(error) => {
-                tracing::warn!(%error, "going on without a seed; until it is restarted, this node can found no cluster");
-                return Ok(seeds);
+        match failure.filter(|_| needs_all || seeds.is_empty()) {
+            None => return Ok((seeds, unknown)),
+            Some(_) if began.elapsed() < patience => sleep(LOOKUP_EVERY).await,
+            Some(error) => return Err(error),
+        }
+    }
+}
+
+async fn add_once_resolved(name: String, ledger: Ledger) {
+    for lookup in 1u64.. {
+        sleep(LOOKUP_EVERY).await;
+        match resolve(&name).await {
+            Ok(seed) => return ledger.add_seed(seed),
+            Err(error) if lookup % LOOKUPS_PER_WARNING == 0 => {
+                tracing::warn!(name, %error, "cannot resolve a seed yet; no cluster can be founded without it");
             }
+            Err(_) => {}
         }
     }
 }

@@ -67,12 +67,14 @@ pub fn guard(context: &Context, store: &Store, remembered: &Directory) {
 
 /// While no leader answers a node with a log, it calls at its seeds, where a recovered node may be, and at one that it refuses.
 /// Its heartbeats would get there too late, if they first try the voters at addresses that they no longer have.
+/// A blank node that doubts one seed calls at them too, to hear the rest.
 pub async fn keep_calling(context: &Context, store: &Store) {
     loop {
         let is_led = context.last_beat.lock().is_some_and(|at| at.elapsed() < context.config.failure_timeout);
         let mut doors = Vec::new();
-        if !is_led && store.contents().last_log_id().is_some() {
-            doors.clone_from(&context.config.seeds);
+        let is_in_doubt = context.seeds.is_one_doubted() && context.directory.borrow().lineage.is_none();
+        if is_in_doubt || (!is_led && store.contents().last_log_id().is_some()) {
+            doors = context.seeds.known();
             doors.extend(context.dissent.refused.lock().iter().flat_map(|(_, voters)| voters));
         }
         knock(context, &doors).await;

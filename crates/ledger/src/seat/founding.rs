@@ -15,7 +15,6 @@ use super::machine::Applied;
 use super::raft::{Entry, LogId, Vote};
 use super::store::{Store, Write};
 use super::survey::{Question, Statement, ask, knock};
-use crate::Config;
 use crate::context::Context;
 use crate::directory::{Directory, Lineage};
 
@@ -30,6 +29,11 @@ pub fn permit_founding(dir: &Path) -> io::Result<()> {
     fs::write(dir.join(PERMIT), "")
 }
 
+/// Whether this folder has a permit, and no node has run on it.
+pub fn is_to_found(dir: &Path) -> bool {
+    dir.join(PERMIT).exists() && !Store::exists(dir)
+}
+
 /// A node that belongs to a cluster must not keep its permit, lest it later lose only the ledger's file.
 pub async fn spend_permit(dir: &Path) -> io::Result<()> {
     match tokio::fs::remove_file(dir.join(PERMIT)).await {
@@ -41,14 +45,17 @@ pub async fn spend_permit(dir: &Path) -> io::Result<()> {
 /// Founds a cluster if this node is the lowest seed and every seed is blank. Otherwise waits for ever: a
 /// wiped first node finds that the others remember, and learns the cluster from their answers.
 pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
-    let mut seeds = BTreeSet::from_iter(context.config.seeds.iter().copied());
+    while !context.seeds.are_all_known() {
+        sleep(context.config.tick()).await;
+    }
+    let mut seeds = BTreeSet::from_iter(context.seeds.known());
     if seeds.is_empty() {
         seeds.insert(context.address);
     }
     if store.scarred {
         tracing::warn!("this node's ledger was damaged, so it will join a cluster but not found one");
     }
-    if seeds.first() != Some(&context.address) || store.scarred || context.config.lacks_a_seed {
+    if seeds.first() != Some(&context.address) || store.scarred {
         return std::future::pending().await;
     }
     // Every seed may have been wiped. The voters of an earlier cluster would then call meanwhile.
@@ -76,20 +83,10 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     Ok(())
 }
 
-/// Refuses a node that lacks a seed, if it is to found a cluster or to lead one alone. Both take every seed's answer.
-pub fn require_seeds(config: &Config, store: &Store, me: SocketAddr, is_first_start: bool) -> io::Result<()> {
-    let kept = store.contents().directory.clone();
-    let needs_all = match kept.lineage {
-        None => config.dir.join(PERMIT).exists(),
-        Some(_) => kept.voters == [me] && !is_first_start,
-    };
-    let why = "a node that founds a cluster, or is its only voter, must resolve the name of every seed";
-    if config.lacks_a_seed && needs_all { Err(io::Error::other(why)) } else { Ok(()) }
-}
-
 /// Calls at the seeds for ever, lest they were wiped and are about to found a second cluster.
 pub async fn remind_seeds(context: &Context) {
-    let mut is_sole_seed = context.config.seeds.iter().all(|&seed| seed == context.address);
+    let mut is_sole_seed =
+        context.seeds.are_all_known() && context.seeds.known().iter().all(|&seed| seed == context.address);
     loop {
         if is_sole_seed && !context.directory.borrow().has_one_voter() {
             is_sole_seed = false;
@@ -98,7 +95,7 @@ pub async fn remind_seeds(context: &Context) {
                  cluster; add other nodes to its `--seeds` before its next start"
             );
         }
-        knock(context, &context.config.seeds).await;
+        knock(context, &context.seeds.known()).await;
     }
 }
 

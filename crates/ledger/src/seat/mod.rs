@@ -35,7 +35,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 pub use self::backup::{Inventory, LEDGER_FILE, inspect_backup, restore_backup};
-pub use self::founding::{Recovered, force_recovery, permit_founding};
+pub use self::founding::{Recovered, force_recovery, is_to_found, permit_founding};
 use self::gate::Floor;
 use self::machine::Machine;
 pub use self::machine::Record;
@@ -45,7 +45,6 @@ pub use self::store::Store;
 use self::store::Write;
 use self::survey::Survey;
 pub use self::survey::{is_within_reach, knock};
-use crate::Config;
 use crate::context::Context;
 use crate::directory::{Directory, Lineage};
 use crate::leader;
@@ -98,8 +97,7 @@ pub fn is_being_taken(context: &Context) -> bool {
 }
 
 /// Opens the store. A node whose disk is full or failing starts without one.
-pub async fn open(config: &Config, me: SocketAddr) -> io::Result<(Option<Store>, DiskId)> {
-    let dir = &config.dir;
+pub async fn open(dir: &Path, me: SocketAddr) -> io::Result<(Option<Store>, DiskId)> {
     tokio::fs::create_dir_all(dir).await?;
     let store = match reopen(dir, me).await {
         Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | Unsupported) => {
@@ -107,10 +105,7 @@ pub async fn open(config: &Config, me: SocketAddr) -> io::Result<(Option<Store>,
         }
         opened => opened.ok(),
     };
-    if let Some(store) = &store {
-        founding::warn_if_misplaced(store, me);
-        founding::require_seeds(config, store, me, founding::is_first_start(store))?;
-    }
+    store.iter().for_each(|store| founding::warn_if_misplaced(store, me));
     let known = store.as_ref().and_then(|store| store.contents().disk);
     Ok((store, known.unwrap_or_else(rand::random)))
 }
@@ -254,8 +249,6 @@ async fn sit_unopposed(context: &Arc<Context>, store: &Store, is_first_start: bo
 /// Takes the seat when called to it, and returns only when Raft has failed.
 async fn sit(context: &Arc<Context>, store: &Store, is_first_start: bool) -> io::Result<()> {
     let lineage = belong(context, store).await?;
-    // The file may have opened only after the start.
-    founding::require_seeds(&context.config, store, context.address, is_first_start)?;
     if is_first_start && lineage.recoveries() > 0 {
         // A survivor that was started at the same time must be able to object, before another node joins.
         sleep(context.config.failure_timeout).await;

@@ -159,8 +159,11 @@ impl Survey {
 
     fn weigh(&mut self, context: &Context) -> Option<Floor> {
         let directory = context.directory.borrow().clone();
-        let seeds = self.seeds_awaited(context, &directory);
-        let finding = match seeds.is_empty() {
+        let needs_seeds = self.needs_seeds(context, &directory);
+        let lacks_a_name = needs_seeds && !context.seeds.are_all_known();
+        let mut seeds = context.seeds.known();
+        seeds.retain(|seed| needs_seeds && !self.disks.contains_key(seed));
+        let finding = match seeds.is_empty() && !lacks_a_name {
             true => weigh(&self.disks, directory.witnessed.max(directory.as_of)),
             false => Finding::TooFew,
         };
@@ -175,6 +178,8 @@ impl Survey {
             *last_warning = Instant::now();
             if !absent.is_empty() {
                 tracing::warn!("{}", context.recent_refusal().unwrap_or(Error::VotersAwaited(absent)));
+            } else if lacks_a_name {
+                tracing::warn!("the only voter must hear every seed, and the name of one does not resolve");
             } else if finding == Finding::Incomplete {
                 tracing::error!(
                     "no voter's disk has all that was saved; put the right disks back, or {RECOVER}"
@@ -214,10 +219,9 @@ impl Survey {
     }
 
     /// Nobody can outvote a sole voter's disk, and only its command line can say where the cluster has gone on without it.
-    fn seeds_awaited(&self, context: &Context, directory: &Directory) -> Vec<SocketAddr> {
+    fn needs_seeds(&self, context: &Context, directory: &Directory) -> bool {
         let is_alone = directory.voters == [context.address] && self.newest_voters().eq([context.address]);
-        let seeds = context.config.seeds.iter().copied();
-        seeds.filter(|seed| is_alone && !self.is_first_start && !self.disks.contains_key(seed)).collect()
+        is_alone && !self.is_first_start
     }
 
     fn absent(&self) -> Vec<SocketAddr> {

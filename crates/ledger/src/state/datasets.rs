@@ -154,9 +154,10 @@ impl State {
         }
     }
 
-    /// Whether each file has reached a second disk. Those of a cluster of one do so only some time after it has grown.
+    /// Whether each file has sound copies on two members. Those of a cluster of one do so only some time after it has grown.
     pub(super) fn has_copied_every_file(&self) -> bool {
-        self.files.values().all(|file| file.datasets.is_empty() || file.holders.len() > 1)
+        let sound = |file: &File| self.sources(file).filter(|it| !file.unsound.contains(&it.disk)).count();
+        self.files.values().all(|file| file.datasets.is_empty() || sound(file) > 1)
     }
 
     pub(super) fn count_copies(&self) -> Copies {

@@ -1,0 +1,91 @@
+//! A node's seeds, as far as their names have resolved, and which of them a blank node believes.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::Config;
+use crate::wire::encode;
+
+/// Hashes of a node's seeds, whatever their order. Two nodes may spell one address differently, or resolve one name differently.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Fingerprint {
+    names: Option<u64>,
+    addresses: u64,
+}
+
+pub struct Seeds {
+    named: usize,
+    names: Option<u64>,
+    known: Mutex<Vec<SocketAddr>>,
+    /// The seeds that were heard to be blank, or to have other seeds than this node.
+    heard: Mutex<BTreeSet<SocketAddr>>,
+    doubted_since: Mutex<Option<Instant>>,
+    patience: Duration,
+}
+
+fn hash<T: Serialize + Ord>(seeds: &[T]) -> u64 {
+    XxHash3_64::oneshot(&encode(&BTreeSet::from_iter(seeds)))
+}
+
+impl Seeds {
+    pub fn new(config: &Config) -> Self {
+        let names = &config.seed_names;
+        Self {
+            named: names.len(),
+            names: (!names.is_empty()).then(|| hash(names)),
+            known: Mutex::new(config.seeds.clone()),
+            heard: Mutex::default(),
+            doubted_since: Mutex::default(),
+            patience: config.failure_timeout,
+        }
+    }
+
+    pub fn known(&self) -> Vec<SocketAddr> {
+        self.known.lock().clone()
+    }
+
+    pub fn add(&self, seed: SocketAddr) {
+        self.known.lock().push(seed);
+    }
+
+    pub fn are_all_known(&self) -> bool {
+        self.known.lock().len() >= self.named
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint { names: self.names, addresses: hash(&self.known.lock()) }
+    }
+
+    pub fn are_like(&self, theirs: Fingerprint) -> bool {
+        let ours = self.fingerprint();
+        ours.addresses == theirs.addresses || (ours.names.is_some() && ours.names == theirs.names)
+    }
+
+    pub fn note_blank(&self, node: SocketAddr) {
+        if self.known.lock().contains(&node) {
+            self.heard.lock().insert(node);
+        }
+    }
+
+    /// Whether the blank node at `me` may join the cluster of this seed. One that has other seeds may have been retired and
+    /// reused elsewhere, so it is believed only when the rest have been heard, or have had their time.
+    pub fn believe(&self, me: SocketAddr, seed: SocketAddr, theirs: Fingerprint) -> bool {
+        if self.are_like(theirs) {
+            return true;
+        }
+        let (are_all_known, known) = (self.are_all_known(), self.known());
+        let mut heard = self.heard.lock();
+        heard.extend([me, seed]);
+        let since = *self.doubted_since.lock().get_or_insert_with(Instant::now);
+        (are_all_known && known.iter().all(|it| heard.contains(it))) || since.elapsed() > self.patience
+    }
+
+    pub fn is_one_doubted(&self) -> bool {
+        self.doubted_since.lock().is_some()
+    }
+}

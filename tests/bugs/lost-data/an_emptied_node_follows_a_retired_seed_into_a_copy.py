@@ -1,0 +1,37 @@
+"""A retired seed's machine is reused in a restored copy with other seeds. An emptied node of the real cluster joins the copy.
+
+It then denies a saved result, and acknowledges work that the real cluster never gets. A right node joins its two other seeds.
+"""
+
+import shutil
+import signal
+
+from _storage_nodes import Nodes, patiently
+from cluster import cholla
+from samples import POINT, sites
+from verdict import verdict
+
+with Nodes(5, seeds=3) as real, Nodes(3, seeds=3) as copy:
+    real.found()
+    real.restart(3, 4)
+    real.await_voters(5)
+    dataset = real.upload(sites(50))
+    fit = real.new_fit(dataset)
+    assert real.command("backup", real.directory / "backup").returncode == 0
+    assert real.evaluate(fit, POINT)["state"] == "saved"
+    real.kill(0, sent=signal.SIGTERM)
+    assert real.processes[0].returncode == 0
+
+    copy.addresses[2] = real.addresses[0]
+    assert cholla("restore", real.directory / "backup", "--data", copy.data(0), "--address", copy.addresses[0]).returncode == 0
+    copy.restart(0, 1, 2)
+    copy.await_voters(3)
+
+    real.kill(4)
+    shutil.rmtree(real.data(4))
+    real.restart(4)
+    read = patiently(lambda: real.request("GET", f"/v1/fits/{fit}/evaluations/0", node=4)["state"], 30)
+    new = real.new_fit(dataset, node=4)
+    found = patiently(lambda: real.request("GET", f"/v1/fits/{new}", node=1)["id"], 30)
+
+verdict(read != "saved" or found != new, f"of the saved result the emptied node says {read}; of its new fit {new} the real cluster says {found}")
