@@ -1,7 +1,135 @@
 # Earlier audits
 
-These were made before [the list of promises](../docs/promise-list.md) was drawn up, and the newest comes first. Each is true of the commits that it names, and much
-that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
+The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
+All but the first two were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## At b036878
+
+A tester who wrote none of the program ran each seed once, at a load of 100 to 130 on 32 cores. With the tester's own cases, 17 rows were broken, 48 kept and 22 not checked.
+That leaves out the known issues of the time, and what other testers found.
+
+| Run | Tool | Nodes | Faults | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|---|
+| 1 | checker | 3 | all kinds, for 30 minutes | 514859 | 143,087 | 40,998 | 1,933 | **20 of 23**: (a) |
+| 2 | checker | 7 | all kinds, for 30 minutes | 935258 | 163,720 | 42,480 | 1,483 | 23 of 23, but see (b) |
+| 3 | audit | 3 | 5; it did not reach the damaged files | 621098 | 12,079 | 1,088 | 8 | 19 of 19 |
+| 4 | audit | 7 of 700 MiB | 7; it did not reach the blackout | 380335 | 14,308 | 1,043 | 10 | 19 of 19 |
+| 5 | corners | | 360 flipped bits | 116659 | | | | 14 of 14 |
+
+- (a) **96 acknowledged files were on no disk.** Within 46 s one node retired and came back empty, a second came back on an old disk, and the third was wiped. The repair of copies, which was slow, had not ended.
+  That broke `deserved_error`, `all_work_ends` and `nodes_return`. The run was stopped before its last reading, as its clients spent minutes on each lost file, so its `never_vanishes` says little.
+- (b) **All seven SIGTERMs of the last rolling restart gave up,** waiting for copies. No rule counts that.
+
+Scripts that are not kept here made these:
+
+| What | Seeds | Counts | Result |
+|---|---|---|---|
+| evaluations of 300 to 82,000 sites, with a member killed, wiped, paused or terminated | 4101, 4102, 4103 | 512, of which 364 met a loss | all had their twins' bits |
+| loans, maps, keys, cancellations and accounts, among lost nodes and failing disks | 5202, 5203, 5204 | 112,845 calls, 262 faults | nothing was found |
+| the same | 5201 | 13,763 calls, 34 faults | **it stopped without a quorum.** The script restarted a voter 4 s after another had gone for good, which is the documented wait |
+| fits of 20,500 sites, with a node lost | 6301 | 11 | all equalled their twins |
+
+Cases written for them showed these [bugs](bugs.md):
+
+| What | Rows |
+|---|---|
+| among nodes of unlike memory, one loss failed a fit for good | P17, P31 |
+| a voter whose disk hung was never replaced | P40, P49, P80 |
+| two suspended voters brought an old ledger back | P44 to P48, P58 |
+| a moment of a wrong clock made every later report say 0 s | P75, P80 |
+| three cut links of one node refused evaluations | P34 |
+| one failed read was blamed on the data | P31, P77 |
+| handing over copies took quadratic time, which led to (a) and (b) | P27, P42, P45, P46, P49 |
+| while the leader's disk hung, no node could read older results | P38, P46 |
+
+## From ea96d35 to 73b7d1f
+
+The runs are of four commits. **A** is ea96d35, **B** is 5e41a1e and **C** is 49c7b48, while fixes were still landing. **D** is 73b7d1f, after them.
+Each seed was drawn at random and run once, at a load of up to 300 on 32 cores.
+
+At D, 13 rows were broken, 71 kept and 3 not checked. The broken ones were P6, P12, P15, P16, P19, P21, P25, P44, P45, P47, P53, P58 and P83.
+The runs at D found none of those bugs, which came from other searches. A later run of the corners, at a3ae61e with seed 129713, [broke P11](bug-flipped-bit-in-a-node.md).
+
+| Run | Commit | Tool | Nodes | Faults | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | A | checker | 3 | all kinds, for 30 minutes | 567443 | 136,246 | 34,053 | 2,388 | **21 of 23**: (a), (d); and see (b) |
+| 2 | A | checker | 7 | all kinds, for 30 minutes | 934117 | 127,760 | 32,179 | 783 | 23 of 23 |
+| 3 | A | audit | 3 | 10 drawn, in 10 minutes | 861518 | 30,098 | 2,629 | 78 | **18 of 19**: (e) |
+| 4 | A | audit | 7 | 9 drawn, in 10 minutes | 670401 | 38,500 | 2,480 | 48 | **18 of 19**: (a) |
+| 5 | A | checker | 3 | of membership, and the first disk | 642593 | 19,789 | 3,725 | 39 | **10 of 23**: (c), (a) |
+| 6 | A | audit | 3 | a hung disk, a crashing node | 642594 | 10,455 | 1,115 | 281 | **17 of 19**: (f) |
+| 7 | B | checker | 3 | of membership, the first disk, a hung disk, a slow link | 225865 | 26,384 | 6,632 | 52 | 23 of 23 |
+| 8 | B | checker | 7 | of membership, the first disk, a hung disk | 627415 | 43,679 | 10,180 | 81 | 23 of 23 |
+| 9 | B | checker | 3 | seven rolling restarts | 714290 | 14,809 | 4,036 | 0 | 23 of 23 |
+| 10 | B | audit | 4 of 700 MiB | 6, with a peak of 636 MiB | 102261 | 13,903 | 1,190 | 19 | 19 of 19 |
+| 11 | C | checker | 3 | as in 7, and a blackout with a wiped disk | 852262 | 18,339 | 4,260 | 63 | 23 of 23 |
+| 12 | C | audit | 3 | 4, with damaged files and a full disk | 243706 | 8,738 | 738 | 17 | 19 of 19 |
+| 13 | C | audit | 7 of 700 MiB | 5, with a peak of 500 MiB | 372396 | 11,999 | 799 | 13 | 19 of 19 |
+| 14 | D | checker | 3 | as in 11 | 580086 | 37,588 | 10,194 | 60 | 23 of 23 |
+| 15 | D | checker | 7 | of membership, the first disk, a hung disk, two nodes killed | 335668 | 49,325 | 11,815 | 68 | 23 of 23 |
+| 16 | D | audit | 3 | 7, with damaged files and a full disk | 613862 | 11,926 | 1,385 | 34 | 19 of 19 |
+| 17 | D | audit | 7 of 700 MiB | 7, with a peak of 511 MiB | 631199 | 13,358 | 1,133 | 9 | 19 of 19 |
+
+The checker's clusters began as one node and grew, but for run 9. Three findings were the program's:
+
+- (a) **Requests to leave that came at once were all accepted,** so that too few nodes stayed, and those that were leaving waited for ever and took no work. Mended by B.
+- (b) **A hung disk stopped all work** for 50 s, until it was thawed. Saves of small files took every thread for blocking work, so the node never called itself sick. The rule allows a minute, and this
+  was seen by reading the record. The fault now lasts 100 s, and one client brings new data to every node. Mended by B.
+- (c) **The first node answered from its disk from before it grew.** Mended by B, unless it is its own only seed.
+
+Three were the tools' own, which were changed:
+
+- (d) The last client had two minutes for 1,112 datasets, and was still getting answers after 667. It now has that long for each.
+- (e) Five log-likelihoods of nearly singular fits differed from the dense ones in double by up to 2e-7. Against 30 digits they were off by 2e-16 at most. Such fits are now held against the exact solution, at the same 1e-8.
+- (f) The judge took a cancelled fit for a loss, and a client sent half a request on a new connection.
+
+Beside the runs:
+
+| Check | Commit | Result |
+|---|---|---|
+| the cases in `tests/bugs` | A | 102 of 117 right. The other 15 were run again, 8 at B and 7 at C, and were right |
+| `audit.corners`, seed 441299 | C | 14 of 14 kept. 360 bits were flipped in running nodes: 16 of 60 evaluations were tried again, and all 60 were right |
+| `audit.corners`, seeds 389835, 897896, 209051 and 474435, as it was written | A | all kept, after two of its own checks were corrected: one wanted a field's name where the value was named, and one took a panel for an update |
+| three upgrades from 04f2766, killed midway | C | every result, file and token was as before; the old release refused the folder |
+| the search's cases 331188277:95 and 918273:527 | C | right |
+| `audit.corners`, seed 874976 | D | 14 of 14 kept. After 360 flipped bits, 11 of 60 evaluations were tried again, and all 60 were right |
+
+The developers made these, after C. The audit only read their output.
+
+| Check | Commit | Result |
+|---|---|---|
+| the tests in `tests`, but for `tests/bugs` | D | 874 passed, 3 skipped, 6 failed as expected, and **one failed**: in `test_domains.py` a node of sixteen held all 200,000 sites, where half is the limit. One node read the values at all the landmarks of a gradient. [That](bug-reml-gradient-of-a-long-field.md) and [a rarer failure of the same test](bug-borrowers-hold-too-much.md) were mended after D |
+| all of `tests/bugs` | be877eb | 130 passed, and 3 failed as expected. Four more open cases were added later |
+| the 111 cases as they were first written | a8b3672 | 110 right. `a_second_pass_*` no longer reaches its cause; its successor in `tests/bugs` does, and is right |
+| a fit of 800,000 sites on 28 local nodes, with the leader killed | a8b3672 | it converged, and no node passed 1,195 MiB. There is no reference at that size |
+| searches among [numbers](checks-of-the-numbers.md), [fits](fits-checked.md) and [messy files](messy-files.md) | several | no log-likelihood was beyond its bound. What they found was mended, or broke the rows above |
+
+### Whether the tools find the known bugs
+
+The faults and requests that are new were run on 04f2766.
+
+| Fault or request | Seeds | Found |
+|---|---|---|
+| the first disk, after growth | 374442 | lost and changed results |
+| `recover` | 894113 | the same |
+| former voters | 919907 | the same |
+| `leave` of any set; in an outage | 810140, but not 598176, which drew single nodes; 879879 | the same |
+| SIGTERM to any set | 631472, but not 717351 | the same |
+| a hung disk | 196256, but not 556756, before the change in (b) | `work_goes_on` |
+| a crashing node | 971415, on 6,000 sites; not 270114, on 1,500 | `work_goes_on` |
+| requests that span a revocation | 549042 | `revokes_at_once`, 43 of 47 times |
+| small awkward fits | 549042 | `at_the_peak`, 6 of 29 fits |
+| a key used for another request | 549042 | `deserved_refusal` |
+| narrower gangs | 549042 | `same_bits` |
+| a layer with 100 covariates and a gradient, by itself | 77123 | it hangs |
+| leave-one-out with 100 covariates, by itself | 77123 | **nothing:** too small to freeze a node |
+| rolling restarts | 510816, 330369 | **nothing,** in 12 rounds. A third run, 591146, was spoilt: its disks were deleted by mistake |
+| a disk of any earlier membership | 605455, 972026 | **nothing** |
+| a disk that stays full | 642056, 808754 | **nothing.** Its files are small enough to be kept in memory |
+| a slow link | 290914 | **nothing.** No rule counts repeated bytes |
+| nearly full memory | | not tried there |
+
+Where they found nothing, a pass says little, and only the cases in `tests/bugs` stand guard.
 
 ## Since keepers, loans and fits that learn
 
