@@ -27,4 +27,8 @@ A white covariate in the same fits was rejected in 72 of 1,747.
 
 **Tests.** In `tests/bugs/fits`: `anova_finds_an_effect_of_the_day_in_spacetime`, `anova_finds_an_effect_of_strips` and `a_summary_needs_a_cluster`.
 
+**Left (open).** A tester of this fix found that it costs far more power where the field's range is short: an effect of 1.5 was found in 1 of 74 datasets, where it had been in all, and at the right size.
+The view of time alone leaves three degrees of freedom, however little a day's rows are correlated. The fix stays, as false effects are the worse error. There was no time to try another.
+`anova_misses_a_plain_effect_of_the_day` is expected to fail.
+
 Cost: power, in spacetime and anisotropic models. With 8 sites a day these tests are far below their level, and an effect of 3 was found in 35 of 66 datasets, where it had been in 45. More of these fits are run again by REML.

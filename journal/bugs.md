@@ -21,7 +21,7 @@ Every file ends with its own costs. These are the ones that a user is likeliest 
 | Availability | With two disks of three or [three of five](bug-suspended-voters.md) lost at once, the cluster waits for `cholla recover`. A sole voter waits for its other seeds | [former voters](bug-former-voters.md), [an old sole voter](bug-old-sole-voter.md) |
 | Availability | A cluster that is started by hand needs the file `found`, once. It cannot shrink below two nodes | [founding](bug-second-founding.md), [leaving](bug-leave.md) |
 | Availability | One call to a voter's disk that takes over 15 s costs an election or a change of voters | [a hung voter](bug-hung-voter.md) |
-| API | A Z of points that varies is a third coordinate. Doubtful series of labels, and some rasters that were computed on, are refused | [heights](bug-heights-of-points.md), [series](bug-series-of-labels.md), [rasters](bug-rasters-computed-on.md) |
+| API | A Z of points that varies is a third coordinate. Doubtful series of labels, coordinates in mixed units, and some rasters that were computed on, are refused | [heights](bug-heights-of-points.md), [series](bug-series-of-labels.md), [rasters](bug-rasters-computed-on.md) |
 | Format | The ledger's format is 12. Older folders and backups open, but an older program refuses a newer folder. After a restore, ids have 16 digits | [ids](bug-repeated-ids.md), and many others |
 | Protocol | Nodes speak another protocol. They had to be of one build already | [long messages](bug-long-messages.md), and others |
 | API | A fit or a map may have no `loglik`. What a command makes for one call is deleted afterwards, through the new route `/v1/loans` | [a fit's `loglik`](bug-fit-loglik.md), [loans](bug-clients-leave-things-behind.md) |
