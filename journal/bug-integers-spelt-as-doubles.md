@@ -16,4 +16,6 @@ now tell which is right. Test: `tests/bugs/clients/integers_wrap_round_within_a_
 **Found by a tester of that fix.** It refused `C(qa & 3)` and `np.where(code > 2, code, "other")`, because pandas and NumPy do other things with unbounded integers there. A step that fails with doubles now keeps its integers, and so does one
 that makes labels, unless the unbounded integers agree with the doubles. Test: `tests/bugs/clients/bit_masks_are_refused.py`.
 
+**Left (open).** A step that fails with doubles keeps its integers, so a wrap within it is not noticed. Unbounded integers cannot judge it, since pandas treats their bit masks as truths. No test shows it.
+
 Cost: an expression with integer columns is worked out a few more times. A formula that both spells a column and takes it beyond 2^63 needs that cast. A fit that was saved with such a wrong term now predicts with the right one, so fit it again.
