@@ -48,7 +48,7 @@ form() {
     source "$dir/env"
 
     srun --nodelist "$1" --nodes "$machines" --ntasks "$machines" --overlap --no-kill --kill-on-bad-exit=0 --wait=0 \
-        --cpu-bind=none bash -c "$(declare -f node); node" >"$dir/stopped" &
+        --cpu-bind=none --export=ALL bash -uc "$(declare -f node); node" >"$dir/stopped" &
     step=$! SECONDS=0 nodes=
     # After a minute it goes on with those that have come; the others may still join.
     while kill -0 "$step" 2>/dev/null && ((SECONDS < (nodes ? 180 : $2))); do

@@ -108,6 +108,12 @@ def test_a_requeued_slurm_job_starts_and_keeps_the_earlier_folder(slurm, tmp_pat
     assert (tmp_path / "cholla-1.earlier/m2/ledger").read_text() == "results"
 
 
+def test_a_slurm_job_that_exports_only_some_variables_starts(slurm):
+    slurm("sbatch", "--nodes=3", "--export=PATH,SLURM_CONF,CHOLLA_NODE_FLAGS=--threads=1", DEPLOY / "cholla.sbatch", "cholla", "status")
+    wait_until(lambda: not slurm("squeue", "--noheader"), "the job to end", 90)
+    assert "JobState=COMPLETED" in slurm("scontrol", "show", "job", "1")
+
+
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
 def test_the_unit_is_sound(tmp_path):
     unit = tmp_path / "cholla.service"
