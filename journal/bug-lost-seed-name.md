@@ -10,8 +10,11 @@ A node whose new folder has `found` exits after 15 failure timeouts, as does one
 The first fix waited those 15 timeouts at each start, and then gave the name up for good. A tester of the fix broke it in three ways. A survivor was silent for that minute, so a recovery went on without its results.
 A cluster whose last name came late was never founded. And emptied seeds did not heed their own cluster, since they had resolved fewer seeds than their callers. The names are now compared too.
 
-The same tester retired all three seeds, and a new node then advised founding a cluster. It now says to name living nodes, and so does the manual.
+A tester of operations then silenced the name server. Each lookup took 10 s, and the survivor was again too late. Names are now looked up side by side, and once one has resolved,
+the rest have a quarter of a failure timeout before the node goes on without them.
 
-**Tests.** In `lost-data`: `a_lost_seeds_name_keeps_every_node_from_starting.py`, `a_lost_seeds_name_keeps_a_survivor_from_being_heard.py`, `a_late_seeds_name_keeps_a_cluster_from_being_founded.py` and `a_lost_seeds_name_keeps_emptied_seeds_out.py`.
+The tester of the first fix also retired all three seeds, and a new node then advised founding a cluster. It now says to name living nodes, and so does the manual.
+
+**Tests.** In `lost-data`: `a_lost_seeds_name_keeps_every_node_from_starting.py`, `a_lost_seeds_name_keeps_a_survivor_from_being_heard.py`, `a_silent_name_server_keeps_a_survivor_from_being_heard.py`, `a_late_seeds_name_keeps_a_cluster_from_being_founded.py` and `a_lost_seeds_name_keeps_emptied_seeds_out.py`.
 
 Cost: a lookup a second and a warning a minute, until the name is taken out of `--seeds`. Protocol: a hash of the names in the greeting.

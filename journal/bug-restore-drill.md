@@ -14,11 +14,19 @@ Its call also halted the copy while that had one voter. A node that is joining s
 A tester of the fix then turned it round: an empty node of the real cluster asked the reused seed first, and joined the copy. With two such seeds, its call at the third halted the real cluster.
 A seed that has other seeds than the blank node is now believed only when the rest have been heard, or after a failure timeout (`Seeds::believe`). That holds for its answers as for its calls.
 
-**What is left.** If the true seeds are silent for that long, the node still joins the copy, with the same results (`lost-data/an_emptied_node_joins_a_copy_while_its_true_seeds_are_down.py`, expected to fail).
-Never believing such a seed would shut out a node that is given living nodes as its seeds, as the manual advises.
-A copy with several voters, and with the secret and exactly the seeds of the real cluster, cannot be told from it by a blank node that no seed answers.
+If the true seeds were silent for that long, the node still joined the copy. So did one whose seeds were all silent, if a copy with the same command line called. Never believing such a cluster
+would shut out a node that is given living nodes as its seeds, as the manual advises. But only a restored cluster can be a copy, so its lineage now says that it was restored, from which cluster, and when.
 
-**Tests.** `lost-data/a_restored_copy_takes_an_emptied_node.py`, `lost-data/a_cluster_takes_back_a_seed_that_has_moved.py`, `lost-data/an_emptied_node_follows_a_retired_seed_into_a_copy.py`,
-`lost-data/an_added_node_follows_retired_seeds_and_halts_the_cluster.py` and `members_that_are_away_never_count_against_what_the_others_would_accept`.
+- A restored seed with other seeds is believed only once every seed has answered, each is blank or in that cluster, and a failure timeout has passed.
+- A restored caller that is no seed is believed only if its cluster began at a seed, or has one as a voter.
+- A copy never halts the cluster that it descends from, nor an earlier copy of that (`Directory::is_copy_of`). If it has that cluster's seeds and finds it at work, it halts itself.
 
-Cost: a blank node whose seeds are all down or blank, and differ from the other nodes', waits. Any call used to bring it in. If they differ and only some are down, it joins a failure timeout later. Protocol: one more field in the greeting.
+**What is left.** A backup that is restored at a seed's address, with the same secret and seeds, while the cluster is down, is in every byte a restore as the manual describes it. No rule can keep a blank node
+out of the one and let it into the other (`lost-data/an_emptied_node_joins_a_copy_at_its_only_living_seed.py`, expected to fail). The copy halts when the cluster is back.
+A cluster that an earlier release restored, or that was founded apart with the same secret, has no such mark, and is still believed after a failure timeout.
+
+**Tests.** In `lost-data/`: `a_restored_copy_takes_an_emptied_node`, `a_cluster_takes_back_a_seed_that_has_moved`, `an_emptied_node_follows_a_retired_seed_into_a_copy`,
+`an_added_node_follows_retired_seeds_and_halts_the_cluster`, `an_emptied_node_joins_a_copy_while_its_true_seeds_are_down`, the three `a_copy_*`, and `a_node_joins_a_restored_cluster_through_living_nodes`.
+
+Cost: a blank node whose seeds are all down or blank, and differ from the other nodes', waits. Any call used to bring it in. If they differ and only some are down, it joins a failure timeout later.
+In a restored cluster it always takes that long, and waits until all its seeds are up or it is given others. Format: one more field in the lineage. Protocol: two more in the greeting.

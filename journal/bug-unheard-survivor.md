@@ -12,8 +12,10 @@ keeps its log and stays out. It does not stop the later recovery, since work has
 
 A tester of the fix found a fourth: the survivor [spent a minute on a lost seed's name](bug-lost-seed-name.md) before it called.
 
-**What is left.** A survivor of a history that was itself recovered, and that missed two more recoveries, still sets its log aside as `ledger.superseded`.
+A survivor of a history that was itself recovered, and that missed two more recoveries, still set its log aside. A lineage now also names what the three recoveries before the last one kept.
+A survivor from further back cannot tell whether it has more, so it keeps its log and stays out.
 
-**Tests.** `lost-data/recover_at_new_addresses_goes_on_without_a_survivor.py`, `a_survivor_whose_file_opens_late_still_refuses_a_recovery_that_lags` and `so_does_one_that_returns_after_a_second_recovery`.
+**Tests.** `lost-data/recover_at_new_addresses_goes_on_without_a_survivor.py`, `a_survivor_whose_file_opens_late_still_refuses_a_recovery_that_lags`, `so_does_one_that_returns_after_a_second_recovery`,
+`so_does_a_survivor_of_a_recovered_history_that_misses_two_more` and `no_number_of_recoveries_hides_an_entry_that_one_of_them_lacked`.
 
-Cost: work begins 4 s later after a recovery. Format and protocol: one more field in the lineage.
+Cost: work begins 4 s later after a recovery. A voter that has missed five recoveries, or two that an earlier release made, may need its folder moved away although it has nothing more. Format and protocol: two more fields in the lineage.

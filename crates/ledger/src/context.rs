@@ -48,6 +48,8 @@ struct Greeting {
     /// Whether this is a call to one of the caller's seeds.
     to_a_seed: bool,
     seeds: Fingerprint,
+    /// Whether the sender's cluster is at work.
+    is_led: bool,
 }
 
 pub struct Context {
@@ -127,7 +129,13 @@ impl Context {
             refused,
             to_a_seed,
             seeds: self.seeds.fingerprint(),
+            is_led: self.is_led(),
         }
+    }
+
+    /// Whether a leader has lately answered this node's heartbeat.
+    pub fn is_led(&self) -> bool {
+        self.last_beat.lock().is_some_and(|at| at.elapsed() < self.config.failure_timeout)
     }
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
@@ -152,7 +160,8 @@ impl Context {
 
     /// Whether a caller may tell this node which cluster it is of. A blank node joins that of its seeds, and no other that
     /// has the secret, such as a restored copy. If its seeds are blank too, only a caller with the same seeds can say which
-    /// that is. One that is alone may be a copy that was given the same command line, unless it began at a seed.
+    /// that is. One that is alone or was restored may be a copy that was given the same command line, unless it began at a
+    /// seed, or a seed is one of its several voters.
     fn heeds(&self, caller: &Greeting) -> bool {
         let (alone, known) = ([self.address], self.seeds.known());
         if known.contains(&caller.from) {
@@ -162,7 +171,10 @@ impl Context {
         let Some(lineage) = caller.directory.lineage else { return true };
         let is_sole_seed = seeds == alone && self.seeds.are_all_known();
         let shares_seeds = self.seeds.are_like(caller.seeds) || (is_sole_seed && caller.to_a_seed);
-        let is_no_copy = !caller.directory.has_one_voter() || seeds.iter().any(|&it| lineage.began_at(it));
+        let is_at_home =
+            !lineage.is_restored() || seeds.iter().any(|it| caller.directory.voters.contains(it));
+        let is_no_copy =
+            (is_at_home && !caller.directory.has_one_voter()) || seeds.iter().any(|&it| lineage.began_at(it));
         self.directory.borrow().lineage.is_some() || (shares_seeds && is_no_copy)
     }
 
@@ -170,11 +182,11 @@ impl Context {
     fn heeds_seed(&self, seed: SocketAddr, theirs: &Greeting) -> bool {
         if self.directory.borrow().lineage.is_some() {
             true
-        } else if theirs.directory.lineage.is_none() {
+        } else if let Some(lineage) = theirs.directory.lineage {
+            self.seeds.believe(self.address, seed, theirs.seeds, lineage)
+        } else {
             self.seeds.note_blank(seed);
             true
-        } else {
-            self.seeds.believe(self.address, seed, theirs.seeds)
         }
     }
 
@@ -185,6 +197,12 @@ impl Context {
         // A node that brings a cluster of one from elsewhere is a mistake, and no reason to stop this one.
         if theirs.directory.has_one_voter() || !(seeds.is_empty() || seeds.contains(&self.address)) {
             false
+        } else if theirs.directory.is_copy_of(ours) {
+            // A copy is the younger, whichever addresses it has.
+            false
+        } else if ours.is_copy_of(&theirs.directory) && theirs.is_led && self.seeds.are_like(theirs.seeds) {
+            // The original is at work after all, and its clients and its new nodes come to this address too.
+            is_rival || (ours.has_one_voter() && theirs.to_a_seed)
         } else if ours.has_one_voter() {
             // It would deny the other's results, at an address that the other's clients use. But a node that is just
             // joining it under other seeds has been moved here on purpose.
@@ -242,10 +260,23 @@ impl Context {
         })?;
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
+        if !self.may_answer_for(theirs.from, to, to_a_seed) {
+            if self.stranger.is_due() {
+                tracing::error!(dialled = %to, answered = %theirs.from, "a node's address leads to another; mend its --advertise");
+            }
+            return Err(transport::Error::Declined);
+        }
         let is_heeded = !to_a_seed || self.heeds_seed(to, &theirs);
         let answer = (is_heeded && self.meet(&theirs)).then_some(answer).flatten();
         let is_stranger = self.directory.borrow().is_at_odds_with(&theirs.directory);
         answer.or(of_a_stranger.filter(|_| is_stranger)).ok_or(transport::Error::Declined)
+    }
+
+    /// An address may lead to another node than the one that advertises it, as one that every machine has does. That node's
+    /// vote and disk would then count twice. Only a seed may be named by another of its addresses.
+    fn may_answer_for(&self, from: SocketAddr, dialled: SocketAddr, to_a_seed: bool) -> bool {
+        let is_own_echo = || from == self.address && self.directory.borrow().voters.contains(&dialled);
+        from == dialled || (to_a_seed && !is_own_echo())
     }
 
     pub fn note_refusal(&self, refusal: crate::Error) {

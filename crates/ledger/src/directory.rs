@@ -29,6 +29,24 @@ pub struct Lineage {
     /// After several recoveries, the last entry that the first of them kept.
     #[serde(default)]
     first_kept: Option<LogId>,
+    /// The same for the recoveries before the last, latest first.
+    #[serde(default)]
+    kept_before: [Option<LogId>; 3],
+    #[serde(default)]
+    restore: Option<Restore>,
+}
+
+/// How a cluster came from a backup.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Restore {
+    /// The founded cluster that the backup goes back to, through any number of restores.
+    origin: u64,
+    /// The time in microseconds. It is later than that of the cluster that was backed up, whatever the clock says.
+    at: u64,
+}
+
+fn microseconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as u64)
 }
 
 /// The last start of a voter that was alone.
@@ -46,6 +64,24 @@ impl Lineage {
     pub fn found(founder: SocketAddr) -> Self {
         let cluster = Self::mark_of(founder) << 32 | u64::from(rand::random::<u32>());
         Self { cluster, ..Self::unrelated() }
+    }
+
+    /// The lineage of a new cluster, which is restored at `address` from a backup of this one.
+    pub fn restored(self, address: SocketAddr) -> Self {
+        let Restore { origin, at } = self.descent();
+        Self { restore: Some(Restore { origin, at: microseconds().max(at + 1) }), ..Self::found(address) }
+    }
+
+    fn descent(self) -> Restore {
+        self.restore.unwrap_or(Restore { origin: self.cluster, at: 0 })
+    }
+
+    pub fn is_restored(self) -> bool {
+        self.restore.is_some()
+    }
+
+    pub fn is_same_cluster(self, other: Self) -> bool {
+        self.cluster == other.cluster
     }
 
     fn mark_of(founder: SocketAddr) -> u64 {
@@ -66,13 +102,17 @@ impl Lineage {
             draw: 0,
             branch: Branch::default(),
             first_kept: None,
+            kept_before: Default::default(),
+            restore: None,
         }
     }
 
     /// The lineage after a forced recovery, which replaces this one.
     pub fn recovered(self, kept: Option<LogId>) -> Self {
         let first_kept = if self.recoveries == 1 { self.kept } else { self.first_kept };
-        Self { recoveries: self.recoveries + 1, kept, first_kept, draw: rand::random(), ..self.trunk() }
+        let (recoveries, kept_before) =
+            (self.recoveries + 1, [self.kept, self.kept_before[0], self.kept_before[1]]);
+        Self { recoveries, kept, first_kept, kept_before, draw: rand::random(), ..self.trunk() }
     }
 
     /// The lineage after a recovery that took no work is recovered again. It replaces this one, and has kept no more.
@@ -85,7 +125,7 @@ impl Lineage {
         }
     }
 
-    /// Whether `later` is a recovery that is known to lack this lineage's `entry`.
+    /// Whether `later` is a recovery that lacks this lineage's `entry`, or is too many recoveries on to show that it has it.
     pub fn is_cut_short_by(self, later: Self, entry: LogId) -> bool {
         match later.recoveries.checked_sub(self.recoveries) {
             _ if later.trunk() == self.trunk() => false,
@@ -93,7 +133,11 @@ impl Lineage {
             Some(0) => self.kept.is_some_and(|kept| entry.index > kept.index + 1),
             Some(1) => later.kept.is_some_and(|kept| entry > kept),
             Some(_) if self.recoveries == 0 => later.first_kept.is_some_and(|kept| entry > kept),
-            _ => false,
+            Some(missed) => {
+                let kept = later.kept_before.get(missed as usize - 2).copied().flatten();
+                kept.is_none_or(|kept| entry > kept)
+            }
+            None => false,
         }
     }
 
@@ -104,8 +148,7 @@ impl Lineage {
 
     /// The lineage of a sole voter that starts, and whose log last changed the voters at `since`.
     pub fn branched(self, since: u64) -> Self {
-        let began = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as u64);
-        Self { branch: Branch { since, starts: self.branch.starts + 1, began }, ..self }
+        Self { branch: Branch { since, starts: self.branch.starts + 1, began: microseconds() }, ..self }
     }
 
     /// Whether a sole voter has started exactly once since the founding or the last recovery.
@@ -170,6 +213,14 @@ impl Directory {
         self.lineage.zip(other.lineage).is_some_and(|(ours, theirs)| ours.cluster != theirs.cluster)
     }
 
+    /// Whether this cluster was restored from a backup of the other, or after it from one of the same origin.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        let descent = |directory: &Self| directory.lineage.map(Lineage::descent);
+        descent(self)
+            .zip(descent(other))
+            .is_some_and(|(ours, theirs)| ours.origin == theirs.origin && ours.at > theirs.at)
+    }
+
     /// Whether the other cluster ever lived on these `seeds`: it has this one's founder, or most of them as voters.
     pub fn is_rival(&self, other: &Self, seeds: &[SocketAddr]) -> bool {
         let founder = |directory: &Self| directory.lineage.map(|lineage| lineage.cluster >> 32);
@@ -217,5 +268,32 @@ mod tests {
         assert!(replaces(&directory(first.branched(50), 3, 60), &grown));
         let offshoot = directory(first.branched(0), 2, 20);
         assert!(offshoot.is_offshoot_of(&grown) && !grown.is_offshoot_of(&offshoot));
+    }
+
+    #[test]
+    fn a_copy_is_younger_than_all_that_it_descends_from() {
+        let address = ([127, 0, 0, 1], 0).into();
+        let first = Lineage::found(address);
+        let second = first.restored(address).recovered(None);
+        let all = [first, second, second.restored(address)].map(|lineage| directory(lineage, 3, 0));
+        for (this, copy) in all.iter().enumerate() {
+            assert!(all.iter().enumerate().all(|(that, other)| copy.is_copy_of(other) == (this > that)));
+            assert!(!copy.is_copy_of(&directory(Lineage::found(address), 3, 0)));
+        }
+    }
+
+    #[test]
+    fn no_number_of_recoveries_hides_an_entry_that_one_of_them_lacked() {
+        let address = ([127, 0, 0, 1], 0).into();
+        let entry = |index| LogId::new(crate::seat::Vote::new(1, address).leader_id, index);
+        let mut all = vec![Lineage::found(address)];
+        (1..9).for_each(|count| all.push(all[count - 1].recovered(Some(entry(10 * count as u64)))));
+        for (old, survivor) in all.iter().enumerate() {
+            for (missed, &later) in (1..).zip(&all[old + 1..]) {
+                let kept = 10 * (old as u64 + 1);
+                assert!(survivor.is_cut_short_by(later, entry(kept + 1)));
+                assert_eq!(survivor.is_cut_short_by(later, entry(kept)), old > 0 && missed > 4);
+            }
+        }
     }
 }

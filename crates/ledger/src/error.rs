@@ -81,8 +81,8 @@ pub enum Error {
     Unfounded,
     /// As [`Self::Unavailable`], until an operator acts.
     #[error(
-        "this cluster has halted: it was founded on empty seeds or grew from an old disk, and an older one \
-         with the same seeds has appeared; an operator must choose between them (see docs/operations.md)"
+        "this cluster has halted: it was founded on empty seeds, was restored or grew from an old disk, and an older \
+         one with the same seeds has appeared; an operator must choose between them (see docs/operations.md)"
     )]
     SecondCluster,
     /// This node cannot copy the ledger, for the reason given.

@@ -1,6 +1,6 @@
 //! A node's seeds, as far as their names have resolved, and which of them a blank node believes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::Config;
+use crate::directory::Lineage;
 use crate::wire::encode;
 
 /// Hashes of a node's seeds, whatever their order. Two nodes may spell one address differently, or resolve one name differently.
@@ -22,8 +23,8 @@ pub struct Seeds {
     named: usize,
     names: Option<u64>,
     known: Mutex<Vec<SocketAddr>>,
-    /// The seeds that were heard to be blank, or to have other seeds than this node.
-    heard: Mutex<BTreeSet<SocketAddr>>,
+    /// The seeds that were heard to be blank, or to have other seeds than this node and be of this lineage.
+    heard: Mutex<BTreeMap<SocketAddr, Option<Lineage>>>,
     doubted_since: Mutex<Option<Instant>>,
     patience: Duration,
 }
@@ -68,21 +69,30 @@ impl Seeds {
 
     pub fn note_blank(&self, node: SocketAddr) {
         if self.known.lock().contains(&node) {
-            self.heard.lock().insert(node);
+            self.heard.lock().insert(node, None);
         }
     }
 
     /// Whether the blank node at `me` may join the cluster of this seed. One that has other seeds may have been retired and
     /// reused elsewhere, so it is believed only when the rest have been heard, or have had their time.
-    pub fn believe(&self, me: SocketAddr, seed: SocketAddr, theirs: Fingerprint) -> bool {
+    ///
+    /// A restored cluster may be a copy of the one that the rest are in, so their silence says nothing for it. Each must be
+    /// in it or be blank, and the original's other nodes must have had their time to call.
+    pub fn believe(&self, me: SocketAddr, seed: SocketAddr, theirs: Fingerprint, lineage: Lineage) -> bool {
         if self.are_like(theirs) {
             return true;
         }
         let (are_all_known, known) = (self.are_all_known(), self.known());
         let mut heard = self.heard.lock();
-        heard.extend([me, seed]);
-        let since = *self.doubted_since.lock().get_or_insert_with(Instant::now);
-        (are_all_known && known.iter().all(|it| heard.contains(it))) || since.elapsed() > self.patience
+        heard.extend([(me, None), (seed, Some(lineage))]);
+        let are_all_heard = are_all_known && known.iter().all(|it| heard.contains_key(it));
+        let has_waited = self.doubted_since.lock().get_or_insert_with(Instant::now).elapsed() > self.patience;
+        match lineage.is_restored() {
+            true => {
+                are_all_heard && has_waited && heard.values().flatten().all(|it| it.is_same_cluster(lineage))
+            }
+            false => are_all_heard || has_waited,
+        }
     }
 
     pub fn is_one_doubted(&self) -> bool {

@@ -20,6 +20,12 @@ pub enum Error {
     /// The node listens on every interface, and does not say which to dial.
     #[error("other nodes cannot dial {0}; give --advertise HOST:PORT")]
     Unadvertised(std::net::SocketAddr),
+    /// The node would tell other machines to dial an address that leads to themselves.
+    #[error(
+        "--advertise gives {0}, which seeds on other machines cannot dial; advertise an address that they reach, \
+         or take this host's name off the loopback line of /etc/hosts"
+    )]
+    AdvertisesLoopback(std::net::SocketAddr),
     /// The certificate or its key will not do.
     #[error(transparent)]
     Tls(#[from] TlsError),

@@ -10,12 +10,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Event, Executor};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use ledger::{Ledger, Profile};
 use likelihood::Machine;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
 
 use super::anchors::Anchors;
@@ -82,7 +85,12 @@ pub async fn start(
         bf16: tile::has_fast_bf16(),
     };
     let needs_all = ledger::is_to_found(&options.data);
-    let (seeds, unknown) = seeds(&options.seeds, needs_all, failure_timeout * SEEDS_AWAITED_FOR).await?;
+    let (seeds, unknown) = seeds(&options.seeds, needs_all, failure_timeout).await?;
+    if let Some(advertised) = advertise.filter(|it| it.ip().is_loopback() && listen.ip().is_unspecified())
+        && seeds.iter().any(|seed| !seed.ip().is_loopback())
+    {
+        return Err(Error::AdvertisesLoopback(advertised));
+    }
     let mut config = ledger::Config::new(options.data.clone(), seeds, profile);
     config.seed_names.clone_from(&options.seeds);
     config.failure_timeout = failure_timeout;
@@ -198,13 +206,23 @@ async fn resolve(name: &str) -> Result<SocketAddr, Error> {
 async fn seeds(
     names: &[String],
     needs_all: bool,
-    patience: Duration,
+    failure_timeout: Duration,
 ) -> Result<(Vec<SocketAddr>, Vec<String>), Error> {
-    let began = Instant::now();
+    let (began, patience) = (Instant::now(), failure_timeout * SEEDS_AWAITED_FOR);
+    let has_enough = CancellationToken::new();
+    // A silent name server takes longer to give up than a recovered node listens for survivors.
+    let look_up = async |name: &String| {
+        tokio::select! {
+            found = resolve(name) => found.inspect(|_| if !needs_all { has_enough.cancel() }),
+            () = has_enough.cancelled().then(|()| sleep(failure_timeout / 4)) => {
+                Err(Error::doing(format!("resolve {name} in time"))(io::ErrorKind::TimedOut.into()))
+            }
+        }
+    };
     loop {
         let (mut seeds, mut unknown, mut failure) = (Vec::new(), Vec::new(), None);
-        for name in names {
-            match resolve(name).await {
+        for (name, found) in names.iter().zip(join_all(names.iter().map(&look_up)).await) {
+            match found {
                 Ok(seed) => seeds.push(seed),
                 Err(error) if matches!(&error, Error::System { cause, .. } if cause.kind() != io::ErrorKind::InvalidInput) =>
                 {

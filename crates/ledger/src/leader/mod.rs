@@ -156,12 +156,13 @@ impl Office {
         self.propose(Command::Admit(Vec::new())).await.map(drop)
     }
 
-    /// The record's time never goes back, so it would stand still behind a clock that was once ahead. An office
-    /// therefore reads the time of day once, begins no earlier than the record, and counts on from there.
+    /// Nodes' times of day differ, so an office goes on from the record's time by its steady clock. Only a node that has
+    /// had no leader since it started reads the time of day, for nothing else says how long the cluster was down.
     fn stamp(&self) -> Stamp {
         let (first, taken) = self.clock.get_or_init(|| {
             let of_day = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-            (of_day.max(self.voter.record.now()), Instant::now())
+            let (counted, has_counted) = (self.voter.record.now(), self.context.last_beat.lock().is_some());
+            (if has_counted { counted } else { counted.max(of_day) }, Instant::now())
         });
         first + taken.elapsed().as_millis() as u64
     }

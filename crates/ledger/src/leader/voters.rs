@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
@@ -16,6 +16,9 @@ use crate::record::MemberId;
 const SEAT_KEPT_FOR: u32 = 3;
 /// Failure timeouts for which a node that could not catch up is passed over.
 const BENCHED_FOR: u32 = 8;
+/// A voter that leaves with no successor keeps its seat until no other has begun to leave for this long. The whole cluster
+/// may be stopping, and should then have all its voters at its next start. Three such waits fit in the 20 s of a SIGTERM.
+const LULL: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Standing {
@@ -52,6 +55,7 @@ impl Office {
         let config = &self.context.config;
         let mut benched: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let mut lost: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
+        let mut leaving: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         loop {
             sleep(config.tick()).await;
             benched.retain(|_, since| since.elapsed() < config.failure_timeout * BENCHED_FOR);
@@ -60,6 +64,9 @@ impl Office {
             // In the middle of a change, the last set is the one that it was heading for.
             let Some(present) = membership.get_joint_config().last() else { continue };
             let mut nodes = self.standings(present, &benched);
+            let leavers = present.iter().filter(|voter| nodes[voter] == Standing::Leaving);
+            leaving =
+                leavers.map(|&it| (it, leaving.get(&it).copied().unwrap_or_else(Instant::now))).collect();
             lost.retain(|node, _| nodes.get(node) == Some(&Standing::Lost));
             for (&node, standing) in nodes.iter_mut().filter(|(_, standing)| **standing == Standing::Lost) {
                 if lost.entry(node).or_insert_with(Instant::now).elapsed()
@@ -76,6 +83,8 @@ impl Office {
                 if !strays.is_empty() {
                     drop(self.voter.raft.change_membership(ChangeMembers::RemoveNodes(strays), false).await);
                 }
+                continue;
+            } else if wanted.len() < present.len() && leaving.values().any(|since| since.elapsed() < LULL) {
                 continue;
             }
             let mut ready = true;

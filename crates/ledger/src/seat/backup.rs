@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use super::founding::{offline, replay, restart_history};
 use super::store::{FILE, Store, Write};
 use super::{Voter, archive};
-use crate::directory::{Directory, Lineage};
+use crate::directory::Directory;
 use crate::record::{DatasetId, Digest};
 
 /// The name of the ledger's file, in a data folder and in a backup.
@@ -70,10 +70,10 @@ pub fn inspect_backup(dir: &Path) -> io::Result<Inventory> {
 /// The cluster is not the one that was backed up, so if that one still runs, its nodes keep their logs.
 pub fn restore_backup(dir: &Path, address: SocketAddr) -> io::Result<()> {
     offline(dir, async move |store| {
-        let ((mut applied, _), disk) = (replay(store)?, rand::random());
+        let ((mut applied, original), disk) = (replay(store)?, rand::random());
         applied.state.move_onto(disk);
         applied.state.disown_members(address);
-        restart_history(store, applied, Lineage::found(address), address).await?;
+        restart_history(store, applied, original.restored(address), address).await?;
         store.write(vec![Write::Disk(disk)]).await
     })
 }

@@ -70,10 +70,9 @@ pub fn guard(context: &Context, store: &Store, remembered: &Directory) {
 /// A blank node that doubts one seed calls at them too, to hear the rest.
 pub async fn keep_calling(context: &Context, store: &Store) {
     loop {
-        let is_led = context.last_beat.lock().is_some_and(|at| at.elapsed() < context.config.failure_timeout);
         let mut doors = Vec::new();
         let is_in_doubt = context.seeds.is_one_doubted() && context.directory.borrow().lineage.is_none();
-        if is_in_doubt || (!is_led && store.contents().last_log_id().is_some()) {
+        if is_in_doubt || (!context.is_led() && store.contents().last_log_id().is_some()) {
             doors = context.seeds.known();
             doors.extend(context.dissent.refused.lock().iter().flat_map(|(_, voters)| voters));
         }

@@ -39,8 +39,7 @@ pub use self::founding::{Recovered, force_recovery, is_to_found, permit_founding
 use self::gate::Floor;
 use self::machine::Machine;
 pub use self::machine::Record;
-use self::raft::Vote;
-pub use self::raft::{LogId, Proposal, Raft};
+pub use self::raft::{LogId, Proposal, Raft, Vote};
 pub use self::store::Store;
 use self::store::Write;
 use self::survey::Survey;

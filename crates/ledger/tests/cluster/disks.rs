@@ -441,6 +441,34 @@ fn so_does_one_that_returns_after_a_second_recovery() {
 }
 
 #[test]
+fn so_does_a_survivor_of_a_recovered_history_that_misses_two_more() {
+    let mut cluster = Cluster::new(3);
+    let fit = cluster.fit(None);
+    let recover = |cluster: &mut Cluster, others: &[usize]| {
+        cluster.kill(&cluster.awake());
+        force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+        [0].iter().chain(others).for_each(|&node| cluster.start(node));
+        cluster.settle();
+    };
+    cluster.back_up(0);
+    recover(&mut cluster, &[1, 2]);
+    cluster.kill(&[0]);
+    cluster.settle();
+    cluster.save(fit, 0..5);
+    for seq in 0..2 {
+        recover(&mut cluster, &[3 + seq as usize]);
+        cluster.save(fit, seq..seq + 1);
+    }
+    cluster.start(1);
+    let refusal = Error::LongerLog(cluster.address(1));
+    eventually("it says why", || {
+        assert!(!cluster.dir(1).join("ledger.superseded").exists());
+        (cluster.on(1, async |l| l.outage()) == refusal).then_some(())
+    });
+    cluster.save(fit, 2..3);
+}
+
+#[test]
 fn a_survivor_whose_file_opens_late_still_refuses_a_recovery_that_lags() {
     let (mut cluster, fit) = with_one_behind();
     force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
