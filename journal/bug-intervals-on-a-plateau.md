@@ -21,7 +21,9 @@ With the ratio fixed, angles such as -5 and 190 were reported.
 Now none has (0 of 351). Open ends went from 244 to 274, and those not found from 16 to 35.
 
 **What remains.** No search can promise the furthest of all ridges. Above 320 rows, other ridges are [sought only for a weak field](bug-short-intervals.md).
-A floor that refused points have raised stays, and a fit that ends beside it, with a sill of about 1e13 times its nugget, may still warn that the nugget is on its bound.
+A floor that refused points have raised stays, and a fit that ends beside it, with a sill of about 1e13 times its nugget, has its nugget on that bound.
+Its warning said that the data show no measurement error. If they can tell the floor from zero, it now says that no smaller nugget could be tried
+(`a_floor_that_the_data_tell_from_zero_is_not_called_no_measurement_error` in `optimizer/tests.rs`).
 
 **Not a bug.** With three repeated sites, a test rejected a true small nugget in 6 of 53 datasets at the 5% level. The dense likelihood ratio rejects 6 of those 53 too,
 and 68 of 1,000. That is how good the chi-squared distribution is with three contrasts.

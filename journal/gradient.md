@@ -45,7 +45,7 @@ the rest is left to the probes. `Sigma X` at the landmarks gives that share, and
 
 I had expected the ridge to be the only such direction. The misses were a nugget of zero, or a range below the spacing, about which
 only the closest pairs of sites tell. **What remains:** where noise dominates and the range is long, single sites are poor stand-ins
-for local means. One such case of 912 sites was 49% to 61% off.
+for local means. One such case of 912 sites was 49% to 61% off. The landmarks have [since been pooled](bug-scattered-information.md) into such means.
 
 ## The inverse of a tile factor
 

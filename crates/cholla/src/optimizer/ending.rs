@@ -31,7 +31,7 @@ const DOUBTFUL: &str =
 /// What an evaluation after the climb is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Errand {
-    /// This point of the observed information's stencil.
+    /// This point of the observed information's stencil, or this repeat of the expected one.
     Stencil(usize),
     /// This search for the end of an interval.
     End(usize),
@@ -108,12 +108,12 @@ pub fn check(options: &Optimize, scales: &Scales, space: &Space) -> Result<(), E
 }
 
 impl Ending {
-    /// After climbs of which one has a best point.
-    pub fn new(options: &Optimize, scales: &Scales, peaks: &Peaks, leads: &Leads) -> Self {
-        let climb = peaks.highest();
+    /// After the highest `climb` of the `peaks`, which has a best point.
+    pub fn new(options: &Optimize, scales: &Scales, climb: &Climb, peaks: &Peaks, leads: &Leads) -> Self {
         let (space, best) = (climb.space.clone(), climb.best().expect("the climb has a point").clone());
         let (directions, stencil, ends, isotropy, tests) = Default::default();
-        let (warnings, level) = (space.bounds_met(&best.x), options.level.unwrap_or(DEFAULT_LEVEL));
+        let (warnings, level) =
+            (space.bounds_met(&best.x, &best.value), options.level.unwrap_or(DEFAULT_LEVEL));
         let mut ending = Self {
             space,
             best,
@@ -143,13 +143,17 @@ impl Ending {
 
     fn plan(&mut self, options: &Optimize, scales: &Scales, limit: &[f64], leads: &Leads) {
         let (space, best) = (&self.space, &self.best);
-        (self.converged, self.warnings) = (true, space.bounds_met(limit));
+        (self.converged, self.warnings) = (true, space.bounds_met(limit, &best.value));
         self.warnings.extend(space.vanished_fields(best));
         let directions = Directions::new(space, best, limit);
         self.isotropy = Isotropy::of(space, directions.as_ref());
         self.directions = directions.filter(|_| options.standard_errors);
-        if let (Some(directions), Some(Information::Observed)) = (&self.directions, options.information) {
-            self.stencil = directions.stencil(space, best).into_iter().map(|model| (model, None)).collect();
+        if let Some(directions) = &self.directions {
+            let models = match options.information {
+                Some(Information::Observed) => directions.stencil(space, best),
+                _ => directions.repeats(space, best),
+            };
+            self.stencil = models.into_iter().map(|model| (model, None)).collect();
         }
         for (nth, options) in tests(options, space).iter().enumerate() {
             let hypothesis = options.as_ref().and_then(|it| Hypothesis::new(it, scales, space).ok());
@@ -250,7 +254,7 @@ impl Ending {
                  the highest; fit again from other starts"
             ));
         }
-        let uncertainty = wants_errors.then(|| self.uncertainty().map_err(|why| warnings.push(why)));
+        let uncertainty = wants_errors.then(|| self.uncertainty(options).map_err(|why| warnings.push(why)));
         let uncertainty = uncertainty.and_then(Result::ok).filter(|some| !some.names.is_empty());
         let freedom = self.space.parameters().len() + Mean::model(options.mean.as_ref()).terms();
         let inference = Inference {
@@ -269,18 +273,20 @@ impl Ending {
         Estimate { covariance, parameters, loglik, withholds_loglik, converged, warnings, inference }
     }
 
-    fn uncertainty(&self) -> Result<Estimates, String> {
+    fn uncertainty(&self, options: &Optimize) -> Result<Estimates, String> {
         let none = "the covariance parameters have no standard errors";
         let stencil: Vec<_> = self.stencil.iter().filter_map(|(_, outcome)| outcome.clone()).collect();
-        if let Some(error) = stencil.iter().find_map(|outcome| outcome.as_ref().err()) {
+        let is_observed = options.information == Some(Information::Observed);
+        if let Some(error) = stencil.iter().find_map(|outcome| outcome.as_ref().err().filter(|_| is_observed))
+        {
             return Err(format!("{none}, as a point beside them was refused: {error}"));
         }
         if self.directions.as_ref().is_some_and(|it| !it.are_resolved(&self.space, &self.best)) {
             return Err(format!("{none}, as {LOST_IN_ROUNDING}; fix one of them"));
         }
         let directions = match self.directions.clone() {
-            Some(expected) if !stencil.is_empty() => expected.observed(&self.space, &self.best, &stencil),
-            expected => expected,
+            Some(expected) if is_observed => expected.observed(&self.space, &self.best, &stencil),
+            expected => expected.and_then(|it| it.averaged(&self.best, &stencil)),
         };
         let estimates = directions.and_then(|directions| directions.estimates(&self.space, &self.best));
         estimates

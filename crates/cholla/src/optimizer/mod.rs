@@ -9,6 +9,7 @@
 //! | `correction`  | the true curvature for those steps, as the warm start has measured it      |
 //! | `newton`      | the same, measured by a climb itself once it has stalled                   |
 //! | `tip`         | its steps where the likelihood has no gradient                             |
+//! | `closer`      | a closer approach to the peak, for the observed information                |
 //! | `uncertainty` | standard errors                                                            |
 //! | `intervals`   | profile likelihood intervals                                               |
 //! | `hypothesis`  | what a likelihood-ratio test assumes, and its null distribution            |
@@ -18,6 +19,7 @@
 //! any CPU. So a node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
 
 pub mod chi_squared;
+mod closer;
 mod correction;
 mod ending;
 mod hypothesis;
@@ -41,6 +43,7 @@ use covariance::{Extension, Model};
 use geometry::MarkedSites;
 use serde::{Deserialize, Serialize};
 
+use self::closer::Closer;
 pub use self::correction::Correction;
 use self::ending::{Ending, Errand};
 use self::peaks::Peaks;
@@ -155,6 +158,7 @@ pub struct Search {
     resumptions: u32,
     /// How many more evaluations the climbs may have.
     budget: u32,
+    closer: Option<Closer>,
     ending: Option<Ending>,
     asked: VecDeque<Query>,
     /// An error that other parameters would meet too.
@@ -176,6 +180,7 @@ struct Query {
 enum Purpose {
     /// The climb with this number.
     Climb(usize),
+    Closer,
     Ending(Errand),
 }
 
@@ -212,6 +217,7 @@ impl Search {
             leads: Leads::default(),
             resumptions: 0,
             budget,
+            closer: None,
             ending: None,
             asked: VecDeque::new(),
             failure: None,
@@ -274,9 +280,14 @@ impl Search {
                 let error = &self.peaks.first().refusals()[0];
                 let message = format!("every starting point was refused; the first because {error}");
                 return Step::Failed(Error { message, ..error.clone() });
+            } else if let Some(model) = wanted.is_empty().then(|| self.closing_in()).flatten() {
+                wanted.push((Purpose::Closer, model));
             } else if wanted.is_empty() {
+                let climb =
+                    self.closer.as_ref().and_then(Closer::arrived).unwrap_or(self.peaks.highest()).clone();
                 let Self { options, scales, peaks, leads, .. } = self;
-                let ending = self.ending.get_or_insert_with(|| Ending::new(options, scales, peaks, leads));
+                let ending =
+                    self.ending.get_or_insert_with(|| Ending::new(options, scales, &climb, peaks, leads));
                 wanted.extend(ending.wanted().into_iter().map(|(it, model)| (Purpose::Ending(it), model)));
                 match (wanted.is_empty(), ending.higher()) {
                     (false, _) => {}
@@ -285,7 +296,7 @@ impl Search {
                         let mut space = Space::new(scales, options).expect("it was made before");
                         space.keeps_order = false;
                         peaks.add(Climb::from(&model, space, TOLERANCE));
-                        (self.ending, self.resumptions) = (None, self.resumptions + 1);
+                        (self.closer, self.ending, self.resumptions) = (None, None, self.resumptions + 1);
                     }
                     (_, None) => {
                         let mut estimate = ending.estimate(options);
@@ -301,6 +312,16 @@ impl Search {
                 .collect();
         }
         Step::Evaluate(self.asked.iter().map(|query| query.model.scaled(query.factor)).collect())
+    }
+
+    /// The next model of the closer approach to the summit, if the fit needs one and it is not over.
+    fn closing_in(&mut self) -> Option<Model> {
+        let is_observed =
+            self.options.standard_errors && self.options.information == Some(Information::Observed);
+        if is_observed && self.closer.is_none() && self.ending.is_none() {
+            self.closer = Closer::new(self.peaks.summit()?);
+        }
+        self.closer.as_ref()?.wanted()
     }
 
     /// Takes the final outcome of the oldest model that was asked for and not yet told.
@@ -336,6 +357,7 @@ impl Search {
         let outcome = outcome.map(|value| self.space().scale.times(value, 1.0 / query.factor));
         match (query.purpose, &mut self.ending) {
             (Purpose::Climb(nth), _) => self.peaks.tell(nth, outcome),
+            (Purpose::Closer, _) => self.closer.as_mut().expect("it has asked").climb.tell(outcome),
             (Purpose::Ending(errand), Some(ending)) => ending.tell(errand, outcome),
             (Purpose::Ending(_), None) => unreachable!("only an ending has errands"),
         }

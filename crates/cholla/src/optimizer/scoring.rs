@@ -156,6 +156,15 @@ impl Climb {
         Self { start, next: Next::Try(start), correction, ..self }
     }
 
+    /// Goes on from its best point by Newton's method. Nothing where there is no curvature to measure.
+    pub fn with_tolerance(&self, tolerance: f64) -> Option<Self> {
+        let best = self.best.as_ref()?;
+        let (last_rise, radius) = ((self.evaluations, best.value.loglik), RADIUS.0 / 3.0);
+        let mut climb = Self { tolerance, last_rise, radius, setbacks: 0, ..self.clone() };
+        climb.next = climb.newton_step(Gauge::new(&self.space, best)?);
+        Some(climb)
+    }
+
     /// Takes a correction that was measured at the best point, and places a peak that it has found by that.
     pub fn correct(&mut self, correction: Option<Correction>) {
         self.correction = correction;
@@ -354,13 +363,14 @@ impl Climb {
     }
 
     /// The gain shows the true curvature along the step. If that is close to the model's, the value is at the peak.
-    fn after_last(&mut self, LastStep { step, gain }: LastStep, value: Value) -> Next {
+    fn after_last(&mut self, LastStep { step, gain }: LastStep, mut value: Value) -> Next {
         let from = self.best.take().expect("a step starts at the best point");
         let gained = value.loglik - from.value.loglik;
         let surprise = ((gained - gain).abs() - value.error.max(from.value.error)).max(0.0);
         if surprise * surprise < gain * self.tolerance / 2.0 {
             let x = self.space.coordinates(&value.model);
             let local = Quadratic { gradient: vec![0.0; x.len()], ..from.local };
+            value.gradient.scatter = from.value.gradient.scatter;
             self.best = Some(Point { x: x.clone(), value, local });
             return Next::Peak(x);
         }

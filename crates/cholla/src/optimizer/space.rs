@@ -473,8 +473,8 @@ impl Space {
         ["variance", "variance2"].into_iter().filter_map(warning).collect()
     }
 
-    /// A warning for each bound that `x` is on.
-    pub fn bounds_met(&self, x: &[f64]) -> Vec<String> {
+    /// A warning for each bound that `x` is on, which is at this `value` or beside it.
+    pub fn bounds_met(&self, x: &[f64], value: &Value) -> Vec<String> {
         let warning = |(nth, axis): (usize, &Axis)| {
             let is_low = self.bound(x, nth)? < 0.0;
             if self.polar.is_some_and(|pair| pair.contains(&nth)) {
@@ -486,6 +486,9 @@ impl Space {
                 Role::Range if self.guess.has(Extension::Nested) => ": one field may be enough",
                 Role::Range if is_low => ": the sites look uncorrelated",
                 Role::Range => ": the data may have a trend or an offset",
+                Role::Nugget if self.floor_in_errors(value) > 1.0 => {
+                    ": the search could try no smaller one beside so large a variance"
+                }
                 Role::Nugget => ": the data show no measurement error, or repeat rows",
                 _ => "",
             };

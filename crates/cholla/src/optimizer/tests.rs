@@ -315,6 +315,35 @@ fn a_hopeless_search_ends_with_the_reason() {
 }
 
 #[test]
+fn a_floor_that_the_data_tell_from_zero_is_not_called_no_measurement_error() {
+    let data = Problem::new(1.0);
+    let (peak, mut space) = (top(&data.maximum()), data.search(&Optimize::default()).space().clone());
+    space.floor = peak.nugget() / peak.sill();
+    let warnings = space.bounds_met(&space.coordinates(&peak), &data.evaluate(peak).unwrap());
+    assert!(warnings[0].contains("could try no smaller one"), "{warnings:?}");
+}
+
+#[test]
+fn an_information_that_scatters_is_estimated_again() {
+    let data = Problem::new(1.0);
+    let options = Optimize { standard_errors: true, ..Optimize::default() };
+    let errors = |swing: f64| {
+        let told = Cell::new(0);
+        let evaluate = |model| {
+            let mut value = data.evaluate(model)?;
+            let factor = 1.0 + if told.replace(told.get() + 1) % 2 == 0 { swing } else { -swing };
+            value.gradient.information.iter_mut().flatten().for_each(|entry| *entry *= factor);
+            value.gradient.scatter = swing / 2.0;
+            Ok(value)
+        };
+        run(data.search(&options), evaluate).0.unwrap().inference.uncertainty.unwrap().standard_errors
+    };
+    for (exact, found) in errors(0.0).iter().zip(errors(0.35)) {
+        assert!((found / exact - 1.0).abs() < 0.05, "{found} for {exact}");
+    }
+}
+
+#[test]
 fn the_observed_information_is_the_curvature_of_the_profile() {
     let data = Problem::new(1.0);
     let options =

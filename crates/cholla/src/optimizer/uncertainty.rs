@@ -16,6 +16,10 @@ const STEP: (f64, f64) = (0.25, 0.1);
 const ON_A_RIDGE: f64 = 0.01;
 /// But it stays this many times the bound on the gradient's error.
 const ABOVE_ERROR: f64 = 5.0;
+/// The expected information is estimated again until a standard error's scatter is about this, but at most so often.
+const REPEATS: (f64, usize) = (0.03, 48);
+/// Those estimates are this share of a short step apart, which gives each its own probes.
+const APART: f64 = 1e-6;
 
 /// Directions from a peak that are independent under Fisher's information, each one standard error long.
 #[derive(Clone, Debug)]
@@ -49,17 +53,36 @@ impl Directions {
     /// `limit` is where the search would have ended. Nothing if the likelihood is flat in some direction.
     pub fn new(space: &Space, peak: &Point, limit: &[f64]) -> Option<Self> {
         let is_inside = |&axis: &usize| space.bound(limit, axis).or(space.bound(&peak.x, axis)).is_none();
-        let inside: Vec<_> = (0..limit.len()).filter(is_inside).collect();
-        let curvature = |r: usize, c: usize| peak.local.curvature[inside[r]][inside[c]];
-        let factor = SmallFactor::new(inside.len(), inside.len(), curvature)?;
+        let inside = (0..limit.len()).filter(is_inside).collect();
+        Self::along(inside, limit.len(), |a, b| peak.local.curvature[a][b])
+    }
+
+    /// For the `information` between any two of so many `axes`.
+    fn along(inside: Vec<usize>, axes: usize, information: impl Fn(usize, usize) -> f64) -> Option<Self> {
+        let factor = SmallFactor::new(inside.len(), inside.len(), |r, c| information(inside[r], inside[c]))?;
         let step = |nth: usize| {
-            let mut step = vec![0.0; limit.len()];
+            let mut step = vec![0.0; axes];
             let column = factor.backward((0..inside.len()).map(|row| f64::from(row == nth)).collect());
             inside.iter().zip(column).for_each(|(&axis, entry)| step[axis] = entry);
             step
         };
         let steps = (0..inside.len()).map(step).collect();
         Some(Self { inside, steps })
+    }
+
+    /// Models that are all but the peak, if one estimate of the expected information there is too uncertain.
+    pub fn repeats(&self, space: &Space, peak: &Point) -> Vec<Model> {
+        let Some(step) = self.steps.first() else { return Vec::new() };
+        let count = ((peak.value.gradient.scatter / REPEATS.0).powi(2) as usize).min(REPEATS.1);
+        let apart = APART * share(space, peak, step);
+        (1..=count).map(|nth| space.model(&moved(&peak.x, step, nth as f64 * apart))).collect()
+    }
+
+    /// The same for the mean of the information at the peak and at its repeats. One that was refused is left out.
+    pub fn averaged(self, peak: &Point, repeats: &[Result<Point, Error>]) -> Option<Self> {
+        let all: Vec<_> = repeats.iter().flatten().chain([peak]).collect();
+        let entry = |a: usize, b: usize| all.iter().map(|it| it.local.curvature[a][b]).sum::<f64>();
+        Self::along(self.inside, peak.x.len(), |a, b| entry(a, b) / all.len() as f64)
     }
 
     /// A short step each way along every direction, whose gradients give the observed information.
@@ -109,6 +132,11 @@ impl Directions {
     /// The standard error of one coordinate.
     pub fn error(&self, axis: usize) -> f64 {
         self.steps.iter().map(|step| step[axis] * step[axis]).sum::<f64>().sqrt()
+    }
+
+    /// The greatest squared length of a direction, in coordinates.
+    pub fn longest_square(&self) -> f64 {
+        self.steps.iter().map(|step| dot(step, step)).fold(0.0, f64::max)
     }
 
     /// Those that the directions move along.

@@ -43,6 +43,10 @@ pub struct Gradient {
     /// answers have none.
     #[serde(default)]
     pub roundings: Vec<f64>,
+    /// The relative deviation of the least certain standard error, as far as that comes from a few large eigenvalues that
+    /// are left to the probes. Older answers have none.
+    #[serde(default)]
+    pub scatter: f64,
 }
 
 impl Gradient {
@@ -148,7 +152,7 @@ impl Gradient {
         let of_quadratic = along(residual).iter().map(|form| -form).collect();
 
         let probed = Probed::new(setup, order, all, &forms, within);
-        let information = probed.information(basis);
+        let (information, scatter) = probed.information(basis);
         let (covariance, sites) = (&setup.covariance, &order.sites);
         let of_covariance = covariance.entry_error(sites) - covariance.placement_error(sites);
         let entry_errors = parameters.iter().map(|&index| match roles[index] {
@@ -163,7 +167,7 @@ impl Gradient {
         let roundings =
             entry_errors.iter().map(|error| error * checked.effect_on_fitting_values(sums)).collect();
         let given = model.scaled(setup.unit() * setup.unit());
-        Self { parameters, of_logdet, of_quadratic, information, error_bound, roundings }
+        Self { parameters, of_logdet, of_quadratic, information, error_bound, roundings, scatter }
             .divided(|index| given.unit(index))
     }
 
@@ -208,7 +212,7 @@ fn error_bound(
 ) -> Option<f64> {
     let count = information.len();
     let factor = SmallFactor::new(count, count, |r, c| information[r][c])?;
-    let unrestricted = if removed.is_empty() { information.to_vec() } else { probed.information(&[]) };
+    let unrestricted = if removed.is_empty() { information.to_vec() } else { probed.information(&[]).0 };
     let (mut excess, mut squares) = (0.0, 0.0);
     for nth in 0..count {
         let combination = factor.backward((0..count).map(|row| f64::from(row == nth)).collect());

@@ -2,8 +2,8 @@
 //!
 //! For two different probes `g` and `h`, the mean of `(g'B_i h)(g'B_j h)` is that trace. All those products are
 //! entries of `X'DX`, so nothing is solved for. The estimate is poor where `B` has only a few large eigenvalues, as it
-//! has along the ridge of variance and range, or for a nugget near zero. But then a few hundred sites, the *landmarks*,
-//! tell most of what there is to know. So their own information is computed exactly, and the rest is left to the probes.
+//! has along the ridge of variance and range, or for a nugget near zero. But then some sites, the *landmarks*, tell most
+//! of what there is to know. So the information of their [`Pools`] is computed exactly, and the rest is left to the probes.
 //!
 //! If there are fewer sites than probes, combinations of the probes make up a whole basis, and nothing is left to chance.
 
@@ -14,6 +14,7 @@ use tile::{Dense, Original, dot};
 use super::deviations::Deviations;
 use super::gradient::padded;
 use crate::check::{Checked, DerivativeSums, Direction, Sums, Term, form};
+use crate::landmarks::Pools;
 use crate::problem::Ordered;
 use crate::setup::Setup;
 
@@ -38,7 +39,7 @@ pub(super) struct Probed<'a> {
     sums: &'a DerivativeSums,
 }
 
-/// The model at the landmarks alone, whitened by the factor of their own covariance matrix.
+/// The model at the landmarks' pools alone, whitened by the factor of their own covariance matrix.
 struct Whitened {
     /// `Sigma X` there, a vector to a row.
     vectors: Original,
@@ -62,8 +63,8 @@ impl<'a> Probed<'a> {
         Self { gram, forms, vectors: sums.vectors(), data, landmarks, basis, within, sums }
     }
 
-    /// Of the contrasts that some directions of the mean do not enter.
-    pub fn information(&self, removed: &[Direction]) -> Vec<Vec<f64>> {
+    /// Of the contrasts that some directions of the mean do not enter. With it comes its [scatter](super::Gradient::scatter).
+    pub fn information(&self, removed: &[Direction]) -> (Vec<Vec<f64>>, f64) {
         let contrast = |probe: usize| {
             let mut weights = padded(&[], self.vectors);
             weights[probe] = 1.0;
@@ -102,7 +103,8 @@ impl<'a> Probed<'a> {
         self.within.iter().for_each(|within| {
             within.add_information(self.sums, self.forms, (removed, &probes), &mut information)
         });
-        information
+        let scatter = self.basis.is_none().then(|| scatter(&information, &products, &pairs, probes.len()));
+        (information, scatter.flatten().unwrap_or(0.0))
     }
 
     /// What the errors of the mean's coefficients do to a direction's `x'Dx / 2` within stations, where no probe is.
@@ -129,11 +131,42 @@ impl<'a> Probed<'a> {
     }
 }
 
+/// The largest relative deviation that large eigenvalues of the rest give a standard error. That is the root of
+/// `tr(B^4) / (2 probes)`, for the combination that decides the error. Products round cycles of four probes estimate the trace.
+fn scatter(
+    information: &[Vec<f64>],
+    products: &[Vec<f64>],
+    pairs: &[(usize, usize)],
+    probes: usize,
+) -> Option<f64> {
+    let count = information.len();
+    let factor = SmallFactor::new(count, count, |r, c| information[r][c])?;
+    let of_parameter = |nth: usize| {
+        let combination = factor.solve((0..count).map(|row| f64::from(row == nth)).collect());
+        let mut between = vec![vec![0.0; probes]; probes];
+        for (at, &(g, h)) in pairs.iter().enumerate() {
+            between[g][h] = dot(&combination, products.iter().map(|all| &all[at])) / combination[nth].sqrt();
+            between[h][g] = between[g][h];
+        }
+        let cycles = |&(g, h): &(usize, usize)| {
+            let paths = between[g].iter().zip(&between[h]).map(|(a, b)| a * b);
+            paths.clone().sum::<f64>().powi(2) - paths.map(|path| path * path).sum::<f64>()
+        };
+        let fourth =
+            pairs.iter().map(cycles).sum::<f64>() / (pairs.len() * (probes - 2) * (probes - 3)) as f64;
+        (fourth.max(0.0) / (2 * probes) as f64).sqrt()
+    };
+    Some((0..count).map(of_parameter).fold(0.0, f64::max).min(1.0))
+}
+
 impl Whitened {
     /// Nothing if their matrix cannot be factored.
     fn new(setup: &Setup, order: &Ordered, rows: &[(u32, Vec<f64>)], vectors: usize) -> Option<Self> {
-        let (sites, count) = (setup.landmarks_at(order, rows.iter().map(|row| row.0))?, rows.len());
-        let mut factor = setup.covariance.tile(&sites, 0..count, 0..count);
+        let sites = setup.landmarks_at(order, rows.iter().map(|row| row.0))?;
+        let terms = (1..setup.data_vectors()).map(|term| rows.iter().map(|row| row.1[term]).collect());
+        let pools = Pools::new(&sites, &setup.covariance, terms);
+        let mut factor = pools.matrix(&setup.covariance, &sites);
+        let count = factor.rows();
         factor.cholesky().ok()?;
         let factor = Original::from(factor);
         let solved = |mut tile: Dense| {
@@ -141,10 +174,11 @@ impl Whitened {
             tile
         };
         let whitened = |&index: &usize| {
-            let half = solved(setup.derivative(index).tile(&sites, 0..count, 0..count));
+            let half = solved(pools.matrix(setup.derivative(index), &sites));
             Original::from(solved(Dense::from_fn(count, count, |r, c| half.get(c, r))))
         };
-        let vectors = Original::from(solved(Dense::from_fn(vectors, count, |vector, c| rows[c].1[vector])));
+        let vectors = Dense::from_fn(vectors, rows.len(), |vector, c| rows[c].1[vector]);
+        let vectors = Original::from(solved(pools.of_columns(&vectors)));
         Some(Self { vectors, derivatives: setup.gradient.iter().map(whitened).collect() })
     }
 
