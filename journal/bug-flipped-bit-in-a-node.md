@@ -33,12 +33,13 @@ Seals alone left 6 of 60 maps wrong, since a map's regressions have no witness. 
 Two more runs of maps were given up, one after 10 minutes in one evaluation. A profile of the other showed it refining regressions, which a spoilt number can keep from ever being good enough. A group that has taken long now
 [looks at the seals](bug-flipped-mean-of-a-map.md) before it goes on.
 
-**Left.** A number has no seal while it is being made: while a file is parsed, a table is filled or a task adds up. Nor are a gradient's partial sums and an answer on its way to the ledger covered.
-A seal between a gradient's steps would leave out its products, where its time goes, and the answer changes its form several times before the ledger has a checksum of it.
+**Left.** A number has no seal while it is being made: while a file is parsed, a table is filled, a task works out a term of a gradient, or the verdict is reached. The sums of those terms and the answer
+[are sealed now](bug-flipped-bit-in-an-answer.md). Only doing the work twice would show such a flip, which for a gradient means its products, its traces and the tables of its derivatives, and so twice its time. That was not done.
+And no program can close the last step: whatever compares two results, or writes the response, can itself be hit. That takes error-correcting memory.
 A node that is lost is not asked for its seals, though its sums may already count. That takes two faults at once.
 
 **Test.** `tests/test_flipped_bits.py` aims flips at each copy of a number in a real node. `in_the_last_sums` and `in_what_only_a_gradient_reads` are in `crates/likelihood/tests/late_damage.rs`.
-So is `while_a_gradient_is_added_up`, which is expected to fail.
+So is `while_a_term_of_a_gradient_is_made`, which is expected to fail.
 
 Cost: on a busy machine a log-likelihood took no measurably longer, at 500 to 30,000 sites. A gradient by the whole factor takes about 60% longer at 5,000 sites, and by the multiscale method up to 20% at 30,000.
 A map's regressions take twice as long, which added about 30% to a map of 2,000 sites from 30,000. More flips that would have been harmless now cost an attempt. Messages between nodes carry a checksum with each set of sums.

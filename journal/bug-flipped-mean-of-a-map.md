@@ -8,8 +8,8 @@ Nor had the error of an entry, the draws' seed and sequence, the places of the s
 **Fix.** All of those are sealed now, and so are the rows of a map while they are collected. The simulation behind draws is done twice, and its bits are compared.
 
 A spoilt number could also keep regressions from ever being good enough, so that a map went on for many minutes. So a group that needs more after 5e9 flops first looks at the seals.
-No test aims a flip at that look, or at the simulation while it runs.
 
 **Test.** `test_in_the_fitted_mean_of_a_map` in `tests/test_flipped_bits.py`. `in_a_maps_draws_and_probes` and `a_maps_collected_rows_must_be_those_of_its_batches` are in `crates/likelihood/tests/late_damage.rs`.
+So are `while_a_maps_draws_are_simulated` and `a_map_that_is_never_good_enough_looks_at_its_seals`.
 
 Cost: the simulation behind a map's draws takes twice as long. Each batch reads all of its node's solutions once more, and again for each long refinement. No result changes.

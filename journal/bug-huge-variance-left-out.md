@@ -1,6 +1,4 @@
-# Leave-one-out gives an infinite variance in place of a huge one
-
-**This is still open.** It is no longer silent.
+# Leave-one-out gave an infinite variance in place of a huge one (open in two corners)
 
 **How it showed.** Found by a tester of the numbers, in 18 of 210 small datasets with flagged rows. A row is the only sound one that bears on a coefficient, and the others have a known noise of 1e10 times the sill or more.
 Left out, it has a variance of 1e8 times the sill or more. It got `inf` and no prediction, like a row that alone determines a coefficient, and there was no warning.
@@ -8,11 +6,19 @@ Left out, it has a variance of 1e8 times the sill or more. It got `inf` and no p
 **Cause.** The row's precision is that for a known mean, less what estimating the mean takes off (`Judge::left_out`). The two agree to eight digits or more, and the bounds on their errors are wider than the difference.
 Infinity is then the only variance that is surely not too small.
 
-**What was done.** The prediction warns of infinite variances at rows whose leverage is below 1, for which the exact one is finite. It says to drop the row and predict at its site, which gives the number.
+**Fix** (`queries/map/lone.rs`). Beside such noise the field hardly counts, so no solve is needed. The row is predicted by least squares from the others, weighted by their noises, in double-double.
+That gives a lower and an upper bound on the exact variance, and so a bound on the mean. They are used if they are within 0.5% of each other.
+
+Any other infinite variance has a warning, if the exact one is finite. That test went by a leverage below 1 - 1e-12, and so was silent for a covariate of 1e7 among others near 1. It now sums the rest of the row's line of the hat matrix, which does not cancel.
+
+**Still open.** These get `inf` and the warning, which says to drop the row and predict at its site:
+
+- A row whose covariate is far beyond the others'. The field does count there, so it needs a solve for the row's unit vector less its regression on the terms. No task makes one after the check. That was not tried.
+- A noise over about 1e21 times the rest, where one rounding of the mean's basis matters.
+- Data with a row that has no noise at all, or whose rows times the square of the terms are over 2e8.
+
 A stored dataset has no such warning, as no node holds all of its design. It has no known noise either.
 
-**What was not tried.** A number needs a sum of squares in place of that difference: the row's unit vector less its regression on the mean's terms, formed before it is whitened. That is one more solve for each such row, after the map is known.
+**Tests.** `test_a_row_that_all_but_alone_fixes_a_coefficient_has_its_variance` in `tests/test_maps.py`, and the three after it. `test_every_finite_variance_is_given` is expected to fail.
 
-**Tests.** `test_an_infinite_variance_in_place_of_a_huge_one_is_announced` in `tests/test_maps.py`, and the one after it, which is expected to fail.
-
-Cost: one pass over the design for each pair of its terms, if some variance is infinite.
+Cost: a few passes over the design in double-double, if some variance is infinite. A map has one bound for all its means and one for all its variances, so such a row widens both.

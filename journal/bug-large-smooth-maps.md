@@ -1,13 +1,20 @@
-# Python and R refused a large map that the shell answered
+# Large maps and draws of very smooth data were refused
 
-**How it showed.** On smooth data without noise, 4,096 new sites were answered and 4,097 refused as `inaccurate`. Found by a tester of the clients.
+**How it showed.** On smooth data without noise, Python and R answered 4,096 new sites, and refused 4,097 as `inaccurate`. The shell answered both. Found by a tester of the clients.
+Joint draws and leave-one-out were refused everywhere, at any number of sites.
 
 **Cause.** Only sites that are listed in a request can be kriged in double-double. The shell alone tried again with the sites in parts.
+Draws and leave-one-out cannot go that way. They were refused because all double left the log-likelihood off by up to 7e-8, though they have no use for it.
 
-**Fix.** Python and R do so too.
+**Fix.** Python and R try again in parts too.
 
-**Tests.** `tests/bugs/clients/a_large_smooth_map_is_refused.py`.
+Draws and leave-one-out are saved from the attempt in all double if the log-likelihood is within 0.1 and the coefficients are within 0.001 standard errors. Their own bounds allow for that attempt's errors, and warn as usual.
+The answer then has none of the log-likelihood's terms. In four such models, every mean and variance that was held against 30 digits was within its bound. The spread of 10,000 draws was right to 0.2% on average in three,
+and 0.6% too wide in the fourth, whose variances were down to 2e-11 of the field's and had a warning.
 
-**Still open.** Joint draws need all their sites in one evaluation, so that way is closed to them. Expected to fail: `tests/bugs/clients/many_draws_without_noise_are_refused.py`.
+**Tests.** `test_draws_and_leave_one_out_do_without_a_loglik_that_rounding_has_spoilt` in `tests/test_maps.py`. `a_large_smooth_map_is_refused.py` and `many_draws_without_noise_are_refused.py` in `tests/bugs/clients`.
 
-Cost: an evaluation for every 4,096 sites of such a map. Joint draws cannot be made in parts, and are still refused there.
+**Still open.** With a nugget of 1e-12 or none, all double is often not that close. Draws there would need the regressions and the simulation in double-double, since the simulation adds 1e-12 of the variance and keeps its field in single.
+That was not tried. Expected to fail: `tests/bugs/clients/draws_with_next_to_no_nugget_are_refused.py`.
+
+Cost: an evaluation for every 4,096 sites of such a map. Saved draws or leave-one-out may lack `logdet`, `logdet_information` and `quadratic`, where they were refused before.

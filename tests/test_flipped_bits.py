@@ -9,7 +9,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from audit import jobs
-from cluster import Cluster, wait_until
+from cluster import Cluster, refusal, wait_until
 
 POINT = {"variance": 1.2, "range": 0.1, "smoothness": 0.5, "nugget": 0.16}
 WHOLE, MULTISCALE = {"method": "cholesky"}, {"method": "multiscale"}
@@ -27,20 +27,28 @@ def memory_of(cluster, node):
         yield memory
 
 
-def places_of(memory, number):
-    """The addresses of all doubles that are this number to twelve digits, in pages that are in use."""
-    folder, places = Path(memory.name).parent, []
+def parts_in_use(memory):
+    """The address and the bytes of each."""
+    folder = Path(memory.name).parent
     with open(folder / "pagemap", "rb", buffering=0) as pagemap:
         for ends in re.findall(r"^(\w+)-(\w+) rw-p \w+ 00:00", (folder / "maps").read_text(), re.M):
             first, end = (int(it, 16) for it in ends)
             pagemap.seek(first // 512)
             pages = np.flatnonzero(np.frombuffer(pagemap.read((end - first) // 512), np.uint64) >> np.uint64(62))
             for start in first + np.unique(pages * 4096 // BYTES_AT_ONCE) * BYTES_AT_ONCE:
-                with contextlib.suppress(OSError), np.errstate(all="ignore"):
+                with contextlib.suppress(OSError):
                     memory.seek(start)
-                    words = np.frombuffer(memory.read(min(BYTES_AT_ONCE, end - start)))
-                    places.extend(start + 8 * np.flatnonzero(np.abs(words / number - 1) < 1e-12))
-    return places
+                    yield start, memory.read(min(BYTES_AT_ONCE, end - start))
+
+
+def places_of(memory, number):
+    """The addresses of all doubles that are this number to twelve digits."""
+    with np.errstate(all="ignore"):
+        return [start + 8 * at for start, part in parts_in_use(memory) for at in np.flatnonzero(np.abs(np.frombuffer(part) / number - 1) < 1e-12)]
+
+
+def written(memory):
+    return int(re.search(r"wchar: (\d+)", Path(memory.name).with_name("io").read_text())[1])
 
 
 def ticks_of(memory):
@@ -174,3 +182,38 @@ def test_in_the_fitted_mean_of_a_map(tmp_path):
         assert answer["state"] == "saved", answer
         assert rows(answer).to_numpy() == pytest.approx(right.to_numpy(), abs=1e-4)
         assert was_damaged(answer)
+
+
+def test_in_an_answer_while_its_map_is_stored(tmp_path):
+    """The log-likelihood is flipped once the file of the draws has been begun."""
+    rng = np.random.default_rng(1)
+    table, new = jobs.plane(rng, 100), dict(zip("xy", rng.random((2, 500)).tolist()))
+    with Cluster(1, tmp_path) as cluster, memory_of(cluster, 0) as memory:
+        fit, fields = cluster.new_fit(cluster.upload(table.to_csv(index=False))), {"predict": new, "draws": 10_000}
+        calm = cluster.evaluate(fit, POINT, **fields | {"draws": 1})
+        before, seq = written(memory), cluster.submit(fit, POINT, **fields)
+        while written(memory) < before + 5e6:
+            assert cluster.request("GET", f"/v1/fits/{fit}/evaluations/{seq}")["state"] in ("queued", "running")
+        cluster.pause(0)
+        for place in places_of(memory, calm["loglik"]):
+            flip(memory, place)
+        cluster.resume(0)
+        answer = cluster.result(fit, seq)
+        assert answer["loglik"] == pytest.approx(calm["loglik"], rel=1e-8) and was_damaged(answer)
+
+
+def test_in_an_answer_that_the_ledger_holds(tmp_path):
+    """A digit of its text is changed. That is an error until the node has read its disk again."""
+    with Cluster(1, tmp_path) as cluster:
+        fit = cluster.new_fit(cluster.upload(jobs.plane(np.random.default_rng(1), 100).to_csv(index=False)))
+        calm = cluster.evaluate(fit, POINT)
+        text, path = f'"loglik":{calm["loglik"]!r}'.encode(), f"/v1/fits/{fit}/evaluations/{calm['seq']}"
+        with memory_of(cluster, 0) as memory:
+            for start, part in parts_in_use(memory):
+                for found in re.finditer(re.escape(text), part):
+                    memory.seek(start + found.start() + 10)
+                    memory.write(bytes([text[10] ^ 2 if text[10] < ord("8") else text[10] ^ 1]))
+        assert "changed in a node's memory" in refusal(cluster.request, "GET", path).message
+        cluster.kill(0)
+        cluster.restart(0)
+        assert cluster.result(fit, calm["seq"])["loglik"] == calm["loglik"]

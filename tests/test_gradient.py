@@ -222,6 +222,16 @@ def test_a_lost_information_is_withheld_for_small_values_too(cluster, scale):
 
 
 @BY_EACH
+def test_a_lost_information_is_withheld_if_the_mean_explains_the_values(cluster, way):
+    """Their residual is then all rounding. A standard error was 300 times too small."""
+    rng = np.random.default_rng(1)
+    sites, _, height = rng.random((600, 2)), rng.normal(size=600), rng.normal(size=600)
+    fit = cluster.new_fit(cluster.upload(pd.DataFrame(sites, columns=["x", "y"]).assign(h=height, value=1).to_csv(index=False)))
+    answer = cluster.evaluate(fit, POINT | {"range": 1e5, "smoothness": 1.4}, gradient=True, mean={"reml": True, "covariates": ["h"]}, **way)
+    assert "gradient_error_bound" not in answer
+
+
+@BY_EACH
 def test_a_field_below_the_nuggets_rounding_has_a_right_gradient(cluster, way):
     """The derivative by the variance was taken from the matrix less its nugget."""
     assert near_rounding(cluster, POINT | {"variance": 1e-17}, way, reml=False)[1] < GRADIENT_ERROR

@@ -1,6 +1,7 @@
 """Large maps and leave-one-out, against dense solutions."""
 
 import dense_models
+import exact
 import maps
 import numpy as np
 import pandas as pd
@@ -85,26 +86,73 @@ def test_a_site_that_alone_fixes_a_coefficient_cannot_be_left_out(cluster):
     assert list(np.flatnonzero(np.isinf(found["variance"]))) == [7] and not evaluation["prediction"].get("warnings")
 
 
-@pytest.fixture
-def one_sound_row_in_a_level(cluster):
-    """Leave-one-out where a level has row 0 and ten rows that are flagged, and row 0's variance when it is dropped."""
-    rows = np.arange(200)
-    table = draw(200).assign(level=(rows <= 10) * 1.0, noise=((0 < rows) & (rows <= 10)) * 1e16)
-    way = {"mean": {"covariates": ["level"]}, "noise": "noise"}
-    dropped = cluster.evaluate(open_fit(cluster, table[1:]), PARAMETERS, predict=table[["x", "y", "level"]][:1].to_dict("list"), **way)
-    assert dropped["prediction"]["variance"] == pytest.approx([1e15], rel=0.01)
-    return maps.run(cluster, open_fit(cluster, table), PARAMETERS, **way)
+def lone_row(cluster, table, covariates, **way):
+    """Leave-one-out, and the exact mean and variance of row 0."""
+    sites, terms = table[["x", "y"]].to_numpy(), np.column_stack([np.ones(len(table)), table[covariates]])
+    values, noise = table.value.to_numpy(), table.noise.to_numpy()
+    dropped = exact.Solution(sites[1:], False, values[1:], PARAMETERS, terms[1:], False, sites[:1], terms[:1], noise[1:])
+    evaluation, found = maps.run(cluster, open_fit(cluster, table), PARAMETERS, mean={"covariates": covariates}, noise="noise", **way)
+    return evaluation["prediction"], found.iloc[0], dropped.means[0], dropped.variances[0] + PARAMETERS["nugget"] + noise[0]
 
 
-def test_an_infinite_variance_in_place_of_a_huge_one_is_announced(one_sound_row_in_a_level):
-    evaluation, found = one_sound_row_in_a_level
-    is_announced = any("1 of 200 rows have no prediction" in it for it in evaluation["prediction"].get("warnings", []))
-    assert is_announced == np.isinf(found["variance"][0])
+def one_sound_row_in_a_level(huge, stations=200):
+    """The level has row 0, and ten rows that are flagged."""
+    rows, table = np.arange(200), draw(200)
+    table[["x", "y"]] = table[["x", "y"]].to_numpy()[rows % stations]
+    noise = np.where((0 < rows) & (rows <= 10), huge * rows, 0.01)
+    return table.assign(level=(rows <= 10) * 1.0, noise=noise, value=table.value + np.sqrt(noise) * np.sin(rows))
+
+
+@pytest.mark.parametrize("huge, stations, method", [(1e12, 200, "multiscale"), (1e16, 200, "cholesky"), (1e16, 50, "cholesky"), (1e20, 200, "cholesky")])
+def test_a_row_that_all_but_alone_fixes_a_coefficient_has_its_variance(cluster, huge, stations, method):
+    bounds, found, mean, variance = lone_row(cluster, one_sound_row_in_a_level(huge, stations), ["x", "level"], method=method)
+    assert 0 <= found["variance"] - variance <= min(bounds["variance_error_bound"], 0.01 * variance)
+    assert abs(found["mean"] - mean) <= min(bounds["mean_error_bound"], 1e-3 * np.sqrt(variance))
+    assert not bounds.get("warnings")
+
+
+def test_so_have_two_such_rows(cluster):
+    table = one_sound_row_in_a_level(1e14)
+    table = pd.concat([table[:11], table[:11].assign(x=table.x[:11] / 2, level=0.0, other=1.0), table[11:]], ignore_index=True).fillna(0)
+    for first in table, pd.concat([table[11:], table[:11]]):
+        bounds, found, mean, variance = lone_row(cluster, first, ["level", "other", "x"])
+        assert found["variance"] == pytest.approx(variance, rel=1e-4) and abs(found["mean"] - mean) < 1e-3 * np.sqrt(variance)
+
+
+@pytest.fixture(params=["noise", "covariate"])
+def beyond_reach(cluster, request):
+    far_out = draw(200).assign(noise=0.01, level=np.r_[1e7, np.sin(np.arange(199))])
+    return lone_row(cluster, one_sound_row_in_a_level(1e30) if request.param == "noise" else far_out, ["level"])
+
+
+def test_an_infinite_variance_in_place_of_a_huge_one_is_announced(beyond_reach):
+    bounds, found, *_ = beyond_reach
+    is_announced = any("1 of 200 rows have no prediction" in it for it in bounds.get("warnings", []))
+    assert is_announced == np.isinf(found["variance"])
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-huge-variance-left-out.md")
-def test_a_row_that_all_but_alone_fixes_a_coefficient_has_its_variance(one_sound_row_in_a_level):
-    assert one_sound_row_in_a_level[1]["variance"][0] == pytest.approx(1e15, rel=0.02)
+def test_every_finite_variance_is_given(beyond_reach):
+    _, found, _, variance = beyond_reach
+    assert found["variance"] == pytest.approx(variance, rel=0.02)
+
+
+def test_draws_and_leave_one_out_do_without_a_loglik_that_rounding_has_spoilt(cluster):
+    rng, point = np.random.default_rng(0), {"variance": 1, "range": 1, "smoothness": 2.5, "nugget": 1e-10}
+    table = pd.DataFrame(rng.random((300, 2)), columns=["x", "y"]).eval("value = sin(3 * x) + y ** 2")
+    new, fit = pd.DataFrame(rng.random((40, 2)), columns=["x", "y"]), open_fit(cluster, table)
+    sites, values, ones = table[["x", "y"]].to_numpy(), table.value.to_numpy(), np.ones((300, 1))
+    at_new = exact.Solution(sites, False, values, point, ones, False, new.to_numpy(), ones[:40])
+    dropped = exact.Solution(sites[1:], False, values[1:], point, ones[1:], False, sites[:1], ones[:1])
+    drawn, left_out = maps.run(cluster, fit, point, new, mean={}, draws=10_000, seed=1), maps.run(cluster, fit, point, mean={})
+    for (evaluation, found), right, nugget in (drawn, at_new, 0), (left_out, dropped, point["nugget"]):
+        assert evaluation["state"] == "saved" and not {"loglik", "error_bound", "logdet", "quadratic"} & set(evaluation), evaluation
+        bounds, found = evaluation["prediction"], found[: len(right.means)]
+        excess = found["variance"].to_numpy() - right.variances - nugget
+        assert abs(found["mean"].to_numpy() - right.means).max() <= bounds["mean_error_bound"]
+        assert 0 <= excess.min() and excess.max() <= bounds["variance_error_bound"]
+    spreads = drawn[1].filter(like="draw").std(axis=1).to_numpy() / np.sqrt(at_new.variances)
+    assert abs(spreads - 1).max() < 0.035 and abs(spreads.mean() - 1) < 0.005
 
 
 def test_a_result_is_its_owners_and_comes_in_pieces(cluster):

@@ -26,7 +26,7 @@ pub const SHOW_SPREAD: usize = 3;
 /// A term rests on the flagged rows if the others see less than this share of its square.
 const FAINT: f64 = 1e-6;
 /// A row alone determines a coefficient if its leverage is this near 1.
-const ALONE: f64 = 1e-12;
+const ALONE: f64 = 1e-24;
 const INTERCEPT: &str = "intercept";
 
 /// A mean that is linear in some columns of the data. The default is the zero mean.
@@ -176,7 +176,17 @@ impl Design {
         };
         let is_dispensable = |&&row: &&usize| {
             let whitened = factor.forward(basis.iter().map(|vector| vector[row]).collect());
-            precise_dot(&whitened, &whitened) < 1.0 - ALONE
+            // A leverage `h` near 1 has lost its digits, but the row's other entries of the hat matrix have the squares `h (1 - h)`.
+            let squares = |along: Vec<f64>| {
+                let entry = |other: usize| {
+                    basis.iter().zip(&along).map(|(vector, by)| vector[other] * by).sum::<f64>()
+                };
+                (0..basis[0].len())
+                    .filter(|&other| other != row)
+                    .map(|other| entry(other).powi(2))
+                    .sum::<f64>()
+            };
+            precise_dot(&whitened, &whitened) < 0.9 || squares(factor.backward(whitened)) > ALONE
         };
         rows.iter().filter(is_dispensable).count()
     }

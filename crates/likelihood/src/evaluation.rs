@@ -20,7 +20,7 @@ use crate::problem::Problem;
 use crate::queries::map::Mapping;
 use crate::queries::{Coefficients, Gradient, Kriging, Targets};
 use crate::report::{Reason, Report};
-use crate::request::{Method, Product};
+use crate::request::{Method, Places, Product};
 use crate::setup::Setup;
 use crate::tiled::{Rule, Tiling};
 use crate::trusted::Trusted;
@@ -94,7 +94,14 @@ impl Evaluation {
             && budget == 0.0
             && !attempt.may_extend(problem.dataset().len());
         let spares_loglik = is_last && attempt.request.targets(1) > 0 && attempt.request.gradient.is_empty();
-        let setting = Setting { spares_loglik, ..setting(&attempt, &setup, &*factor, targets.as_deref()) };
+        // Means and variances at new sites can be asked for a few at a time, and so in double-double.
+        let has_no_other_way = attempt.request.draws.count > 0 || attempt.request.places == Places::LeftOut;
+        let may_be_rough = spares_loglik && has_no_other_way;
+        let setting = Setting {
+            spares_loglik,
+            may_be_rough,
+            ..setting(&attempt, &setup, &*factor, targets.as_deref())
+        };
         let setting = Arc::new(Sealed::from(setting));
         let mapping = || {
             Arc::new(Mapping::new(
@@ -248,11 +255,14 @@ impl Evaluation {
             }
             predicted => predicted.map(|(prediction, _)| prediction),
         };
-        let prediction =
-            match self.mapping.as_ref().map(|mapping| mapping.prediction(ending.map.as_ref()?.carried())) {
-                Some(None) => return Verdict::Refused(Refusal::Unpredictable),
-                mapped => mapped.flatten().or(prediction),
-            };
+        let prediction = match self
+            .mapping
+            .as_ref()
+            .map(|mapping| mapping.prediction(ending.map.as_ref()?.carried(), &checked))
+        {
+            Some(None) => return Verdict::Refused(Refusal::Unpredictable),
+            mapped => mapped.flatten().or(prediction),
+        };
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
         if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
             return Verdict::Refused(Refusal::Input(
@@ -282,11 +292,12 @@ impl Evaluation {
             (sums, &checked),
             (&grains, predictors.as_ref()),
         );
-        Verdict::Answer(Answer {
+        let answer = Answer {
             loglik: checked.loglik,
             logdet: checked.logdet,
             quadratic: checked.residual.quadratic.hi,
             error_bound: (checked.error() / checked.loglik.abs()).min(f64::MAX),
+            is_rough: checked.is_rough(&self.setting),
             coefficients,
             gradient,
             prediction,
@@ -303,7 +314,9 @@ impl Evaluation {
             report: Report::new(self.attempt.method, product, self.tiling().n, self.tiling().tile, &spent),
             rates: self.factor.parts().iter().zip(&ending.seconds).map(|(part, took)| part / took).collect(),
             trace: request.trace.then_some(spent.timeline),
-        })
+            seal: 0,
+        };
+        Verdict::Answer(answer.sealed())
     }
 
     fn failed(&self, spent: Tally) -> Failed<'_> {
@@ -381,6 +394,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
         restricted: attempt.request.restricted,
         predicts: attempt.sweeps_new_sites(),
         spares_loglik: false,
+        may_be_rough: false,
         forms_are_dear: false,
         measurable: if model.family().expansions().is_some() { Parts::FORMS } else { Parts::NONE },
     })

@@ -1,6 +1,6 @@
 //! Lets a test spoil a number inside a task, where no tile shows it. Without the `testing` feature this is empty.
 
-/// Where a number of the multiscale method can go wrong unseen by the runtime.
+/// Where a number of the multiscale method, or of a map, can go wrong unseen by the runtime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     /// Entries of the matrix, as they are generated for the regressions or the coarse matrix.
@@ -33,6 +33,10 @@ pub enum Place {
     Retraced,
     /// A cell's rotation, as it is kept with its dataset.
     Rotation,
+    /// The field behind a map's draws, as it is simulated.
+    Simulated,
+    /// What the probes make of a map's regression.
+    Gaps,
 }
 
 #[cfg(feature = "testing")]

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
 use std::rc::Rc;
@@ -13,10 +13,11 @@ use covariance::Model;
 use covariance::simulate::Case;
 use geometry::Columns;
 use itertools::iproduct;
+use likelihood::faults::{self, Place};
 use likelihood::graph::{Class, Summary, Tile};
 use likelihood::{Answer, Attempt, Draws, Held, Kernels, Mode, Places, Problem, Reason, Request, Verdict};
 use ptg::{Node, Outcome, Stint};
-use tile::{Original, Precision};
+use tile::{Intact, Original, Precision};
 
 /// A tile, one of its steps, and one of that step's operands.
 type Read = (Tile, u32, usize);
@@ -190,6 +191,58 @@ fn in_a_maps_draws_and_probes() {
 }
 
 #[test]
+fn while_a_maps_draws_are_simulated() {
+    let (problem, new_sites) = (problem(Case::Medium, 300), with_new_sites(Case::Medium.model()));
+    let request = Request { draws: Draws { count: 2, seed: 1 }, ..new_sites.request().clone() };
+    let mut bit = 1;
+    let flip_once = move |place, numbers: &mut [f64]| {
+        if place == Place::Simulated {
+            numbers[0] = f64::from_bits(numbers[0].to_bits() ^ std::mem::take(&mut bit));
+        }
+    };
+    let run = || Trial::on(1).run(&problem, Attempt::first(request, 0), ());
+    let (verdict, _) = faults::with(flip_once, run).unwrap();
+    assert!(is_damaged(&verdict), "{verdict:?}");
+}
+
+/// A tile that has changed keeps every regression from being good enough. The first group must not use up its flops on that.
+#[test]
+fn a_map_that_is_never_good_enough_looks_at_its_seals() {
+    let (problem, new_sites) = (problem(Case::Medium, 2_500), with_new_sites(Case::Medium.model()));
+    let request = Request { draws: Draws { count: 1, seed: 1 }, ..new_sites.request().clone() };
+    let regressions = Rc::new(Cell::new(0));
+    let counted = regressions.clone();
+    let spoil = move |place, gaps: &mut [f64]| {
+        if place == Place::Gaps {
+            gaps.fill(1.0);
+            counted.set(counted.get() + 1);
+        }
+    };
+    let run = || Trial::on(1).run(&problem, Attempt::first(request, 0), FlipLast(Class::MapBatch));
+    let (verdict, _) = faults::with(spoil, run).unwrap();
+    assert!(is_damaged(&verdict), "{verdict:?}");
+    assert_eq!(regressions.get(), 1, "a batch is worked out twice unless it is stopped");
+}
+
+#[test]
+fn in_an_answer() {
+    let (problem, attempt) = (problem(Case::Medium, 200), with_new_sites(Case::Medium.model()));
+    let answer = Trial::on(1)
+        .answer(&problem, Attempt::first(Request { gradient: vec![1], ..attempt.request().clone() }, 0));
+    assert!(answer.is_intact());
+    let numbers: [fn(&mut Answer) -> &mut f64; 3] = [
+        |it| &mut it.loglik,
+        |it| &mut it.gradient.of_logdet[0],
+        |it| &mut it.prediction.as_mut().unwrap().variance[19],
+    ];
+    for number in numbers {
+        let mut answer = answer.clone();
+        *number(&mut answer) = number(&mut answer).next_up();
+        assert!(!answer.is_intact());
+    }
+}
+
+#[test]
 fn in_forms_that_are_measured_again() {
     let model = Model::matern(1.0, 0.5, 2.5, 2e-7);
     spoil_the_last_reads(&drawn(Case::Medium, model, 430), attempt(model, Mode::Double, 64), &[Class::Form]);
@@ -258,10 +311,38 @@ fn in_what_only_a_gradient_reads() {
     }
 }
 
+/// Flips a bit of a gradient's sums while they wait for their first term.
+#[derive(Clone)]
+struct FlipWaiting;
+
+impl Spy for FlipWaiting {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        fn empty<T: Default>(_: fn(Arc<T>) -> Summary) -> T {
+            T::default()
+        }
+        if stint.tile.class == Class::DerivativeForm && stint.state.is_none() {
+            let mut sums = empty(Summary::Sums);
+            let mut bytes = postcard::to_stdvec(&sums).unwrap();
+            bytes[5] ^= 1;
+            sums = postcard::from_bytes(&bytes).unwrap();
+            stint.state = Some(Box::new(sums));
+        }
+    }
+}
+
+#[test]
+fn in_a_gradients_partial_sums() {
+    let request = Request { gradient: vec![1], ..Request::at(Case::Medium.model()) };
+    let (trial, problem) = (Trial::on(2), problem(Case::Medium, 500));
+    let attempt = trial.last_multiscale_attempt(&problem, multiscale(request, 1, 32));
+    let (verdict, _) = trial.run(&problem, attempt, FlipWaiting).unwrap();
+    assert!(is_damaged(&verdict), "{verdict:?}");
+}
+
 /// Expected to fail: see `journal/bug-flipped-bit-in-a-node.md`. The flip is in one task's own copy of `X`.
 #[test]
 #[should_panic = "the gradient is wrong"]
-fn while_a_gradient_is_added_up() {
+fn while_a_term_of_a_gradient_is_made() {
     let request = Request { gradient: vec![0, 1, 2, 3], ..Request::at(Case::Medium.model()) };
     let (trial, problem, reads) = (Trial::on(2), problem(Case::Medium, 500), Reads::default());
     let attempt = trial.last_multiscale_attempt(&problem, multiscale(request, 1, 32));

@@ -16,7 +16,7 @@ pub trait Intact {
     fn is_intact(&self) -> bool;
 }
 
-/// A value that never changes, with its checksum. That goes with it into a clone, and to another node.
+/// A value with its checksum. That goes with it into a clone, and to another node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sealed<T> {
     value: T,
@@ -26,6 +26,21 @@ pub struct Sealed<T> {
 impl<T: Serialize> From<T> for Sealed<T> {
     fn from(value: T) -> Self {
         Self { seal: checksum_of(&value), value }
+    }
+}
+
+impl<T: Serialize + Default> Default for Sealed<T> {
+    fn default() -> Self {
+        T::default().into()
+    }
+}
+
+impl<T: Serialize> Sealed<T> {
+    /// Changes the value, and seals it again. A seal that was broken stays so.
+    pub fn change(&mut self, change: impl FnOnce(&mut T)) {
+        self.seal ^= checksum_of(&self.value);
+        change(&mut self.value);
+        self.seal ^= checksum_of(&self.value);
     }
 }
 
@@ -120,6 +135,16 @@ impl Flavor for Hashing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_change_keeps_a_seal_as_it_was() {
+        let mut sum = Sealed::from(1.0_f64);
+        sum.change(|sum| *sum += 1.0);
+        assert!(sum.is_intact());
+        sum.value = sum.value.next_up();
+        sum.change(|sum| *sum += 1.0);
+        assert!(!sum.is_intact());
+    }
 
     #[test]
     fn any_flipped_bit_breaks_the_seal() {

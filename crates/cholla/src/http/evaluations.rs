@@ -164,8 +164,7 @@ pub async fn trace(
     else {
         return Err(missing("the evaluation is not saved"));
     };
-    let location =
-        records::decode::<Saved>(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
+    let location = Saved::read(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
     app.holding.reserve(super::datasets::DOWNLOAD_BYTES).await?;
     app.ledger.confirm_token().await?;
     let pieces = stream::try_unfold((app.node.clone(), 0), move |(node, offset)| async move {
@@ -219,7 +218,7 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
             Evaluation { state: api::State::Failed, error: Some(failure.into()), ..queued }
         }
         EvaluationState::Saved(answer) => {
-            let saved: Saved = records::decode(answer)?;
+            let saved = Saved::read(answer)?;
             let milliseconds =
                 evaluation.ended.zip(evaluation.started).map_or(0, |(end, start)| end.saturating_sub(start));
             let report = Report {
@@ -234,10 +233,10 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
             Evaluation {
                 state: api::State::Saved,
                 loglik: is_vouched_for.then_some(saved.loglik),
-                logdet: Some(saved.logdet),
-                quadratic: Some(saved.quadratic),
+                logdet: (!saved.is_rough).then_some(saved.logdet),
+                quadratic: (!saved.is_rough).then_some(saved.quadratic),
                 error_bound: is_vouched_for.then_some(saved.error_bound),
-                logdet_information: saved.logdet_information,
+                logdet_information: saved.logdet_information.filter(|_| !saved.is_rough),
                 coefficients: saved.coefficients,
                 derivatives: saved
                     .gradient

@@ -2,12 +2,12 @@
 //! time.
 //!
 //! The evaluation that chooses them is an *anchor*. The node that gets its verdict writes the predictors to its disk, and
-//! has two others take a copy. The answer lists those three. A node that runs a later evaluation fetches them once, and
+//! has two others take a copy, or three if its disk is full. The answer lists those three. A node that runs a later evaluation fetches them once, and
 //! keeps a copy too. If none can be had, the evaluation starts again and chooses its own.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -54,11 +54,13 @@ pub struct Anchors {
     datasets: Arc<Datasets>,
     /// Each file with its checksum, the most recently used first.
     files: Arc<Mutex<VecDeque<(u64, Content)>>>,
+    /// Those that are being [stored](Self::store). Others take them from memory, since the disk may be full.
+    offered: Arc<Mutex<HashMap<u64, Weak<Bytes>>>>,
 }
 
 impl Anchors {
     pub fn start(endpoint: Endpoint, datasets: Arc<Datasets>) -> Self {
-        let anchors = Self { endpoint, datasets, files: Arc::default() };
+        let anchors = Self { endpoint, datasets, files: Arc::default(), offered: Arc::default() };
         let own = anchors.clone();
         calls::answer(&anchors.endpoint, move |ask| own.clone().answer(ask));
         anchors
@@ -69,14 +71,15 @@ impl Anchors {
         let encode =
             move || (predictors.checksum(), postcard::to_stdvec(&predictors).expect("they are plain data"));
         let ((checksum, bytes), from) = (blocking(encode).await, self.endpoint.me().address);
-        if !self.write(checksum, bytes.into()).await {
-            return Vec::new();
-        }
+        let bytes = Arc::new(Bytes::from(bytes));
+        self.offered.lock().retain(|_, bytes| bytes.strong_count() > 0);
+        self.offered.lock().insert(checksum, Arc::downgrade(&bytes));
+        let own = self.write(checksum, (*bytes).clone()).await.then_some(from);
         let near =
             run.survivors().into_iter().chain(run.dataset.sources.iter().copied()).map(|peer| peer.address);
-        let others = near.unique().filter(|&other| other != from).take(ledger::COPIES - 1);
+        let others = near.unique().filter(|&other| other != from).take(ledger::COPIES - own.iter().len());
         let copy = async |to| self.ask(to, Ask::Take { checksum, from }).await.map(|_| to);
-        join_all(others.map(copy)).await.into_iter().flatten().chain([from]).collect()
+        join_all(others.map(copy)).await.into_iter().flatten().chain(own).collect()
     }
 
     /// Gives an attempt the predictors that it wants, if any. Returns false if they are lost.
@@ -144,6 +147,10 @@ impl Anchors {
 
     /// Up to `most` bytes of a file, if this node has it.
     async fn read(&self, checksum: u64, offset: u64, most: usize) -> Option<Bytes> {
+        if let Some(bytes) = self.offered.lock().get(&checksum).and_then(Weak::upgrade) {
+            let rest = bytes.slice(bytes.len().min(offset as usize)..);
+            return Some(rest.slice(..rest.len().min(most)));
+        }
         let file = {
             let mut files = self.files.lock();
             let place = files.iter().position(|file| file.0 == checksum)?;

@@ -280,7 +280,7 @@ impl Driver<'_> {
             match &evaluation.state {
                 EvaluationState::Saved(answer) => {
                     let records::Saved { loglik, quadratic, error_bound, gradient, coefficients, .. } =
-                        records::decode(answer)?;
+                        records::Saved::read(answer)?;
                     let (error, gradient) = (error_bound * loglik.abs(), gradient.unwrap_or_default());
                     break Ok(Value { model, loglik, quadratic, error, gradient, coefficients });
                 }

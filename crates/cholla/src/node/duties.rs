@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use executor::{Duty, Event};
 use ledger::{Assignments, Dataset, Digest, FitId, Run, RunId};
-use likelihood::{Attempt, Verdict};
+use likelihood::{Answer, Attempt, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -19,7 +19,7 @@ use super::datasets::{OVERRUN, overrun};
 use super::evaluating::Evaluating;
 use super::prepared::{Prepared, Stopwatch};
 use super::preparing;
-use super::{Node, driver, maps, records};
+use super::{Node, blocking, driver, maps, records};
 use crate::api;
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
@@ -303,29 +303,21 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     {
         return refuse(&node, run, &error);
     }
-    let mut apart = records::Apart::default();
-    if let Verdict::Answer(answer) = &mut verdict
-        && let Some(predictors) = answer.predictors.take()
-    {
-        apart.predictors = node.anchors.store(&assigned, predictors).await;
-    }
-    if let Verdict::Answer(answer) = &mut verdict
-        && let Some(timeline) = answer.trace.take()
-    {
-        apart.trace = node.traces.keep(run, timeline, node.datasets.draft()).await;
-    }
-    if let Verdict::Answer(answer) = &mut verdict
-        && let Some(prediction) = &mut answer.prediction
-        && records::attempt(&assigned.attempt).is_some_and(|it| !it.request().predicts_little())
-    {
-        let rows = Arc::new(prediction.take_rows());
-        let Some(file) = persevere(&node, run, |_| maps::store(&node, &assigned, rows.clone())).await else {
-            return;
-        };
-        apart.map = Some(file);
-    }
     let rates = if let Verdict::Answer(answer) = &verdict { answer.rates.clone() } else { Vec::new() };
-    let verdict = records::verdict(verdict, assigned.dataset.n, node.machine, apart);
+    let verdict = match verdict {
+        Verdict::Answer(answer) => {
+            let Some((answer, apart)) = store_apart(&node, &assigned, answer).await else { return };
+            let Some(record) = blocking(move || records::answer(&answer, apart)).await else {
+                let Some(attempt) = records::attempt(&assigned.attempt) else { return };
+                return Box::pin(report(node, run, attempt.spoilt())).await;
+            };
+            ledger::Verdict::Answer(record)
+        }
+        Verdict::Again(attempt) => records::again(attempt, assigned.dataset.n, node.machine),
+        Verdict::Refused(why) => {
+            ledger::Verdict::Refused { code: why.code().into(), message: why.to_string() }
+        }
+    };
     // The rates leave first, so that they are in time for the fit's next evaluation.
     let ((), reported) =
         tokio::join!(node.ledger.report_rates(&assigned, &rates), node.ledger.report(run, verdict));
@@ -341,6 +333,24 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
         Err(error) => tracing::debug!(run, %error, "a verdict was not recorded"),
         Ok(()) => {}
     }
+}
+
+/// Stores the parts of an answer that are too large for the ledger. Nothing if the run has been withdrawn or refused.
+async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<Answer>, records::Apart)> {
+    let mut apart = records::Apart::default();
+    if let Some(predictors) = answer.predictors.take() {
+        apart.predictors = node.anchors.store(run, predictors).await;
+    }
+    if let Some(timeline) = answer.trace.take() {
+        apart.trace = node.traces.keep(run.run, timeline, node.datasets.draft()).await;
+    }
+    let answer = Arc::new(answer);
+    if answer.prediction.is_some()
+        && records::attempt(&run.attempt).is_some_and(|it| !it.request().predicts_little())
+    {
+        apart.map = Some(persevere(node, run.run, |_| maps::store(node, run, answer.clone())).await?);
+    }
+    Some((answer, apart))
 }
 
 #[cfg(test)]

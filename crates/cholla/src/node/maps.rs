@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use geometry::{Census, Columns};
 use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
-use likelihood::{Prediction, Problem, Request};
+use likelihood::{Answer, Prediction, Problem, Request};
 
 use super::datasets::{Allotment, Incoming};
 use super::{Node, blocking};
@@ -65,22 +65,24 @@ pub async fn store_sites(
 /// unless the evaluation is saved.
 ///
 /// A verdict that is made again has the same bits, and so finds its file already there.
-pub(super) async fn store(
-    node: &Node,
-    run: &Run,
-    prediction: Arc<Prediction>,
-) -> Result<DatasetId, api::Error> {
+pub(super) async fn store(node: &Node, run: &Run, answer: Arc<Answer>) -> Result<DatasetId, api::Error> {
+    let prediction = prediction_of(&answer);
     // The quotas were checked when the evaluation was submitted.
     let (owner, rows) = (Caller { owner: run.analyst.clone(), role: Role::Operator }, prediction.mean.len());
     let (mut header, count) = (String::from("mean,variance"), prediction.draws.len() / rows);
     header.extend((1..=count).map(|nth| format!(",draw{nth}")));
     let write = move |row: usize, text: &mut String| {
+        let prediction = prediction_of(&answer);
         _ = write!(text, "{:?},{:?}", prediction.mean[row], prediction.variance[row]);
         prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
     };
     let incoming = table(node.datasets.receive(&owner, None), header, rows, write).await?;
     let (upload, _arrival) = node.datasets.copy(incoming, |_| census(rows)).await?;
     Ok(node.ledger.record_dataset(&owner, None, Upload { result_of: Some(run.run), ..upload }).await?.id)
+}
+
+fn prediction_of(answer: &Answer) -> &Prediction {
+    answer.prediction.as_ref().expect("only an answer with a map is stored")
 }
 
 /// A table of the node's own making needs no check.

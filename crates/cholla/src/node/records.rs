@@ -11,10 +11,10 @@ use geometry::{Census, Columns, Marks, TIME};
 use ledger::{Caller, DatasetId, Demand, FitId, Ledger, Submission};
 use likelihood::{
     Attempt, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request,
-    Verdict,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tile::{Intact, checksum_of};
 
 use super::memory::sizes;
 use super::secrets::BUILD;
@@ -36,6 +36,8 @@ const MOST_LISTED_NUMBERS: usize = 3 * MAX_NEW_SITES;
 const LONGEST_ASKED: usize = 16 << 10;
 /// A gang is widened beyond this parallel efficiency only with nodes that nobody else can use better.
 const LEAST_EFFICIENCY: f64 = 0.5;
+/// Begins the last field of a saved answer.
+const SEAL: &str = r#","seal":""#;
 
 /// What the ledger keeps of a request for good. New sites are many, so they leave only a digest, by which a
 /// request that is sent again is recognized.
@@ -73,6 +75,8 @@ pub struct Saved {
     pub logdet: f64,
     pub quadratic: f64,
     pub error_bound: f64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rough: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub logdet_information: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -92,10 +96,23 @@ pub struct Saved {
     pub predictors: Vec<SocketAddr>,
 }
 
+impl Saved {
+    /// It fails if the record's seal is broken. Earlier releases made none.
+    pub fn read(record: &[u8]) -> Result<Self, api::Error> {
+        let (bytes, ending) = record.split_at(record.len().saturating_sub(ending_of(&[]).len()));
+        if ending.starts_with(SEAL.as_bytes()) && ending != ending_of(bytes).as_bytes() {
+            let message =
+                "the saved answer has changed in a node's memory; test the nodes' hardware, and submit again";
+            return Err(api::Error::new(Code::Internal, message));
+        }
+        decode(record)
+    }
+}
+
 /// See [`Saved::predictors`].
 pub fn holders_of_predictors(evaluation: &ledger::Evaluation) -> Vec<SocketAddr> {
     let ledger::EvaluationState::Saved(answer) = &evaluation.state else { return Vec::new() };
-    decode::<Saved>(answer).map(|saved| saved.predictors).unwrap_or_default()
+    Saved::read(answer).map(|saved| saved.predictors).unwrap_or_default()
 }
 
 /// What a saved evaluation can teach a later one of its fit.
@@ -424,63 +441,61 @@ pub fn within(
     Ok(next)
 }
 
-pub fn verdict(verdict: Verdict, n: usize, machine: Machine, apart: Apart) -> ledger::Verdict {
-    match verdict {
-        Verdict::Answer(answer) => ledger::Verdict::Answer(encode(&saved(answer, apart))),
-        Verdict::Again(attempt) => {
-            let (attempt, demand) = price(attempt, n, machine);
-            ledger::Verdict::Again { attempt, demand }
-        }
-        Verdict::Refused(why) => {
-            ledger::Verdict::Refused { code: why.code().into(), message: why.to_string() }
-        }
-    }
+pub fn again(attempt: Attempt, n: usize, machine: Machine) -> ledger::Verdict {
+    let (attempt, demand) = price(attempt, n, machine);
+    ledger::Verdict::Again { attempt, demand }
+}
+
+/// The sealed record of an answer whose other parts have been stored. Nothing if it has changed since it was judged.
+///
+/// The record is made twice, and the answer's own seal is looked at last. So there is no moment that neither covers.
+pub fn answer(answer: &likelihood::Answer, apart: Apart) -> Option<Bytes> {
+    let make = || sealed(encode(&saved(answer, &apart)).into());
+    Some(make()).filter(|record| *record == make() && answer.is_intact())
+}
+
+/// Adds a last field to a record, with the checksum of all the bytes before it.
+fn sealed(mut record: Vec<u8>) -> Bytes {
+    record.pop();
+    record.extend(ending_of(&record).bytes());
+    record.into()
+}
+
+fn ending_of(bytes: &[u8]) -> String {
+    format!("{SEAL}{:016x}\"}}", checksum_of(&bytes))
 }
 
 pub fn refusal(error: &api::Error) -> ledger::Verdict {
     ledger::Verdict::Refused { code: error.code.to_string(), message: error.message.clone() }
 }
 
-fn saved(answer: likelihood::Answer, Apart { trace, map, predictors }: Apart) -> Saved {
-    let report = report(&answer);
-    let experience = answer.experience.as_ref().and_then(|it| serde_json::to_value(it).ok());
-    let likelihood::Answer {
-        loglik, logdet, quadratic, error_bound, coefficients, prediction, gradient, ..
-    } = answer;
-    let logdet_information = coefficients.as_ref().and_then(|it| it.logdet_information);
-    let coefficients = coefficients.map(|it| Estimates::new(it.names, it.estimates, it.covariance));
-    let prediction = prediction.map(|it| {
-        let likelihood::Prediction {
-            mean,
-            variance,
-            draws,
-            mean_error_bound,
-            variance_error_bound,
-            warnings,
-        } = it;
-        api::Prediction {
-            mean,
-            variance,
-            draws,
-            file: map.map(|id| id.to_string()),
-            mean_error_bound,
-            variance_error_bound,
-            warnings,
-        }
+fn saved(answer: &likelihood::Answer, Apart { trace, map, predictors }: &Apart) -> Saved {
+    let &likelihood::Answer { loglik, logdet, quadratic, error_bound, is_rough, .. } = answer;
+    let coefficients = answer.coefficients.clone();
+    let listed = |numbers: &[f64]| if map.is_some() { Vec::new() } else { numbers.to_vec() };
+    let prediction = answer.prediction.as_ref().map(|it| api::Prediction {
+        mean: listed(&it.mean),
+        variance: listed(&it.variance),
+        draws: listed(&it.draws),
+        file: map.map(|id| id.to_string()),
+        mean_error_bound: it.mean_error_bound,
+        variance_error_bound: it.variance_error_bound,
+        warnings: it.warnings.clone(),
     });
     Saved {
         loglik,
         logdet,
         quadratic,
         error_bound,
-        logdet_information,
-        coefficients,
+        is_rough,
+        logdet_information: coefficients.as_ref().and_then(|it| it.logdet_information),
+        coefficients: coefficients.map(|it| Estimates::new(it.names, it.estimates, it.covariance)),
         prediction,
-        gradient: Some(gradient).filter(|it| !it.parameters.is_empty()),
-        report,
-        trace,
-        experience,
-        predictors,
+        gradient: Some(answer.gradient.clone()).filter(|it| !it.parameters.is_empty()),
+        report: report(answer),
+        trace: *trace,
+        experience: answer.experience.as_ref().and_then(|it| serde_json::to_value(it).ok()),
+        predictors: predictors.clone(),
     }
 }
 

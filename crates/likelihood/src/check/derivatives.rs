@@ -151,14 +151,14 @@ impl Checked {
         self.effect_with(self.defects.absolute(&self.residual).powi(2))
     }
 
-    /// The same for values that are scaled to fit the model. The information does not depend on the values, so their size
-    /// must not decide whether it is trusted.
+    /// The same for values that fit the model, as those behind the probes do. The information does not depend on the real
+    /// values, so they must not decide whether it is trusted.
     pub fn effect_on_fitting_values(&self, sums: &DerivativeSums) -> f64 {
-        let scaled = (self.defects.absolute(&self.residual) / self.residual.reach.whitened).powi(2);
-        // A residual of zero cannot be scaled. Values that fit have an `x'x` of about the inverse's trace.
-        self.effect_with(
-            self.defects.sites * if scaled.is_normal() { scaled } else { sums.trace(Term::Identity) },
-        )
+        let (squares, probes) = (sums.form(Term::Identity), self.residual.weights.len()..sums.vectors());
+        let square = probes.clone().map(|probe| squares[probe * (sums.vectors() + 1)]).sum::<f64>()
+            / probes.len() as f64;
+        // For normal entries of one size, this is the square of their 1-norm.
+        self.effect_with(std::f64::consts::FRAC_2_PI * self.defects.sites * square)
     }
 
     /// For a residual whose `x` has this `square` of its 1-norm.

@@ -202,6 +202,8 @@ pub(crate) struct Setting {
     pub predicts: bool,
     /// Whether it is a prediction's last attempt. That can do without a log-likelihood which is too near zero to be vouched for.
     pub spares_loglik: bool,
+    /// Whether that holds too if rounding has spoilt the log-likelihood, since no other way is left to what was asked for.
+    pub may_be_rough: bool,
     /// Whether measuring the quadratic forms again takes longer than another attempt with a better factor.
     pub forms_are_dear: bool,
     /// What the graph can measure again.
@@ -599,7 +601,19 @@ impl Checked {
 
     /// Whether the attempt has its answer.
     pub fn suffices(&self, setting: &Setting) -> bool {
-        self.passes() || setting.spares_loglik && self.passes_but_for_zero(setting.sites)
+        self.passes()
+            || setting.spares_loglik && self.passes_but_for_zero(setting.sites)
+            || self.is_rough(setting)
+    }
+
+    /// Whether it will do for a map, whose own bounds allow for all its errors, though not for the terms of the log-likelihood.
+    pub fn is_rough(&self, setting: &Setting) -> bool {
+        /// The bound on the log-likelihood, and that on the coefficients in standard errors.
+        const ROUGHEST: [f64; 2] = [0.1, 1e-3];
+        let is_fine = self.passes() || self.passes_but_for_zero(setting.sites);
+        let is_near =
+            self.loglik.is_finite() && self.error() < ROUGHEST[0] && self.coefficient_error < ROUGHEST[1];
+        setting.may_be_rough && !is_fine && is_near
     }
 }
 
@@ -635,6 +649,7 @@ pub(crate) mod tests {
         restricted: false,
         predicts: false,
         spares_loglik: false,
+        may_be_rough: false,
         forms_are_dear: false,
         measurable: Parts::NONE,
     };

@@ -213,6 +213,13 @@ pub(crate) fn note_kept(bytes: usize) {
     }
 }
 
+/// Likewise for scratch memory, which is soon freed. All of it counts each time, as the allocator may not use it again.
+pub(crate) fn note_scratch(bytes: usize) {
+    if let Some(allowance) = WATCHED.with_borrow(Clone::clone) {
+        allowance.check_for(bytes as u64).unwrap_or_else(|failure| resume_unwind(Box::new(failure)));
+    }
+}
+
 /// The inverse of [`note_kept`].
 pub(crate) fn note_freed(bytes: usize) {
     if WATCHED.with_borrow(Option::is_some) {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use ptg::{Form, Home};
-use tile::{BLANK, Cast, Dense, Original, PANEL, Precision};
+use tile::{BLANK, Cast, Dense, Original, PANEL, Precision, Sealed};
 
 use super::entries::Entries;
 use super::every_entry::{Products, SIDE};
@@ -23,7 +23,7 @@ pub(super) struct Forms {
 impl TaskClass<2> for Forms {
     /// A pair of spans. The last step has none.
     type Task = Option<[usize; 2]>;
-    type State = DerivativeSums;
+    type State = Sealed<Sums>;
 
     const CLASS: Class = Class::DerivativeForm;
 
@@ -59,14 +59,12 @@ impl TaskClass<2> for Forms {
         0
     }
 
-    fn run(&self, _: &Node, _: [usize; 2], sums: &mut DerivativeSums, steps: &[Step<Self::Task>]) -> Ran {
+    fn run(&self, _: &Node, _: [usize; 2], total: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran {
         for step in steps {
             let Some(pair) = *step.task else {
-                return announce(Summary::of_sums(Sums {
-                    derivatives: std::mem::take(sums),
-                    ..Sums::default()
-                }));
+                return announce(Summary::Sums(Arc::new(std::mem::take(total))));
             };
+            let mut sums = DerivativeSums::default();
             for (term, derivative) in self.setup.derivatives() {
                 let entries = Entries { order: self.order.clone(), covariance: derivative.clone() };
                 sums.add_form(
@@ -76,6 +74,7 @@ impl TaskClass<2> for Forms {
                     self.half_product(&entries, pair, step.operand(1)).whole(),
                 );
             }
+            total.change(|total| total.derivatives.add(&sums));
         }
         Ok(None)
     }

@@ -283,6 +283,16 @@ impl Attempt {
         }
     }
 
+    /// The verdict on a run of it whose answer changed in memory before it was handed in.
+    pub fn spoilt(self) -> Verdict {
+        match self.retries.iter().filter(|retry| retry.reason == Reason::Damaged).count() + 1
+            < 2 * DAMAGED_ATTEMPTS
+        {
+            true => Verdict::Again(self.after(Reason::Damaged)),
+            false => Verdict::Refused(Refusal::Damaged),
+        }
+    }
+
     fn after(mut self, reason: Reason) -> Self {
         self.request.predict.take_if(|_| self.request.places != Places::Listed);
         self.retries.push(Retry { method: self.method, reason });

@@ -2,6 +2,7 @@
 
 use covariance::MeanError;
 use serde::{Deserialize, Serialize};
+use tile::{Intact, checksum_of};
 
 use super::attempt::Attempt;
 use super::experience::Experience;
@@ -32,6 +33,8 @@ pub struct Answer {
     pub quadratic: f64,
     /// A bound on the error of `loglik`, relative to its size. Only for a map can it be above 1e-8.
     pub error_bound: f64,
+    /// Whether it is a map whose `logdet` and `quadratic` cannot be vouched for either.
+    pub is_rough: bool,
     /// Unless the mean is zero.
     pub coefficients: Option<Coefficients>,
     /// By the parameters that were asked for, which may be none.
@@ -58,6 +61,25 @@ pub struct Answer {
     pub rates: Vec<f64>,
     /// The timeline of the last attempt, if one was asked for.
     pub trace: Option<Vec<Interval>>,
+    /// Of all that the check vouches for.
+    pub(crate) seal: u64,
+}
+
+impl Answer {
+    pub(crate) fn sealed(self) -> Self {
+        Self { seal: self.checksum_of_numbers(), ..self }
+    }
+
+    fn checksum_of_numbers(&self) -> u64 {
+        let value = (self.loglik, self.logdet, self.quadratic, self.error_bound, self.is_rough);
+        checksum_of(&(value, &self.coefficients, &self.gradient, &self.prediction))
+    }
+}
+
+impl Intact for Answer {
+    fn is_intact(&self) -> bool {
+        self.checksum_of_numbers() == self.seal
+    }
 }
 
 /// Why there is no answer.

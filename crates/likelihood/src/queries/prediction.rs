@@ -31,13 +31,6 @@ pub struct Prediction {
 }
 
 impl Prediction {
-    /// Leaves only the bounds and the warnings.
-    pub fn take_rows(&mut self) -> Self {
-        let Self { mean_error_bound, variance_error_bound, .. } = *self;
-        let warnings = self.warnings.clone();
-        std::mem::replace(self, Self { mean_error_bound, variance_error_bound, warnings, ..Self::default() })
-    }
-
     pub(super) fn push(&mut self, mean: f64, variance: f64, [mean_error, variance_error]: [f64; 2]) {
         self.mean.push(mean);
         self.variance.push(variance);

@@ -10,8 +10,10 @@
 //! `L`. A tile of `Q` is dropped once it has been measured. What the rule and rounding have done to `Q` is measured
 //! too, as `Y' Q Y - X' Y`.
 
+use std::sync::Arc;
+
 use ptg::{Form, Home};
-use tile::{Accumulator, Cast, Dense, Original, Precision};
+use tile::{Accumulator, Cast, Dense, Intact, Original, Precision, Sealed};
 
 use super::kernels::{self, Update};
 use super::probing::System;
@@ -21,7 +23,7 @@ use crate::check::{DerivativeSums, Sums};
 use crate::graph::class::{
     Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish, inputs, whole,
 };
-use crate::graph::{Class, Held, LikelihoodGraph, Norms, Stage, Summary, Tile};
+use crate::graph::{Class, Failure, Held, LikelihoodGraph, Norms, Stage, Summary, Tile};
 
 /// The tiles of `Q` are measured in at most this many groups each way, as each group announces some small matrices.
 const MOST_GROUPS: usize = 32;
@@ -248,7 +250,7 @@ struct OpenTrace {
     tile: Option<Accumulator>,
     /// That tile of `Q`, once it has taken any and all.
     inverse: Option<Original>,
-    sums: DerivativeSums,
+    sums: Sealed<Sums>,
 }
 
 impl<S: Differentiable> Traces<S> {
@@ -340,18 +342,16 @@ impl<S: Differentiable> TaskClass<2> for Traces<S> {
 
     fn run(&self, node: &Node, at: [usize; 2], open: &mut OpenTrace, steps: &[Step<Self::Task>]) -> Ran {
         for batch in steps.chunk_by(|a, b| a.task.is_some() && b.task.is_some()) {
-            let (step, sums) = (&batch[0], &mut open.sums);
+            let (step, sums) = (&batch[0], &mut DerivativeSums::default());
             let Some((tile @ [i, j], part)) = self.part(at, step.index) else {
-                return announce(Summary::of_sums(Sums {
-                    derivatives: std::mem::take(sums),
-                    ..Sums::default()
-                }));
+                return announce(Summary::Sums(Arc::new(std::mem::take(&mut open.sums))));
             };
             let (size, weight) = (tile.map(|t| self.tiling.rows(t).len()), if i == j { 1.0 } else { 2.0 });
             match part {
                 Part::Product { .. } => {
                     let updates = batch.iter().filter_map(|step| Some((step.task.as_ref()?, step.operands)));
                     subtract(node, &self.rule, &mut open.tile, size, updates);
+                    continue;
                 }
                 Part::Probe => {
                     open.inverse = open.tile.take().map(|tile| Original::from(negated(tile.finish())));
@@ -369,8 +369,12 @@ impl<S: Differentiable> TaskClass<2> for Traces<S> {
                         step.operands,
                         sums,
                     );
+                    if q.is_some_and(|q| !q.is_intact()) {
+                        return Err(Failure::Damaged);
+                    }
                 }
             }
+            open.sums.change(|total| total.derivatives.add(sums));
         }
         Ok(None)
     }

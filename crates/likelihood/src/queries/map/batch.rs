@@ -14,7 +14,7 @@ use super::regression::Errors;
 use super::stations::Stations;
 use super::ties::{Tie, tie};
 use super::{Judgement, Mapping};
-use crate::check::{Checked, Estimate, Judge, Regressed};
+use crate::check::{Checked, Judge, Regressed};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
 use crate::graph::{Allowance, Class, Failure, Seal, Stage, Summary};
 use crate::operator::add;
@@ -261,7 +261,9 @@ impl Batch<'_> {
             };
             if let Some(merged) = self.mapping.left_out_stations() {
                 let members = merged.members(&setup.design, self.mapping.targets.rows[target] as usize);
-                rows.extend(members.iter().flat_map(|row| self.row_of(self.judge.row_left_out(&site, row))));
+                rows.extend(
+                    members.iter().flat_map(|row| self.mapping.row_of(self.judge.row_left_out(&site, row))),
+                );
                 continue;
             }
             let trend = self.mapping.trend(target);
@@ -269,7 +271,7 @@ impl Batch<'_> {
                 Some(trend) => Some(self.judge.new_site(&site, trend, self.mapping.sill())),
                 None => self.judge.left_out(&site),
             };
-            rows.extend(self.row_of(estimate));
+            rows.extend(self.mapping.row_of(estimate));
             if let Some(trend) = trend.filter(|_| draws.count > 0) {
                 let innovations = &self.innovations(target, &ties[nth], &kriged[nth * draws.count..]);
                 let doubts = &Vec::from_iter(self.judge.doubts(gaps, &trend));
@@ -277,14 +279,6 @@ impl Batch<'_> {
             }
         }
         Ok(true)
-    }
-
-    /// In the data's units.
-    fn row_of(&self, estimate: Option<Estimate>) -> [f64; super::ESTIMATES] {
-        let unit = self.mapping.setup.unit();
-        estimate.map_or(super::UNDETERMINED, |Estimate { mean, variance, mean_error, variance_error }| {
-            [mean * unit, variance * unit * unit, mean_error * unit, variance_error * unit * unit]
-        })
     }
 
     /// Draws of a target's [innovation](super::ties): that of the simulated field, less its regression on the simulated

@@ -14,6 +14,7 @@ use super::regression::{Errors, Group, Regression};
 use super::stations::{Stations, point};
 use super::uses::uses;
 use crate::check::Judge;
+use crate::faults::{self, Place};
 use crate::graph::{Allowance, Failure};
 
 /// The share of the tolerance that is aimed at. The rest is for errors that more predictors would not lower.
@@ -115,6 +116,7 @@ impl<'a> Groups<'a> {
         let (width, sill) = (self.mapping.width(), self.mapping.sill());
         let mut gaps = regression.predict(self.residuals, width);
         izip!(&mut gaps, products).for_each(|(gap, product)| *gap = product - *gap);
+        faults::expose(Place::Gaps, &mut gaps);
         let scale = |&explained: &f64| {
             self.mapping.new_sites().map_or(explained, |_| (sill - explained).max(LEAST_VARIANCE * sill))
         };

@@ -23,6 +23,7 @@ mod cover;
 mod digest;
 mod draws;
 mod group;
+mod lone;
 mod loose;
 mod parcels;
 mod predictors;
@@ -50,7 +51,7 @@ pub(crate) use self::loose::allowed_error;
 use self::parcels::Parcels;
 use self::stations::Stations;
 use super::prediction::{Prediction, Targets};
-use crate::check::{Checked, Setting, Sums};
+use crate::check::{Checked, Estimate, Setting, Sums};
 use crate::graph::class::doubles;
 use crate::graph::{LikelihoodGraph, Stage, Summary};
 use crate::operator::Solution;
@@ -274,7 +275,13 @@ impl Mapping {
     }
 
     /// From the numbers of the `Map` tile. Nothing unless they are all numbers.
-    pub fn prediction(&self, rows: &[f64]) -> Option<Prediction> {
+    pub fn prediction(&self, rows: &[f64], checked: &Checked) -> Option<Prediction> {
+        // The node with the verdict holds only a part of a stored problem's design.
+        let has_design = self.new.is_none() && !self.has_parcels();
+        let undetermined =
+            rows.chunks(self.columns()).take(self.results()).positions(|row| row == UNDETERMINED);
+        let undetermined = if has_design { undetermined.collect() } else { Vec::new() };
+        let lone = lone::estimates(self, &undetermined, checked.residual.quadratic.hi);
         let (mut all, mut loose) =
             (Prediction::default(), Loose::new(self.sill() * self.setup.unit().powi(2)));
         // Copies of a new site may fall into two groups, whose regressions differ. Their draws must still have the same bits.
@@ -282,7 +289,8 @@ impl Mapping {
         for index in 0..self.results() {
             let source = firsts.as_ref().map_or(index, |firsts| firsts[index]);
             let row = rows.chunks(self.columns()).nth(source)?;
-            let &[mean, variance, mean_error, variance_error] = row.first_chunk()?;
+            let of_lone = lone.iter().find(|it| it.0 == index).map(|it| self.row_of(Some(it.1)));
+            let [mean, variance, mean_error, variance_error] = of_lone.unwrap_or(*row.first_chunk()?);
             if !(mean + mean_error + variance_error).is_finite() || variance.is_nan() {
                 return None;
             }
@@ -296,11 +304,18 @@ impl Mapping {
             (all.draws, all.warnings) = draws::assemble(self, rows, &firsts);
         }
         all.warnings.extend(loose.warning(self.new.is_some()));
-        // The node with the verdict holds only a part of a stored problem's design.
-        if self.new.is_none() && !self.has_parcels() {
+        if has_design {
             all.warnings.extend(loose::unresolved(&self.setup.design, &all.variance));
         }
         Some(all)
+    }
+
+    /// In the data's units.
+    fn row_of(&self, estimate: Option<Estimate>) -> [f64; ESTIMATES] {
+        let unit = self.setup.unit();
+        estimate.map_or(UNDETERMINED, |Estimate { mean, variance, mean_error, variance_error }| {
+            [mean * unit, variance * unit * unit, mean_error * unit, variance_error * unit * unit]
+        })
     }
 
     /// The check, if its total says that it suffices. Otherwise there is nothing to predict from.

@@ -7,18 +7,13 @@ use ptg::{Form, Home};
 use tile::{Cast, Dense, Intact, Original, Precision, Sealed, checksum};
 
 use super::Mapping;
+use crate::faults::{self, Place};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
-use crate::graph::{Class, Failure, Seal, Stage, Summary, WORKSPACE_BYTES, note_freed, note_kept};
+use crate::graph::{Class, Failure, Seal, Stage, Summary, WORKSPACE_BYTES, note_scratch};
 use crate::operator::Solution;
 
 /// The simulation takes the place of a workspace, and is stopped before it would take the node beyond its ceiling.
-const ROOM: Room = Room {
-    bytes: WORKSPACE_BYTES as usize,
-    before_taking: |bytes| {
-        note_kept(bytes);
-        note_freed(bytes);
-    },
-};
+const ROOM: Room = Room { bytes: WORKSPACE_BYTES as usize, before_taking: note_scratch };
 
 /// A step for each [`Solution`]. The tile has a row for each site in halving order, first for `X` and then for the rest.
 /// Any simulated draws follow.
@@ -114,6 +109,7 @@ impl Solutions {
             let (sites, singles) = ([&*data.sites, &targets.sites], bytemuck::cast_slice_mut(simulated));
             let draw = || joint_draws(sites, model, (draws.count, draws.seed), ROOM, singles);
             node.memory.workspaces().lend_room(draw).map_err(|TooSmooth| Failure::TooSmooth)?;
+            faults::expose(Place::Simulated, simulated);
         }
         Ok(checksum(simulated))
     }
@@ -126,5 +122,24 @@ impl Solutions {
                 crate::operator::add(&mut rows[place as usize * width..][p * tile::PANEL..width], column);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::graph::{Allowance, Ceiling, Pool};
+
+    /// Only what the larger block took beyond the smaller one was held against the ceiling.
+    #[test]
+    fn the_largest_block_is_not_made_beyond_the_ceiling() {
+        let ceiling = Ceiling { bytes: 336 << 20, resident: || 60 << 20, release: || (), least_blamed: 0 };
+        let outcome = |megabytes: &[usize]| {
+            Allowance::new(Pool::new(ceiling.bytes, 1, ceiling), 1).watching(|| {
+                megabytes.iter().for_each(|block| (ROOM.before_taking)(block << 20));
+                Ok(())
+            })
+        };
+        assert_eq!([outcome(&[92, 92]), outcome(&[92, 326])], [Ok(()), Err(Failure::Memory)]);
     }
 }
