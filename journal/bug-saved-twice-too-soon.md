@@ -7,7 +7,8 @@
 **Fix.** It is true once there are two voters and every dataset's file has sound copies on two members. Until then `cholla status` and the page say that not everything is saved twice yet.
 
 At first every disk that had ever held the file counted. A tester of the fix found that these include the disks that `cholla recover` gives up.
+A tester of operations found that a disk which came back old counted too, until its node had looked for the file. A copy that is being checked no longer counts.
 
-**Tests.** `a_cluster_that_has_grown_is_saved_twice_only_when_its_files_are` and `lost-data/saved_twice_counts_disks_that_were_given_up.py`.
+**Tests.** `a_cluster_that_has_grown_is_saved_twice_only_when_its_files_are`, `lost-data/saved_twice_counts_disks_that_were_given_up.py` and `lost-data/saved_twice_counts_an_old_disks_copies.py`.
 
-Cost: the warning also shows while a node is away and its files have not been copied again.
+Cost: the warning also shows while a node is away and its files have not been copied again, and while the copies are checked after a restart or for a node that leaves.

@@ -170,7 +170,7 @@ impl Context {
         let seeds = if known.is_empty() { &alone[..] } else { &known };
         let Some(lineage) = caller.directory.lineage else { return true };
         let is_sole_seed = seeds == alone && self.seeds.are_all_known();
-        let shares_seeds = self.seeds.are_like(caller.seeds) || (is_sole_seed && caller.to_a_seed);
+        let shares_seeds = self.seeds.are_like(&caller.seeds) || (is_sole_seed && caller.to_a_seed);
         let is_at_home =
             !lineage.is_restored() || seeds.iter().any(|it| caller.directory.voters.contains(it));
         let is_no_copy =
@@ -183,7 +183,7 @@ impl Context {
         if self.directory.borrow().lineage.is_some() {
             true
         } else if let Some(lineage) = theirs.directory.lineage {
-            self.seeds.believe(self.address, seed, theirs.seeds, lineage)
+            self.seeds.believe(self.address, seed, &theirs.seeds, lineage)
         } else {
             self.seeds.note_blank(seed);
             true
@@ -200,13 +200,13 @@ impl Context {
         } else if theirs.directory.is_copy_of(ours) {
             // A copy is the younger, whichever addresses it has.
             false
-        } else if ours.is_copy_of(&theirs.directory) && theirs.is_led && self.seeds.are_like(theirs.seeds) {
+        } else if ours.is_copy_of(&theirs.directory) && theirs.is_led && self.seeds.are_like(&theirs.seeds) {
             // The original is at work after all, and its clients and its new nodes come to this address too.
             is_rival || (ours.has_one_voter() && theirs.to_a_seed)
         } else if ours.has_one_voter() {
             // It would deny the other's results, at an address that the other's clients use. But a node that is just
             // joining it under other seeds has been moved here on purpose.
-            let has_moved = ours.voters != [self.address] && !self.seeds.are_like(theirs.seeds);
+            let has_moved = ours.voters != [self.address] && !self.seeds.are_like(&theirs.seeds);
             is_rival || (theirs.to_a_seed && !has_moved)
         } else {
             // Every seed was blank at the founding, so whatever a seed brings is younger.

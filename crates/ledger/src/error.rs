@@ -161,6 +161,11 @@ pub enum Error {
         "the node at {0} has no `--seeds`, so it admits no other; restart it with the same seeds as this one"
     )]
     Seedless(SocketAddr),
+    /// As [`Self::Unavailable`], until all of these names resolve.
+    #[error(
+        "the only voter must hear every seed, and one of their names does not resolve ({0}); mend it, or take it out of `--seeds`"
+    )]
+    SeedUnresolved(String),
 }
 
 /// What was not found.
@@ -193,6 +198,7 @@ impl Error {
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
                 "unavailable"
             }
+            Self::SeedUnresolved(_) => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
@@ -213,6 +219,7 @@ impl Error {
                 | Self::Unfounded
                 | Self::SecondCluster
                 | Self::LongerLog(_)
+                | Self::SeedUnresolved(_)
                 | Self::Refused { .. }
         )
     }

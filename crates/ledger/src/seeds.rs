@@ -12,11 +12,16 @@ use crate::Config;
 use crate::directory::Lineage;
 use crate::wire::encode;
 
+/// Every greeting carries this many seeds' addresses at most.
+const SHOWN: usize = 5;
+
 /// Hashes of a node's seeds, whatever their order. Two nodes may spell one address differently, or resolve one name differently.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Fingerprint {
     names: Option<u64>,
     addresses: u64,
+    /// The least few addresses, since the same names can be pointed at other machines.
+    least: BTreeSet<SocketAddr>,
 }
 
 pub struct Seeds {
@@ -59,12 +64,21 @@ impl Seeds {
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
-        Fingerprint { names: self.names, addresses: hash(&self.known.lock()) }
+        let known = self.known();
+        let addresses = hash(&known);
+        Fingerprint {
+            names: self.names,
+            addresses,
+            least: BTreeSet::from_iter(known).into_iter().take(SHOWN).collect(),
+        }
     }
 
-    pub fn are_like(&self, theirs: Fingerprint) -> bool {
+    pub fn are_like(&self, theirs: &Fingerprint) -> bool {
         let ours = self.fingerprint();
-        ours.addresses == theirs.addresses || (ours.names.is_some() && ours.names == theirs.names)
+        let mostly_agree =
+            2 * ours.least.intersection(&theirs.least).count() > ours.least.len().min(theirs.least.len());
+        ours.addresses == theirs.addresses
+            || (ours.names.is_some() && ours.names == theirs.names && mostly_agree)
     }
 
     pub fn note_blank(&self, node: SocketAddr) {
@@ -78,7 +92,7 @@ impl Seeds {
     ///
     /// A restored cluster may be a copy of the one that the rest are in, so their silence says nothing for it. Each must be
     /// in it or be blank, and the original's other nodes must have had their time to call.
-    pub fn believe(&self, me: SocketAddr, seed: SocketAddr, theirs: Fingerprint, lineage: Lineage) -> bool {
+    pub fn believe(&self, me: SocketAddr, seed: SocketAddr, theirs: &Fingerprint, lineage: Lineage) -> bool {
         if self.are_like(theirs) {
             return true;
         }

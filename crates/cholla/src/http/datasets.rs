@@ -38,7 +38,7 @@ pub async fn upload(
     let mut body = Arriving::new(body, LARGEST_FILE)?;
     app.holding.reserve(UPLOAD_BYTES).await?;
     let mut incoming = app.node.datasets.receive(&caller, key.clone());
-    let replaced = incoming.replaced();
+    let called_off = incoming.called_off();
     let copied = async {
         incoming.expect(body.declared().unwrap_or(0)).await?;
         while let Some(part) = body.next_part(&app.holding).await? {
@@ -53,7 +53,7 @@ pub async fn upload(
     };
     let (upload, _arrival) = tokio::select! {
         copied = copied => copied?,
-        error = replaced => return Err(error.into()),
+        error = called_off => return Err(error),
     };
     let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))

@@ -50,13 +50,13 @@ pub async fn store_sites(
         columns.0.values().for_each(|column| _ = write!(text, "{:?},", column[row]));
         text.pop();
     };
-    let incoming = node.datasets.receive(caller, key);
-    let replaced = incoming.replaced();
+    let incoming = node.datasets.receive(caller, key).charged_exactly();
+    let called_off = incoming.called_off();
     let copied =
         async { node.datasets.copy(table(incoming, header, rows, write).await?, |_| census(rows)).await };
     let (upload, arrival) = tokio::select! {
         copied = copied => copied?,
-        error = replaced => return Err(error.into()),
+        error = called_off => return Err(error),
     };
     Ok((NewSites::File(upload.into()), arrival))
 }

@@ -173,13 +173,17 @@ impl Survey {
         }
         let absent = [self.absent(), seeds].concat();
         context.awaited.lock().clone_from(&absent);
+        let unresolved = || Error::SeedUnresolved(context.config.seed_names.join(", "));
+        if lacks_a_name {
+            context.note_refusal(unresolved());
+        }
         let last_warning = self.last_warning.get_or_insert_with(Instant::now);
         if last_warning.elapsed() > context.config.failure_timeout {
             *last_warning = Instant::now();
             if !absent.is_empty() {
                 tracing::warn!("{}", context.recent_refusal().unwrap_or(Error::VotersAwaited(absent)));
             } else if lacks_a_name {
-                tracing::warn!("the only voter must hear every seed, and the name of one does not resolve");
+                tracing::warn!("{}", unresolved());
             } else if finding == Finding::Incomplete {
                 tracing::error!(
                     "no voter's disk has all that was saved; put the right disks back, or {RECOVER}"

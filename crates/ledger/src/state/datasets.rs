@@ -151,7 +151,12 @@ impl State {
 
     /// Whether each file has sound copies on two members. Those of a cluster of one do so only some time after it has grown.
     pub(super) fn has_copied_every_file(&self) -> bool {
-        let sound = |file: &File| self.sources(file).filter(|it| !file.unsound.contains(&it.disk)).count();
+        let sound = |file: &File| {
+            // A disk that has come back may be an old one, until it has looked for the file.
+            let is_sure =
+                |it: &&Member| !file.unsound.contains(&it.disk) && !file.fetching.contains(&it.peer.id);
+            self.sources(file).filter(is_sure).count()
+        };
         self.files.values().all(|file| file.datasets.is_empty() || sound(file) > 1)
     }
 

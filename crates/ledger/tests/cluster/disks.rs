@@ -452,6 +452,7 @@ fn so_does_a_survivor_of_a_recovered_history_that_misses_two_more() {
     };
     cluster.back_up(0);
     recover(&mut cluster, &[1, 2]);
+    fs::remove_file(cluster.dir(1).join("ledger.superseded")).unwrap();
     cluster.kill(&[0]);
     cluster.settle();
     cluster.save(fit, 0..5);

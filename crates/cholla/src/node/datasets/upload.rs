@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout};
 use transport::Peer;
 
 use super::Datasets;
+use super::ailments::Ailments;
 use super::content::{Draft, Verified};
 use super::files::Keep;
 use crate::api::{self, Code};
@@ -25,10 +26,12 @@ const CHARGED_AHEAD: u64 = 8 << 20;
 pub struct Incoming {
     arrival: Arrival,
     size: u64,
+    ahead: u64,
     fate: Fate,
     /// Set once the quota has no room for the file.
     excess: Option<Excess>,
     ledger: Ledger,
+    ailments: Ailments,
 }
 
 enum Fate {
@@ -48,9 +51,23 @@ struct Excess {
 }
 
 impl Incoming {
-    /// See [`Arrival::replaced`].
-    pub fn replaced(&self) -> impl Future<Output = ledger::Error> + use<> {
-        self.arrival.replaced()
+    /// Ends once a client's upload must be given up: it is [replaced](Arrival::replaced), or the disk has begun to hang
+    /// under it. It would otherwise keep its room in the quota for as long as that lasts.
+    pub fn called_off(&self) -> impl Future<Output = api::Error> + use<> {
+        let (replaced, ailments) = (self.arrival.replaced(), self.ailments.clone());
+        async move {
+            tokio::select! {
+                error = replaced => error.into(),
+                () = ailments.next_hang() => {
+                    api::Error::new(Code::Unavailable, "this node's disk has stopped answering; try another")
+                }
+            }
+        }
+    }
+
+    /// Charges nothing ahead, for a file whose request needs more of the quota before the file is recorded.
+    pub fn charged_exactly(self) -> Self {
+        Self { ahead: 0, ..self }
     }
 
     /// Charges all of a file whose length is known, so that one which cannot fit is refused before it is sent.
@@ -60,7 +77,7 @@ impl Incoming {
 
     pub async fn append(&mut self, part: Vec<u8>) -> Result<(), api::Error> {
         self.size += part.len() as u64;
-        self.allow(self.size, CHARGED_AHEAD).await?;
+        self.allow(self.size, self.ahead).await?;
         match &mut self.fate {
             Fate::Hashed(hasher) => _ = hasher.update(&part),
             Fate::Kept(place) => {
@@ -114,9 +131,11 @@ impl Datasets {
         Incoming {
             arrival: Arrival::new(&self.ledger, caller).with_key(key),
             size: 0,
+            ahead: CHARGED_AHEAD,
             fate,
             excess: None,
             ledger: self.ledger.clone(),
+            ailments: self.files.disk().ailments.clone(),
         }
     }
 
