@@ -27,8 +27,26 @@ A white covariate in the same fits was rejected in 72 of 1,747.
 
 **Tests.** In `tests/bugs/fits`: `anova_finds_an_effect_of_the_day_in_spacetime`, `anova_finds_an_effect_of_strips` and `a_summary_needs_a_cluster`.
 
-**Left (open).** A tester of this fix found that it costs far more power where the field's range is short: an effect of 1.5 was found in 1 of 74 datasets, where it had been in all, and at the right size.
-The view of time alone leaves three degrees of freedom, however little a day's rows are correlated. The fix stays, as false effects are the worse error. There was no time to try another.
-`anova_misses_a_plain_effect_of_the_day` is expected to fail.
+**Found by a tester of this fix.** It cost far more power where the field's range is short: an effect of 1.5 was found in 1 of 74 datasets, with p about 0.1, where it had been found in all.
+The view of time alone left three degrees of freedom, however little a day's rows are correlated.
 
-Cost: power, in spacetime and anisotropic models. With 8 sites a day these tests are far below their level, and an effect of 3 was found in 35 of 66 datasets, where it had been in 45. More of these fits are run again by REML.
+An effect of the day looks much like a field of long range that is new each day, and REML's estimate of the range does not tell them apart: it was short in a tenth of the flat datasets above.
+So if that estimate is under a third of the spread of a level's sites, the cluster fits the model once more, with the range held at that spread (`has_short_range`). If that lowers the log-likelihood by 2.5, the stretched views are dropped.
+Otherwise a p-value over 0.05 is withheld, with its reason, if it would be under 0.001 without those views. We also tried the errors of such a rival field at the upper end of its variance. That rejected 87% of flat datasets with a range of 1.
+
+These are fresh seeds, with 160 rows. Unless a row says otherwise, the range is 0.3 and the time range 0.2. Withholding cannot raise the size, and anisotropic models get nothing else.
+
+| Design | Datasets | Rejected | An effect of 1.5 is found; withheld; missed |
+|---|---|---|---|
+| 20 days; range 0.05, time range 5 (the tester's) | 60 | 2 | 19; 41; 0 |
+| 20 days | 116 | 0 | 8; 29; 79 |
+| 8 days; 40; 4 kinds of day | 56; 60; 60 | 0 | |
+| 20 days at the same sites; with times of day; 20 stations | 60; 58; 58 | 0 | |
+| 20 days with a nugget of 2 | 60 | 1 | 1; 27; 32 |
+| 20 days; range 0.12; range 0.1 and time range 3 | 56; 56 | 2; 1 | |
+| 20 days; range 1 | 60 | 4 | 9; 15; 36 |
+
+Two of these 760 flat datasets had p < 0.001. Test: `anova_misses_a_plain_effect_of_the_day`.
+
+Cost: power, in spacetime and anisotropic models. With 8 sites a day these tests are far below their level, and an effect of 3 was found in 35 of 66 datasets, where it had been in 45. More of these fits are run again by REML, and some twice.
+Of the tester's plain effects, two in three get no p-value unless the range is fixed.

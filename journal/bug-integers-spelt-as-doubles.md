@@ -16,6 +16,11 @@ now tell which is right. Test: `tests/bugs/clients/integers_wrap_round_within_a_
 **Found by a tester of that fix.** It refused `C(qa & 3)` and `np.where(code > 2, code, "other")`, because pandas and NumPy do other things with unbounded integers there. A step that fails with doubles now keeps its integers, and so does one
 that makes labels, unless the unbounded integers agree with the doubles. Test: `tests/bugs/clients/bit_masks_are_refused.py`.
 
-**Left (open).** A step that fails with doubles keeps its integers, so a wrap within it is not noticed. Unbounded integers cannot judge it, since pandas treats their bit masks as truths. No test shows it.
+**Found by testers after that.** A step that fails with doubles kept its integers, so a wrap within it was not noticed, and `I(height^2)` was fitted as an exclusive or. Integers that came from dates or categories were never tried.
+Most sums of truth values were an `or`, and `np.exp` of one was in half precision.
+
+So each expression is now worked out once more with every operator and call watched, also within a lambda (`arithmetic.py`). It is refused if an integer result is beyond its type when the step is done in doubles,
+if `^` has numbers, if truths are added or negated, or if digits are lost to a narrow type. New sites are checked too. A saved fit with such a term still loads, but does not predict. Code inside a library's function is judged only by its result.
+Tests, in `tests/bugs/clients`: `a_formulas_own_integers_wrap_round` and `a_square_is_fitted_as_xor`.
 
 Cost: an expression with integer columns is worked out a few more times. A formula that both spells a column and takes it beyond 2^63 needs that cast. A fit that was saved with such a wrong term now predicts with the right one, so fit it again.

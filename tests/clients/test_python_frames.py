@@ -202,14 +202,12 @@ def test_a_valid_range_is_in_stored_or_in_true_units(raster, model, tmp_path, ab
     right = model(raster.where(raster != 3) * 0.5 + 10).loglik(POINT)
     for data in path, xarray.load_dataset(path), xarray.load_dataset(path, mask_and_scale=False):
         assert model(data).loglik(POINT) == right
-    # Arithmetic keeps the attributes, which then say nothing of the cells.
-    moved = xarray.load_dataset(path).value + 273
-    if "valid_max" in about:
-        # Packed limits without their scale look the same after `.where`, which leaves the invalid cells in.
-        with pytest.raises(cholla.InvalidInput, match="lost the scale"):
-            model(moved)
-        moved = moved.drop_attrs(deep=False)
-    assert model(moved).n == raster.size
+    # Arithmetic keeps the attributes, and leaves the invalid cells in.
+    layer = xarray.load_dataset(path).value
+    with pytest.raises(cholla.InvalidInput, match="invalid in its file"):
+        model(layer + 273)
+    assert model((layer + 273).drop_attrs(deep=False)).n == raster.size
+    assert model(layer.where(raster != 3) + 273).n == model(layer).n
 
 
 def test_cells_that_know_their_longitude_and_latitude_are_placed_by_them(table, model):

@@ -8,6 +8,9 @@ MOST_HALVINGS <- 12
 FEWEST_CELLS <- 8
 # The covariance's parameters are moved by so many standard errors, to see what that does to the errors of the mean.
 BESIDE <- 0.25
+# A range is short if the sites of a level are spread over this many of them, and a longer one lowers the log-likelihood by so much.
+RANGES_A_LEVEL <- 3
+RULED_OUT <- 2.5
 
 mark_of <- function(fit, name) if (name %in% names(fit$spatial$marks)) fit$spatial$columns[[MARKS[[name]]]]
 
@@ -47,23 +50,25 @@ once <- function(fit, name, value) {
 
 # The replicates, and then ever finer cells of near rows within them, in each of the `views`. Each level has the number of
 # each row's `cell`, their `count`, and how many contrasts of the mean are constant in them, and so are `absorbed` from the field.
+# A level `is_stretched` unless its view is that of the sites as they are.
 cells <- function(fit) once(fit, "cells", {
   weights <- row_weights(fit)
   basis <- contrasts_beyond(matrix(sqrt(weights)), sqrt(weights) * stats::model.matrix(fit))
-  level <- function(cell, is_replicate) {
+  level <- function(cell, is_replicate, is_stretched = FALSE) {
     absorbed <- ncol(basis) * share_between(cell, basis, weights)
-    list(list(cell = cell, count = count_of(cell, weights), absorbed = absorbed, is_replicate = is_replicate))
+    list(list(cell = cell, count = count_of(cell, weights), absorbed = absorbed, is_replicate = is_replicate, is_stretched = is_stretched))
   }
   replicate <- mark_of(fit, "replicate")
   whole <- if (length(replicate)) match(replicate, unique(replicate)) else rep(1L, length(weights))
   levels <- if (length(replicate)) level(whole, TRUE) else list()
-  for (sites in views(fit, weights)) {
+  all <- views(fit, weights)
+  for (nth in seq_along(all)) {
     cell <- whole
     for (halving in seq_len(MOST_HALVINGS)) {
-      finer <- halved(cell, sites)
+      finer <- halved(cell, all[[nth]])
       if (max(finer) == max(cell) || count_of(finer, weights) > sum(weights) / 2) break
       cell <- finer
-      if (max(cell) >= FEWEST_CELLS) levels <- c(levels, level(cell, FALSE))
+      if (max(cell) >= FEWEST_CELLS) levels <- c(levels, level(cell, FALSE, nth > 1))
     }
   }
   levels
@@ -77,15 +82,19 @@ views <- function(fit, weights) {
   time <- if ("time_range" %in% names(fit$parameters)) mark_of(fit, "time")
   has_direction <- "ratio" %in% names(fit$parameters)
   if (is.null(time) && !has_direction) return(list(sites))
-  design <- stats::model.matrix(fit)
-  terms <- Filter(function(columns) length(columns) > 1, split(seq_len(ncol(design)), attr(design, "assign")))
-  rounded <- lapply(terms, function(columns) {
-    term <- qr(sqrt(weights) * cbind(1, design[, columns]))
+  rounded <- lapply(wide_terms(fit, weights), function(term) {
     space <- in_units_within(sites, term, weights, has_direction)
     c(list(cbind(space, if (!is.null(time)) in_units_within(cbind(time), term, weights, FALSE))), if (has_direction) list(space[, ncol(space)]))
   })
   alone <- c(if (!is.null(time)) list(time), if (has_direction) asplit(sites, 2))
   lapply(c(list(sites), alone, unlist(rounded, recursive = FALSE)), as.matrix)
+}
+
+# Each term of several columns, with an intercept, weighted and decomposed.
+wide_terms <- function(fit, weights) {
+  design <- stats::model.matrix(fit)
+  terms <- Filter(function(columns) length(columns) > 1, split(seq_len(ncol(design)), attr(design, "assign")))
+  lapply(terms, function(columns) qr(sqrt(weights) * cbind(1, design[, columns])))
 }
 
 # Coordinates in units of their spread within the levels of a `term`: one for all, or one for each principal axis, the narrowest last.
@@ -129,9 +138,34 @@ by_reml <- function(fit) once(fit, "restricted", {
   fit[c("reml", "parameters", "loglik")] <- list(TRUE, unlist(again$parameters) + 0, c(again$loglik, NA)[1])
   moved <- function(parameters) of_mean(run_again(replace(fit, "fixed", list(parameters)), mean = mean))
   fit$beside <- lapply(steps_beside(fit, estimates(again$uncertainty)$covariance), moved)
+  fit$has_short_range <- has_short_range(fit, mean)
   fit$memo <- list2env(list(cells = cells(fit)), parent = emptyenv())
   fit
 })
+
+# Whether a spacetime fit by REML rules out a field that reaches across the sites of a level, such as a day. Its estimate
+# alone does not, so it is compared with the best fit of such a field, for which the cluster finds its own start.
+has_short_range <- function(fit, mean) {
+  known <- names(fit$parameters)
+  if (!"time_range" %in% known || any(c("ratio", "range2") %in% known)) return(FALSE)
+  far <- spread_within_levels(fit) / sqrt(max(2 * fit$parameters[["smoothness"]], 1))
+  if (RANGES_A_LEVEL * fit$parameters[["range"]] >= far) return(FALSE)
+  if ("range" %in% names(fit$fixed)) return(TRUE)
+  held <- c(fit$parameters[union(names(fit$fixed), "smoothness")], range = far)
+  rival <- replace(fit, c("fixed", "parameters"), list(held, held))
+  rival <- tryCatch(run_again(rival, mean = mean, standard_errors = FALSE), cholla_error = function(error) {
+    if (error$code %in% c("cancelled", "unavailable")) stop(error)
+  })
+  isTRUE(rival$converged) && isTRUE(fit$loglik - rival$loglik > RULED_OUT)
+}
+
+# The standard deviation of a coordinate, in the range's unit, within the levels of the term that leaves it least.
+spread_within_levels <- function(fit) {
+  weights <- row_weights(fit)
+  sites <- in_range_units(fit)
+  within <- function(term) sum(qr.resid(term, sqrt(weights) * sites)^2)
+  sqrt(min(vapply(c(list(qr(sqrt(weights))), wide_terms(fit, weights)), within, 0)) / sum(weights) / ncol(fit$spatial$sites))
+}
 
 steps_beside <- function(fit, covariance) {
   if (!length(covariance)) return(list())

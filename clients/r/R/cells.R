@@ -109,6 +109,7 @@ of_data <- function(column, name, uses) {
 of_new_sites <- function(column, name, uses, learnt) {
   column <- of_integer64(column, is.character(learnt) || is.factor(learnt))
   is_raw <- inherits(column, "cholla_cells")
+  if (inherits(learnt, "POSIXt") && !is_raw && (is.character(column) || is.factor(column))) refuse_zoneless(as.character(column), name, learnt)
   if (all(uses == "time") && !is.numeric(learnt)) return(if (is.character(column)) as_moments(as.vector(column), name) else column)
   has_text <- is.character(learnt) || is.factor(learnt)
   is_factor <- any(uses %in% c("factor", "replicate")) || has_text && "term" %in% uses
@@ -129,6 +130,13 @@ of_new_sites <- function(column, name, uses, learnt) {
   if (!is_factor && !is.numeric(column) && !(is.factor(learnt) && "operand" %in% uses)) return(distinct(as.character(column), name))
   if ("replicate" %in% uses) refuse_cell(column, name, is_unknown, "is unknown, for the data has no replicate of that name")
   refuse_cell(column, name, is_unknown, "is a new level, not among those of the data (", toString(utils::head(learnt, 101)), ")")
+}
+
+# A file's moments are in UTC. A frame's text may as well be in the data's zone, in which R prints them.
+refuse_zoneless <- function(text, name, learnt) {
+  clock <- function(zone) format(parse_moments(text), "%F %T", tz = zone)
+  is_doubtful <- !grepl("(Z|\\+00:00)$", text) & clock("UTC") != clock(c(attr(learnt, "tzone"), "")[1])
+  refuse_cell(text, name, is_doubtful %in% TRUE, "has no time zone, and the data's is not UTC; convert it with as.POSIXct(), and say its `tz`")
 }
 
 # A formula sees only the bare numbers of dates, durations and quantities. So those of new sites get the data's unit and zone.

@@ -79,13 +79,16 @@ plot.cholla <- function(x, which = 1:3, ...) {
   invisible(x)
 }
 
+# The sites, with distances in the unit of the range.
+in_range_units <- function(fit) {
+  if (!fit$spatial$geographic) return(fit$spatial$sites)
+  turns <- fit$spatial$sites / 180
+  6371 * cbind(cospi(turns[, 2]) * cospi(turns[, 1]), cospi(turns[, 2]) * sinpi(turns[, 1]), sinpi(turns[, 2]))
+}
+
 draw_variogram <- function(fit, residuals, ...) {
   rows <- unique(round(seq(1, length(residuals), length.out = VARIOGRAM_SITES)))
-  sites <- fit$spatial$sites[rows, , drop = FALSE]
-  if (fit$spatial$geographic) {
-    turns <- sites / 180
-    sites <- 6371 * cbind(cospi(turns[, 2]) * cospi(turns[, 1]), cospi(turns[, 2]) * sinpi(turns[, 1]), sinpi(turns[, 2]))
-  }
+  sites <- in_range_units(fit)[rows, , drop = FALSE]
   distances <- c(stats::dist(sites))
   # The bins are narrower at short distances, where the curve bends.
   bins <- cut(distances, max(distances) / 2 * seq(0, 1, length.out = 21)^2, include.lowest = TRUE)

@@ -6,6 +6,8 @@ FIRST_ANSWER_SECONDS <- 5
 # A node that is ready, but has not answered, is at work on the request. Later tries then get this many times as long.
 STRETCH <- 4
 LONGEST_ANSWER_SECONDS <- 960
+# A node is silent while it copies an upload to others, so the tries go on growing until they allow for this pace.
+COPIED_BYTES_A_SECOND <- 5e4
 # A node checks an upload before it answers, so a body earns a second of silence for each this many bytes.
 CHECKED_BYTES_A_SECOND <- 1e6
 PAUSE_SECONDS <- 0.2
@@ -30,6 +32,7 @@ request <- function(cluster, method, path, body = NULL) {
   )
   if (is.list(body)) body <- charToRaw(to_json(body))
   limit <- ANSWER_SECONDS
+  longest <- max(LONGEST_ANSWER_SECONDS, length(body) / COPIED_BYTES_A_SECOND)
   spent <- 0
   seconds <- if (length(cluster$urls) > 1) FIRST_ANSWER_SECONDS else ANSWER_SECONDS
   repeat {
@@ -42,7 +45,7 @@ request <- function(cluster, method, path, body = NULL) {
       # No try counts for more than its limit: this process may have been suspended meanwhile.
       took <- min(as.numeric(Sys.time() - start, units = "secs"), limit)
       spent <- spent + took
-      if (took == limit && limit < LONGEST_ANSWER_SECONDS && is_ready(cluster)) {
+      if (took == limit && limit < longest && is_ready(cluster)) {
         limit <- limit * STRETCH
         spent <- 0
       }

@@ -29,7 +29,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   model <- list(
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
     coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin,
-    sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
+    metres = located[["metres"]], sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
     marks = marks, replicates = replicates, dated = dated, centre = if (!is.null(centre)) as.double(centre)
   )
   evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), marks[names(marks) != "noise"])
@@ -175,7 +175,8 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
   }
   if (origin != "geometry") refuse_mixed_units(data, colnames(sites), crs)
   # Many programs call any unit metres, so that says less than the user's `crs` does.
-  if (origin == "geometry" && !isTRUE(attr(source$given, "axis_metres") == 1)) refuse_other_unit(source, crs)
+  metres <- if (origin != "instead") stated_metres(source)
+  if (!isTRUE(metres == 1)) refuse_other_unit(metres, unit_of(crs))
   if (origin == "geometry") {
     heights <- if (is_solid(source, geographic, crs, formula, marks)) source$heights
     coords <- stats::reformulate(if (isTRUE(geographic)) c("lon", "lat") else c("x", "y", if (length(heights)) "z"), env = baseenv())
@@ -186,7 +187,7 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
   added <- Filter(is_coordinate, intersect(colnames(sites), names(data)))
   geographic <- is_geographic(colnames(sites), geographic)
   if (geographic && is.null(crs)) crs <- "EPSG:4326"
-  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin)
+  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin, metres = if (is.null(crs)) metres)
 }
 
 # Columns that are lengths need one unit, and the system's. None is converted, since `x / 1000` keeps the unit of `x`.
@@ -250,6 +251,8 @@ distance_unit <- function(model) {
 site_matrix <- function(coords, data) {
   data <- read_data(data, uses_of_terms(coords, data, "number"))
   sites <- refusing(stats::model.frame(coords, data, na.action = stats::na.pass))
+  # The frame also has what the formula takes out, as `~ . - value` does.
+  if (length(used <- attr(attr(sites, "terms"), "factors"))) sites <- sites[rowSums(used) > 0]
   if (!all(vapply(sites, is.numeric, NA))) invalid("the coordinates must be numeric")
   as.matrix(sites)
 }

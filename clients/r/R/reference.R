@@ -20,6 +20,10 @@ ROWS_A_COEFFICIENT <- 4
 # If REML makes the variance of a term's errors so many times larger, its field has run off to where it can mimic any effect.
 MOST_GROWTH <- 100
 MIMICKED <- "a field of very long range fits the data as well, and cannot be told from such an effect"
+# An effect that is missed at the first level only for fear of a stretched field, and is otherwise found at the second, is undecided.
+MISSED <- 0.05
+FOUND <- 0.001
+UNDECIDED <- "its levels differ plainly, but the data do not rule out a field that is stretched along them and would do the same"
 
 # For the contrasts of the mean that are orthogonal to the columns of `others`: Wald's statistic, times `scale` and
 # divided by their number, is taken to have an F distribution with `df` degrees of freedom below. There may be a reason
@@ -32,8 +36,6 @@ reference <- function(fit, others, restricted = by_reml(fit)) {
   has_few_rows <- sum(row_weights(fit)) < ROWS_A_COEFFICIENT * (length(fit$coefficients) - 1)
   if (!has_few_rows && (absorbed <= MOST_ABSORBED || is_ample)) return(own)
   if (is.character(restricted)) return(list(withheld = restricted))
-  # The restricted likelihood allows for what the mean absorbs, so the errors are taken to be at least as large as its own.
-  theirs <- reference_as_fitted(restricted, others)
   contrasts <- crossprod(contrasts_beyond(others, stats::model.matrix(fit)), stats::model.matrix(fit))
   errors <- function(vcov) contrasts %*% vcov %*% t(contrasts)
   growth <- function(vcov) mean(diag(solve(errors(fit$vcov$mean), errors(vcov))))
@@ -41,11 +43,21 @@ reference <- function(fit, others, restricted = by_reml(fit)) {
   spread <- log(vapply(restricted$beside, growth, 0) / growth(restricted$vcov$mean)) / BESIDE
   df <- max(2 / sum(spread^2), SMOOTH_DF)
   grown <- growth(restricted$vcov$mean)
-  list(scale = min(own$scale, theirs$scale / grown), df = min(own$df, theirs$df, df), withheld = if (grown > MOST_GROWTH) MIMICKED)
+  # The restricted likelihood allows for what the mean absorbs, so the errors are taken to be at least as large as its own.
+  against <- function(levels) {
+    own <- reference_as_fitted(fit, others, levels)
+    theirs <- reference_as_fitted(restricted, others, levels)
+    list(scale = min(own$scale, theirs$scale / grown), df = min(own$df, theirs$df, df), withheld = if (grown > MOST_GROWTH) MIMICKED)
+  }
+  levels <- Filter(function(level) !isTRUE(level$is_stretched), cells(fit))
+  unstretched <- against(levels)
+  if (length(levels) == length(cells(fit))) return(unstretched)
+  # Rows that are near in time alone share nothing of a field whose range is short.
+  if (isTRUE(restricted$has_short_range)) unstretched else c(against(cells(fit)), list(unstretched = unstretched))
 }
 
 # The same from the fit's own estimates. It also says whether the field `is_plain`, and how many independent `units` there are.
-reference_as_fitted <- function(fit, others) {
+reference_as_fitted <- function(fit, others, levels = cells(fit)) {
   design <- stats::model.matrix(fit)
   weights <- row_weights(fit)
   observations <- effective_observations(fit, others)
@@ -61,7 +73,7 @@ reference_as_fitted <- function(fit, others) {
   smooth_df <- min(max(observations / OBSERVATIONS_A_DF, 1), SMOOTH_DF)
   df <- blend(smooth_share(cbind(fit$spatial$sites, mark_of(fit, "time")), basis, weights), smooth_df)
   of_replicates <- 0
-  for (level in cells(fit)) {
+  for (level in levels) {
     share <- share_between(level$cell, basis, weights)
     if (level$is_replicate) {
       # A term that is constant in each replicate is as smooth as can be, but each replicate shows its error anew.
@@ -75,12 +87,17 @@ reference_as_fitted <- function(fit, others) {
   answer(df)
 }
 
-# This and `ratio_tail` give a p-value, or else why there is none.
+# This, `wald_tail` and `ratio_tail` give a p-value, or else why there is none.
+tail_against <- function(against, statistic, df) {
+  if (!is.null(against$withheld)) return(against$withheld)
+  tail <- function(against) stats::pf(statistic * against$scale / df, df, against$df, lower.tail = FALSE)
+  is_undecided <- !is.null(against$unstretched) && isTRUE(tail(against) > MISSED && tail(against$unstretched) < FOUND)
+  if (is_undecided) UNDECIDED else tail(against)
+}
+
 wald_tail <- function(fit, at, statistic, ...) {
   if (is_too_smooth(fit, at)) return(TOO_SMOOTH)
-  against <- reference(fit, stats::model.matrix(fit)[, !at, drop = FALSE], ...)
-  if (!is.null(against$withheld)) return(against$withheld)
-  stats::pf(statistic * against$scale / sum(at), sum(at), against$df, lower.tail = FALSE)
+  tail_against(reference(fit, stats::model.matrix(fit)[, !at, drop = FALSE], ...), statistic, sum(at))
 }
 
 # For the interval of one coefficient, in its standard errors.
@@ -96,7 +113,7 @@ ratio_tail <- function(large, others, statistic, df) {
   if (!is.null(against$withheld)) return(against$withheld)
   rows <- sum(row_weights(large))
   wald <- if (is.finite(against$df)) rows * expm1(statistic / rows) else statistic
-  stats::pf(wald * against$scale / df, df, against$df, lower.tail = FALSE)
+  tail_against(against, wald, df)
 }
 
 # A weak field hides in the terms of the mean: its estimate shrinks, and with it their standard errors.

@@ -127,8 +127,11 @@ read_netcdf <- function(path) {
   `attr<-`(raster, "axis_metres", attr(crs, "metres"))
 }
 
-# What NetCDF leaves in a cell that was never written, by its type.
-UNWRITTEN <- c(short = -32767, `unsigned short` = 65535, int = -2147483647, `unsigned int` = 4294967295, float = 15 * 2^119, double = 15 * 2^119)
+# What NetCDF leaves in a cell that was never written, by its type as ncdf4 spells that.
+UNWRITTEN <- c(
+  short = -32767, `unsigned short` = 65535, int = -2147483647, `unsigned int` = 4294967295,
+  `8 byte int` = -2^63, `unsinged 8 byte int` = 2^64, float = 15 * 2^119, double = 15 * 2^119
+)
 
 # In their true units, and NA where they are empty.
 read_cells <- function(file, variable) {
@@ -138,14 +141,16 @@ read_cells <- function(file, variable) {
   if (variable$prec == "float") marks <- readBin(writeBin(marks, raw(), size = 4), "double", length(marks), size = 4)
   stored[stored %in% marks] <- NA
   is_unsigned <- identical(tolower(about[["_Unsigned"]]), "true") && variable$prec %in% c("byte", "short", "int")
-  if (is_unsigned) stored <- stored %% c(byte = 2^8, short = 2^16, int = 2^32)[[variable$prec]]
+  unsigned <- function(numbers) if (is_unsigned) numbers %% c(byte = 2^8, short = 2^16, int = 2^32)[[variable$prec]] else numbers
+  stored <- unsigned(stored)
   cells <- stored * c(about[["scale_factor"]], 1)[1] + c(about[["add_offset"]], 0)[1]
   limits <- if (length(about[["valid_range"]]) == 2) as.list(about$valid_range) else list(about[["valid_min"]], about[["valid_max"]])
-  for (side in which(vapply(limits, is.numeric, NA) & !is_unsigned)) {
+  for (side in which(vapply(limits, is.numeric, NA))) {
     limit <- limits[[side]]
     # Limits of another kind than the stored cells are in the true units.
     compared <- if (is.double(limit) && variable$prec %in% c("byte", "unsigned byte", "short", "unsigned short", "int")) cells else stored
-    cells[which(c(-1, 1)[side] * (compared - limit) > 1e-6 * abs(limit) * is.double(limit))] <- NA
+    bound <- if (is.integer(limit) && limit < 0) unsigned(limit) else limit
+    cells[which(c(-1, 1)[side] * (compared - bound) > 1e-6 * abs(limit) * is.double(limit))] <- NA
   }
   cells
 }
@@ -246,6 +251,8 @@ as_source <- function(data) {
     points <- sf::st_as_sf(data)
     if (!all(sf::st_is(points, "POINT"))) invalid("the geometry must be points; take st_centroid() if those will do")
     crs <- if (!is.na(sf::st_crs(points))) sf::st_crs(points)$wkt
+    # A GeoPackage without a system has a placeholder, which may claim to be in degrees.
+    if (any(grepl('^\\w+\\["undefined \\w* ?srs"', tolower(crs)))) crs <- NULL
     sites <- sf::st_coordinates(points)
     heights <- if ("Z" %in% colnames(sites)) unname(sites[, "Z"])
     list(frame = as.data.frame(sf::st_drop_geometry(points)), sites = sites[, 1:2, drop = FALSE], heights = heights, crs = crs)
@@ -271,6 +278,8 @@ axis_lengths <- function(crs) {
   wkt <- as_crs(crs)$wkt
   # Of a system that is bound to another, only the first part has its own axes.
   wkt <- sub("(?s)TARGETCRS\\[.*", "", wkt, perl = TRUE)
+  # A polar axis names its meridian, in degrees, before its own unit.
+  wkt <- gsub("MERIDIAN\\[[^][]*ANGLEUNIT", "", wkt, perl = TRUE)
   axes <- strsplit(wkt, "AXIS[", fixed = TRUE)[[1]][-1]
   units <- regmatches(axes, regexec('(LENGTH|ANGLE)UNIT\\["[^"]*",([^],]*)', axes))
   vapply(units, function(unit) if (identical(unit[2], "LENGTH")) as.double(unit[3]) else 1, 0)
@@ -286,10 +295,33 @@ metres_in <- function(column) {
 }
 
 # A file's axes may state a wrong unit, and terra keeps it whatever is done to the raster. So it counts only where that has no system.
-refuse_other_unit <- function(source, crs) {
-  metres <- if (is.null(source[["crs"]])) attr(source$given, "axis_metres")
-  if (length(metres) && any(abs(metres / projected_unit(crs) - 1) > SAME_UNIT)) {
-    invalid("the raster has no coordinate system, and its axes state another unit than the model's; use cholla_read(), and set terra::crs()")
+stated_metres <- function(source) if (is.null(source[["crs"]])) attr(source$given, "axis_metres")
+
+# In metres. A degree is like no length.
+unit_of <- function(crs) if (!is.null(crs)) c(projected_unit(crs), Inf)[1]
+
+refuse_other_unit <- function(metres, own) {
+  if (any(abs(metres / own - 1) > SAME_UNIT)) {
+    invalid("a raster has no coordinate system, and its axes state another unit than the model or the new sites have; use cholla_read(), and set terra::crs()")
+  }
+}
+
+# The layers that have the longitudes and latitudes of a raster that has no system.
+degrees_beside <- function(source) {
+  if (!inherits(source$given, "SpatRaster") || !is.null(source[["crs"]])) return(NULL)
+  pair <- Find(function(pair) all(pair %in% names(source$frame)), list(c("lon", "lat"), c("longitude", "latitude")))
+  if (length(pair)) as.matrix(source$frame[pair])
+}
+
+# A cell's longitude and latitude may put it this far from where its axes do, for want of a datum or of digits.
+SAME_CELL_METRES <- 1000
+
+# Axes without a system are taken to be in the model's, unless the cells' own longitudes and latitudes deny it.
+refuse_other_place <- function(source, model) {
+  if (is.null(model[["crs"]]) || model$geographic || is.null(degrees <- degrees_beside(source))) return()
+  gaps <- abs(project(list(sites = degrees, crs = "EPSG:4326"), model) - source$sites)
+  if (isTRUE(stats::median(pmax(gaps[, 1], gaps[, 2]), na.rm = TRUE) * projected_unit(model$crs) > SAME_CELL_METRES)) {
+    invalid("the raster has no coordinate system, and by its longitudes and latitudes its axes are not in the model's; set terra::crs(), or give its cells as points")
   }
 }
 
@@ -301,10 +333,12 @@ project <- function(source, model) {
   if (!is.null(lost <- attr(source$given, "lost_system")) && is.null(source[["crs"]]) && !is.null(model[["crs"]])) {
     invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system, or it cannot be read; use cholla_read(), and set terra::crs()")
   }
-  refuse_other_unit(source, model[["crs"]])
+  refuse_other_unit(stated_metres(source), c(unit_of(model[["crs"]]), model[["metres"]]))
+  refuse_other_place(source, model)
   if (is.null(source[["crs"]])) return(sites)
   if (is.null(model[["crs"]])) {
     if (is_in_degrees(source$crs)) invalid("the new sites are in degrees; give the model its `crs`, to project them")
+    refuse_other_unit(unit_of(source$crs), model[["metres"]])
     return(sites)
   }
   known <- stats::complete.cases(sites)

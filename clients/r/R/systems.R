@@ -19,7 +19,7 @@ SAME_PLACE <- 0.5
 netcdf_system <- function(path, file, layers, x, y) {
   beside <- lapply(file$var[setdiff(names(file$var), names(layers))], function(it) ncdf4::ncatt_get(file, it))
   stated <- unlist(lapply(layers, function(it) ncdf4::ncatt_get(file, it)[["grid_mapping"]]))
-  named <- unique(vapply(stated[nzchar(stated)], mapping_of, "", x$name))
+  named <- unique(vapply(stated[!tolower(trimws(stated)) %in% NO_SYSTEM], mapping_of, "", x$name))
   having <- function(keys) names(Filter(function(about) any(keys %in% names(about)), beside))
   # Longitudes need no such variable, and a grid that was resampled to them may keep its former one.
   is_longitude <- startsWith(tolower(x$name), "lon") || grepl("^degrees?_?e", tolower(x$units))
@@ -113,8 +113,17 @@ refuse_contradiction <- function(about, metres, middle, where) {
 # A projected system, with axes in a unit of so many metres, if that is given.
 in_unit <- function(crs, size) {
   if (!length(size) || abs(size / system_metres(crs) - 1) < SAME_UNIT) return(crs)
-  unitless <- grep("^\\+(units|to_meter)=", proj_words(crs), value = TRUE, invert = TRUE)
-  paste(c(unitless, if (size == 1000) "+units=km" else paste0("+to_meter=", exact(size))), collapse = " ")
+  # A PROJ string within the description overrules the rest of it.
+  if (grepl("+proj=", crs, fixed = TRUE)) {
+    unitless <- grep("^\\+(units|to_meter)=", proj_words(crs), value = TRUE, invert = TRUE)
+    return(paste(c(unitless, if (size == 1000) "+units=km" else paste0("+to_meter=", exact(size))), collapse = " "))
+  }
+  # Otherwise such a string would lose the datum. So the first two axes get the unit, and the codes after them go, as they are of other systems.
+  parts <- strsplit(crs, "AXIS[", fixed = TRUE)[[1]]
+  unit <- sprintf('LENGTHUNIT["%s",%s]', if (size == 1000) "kilometre" else paste(size, "m"), exact(size))
+  parts[-1] <- gsub(',\\s*ID\\[[^][]*\\]', "", parts[-1], perl = TRUE)
+  parts[2:3] <- sub('LENGTHUNIT\\[[^][]*\\]', unit, parts[2:3], perl = TRUE)
+  paste(parts, collapse = "AXIS[")
 }
 
 # The first statement that can be read, if any. Among CF's parameters a false origin is in the axes' unit, of so many `metres`.

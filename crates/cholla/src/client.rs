@@ -38,6 +38,8 @@ const FIRST_ANSWER: Duration = Duration::from_secs(5);
 /// the ledger. Later tries then get this many times as long, up to `LONGEST_ANSWER`.
 const STRETCH: u32 = 4;
 const LONGEST_ANSWER: Duration = Duration::from_secs(960);
+/// A node is silent while it copies an upload to others, so the tries go on growing until they allow for this pace.
+const COPIED_A_SECOND: u64 = 50_000;
 /// A node checks an upload before it answers, so a body earns a second of silence for each this many bytes.
 const CHECKED_A_SECOND: u64 = 1_000_000;
 /// A body is handed to the connection in parts of this many bytes, and each part that it takes is a sign of life.
@@ -210,8 +212,13 @@ impl Client {
 
     /// A fit's final evaluations, as CSV.
     pub async fn history(&mut self, fit: &str) -> Result<String, Error> {
+        // In HTTP/1.0, which a proxy may speak, an answer that is cut short looks whole. So its rows are counted.
+        let ended = self.fit(fit).await?.ended;
+        let is_whole =
+            |csv: &[u8]| csv.ends_with(b"\n") && csv.split(|&it| it == b'\n').count() as u64 >= ended + 2;
         let text = |status, body: &[u8]| match status {
-            200 => Ok(String::from_utf8_lossy(body).into_owned()),
+            200 if is_whole(body) => Ok(String::from_utf8_lossy(body).into_owned()),
+            200 => Err(Error::new(Code::Unavailable, "the history was cut short on its way; try again")),
             _ => decode(status, body),
         };
         self.insist(Request::new(Method::GET, &format!("/v1/fits/{fit}/history"), Bytes::new()), text).await
@@ -307,7 +314,7 @@ impl Client {
     pub async fn download(&mut self, path: &str, file: &Path) -> Result<(), Error> {
         let request = Request::new(Method::GET, path, Bytes::new());
         let unwritable = |error| invalid(format!("cannot write {}: {error}", file.display()));
-        self.fail_over(async |client, server, limit| {
+        self.fail_over(LONGEST_ANSWER, async |client, server, limit| {
             let mut answer = client.ask(server, &request, limit).await?;
             if !answer.response.status().is_success() {
                 let (status, body) = answer.whole().await?;
@@ -340,7 +347,8 @@ impl Client {
         request: Request<'_>,
         decode: impl Fn(u16, &[u8]) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.fail_over(async |client, server, limit| {
+        let longest = Duration::from_secs(request.body.len() as u64 / COPIED_A_SECOND).max(LONGEST_ANSWER);
+        self.fail_over(longest, async |client, server, limit| {
             let (status, body) = client.ask(server, &request, limit).await?.whole().await?;
             client.has_been_answered.store(true, Relaxed);
             decode(status, &body)
@@ -348,9 +356,11 @@ impl Client {
         .await
     }
 
-    /// Tries one server after another, each with a limit on its silence, until one settles the matter.
+    /// Tries one server after another, each with a limit on its silence, until one settles the matter. The limit
+    /// grows until it is the `longest`.
     async fn fail_over<T>(
         &mut self,
+        longest: Duration,
         ask: impl AsyncFn(&Self, &Url, Duration) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let (mut tries, mut limit, mut spent) = (0, ANSWER, Duration::ZERO);
@@ -365,7 +375,7 @@ impl Client {
             // No try counts for more than its limit: this process may have been suspended meanwhile.
             let took = start.elapsed().min(limit);
             spent += took;
-            if took == limit && limit < LONGEST_ANSWER && self.is_ready().await {
+            if took == limit && limit < longest && self.is_ready().await {
                 (limit, spent) = (limit * STRETCH, Duration::ZERO);
             }
             tries += 1;

@@ -32,7 +32,10 @@ with node() as folder:
     findings.refusal("a. scaled by hand", loglik(celsius))
     right = loglik((raw.astype(float) * 0.02).drop_attrs(deep=False))
     findings.loglik("a. as it was opened", loglik(raw), right)
-    findings.loglik("a. masked, and still packed", loglik(raw.where(raw > 0)), right)
+    # It looks just like a layer that was scaled and rounded.
+    findings.refusal("a. masked, and still packed", loglik(raw.where(raw > 0)))
+    unpacked = rioxarray.open_rasterio(folder / "t.tif", mask_and_scale=True)
+    findings.loglik("a. masked, as the refusal advises", loglik(unpacked.where(unpacked > 0)), loglik(unpacked))
 
     axes = {"y": 1e3 * np.arange(12), "x": 1e3 * np.arange(15)}
     xarray.Dataset({"t": (("y", "x"), 0.02 * stored, {"valid_range": [150.0, 350.0]})}, axes).to_netcdf(folder / "t.nc")

@@ -38,8 +38,14 @@ with node() as folder:
     layer = xarray.load_dataset(folder / "t.nc").t
     compare("packed in 32 bits, and masked", layer.where(layer.x < 10), layer.where((layer.x < 10) & (layer > 0)))
 
+    compare("moved out of its range", layer - 1000, layer.where(layer > 0) - 1000)
+    one -= other
+    compare("a difference in place", one, one)
+
     model = cholla.Model(survey(120).eval("x = x - 500e3").eval("y = y - 5500e3"), crs=UTM)
     km = xarray.Dataset(coords={name: (name, 1.0 + np.arange(5), {"units": "km"}) for name in "xy"}).rio.write_crs(UTM)
-    converted = km.assign_coords(x=km.x * 1000, y=km.y * 1000)
-    findings.means("km * 1000, near the origin", unless_refused(lambda: model.predict(PARAMETERS, converted).mean), model.predict(PARAMETERS, km).mean)
+    km.to_netcdf(folder / "km.nc")
+    read = xarray.load_dataset(folder / "km.nc")
+    converted = read.assign_coords(x=read.x * 1000, y=read.y * 1000)
+    findings.means("km * 1000, near the origin", unless_refused(lambda: model.predict(PARAMETERS, converted).mean), model.predict(PARAMETERS, read).mean)
 verdict(findings.is_bug, findings.seen)

@@ -29,6 +29,8 @@ PIECE_BYTES = 4 << 20
 # A node that is ready, but has not answered, is at work on the request. Later tries then get this many times as long.
 STRETCH = 4
 LONGEST_ANSWER_SECONDS = 960
+# A node is silent while it copies an upload to others, so the tries go on growing until they allow for this pace.
+COPIED_BYTES_A_SECOND = 50_000
 # A node checks an upload before it answers, so a body earns a second of silence for each this many bytes.
 CHECKED_BYTES_A_SECOND = 1_000_000
 # A body is sent in parts, because a socket's timeout is for each write.
@@ -205,6 +207,7 @@ class Cluster:
             text = json.dumps(body, allow_nan=False, ensure_ascii=False, separators=(",", ":"), default=_plain)
             body = text.encode(errors="backslashreplace")
         first, limit, spent = self._current, ANSWER_SECONDS, 0.0
+        longest = max(LONGEST_ANSWER_SECONDS, len(body or b"") / COPIED_BYTES_A_SECOND)
         for tries in itertools.count():
             if self.stopped:
                 raise errors.Unavailable("the local cluster has stopped; make the model again")
@@ -221,7 +224,7 @@ class Cluster:
                 # No try counts for more than its limit: this process may have been suspended meanwhile.
                 took = min(time.monotonic() - start, limit)
                 spent += took
-                if took == limit < LONGEST_ANSWER_SECONDS and self._is_ready(self.urls[server]):
+                if took == limit < longest and self._is_ready(self.urls[server]):
                     limit, spent = limit * STRETCH, 0.0
                 elif (tries + 1) % len(self.urls) == 0:
                     if spent > self._patience:

@@ -88,6 +88,8 @@ class Data:
         rows = self.marks.zoned_alike(frame[complete], self.frame, in_utc=source.is_file).copy()
         for name, use in uses.items():
             rows[name] = cells.matched(rows[name], self.frame[name], use).array
+        if isinstance(self.terms, Formula):
+            self.terms.check_arithmetic(rows, of_new_sites=True)
         self._check_terms_are_by_row(rows)
         columns = self._columns(numeric(sites[complete]), rows, of_new_sites=True)
         return NewSites(sites, frame.filter([*self.marks.columns(of_new_sites=True).values()]), columns, complete)
@@ -156,8 +158,6 @@ def prepare(
     frame = source.columns(uses).copy()
     for name, use in uses.items():
         frame[name] = cells.of_data(frame[name], use, name in source.raw).array
-    if isinstance(terms, Formula):
-        terms.refuse_sums_of_truths(frame)
     found = Axes.find(source, **axes, others=frame)
     if found.origin == "geometry" and source.sites is not None:
         sites = source.sites.assign(z=source.heights)[list(found.names)]
@@ -165,4 +165,8 @@ def prepare(
         sites = columns_of(source, found.names)
     # A raster's empty cells are no mistake.
     complete = complete_rows([frame, sites], "are dropped" if drop_missing or source.raster else None)
-    return Data(frame[complete], sites[complete], found, terms, marks), complete
+    data = Data(frame[complete], sites[complete], found, terms, marks)
+    # Not in `Data`, for a fit that was saved with such a term must still be loaded.
+    if isinstance(terms, Formula):
+        terms.check_arithmetic(data.frame)
+    return data, complete

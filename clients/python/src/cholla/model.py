@@ -429,10 +429,12 @@ class Model:
         rows[complete] = kriged.rows
         if source.sites is not None:
             located = source.sites if source.raster else pd.concat([source.sites, located.iloc[:, 2:]], axis=1)
+        # The map keeps the raster's axes, which are in no known system if they did not place its cells.
+        crs = None if self._data.axes.placing_degrees(source) else source.crs or self.crs
         return Prediction(
             sites=located,
-            geographic=self.geographic if source.crs is None else is_geographic(source.crs),
-            crs=source.crs or self.crs,
+            geographic=self.geographic and crs is not None if source.crs is None else is_geographic(source.crs),
+            crs=crs,
             raster=source.raster,
             marks=marks,
             mean=rows[:, 0],

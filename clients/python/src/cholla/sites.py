@@ -1,5 +1,6 @@
 """Where the rows are: which columns are the coordinates, and in what coordinate system."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Literal, Self
@@ -17,6 +18,8 @@ GEOGRAPHIC = ("lon", "lat")
 EUCLIDEAN = ("x", "y", "z")
 # A column repeats the points' Z if it is nowhere further from that than this share of its range.
 SAME_HEIGHT = 0.01
+# A cell's longitude and latitude may put it this far from where its axes do, for want of a datum or of digits.
+SAME_CELL_METRES = 1000
 
 
 @dataclass(frozen=True)
@@ -26,12 +29,14 @@ class Axes:
     Attributes:
         origin: "geometry" if the sites are the data's points or cells, "instead" if they are columns that were chosen
             over those, and "table" if the data had only columns.
+        metres: Their unit, if the data was a raster that stated that but no system.
     """
 
     names: tuple[str, ...]
     geographic: bool
     crs: str | None
     origin: Literal["geometry", "instead", "table"] = "table"
+    metres: float | None = None
 
     @classmethod
     def find(
@@ -44,9 +49,6 @@ class Axes:
             if crs is not None and source.crs is not None:
                 raise InvalidInput("the data has a coordinate system already; drop `crs`, or reproject the data")
             names, crs = list(source.sites.columns), source.crs or crs
-            # Many programs call any unit metres, so that says less than the user's `crs` does.
-            if source.metres != 1:
-                _refuse_other_unit(source, crs)
             names += ["z"] * _is_solid(source, names, geographic, crs, others)
         elif names is None:
             found = [
@@ -60,7 +62,11 @@ class Axes:
             origin = "table"
             if crs is None and source.crs is not None and geographic in (None, is_geographic(source.crs)):
                 crs = source.crs
+        metres = None if origin == "instead" else source.metres
         if crs is not None:
+            # Many programs call any unit metres, so that says less than the user's `crs` does.
+            if metres not in (None, 1):
+                _refuse_other_unit(metres, _unit_of(crs))
             system = _system(crs)
             if geographic not in (None, system.is_geographic):
                 raise InvalidInput(f"`geographic={geographic}` contradicts the coordinate system {system.name!r}")
@@ -73,7 +79,7 @@ class Axes:
             raise InvalidInput("sites need a longitude and a latitude, or two or three Euclidean coordinates")
         if geographic:
             refuse_latitude_first(names)
-        return cls(tuple(names), geographic, crs or (WGS84 if geographic else None), origin)
+        return cls(tuple(names), geographic, crs or (WGS84 if geographic else None), origin, None if crs or geographic else metres)
 
     @property
     def sent(self) -> tuple[str, ...]:
@@ -99,7 +105,6 @@ class Axes:
             )
         if source.sites is None or source.crs is not None or self.geographic:
             return source
-        _refuse_other_unit(source, self.crs)
         names = tuple(source.sites.columns)
         return source if names[0] not in DEGREES or names == self.names[:2] else replace(source, crs=WGS84)
 
@@ -107,6 +112,8 @@ class Axes:
         """The sites of new data, in the model's coordinate system."""
         if source.sites is None:
             return columns_of(source, self.names)
+        if degrees := self.placing_degrees(source):
+            return columns_of(source, degrees).set_axis(list(self.names), axis=1)
         has_columns = all(name in source.frame and name not in source.added for name in self.names[:2])
         can_project = self.crs is not None and source.crs is not None
         if has_columns and (self.origin == "instead" or (self.origin == "table" and not can_project)):
@@ -114,7 +121,24 @@ class Axes:
         if self.origin == "instead" and not can_project:
             raise InvalidInput(f"the model's sites are the columns {list(self.names)}, so the new sites need them too")
         flat = self._projected(source.sites.set_axis(list(self.names[:2]), axis=1), source.crs)
+        if not can_project:
+            _refuse_other_unit(source.metres or _unit_of(source.crs), math.inf if self.geographic else self.metres or _unit_of(self.crs))
+            self._refuse_other_place(source)
         return flat if len(self.names) == 2 else pd.concat([flat, self._third(source)], axis=1)
+
+    def placing_degrees(self, source: Source) -> Sequence[str] | None:
+        """For a model in degrees, the columns that place cells whose axes have no system, and may merely count them."""
+        return _degrees_beside(source) if self.geographic and self.origin != "instead" else None
+
+    def _refuse_other_place(self, source: Source) -> None:
+        """Axes without a system are taken to be in the model's, unless the cells' own longitudes and latitudes deny it."""
+        if self.crs and source.sites is not None and (degrees := _degrees_beside(source)):
+            gaps = abs(self._projected(columns_of(source, degrees), WGS84).to_numpy() - source.sites.to_numpy(float)).max(axis=1)
+            if pd.Series(gaps).median() * (_unit_of(self.crs) or 1) > SAME_CELL_METRES:
+                raise InvalidInput(
+                    "the raster has no coordinate system, and by its longitudes and latitudes its axes are not in the model's; "
+                    "give it its system with `.rio.write_crs`, or give its cells as points"
+                )
 
     def _third(self, source: Source) -> pd.DataFrame:
         """Of new points. Their Z stands only for a coordinate that is called z."""
@@ -141,13 +165,25 @@ class Axes:
         return pd.DataFrame(dict(zip(sites.columns, projected, strict=True)), sites.index)
 
 
-def _refuse_other_unit(source: Source, crs: Any) -> None:
+def _degrees_beside(source: Source) -> Sequence[str] | None:
+    """The layers that have the longitudes and latitudes of a raster that has no system."""
+    own = set(source.frame.columns) - source.added if source.raster and source.crs is None else set()
+    return next((pair for pair in (DEGREES[:2], DEGREES[2:]) if set(pair) <= own), None)
+
+
+def _unit_of(crs: Any) -> float | None:
+    """In metres. A degree is like no length."""
+    if crs is None:
+        return None
+    system = _system(crs)
+    return math.inf if system.is_geographic else float(system.axis_info[0].unit_conversion_factor) if system.is_projected else None
+
+
+def _refuse_other_unit(metres: float | None, own: float | None) -> None:
     """Axes keep their `units` when they are converted by hand, so either those or the system may be what is meant."""
-    if crs is None or not source.metres or not (system := _system(crs)).is_projected:
-        return
-    if abs(source.metres / system.axis_info[0].unit_conversion_factor - 1) > SAME_UNIT:
+    if metres and own and abs(metres / own - 1) > SAME_UNIT:
         raise InvalidInput(
-            "the raster has no coordinate system, and its axes state another unit than the model's; "
+            "a raster has no coordinate system, and its axes state another unit than the model or the new sites have; "
             "give it its system with `.rio.write_crs`, and correct the axes' `units` if they are wrong"
         )
 

@@ -1,5 +1,6 @@
 """Reads whatever holds the user's data: tables, points and rasters, in memory or in files."""
 
+import re
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -22,7 +23,10 @@ Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
 RASTER_AXES = [("lon", "lat"), ("longitude", "latitude"), ("x", "y"), ("easting", "northing")]
 DEGREES = ("lon", "lat", "longitude", "latitude")
 # What NetCDF leaves in a cell that was never written, by its type.
-UNWRITTEN = {"i2": -32767, "u2": 65535, "i4": -2147483647, "u4": 4294967295, "f4": 9.96921e36, "f8": 9.96921e36}
+UNWRITTEN = {"i2": -32767, "u2": 65535, "i4": -2147483647, "u4": 4294967295, "i8": 2 - 2**63, "u8": 2**64 - 2, "f4": 9.96921e36, "f8": 9.96921e36}
+LIMITS = ("valid_range", "valid_min", "valid_max")
+# No more of a file's cells than this are read only to check a layer's valid range.
+MOST_CHECKED = 50_000_000
 
 
 @dataclass(frozen=True, eq=False)
@@ -92,18 +96,25 @@ def _open(path: str | PathLike[str]) -> Source:
         case ".gpkg" | ".shp" | ".geojson" | ".fgb":
             return read(extras.geographic("geopandas").read_file(path))
         case ".tif" | ".tiff":
-            with extras.geographic("rioxarray").open_rasterio(
-                path, mask_and_scale=True, band_as_variable=True
-            ) as bands:
+            # rioxarray would unpack the cells in single precision.
+            with extras.geographic("rioxarray").open_rasterio(path, masked=True, band_as_variable=True) as bands:
+                for name, band in list(bands.items()):
+                    scale, offset = band.attrs.pop("scale_factor", 1), band.attrs.pop("add_offset", 0)
+                    if (scale, offset) != (1, 0):
+                        bands[name] = band.copy(data=band.values.astype(float) * scale + offset)
                 names = {band: bands[band].attrs.get("long_name", band) for band in bands.data_vars}
                 return read(bands.load().rename(names if len(set(names.values())) == len(names) else {}))
         case ".nc" | ".nc4":
             xarray = extras.geographic("xarray")
-            raster = xarray.load_dataset(path, decode_coords="all")
+            stored = xarray.load_dataset(path, decode_cf=False)
+            # xarray unpacks cells in the precision of these.
+            for it in stored.variables.values():
+                it.attrs |= {name: np.float64(it.attrs[name]) for name in ("scale_factor", "add_offset") if name in it.attrs}
+            mappings = {name: it.attrs.get("grid_mapping") for name, it in stored.items()}
+            raster = xarray.decode_cf(stored, decode_coords="all").load()
             # That forgets the name of a variable that the file lacks.
-            with xarray.open_dataset(path, decode_cf=False) as stored:
-                for name, layer in raster.items():
-                    layer.encoding["grid_mapping"] = stored[name].attrs.get("grid_mapping")
+            for name, layer in raster.items():
+                layer.encoding["grid_mapping"] = mappings[name]
             return read(raster)
     cells = files.read_csv(path)
     return Source(cells, raw=frozenset(cells.columns))
@@ -120,10 +131,12 @@ def _points(points: Any) -> Source:
     geometry = points.geometry
     if other := set(geometry[~geometry.is_empty].geom_type.dropna()) - {"Point"}:
         raise InvalidInput(f"the geometry must be points, not {other.pop()}; take `.centroid` if those will do")
-    names = ("lon", "lat") if geometry.crs and geometry.crs.is_geographic else ("x", "y")
+    # A GeoPackage without a system has a placeholder, which may claim to be in degrees.
+    crs = None if geometry.crs and re.fullmatch(r"undefined \w* ?srs", geometry.crs.name.lower()) else geometry.crs
+    names = ("lon", "lat") if crs and crs.is_geographic else ("x", "y")
     sites = pd.DataFrame(dict(zip(names, (geometry.x, geometry.y), strict=True)))
     frame = pd.DataFrame(points).drop(columns=geometry.name) if points.ndim == 2 else sites[[]]
-    source = _with_sites(frame, sites, geometry.crs, None)
+    source = _with_sites(frame, sites, crs, None)
     if not geometry.has_z.any():
         return source
     added = {"z": geometry.z} if "z" not in frame and geometry.z.nunique() > 1 else {}
@@ -175,42 +188,54 @@ def decoded(layer: Any) -> Any:
     scale, offset = _packing(about)
     if not is_empty.any() and (scale, offset) == (1, 0):
         return layer
-    if (scale, offset) != (1, 0) and not _is_surely_packed(layer, scale, offset):
+    if (scale, offset) != (1, 0) and not _is_as_stored(layer):
         raise InvalidInput(
-            f"the layer {layer.name!r} has a `scale_factor` or an `add_offset`, but has been computed on and may be "
-            "in its true units already; if so, call `.drop_attrs(deep=False)`, or else open it with `mask_and_scale=True`"
+            f"the layer {layer.name!r} has a `scale_factor` or an `add_offset`, but is not as its file has it, so those may no longer hold; "
+            "open it with `mask_and_scale=True`, or call `.drop_attrs(deep=False)` if it is in its true units already"
         )
     return layer.astype(float).where(~is_empty) * scale + offset
 
 
-def _is_surely_packed(layer: Any, scale: float, offset: float) -> bool:
-    """xarray carries a layer's attributes through arithmetic, and drops its encoding."""
-    stored = layer.encoding.get("dtype", layer.encoding.get("rasterio_dtype"))
-    cells = layer.values[np.isfinite(layer.values)]
-    if stored is not None and np.dtype(stored).kind == "f":
-        return _are_in_file(cells, layer)
-    # Such are the results of a comparison.
-    if stored is None and np.isin(cells, (-1, 0, 1)).all():
+def _is_as_stored(layer: Any) -> bool:
+    """xarray carries a layer's attributes through any step, and drops its encoding. Only arithmetic in place keeps that too, so the
+    cells are compared with their file. If that cannot be read any more, the encoding is believed."""
+    kind = layer.encoding.get("dtype", layer.encoding.get("rasterio_dtype"))
+    is_full = np.isfinite(layer.values) & ~np.isin(layer.values, _marks(layer.attrs))
+    cells = layer.values[is_full]
+    if kind is None or (np.dtype(kind).kind != "f" and (cells % 1).any()):
         return False
-    would_stay_whole = scale.is_integer() and offset.is_integer()
-    return bool((cells % 1 == 0).all()) and (stored is not None or not would_stay_whole)
-
-
-def _are_in_file(cells: Any, layer: Any) -> bool:
-    """Arithmetic in place keeps even the encoding. If the layer's file cannot be read any more, that is believed."""
     with suppress(KeyError, OSError, ValueError, AttributeError):
         path, is_tiff = layer.encoding["source"], "rasterio_dtype" in layer.encoding
         opener = extras.geographic("rioxarray").open_rasterio if is_tiff else extras.geographic("xarray").open_dataset
         with opener(path, mask_and_scale=False) as file:
-            stored = file[layer.name] if hasattr(file, "data_vars") else file
-            return bool(2 * np.isin(cells, stored.values.astype(cells.dtype)).sum() >= cells.size)
+            stored, is_aligned = _window(file[layer.name] if hasattr(file, "data_vars") else file, layer)
+            if is_aligned:
+                return bool(2 * _anywhere(stored.variable == layer.variable, layer)[is_full].sum() >= cells.size)
+            if np.dtype(kind).kind == "f":
+                return bool(2 * np.isin(cells, stored.values.astype(cells.dtype)).sum() >= cells.size)
     return True
+
+
+def _window(stored: Any, layer: Any) -> tuple[Any, bool]:
+    """The part of a file's variable that a layer is made from, and whether that has the layer's very cells."""
+    stored = stored.sel({name: layer[name].values for name in stored.indexes if name in layer.coords and not layer[name].ndim})
+    if not set(layer.dims) <= set(stored.indexes) & set(layer.coords):
+        return stored, False
+    places = {name: stored.indexes[name].get_indexer(layer[name].values) for name in layer.dims}
+    # Lines that skip some of the file's may be the middles of coarser cells.
+    is_aligned = all((it >= 0).all() and (np.diff(np.sort(it)) == 1).all() for it in places.values())
+    return stored.isel(places) if is_aligned else stored, is_aligned
+
+
+def _anywhere(truths: Any, layer: Any) -> Any:
+    """For each of a layer's cells, whether one is true in any band or at any time."""
+    return truths.any([name for name in truths.dims if name not in layer.dims]).transpose(*layer.dims).values
 
 
 def _marks(about: Mapping[str, Any]) -> Any:
     """What stands in an empty cell."""
     marks = (np.ravel(about[name]) for name in ("_FillValue", "missing_value", "nodata", "nodatavals") if name in about)
-    return np.array([mark for some in marks for mark in some if mark is not None], float)
+    return pd.to_numeric(pd.Series([mark for some in marks for mark in some], dtype=object), errors="coerce").to_numpy(float)
 
 
 def _packing(about: Mapping[str, Any]) -> tuple[float, float]:
@@ -223,43 +248,73 @@ def _is_invalid(layer: Any) -> Any:
         return False
     # Only a layer that is still as its file has it knows its stored type.
     if "dtype" not in layer.encoding:
-        _refuse_partly_valid(layer)
+        _refuse_doubtful_range(layer)
         return np.isclose(layer.values, UNWRITTEN["f4"], rtol=1e-6, atol=0)
     about, kind, (scale, offset) = layer.encoding | layer.attrs, np.dtype(layer.encoding["dtype"]), _packing(layer.encoding)
     stored = (layer.values.astype(float) - offset) / scale
     stored = stored if kind.kind == "f" else np.round(stored)
     is_invalid = np.zeros(layer.shape, bool)
-    if "_FillValue" not in about and kind.str[1:] in UNWRITTEN:
-        is_invalid |= np.isclose(stored, UNWRITTEN[kind.str[1:]], rtol=1e-6 * (kind.kind == "f"), atol=0)
+    # NetCDF-3 has only signed integers, and says if they stand for unsigned ones. So do its marks and limits.
+    span = 2.0 ** (8 * kind.itemsize) * (kind.kind == "i" and str(about.get("_Unsigned")).lower() == "true")
+    # xarray misses a mark of another precision than the cells.
+    marks = [*_marks(layer.encoding)] if kind.kind == "f" else []
+    marks += [float(UNWRITTEN[kind.str[1:]])] if "_FillValue" not in about and kind.str[1:] in UNWRITTEN else []
+    for mark in marks:
+        is_invalid |= np.isclose(stored, mark % span if span and "_Unsigned" in layer.encoding else mark, rtol=2e-7 * (kind.kind == "f"), atol=0)
+    stored = stored % span if span else stored
     limits = about.get("valid_range", ())
     for limit, side in zip(limits if np.size(limits) == 2 else map(about.get, ("valid_min", "valid_max")), (-1, 1), strict=True):
-        if isinstance(limit, Real) and "_Unsigned" not in about:
+        if isinstance(limit, Real):
+            limit = int(limit) % int(span) if span and isinstance(limit, Integral) and limit < 0 else limit
             # Limits of another kind than the stored cells are in the true units.
             scale, offset = _packing(about) if kind.kind != "f" and not isinstance(limit, Integral) else (1, 0)
             is_invalid |= side * (stored * scale + offset - limit) > 1e-6 * abs(float(limit)) * (not isinstance(limit, Integral))
     return is_invalid
 
 
-def _refuse_partly_valid(layer: Any) -> None:
-    """After `.where` a layer's valid range still holds, and after `- 273.15` it does not. Both look the same."""
-    about, cells = layer.attrs, layer.values[~np.isnan(layer.values)]
+def _refuse_doubtful_range(layer: Any) -> None:
+    """After `.where` a layer's valid range still holds, and after `- 273.15` it does not. Both look the same, so the layer is used only
+    if it has no invalid cell either way."""
+    about = layer.attrs
     limits = np.ravel(about.get("valid_range", [about.get("valid_min", -np.inf), about.get("valid_max", np.inf)]))
-    kind = np.asarray(about.get("valid_range", about.get("valid_max", about.get("valid_min", 0.0)))).dtype
-    if limits.dtype.kind not in "iuf" or len(limits) != 2:
+    if limits.dtype.kind not in "iuf" or len(limits) != 2 or not set(LIMITS) & set(about):
         return
-    cells = cells[~np.isclose(cells[:, None], [*_marks(about), UNWRITTEN["f4"]], rtol=1e-6, atol=0).any(axis=1)]
-    # Limits have the type of the stored cells, and a layer that xarray has unpacked forgets its scale when it is computed on.
-    if kind.kind in "iu" and kind.itemsize <= 2 and _packing(about) == (1, 0) and (cells % 1 != 0).any():
-        raise InvalidInput(
-            f"the layer {layer.name!r} has been computed on, and has lost the scale of its valid range; mask any invalid "
-            "cells with `.where`, and call `.drop_attrs(deep=False)`"
-        )
+    is_full = ~np.isnan(layer.values) & ~np.isclose(layer.values[..., None], [*_marks(about), UNWRITTEN["f4"]], rtol=1e-6, atol=0).any(axis=-1)
+    kind, cells = np.asarray(about.get("valid_range", about.get("valid_max", about.get("valid_min")))).dtype, layer.values[is_full]
+    advice = "mask any invalid cells with `.where` before other steps, and call `.drop_attrs(deep=False)`"
+    if (found := _invalid_in_file(layer)) is None:
+        # Limits have the type of the stored cells, and a layer that xarray has unpacked forgets its scale when it is computed on.
+        if kind.kind in "iu" and kind.itemsize <= 4 and _packing(about) == (1, 0) and (cells % 1 != 0).any():
+            raise InvalidInput(f"the layer {layer.name!r} has been computed on, and has lost the scale of its valid range; {advice}")
+    elif (found[0] & is_full).any():
+        raise InvalidInput(f"the layer {layer.name!r} has been computed on, and may hold cells that are invalid in its file; {advice}")
+    elif _packing(about) == (1, 0) and (kind.kind in "iu" or np.dtype(found[1]["dtype"]).kind == "f"):
+        scale, offset = _packing(found[1])
+        limits = np.sort(limits * scale + offset)
     low, high = limits + 1e-6 * abs(limits.astype(float)) * [-1, 1]
-    if 0 < (outside := ((cells < low) | (cells > high)).sum()) < len(cells):
+    outside = ((cells < low) | (cells > high)).sum()
+    # Other files may have gone into it too. So only a layer that has wholly left the range is taken to be in other units.
+    if outside and (found is None or outside < len(cells)):
         raise InvalidInput(
             f"the layer {layer.name!r} has been computed on, and {outside:,} of its cells are outside its valid range of "
-            f"{limits[0]:g} to {limits[1]:g}; mask them with `.where`, or call `.drop_attrs(deep=False)` to keep them"
+            f"{limits[0]:g} to {limits[1]:g}; {advice}"
         )
+
+
+def _invalid_in_file(layer: Any) -> tuple[Any, Mapping[str, Any]] | None:
+    """Which of a layer's cells may be made from invalid ones, and how those are stored. Its coordinates remember a NetCDF file, in
+    which any variable with the same valid range may be its source. Nothing if there is no such file."""
+    for path in sorted({it.encoding["source"] for it in layer.coords.values() if "source" in it.encoding}):
+        with suppress(KeyError, OSError, ValueError, pd.errors.InvalidIndexError), extras.geographic("xarray").open_dataset(path) as file:
+            alike = {name: it for name, it in file.items() if all(np.array_equal(it.attrs.get(key), layer.attrs.get(key)) for key in LIMITS)}
+            windows = [_window(it, layer) for it in ([alike[layer.name]] if layer.name in alike else alike.values())]
+            if len({_packing(it.encoding) for it, _ in windows}) == 1 and sum(it.size for it, _ in windows) <= MOST_CHECKED:
+                is_invalid = np.zeros(layer.shape, bool)
+                for stored, is_aligned in windows:
+                    truths = stored.variable.copy(data=_is_invalid(stored))
+                    is_invalid |= _anywhere(truths, layer) if is_aligned else truths.values.any()
+                return is_invalid, windows[0][0].encoding
+    return None
 
 
 def at_sites(layer: Any, sites: pd.DataFrame) -> Any:

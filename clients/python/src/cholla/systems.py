@@ -39,7 +39,7 @@ def of_raster(raster: Any, x: str, y: str) -> tuple[Any, str | None]:
         if any(float(number) for number in str(about.get("GeoTransform", "")).split()[2:5:2]):
             raise InvalidInput("the raster is rotated; warp it so that its rows run from west to east")
     layers = [it.attrs | it.encoding for name, it in raster.variables.items() if name not in beside]
-    stated = [str(about["grid_mapping"]) for about in layers if about.get("grid_mapping")]
+    stated = [str(about["grid_mapping"]) for about in layers if str(about.get("grid_mapping")).strip().lower() not in NO_SYSTEM]
     named = {name if name in beside else _mapping_of(name, x) for name in stated} - {""}
     units = str(raster[x].attrs.get("units", "")).lower()
     # Longitudes need no such variable, and a grid that was resampled to them may keep its former one.
@@ -120,6 +120,12 @@ def _system(name: str, about: Mapping[str, Any], x: Any, y: Any, is_longitude: b
         if "geotransform" in map(str.lower, about):
             return system
         raise InvalidInput("the raster's axes say that they are in metres, and its system has another unit; correct one of them")
+    # Axes that were converted by hand keep their `units`, and lose their encoding.
+    if any("dtype" not in axis.encoding and _size(str(axis.attrs.get("units", "")), METRES) for axis in (x, y)):
+        raise InvalidInput(
+            "the raster's axes state another unit than its system, and are not as a file has them, so that unit may no longer hold; "
+            "give them in the system's unit, and correct their `units`"
+        )
     return _in_unit(_read(about, size), size)
 
 

@@ -44,8 +44,12 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
     """
     if not isinstance(labels, pd.Series):
         return pd.Series(np.ma.ravel(labels) if np.ma.isMaskedArray(labels) else np.ravel(labels))
-    has_every_row = labels.index.is_unique and index.is_unique and index.isin(labels.index).all()
     in_order = labels.reset_index(drop=True)
+    if labels.index.nlevels != index.nlevels:
+        return in_order
+    if index.nlevels > 1 and set(labels.index.names) == set(index.names) and len(set(index.names)) == index.nlevels:
+        labels = pd.Series(labels.reorder_levels([labels.index.names.index(name) for name in index.names]))
+    has_every_row = labels.index.is_unique and index.is_unique and index.isin(labels.index).all()
     if not has_every_row:
         return in_order
     aligned, counted = labels.loc[index].reset_index(drop=True), pd.RangeIndex(len(labels))

@@ -2,6 +2,7 @@
 
 import ast
 import builtins
+import itertools
 import re
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -11,9 +12,10 @@ import numpy as np
 import pandas as pd
 from formulaic.errors import DataMismatchWarning, FormulaicError  # type: ignore[import-untyped]
 from formulaic.materializers import PandasMaterializer  # type: ignore[import-untyped]
+from formulaic.parser.algos.tokenize import tokenize  # type: ignore[import-untyped]
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
-from . import integers
+from . import arithmetic, integers
 from .cells import LABELS, Use
 from .errors import InvalidInput
 from .table import numeric
@@ -74,6 +76,7 @@ class Formula:
         except (FormulaicError, SyntaxError) as error:
             raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: {error}") from None
         self._left, self._right = sides
+        self._left_tokens = list(itertools.takewhile(lambda it: it != "~", tokenize(text)))
         for name in left + right:
             if name not in columns and name not in TRANSFORMS and not hasattr(builtins, name):
                 raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: there is no {name!r}")
@@ -89,12 +92,16 @@ class Formula:
         left = [] if of_new_sites else [(name, Use.NUMBER if use is Use.TERM else use) for name, use in _uses(self._left)]
         return [it for it in [*left, *_uses(self._right)] if it[0] in self.response + self.predictors]
 
-    def refuse_sums_of_truths(self, frame: pd.DataFrame) -> None:
-        """To R and to a statistician, true plus true is 2. To NumPy it is true."""
-        for factor in (it for term in [*self._left, *self._right] for it in term.factors if it.eval_method.value == "python"):
-            sums = (it for it in ast.walk(_parsed(factor.expr)) if isinstance(it, ast.BinOp) and isinstance(it.op, ast.Add))
-            if any(_is_truth(it.left, frame) and _is_truth(it.right, frame) for it in sums):
-                raise InvalidInput(f"{factor.expr!r} adds truth values; write `1 * a + b` to count them, or `a | b` for either")
+    def check_arithmetic(self, frame: pd.DataFrame, *, of_new_sites: bool = False) -> None:
+        """Refuses what would be worked out otherwise than it reads."""
+        # Formulaic takes the left side for terms too, of which `a - b` leaves `a`.
+        if not of_new_sites and sum(it.kind.value != "context" for it in self._left_tokens) > 1:
+            raise InvalidInput("arithmetic on the left of a formula needs `I()` around it, as in 'I(observed - forecast) ~ 1'")
+        for side in [self._right] if of_new_sites else [self._left, self._right]:
+            if expressions := {it.expr: None for term in side for it in term.factors if it.eval_method.value == "python"}:
+                columns = dict(_widened(frame, side).reset_index(drop=True).items())
+                for text in expressions:
+                    arithmetic.check(_parsed(text), text, columns)
 
     def learn(self, frame: pd.DataFrame) -> "pd.Series[float]":
         """Takes the factors' levels and the bases of polynomials and splines from the data, and returns its values."""
@@ -126,12 +133,6 @@ def _uses(side: Any) -> Iterator[tuple[str, Use]]:
 def _parsed(expression: str) -> ast.expr:
     quoted = re.sub(r"""("[^"]*"|'[^']*')|`([^`]*)`""", lambda it: it[1] or f"Q({it[2]!r})", expression)
     return ast.parse(quoted.strip(), mode="eval").body
-
-
-def _is_truth(node: ast.AST, frame: pd.DataFrame) -> bool:
-    if isinstance(node, ast.Name) or _callee(node) == "Q":
-        return any(name in frame and pd.api.types.is_bool_dtype(frame[name]) for name, _ in _names(node, Use.OPERAND))
-    return isinstance(node, ast.Compare)
 
 
 def _names(node: ast.AST, use: Use) -> Iterator[tuple[str, Use]]:

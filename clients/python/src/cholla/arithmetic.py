@@ -1,0 +1,81 @@
+"""Refuses a formula in which NumPy's arithmetic is not that of numbers.
+
+The columns are widened beforehand (`integers.py`), but an expression can make integers and truths of its own, and some need theirs whole.
+So it is worked out once more with every operation watched, even within a lambda.
+"""
+
+import ast
+import operator
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+import pandas as pd
+from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
+
+from .errors import InvalidInput
+
+OPERATORS = {ast.Add: "add", ast.Sub: "sub", ast.Mult: "mul", ast.Pow: "pow", ast.LShift: "lshift", ast.BitXor: "xor", ast.USub: "neg"}
+
+
+class _Untrue(BaseException):
+    """It is no `Exception`, so that nothing in the expression catches it."""
+
+
+def check(tree: ast.expr, text: str, columns: Mapping[Any, Any]) -> None:
+    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_watched": _watched, "_operator": operator}
+    try:
+        # What fails is reported when the whole formula is evaluated.
+        with suppress(Exception), np.errstate(all="ignore"):
+            eval(compile(ast.fix_missing_locations(ast.Expression(_Watching().visit(tree))), "formula", "eval"), names)
+    except _Untrue as untrue:
+        raise InvalidInput(f"{text!r} {untrue}") from None
+
+
+class _Watching(ast.NodeTransformer):
+    def visit(self, node: ast.AST) -> Any:
+        node, watched = self.generic_visit(node), ast.Name("_watched", ast.Load())
+        if isinstance(node, ast.Call):
+            return ast.Call(watched, [node.func, *node.args], node.keywords)
+        if isinstance(node, ast.BinOp | ast.UnaryOp) and type(node.op) in OPERATORS:
+            function = ast.Attribute(ast.Name("_operator", ast.Load()), OPERATORS[type(node.op)], ast.Load())
+            return ast.Call(watched, [function, *([node.left, node.right] if isinstance(node, ast.BinOp) else [node.operand])], [])
+        return node
+
+
+def _watched(function: Callable[..., Any], /, *operands: Any, **options: Any) -> Any:
+    found = function(*operands, **options)
+    kind = _kind(found)
+    if function is operator.xor and kind != "b" and not isinstance(found, bool):
+        raise _Untrue("has a `^`, which is no power in Python; write `**` for that, or `np.bitwise_xor`")
+    if kind == "b" and any(function is it for it in (operator.add, np.add, operator.neg)):
+        raise _Untrue("adds truth values, or negates one; write `1 * a + b` to count them, or `a | b` for either")
+    if kind == "f" and isinstance(function, np.ufunc) and found.dtype.itemsize < 8 and "f" not in map(_kind, operands):
+        raise _Untrue("loses digits, as it computes with truth values or narrow integers; write `.astype(float)` after them")
+    if kind in ("i", "u") and _has_wrapped(found, function, operands, options):
+        raise _Untrue("computes what its integers cannot hold; write `.astype(float)` after them")
+    return found
+
+
+def _has_wrapped(found: Any, function: Callable[..., Any], operands: tuple[Any, ...], options: dict[str, Any]) -> bool:
+    """Whether the same step with doubles is beyond the integers' limits. One that takes no doubles does no arithmetic, but for a shift."""
+    with suppress(Exception):
+        if function is operator.lshift or function is np.left_shift:
+            function = np.ldexp
+            operands = np.asarray(operands[0], float), operands[1]
+        else:
+            if _kind(owner := getattr(function, "__self__", None)) in ("i", "u"):
+                function = getattr(_as_doubles(owner), function.__name__)
+            operands = tuple(map(_as_doubles, operands))
+        real, limits = np.asarray(function(*operands, **options)), np.iinfo(np.asarray(found).dtype)
+        return real.dtype.kind == "f" and bool(((real < limits.min) | (real >= limits.max + 1.0)).any())
+    return False
+
+
+def _kind(value: Any) -> str | None:
+    return str(value.dtype.kind) if isinstance(value, pd.Series | np.ndarray | np.generic) else None
+
+
+def _as_doubles(value: Any) -> Any:
+    return value.astype(float) if _kind(value) in ("i", "u") else value
