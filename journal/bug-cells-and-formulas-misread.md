@@ -12,6 +12,8 @@ Found by testers of the clients. Each test is in `tests/bugs/clients`.
 | Empty NetCDF cells were fitted | Marks of another precision, `_Unsigned` limits and 64-bit defaults were overlooked | They are compared as the cells are | `oddly_marked_cells_are_fitted` |
 | `observed - forecast ~ 1` fitted `observed`, and R's `coords = ~ . - value` kept the value | Both were read by the algebra of terms | Python asks for `I()`. R drops what is taken out | `arithmetic_on_the_left_is_dropped` |
 | Labels beside a `MultiIndex` were scrambled, or raised | The levels' number and names were ignored | Levels are matched by name | `labels_beside_a_multiindex_are_scrambled` |
+| Groups and regions in a raster's shape were scrambled | Arrays were read by position | Their layout is checked, and a doubtful one is refused | `labels_in_a_rasters_shape_are_scrambled` |
+| R took km for metres once a raster had been given a system, and wrote maps without the model's | The file's unit counted only without a system | It counts while the cells have not moved. Maps get the system | `r_takes_km_for_the_metres_of_a_new_system` |
 | R predicted an hour off at moments that `format()` had written | Text is in UTC, and the data was in Berlin | A frame's text without a zone is refused if that matters | `r_reads_zoneless_text_as_utc` |
 | `cholla fits export` printed part of a history | In HTTP/1.0 an answer that is cut short looks whole | It needs a row for each evaluation that had ended, or asks again | `an_export_is_cut_short_by_a_proxy` |
 

@@ -15,7 +15,7 @@ fractions, the second by its cells of 0 and 1, and the third by comparing the ce
 **The rule now.** Those guesses still believed a layer that was scaled and rounded, and a difference of packed layers. Both look just like a packed layer after `.where`. So we no longer guess, and ask the file.
 
 - A scale is applied only to a layer that has its encoding, and whose cells are the file's if they are on its grid. Any other is refused, with the advice to open it with `mask_and_scale=True`.
-- A unit of the axes that is not their system's is believed only of axes that have their encoding.
+- A unit of the axes that is not their system's is believed only of axes that have their encoding, or that lie in the system's area of use in that unit alone.
 - For a valid range, the layer's coordinates still name its NetCDF file. The layer is refused if one of its cells may be made from a cell that is invalid there. The file also has the scale of the limits, so sound layers
   that were masked or coarsened are no longer refused. Without a file, all the cells must be in the range.
 
@@ -25,4 +25,4 @@ Tests, in `tests/bugs/clients`: `stale_attributes_of_a_raster_are_believed` and 
 **Still open.** Invalid cells that arithmetic has moved into the valid range are fitted, if their file is gone, is too large to read again, or is not the one that the coordinates name. Without a file such a layer looks like any sound one,
 and refusing those would refuse every layer with a valid range that comes from another store. Expected to fail: `tests/bugs/clients/invalid_cells_are_fitted_without_their_file.py`.
 
-Cost: some sound layers are refused: a packed one after `.where`, and axes in km that were built by hand for a system in metres. A layer that has a scale, or was computed on and has a valid range, is read twice.
+Cost: some sound layers are refused: a packed one after `.where`, and axes in km that were built by hand for a system in metres, such as a polar one, that fits either unit. A layer that has a scale, or was computed on and has a valid range, is read twice.

@@ -55,7 +55,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
     table <- data.frame(with_marks(new$sites, new[["marks"]]), columns, check.names = FALSE)
     structure(table, geographic = model$geographic, crs = model[["crs"]], class = c("cholla_prediction", "data.frame"))
   } else {
-    like_source(source, columns, new[["marks"]])
+    like_source(source, columns, new[["marks"]], object$spatial)
   }
   `attr<-`(prediction, "error_bound", attr(found, "error_bound"))
 }

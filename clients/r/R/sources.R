@@ -124,6 +124,7 @@ read_netcdf <- function(path) {
   raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = c(crs))
   raster <- stats::setNames(terra::setValues(raster, layers), colnames(layers))
   attr(raster, "lost_system") <- attr(crs, "lost")
+  attr(raster, "axis_extent") <- extent
   `attr<-`(raster, "axis_metres", attr(crs, "metres"))
 }
 
@@ -243,6 +244,7 @@ as_source <- function(data) {
   if (inherits(data, "sfc")) data <- sf::st_sf(geometry = data)
   source <- if (inherits(data, "SpatRaster")) {
     sites <- terra::xyFromCell(data, seq_len(terra::ncell(data)))
+    refuse_unconverted(data, sites)
     unreadable <- function(error) invalid("the raster cannot be read: ", conditionMessage(error))
     frame <- if (terra::hasValues(data)) tryCatch(terra::values(data, dataframe = TRUE), error = unreadable) else as.data.frame(sites)[0]
     list(frame = frame, sites = sites, crs = if (nzchar(terra::crs(data))) terra::crs(data))
@@ -306,6 +308,17 @@ refuse_other_unit <- function(metres, own) {
   }
 }
 
+# Giving a raster a system converts nothing. Cells that are still where its file had them are still in that file's unit.
+refuse_unconverted <- function(raster, sites) {
+  metres <- attr(raster, "axis_metres")
+  extent <- attr(raster, "axis_extent")
+  if (!isTRUE(metres != 1) || is.null(extent) || !nzchar(terra::crs(raster))) return()
+  is_unmoved <- all(findInterval(range(sites[, 1]), extent[1:2]) == 1, findInterval(range(sites[, 2]), extent[3:4]) == 1)
+  if (is_unmoved && abs(metres / unit_of(terra::crs(raster)) - 1) > SAME_UNIT) {
+    invalid("the raster's axes are in units of ", metres, " m, and its system is not; give it a system in that unit, or multiply its terra::ext() to fit")
+  }
+}
+
 # The layers that have the longitudes and latitudes of a raster that has no system.
 degrees_beside <- function(source) {
   if (!inherits(source$given, "SpatRaster") || !is.null(source[["crs"]])) return(NULL)
@@ -349,10 +362,12 @@ project <- function(source, model) {
 }
 
 # Predictions in the kind of container that the new sites came in.
-like_source <- function(source, columns, marks) {
+like_source <- function(source, columns, marks, model) {
   given <- source$given
   if (inherits(given, "SpatRaster")) {
     raster <- terra::setValues(terra::rast(given, nlyrs = ncol(columns)), as.matrix(columns))
+    is_placed_otherwise <- identical(model[["origin"]], "instead") || model$geographic && !is.null(degrees_beside(source))
+    if (is.null(source[["crs"]]) && !is.null(model[["crs"]]) && !is_placed_otherwise) terra::crs(raster) <- model$crs
     return(stats::setNames(raster, names(columns)))
   }
   points <- sf::st_sf(with_marks(columns, marks), geometry = sf::st_geometry(sf::st_as_sf(given)))

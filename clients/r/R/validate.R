@@ -78,6 +78,7 @@ deal_folds <- function(sites, folds, groups, blocks) {
   }
   if (is.null(groups) && is.null(folds)) return(NULL)
   if (is.null(groups)) groups <- seq_len(nrow(sites))
+  if (sum(dim(groups) > 1) > 1) invalid("`groups` must be a vector in the order of the rows; for a raster, take terra::values()")
   if (length(groups) != nrow(sites)) invalid("`groups` must have a label for each of the ", nrow(sites), " rows that were fitted")
   groups <- of_integer64(groups, TRUE)
   units <- match(groups, unique(groups))
@@ -135,14 +136,14 @@ narrowed <- function(fit, held) {
 by_site <- function(given, prediction) {
   is_raster <- inherits(prediction, "SpatRaster")
   if (inherits(given, "SpatRaster")) {
-    if (!is_raster || terra::nlyr(given) != 1 || !terra::compareGeom(given, prediction, stopOnError = FALSE)) {
+    if (!is_raster || terra::nlyr(given) != 1 || !terra::compareGeom(given, prediction, crs = nzchar(terra::crs(given)), stopOnError = FALSE)) {
       invalid("a raster of regions or weights needs one layer, with the cells of the prediction")
     }
     return(terra::values(given, dataframe = TRUE)[[1]])
   }
-  if (!is_raster || !is.matrix(given) || ncol(given) == 1) return(given)
-  if (any(dim(given) != dim(prediction)[1:2])) invalid("a matrix of regions or weights needs the rows and columns of the raster")
-  c(t(given))
+  if (!is_raster || !is.array(given) || all(dim(given)[-1] == 1)) return(given)
+  if (any(dim(given)[1:2] != dim(prediction)[1:2]) || any(dim(given)[-(1:2)] != 1)) invalid("a matrix of regions or weights needs the rows and columns of the raster")
+  c(aperm(given))
 }
 
 #' @rdname cholla_validate

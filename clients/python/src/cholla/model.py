@@ -443,6 +443,7 @@ class Model:
             mean_error_bound=kriged.mean_error_bound,
             variance_error_bound=kriged.variance_error_bound,
             _is_indexed=isinstance(sites, pd.DataFrame),
+            _is_transposed=source.is_transposed,
         )
 
     def validate(
@@ -473,6 +474,10 @@ class Model:
         """One for each row that was kept."""
         if not isinstance(groups, str):
             is_raster = extras.belongs_to(groups, "xarray")
+            if not is_raster and sum(size > 1 for size in np.shape(groups)) > 1:
+                if self._table is None or not self._table[0].raster:
+                    raise errors.InvalidInput("give the groups as a list with a label for each row, or as a DataArray")
+                sources.check_layout(groups, self._table[0].raster, self._table[0].is_transposed)
             labels = sources.at_sites(groups, self._data.sites) if is_raster else groups
             return by_row(labels, self._data.sites.index, self._is_indexed, self.dropped)
         if self._table is None:

@@ -39,6 +39,7 @@ class Prediction:
     draws: NDArray[np.float64] | None = field(default=None, repr=False)
     marks: pd.DataFrame = field(default_factory=pd.DataFrame, repr=False)
     _is_indexed: bool = field(default=False, repr=False)
+    _is_transposed: bool = field(default=False, repr=False)
 
     def places(self) -> pd.DataFrame:
         """What tells the rows apart: the sites, with any times and replicates."""
@@ -84,9 +85,7 @@ class Prediction:
         if extras.belongs_to(given, "xarray"):
             given = sources.at_sites(given, self.sites)
         elif self.raster and np.ndim(given) > 1:
-            shape = len(self.raster[1]), len(self.raster[0])
-            if np.shape(given)[-2:] != shape:
-                raise InvalidInput(f"an array for the raster's cells needs the shape {shape}, with a row for each y")
+            sources.check_layout(given, self.raster, self._is_transposed)
         return by_row(given if np.size(given) == len(self.sites) else np.ravel(given), self.sites.index, self._is_indexed)
 
     def to_geopandas(self) -> Any:

@@ -42,6 +42,7 @@ class Source:
         heights: The points' Z, if any has one.
         lost_system: The variable that a raster names for its coordinate system, if it has come without that.
         metres: The unit of a raster's axes, if it states that but no system.
+        is_transposed: Whether a raster's own arrays have a row for each x.
         refusals: Why some of a raster's layers cannot be read. That matters only if they are used.
     """
 
@@ -55,6 +56,7 @@ class Source:
     heights: "pd.Series[float] | None" = None
     lost_system: str | None = None
     metres: float | None = None
+    is_transposed: bool = False
     refusals: Mapping[str, str] = field(default_factory=dict)
 
     def columns(self, names: Iterable[str]) -> pd.DataFrame:
@@ -174,6 +176,7 @@ def _cells(raster: Any) -> Source:
             refusals[name] = str(refusal)
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
     source = _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))
+    source = replace(source, is_transposed=any(it.dims == (x, y) for it in layers.values()))
     return replace(source, lost_system=lost, metres=None if crs else systems.bare_unit(raster, x, y), refusals=refusals)
 
 
@@ -335,6 +338,15 @@ def at_sites(layer: Any, sites: pd.DataFrame) -> Any:
         if (abs(lines[places[-1]] - wanted) > near).any():
             raise InvalidInput(f"the raster of labels or weights has other cells along {name!r} than the prediction")
     return layer.values[tuple(places)]
+
+
+def check_layout(labels: Any, raster: tuple[Any, Any], is_transposed: bool) -> None:
+    """A bare array of labels or weights must have a row for each y. If the raster has not, a square one may be meant either way."""
+    shape = len(raster[1]), len(raster[0])
+    if np.shape(labels)[-2:] != shape:
+        raise InvalidInput(f"an array for the raster's cells needs the shape {shape}, with a row for each y")
+    if is_transposed and shape[0] == shape[1]:
+        raise InvalidInput("an array for the raster's cells may have a row for each x or for each y; give it as a DataArray")
 
 
 def _with_sites(frame: pd.DataFrame, sites: pd.DataFrame, crs: Any, raster: tuple[Any, Any] | None) -> Source:

@@ -121,12 +121,21 @@ def _system(name: str, about: Mapping[str, Any], x: Any, y: Any, is_longitude: b
             return system
         raise InvalidInput("the raster's axes say that they are in metres, and its system has another unit; correct one of them")
     # Axes that were converted by hand keep their `units`, and lose their encoding.
-    if any("dtype" not in axis.encoding and _size(str(axis.attrs.get("units", "")), METRES) for axis in (x, y)):
+    is_doubtful = any("dtype" not in axis.encoding and _size(str(axis.attrs.get("units", "")), METRES) for axis in (x, y))
+    if is_doubtful and not (_is_in_area(system, [at / own for at in middle]) and not _is_in_area(system, [at / size for at in middle])):
         raise InvalidInput(
             "the raster's axes state another unit than its system, and are not as a file has them, so that unit may no longer hold; "
             "give them in the system's unit, and correct their `units`"
         )
     return _in_unit(_read(about, size), size)
+
+
+def _is_in_area(system: Any, place: list[float]) -> bool:
+    """Whether a place is where the system is meant to be used, if that is known."""
+    pyproj, code = extras.geographic("pyproj"), system.to_authority()
+    area = system.area_of_use or (code and pyproj.CRS(":".join(code)).area_of_use)
+    lon, lat = pyproj.Transformer.from_crs(system, WGS84, always_xy=True).transform(*place)
+    return bool(area and area.south <= lat <= area.north and (lon - area.west) % 360 <= ((area.east - area.west) % 360 or 360))
 
 
 def _refuse_contradiction(name: str, about: Mapping[str, Any], metres: float, middle: list[float]) -> None:

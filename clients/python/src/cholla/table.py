@@ -48,7 +48,7 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
     if labels.index.nlevels != index.nlevels:
         return in_order
     if index.nlevels > 1 and set(labels.index.names) == set(index.names) and len(set(index.names)) == index.nlevels:
-        labels = pd.Series(labels.reorder_levels([labels.index.names.index(name) for name in index.names]))
+        labels = labels.reorder_levels([labels.index.names.index(name) for name in index.names])
     has_every_row = labels.index.is_unique and index.is_unique and index.isin(labels.index).all()
     if not has_every_row:
         return in_order
@@ -63,7 +63,7 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
             "the series of labels or weights has its index in another order than the sites; give `.to_numpy()` of it "
             "to go by position, or put it in the sites' order with `.loc` first"
         )
-    return aligned
+    return pd.Series(aligned)
 
 
 def complete_rows(frames: Iterable[pd.DataFrame], fate: str | None) -> NDArray[np.bool_]:
