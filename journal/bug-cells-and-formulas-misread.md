@@ -14,6 +14,8 @@ Found by testers of the clients. Each test is in `tests/bugs/clients`.
 | Labels beside a `MultiIndex` were scrambled, or raised | The levels' number and names were ignored | Levels are matched by name | `labels_beside_a_multiindex_are_scrambled` |
 | Groups and regions in a raster's shape were scrambled | Arrays were read by position | Their layout is checked, and a doubtful one is refused | `labels_in_a_rasters_shape_are_scrambled` |
 | R took km for metres once a raster had been given a system, and wrote maps without the model's | The file's unit counted only without a system | It counts while the cells have not moved. Maps get the system | `r_takes_km_for_the_metres_of_a_new_system` |
+| An array's covariates `temp.max` and `temp` were swapped | One name was found within the other | Longer names are hidden first | `columns_of_covariates_are_swapped` |
+| R moved the cells of a Gaussian grid by 3 km. Python fitted cells under a mask band | R allowed 1% of a cell. rioxarray reads a mask only if asked | R allows 0.1%, or rounding. Python reads the mask from the file | `uneven_or_masked_cells_are_misread` |
 | R predicted an hour off at moments that `format()` had written | Text is in UTC, and the data was in Berlin | A frame's text without a zone is refused if that matters | `r_reads_zoneless_text_as_utc` |
 | `cholla fits export` printed part of a history | In HTTP/1.0 an answer that is cut short looks whole | It needs a row for each evaluation that had ended, or asks again | `an_export_is_cut_short_by_a_proxy` |
 

@@ -109,7 +109,11 @@ read_netcdf <- function(path) {
   edges <- function(axis) {
     centres <- sort(axis$vals)
     side <- diff(range(centres)) / (axis$len - 1)
-    if (!isTRUE(all(abs(centres - seq(centres[1], by = side, length.out = axis$len)) < side / 100))) {
+    # They may have been rounded to single precision, or to a few decimals.
+    rounding <- 2^-22 * max(abs(centres))
+    decimals <- Find(function(digits) isTRUE(all(abs(round(centres, digits) - centres) <= rounding)), 0:3)
+    slack <- min(side / 100, max(side / 1000, rounding, 1.5 * 10^-as.double(decimals)))
+    if (!isTRUE(all(abs(centres - seq(centres[1], by = side, length.out = axis$len)) < slack))) {
       invalid("the cells of ", path, " are not evenly spaced; give them as a table")
     }
     range(centres) + c(-0.5, 0.5) * side

@@ -51,5 +51,5 @@ with node() as folder:
     survey(120).to_csv(folder / "data.csv", index=False)
     right = cholla.Model(folder / "data.csv").predict(PARAMETERS, folder / "none.nc").mean
     findings.means("no mapping, Python", unless_refused(lambda: cholla.Model(folder / "data.csv", crs=UTM).predict(PARAMETERS, folder / "none.nc").mean), right)
-    findings.means("no mapping, R", r(folder, f'terra::values(predict(cholla(value ~ 1, "data.csv", crs = "{UTM}", fixed = p), "none.nc")$mean)'), right)
+    findings.means("no mapping, R", r(folder, f'map <- predict(cholla(value ~ 1, "data.csv", crs = "{UTM}", fixed = p), "none.nc"); terra::values(map$mean)'), right)
 verdict(findings.is_bug, findings.seen)

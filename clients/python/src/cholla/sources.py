@@ -188,6 +188,9 @@ def decoded(layer: Any) -> Any:
     empty = _marks(about)
     with np.errstate(over="ignore"):
         is_empty = layer.isin(empty.astype(layer.dtype) if layer.dtype.kind == "f" else empty) | _is_invalid(layer)
+        # The end of single precision is written with any number of digits.
+        if (abs(empty) > 1e38).any():
+            is_empty |= abs(layer) > 1e38
     scale, offset = _packing(about)
     if not is_empty.any() and (scale, offset) == (1, 0):
         return layer
@@ -248,7 +251,7 @@ def _packing(about: Mapping[str, Any]) -> tuple[float, float]:
 def _is_invalid(layer: Any) -> Any:
     """NetCDF's other empty cells, which xarray leaves in: those outside the valid range, and those never written."""
     if "rasterio_dtype" in layer.encoding:
-        return False
+        return _is_under_mask(layer)
     # Only a layer that is still as its file has it knows its stored type.
     if "dtype" not in layer.encoding:
         _refuse_doubtful_range(layer)
@@ -273,6 +276,19 @@ def _is_invalid(layer: Any) -> Any:
             scale, offset = _packing(about) if kind.kind != "f" and not isinstance(limit, Integral) else (1, 0)
             is_invalid |= side * (stored * scale + offset - limit) > 1e-6 * abs(float(limit)) * (not isinstance(limit, Integral))
     return is_invalid
+
+
+def _is_under_mask(layer: Any) -> Any:
+    """A GeoTIFF may mark its empty cells by a band of their own, which rioxarray reads only if it is asked to."""
+    with suppress(KeyError, OSError, ValueError, AttributeError, pd.errors.InvalidIndexError):
+        path, opener = layer.encoding["source"], extras.geographic("rioxarray").open_rasterio
+        with extras.geographic("rasterio").open(path) as file:
+            if not any(flag.name == "per_dataset" for flags in file.mask_flag_enums for flag in flags):
+                return False
+        with opener(path, masked=True) as masked, opener(path) as stored:
+            (masked, is_aligned), (stored, _) = _window(masked, layer), _window(stored, layer)
+            return is_aligned and _anywhere(masked.variable.isnull() & (stored.variable == layer.variable), layer)
+    return False
 
 
 def _refuse_doubtful_range(layer: Any) -> None:

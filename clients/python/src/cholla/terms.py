@@ -83,7 +83,7 @@ class Formula:
         # In the order in which they are written, which the columns of an array follow.
         written = text.partition("~")[2]
         self.response = [name for name in dict.fromkeys(left) if name in columns]
-        self.predictors = sorted((it for it in dict.fromkeys(right) if it in columns), key=lambda it: _place(it, written))
+        self.predictors = sorted((it for it in dict.fromkeys(right) if it in columns), key=lambda it: _place(it, written, right))
         if not self.response:
             raise InvalidInput("the formula needs one numeric response")
         self.intercept = any(term == "1" for term in self._right)
@@ -154,8 +154,11 @@ def _callee(node: ast.AST) -> str | None:
     return node.func.id if isinstance(node, ast.Call) and isinstance(node.func, ast.Name) else None
 
 
-def _place(name: str, text: str) -> int:
-    found = re.search(rf"(?<![\w.]){re.escape(name)}(?!\w|\s*\()", text)
+def _place(name: str, text: str, others: Sequence[str] = ()) -> int:
+    """Where a column is first written: not as a function, a keyword, or a part of one of the `others`."""
+    for other in sorted((it for it in others if name in it and it != name), key=len, reverse=True):
+        text = re.sub(rf"(?<!\w){re.escape(other)}(?!\w)", "_" * len(other), text)
+    found = re.search(rf"(?<![\w.]){re.escape(name)}(?!\w|\s*\(|\s*=[^=])", text)
     return found.start() if found else len(text)
 
 
