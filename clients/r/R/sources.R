@@ -109,7 +109,11 @@ read_netcdf <- function(path) {
   edges <- function(axis) {
     centres <- sort(axis$vals)
     side <- diff(range(centres)) / (axis$len - 1)
-    if (!isTRUE(all(abs(centres - seq(centres[1], by = side, length.out = axis$len)) < side / 100))) {
+    # They may have been rounded to single precision, or to a few decimals.
+    rounding <- 2^-22 * max(abs(centres))
+    decimals <- Find(function(digits) isTRUE(all(abs(round(centres, digits) - centres) <= rounding)), 0:3)
+    slack <- min(side / 100, max(side / 1000, rounding, 1.5 * 10^-as.double(decimals)))
+    if (!isTRUE(all(abs(centres - seq(centres[1], by = side, length.out = axis$len)) < slack))) {
       invalid("the cells of ", path, " are not evenly spaced; give them as a table")
     }
     range(centres) + c(-0.5, 0.5) * side
@@ -124,11 +128,15 @@ read_netcdf <- function(path) {
   raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = c(crs))
   raster <- stats::setNames(terra::setValues(raster, layers), colnames(layers))
   attr(raster, "lost_system") <- attr(crs, "lost")
+  attr(raster, "axis_extent") <- extent
   `attr<-`(raster, "axis_metres", attr(crs, "metres"))
 }
 
-# What NetCDF leaves in a cell that was never written, by its type.
-UNWRITTEN <- c(short = -32767, `unsigned short` = 65535, int = -2147483647, `unsigned int` = 4294967295, float = 15 * 2^119, double = 15 * 2^119)
+# What NetCDF leaves in a cell that was never written, by its type as ncdf4 spells that.
+UNWRITTEN <- c(
+  short = -32767, `unsigned short` = 65535, int = -2147483647, `unsigned int` = 4294967295,
+  `8 byte int` = -2^63, `unsinged 8 byte int` = 2^64, float = 15 * 2^119, double = 15 * 2^119
+)
 
 # In their true units, and NA where they are empty.
 read_cells <- function(file, variable) {
@@ -138,14 +146,16 @@ read_cells <- function(file, variable) {
   if (variable$prec == "float") marks <- readBin(writeBin(marks, raw(), size = 4), "double", length(marks), size = 4)
   stored[stored %in% marks] <- NA
   is_unsigned <- identical(tolower(about[["_Unsigned"]]), "true") && variable$prec %in% c("byte", "short", "int")
-  if (is_unsigned) stored <- stored %% c(byte = 2^8, short = 2^16, int = 2^32)[[variable$prec]]
+  unsigned <- function(numbers) if (is_unsigned) numbers %% c(byte = 2^8, short = 2^16, int = 2^32)[[variable$prec]] else numbers
+  stored <- unsigned(stored)
   cells <- stored * c(about[["scale_factor"]], 1)[1] + c(about[["add_offset"]], 0)[1]
   limits <- if (length(about[["valid_range"]]) == 2) as.list(about$valid_range) else list(about[["valid_min"]], about[["valid_max"]])
-  for (side in which(vapply(limits, is.numeric, NA) & !is_unsigned)) {
+  for (side in which(vapply(limits, is.numeric, NA))) {
     limit <- limits[[side]]
     # Limits of another kind than the stored cells are in the true units.
     compared <- if (is.double(limit) && variable$prec %in% c("byte", "unsigned byte", "short", "unsigned short", "int")) cells else stored
-    cells[which(c(-1, 1)[side] * (compared - limit) > 1e-6 * abs(limit) * is.double(limit))] <- NA
+    bound <- if (is.integer(limit) && limit < 0) unsigned(limit) else limit
+    cells[which(c(-1, 1)[side] * (compared - bound) > 1e-6 * abs(limit) * is.double(limit))] <- NA
   }
   cells
 }
@@ -238,6 +248,7 @@ as_source <- function(data) {
   if (inherits(data, "sfc")) data <- sf::st_sf(geometry = data)
   source <- if (inherits(data, "SpatRaster")) {
     sites <- terra::xyFromCell(data, seq_len(terra::ncell(data)))
+    refuse_unconverted(data, sites)
     unreadable <- function(error) invalid("the raster cannot be read: ", conditionMessage(error))
     frame <- if (terra::hasValues(data)) tryCatch(terra::values(data, dataframe = TRUE), error = unreadable) else as.data.frame(sites)[0]
     list(frame = frame, sites = sites, crs = if (nzchar(terra::crs(data))) terra::crs(data))
@@ -246,6 +257,8 @@ as_source <- function(data) {
     points <- sf::st_as_sf(data)
     if (!all(sf::st_is(points, "POINT"))) invalid("the geometry must be points; take st_centroid() if those will do")
     crs <- if (!is.na(sf::st_crs(points))) sf::st_crs(points)$wkt
+    # A GeoPackage without a system has a placeholder, which may claim to be in degrees.
+    if (any(grepl('^\\w+\\["undefined \\w* ?srs"', tolower(crs)))) crs <- NULL
     sites <- sf::st_coordinates(points)
     heights <- if ("Z" %in% colnames(sites)) unname(sites[, "Z"])
     list(frame = as.data.frame(sf::st_drop_geometry(points)), sites = sites[, 1:2, drop = FALSE], heights = heights, crs = crs)
@@ -271,6 +284,8 @@ axis_lengths <- function(crs) {
   wkt <- as_crs(crs)$wkt
   # Of a system that is bound to another, only the first part has its own axes.
   wkt <- sub("(?s)TARGETCRS\\[.*", "", wkt, perl = TRUE)
+  # A polar axis names its meridian, in degrees, before its own unit.
+  wkt <- gsub("MERIDIAN\\[[^][]*ANGLEUNIT", "", wkt, perl = TRUE)
   axes <- strsplit(wkt, "AXIS[", fixed = TRUE)[[1]][-1]
   units <- regmatches(axes, regexec('(LENGTH|ANGLE)UNIT\\["[^"]*",([^],]*)', axes))
   vapply(units, function(unit) if (identical(unit[2], "LENGTH")) as.double(unit[3]) else 1, 0)
@@ -286,10 +301,44 @@ metres_in <- function(column) {
 }
 
 # A file's axes may state a wrong unit, and terra keeps it whatever is done to the raster. So it counts only where that has no system.
-refuse_other_unit <- function(source, crs) {
-  metres <- if (is.null(source[["crs"]])) attr(source$given, "axis_metres")
-  if (length(metres) && any(abs(metres / projected_unit(crs) - 1) > SAME_UNIT)) {
-    invalid("the raster has no coordinate system, and its axes state another unit than the model's; use cholla_read(), and set terra::crs()")
+stated_metres <- function(source) if (is.null(source[["crs"]])) attr(source$given, "axis_metres")
+
+# In metres. A degree is like no length.
+unit_of <- function(crs) if (!is.null(crs)) c(projected_unit(crs), Inf)[1]
+
+refuse_other_unit <- function(metres, own) {
+  if (any(abs(metres / own - 1) > SAME_UNIT)) {
+    invalid("a raster has no coordinate system, and its axes state another unit than the model or the new sites have; use cholla_read(), and set terra::crs()")
+  }
+}
+
+# Giving a raster a system converts nothing. Cells that are still where its file had them are still in that file's unit.
+refuse_unconverted <- function(raster, sites) {
+  metres <- attr(raster, "axis_metres")
+  extent <- attr(raster, "axis_extent")
+  if (!isTRUE(metres != 1) || is.null(extent) || !nzchar(terra::crs(raster))) return()
+  is_unmoved <- all(findInterval(range(sites[, 1]), extent[1:2]) == 1, findInterval(range(sites[, 2]), extent[3:4]) == 1)
+  if (is_unmoved && abs(metres / unit_of(terra::crs(raster)) - 1) > SAME_UNIT) {
+    invalid("the raster's axes are in units of ", metres, " m, and its system is not; give it a system in that unit, or multiply its terra::ext() to fit")
+  }
+}
+
+# The layers that have the longitudes and latitudes of a raster that has no system.
+degrees_beside <- function(source) {
+  if (!inherits(source$given, "SpatRaster") || !is.null(source[["crs"]])) return(NULL)
+  pair <- Find(function(pair) all(pair %in% names(source$frame)), list(c("lon", "lat"), c("longitude", "latitude")))
+  if (length(pair)) as.matrix(source$frame[pair])
+}
+
+# A cell's longitude and latitude may put it this far from where its axes do, for want of a datum or of digits.
+SAME_CELL_METRES <- 1000
+
+# Axes without a system are taken to be in the model's, unless the cells' own longitudes and latitudes deny it.
+refuse_other_place <- function(source, model) {
+  if (is.null(model[["crs"]]) || model$geographic || is.null(degrees <- degrees_beside(source))) return()
+  gaps <- abs(project(list(sites = degrees, crs = "EPSG:4326"), model) - source$sites)
+  if (isTRUE(stats::median(pmax(gaps[, 1], gaps[, 2]), na.rm = TRUE) * projected_unit(model$crs) > SAME_CELL_METRES)) {
+    invalid("the raster has no coordinate system, and by its longitudes and latitudes its axes are not in the model's; set terra::crs(), or give its cells as points")
   }
 }
 
@@ -301,10 +350,12 @@ project <- function(source, model) {
   if (!is.null(lost <- attr(source$given, "lost_system")) && is.null(source[["crs"]]) && !is.null(model[["crs"]])) {
     invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system, or it cannot be read; use cholla_read(), and set terra::crs()")
   }
-  refuse_other_unit(source, model[["crs"]])
+  refuse_other_unit(stated_metres(source), c(unit_of(model[["crs"]]), model[["metres"]]))
+  refuse_other_place(source, model)
   if (is.null(source[["crs"]])) return(sites)
   if (is.null(model[["crs"]])) {
     if (is_in_degrees(source$crs)) invalid("the new sites are in degrees; give the model its `crs`, to project them")
+    refuse_other_unit(unit_of(source$crs), model[["metres"]])
     return(sites)
   }
   known <- stats::complete.cases(sites)
@@ -315,10 +366,12 @@ project <- function(source, model) {
 }
 
 # Predictions in the kind of container that the new sites came in.
-like_source <- function(source, columns, marks) {
+like_source <- function(source, columns, marks, model) {
   given <- source$given
   if (inherits(given, "SpatRaster")) {
     raster <- terra::setValues(terra::rast(given, nlyrs = ncol(columns)), as.matrix(columns))
+    is_placed_otherwise <- identical(model[["origin"]], "instead") || model$geographic && !is.null(degrees_beside(source))
+    if (is.null(source[["crs"]]) && !is.null(model[["crs"]]) && !is_placed_otherwise) terra::crs(raster) <- model$crs
     return(stats::setNames(raster, names(columns)))
   }
   points <- sf::st_sf(with_marks(columns, marks), geometry = sf::st_geometry(sf::st_as_sf(given)))

@@ -429,10 +429,12 @@ class Model:
         rows[complete] = kriged.rows
         if source.sites is not None:
             located = source.sites if source.raster else pd.concat([source.sites, located.iloc[:, 2:]], axis=1)
+        # The map keeps the raster's axes, which are in no known system if they did not place its cells.
+        crs = None if self._data.axes.placing_degrees(source) else source.crs or self.crs
         return Prediction(
             sites=located,
-            geographic=self.geographic if source.crs is None else is_geographic(source.crs),
-            crs=source.crs or self.crs,
+            geographic=self.geographic and crs is not None if source.crs is None else is_geographic(source.crs),
+            crs=crs,
             raster=source.raster,
             marks=marks,
             mean=rows[:, 0],
@@ -441,6 +443,7 @@ class Model:
             mean_error_bound=kriged.mean_error_bound,
             variance_error_bound=kriged.variance_error_bound,
             _is_indexed=isinstance(sites, pd.DataFrame),
+            _is_transposed=source.is_transposed,
         )
 
     def validate(
@@ -471,6 +474,10 @@ class Model:
         """One for each row that was kept."""
         if not isinstance(groups, str):
             is_raster = extras.belongs_to(groups, "xarray")
+            if not is_raster and sum(size > 1 for size in np.shape(groups)) > 1:
+                if self._table is None or not self._table[0].raster:
+                    raise errors.InvalidInput("give the groups as a list with a label for each row, or as a DataArray")
+                sources.check_layout(groups, self._table[0].raster, self._table[0].is_transposed)
             labels = sources.at_sites(groups, self._data.sites) if is_raster else groups
             return by_row(labels, self._data.sites.index, self._is_indexed, self.dropped)
         if self._table is None:
