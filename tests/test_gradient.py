@@ -107,7 +107,9 @@ def test_gradients_are_within_their_bounds(cluster, pytestconfig, make):
     assert len(found) > 0.6 * count
     print(f"seed {seed}, {len(found)} of {count} cases; at most:\n{found.groupby('method').max()}")
     assert (found.error <= found.bound + REFERENCE_ERROR).all()
-    assert (found.error < np.maximum(GRADIENT_ERROR, GRADIENT_SHARE * found.length)).all()
+    # The usual cases need no allowance for a long gradient, though some others do.
+    share = 0 if seed == 1 and count <= 32 else GRADIENT_SHARE
+    assert (found.error < np.maximum(GRADIENT_ERROR, share * found.length)).all()
     # The information is an estimate from random probes. No standard error is off by more than they explain, and most by far less.
     assert (found.deviations < DEVIATIONS).all() and (found.between < BETWEEN_PRODUCTS).all()
     assert found.off.median() < 0.05 and found.off.quantile(0.75) < 0.1

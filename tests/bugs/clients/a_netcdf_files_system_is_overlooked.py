@@ -24,6 +24,7 @@ with node() as folder:
         ("b. the file's crs", laea, None, {"crs": "EPSG:3035"}, "m"),
         ("b. the file's proj4", laea, None, {"proj4": "+proj=laea +lat_0=52 +lon_0=10 +x_0=4321000 +y_0=3210000 +ellps=GRS80"}, "m"),
         ("c. km and no system", UTM, None, {}, "km"),
+        ("control, km and a system", UTM, {"epsg_code": UTM}, {}, "km"),
         ("d. a unit with a direction", laea, laea.to_cf(), {}, "meters_east"),
         ("d. a title alone", UTM, {"long_name": "CRS definition"}, {}, "m"),
         ("d. degrees and an unknown name", 4326, {"grid_mapping_name": "latlon"}, {}, "degrees_east"),

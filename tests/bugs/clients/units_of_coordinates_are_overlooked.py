@@ -32,6 +32,9 @@ with node() as folder:
         else:
             for what, found in ("b. depth in km", loglik), ("its trend", trend), ("c. new sites in km", new):
                 findings.refusal(what, found)
+    # The refusal's advice must lead to the right answer.
+    code = f'predict(cholla(value ~ 1, d, crs = "{UTM}", fixed = p), transform(d, x = m(km(x)), y = m(km(y))))$mean'
+    findings.means("c. converted as advised", r(folder, head + code), Dense(table).predict(table)[0])
     for replicate in "t", "farm + t":
         code = f'd$t <- .POSIXct(1635640200 + 3600 * d$hour, "Europe/Berlin"); logLik(cholla(value ~ 1, d, replicate = ~ {replicate}, fixed = p))'
         findings.loglik(f"d. ~ {replicate}", r(folder, head + code), Dense(table, replicate="hour").loglik)
