@@ -9,7 +9,7 @@ and the steep curvature across the ridge then swamps the slight one along it.
 **Fix.** That error grows as the fourth power of the standard error's length, so the step now shrinks with its square. It stays five times the bound on the gradient's error.
 
 **A second cause.** The curvature is that at the reported estimates, which were only within the search's tolerance of the peak. On so flat a ridge that matters: the dense
-standard errors can differ by a factor of two between points 0.0001 apart in log-likelihood. In 4 of 41 small drawn fits the program's were over 10% off those at the exact peak, and in one by a factor of seven.
+standard errors can differ by a factor of two between points 0.0001 apart in log-likelihood. In 23 of 207 small drawn fits the program's were over 10% off those at the exact peak, and in one by a factor of seven.
 
 **Its fix** (`optimizer/closer.rs`). If the observed information is wanted, the climb goes on by Newton's method, with a tolerance that shrinks with the fourth power of the longest standard error.
 None of those fits is now 5% off. If that climb fails, or the ridge still rises far away, the fit keeps its estimates, and the curvature is that at those. So it does where the gradient's bound is too wide to steer by.
