@@ -2,6 +2,8 @@
 
 **How it showed.** Found by a tester of the answers. With one of three disks full, a fit's second evaluation had other bits than its twin without a fault.
 
+It takes about 80,000 sites, as a smaller file stays in memory.
+
 **Cause.** The node with an anchor's verdict wrote the [predictors](kept-predictors.md) to its disk, from which two others took their copies. If it could not, nobody got them, and the next evaluation chose its own.
 
 **Fix.** The others take their copies from its memory. If its own disk is full, three are asked.
