@@ -6,6 +6,7 @@
 
 **Fix.** Each round's whole size is held against the ceiling (`note_scratch`).
 
-**Test.** `the_largest_block_is_not_made_beyond_the_ceiling` in `crates/likelihood/src/queries/map/solutions.rs`. The real map takes minutes, and was run by hand.
+**Test.** `the_largest_block_is_not_made_beyond_the_ceiling` in `crates/likelihood/src/queries/map/solutions.rs`. The real map takes minutes, and was run by hand: that node then stayed below 330 MiB, and stopped four attempts in turn.
+The run was given up after ten minutes, before its retries were used up.
 
-Cost: a node that has no room for such a block, of 330 MiB, refuses those draws as `too_large`.
+Cost: a node that has no room for such a block, of 330 MiB, cannot make those draws. By the usual rule it tries up to six times, for minutes each, and then refuses them as `too_large`.
