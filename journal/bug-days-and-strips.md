@@ -46,7 +46,7 @@ These are fresh seeds, with 160 rows. Unless a row says otherwise, the range is 
 | 20 days; range 0.12; range 0.1 and time range 3 | 56; 56 | 2; 1 | |
 | 20 days; range 1 | 60 | 4 | 9; 15; 36 |
 
-Two of these 760 flat datasets had p < 0.001. Test: `anova_misses_a_plain_effect_of_the_day`.
+Two of these 760 flat datasets had p < 0.001. The test stays cautious: one more dataset like the tester's, in degrees, had p = 0.13. Test: `anova_misses_a_plain_effect_of_the_day`.
 
 Cost: power, in spacetime and anisotropic models. With 8 sites a day these tests are far below their level, and an effect of 3 was found in 35 of 66 datasets, where it had been in 45. More of these fits are run again by REML, and some twice.
 Of the tester's plain effects, two in three get no p-value unless the range is fixed.
