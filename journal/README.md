@@ -77,6 +77,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [combinations](combinations.md) | a search for wrong answers among combinations of features, through the shell, Python and R |
 | [messy-files](messy-files.md) | a search for files, frames and formulas that the shell, Python or R misreads |
 | [second-reading](second-reading.md) | attempts to break loans, keys on pages, the spare node and tied draws, and a verdict on each test that their fixes changed |
+| [changed-tests](changed-tests.md) | a verdict on each test and promise that changed from 04f2766 to 4f559c5 |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
 
 | Statistics | |

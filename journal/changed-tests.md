@@ -1,0 +1,70 @@
+# Tests and promises that changed from 04f2766 to 4f559c5
+
+Someone who wrote none of it read every line that was changed in or taken from a test, and every line that was added to an old Python test.
+The changed Python tests were then run in their old form against the new program, but for those of the checker and a few that only moved code. The Rust and R tests were only read.
+[An earlier reading](second-reading.md#the-tests-that-were-changed) covers some of the same.
+
+## Weaker, and mended
+
+| Test | What was lost | Now |
+|---|---|---|
+| `test_gradients_are_within_their_bounds` | A long gradient could be off by 1e-4 of its length, which is up to 1.5 standard errors in these cases, in place of 0.01. Other seeds need that; these do not | The usual cases have 0.01 again, and pass |
+| `a_netcdf_files_system_is_overlooked`, `units_of_coordinates_are_overlooked` | Four inputs in km must be refused, where they had to be answered. A wrong number still fails, and so does a refusal of any other input. No release answered them rightly | Both also check the answer once the refusal's advice is followed, and pass |
+
+Axes in km without a system are ambiguous. R's columns of the class `units` mostly are not, so that refusal is a cost. [Converting them](bug-units-of-new-coordinates.md) gave wrong numbers in silence.
+
+## Weaker, with a reason
+
+| Test | Verdict |
+|---|---|
+| `test_wiped_seeds_found_nothing_and_catch_up` | It now runs `cholla recover`. The old test passes on 04f2766 and fails now. What it asked for [could lose results](bug-suspended-voters.md). The gate's unit test changed with it |
+| `test_scipy_climbs_*` | The old test fails: at the range's upper end twice the fall is 13.4, not 3.84. That is the documented allowance for an absorbing mean. That end is only held above 100; five others are exact |
+| `a_small_node_fails_the_fits_*` | It ignores an error after the first evaluation, which the old form saw only by a race. It still shows the bug on b036878 |
+| `test_a_valid_range_is_in_stored_or_in_true_units` | A packed layer after arithmetic is refused, and must be answered without its attributes |
+| `one_loss_hangs_*`, removed | No test in the repository sends a tile longer than a frame through a whole cluster. The original was run, and was right |
+| `sizes_are_bounded` | Too many rows are tried on `check`, which uploads use, and no longer on `from_csv` |
+| `test_warnings.py`, the warning in `draws.rs` and `test_memory.py` | The old warning is gone: such draws are [right or refused](bug-smooth-draws-in-a-volume.md). Another warning takes its place |
+
+## As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `tests/checker` | No rule was loosened. It has a new rule and new faults, and an exit on a full disk now counts. Each dataset has the whole patience at the end. But `first_disk` is never drawn by default, and it gives the node three seeds, so it avoids [the open bug](bug-old-sole-voter.md) |
+| `tests/combinations` | Stricter: no warning excuses a fit, and a warning on variances excuses only what it says. The third refusal is of cases that used to be left out. The old version passes too |
+| `tries_of_an_upload_make_way_for_each_other` | The old one asked for the bug: a try that wrote uncharged. It no longer has a try that ends after it was told to make way. On a cluster, six such pairs each gave one dataset, charged once |
+| `free_ports` | It only adds a claim on each port. No limit, wait or workload changed |
+| The siege | Four threads in place of one. It passes with one too |
+| `a_second_pass_*` | Other data. It reaches a second pass with 126 probes and 100 covariates on 4f559c5, but does not assert that, and does not show the bug on 04f2766 |
+| `a_gradient_with_many_covariates_*` | Other units. It still shows the bug on 04f2766 |
+| `a_gradients_verdict_*`, `small_evaluations_*`, `one_lost_node_gets_*` | As in the earlier reading. The originals are right too |
+| `deleted_datasets_*` | Stricter: it goes on to 30,000 rounds on a slow machine |
+| The other cases of the clients | Stricter: a refusal of sound input fails. The open case of stale attributes was given a system so that it still shows its bug |
+| `test_an_admitted_evaluation_that_outgrows_*` | It is now refused before it begins, and so no longer tests its name. The test after it does |
+| `test_maps.py`, the rest of `test_founding.py`, R's `optim` | The same refusal comes earlier; a second cluster is founded on purpose; the start stays in its domain |
+| `rounding.rs` | Other models, with the same assertions. The test of measured expansions went with its code, and its model must now pass at once |
+| `a_climb_ends_where_*` | Turned round, rightly: a climb that still expects a gain has not converged |
+| `selected_rows_are_exact` | Its function is gone |
+| The other Rust tests, and `bench` | New fields and names, more seeds, or tighter limits |
+
+## Promises that got weaker
+
+No promise in [the list](../docs/promise-list.md) has been reworded since it was added. These are from `promises.md`, `api.md` and the README. *Tried* means on both programs.
+
+| Now | Were the old words true? | Is the program worse? |
+|---|---|---|
+| Three nodes or more accept only what fits without the largest | Yes, but a loss could then end the work | **Yes, in capacity.** Tried: three nodes of 1 GiB admit 16,000 sites in all double, where they admitted 20,000 |
+| Three wiped voters of five wait for `cholla recover` | They caught up by themselves, unsafely | **Yes, in availability.** Tried |
+| From 20,000 sites the last digits depend on the fit's earlier points, and on its predictors not being lost | Yes | **Yes, within the bound.** Tried: 3e-11 apart, where the bits were equal |
+| Very smooth draws may be refused; a map is refused if it *might* exceed the quota; `leave` must spare two nodes | They were answered with a warning; refused only if it did; lost the cluster | More refusals. Not tried |
+| Fits of an earlier release, or begun on one or two nodes, have no spare | No: no fit had one | No. Tried: such a fit ran on after a loss under both |
+| Flipped bits in a number being made, a gradient's sums or an answer on its way are not caught | The old words took more on trust, and "checksums guard the results" was false | No, by [the counts](bug-flipped-bit-in-a-node.md). Not tried again |
+| Eight restarts for dead nodes, or ten minutes without needed ones, end as `unavailable` | There was no end, or a final `too_large` | No |
+| A borrowed tile may be made twice, and one result is kept | Yes | No: each update is still applied once |
+| A `loglik`, the information or an interval's end may be withheld; standard errors under REML can be further off | No: they were wrong, or beyond 1e-8 | No. The last was tried |
+| Leave-one-out may give `inf` for a huge variance | No: the test's case was refused as not positive definite | No. Tried |
+| "Neither cluster's record is overwritten" has gone from `promises.md` | Of two clusters, yes | No. `operations.md` still says it, and it is tested |
+
+Of the eleven open cases, ten were run on 04f2766. Eight showed a bug there too, and the fit on the bound of the ratio ended lower there. **Two known issues are new:**
+
+- A layer that the user scaled and rounded, and axes that the user converted from km, were read rightly. They now give wrong numbers in silence. It is the price of [believing attributes](bug-rasters-computed-on.md), whose neglect was also silent.
+- R's `anova` found the plain effect of the day, and now [misses it](bug-days-and-strips.md).
