@@ -1,7 +1,34 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
-All but the first two were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first three were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## At 4f559c5
+
+Someone who wrote none of the program drew each seed at random and ran it once, at a load of up to 140 on 32 cores.
+
+| Tool | Nodes | Faults | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|
+| checker | 3 | 32 kinds, for 30 minutes | 235552 | 84,874 | 18,508 | 531 | 23 of 23 |
+| checker | 7 | the same | 454442 | 105,413 | 23,167 | 425 | 23 of 23 |
+
+The default draw has no `first_disk`, and may not reach all its kinds in that time. So these were named, with 4,000 sites on three nodes and 6,000 on seven:
+
+    F=first_disk,retire,retire_in_outage,terminate_some,rolling_restart,any_old_disk,former_voters,recover,leave,wipe,old_disk,torn,pause,kill,kill_two,kill_all
+    F=$F,lone_survivor,isolate,split,amnesia,time_warp,cut_links,cut_leader,full_disk,power_loss,blackout_and_wipe,blackout_and_replace,roll_back,no_witness,hung_disk,storm,slow_link
+    python -m checker --seed SEED --nodes N --wide-sites S --grow --minutes 30 --faults $F
+
+Both runs grew from one node, and met its first disk, other old disks, retirements of sets and rolling restarts. They met three recoveries and two. `former_voters` is skipped on three nodes.
+**In the rolling restarts, 7 of 13 SIGTERMs gave up** after their 20 s, each with runs still to finish. That is documented, and counts as a loss.
+
+Of the 111 cases that were found at 04f2766, run once as they were first written, 109 were right and none showed its bug. Two could not be set up:
+
+| Case | Why | Its copy in `tests/bugs` |
+|---|---|---|
+| `a_second_pass_*` | The first attempt now passes | was right, and reached the second pass |
+| `deleted_datasets_*` | The busy machine made too few rounds in its time | was right after 30,000 rounds, at 65 of 128 MiB |
+
+[The changed tests and promises](changed-tests.md) were judged too.
 
 ## At b036878
 

@@ -1,7 +1,7 @@
 # Tests and promises that changed from 04f2766 to 4f559c5
 
 Someone who wrote none of it read every line that was changed in or taken from a test, and every line that was added to an old Python test.
-The changed Python tests were then run in their old form against the new program, but for those of the checker and a few that only moved code. The Rust and R tests were only read.
+Where a Python test's assertion or workload had changed, its old form was mostly run against the new program. The Rust and R tests were only read.
 [An earlier reading](second-reading.md#the-tests-that-were-changed) covers some of the same.
 
 ## Weaker, and mended
