@@ -5,9 +5,17 @@ both saved a result under one `seq`, and one of those was replaced. Found by a t
 
 **Cause.** Whoever dialled that voter reached itself. A node admits a call at any address that it listens on, and the caller did not look at who had answered. So each of the other two was a quorum alone.
 
-**Fix.** The ledger takes an answer only from the node that advertises the address which was dialled (`Context::may_answer_for`), and logs any other. So such a node never gets a vote.
+**Fix.** The ledger takes an answer only from the node that advertises the address which was dialled (`Context::call_or`), and logs any other. So such a node never gets a vote.
 A seed may still be named by another of its addresses. And a node that listens everywhere and advertises loopback refuses to start if a seed is not on loopback.
 
-**Tests.** `lost-data/a_voters_address_leads_to_another_node.py` and `lost-data/a_host_name_on_loopback_is_advertised.py`.
+At first any node could answer at a seed's address. A tester of the fix moved a seed's address to another machine during a cut, and two nodes of five were a quorum. Now that is allowed only if the address is
+no voter's or learner's, and never for Raft's calls. So a cluster is founded with the addresses that its seeds advertise, which are first tried, and not with those by which they are named.
+
+The same tester followed the refusal's advice, and advertised an address. The node still took its own name among the seeds for 127.0.1.1, so no cluster was founded. A node that listens everywhere, and has seeds elsewhere,
+now reads a seed on loopback at its own port as itself.
+
+**Tests.** In `lost-data/`: `a_voters_address_leads_to_another_node`, `a_host_name_on_loopback_is_advertised`, `a_node_takes_over_a_seeds_address_and_votes_twice`,
+`seeds_that_are_named_by_other_addresses_found_a_cluster` and `a_seeds_own_name_on_loopback_keeps_a_cluster_from_being_founded`.
 
 Cost: a cluster that already has such a voter loses its vote. If it has three voters it then waits for that one at its next start, and needs `cholla recover`. So mend the address before upgrading.
+No cluster is founded while a seed advertises an address that does not lead to it. Protocol: a blank node's answer has its address.

@@ -8,11 +8,12 @@
 Only differences of these times are ever shown or used. The record's rule is unchanged, so old logs replay as before.
 
 An evaluation that was under way when a leader with a clock further ahead took office still reported too long a time, by that much. So a node that has had a leader since it started now goes on from
-the record's time alone, to which it adds what its steady clock has counted since the last command.
+the record's time alone, to which it adds what its steady clock has counted since. At first it counted from the last command that it had applied. A tester of the fix paused the quorum with a command under way,
+and the pause was missing from one report and added to a later one. So the count is now only ever set forward (`Record::set_clock`).
 
 **What is left.** A node that leads straight after its start has only the time of day to say how long the cluster was down. If that is ahead, it looks like a longer outage
 (`hangs/a_restart_with_a_clock_ahead_lengthens_a_reported_time.py`, expected to fail). Never reading it would make every time too short that spans a restart, with sound clocks too.
 
-**Tests.** `hangs/a_clock_that_was_ahead_stops_the_ledgers_time.py` and `hangs/a_new_leaders_clock_lengthens_a_reported_time.py`.
+**Tests.** `hangs/a_clock_that_was_ahead_stops_the_ledgers_time.py`, `hangs/a_new_leaders_clock_lengthens_a_reported_time.py` and `hangs/a_pause_of_the_quorum_is_missing_from_a_reported_time.py`.
 
-Cost: at a change of leader, the record's time falls behind by as long as the last command took to reach the new one.
+Cost: at a change of leader, the record's time falls behind by as long as the quickest command took to reach the new one.

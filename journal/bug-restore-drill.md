@@ -17,16 +17,43 @@ A seed that has other seeds than the blank node is now believed only when the re
 If the true seeds were silent for that long, the node still joined the copy. So did one whose seeds were all silent, if a copy with the same command line called. Never believing such a cluster
 would shut out a node that is given living nodes as its seeds, as the manual advises. But only a restored cluster can be a copy, so its lineage now says that it was restored, from which cluster, and when.
 
-- A restored seed with other seeds is believed only once every seed has answered, each is blank or in that cluster, and a failure timeout has passed.
-- A restored caller that is no seed is believed only if its cluster began at a seed, or has one as a voter.
-- A copy never halts the cluster that it descends from, nor an earlier copy of that (`Directory::is_copy_of`). If it has that cluster's seeds and finds it at work, it halts itself.
+A tester of that fix found two new bugs. Emptied seeds never rejoined a restored cluster that had since been given other seeds, and could found a second. And an old cluster of one no longer halted
+beside its restored successor. So here is every case, and the rules are these two tables. In each, the first row that fits decides.
+
+Whom a blank node joins (`Context::heeds`, `Seeds::believe`). "Once sure" means that every seed has answered, each is blank or in that cluster, and a failure timeout has passed. Until then it waits, and says to start its seeds.
+
+| The other node | Its seeds | Its cluster | Joined | Case in `lost-data/` |
+|---|---|---|---|---|
+| a seed | the same | any | at once | every new disk; `an_emptied_node_joins_a_copy_at_its_only_living_seed` |
+| a seed | others | founded | when the rest have answered, or after a failure timeout | |
+| a seed | others | restored | once sure | `a_node_joins_a_restored_cluster_through_living_nodes`, `an_emptied_node_follows_*`, `an_added_node_follows_*`, `an_emptied_node_joins_a_copy_while_*` |
+| no seed | others | any | never | `a_restored_copy_takes_an_emptied_node`, `a_cluster_takes_back_a_seed_that_has_moved`, `a_copy_with_the_same_seed_names_*` |
+| no seed | the same | began at a seed | at once | |
+| no seed | the same | has one voter | never | |
+| no seed | the same | founded, or has a seed as a voter | at once | |
+| no seed | the same | restored | once sure; no cluster is founded while it calls | `emptied_seeds_found_a_second_cluster_*`, `a_copy_with_the_same_seeds_*` |
+
+Whether a node halts its cluster on meeting another (`Context::is_second_to`). A rival has this cluster's founder, or most of its seeds as voters. A later restore of the same origin counts as a copy of an earlier one.
+
+| This cluster | The other | This one halts | Case in `lost-data/` |
+|---|---|---|---|
+| met at a node that is no seed | any | no | |
+| any | has one voter | no | `one_seed_that_ran_alone_halts_the_cluster` |
+| has one voter | any | for a rival, or if called as a seed, unless the node is just joining under other seeds | `an_old_cluster_of_one_serves_*`, `a_cluster_takes_back_a_seed_that_has_moved` |
+| the original | its copy | no | `a_copy_on_retired_seeds_halts_the_cluster` |
+| a copy | its original, at work under the same seeds | for a rival, or if called as a seed | `a_copy_at_a_seeds_address_*`, `a_copy_on_most_seeds_*` |
+| any | any | for a rival that is no seed, and calls this node as one | |
+
+A cluster of one yields even to its own copy. It cannot tell a trial that names it as a seed from its successor, and to halt the larger would let one forgotten folder stop a sound cluster.
 
 **What is left.** A backup that is restored at a seed's address, with the same secret and seeds, while the cluster is down, is in every byte a restore as the manual describes it. No rule can keep a blank node
 out of the one and let it into the other (`lost-data/an_emptied_node_joins_a_copy_at_its_only_living_seed.py`, expected to fail). The copy halts when the cluster is back.
+The same holds for a copy elsewhere that has the cluster's secret and seeds, if every seed is empty and the cluster's other nodes are down: it looks like a restored cluster that was given new seeds.
 A cluster that an earlier release restored, or that was founded apart with the same secret, has no such mark, and is still believed after a failure timeout.
 
 **Tests.** In `lost-data/`: `a_restored_copy_takes_an_emptied_node`, `a_cluster_takes_back_a_seed_that_has_moved`, `an_emptied_node_follows_a_retired_seed_into_a_copy`,
-`an_added_node_follows_retired_seeds_and_halts_the_cluster`, `an_emptied_node_joins_a_copy_while_its_true_seeds_are_down`, the three `a_copy_*`, and `a_node_joins_a_restored_cluster_through_living_nodes`.
+`an_added_node_follows_retired_seeds_and_halts_the_cluster`, `an_emptied_node_joins_a_copy_while_its_true_seeds_are_down`, and the others in the tables.
 
 Cost: a blank node whose seeds are all down or blank, and differ from the other nodes', waits. Any call used to bring it in. If they differ and only some are down, it joins a failure timeout later.
 In a restored cluster it always takes that long, and waits until all its seeds are up or it is given others. Format: one more field in the lineage. Protocol: two more in the greeting.
+Emptied seeds of a restored cluster that has no voter among them join a failure timeout later, and only when all are up.

@@ -160,22 +160,27 @@ impl Context {
 
     /// Whether a caller may tell this node which cluster it is of. A blank node joins that of its seeds, and no other that
     /// has the secret, such as a restored copy. If its seeds are blank too, only a caller with the same seeds can say which
-    /// that is. One that is alone or was restored may be a copy that was given the same command line, unless it began at a
-    /// seed, or a seed is one of its several voters.
+    /// that is. It too may be a copy that was given the same command line. `journal/bug-restore-drill.md` has every case.
     fn heeds(&self, caller: &Greeting) -> bool {
         let (alone, known) = ([self.address], self.seeds.known());
         if known.contains(&caller.from) {
             return self.heeds_seed(caller.from, caller);
         }
+        let is_blank = self.directory.borrow().lineage.is_none();
+        let Some(lineage) = caller.directory.lineage.filter(|_| is_blank) else { return true };
         let seeds = if known.is_empty() { &alone[..] } else { &known };
-        let Some(lineage) = caller.directory.lineage else { return true };
         let is_sole_seed = seeds == alone && self.seeds.are_all_known();
-        let shares_seeds = self.seeds.are_like(&caller.seeds) || (is_sole_seed && caller.to_a_seed);
-        let is_at_home =
-            !lineage.is_restored() || seeds.iter().any(|it| caller.directory.voters.contains(it));
-        let is_no_copy =
-            (is_at_home && !caller.directory.has_one_voter()) || seeds.iter().any(|&it| lineage.began_at(it));
-        self.directory.borrow().lineage.is_some() || (shares_seeds && is_no_copy)
+        if !(self.seeds.are_like(&caller.seeds) || (is_sole_seed && caller.to_a_seed)) {
+            false
+        } else if seeds.iter().any(|&it| lineage.began_at(it)) {
+            true
+        } else if caller.directory.has_one_voter() {
+            false
+        } else {
+            !lineage.is_restored()
+                || seeds.iter().any(|it| caller.directory.voters.contains(it))
+                || self.seeds.believe_caller(self.address, lineage)
+        }
     }
 
     /// The same for a seed's call or answer.
@@ -190,24 +195,24 @@ impl Context {
         }
     }
 
-    /// Whether this node's cluster was founded over that of a node of another.
+    /// Whether this node's cluster must halt for that of another node. `journal/bug-restore-drill.md` has every case.
     fn is_second_to(&self, ours: &Directory, theirs: &Greeting) -> bool {
         let seeds = &self.seeds.known();
         let is_rival = ours.is_rival(&theirs.directory, seeds);
         // A node that brings a cluster of one from elsewhere is a mistake, and no reason to stop this one.
         if theirs.directory.has_one_voter() || !(seeds.is_empty() || seeds.contains(&self.address)) {
             false
-        } else if theirs.directory.is_copy_of(ours) {
-            // A copy is the younger, whichever addresses it has.
-            false
-        } else if ours.is_copy_of(&theirs.directory) && theirs.is_led && self.seeds.are_like(&theirs.seeds) {
-            // The original is at work after all, and its clients and its new nodes come to this address too.
-            is_rival || (ours.has_one_voter() && theirs.to_a_seed)
         } else if ours.has_one_voter() {
             // It would deny the other's results, at an address that the other's clients use. But a node that is just
             // joining it under other seeds has been moved here on purpose.
             let has_moved = ours.voters != [self.address] && !self.seeds.are_like(&theirs.seeds);
             is_rival || (theirs.to_a_seed && !has_moved)
+        } else if theirs.directory.is_copy_of(ours) {
+            // A copy is the younger, whichever addresses it has.
+            false
+        } else if ours.is_copy_of(&theirs.directory) && theirs.is_led && self.seeds.are_like(&theirs.seeds) {
+            // The original is at work after all, and its clients and its new nodes come to this address too.
+            is_rival || theirs.to_a_seed
         } else {
             // Every seed was blank at the founding, so whatever a seed brings is younger.
             is_rival && theirs.to_a_seed && !seeds.contains(&theirs.from)
@@ -260,23 +265,30 @@ impl Context {
         })?;
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
-        if !self.may_answer_for(theirs.from, to, to_a_seed) {
+        // Whoever is at a seed's address may say which cluster it is of, but not vote in another's place.
+        let is_heeded = if to_a_seed { self.heeds_seed(to, &theirs) } else { theirs.from == to };
+        let answer = (is_heeded && self.meet(&theirs)).then_some(answer).flatten();
+        if theirs.from != to && (!to_a_seed || self.could_count_as_a_vote(to, service)) {
             if self.stranger.is_due() {
                 tracing::error!(dialled = %to, answered = %theirs.from, "a node's address leads to another; mend its --advertise");
             }
             return Err(transport::Error::Declined);
         }
-        let is_heeded = !to_a_seed || self.heeds_seed(to, &theirs);
-        let answer = (is_heeded && self.meet(&theirs)).then_some(answer).flatten();
         let is_stranger = self.directory.borrow().is_at_odds_with(&theirs.directory);
         answer.or(of_a_stranger.filter(|_| is_stranger)).ok_or(transport::Error::Declined)
     }
 
-    /// An address may lead to another node than the one that advertises it, as one that every machine has does. That node's
-    /// vote and disk would then count twice. Only a seed may be named by another of its addresses.
-    fn may_answer_for(&self, from: SocketAddr, dialled: SocketAddr, to_a_seed: bool) -> bool {
-        let is_own_echo = || from == self.address && self.directory.borrow().voters.contains(&dialled);
-        from == dialled || (to_a_seed && !is_own_echo())
+    /// An address may lead to another node than the one that advertises it, as one that every machine has does, or one that
+    /// has moved. That node's vote and disk would then count twice. So only a seed may be named by another of its addresses,
+    /// and only if that is not a voter's or a learner's.
+    fn could_count_as_a_vote(&self, dialled: SocketAddr, service: Service) -> bool {
+        let is_in_log = |store: Store| {
+            let contents = store.contents();
+            contents.memberships().take(1).any(|(_, latest)| latest.nodes().any(|(&it, ())| it == dialled))
+        };
+        let is_voter = self.directory.borrow().voters.contains(&dialled);
+        let store = self.store.lock().clone();
+        matches!(service, Service::Raft | Service::Snapshots) || is_voter || store.is_some_and(is_in_log)
     }
 
     pub fn note_refusal(&self, refusal: crate::Error) {

@@ -3,7 +3,7 @@
 //! Founding needs every seed to be blank. So of two clusters that began on the same seeds, the one that has the seeds is
 //! the second, and a seed knows it when a node of the other, which is no seed, calls. A seed that has a cluster of one
 //! knows it at any call. So does a cluster that has grown from a sole voter's old disk. A restored copy never halts
-//! its original, and halts itself if that is at work under the same seeds. Both may have acknowledged
+//! an original of several voters, and halts itself if that is at work under the same seeds. Both may have acknowledged
 //! results, so neither log is touched. See `journal/stale-disks.md`.
 
 use std::fs::File;

@@ -31,6 +31,8 @@ pub struct Seeds {
     /// The seeds that were heard to be blank, or to have other seeds than this node and be of this lineage.
     heard: Mutex<BTreeMap<SocketAddr, Option<Lineage>>>,
     doubted_since: Mutex<Option<Instant>>,
+    /// When a cluster with these seeds last called, and was not believed at once.
+    last_called: Mutex<Option<Instant>>,
     patience: Duration,
 }
 
@@ -47,6 +49,7 @@ impl Seeds {
             known: Mutex::new(config.seeds.clone()),
             heard: Mutex::default(),
             doubted_since: Mutex::default(),
+            last_called: Mutex::default(),
             patience: config.failure_timeout,
         }
     }
@@ -89,17 +92,30 @@ impl Seeds {
 
     /// Whether the blank node at `me` may join the cluster of this seed. One that has other seeds may have been retired and
     /// reused elsewhere, so it is believed only when the rest have been heard, or have had their time.
-    ///
-    /// A restored cluster may be a copy of the one that the rest are in, so their silence says nothing for it. Each must be
-    /// in it or be blank, and the original's other nodes must have had their time to call.
     pub fn believe(&self, me: SocketAddr, seed: SocketAddr, theirs: &Fingerprint, lineage: Lineage) -> bool {
-        if self.are_like(theirs) {
-            return true;
+        self.are_like(theirs) || {
+            self.heard.lock().insert(seed, Some(lineage));
+            self.is_doubt_over(me, lineage)
         }
+    }
+
+    /// The same for a restored cluster that has these seeds, but neither began at one nor has one as a voter.
+    pub fn believe_caller(&self, me: SocketAddr, lineage: Lineage) -> bool {
+        *self.last_called.lock() = Some(Instant::now());
+        self.is_doubt_over(me, lineage)
+    }
+
+    /// Whether such a cluster is calling. No other may be founded on its seeds meanwhile.
+    pub fn are_claimed(&self) -> bool {
+        self.last_called.lock().is_some_and(|at| at.elapsed() < self.patience)
+    }
+
+    /// A restored cluster may be a copy of the one that the seeds are in, so their silence says nothing for it. Each must be
+    /// in it or be blank, and the original's other nodes must have had their time to call.
+    fn is_doubt_over(&self, me: SocketAddr, lineage: Lineage) -> bool {
         let (are_all_known, known) = (self.are_all_known(), self.known());
-        let mut heard = self.heard.lock();
-        heard.extend([(me, None), (seed, Some(lineage))]);
-        let are_all_heard = are_all_known && known.iter().all(|it| heard.contains_key(it));
+        let heard = self.heard.lock();
+        let are_all_heard = are_all_known && known.iter().all(|it| *it == me || heard.contains_key(it));
         let has_waited = self.doubted_since.lock().get_or_insert_with(Instant::now).elapsed() > self.patience;
         match lineage.is_restored() {
             true => {

@@ -85,11 +85,15 @@ pub async fn start(
         bf16: tile::has_fast_bf16(),
     };
     let needs_all = ledger::is_to_found(&options.data);
-    let (seeds, unknown) = seeds(&options.seeds, needs_all, failure_timeout).await?;
-    if let Some(advertised) = advertise.filter(|it| it.ip().is_loopback() && listen.ip().is_unspecified())
-        && seeds.iter().any(|seed| !seed.ip().is_loopback())
-    {
-        return Err(Error::AdvertisesLoopback(advertised));
+    let (mut seeds, unknown) = seeds(&options.seeds, needs_all, failure_timeout).await?;
+    if listen.ip().is_unspecified() && seeds.iter().any(|seed| !seed.ip().is_loopback()) {
+        let me = endpoint.me().address;
+        if me.ip().is_loopback() {
+            return Err(Error::AdvertisesLoopback(me));
+        }
+        // Debian puts a host's own name on loopback. The other nodes know that seed by the address that it advertises.
+        let own = seeds.iter_mut().filter(|seed| seed.ip().is_loopback() && seed.port() == listen.port());
+        own.for_each(|seed| *seed = me);
     }
     let mut config = ledger::Config::new(options.data.clone(), seeds, profile);
     config.seed_names.clone_from(&options.seeds);

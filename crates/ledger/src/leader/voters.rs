@@ -16,8 +16,8 @@ use crate::record::MemberId;
 const SEAT_KEPT_FOR: u32 = 3;
 /// Failure timeouts for which a node that could not catch up is passed over.
 const BENCHED_FOR: u32 = 8;
-/// A voter that leaves with no successor keeps its seat until no other has begun to leave for this long. The whole cluster
-/// may be stopping, and should then have all its voters at its next start. Three such waits fit in the 20 s of a SIGTERM.
+/// A voter that leaves with no successor keeps its seat until no other node has begun to leave for this long. The whole
+/// cluster may be stopping, and should then have all its voters at its next start. Three such waits fit in the 20 s of a SIGTERM.
 const LULL: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,6 +56,7 @@ impl Office {
         let mut benched: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let mut lost: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let mut leaving: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
+        let mut stayed = 0;
         loop {
             sleep(config.tick()).await;
             benched.retain(|_, since| since.elapsed() < config.failure_timeout * BENCHED_FOR);
@@ -64,6 +65,12 @@ impl Office {
             // In the middle of a change, the last set is the one that it was heading for.
             let Some(present) = membership.get_joint_config().last() else { continue };
             let mut nodes = self.standings(present, &benched);
+            // A node without a vote may be gone before it is seen to leave, so those that stay are counted.
+            let staying =
+                nodes.values().filter(|it| matches!(it, Standing::Sound | Standing::Doubtful)).count();
+            if std::mem::replace(&mut stayed, staying) > staying {
+                leaving.clear();
+            }
             let leavers = present.iter().filter(|voter| nodes[voter] == Standing::Leaving);
             leaving =
                 leavers.map(|&it| (it, leaving.get(&it).copied().unwrap_or_else(Instant::now))).collect();

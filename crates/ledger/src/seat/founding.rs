@@ -64,14 +64,19 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     while context.config.explicit_founding && !tokio::fs::try_exists(&permit).await? {
         sleep(context.config.tick()).await;
     }
-    loop {
-        let answers = join_all(seeds.iter().skip(1).map(|&seed| ask(context, seed, Question::Blank))).await;
-        if answers.iter().all(|answer| matches!(answer, Some(Statement::Blank(true)))) {
-            break;
+    let mut voters = loop {
+        // A seed may be named by another of its addresses, and votes only at the one that it advertises.
+        if let Some(advertised) = all_blank(context, &seeds).await
+            && (advertised == seeds || all_blank(context, &advertised).await.as_ref() == Some(&advertised))
+            && !context.seeds.are_claimed()
+        {
+            break Vec::from_iter(advertised);
         }
         sleep(ASK_SEEDS_EVERY).await;
-    }
-    let voters: Vec<_> = seeds.into_iter().take(FIRST_VOTERS).collect();
+    };
+    voters.sort_by_key(|&voter| voter != context.address);
+    voters.truncate(FIRST_VOTERS);
+    voters.sort();
     let first = voters_entry(0, 0, &voters);
     let is_permitted = context.config.explicit_founding;
     let lineage = if is_permitted { Lineage::found(context.address) } else { Lineage::unrelated() };
@@ -81,6 +86,14 @@ pub async fn found(context: &Context, store: &Store) -> io::Result<()> {
     tracing::info!(voters = ?directory.voters, "founded a new cluster");
     context.learn(&directory);
     Ok(())
+}
+
+/// The addresses that these nodes advertise, if all are blank.
+async fn all_blank(context: &Context, nodes: &BTreeSet<SocketAddr>) -> Option<BTreeSet<SocketAddr>> {
+    let others = nodes.iter().filter(|&&node| node != context.address);
+    let answers = join_all(others.map(|&node| ask(context, node, Question::Blank))).await;
+    let advertised = |answer| if let Some(Statement::Blank(address)) = answer { address } else { None };
+    answers.into_iter().map(advertised).chain([Some(context.address)]).collect()
 }
 
 /// Calls at the seeds for ever, lest they were wiped and are about to found a second cluster.

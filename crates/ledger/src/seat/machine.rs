@@ -67,8 +67,8 @@ pub struct Record {
     applied: RwLock<Applied>,
     bells: [Notify; BELLS],
     bulk: AtomicU64,
-    /// When this node last took in a command or a snapshot.
-    advanced: Mutex<Instant>,
+    /// The record's time, and when this node took it in, for the command that came soonest after it was stamped.
+    clock: Mutex<(Stamp, Instant)>,
     /// Rung after every command, for the one task that does admission.
     pub changed: Notify,
 }
@@ -88,8 +88,16 @@ impl Record {
 
     /// The least that the record's time can be by now.
     pub fn now(&self) -> Stamp {
+        let (stamped, taken_in) = *self.clock.lock();
+        stamped + taken_in.elapsed().as_millis() as u64
+    }
+
+    /// A command may be applied long after it was stamped, so the clock is only ever set forward.
+    fn set_clock(&self) {
         let stamped = self.state().now();
-        stamped + self.advanced.lock().elapsed().as_millis() as u64
+        if stamped > self.now() {
+            *self.clock.lock() = (stamped, Instant::now());
+        }
     }
 
     /// A copy, which shares most of its memory with the record.
@@ -123,10 +131,11 @@ impl Machine {
         let snapshot = store.contents().snapshot.clone();
         let applied = snapshot.map(|(meta, bytes)| Applied::from_snapshot(&meta, &bytes)).transpose()?;
         let applied = RwLock::new(applied.unwrap_or_default());
+        let clock = Mutex::new((applied.read().state.now(), Instant::now()));
         let record = Record {
             applied,
             bulk: 0.into(),
-            advanced: Mutex::new(Instant::now()),
+            clock,
             bells: std::array::from_fn(|_| Notify::new()),
             changed: Notify::new(),
         };
@@ -150,12 +159,12 @@ impl RaftStateMachine<Types> for Machine {
         while let Some((entry, responder)) = entries.try_next().await? {
             if let EntryPayload::Normal(proposal) = &entry.payload {
                 self.record.bulk.fetch_add(proposal.command.bulk() as u64, Ordering::Relaxed);
-                *self.record.advanced.lock() = Instant::now();
             }
             let (outcome, topics, pages) = {
                 let mut applied = self.record.applied.write();
                 (applied.apply(entry), applied.state.take_changes(), applied.state.take_pages())
             };
+            self.record.set_clock();
             if !pages.is_empty() {
                 // The log can make them again until a snapshot is synced, and that is written after them.
                 self.store.submit(archive::pack(pages).await?, Box::new(drop)).await?;
@@ -178,8 +187,8 @@ impl RaftStateMachine<Types> for Machine {
         let (theirs, encoded) = (meta.clone(), bytes.clone());
         let applied = spawn_blocking(move || Applied::from_snapshot(&theirs, &encoded)).await??;
         self.store.write(archive::with_snapshot(&self.store, meta.clone(), bytes)?).await?;
-        *self.record.advanced.lock() = Instant::now();
         *self.record.applied.write() = applied;
+        self.record.set_clock();
         Ok(())
     }
 

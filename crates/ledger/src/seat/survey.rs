@@ -39,7 +39,8 @@ pub enum Question {
 #[derive(Serialize, Deserialize)]
 pub enum Statement {
     Heard,
-    Blank(bool),
+    /// The address that it advertises, if it is blank.
+    Blank(Option<SocketAddr>),
     Disk(Testimony),
     Campaign(Option<Vote>),
     Reach(bool),
@@ -86,7 +87,10 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
     };
     Some(match question {
         Question::Knock => Statement::Heard,
-        Question::Blank => Statement::Blank(context.directory.borrow().lineage.is_none() && !store.scarred),
+        Question::Blank => {
+            let is_blank = context.directory.borrow().lineage.is_none() && !store.scarred;
+            Statement::Blank((is_blank && !context.seeds.are_claimed()).then_some(context.address))
+        }
         Question::Campaign => Statement::Campaign(fence::campaign(&context, &store)),
         Question::Reach(node) => Statement::Reach(context.ping(node).await.is_ok()),
         Question::Disk(unheard) => {
