@@ -64,7 +64,15 @@ fn all_the_voters_can_leave_at_once() {
 
 #[test]
 fn a_vote_is_not_left_to_a_node_that_has_just_died() {
-    let mut cluster = Cluster::new(3);
+    leave_beside_a_dead_voter(Cluster::new(3));
+}
+
+#[test]
+fn nor_to_one_that_is_not_yet_evicted_when_the_leaver_has_waited_for_others() {
+    leave_beside_a_dead_voter(Cluster::with(3, 3, |config| config.failure_timeout = PATIENT * 2));
+}
+
+fn leave_beside_a_dead_voter(mut cluster: Cluster) {
     let leader = cluster.leader();
     cluster.kill(&[(leader + 1) % 3]);
     let leaving = cluster.begin_leaving((leader + 2) % 3);
