@@ -6,7 +6,7 @@ both saved a result under one `seq`, and one of those was replaced. Found by a t
 **Cause.** Whoever dialled that voter reached itself. A node admits a call at any address that it listens on, and the caller did not look at who had answered. So each of the other two was a quorum alone.
 
 **Fix.** The ledger takes an answer only from the node that advertises the address which was dialled (`Context::may_answer_for`), and logs any other. So such a node never gets a vote.
-A seed may still be named by another of its addresses. And a node that listens everywhere and advertises loopback refuses to start if a seed is not on loopback.
+A seed may still be named by another of its addresses, unless both are voters'. And a node that listens everywhere and advertises loopback refuses to start if a seed is not on loopback.
 
 **Tests.** `lost-data/a_voters_address_leads_to_another_node.py` and `lost-data/a_host_name_on_loopback_is_advertised.py`.
 

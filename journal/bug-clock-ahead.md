@@ -8,7 +8,8 @@
 Only differences of these times are ever shown or used. The record's rule is unchanged, so old logs replay as before.
 
 An evaluation that was under way when a leader with a clock further ahead took office still reported too long a time, by that much. So a node that has had a leader since it started now goes on from
-the record's time alone, to which it adds what its steady clock has counted since the last command.
+the record's time alone, to which it adds what its steady clock has counted since the last command. A tester of that fix found that a command which was committed late set this count back,
+and it no longer does (`hangs/a_pause_of_the_quorum_is_missing_from_a_reported_time.py`).
 
 **What is left.** A node that leads straight after its start has only the time of day to say how long the cluster was down. If that is ahead, it looks like a longer outage
 (`hangs/a_restart_with_a_clock_ahead_lengthens_a_reported_time.py`, expected to fail). Never reading it would make every time too short that spans a restart, with sound clocks too.

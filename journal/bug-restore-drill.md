@@ -18,8 +18,9 @@ If the true seeds were silent for that long, the node still joined the copy. So 
 would shut out a node that is given living nodes as its seeds, as the manual advises. But only a restored cluster can be a copy, so its lineage now says that it was restored, from which cluster, and when.
 
 - A restored seed with other seeds is believed only once every seed has answered, each is blank or in that cluster, and a failure timeout has passed.
-- A restored caller that is no seed is believed only if its cluster began at a seed, or has one as a voter.
+- A restored caller that is no seed is believed only if its cluster began at a seed, has one as a voter, or has lost this very node.
 - A copy never halts the cluster that it descends from, nor an earlier copy of that (`Directory::is_copy_of`). If it has that cluster's seeds and finds it at work, it halts itself.
+  A lone voter still halts if the copy is at one of its own seeds. A tester of the fix found both exceptions.
 
 **What is left.** A backup that is restored at a seed's address, with the same secret and seeds, while the cluster is down, is in every byte a restore as the manual describes it. No rule can keep a blank node
 out of the one and let it into the other (`lost-data/an_emptied_node_joins_a_copy_at_its_only_living_seed.py`, expected to fail). The copy halts when the cluster is back.

@@ -7,7 +7,7 @@
 **Fix.** A voter that leaves with no successor keeps its seat until no other voter has begun to leave for 4 s (`LULL` in `leader/voters.rs`). If all are stopped at that pace or faster, none hands its vote over.
 They end with status 1, and the cluster starts again with all its voters.
 
-**What is left.** A shutdown that is slower, or that waits for each node to exit, is a series of retirements, and still ends with two voters. Letting leavers keep their seats would break the promise
+**What is left.** Only voters renew the wait. A shutdown in which they are further apart, or that waits for each node to exit, is a series of retirements, and still ends with two voters. Letting leavers keep their seats would break the promise
 that a folder may be destroyed after its node has left. Going on with one voter of two would trust a disk that nobody can outvote, [which loses results](stale-disks.md#what-cannot-be-had-and-our-wrong-first-choice).
 Stop a cluster with SIGINT, as the systemd unit does. Afterwards, start an empty node at the lost address, or run `cholla recover`.
 

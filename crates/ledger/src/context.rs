@@ -50,6 +50,8 @@ struct Greeting {
     seeds: Fingerprint,
     /// Whether the sender's cluster is at work.
     is_led: bool,
+    /// Whether this is a call to a member that the caller's cluster has lost. A copy has lost none of its original's.
+    to_a_lost_member: bool,
 }
 
 pub struct Context {
@@ -130,6 +132,7 @@ impl Context {
             to_a_seed,
             seeds: self.seeds.fingerprint(),
             is_led: self.is_led(),
+            to_a_lost_member: false,
         }
     }
 
@@ -171,8 +174,9 @@ impl Context {
         let Some(lineage) = caller.directory.lineage else { return true };
         let is_sole_seed = seeds == alone && self.seeds.are_all_known();
         let shares_seeds = self.seeds.are_like(&caller.seeds) || (is_sole_seed && caller.to_a_seed);
-        let is_at_home =
-            !lineage.is_restored() || seeds.iter().any(|it| caller.directory.voters.contains(it));
+        let is_at_home = !lineage.is_restored()
+            || caller.to_a_lost_member
+            || seeds.iter().any(|it| caller.directory.voters.contains(it));
         let is_no_copy =
             (is_at_home && !caller.directory.has_one_voter()) || seeds.iter().any(|&it| lineage.began_at(it));
         self.directory.borrow().lineage.is_some() || (shares_seeds && is_no_copy)
@@ -197,8 +201,9 @@ impl Context {
         // A node that brings a cluster of one from elsewhere is a mistake, and no reason to stop this one.
         if theirs.directory.has_one_voter() || !(seeds.is_empty() || seeds.contains(&self.address)) {
             false
-        } else if theirs.directory.is_copy_of(ours) {
-            // A copy is the younger, whichever addresses it has.
+        } else if theirs.directory.is_copy_of(ours) && !(ours.has_one_voter() && seeds.contains(&theirs.from))
+        {
+            // A copy is the younger, whichever addresses it has. Only a lone voter gives way, to one at its own seeds.
             false
         } else if ours.is_copy_of(&theirs.directory) && theirs.is_led && self.seeds.are_like(&theirs.seeds) {
             // The original is at work after all, and its clients and its new nodes come to this address too.
@@ -249,7 +254,9 @@ impl Context {
         timeout: Duration,
     ) -> Result<A, transport::Error> {
         let to_a_seed = self.seeds.known().contains(&to);
-        let request = encode(&(self.greeting(to_a_seed), message));
+        let voter = self.voter.borrow().clone().filter(|_| to_a_seed && matches!(service, Service::Surveys));
+        let to_a_lost_member = voter.is_some_and(|voter| voter.record.state().missing().contains(&to));
+        let request = encode(&(Greeting { to_a_lost_member, ..self.greeting(to_a_seed) }, message));
         let reply = self.endpoint.call(to, service as u8, request, timeout).await.inspect_err(|error| {
             if matches!(error, transport::Error::Stranger | transport::Error::OtherVersion { .. }) {
                 self.note_refusal(crate::Error::Refused { node: to, why: error.to_string() });
@@ -275,8 +282,9 @@ impl Context {
     /// An address may lead to another node than the one that advertises it, as one that every machine has does. That node's
     /// vote and disk would then count twice. Only a seed may be named by another of its addresses.
     fn may_answer_for(&self, from: SocketAddr, dialled: SocketAddr, to_a_seed: bool) -> bool {
-        let is_own_echo = || from == self.address && self.directory.borrow().voters.contains(&dialled);
-        from == dialled || (to_a_seed && !is_own_echo())
+        let votes = |node| self.directory.borrow().voters.contains(&node);
+        let counts_twice = || votes(dialled) && (from == self.address || votes(from));
+        from == dialled || (to_a_seed && !counts_twice())
     }
 
     pub fn note_refusal(&self, refusal: crate::Error) {

@@ -67,7 +67,7 @@ pub struct Record {
     applied: RwLock<Applied>,
     bells: [Notify; BELLS],
     bulk: AtomicU64,
-    /// When this node last took in a command or a snapshot.
+    /// When the record's time was that of its last command, at the latest.
     advanced: Mutex<Instant>,
     /// Rung after every command, for the one task that does admission.
     pub changed: Notify,
@@ -150,7 +150,11 @@ impl RaftStateMachine<Types> for Machine {
         while let Some((entry, responder)) = entries.try_next().await? {
             if let EntryPayload::Normal(proposal) = &entry.payload {
                 self.record.bulk.fetch_add(proposal.command.bulk() as u64, Ordering::Relaxed);
-                *self.record.advanced.lock() = Instant::now();
+                // A command that was stamped before an outage, and committed after it, must not set the count back.
+                let (counted, now) = (self.record.now(), Instant::now());
+                let lag = counted.saturating_sub(proposal.at.max(self.record.state().now()));
+                *self.record.advanced.lock() =
+                    now.checked_sub(std::time::Duration::from_millis(lag)).unwrap_or(now);
             }
             let (outcome, topics, pages) = {
                 let mut applied = self.record.applied.write();
