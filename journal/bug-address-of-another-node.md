@@ -17,5 +17,6 @@ now reads a seed on loopback at its own port as itself.
 **Tests.** In `lost-data/`: `a_voters_address_leads_to_another_node`, `a_host_name_on_loopback_is_advertised`, `a_node_takes_over_a_seeds_address_and_votes_twice`,
 `seeds_that_are_named_by_other_addresses_found_a_cluster` and `a_seeds_own_name_on_loopback_keeps_a_cluster_from_being_founded`.
 
-Cost: a cluster that already has such a voter loses its vote. If it has three voters it then waits for that one at its next start, and needs `cholla recover`. So mend the address before upgrading.
+Cost: a cluster that already has such a voter loses its vote. If it has three voters it then waits for that one at its next start, and needs `cholla recover`. So mend the address before upgrading:
+restart that node alone with the right one, and wait until `cholla status` shows it as a voter. Taking the address for an empty disk would spare this, but that voter may have led, and its disk may be needed to outvote a stale one.
 No cluster is founded while a seed advertises an address that does not lead to it. Protocol: a blank node's answer has its address.
