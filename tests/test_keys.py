@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, members, refusal, wait_until
-from samples import POINT, sites
+from samples import POINT, SLOW, sites
 
 
 def test_one_key_cancels_one_fit(cluster):
@@ -64,3 +64,18 @@ def test_keys_that_have_moved_to_the_disk_still_hold_after_a_restart(tmp_path):
         cluster.restart(0)
         assert open_fits(300) == fits[:300]
         assert refusal(cluster.request, "POST", "/v1/fits", {"dataset": other}, key="0").code == "conflict"
+
+
+def test_a_deletion_that_was_refused_is_not_carried_out_by_a_late_try(cluster):
+    dataset = cluster.upload(sites(8000))
+    fit = cluster.new_fit(dataset)
+    paths = [f"/v1/datasets/{dataset}", f"/v1/fits/{fit}"]
+    seq = cluster.submit(fit, POINT, nodes=1, **SLOW)
+    for path in paths:
+        assert refusal(cluster.request, "DELETE", path, key=path).code == "conflict"
+    cluster.request("POST", f"/v1/fits/{fit}/evaluations/{seq}/cancel")
+    for path in paths:
+        late = refusal(cluster.request, "DELETE", path, node=1, key=path)
+        assert late.code == "conflict" and "new key" in str(late)
+        for node in range(2):
+            cluster.request("DELETE", path, node=node, key=f"new {path}")

@@ -8,7 +8,7 @@ use crate::quota::Resource;
 
 pub(crate) const RECOVER: &str = "give up what only they had with `cholla recover` (see docs/operations.md)";
 
-/// Why a call to the ledger was turned down.
+/// Why a call to the ledger was turned down. The record keeps recent refusals, so this is a stored type.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// No leader answered in time. A write may still take effect, so repeat it with the same key.
@@ -166,6 +166,12 @@ pub enum Error {
         "the only voter must hear every seed, and one of their names does not resolve ({0}); mend it, or take it out of `--seeds`"
     )]
     SeedUnresolved(String),
+    /// A deletion that was refused has come again under its key.
+    #[error(
+        "this was still at work when its deletion was first sent with this idempotency key; wait for the work, or \
+         cancel it, and delete with a new key"
+    )]
+    WasAtWork,
 }
 
 /// What was not found.
@@ -205,7 +211,7 @@ impl Error {
             Self::Revoked => "unauthorized",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
             Self::DatasetInUse { .. } | Self::DatasetDeleted | Self::UploadDeleted => "conflict",
-            Self::FitAtWork | Self::RetiredName => "conflict",
+            Self::FitAtWork | Self::WasAtWork | Self::RetiredName => "conflict",
             Self::TooLong { .. } => "invalid_input",
         }
     }

@@ -207,8 +207,13 @@ impl Ledger {
     }
 
     /// Deletes a dataset that no fit is at work on. Deleting it again changes nothing.
-    pub async fn delete_dataset(&self, caller: &Caller, id: DatasetId) -> Result<Dataset, Error> {
-        expect!(self.order(caller, None, Order::DeleteDataset(id)).await, Dataset)
+    pub async fn delete_dataset(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        id: DatasetId,
+    ) -> Result<Dataset, Error> {
+        expect!(self.order(caller, key, Order::DeleteDataset(id)).await, Dataset)
     }
 
     /// Which of these files may be erased, provided that they have not been saved again since this call began.
@@ -627,7 +632,8 @@ impl Ledger {
         if wire::length(&command) > LONGEST_COMMAND as u64 {
             return Err(Error::TooLong { limit: LONGEST_COMMAND });
         }
-        Box::pin(self.ask(|most_bytes| Request::Write { command: command.clone(), most_bytes })).await
+        Box::pin(self.ask(|most_bytes| Request::Write { command: command.clone(), most_bytes, ticket: None }))
+            .await
     }
 
     pub(crate) async fn read(&self, query: Query) -> Outcome {

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::Error;
 use crate::admission::BAD_LINK;
 use crate::context::Context;
-use crate::state::Outcome;
+use crate::state::{Outcome, Ticket};
 use crate::wire::{Answer, Beat, Call, Request};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
@@ -31,6 +31,40 @@ pub struct Router {
     guess: Mutex<Guess>,
     /// The node that last settled a request. When it changes, calls waiting on any other are given up.
     proven: watch::Sender<Option<SocketAddr>>,
+    writes: Mutex<Writes>,
+}
+
+/// This node's writes, as their [tickets](Ticket) number them.
+struct Writes {
+    sender: u64,
+    next: u64,
+    open: BTreeSet<u64>,
+}
+
+/// A write that is waited for, until this is dropped.
+struct OpenWrite<'a>(&'a Mutex<Writes>, Ticket);
+
+impl<'a> OpenWrite<'a> {
+    fn new(all: &'a Mutex<Writes>) -> Self {
+        let mut writes = all.lock();
+        let number = writes.next;
+        writes.next += 1;
+        writes.open.insert(number);
+        let oldest_open = writes.open.first().map_or(number, |&oldest| oldest);
+        Self(all, Ticket { sender: writes.sender, number, oldest_open })
+    }
+
+    /// The older writes have run out of time too, even if their tasks have yet to notice. So the very next ticket
+    /// says that this one is over.
+    fn time_out(self) {
+        self.0.lock().open.retain(|&number| number > self.1.number);
+    }
+}
+
+impl Drop for OpenWrite<'_> {
+    fn drop(&mut self) {
+        self.0.lock().open.remove(&self.1.number);
+    }
 }
 
 #[derive(Default)]
@@ -47,11 +81,16 @@ struct Guess {
 
 impl Router {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, guess: Mutex::default(), proven: watch::Sender::default() }
+        let writes = Mutex::new(Writes { sender: rand::random(), next: 0, open: BTreeSet::new() });
+        Self { context, guess: Mutex::default(), proven: watch::Sender::default(), writes }
     }
 
     /// Repeats the request until a leader settles it, or the call timeout is over.
-    pub async fn ask(&self, request: Request) -> Outcome {
+    pub async fn ask(&self, mut request: Request) -> Outcome {
+        let mut write = None;
+        if let Request::Write { ticket, .. } = &mut request {
+            *ticket = Some(write.insert(OpenWrite::new(&self.writes)).1);
+        }
         let config = &self.context.config;
         let (mut pause, longest_pause) = (FIRST_PAUSE, config.tick() * 2);
         let each_try = match &request {
@@ -83,12 +122,13 @@ impl Router {
                 outcome = self.canvass(&request, each_try), if is_at_stake => outcome,
             }
         });
-        self.context
-            .stop
-            .run_until_cancelled(bounded)
-            .await
-            .and_then(Result::ok)
-            .unwrap_or_else(|| Err(self.outage()))
+        if let Some(Ok(outcome)) = self.context.stop.run_until_cancelled(bounded).await {
+            return outcome;
+        }
+        if let Some(write) = write {
+            write.time_out();
+        }
+        Err(self.outage())
     }
 
     /// Tries the silent nodes again, on the side, so that no heartbeat is staked on a link that is still cut.

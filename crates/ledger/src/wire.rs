@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::{Health, Timing};
 use crate::record::{Digest, Member, MemberId, RunId};
-use crate::state::{Command, Outcome, Query};
+use crate::state::{Command, Outcome, Query, Ticket};
 
 /// Transport services. Each has a connection of its own, so that none waits behind another.
 #[derive(Debug, Clone, Copy)]
@@ -28,6 +28,8 @@ pub enum Request {
     Write {
         command: Command,
         most_bytes: u64,
+        /// The router fills it in.
+        ticket: Option<Ticket>,
     },
     /// Held for up to `hold` while a better answer can be expected.
     Read {

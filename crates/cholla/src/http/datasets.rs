@@ -156,8 +156,9 @@ pub async fn delete_dataset(
     app: App,
     Bearer(caller): Bearer,
     Path(id): Path<DatasetId>,
+    Key(key): Key,
 ) -> Reply<StoredDataset> {
-    let dataset = app.ledger.delete_dataset(&caller, id).await?;
+    let dataset = app.ledger.delete_dataset(&caller, key, id).await?;
     tracing::info!(dataset = id, by = caller.owner, "deleted a dataset");
     Ok(Json(show(dataset)))
 }

@@ -35,7 +35,7 @@ use crate::directory::Directory;
 use crate::quota::DEFAULT_QUOTAS;
 use crate::record::{FitId, MemberId, Stamp};
 use crate::seat::{Proposal, Voter, is_within_reach, knock};
-use crate::state::{Command, Decision, Outcome};
+use crate::state::{Command, Decision, Outcome, Ticket};
 
 /// Addresses of lost members, and of late ones, that are called at in one round.
 const KNOCKS: usize = 8;
@@ -168,9 +168,13 @@ impl Office {
     }
 
     async fn propose(&self, command: Command) -> Option<Outcome> {
+        self.propose_with(None, command).await
+    }
+
+    async fn propose_with(&self, ticket: Option<Ticket>, command: Command) -> Option<Outcome> {
         self.voter
             .raft
-            .client_write(Proposal { at: self.stamp(), command })
+            .client_write(Proposal { at: self.stamp(), command, ticket })
             .await
             .ok()
             .map(|written| written.data)

@@ -6,7 +6,7 @@ use tokio::time::timeout;
 
 use super::Office;
 use crate::record::{Digest, Hindrance, MemberId};
-use crate::state::{Command, KeyPages, Lookup, Outcome, Query, Reply, Topic};
+use crate::state::{Command, KeyPages, Lookup, Outcome, Query, Reply, Ticket, Topic};
 use crate::wire::{self, Beat, Request};
 use crate::{Error, LONGEST_PAGE};
 
@@ -15,7 +15,9 @@ impl Office {
     pub async fn answer(&self, request: Request) -> Option<Outcome> {
         let answering = async {
             let (outcome, most_bytes) = match request {
-                Request::Write { command, most_bytes } => (self.write(command).await?, most_bytes),
+                Request::Write { command, most_bytes, ticket } => {
+                    (self.write(ticket, command).await?, most_bytes)
+                }
                 Request::Read { query, hold, most_bytes, token } => {
                     (self.read(query, token, hold.min(self.context.config.beat())).await?, most_bytes)
                 }
@@ -48,9 +50,9 @@ impl Office {
         Some(outcome).filter(|_| !self.voter.is_outdated(&self.context))
     }
 
-    async fn write(&self, mut command: Command) -> Option<Outcome> {
+    async fn write(&self, ticket: Option<Ticket>, mut command: Command) -> Option<Outcome> {
         loop {
-            match (self.propose(command.clone()).await?, &mut command) {
+            match (self.propose_with(ticket, command.clone()).await?, &mut command) {
                 (
                     Ok(Reply::KeyPages(pages)),
                     Command::Client { lookup, .. } | Command::Bearer { lookup, .. },
@@ -119,7 +121,7 @@ impl Office {
         let version = || self.voter.record.state().assignments_version(id);
         if version().is_none() {
             match beat.version {
-                None => drop(self.propose(Command::Join(beat.member)).await?),
+                None => drop(self.propose_with(Some(Ticket::to_join(id)), Command::Join(beat.member)).await?),
                 // It may have joined under a later leader.
                 Some(_) => self.confirm().await?,
             }

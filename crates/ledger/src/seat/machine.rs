@@ -47,7 +47,7 @@ impl Applied {
         self.last = Some(entry.log_id);
         match entry.payload {
             EntryPayload::Normal(proposal) => {
-                return self.state.apply(entry.log_id.index, proposal.at, proposal.command);
+                return self.state.apply(entry.log_id.index, proposal.at, proposal.ticket, proposal.command);
             }
             EntryPayload::Membership(membership) => {
                 // Half way through a change the old voters are still needed, so the record keeps naming them.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::machine::Machine;
 use crate::Config;
 use crate::record::Stamp;
-use crate::state::{Command, Outcome};
+use crate::state::{Command, Outcome, Ticket};
 
 openraft::declare_raft_types!(
     /// A voter's Raft identity is its address. Whoever listens there holds the seat, once through the gate.
@@ -35,6 +35,8 @@ pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
 pub struct Proposal {
     pub at: Stamp,
     pub command: Command,
+    #[serde(default)]
+    pub ticket: Option<Ticket>,
 }
 
 impl fmt::Display for Proposal {

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twox_hash::{XxHash3_64, XxHash3_128};
 
-use super::{Key, Order, Page, PageId, Place};
-use crate::Error;
+use super::{Command, Key, Order, Page, PageId, Place};
 use crate::record::{DatasetId, FitId, Upload};
 use crate::stored;
 use crate::wire::encode;
+use crate::{Error, Kind};
 
 /// Clients' keys kept for each owner, so that one owner's flood cannot push out another's.
 const GIVEN_KEPT: usize = 100_000;
@@ -37,6 +37,34 @@ pub enum Subject {
     Fit(FitId),
     Evaluation(Place),
     Nothing,
+    /// It was a [`Deletion`] of what was at work.
+    AtWork,
+    /// It was a [`Deletion`] of what did not exist.
+    Missing(Kind),
+}
+
+/// An order to delete a fit or a dataset, under a client's key. If it is refused, it stays refused under that key: a
+/// try that the client has given up may lie in a paused node, and must not erase what the client was told is still there.
+/// The refusal of any other order leaves its key unused.
+pub struct Deletion {
+    owner: String,
+    key: Key,
+    gist: u64,
+}
+
+impl Deletion {
+    pub fn of(command: &Command) -> Option<Self> {
+        let (Command::Client { caller, key, order, .. } | Command::Bearer { caller, key, order, .. }) =
+            command
+        else {
+            return None;
+        };
+        matches!((key, order), (Key::Given(_), Order::DeleteFit(_) | Order::DeleteDataset(_))).then(|| Self {
+            owner: caller.owner.clone(),
+            key: key.clone(),
+            gist: gist(order),
+        })
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -162,6 +190,7 @@ impl Keys {
             Some(&(first, Subject::Evaluation(place))) if first == gist(&Order::CancelEvaluation(place)) => {
                 Subject::Nothing
             }
+            Some((_, Subject::AtWork | Subject::Missing(_))) => Subject::Nothing,
             known => known.map_or(Subject::Nothing, |&(_, subject)| subject),
         }
     }
@@ -183,6 +212,15 @@ impl Keys {
             generations.push_front(Arc::default());
         }
         Arc::make_mut(&mut generations[0]).insert(digest(key), (gist, subject));
+    }
+
+    pub fn remember_refusal(&mut self, Deletion { owner, key, gist }: Deletion, error: &Error) {
+        let subject = match error {
+            Error::FitAtWork | Error::DatasetInUse { .. } => Subject::AtWork,
+            Error::NotFound(kind) => Subject::Missing(*kind),
+            _ => return,
+        };
+        self.remember(&owner, &key, gist, subject);
     }
 
     /// Whether [`shelve`](Self::shelve) would move any.

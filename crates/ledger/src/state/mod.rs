@@ -23,6 +23,7 @@ mod runs;
 mod shelf;
 #[cfg(test)]
 mod tests;
+mod tickets;
 mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,7 @@ pub use self::forgetting::Remains;
 pub use self::keys::{KeyPages, Lookup};
 pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
+pub use self::tickets::Ticket;
 use crate::Error;
 use crate::quota::Quotas;
 use crate::record::*;
@@ -113,6 +115,8 @@ pub struct State {
     /// The last fit of an earlier release, or zero. `None` until the leader has noted it.
     #[serde(default)]
     last_fit_without_spare: Option<FitId>,
+    #[serde(default)]
+    tickets: tickets::Tickets,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -121,11 +125,27 @@ pub struct State {
 }
 
 impl State {
-    /// Applies the command at `index` of the log, which the leader stamped `at`.
-    pub fn apply(&mut self, index: u64, at: Stamp, command: Command) -> Outcome {
+    /// Applies the command at `index` of the log, which the leader stamped `at`. The leader's own commands have no
+    /// `ticket`, and nor has any of an earlier release.
+    pub fn apply(&mut self, index: u64, at: Stamp, ticket: Option<Ticket>, command: Command) -> Outcome {
         self.index = index;
         let before = self.now;
         self.now = before.max(at);
+        let Some(ticket) = ticket else { return self.judge(command, before) };
+        if let Some(outcome) = self.tickets.recall(ticket) {
+            return outcome;
+        }
+        let deletion = keys::Deletion::of(&command);
+        let outcome = self.judge(command, before);
+        if let (Some(deletion), Err(error)) = (deletion, &outcome) {
+            self.keys.remember_refusal(deletion, error);
+        }
+        self.tickets.remember(ticket, index, &outcome);
+        outcome
+    }
+
+    /// `before` is the stamp of the command before this one.
+    fn judge(&mut self, command: Command, before: Stamp) -> Outcome {
         if command.acknowledges() && !self.takes_writes() {
             return Err(Error::Unavailable);
         }

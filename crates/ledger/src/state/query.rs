@@ -226,6 +226,8 @@ impl State {
                 return Err(Error::NotFound(Kind::Evaluation));
             }
             Subject::Nothing => Reply::Done,
+            Subject::AtWork => return Err(Error::WasAtWork),
+            Subject::Missing(kind) => return Err(Error::NotFound(kind)),
             Subject::Fit(id) => Reply::Fit(self.show_fit(id)),
             Subject::Evaluation(place) => {
                 self.reference(place, false).unwrap_or_else(|| Reply::Evaluation(self.show_evaluation(place)))

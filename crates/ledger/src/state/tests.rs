@@ -61,7 +61,7 @@ impl State {
     }
 
     fn take(&mut self, command: Command) -> Outcome {
-        let outcome = self.apply(self.index + 1, self.now + 1, command);
+        let outcome = self.apply(self.index + 1, self.now + 1, None, command);
         self.take_changes();
         outcome
     }
@@ -452,7 +452,7 @@ fn members_that_were_stopped_with_the_whole_cluster_are_awaited_when_it_starts_a
     state.now += 60 * MINUTE;
     state.send_for(1, 3);
     (1..=4).for_each(|id| drop(state.take(Command::Leave(id))));
-    state.apply(state.index + 1, state.now + 1000 * MINUTE, Command::PardonOpenly).unwrap();
+    state.apply(state.index + 1, state.now + 1000 * MINUTE, None, Command::PardonOpenly).unwrap();
     (11..=12).for_each(|id| drop(state.take(Command::Join(member(id)))));
     state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
     assert_eq!(state.fate(1, 9), "queued");
@@ -1174,5 +1174,125 @@ fn forgetting_and_skipping_ids_in_any_order_spare_every_live_dataset() {
                 .filter(|it| live.contains(it))
                 .eq(live.clone())
         );
+    }
+}
+
+/// Copies of calls that arrive late.
+mod late {
+    use super::*;
+
+    impl State {
+        /// Call `number` of a sender that still waits for `oldest_open`.
+        fn call(&mut self, [sender, number, oldest_open]: [u64; 3], command: &Command) -> Outcome {
+            let ticket = Ticket { sender, number, oldest_open };
+            self.apply(self.index + 1, self.now + 1, Some(ticket), command.clone())
+        }
+
+        fn reopened(&self) -> Self {
+            crate::stored::decode(&crate::stored::encode(self)).unwrap()
+        }
+    }
+
+    fn by_ann(key: Key, order: Order) -> Command {
+        Command::Client { caller: analyst("ann"), key, order, lookup: Lookup::default() }
+    }
+
+    #[test]
+    fn a_refusal_stands_for_every_copy_of_its_call() {
+        let mut state = State::sample(3);
+        let (run, delete) = (state.launch(&[1]), by_ann(Key::Drawn(u128::MAX), Order::DeleteFit(1)));
+        assert_eq!(state.call([70, 0, 0], &delete), Err(Error::FitAtWork));
+        state.succeed(1, run).unwrap();
+        let mut state = state.reopened();
+        assert_eq!(state.call([70, 0, 0], &delete), Err(Error::FitAtWork));
+        state.call([70, 1, 1], &Command::TakeHold(1)).unwrap();
+        assert_eq!(state.call([70, 0, 0], &delete), Err(Error::Unavailable));
+        assert_eq!(state.fit_count(), 2);
+    }
+
+    #[test]
+    fn a_charge_does_not_outlive_its_upload() {
+        let arrive = Command::Arrive { id: 5, member: 1, caller: analyst("ann"), bytes: 99, key: None };
+        // Either it was answered, while an older call stays open, or it was given up before any copy had arrived.
+        for was_answered in [true, false] {
+            let mut state = State::sample(3);
+            let before = state.quotas.clone();
+            if was_answered {
+                state.call([70, 1, 0], &arrive).unwrap();
+            }
+            state.call([70, 2, if was_answered { 0 } else { 2 }], &Command::EndArrival(5)).unwrap();
+            drop(state.call([70, 1, 0], &arrive));
+            assert_eq!((state.arrivals.len(), &state.quotas), (0, &before));
+        }
+    }
+
+    #[test]
+    fn a_damaged_copy_is_not_vouched_for_by_old_news() {
+        let (mut state, holds) = (State::sample(3), Command::Holds { member: 1, hash: HASH, era: 0 });
+        state.call([70, 1, 0], &holds).unwrap();
+        state.call([70, 2, 0], &Command::Unsound { member: 1, hash: HASH }).unwrap();
+        state.call([70, 1, 0], &holds).unwrap();
+        assert!(state.files[&HASH].unsound.contains(&1));
+    }
+
+    #[test]
+    fn an_incarnation_does_not_come_back_to_replace_its_successor() {
+        let mut state = State::sample(3);
+        for id in [14, 24, 14] {
+            state.apply(state.index + 1, 0, Some(Ticket::to_join(id)), Command::Join(member(id))).unwrap();
+        }
+        assert!(state.member(24).is_some() && state.member(14).is_none());
+    }
+
+    #[test]
+    fn a_refused_deletion_stays_refused_under_its_key_but_not_in_an_old_log() {
+        for order in [Order::DeleteFit(1), Order::DeleteDataset(1)] {
+            let mut state = State::sample(3);
+            let run = state.launch(&[1]);
+            let [first, second] = ["a", "b"].map(|key| by_ann(Key::Given(key.into()), order.clone()));
+            state.call([70, 0, 0], &first).unwrap_err();
+            state.take(second.clone()).unwrap_err();
+            state.succeed(1, run).unwrap();
+            let mut state = state.reopened();
+            assert_eq!(state.call([71, 0, 0], &first), Err(Error::WasAtWork));
+            state.take(second).unwrap();
+        }
+        let (mut state, early) = (State::sample(3), by_ann(Key::Given("a".into()), Order::DeleteFit(3)));
+        assert_eq!(state.call([70, 0, 0], &early), Err(Error::NotFound(Kind::Fit)));
+        state.order(Order::CreateFit { dataset: 1, spec: None }).unwrap();
+        assert_eq!(state.call([71, 0, 0], &early), Err(Error::NotFound(Kind::Fit)));
+    }
+
+    #[test]
+    fn other_refusals_leave_the_key_unused_and_an_outage_the_ticket_too() {
+        let mut state = State::sample(3);
+        let submission = Submission { demand: DEMAND, ..Submission::default() };
+        let order = Order::Submit { fit: 1, submission, queue_limit: 1, queue_bytes: None };
+        let (run, submit) = (state.launch(&[1]), by_ann(Key::Given("a".into()), order));
+        assert!(state.call([70, 0, 0], &submit).unwrap_err().retryable());
+        state.succeed(1, run).unwrap();
+        let voters = state.voters.clone();
+        state.set_voters(BTreeSet::from([member(1).peer.address]));
+        assert_eq!(state.call([70, 1, 1], &submit), Err(Error::Unavailable));
+        state.set_voters(voters);
+        state.call([70, 1, 1], &submit).unwrap();
+    }
+
+    #[test]
+    fn what_is_kept_of_calls_is_bounded() {
+        let size = |senders: usize, calls: usize, is_first_open: bool| {
+            let mut tickets = tickets::Tickets::default();
+            for sender in 0..senders as u64 {
+                for number in 0..calls as u64 {
+                    let ticket =
+                        Ticket { sender, number, oldest_open: if is_first_open { 0 } else { number } };
+                    tickets.remember(ticket, sender, &Ok(Reply::Done));
+                }
+            }
+            encode(&tickets).len()
+        };
+        assert!(size(1, 50_000, false) < 20);
+        assert!(size(1, 3 * tickets::OUTCOMES_KEPT, true) < 6 * tickets::OUTCOMES_KEPT);
+        assert!(size(2 * tickets::SENDERS_KEPT, 1, false) < 10 * tickets::SENDERS_KEPT);
     }
 }
