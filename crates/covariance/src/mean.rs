@@ -27,6 +27,8 @@ pub const SHOW_SPREAD: usize = 3;
 const FAINT: f64 = 1e-6;
 /// A row alone determines a coefficient if its leverage is this near 1.
 const ALONE: f64 = 1e-24;
+/// The basis has lost digits of the other rows if an entry of a term is this many times all its others.
+const FAR_OUT: f64 = 1e6;
 const INTERCEPT: &str = "intercept";
 
 /// A mean that is linear in some columns of the data. The default is the zero mean.
@@ -94,6 +96,8 @@ pub struct Design {
     /// Each vector as a combination of the mean's terms, to which the residual adds the values.
     weights: Vec<Vec<f64>>,
     log_volume: f64,
+    /// See [`far_out`]. They are not stored.
+    far_out: Vec<usize>,
     /// Of the weights and the volume.
     seal: u64,
 }
@@ -104,24 +108,8 @@ impl Design {
     pub fn new(dataset: &Dataset, mean: &Mean) -> Result<Self, MeanError> {
         mean.validate(dataset.len())?;
         let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
-        let lengths: Vec<f64> = terms.iter().map(|term| precise_dot(term, term).sqrt()).collect();
-        let mut design =
-            Self { mean: mean.clone(), vectors: Vec::new(), weights: Vec::new(), log_volume: 0.0, seal: 0 };
-        for (index, name) in mean.names().into_iter().enumerate() {
-            let unit = (0..terms.len()).map(|other| f64::from(other == index)).collect();
-            let (mut weights, vector) = design.orthogonalize(&terms, unit, None);
-            let length = precise_dot(&vector, &vector).sqrt();
-            let reach: f64 = weights.iter().zip(&lengths).map(|(weight, length)| weight.abs() * length).sum();
-            if length * MOST_MAGNIFICATION <= reach {
-                if dataset.is_sample() {
-                    continue;
-                }
-                return Err(MeanError::Collinear(name));
-            }
-            weights.iter_mut().for_each(|weight| *weight /= length);
-            design.vectors.push(combine(&terms, &weights, None, dataset.len()).into());
-            design.weights.push(weights);
-        }
+        let mut design = Self::basis(mean, &terms, dataset.is_sample())?;
+        design.far_out = far_out(mean, &terms);
         let (weights, residual) =
             design.orthogonalize(&terms, vec![0.0; terms.len()], Some(dataset.values()));
         design.log_volume = design.vectors.iter().map(|vector| libm::log(precise_dot(vector, vector))).sum();
@@ -130,7 +118,36 @@ impl Design {
         Ok(design.sealed())
     }
 
-    /// The same, with the residual of a fit that gives flagged rows little [weight](trust). Their values may be wild, and
+    /// One that has no residual yet.
+    fn basis(mean: &Mean, terms: &[Vec<f64>], skips_collinear: bool) -> Result<Self, MeanError> {
+        let lengths: Vec<f64> = terms.iter().map(|term| precise_dot(term, term).sqrt()).collect();
+        let mut design = Self {
+            mean: mean.clone(),
+            vectors: Vec::new(),
+            weights: Vec::new(),
+            log_volume: 0.0,
+            far_out: Vec::new(),
+            seal: 0,
+        };
+        for (index, name) in mean.names().into_iter().enumerate() {
+            let unit = (0..terms.len()).map(|other| f64::from(other == index)).collect();
+            let (mut weights, vector) = design.orthogonalize(terms, unit, None);
+            let length = precise_dot(&vector, &vector).sqrt();
+            let reach: f64 = weights.iter().zip(&lengths).map(|(weight, length)| weight.abs() * length).sum();
+            if length * MOST_MAGNIFICATION <= reach {
+                if skips_collinear {
+                    continue;
+                }
+                return Err(MeanError::Collinear(name));
+            }
+            weights.iter_mut().for_each(|weight| *weight /= length);
+            design.vectors.push(combine(terms, &weights, None, terms[0].len()).into());
+            design.weights.push(weights);
+        }
+        Ok(design)
+    }
+
+    /// Like [`new`](Self::new), with the residual of a fit that gives flagged rows little [weight](trust). Their values may be wild, and
     /// would leave an ordinary residual far from the final one. `noise` names the column with the known noise.
     /// The basis stays orthonormal, but for any term that rests on the flagged rows.
     pub fn with_noise(dataset: &Dataset, mean: &Mean, noise: Option<&String>) -> Result<Self, MeanError> {
@@ -188,7 +205,7 @@ impl Design {
             };
             precise_dot(&whitened, &whitened) < 0.9 || squares(factor.backward(whitened)) > ALONE
         };
-        rows.iter().filter(is_dispensable).count()
+        rows.iter().filter(|row| self.far_out.contains(row) || is_dispensable(row)).count()
     }
 
     /// Of a vector with `some` of its own, under the rows' `trust`.
@@ -228,7 +245,7 @@ impl Design {
     pub fn load(from: &mut Reader) -> Option<Self> {
         let (mean, weights, log_volume): (_, Vec<_>, _) = from.value()?;
         let vectors = weights.iter().map(|_| from.list()).collect::<Option<_>>()?;
-        Some(Self { mean, vectors, weights, log_volume, seal: 0 }.sealed())
+        Some(Self { mean, vectors, weights, log_volume, far_out: Vec::new(), seal: 0 }.sealed())
     }
 
     fn checksum(&self) -> u64 {
@@ -291,6 +308,27 @@ impl Intact for Design {
     fn is_intact(&self) -> bool {
         self.vectors.is_intact() && self.checksum() == self.seal
     }
+}
+
+/// The rows with an entry that dwarfs the rest of its term, as a fill value does, and without which the other rows still
+/// determine every coefficient. Only the `terms` as given can show that.
+fn far_out(mean: &Mean, terms: &[Vec<f64>]) -> Vec<usize> {
+    let of_term = |term: &Vec<f64>| {
+        let sizes = || term.iter().map(|entry| entry.abs()).enumerate();
+        let (row, largest) = sizes().max_by(|a, b| a.1.total_cmp(&b.1))?;
+        let next = sizes().filter(|other| other.0 != row).map(|other| other.1).fold(0.0, f64::max);
+        (next > 0.0 && largest > FAR_OUT * next).then_some(row)
+    };
+    let does_without = |rows: &[usize]| {
+        let mut others = terms.to_vec();
+        others.iter_mut().for_each(|term| rows.iter().for_each(|&row| term[row] = 0.0));
+        Design::basis(mean, &others, false).is_ok()
+    };
+    let mut rows = Vec::from_iter(terms.iter().filter_map(of_term));
+    if !rows.is_empty() && !does_without(&rows) {
+        rows.retain(|&row| does_without(&[row]));
+    }
+    rows
 }
 
 /// A weight for each row in a first look at the `values`: 1, or less if its `known` noise flags it. Nothing if no row is flagged.

@@ -13,6 +13,7 @@ use crate::methods::{extended, whole};
 use crate::notice::Notice;
 use crate::policy::{Attempt, Budget, Layout, Refusal, budget};
 use crate::problem::Problem;
+use crate::queries::information::information_bytes;
 use crate::queries::map::with_map;
 use crate::report::Reason;
 use crate::request::{Method, Product};
@@ -213,14 +214,17 @@ impl<'a> Forecast<'a> {
         } else {
             cost
         };
-        match layout {
-            _ if request.gradient.is_empty() => cost,
-            Layout::Extended(_) => cost,
+        let cost = match layout {
+            _ if request.gradient.is_empty() => return cost,
+            Layout::Extended(_) => return cost,
             Layout::Whole(tiling) => whole::forecast::with_gradient(cost, &tiling, denser),
             Layout::Multiscale(shape) => {
                 multiscale::forecast::with_gradient(cost, &shape, request.generated().count())
             }
-        }
+        };
+        // The information comes last, when a node's open tiles and workspace are free.
+        let last = information_bytes(self.n, request.mean.terms(), vectors, request.gradient.len());
+        Cost { bytes_per_node: cost.bytes_per_node.max(last), ..cost }
     }
 }
 

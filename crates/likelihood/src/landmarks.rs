@@ -98,6 +98,11 @@ pub(crate) struct Pools {
 }
 
 impl Pools {
+    /// The most landmarks among so many `sites`, and the most combinations of them for a mean with so many `terms`.
+    pub fn most(sites: usize, terms: usize) -> [usize; 2] {
+        [SPREAD + 2 * PAIRS, POOLS + 2 * PAIRS + terms].map(|most| most.min(sites))
+    }
+
     /// `terms` has each of the mean's terms at the `sites`.
     pub fn new(sites: &Sites, covariance: &Covariance, terms: impl Iterator<Item = Vec<f64>>) -> Self {
         let count = sites.len();

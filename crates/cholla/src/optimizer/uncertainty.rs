@@ -158,7 +158,12 @@ impl Directions {
     pub fn estimates(&self, space: &Space, peak: &Point) -> Option<Estimates> {
         let (jacobian, model, free) =
             (space.jacobian(&peak.x), space.reported(&peak.value.model), space.parameters());
-        let shown: Vec<_> = self.inside.iter().map(|&axis| free[axis]).collect();
+        // If either of the two polar axes is on its bound, so is the ratio, and the other one turns the angle.
+        let parameter = |&axis: &usize| match space.polar {
+            Some([ratio, angle]) if axis == ratio && !self.inside.contains(&angle) => free[angle],
+            _ => free[axis],
+        };
+        let shown: Vec<_> = self.inside.iter().map(parameter).collect();
         let errors = |&parameter: &usize| -> Vec<f64> {
             self.steps.iter().map(|step| dot(step, jacobian.iter().map(|row| &row[parameter]))).collect()
         };

@@ -157,8 +157,10 @@ impl<'a> Judge<'a> {
         let precisions = [site.explained - rounding - most, site.explained + rounding + excess - least];
         let (variance, variance_error) =
             (precisions[0].recip(), precisions[0].recip() - precisions[1].recip());
+        // The variance errs on the safe side, but a mean has none. So it takes a precision from within the range.
+        let likely = site.explained - (least + most) / 2.0;
         (precisions[0] > 0.0).then_some(Estimate {
-            mean: -residual * variance,
+            mean: -residual / likely,
             variance,
             mean_error: residual_error * variance + residual.abs() * variance_error,
             variance_error,

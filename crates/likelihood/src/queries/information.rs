@@ -22,6 +22,17 @@ use crate::setup::Setup;
 const UNSEEN: f64 = 1e-10;
 /// A basis is made of the probes only if they outnumber the sites by this many, so that it does not magnify their rounding.
 const SPARE_PROBES: usize = 2;
+/// Beside two for each parameter, so many square matrices are held while one is made or projected.
+const PASSING_MATRICES: usize = 6;
+/// So many copies of the vectors at the landmarks, and of their forms, are held in partial sums and on the way here.
+const COPIES: usize = 4;
+
+/// The memory that it takes on the node with the verdict, however small the factor is.
+pub(crate) fn information_bytes(sites: usize, terms: usize, vectors: usize, parameters: usize) -> f64 {
+    let [landmarks, side] = Pools::most(sites, terms);
+    let matrices = (2 * parameters + PASSING_MATRICES) * side * side;
+    (8 * (matrices + COPIES * vectors * (landmarks + parameters * vectors))) as f64
+}
 
 /// What the probes have seen of each derivative.
 pub(super) struct Probed<'a> {

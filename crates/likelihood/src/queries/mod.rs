@@ -3,7 +3,7 @@
 mod coefficients;
 mod deviations;
 mod gradient;
-mod information;
+pub(crate) mod information;
 mod kriging;
 pub(crate) mod map;
 mod prediction;

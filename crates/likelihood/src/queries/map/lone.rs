@@ -4,23 +4,35 @@
 //! least squares, with the other rows weighted by their noises `N`. If `l` is the weights of that prediction's error, the
 //! exact variance lies between `l'Nl` and `l'Nl + sill |l|_1^2`, since no covariance of the field is above the sill.
 
-use itertools::izip;
+use itertools::{Itertools, izip};
 use tile::Twofold;
 
-use super::Mapping;
 use super::loose::TOLERANCE;
+use super::{Mapping, UNDETERMINED};
 use crate::check::Estimate;
 
 /// The rows times the square of the terms. This takes a few seconds.
 const MOST_WORK: usize = 200_000_000;
+/// Beside a variance of so many sills, the field moves a mean by about a thousandth of a standard error.
+const HUGE: f64 = 1e6;
+
+/// The rows that may be lone, by their `results`: first those with no variance, and then those with a huge and loose one.
+pub(super) fn candidates(mapping: &Mapping, results: &[f64]) -> Vec<usize> {
+    let all = || results.chunks(mapping.columns()).take(mapping.results());
+    let huge = HUGE * mapping.sill() * mapping.setup.unit().powi(2);
+    let is_loose = |variance: f64, error: f64| variance > huge && error > TOLERANCE * (variance - error);
+    let rows =
+        all().positions(|row| row == UNDETERMINED).chain(all().positions(|row| is_loose(row[1], row[3])));
+    // The leverages add up to the number of terms, so no more rows than that are lone.
+    rows.take(mapping.setup.design.vectors().len() - 1).collect()
+}
 
 /// Estimates for those of some `rows` for which that range is within the tolerance. Each mean is less the row's own value.
 /// The `quadratic` form is that of all the rows.
 pub(super) fn estimates(mapping: &Mapping, rows: &[usize], quadratic: f64) -> Vec<(usize, Estimate)> {
     let (vectors, unit) = (mapping.setup.design.vectors(), mapping.setup.unit());
     let (count, terms) = (mapping.results(), vectors.len() - 1);
-    // The leverages add up to the number of terms, so no more rows than that are lone.
-    if rows.is_empty() || rows.len() > terms || count * terms * terms > MOST_WORK {
+    if rows.is_empty() || count * terms * terms > MOST_WORK {
         return Vec::new();
     }
     let noises = noises(mapping);

@@ -278,10 +278,8 @@ impl Mapping {
     pub fn prediction(&self, rows: &[f64], checked: &Checked) -> Option<Prediction> {
         // The node with the verdict holds only a part of a stored problem's design.
         let has_design = self.new.is_none() && !self.has_parcels();
-        let undetermined =
-            rows.chunks(self.columns()).take(self.results()).positions(|row| row == UNDETERMINED);
-        let undetermined = if has_design { undetermined.collect() } else { Vec::new() };
-        let lone = lone::estimates(self, &undetermined, checked.residual.quadratic.hi);
+        let candidates = if has_design { lone::candidates(self, rows) } else { Vec::new() };
+        let lone = lone::estimates(self, &candidates, checked.residual.quadratic.hi);
         let (mut all, mut loose) =
             (Prediction::default(), Loose::new(self.sill() * self.setup.unit().powi(2)));
         // Copies of a new site may fall into two groups, whose regressions differ. Their draws must still have the same bits.
