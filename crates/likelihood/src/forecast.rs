@@ -209,6 +209,7 @@ impl<'a> Forecast<'a> {
                     request.model.fields().count(),
                 ],
                 (nodes, self.attempt.suits_stored_form(self.n)),
+                denser,
                 self.machine,
             )
         } else {

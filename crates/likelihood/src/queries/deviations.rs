@@ -39,6 +39,11 @@ impl<'a> Deviations<'a> {
         of_logdet[self.place] += self.unit * self.by_nugget.trace;
     }
 
+    /// The nugget's place, and the information that they have on it unless REML takes some off.
+    pub fn whole_information(&self) -> (usize, f64) {
+        (self.place, self.unit * self.unit * self.by_nugget.squared_norm / 2.0)
+    }
+
     /// Adds their part to the information. REML has `removed` some directions `w` of the mean, and the `probes` are free of those.
     /// `forms` has each parameter's `X'DX` on the rows.
     ///

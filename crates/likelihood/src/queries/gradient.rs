@@ -25,6 +25,8 @@ const USEFUL_BOUND: (f64, f64) = (0.3, 0.01);
 const MOST_BLUR: f64 = 100.0;
 /// It is lost too if the rounding of its own entries could change it by this share along some direction.
 const MOST_ROUNDING: f64 = 0.02;
+/// And if REML leaves less than this share of what merged rows tell of the nugget, since that is taken off by subtraction.
+const LEAST_LEFT: f64 = 1e-9;
 
 /// The derivatives of a log-likelihood by some parameters, in their own units. Saved answers keep these field names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,8 +41,8 @@ pub struct Gradient {
     pub information: Vec<Vec<f64>>,
     /// A bound on `sqrt(e' inv(information) e)`, for the gradient's error `e`. Nothing if the information is singular.
     pub error_bound: Option<f64>,
-    /// The most by which the errors of its own entries could move each derivative, for values that fit the model. Older
-    /// answers have none.
+    /// The most by which the errors of its own entries could move each derivative, for values that fit the model. The
+    /// nugget's also stands for what REML subtracts from its information. Older answers have none.
     #[serde(default)]
     pub roundings: Vec<f64>,
     /// The relative deviation of the least certain standard error, as far as that comes from a few large eigenvalues that
@@ -151,6 +153,7 @@ impl Gradient {
         }
         let of_quadratic = along(residual).iter().map(|form| -form).collect();
 
+        let subtracted = within.as_ref().filter(|_| !basis.is_empty()).map(Deviations::whole_information);
         let probed = Probed::new(setup, order, all, &forms, within);
         let (information, scatter) = probed.information(basis);
         let (covariance, sites) = (&setup.covariance, &order.sites);
@@ -164,8 +167,11 @@ impl Gradient {
         });
         let entry_errors: Vec<_> = entry_errors.collect();
         let error_bound = error_bound(checked, sums, &probed, removed, &information, &entry_errors);
-        let roundings =
+        let mut roundings: Vec<_> =
             entry_errors.iter().map(|error| error * checked.effect_on_fitting_values(sums)).collect();
+        if let Some((place, whole)) = subtracted {
+            roundings[place] = roundings[place].max(MOST_BLUR * (LEAST_LEFT * whole).sqrt());
+        }
         let given = model.scaled(setup.unit() * setup.unit());
         Self { parameters, of_logdet, of_quadratic, information, error_bound, roundings, scatter }
             .divided(|index| given.unit(index))

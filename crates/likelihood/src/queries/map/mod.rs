@@ -82,6 +82,9 @@ const DIGEST_ROWS: f64 = 0.14;
 
 /// What a site takes while it is simulated, beside its draws.
 const SIMULATED_BYTES: usize = 200;
+/// How large the simulation's blocks get is not known beforehand. An attempt that asks for more memory adds this on each node,
+/// for each time the usual memory that it adds, and up to what the largest block takes.
+const FOR_BLOCKS: (f64, f64) = ((80 << 20) as f64, (400 << 20) as f64);
 
 /// Sites in halving order. Those of a stored problem are so within each parcel.
 struct Boxes {
@@ -415,11 +418,13 @@ impl Mapping {
     }
 }
 
-/// Adds to the `cost` of a factor what predicting at this many `targets` takes.
+/// Adds to the `cost` of a factor what predicting at this many `targets` takes, in an attempt that asks for `denser` times
+/// the usual memory.
 pub(crate) fn with_map(
     cost: Cost,
     [sites, targets, vectors, terms, draws, fields]: [usize; 6],
     (nodes, is_stored): (usize, bool),
+    denser: f64,
     machine: Machine,
 ) -> Cost {
     let copy = (16 * sites * (vectors + 8)) as f64;
@@ -427,6 +432,7 @@ pub(crate) fn with_map(
     // Each node simulates all the sites, and holds each of the model's fields in single.
     let simulated =
         if draws > 0 { ((sites + targets) * (4 * fields * draws + SIMULATED_BYTES)) as f64 } else { 0.0 };
+    let blocks = if draws > 0 { (FOR_BLOCKS.0 * (denser - 1.0)).clamp(0.0, FOR_BLOCKS.1) } else { 0.0 };
     let around = (SURROUNDING_ROWS / sites as f64 + DIGEST_ROWS).min(2.0) * copy / 2.0;
     let (spread, on_each) = if is_stored { (1.5 * copy, around) } else { (0.0, copy) };
     Cost {
@@ -434,6 +440,6 @@ pub(crate) fn with_map(
             + FLOPS_A_TARGET * targets as f64 / (machine.flops * (nodes * machine.threads) as f64),
         bytes_moved: cost.bytes_moved + (on_each + spread / nodes as f64) * (nodes - 1) as f64,
         bytes: cost.bytes + rows + spread,
-        bytes_per_node: cost.bytes_per_node + on_each + 2.0 * rows + simulated,
+        bytes_per_node: cost.bytes_per_node + on_each + 2.0 * rows + simulated + blocks,
     }
 }
