@@ -48,5 +48,8 @@ These are fresh seeds, with 160 rows. Unless a row says otherwise, the range is 
 
 Two of these 760 flat datasets had p < 0.001. The test stays cautious: one more dataset like the tester's, in degrees, had p = 0.13. Test: `anova_misses_a_plain_effect_of_the_day`.
 
+**Still open.** That dataset has the same p-value in the plane, so degrees are not the cause. Its range is not shown to be short, and without the stretched views p is 0.0011, just too large to be withheld.
+A higher limit would withhold this one, and leave the next such dataset as it is. Expected to fail: `anova_misses_an_effect_of_the_day_in_degrees`.
+
 Cost: power, in spacetime and anisotropic models. With 8 sites a day these tests are far below their level, and an effect of 3 was found in 35 of 66 datasets, where it had been in 45. More of these fits are run again by REML, and some twice.
 Of the tester's plain effects, two in three get no p-value unless the range is fixed.

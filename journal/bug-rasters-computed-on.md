@@ -17,7 +17,8 @@ fractions, the second by its cells of 0 and 1, and the third by comparing the ce
 - A scale is applied only to a layer that has its encoding, and whose cells are the file's if they are on its grid. Any other is refused, with the advice to open it with `mask_and_scale=True`.
 - A unit of the axes that is not their system's is believed only of axes that have their encoding, or that lie in the system's area of use in that unit alone.
 - For a valid range, the layer's coordinates still name its NetCDF file. The layer is refused if one of its cells may be made from a cell that is invalid there. The file also has the scale of the limits, so sound layers
-  that were masked or coarsened are no longer refused. Without a file, all the cells must be in the range.
+  that were masked or coarsened are no longer refused. Without a file, all the cells had to be in the range.
+  This and the rule for axes were [corrected later](bug-sound-rasters-refused.md), as was the advice.
 
 A `grid_mapping` of `none` now names no variable. A file that was written with a stale scale says so to every reader, and is read as it says.
 Tests, in `tests/bugs/clients`: `stale_attributes_of_a_raster_are_believed` and `sound_rasters_are_refused`.

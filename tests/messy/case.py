@@ -23,7 +23,7 @@ class Part:
     def __init__(self, case, name, holder, sites, system, shape, rows):
         self.case, self.dice, self.name, self.holder = case, case.dice, name, holder
         self.sites, self.system, self.shape = sites, system, shape
-        self.is_data, self.ways, self.has_zone = name == "data", {}, False
+        self.is_data, self.ways, self.has_zone, self.is_in_tokyo = name == "data", {}, False, False
         self.columns = [replace(it, cells=it.cells[rows]) for it in case.columns if self.is_data or it.name not in ("zinc", "error")]
 
     @property

@@ -50,8 +50,9 @@ def r_column(part, column):
         is_daily = all(it is None or it.hour == 0 for it in cells)
         kind = dice.pick(["POSIXct", "character"] + ["Date"] * is_daily)
         cells = converted(cells, datetime.datetime.isoformat if kind != "character" else str)
-        # The data's moments may be in Tokyo, and then text without a zone is refused.
-        cells = converted(cells, "{}Z".format) if kind == "character" and not part.is_data else cells
+        part.is_in_tokyo = kind == "POSIXct"
+        if kind == "character" and not part.is_data and part.case.data.is_in_tokyo:
+            part.doubt("a frame's text has no zone, and the data's moments are in Tokyo", ["r"])
     elif column.kind == "number":
         kind = dice.pick(["integer"] * column.is_whole + ["double"])
         cells = converted(cells, float.hex)

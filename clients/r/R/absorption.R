@@ -41,6 +41,7 @@ inflations <- function(fit, others) {
 }
 
 # The `value`, which is worked out only the first time that a fit needs it under this name.
+# A saved fit keeps these, so a value needs a new name when its meaning changes. Earlier releases had `cells` and `restricted`.
 once <- function(fit, name, value) {
   memo <- fit[["memo"]]
   if (is.null(memo)) return(value)
@@ -51,7 +52,7 @@ once <- function(fit, name, value) {
 # The replicates, and then ever finer cells of near rows within them, in each of the `views`. Each level has the number of
 # each row's `cell`, their `count`, and how many contrasts of the mean are constant in them, and so are `absorbed` from the field.
 # A level `is_stretched` unless its view is that of the sites as they are.
-cells <- function(fit) once(fit, "cells", {
+cells <- function(fit) once(fit, "levels", {
   weights <- row_weights(fit)
   basis <- contrasts_beyond(matrix(sqrt(weights)), sqrt(weights) * stats::model.matrix(fit))
   level <- function(cell, is_replicate, is_stretched = FALSE) {
@@ -130,7 +131,7 @@ share_between <- function(cell, basis, weights) {
 
 # The same fit by REML, as far as a test of the mean needs it. `beside` has the covariance of its coefficients at a short
 # step along each principal axis of the errors in its parameters.
-by_reml <- function(fit) once(fit, "restricted", {
+by_reml <- function(fit) once(fit, "by_reml", {
   mean <- utils::modifyList(fit$spatial[["mean"]], list(reml = TRUE))
   of_mean <- function(answer) estimates(answer$coefficients, fit$spatial$labels)$covariance
   again <- run_again(fit, mean = mean, standard_errors = TRUE)
@@ -139,7 +140,7 @@ by_reml <- function(fit) once(fit, "restricted", {
   moved <- function(parameters) of_mean(run_again(replace(fit, "fixed", list(parameters)), mean = mean))
   fit$beside <- lapply(steps_beside(fit, estimates(again$uncertainty)$covariance), moved)
   fit$has_short_range <- has_short_range(fit, mean)
-  fit$memo <- list2env(list(cells = cells(fit)), parent = emptyenv())
+  fit$memo <- list2env(list(levels = cells(fit)), parent = emptyenv())
   fit
 })
 

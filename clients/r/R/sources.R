@@ -86,6 +86,9 @@ read_geotiff <- function(path) {
   raster
 }
 
+# An axis that has four decimals, or was worked out in single precision, is off by up to this much.
+AXIS_SLACK <- 2e-4
+
 # terra guesses which way the axes of a NetCDF file run, and may mirror it. So its cells are placed by its own coordinates.
 read_netcdf <- function(path) {
   for (package in c("terra", "ncdf4")) need(package)
@@ -112,7 +115,7 @@ read_netcdf <- function(path) {
     # They may have been rounded to single precision, or to a few decimals.
     rounding <- 2^-22 * max(abs(centres))
     decimals <- Find(function(digits) isTRUE(all(abs(round(centres, digits) - centres) <= rounding)), 0:3)
-    slack <- min(side / 100, max(side / 1000, rounding, 1.5 * 10^-as.double(decimals)))
+    slack <- min(side / 100, max(side / 1000, rounding, 1.5 * 10^-as.double(decimals), AXIS_SLACK))
     if (!isTRUE(all(abs(centres - seq(centres[1], by = side, length.out = axis$len)) < slack))) {
       invalid("the cells of ", path, " are not evenly spaced; give them as a table")
     }
@@ -129,6 +132,7 @@ read_netcdf <- function(path) {
   raster <- stats::setNames(terra::setValues(raster, layers), colnames(layers))
   attr(raster, "lost_system") <- attr(crs, "lost")
   attr(raster, "axis_extent") <- extent
+  attr(raster, "axis_sides") <- terra::res(raster)
   `attr<-`(raster, "axis_metres", attr(crs, "metres"))
 }
 
@@ -148,14 +152,18 @@ read_cells <- function(file, variable) {
   is_unsigned <- identical(tolower(about[["_Unsigned"]]), "true") && variable$prec %in% c("byte", "short", "int")
   unsigned <- function(numbers) if (is_unsigned) numbers %% c(byte = 2^8, short = 2^16, int = 2^32)[[variable$prec]] else numbers
   stored <- unsigned(stored)
-  cells <- stored * c(about[["scale_factor"]], 1)[1] + c(about[["add_offset"]], 0)[1]
+  packing <- c(c(about[["scale_factor"]], 1)[1], c(about[["add_offset"]], 0)[1])
+  cells <- stored * packing[1] + packing[2]
   limits <- if (length(about[["valid_range"]]) == 2) as.list(about$valid_range) else list(about[["valid_min"]], about[["valid_max"]])
   for (side in which(vapply(limits, is.numeric, NA))) {
     limit <- limits[[side]]
     # Limits of another kind than the stored cells are in the true units.
-    compared <- if (is.double(limit) && variable$prec %in% c("byte", "unsigned byte", "short", "unsigned short", "int")) cells else stored
+    is_true <- is.double(limit) && variable$prec %in% c("byte", "unsigned byte", "short", "unsigned short", "int")
+    compared <- if (is_true) cells else stored
+    # Packing has moved a cell by up to half a step.
+    slack <- max(1e-6 * abs(limit) * is.double(limit), if (is_true && any(packing != c(1, 0))) abs(packing[1]) / 2)
     bound <- if (is.integer(limit) && limit < 0) unsigned(limit) else limit
-    cells[which(c(-1, 1)[side] * (compared - bound) > 1e-6 * abs(limit) * is.double(limit))] <- NA
+    cells[which(c(-1, 1)[side] * (compared - bound) > slack)] <- NA
   }
   cells
 }
@@ -312,12 +320,14 @@ refuse_other_unit <- function(metres, own) {
   }
 }
 
-# Giving a raster a system converts nothing. Cells that are still where its file had them are still in that file's unit.
+# Giving a raster a system converts nothing. Cells that are still of the size, or in the place, that its file gave them are still in that file's unit.
+# Degrees may be in that place by chance.
 refuse_unconverted <- function(raster, sites) {
   metres <- attr(raster, "axis_metres")
   extent <- attr(raster, "axis_extent")
   if (!isTRUE(metres != 1) || is.null(extent) || !nzchar(terra::crs(raster))) return()
   is_unmoved <- all(findInterval(range(sites[, 1]), extent[1:2]) == 1, findInterval(range(sites[, 2]), extent[3:4]) == 1)
+  is_unmoved <- is_unmoved && !is_in_degrees(terra::crs(raster)) || isTRUE(all.equal(terra::res(raster), attr(raster, "axis_sides")))
   if (is_unmoved && abs(metres / unit_of(terra::crs(raster)) - 1) > SAME_UNIT) {
     invalid("the raster's axes are in units of ", metres, " m, and its system is not; give it a system in that unit, or multiply its terra::ext() to fit")
   }

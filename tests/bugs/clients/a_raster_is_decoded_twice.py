@@ -7,10 +7,11 @@ import warnings
 
 import cholla
 import numpy as np
+import pandas as pd
 import rasterio
 import rioxarray
 import xarray
-from _maps_common import PARAMETERS, UTM, Findings, node, unless_refused
+from _maps_common import PARAMETERS, UTM, Dense, Findings, node, unless_refused
 from verdict import verdict
 
 warnings.simplefilter("ignore")
@@ -34,8 +35,14 @@ with node() as folder:
     findings.loglik("a. as it was opened", loglik(raw), right)
     # It looks just like a layer that was scaled and rounded.
     findings.refusal("a. masked, and still packed", loglik(raw.where(raw > 0)))
-    unpacked = rioxarray.open_rasterio(folder / "t.tif", mask_and_scale=True)
-    findings.loglik("a. masked, as the refusal advises", loglik(unpacked.where(unpacked > 0)), loglik(unpacked))
+    try:
+        cholla.Model(raw.where(raw > 0))
+    except cholla.InvalidInput as refusal:
+        findings.note("`.astype(float) * scale_factor + add_offset`" not in str(refusal), "a. the advice")
+    advised = (raw.where(raw > 0).astype(float) * raw.scale_factor + raw.add_offset).drop_attrs(deep=False)
+    rows, columns = np.nonzero(stored)
+    table = pd.DataFrame({"x": 500.5e3 + 1e3 * columns, "y": 5499.5e3 - 1e3 * rows, "value": 0.02 * stored[rows, columns]})
+    findings.loglik("a. masked, as the refusal advises", loglik(advised), Dense(table).loglik)
 
     axes = {"y": 1e3 * np.arange(12), "x": 1e3 * np.arange(15)}
     xarray.Dataset({"t": (("y", "x"), 0.02 * stored, {"valid_range": [150.0, 350.0]})}, axes).to_netcdf(folder / "t.nc")

@@ -44,6 +44,8 @@ with node() as folder:
 
     model = cholla.Model(survey(120).eval("x = x - 500e3").eval("y = y - 5500e3"), crs=UTM)
     km = xarray.Dataset(coords={name: (name, 1.0 + np.arange(5), {"units": "km"}) for name in "xy"}).rio.write_crs(UTM)
+    converted = km.assign_coords(x=km.x * 1000, y=km.y * 1000)
+    findings.means("km * 1000, by hand", unless_refused(lambda: model.predict(PARAMETERS, converted).mean), model.predict(PARAMETERS, km).mean)
     km.to_netcdf(folder / "km.nc")
     read = xarray.load_dataset(folder / "km.nc")
     converted = read.assign_coords(x=read.x * 1000, y=read.y * 1000)

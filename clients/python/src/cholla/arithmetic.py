@@ -8,6 +8,7 @@ import ast
 import operator
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -23,8 +24,8 @@ class _Untrue(BaseException):
     """It is no `Exception`, so that nothing in the expression catches it."""
 
 
-def check(tree: ast.expr, text: str, columns: Mapping[Any, Any]) -> None:
-    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_watched": _watched, "_operator": operator}
+def check(tree: ast.expr, text: str, columns: Mapping[Any, Any], *, may_round: bool) -> None:
+    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_watched": partial(_watched, may_round), "_operator": operator}
     try:
         # What fails is reported when the whole formula is evaluated.
         with suppress(Exception), np.errstate(all="ignore"):
@@ -44,14 +45,14 @@ class _Watching(ast.NodeTransformer):
         return node
 
 
-def _watched(function: Callable[..., Any], /, *operands: Any, **options: Any) -> Any:
+def _watched(may_round: bool, function: Callable[..., Any], /, *operands: Any, **options: Any) -> Any:
     found = function(*operands, **options)
     kind = _kind(found)
     if function is operator.xor and kind != "b" and not isinstance(found, bool):
         raise _Untrue("has a `^`, which is no power in Python; write `**` for that, or `np.bitwise_xor`")
     if kind == "b" and any(function is it for it in (operator.add, np.add, operator.neg)):
         raise _Untrue("adds truth values, or negates one; write `1 * a + b` to count them, or `a | b` for either")
-    if kind == "f" and isinstance(function, np.ufunc) and found.dtype.itemsize < 8 and "f" not in map(_kind, operands):
+    if kind == "f" and not may_round and isinstance(function, np.ufunc) and found.dtype.itemsize < 8 and "f" not in map(_kind, operands):
         raise _Untrue("loses digits, as it computes with truth values or narrow integers; write `.astype(float)` after them")
     if kind in ("i", "u") and _has_wrapped(found, function, operands, options):
         raise _Untrue("computes what its integers cannot hold; write `.astype(float)` after them")

@@ -24,9 +24,13 @@ RASTER_AXES = [("lon", "lat"), ("longitude", "latitude"), ("x", "y"), ("easting"
 DEGREES = ("lon", "lat", "longitude", "latitude")
 # What NetCDF leaves in a cell that was never written, by its type.
 UNWRITTEN = {"i2": -32767, "u2": 65535, "i4": -2147483647, "u4": 4294967295, "i8": 2 - 2**63, "u8": 2**64 - 2, "f4": 9.96921e36, "f8": 9.96921e36}
+MARKS = ("_FillValue", "missing_value", "nodata", "nodatavals")
+PACKING = ("scale_factor", "add_offset")
 LIMITS = ("valid_range", "valid_min", "valid_max")
-# No more of a file's cells than this are read only to check a layer's valid range.
+# No more of a file's cells than this are read only to check a layer.
 MOST_CHECKED = 50_000_000
+# Among more days than this, those of a mean are not looked for.
+MOST_DAYS = 1000
 
 
 @dataclass(frozen=True, eq=False)
@@ -111,7 +115,7 @@ def _open(path: str | PathLike[str]) -> Source:
             stored = xarray.load_dataset(path, decode_cf=False)
             # xarray unpacks cells in the precision of these.
             for it in stored.variables.values():
-                it.attrs |= {name: np.float64(it.attrs[name]) for name in ("scale_factor", "add_offset") if name in it.attrs}
+                it.attrs |= {name: np.float64(it.attrs[name]) for name in PACKING if name in it.attrs}
             mappings = {name: it.attrs.get("grid_mapping") for name, it in stored.items()}
             raster = xarray.decode_cf(stored, decode_coords="all").load()
             # That forgets the name of a variable that the file lacks.
@@ -158,9 +162,7 @@ def _cells(raster: Any) -> Source:
         # A map's draws are layers, with the names that they have in a table.
         draws = {f"draw{nth + 1}": raster["draws"].isel(draw=nth, drop=True) for nth in range(raster.sizes["draw"])}
         raster = raster.drop_vars("draws").assign(draws)
-    layers = raster.squeeze(
-        [name for name, size in raster.sizes.items() if size == 1 and name not in (x, y)], drop=True
-    )
+    layers = raster.squeeze([name for name, size in raster.sizes.items() if size == 1 and name not in (x, y)])
     layers = layers.drop_dims(
         [name for name in layers.dims if not any(name in it.dims for it in layers.values())] if layers else []
     )
@@ -170,6 +172,9 @@ def _cells(raster: Any) -> Source:
     layers = layers.reset_coords([name for name in DEGREES if name in layers.coords and layers[name].ndim == 2])
     refusals = {}
     for name, layer in list(layers.items()):
+        # `to_dataset("band")` moves the bands' attributes to the whole.
+        if not layer.attrs and ("rasterio_dtype" in layer.encoding or "dtype" not in layer.encoding):
+            layer = layer.assign_attrs({key: it for key, it in raster.attrs.items() if key in (*MARKS, *PACKING)})
         try:
             layers = layers.assign({name: decoded(layer)})
         except InvalidInput as refusal:
@@ -191,13 +196,16 @@ def decoded(layer: Any) -> Any:
         # The end of single precision is written with any number of digits.
         if (abs(empty) > 1e38).any():
             is_empty |= abs(layer) > 1e38
+    # xarray leaves this for an empty cell among integers whose unit is a time, such as days.
+    if layer.dtype == np.int64:
+        is_empty |= layer == np.iinfo(np.int64).min
     scale, offset = _packing(about)
     if not is_empty.any() and (scale, offset) == (1, 0):
         return layer
     if (scale, offset) != (1, 0) and not _is_as_stored(layer):
         raise InvalidInput(
             f"the layer {layer.name!r} has a `scale_factor` or an `add_offset`, but is not as its file has it, so those may no longer hold; "
-            "open it with `mask_and_scale=True`, or call `.drop_attrs(deep=False)` if it is in its true units already"
+            "if it is still packed, mask its empty cells and take `.astype(float) * scale_factor + add_offset`; then call `.drop_attrs(deep=False)`"
         )
     return layer.astype(float).where(~is_empty) * scale + offset
 
@@ -214,7 +222,9 @@ def _is_as_stored(layer: Any) -> bool:
         path, is_tiff = layer.encoding["source"], "rasterio_dtype" in layer.encoding
         opener = extras.geographic("rioxarray").open_rasterio if is_tiff else extras.geographic("xarray").open_dataset
         with opener(path, mask_and_scale=False) as file:
-            stored, is_aligned = _window(file[layer.name] if hasattr(file, "data_vars") else file, layer)
+            stored, is_aligned = _window(_at_labels(file[layer.name] if hasattr(file, "data_vars") else file, layer), layer)
+            if stored.size > max(MOST_CHECKED, layer.size):
+                return True
             if is_aligned:
                 return bool(2 * _anywhere(stored.variable == layer.variable, layer)[is_full].sum() >= cells.size)
             if np.dtype(kind).kind == "f":
@@ -222,14 +232,24 @@ def _is_as_stored(layer: Any) -> bool:
     return True
 
 
-def _window(stored: Any, layer: Any) -> tuple[Any, bool]:
-    """The part of a file's variable that a layer is made from, and whether that has the layer's very cells."""
-    stored = stored.sel({name: layer[name].values for name in stored.indexes if name in layer.coords and not layer[name].ndim})
+def _at_labels(stored: Any, layer: Any) -> Any:
+    """A file's variable at the time or band that a layer is labelled with, if it has that."""
+    for name in [name for name in stored.indexes if name in layer.coords and not layer[name].ndim]:
+        with suppress(KeyError, TypeError, ValueError):
+            stored = stored.sel({name: layer[name].values})
+    return stored
+
+
+def _window(stored: Any, layer: Any, *, may_skip: bool = False) -> tuple[Any, bool]:
+    """The part of a file's variable that a layer covers, and whether that has the layer's very cells."""
+    theirs, ours = (next((pair for pair in RASTER_AXES if set(pair) <= set(it.dims)), ()) for it in (stored, layer))
+    if theirs and ours and theirs != ours:
+        stored = stored.reset_coords(drop=True).rename(dict(zip(theirs, ours, strict=True)))
     if not set(layer.dims) <= set(stored.indexes) & set(layer.coords):
         return stored, False
     places = {name: stored.indexes[name].get_indexer(layer[name].values) for name in layer.dims}
     # Lines that skip some of the file's may be the middles of coarser cells.
-    is_aligned = all((it >= 0).all() and (np.diff(np.sort(it)) == 1).all() for it in places.values())
+    is_aligned = all((it >= 0).all() and (may_skip or (np.diff(np.sort(it)) == 1).all()) for it in places.values())
     return stored.isel(places) if is_aligned else stored, is_aligned
 
 
@@ -240,7 +260,7 @@ def _anywhere(truths: Any, layer: Any) -> Any:
 
 def _marks(about: Mapping[str, Any]) -> Any:
     """What stands in an empty cell."""
-    marks = (np.ravel(about[name]) for name in ("_FillValue", "missing_value", "nodata", "nodatavals") if name in about)
+    marks = (np.ravel(about[name]) for name in MARKS if name in about)
     return pd.to_numeric(pd.Series([mark for some in marks for mark in some], dtype=object), errors="coerce").to_numpy(float)
 
 
@@ -274,7 +294,9 @@ def _is_invalid(layer: Any) -> Any:
             limit = int(limit) % int(span) if span and isinstance(limit, Integral) and limit < 0 else limit
             # Limits of another kind than the stored cells are in the true units.
             scale, offset = _packing(about) if kind.kind != "f" and not isinstance(limit, Integral) else (1, 0)
-            is_invalid |= side * (stored * scale + offset - limit) > 1e-6 * abs(float(limit)) * (not isinstance(limit, Integral))
+            # Packing has moved a cell by up to half a step.
+            slack = max(1e-6 * abs(float(limit)), abs(scale) / 2 * ((scale, offset) != (1, 0)))
+            is_invalid |= side * (stored * scale + offset - limit) > slack * (not isinstance(limit, Integral))
     return is_invalid
 
 
@@ -286,7 +308,7 @@ def _is_under_mask(layer: Any) -> Any:
             if not any(flag.name == "per_dataset" for flags in file.mask_flag_enums for flag in flags):
                 return False
         with opener(path, masked=True) as masked, opener(path) as stored:
-            (masked, is_aligned), (stored, _) = _window(masked, layer), _window(stored, layer)
+            (masked, is_aligned), (stored, _) = (_window(_at_labels(it, layer), layer) for it in (masked, stored))
             return is_aligned and _anywhere(masked.variable.isnull() & (stored.variable == layer.variable), layer)
     return False
 
@@ -313,7 +335,8 @@ def _refuse_doubtful_range(layer: Any) -> None:
     low, high = limits + 1e-6 * abs(limits.astype(float)) * [-1, 1]
     outside = ((cells < low) | (cells > high)).sum()
     # Other files may have gone into it too. So only a layer that has wholly left the range is taken to be in other units.
-    if outside and (found is None or outside < len(cells)):
+    # With no file to go by, its cells must at least be no further apart than valid ones can be.
+    if outside and (outside < len(cells) or (found is None and np.ptp(cells.astype(float)) > high - low)):
         raise InvalidInput(
             f"the layer {layer.name!r} has been computed on, and {outside:,} of its cells are outside its valid range of "
             f"{limits[0]:g} to {limits[1]:g}; {advice}"
@@ -326,14 +349,80 @@ def _invalid_in_file(layer: Any) -> tuple[Any, Mapping[str, Any]] | None:
     for path in sorted({it.encoding["source"] for it in layer.coords.values() if "source" in it.encoding}):
         with suppress(KeyError, OSError, ValueError, pd.errors.InvalidIndexError), extras.geographic("xarray").open_dataset(path) as file:
             alike = {name: it for name, it in file.items() if all(np.array_equal(it.attrs.get(key), layer.attrs.get(key)) for key in LIMITS)}
-            windows = [_window(it, layer) for it in ([alike[layer.name]] if layer.name in alike else alike.values())]
-            if len({_packing(it.encoding) for it, _ in windows}) == 1 and sum(it.size for it, _ in windows) <= MOST_CHECKED:
-                is_invalid = np.zeros(layer.shape, bool)
-                for stored, is_aligned in windows:
-                    truths = stored.variable.copy(data=_is_invalid(stored))
-                    is_invalid |= _anywhere(truths, layer) if is_aligned else truths.values.any()
-                return is_invalid, windows[0][0].encoding
+            sources = [alike[layer.name]] if layer.name in alike else list(alike.values())
+            if len({_packing(it.encoding) for it in sources}) == 1:
+                doubts = [_doubtful_cells(it, layer, MOST_CHECKED // len(sources)) for it in sources]
+                if all(it is not None for it in doubts):
+                    return np.any(doubts, axis=0), sources[0].encoding
     return None
+
+
+def _doubtful_cells(stored: Any, layer: Any, most: int) -> Any:
+    """Those that may be made from a variable's invalid cells. Nothing if it takes more than `most` cells to tell.
+
+    A monthly mean is labelled with one day too. So every day counts, unless the layer's numbers show what it was made from.
+    """
+    labelled = _at_labels(stored, layer)
+    day, is_aligned = _window(labelled, layer, may_skip=True)
+    if is_aligned and day.ndim == layer.ndim and _is_in_step(layer.values, (day := day.transpose(*layer.dims)).values):
+        return _is_invalid(day)
+    days, is_aligned = _window(stored, layer)
+    if days.size > most:
+        days, is_aligned = _window(labelled, layer)
+    if days.size > most:
+        return None
+    truths = days.copy(data=_is_invalid(days))
+    is_doubtful = _anywhere(truths, layer) if is_aligned else np.full(layer.shape, truths.values.any())
+    blocks = {} if is_aligned else _blocks(days, layer)
+    if not is_doubtful.any() or not (is_aligned or blocks):
+        return is_doubtful
+    valid, is_full = days.where(~truths.variable), np.isfinite(layer.values)
+    if not is_aligned:
+        sizes = {name: len(it) // layer.sizes[name] for name, it in blocks.items()}
+        valid, truths = valid.isel(blocks).coarsen(sizes).mean(), truths.isel(blocks).coarsen(sizes).max()
+    stacks = (it.transpose(..., *layer.dims).values.reshape(-1, *layer.shape) for it in (_at_labels(valid, layer), valid))
+    is_sure = ~_anywhere(truths, layer)[is_full]
+    return is_doubtful & (not any(_is_mean(layer.values[is_full].astype(float), it[:, is_full], is_sure) for it in stacks))
+
+
+def _blocks(stored: Any, layer: Any) -> dict[str, Any]:
+    """Along each axis, the file's lines of which a layer's coarser cells would be the means. Nothing if there are no such."""
+    blocks = {}
+    for name in layer.dims:
+        if name not in stored.indexes or name not in layer.coords or min(stored.sizes[name], layer.sizes[name]) < 2:
+            return {}
+        lines = stored[name].values.astype(float)
+        middles = (layer[name].values - lines[0]) / (lines[-1] - lines[0]) * (len(lines) - 1)
+        size = round(abs(middles[1] - middles[0]))
+        blocks[name] = np.round(middles[:, None] + np.arange(size) - (size - 1) / 2).astype(int).ravel()
+        if not size or blocks[name].min() < 0 or blocks[name].max() >= len(lines):
+            return {}
+    return blocks
+
+
+def _is_in_step(cells: Any, stored: Any) -> bool:
+    """Whether the full cells are a rising or a falling function of the stored ones."""
+    cells, stored = (it[np.isfinite(cells)].astype(float) for it in (cells, stored))
+    order = np.argsort(stored)
+    steps, is_tied = np.diff(cells[order]), np.diff(stored[order]) == 0
+    return not (np.isnan(stored).any() or steps[is_tied].any() or ((steps < 0).any() and (steps > 0).any()))
+
+
+def _is_mean(cells: Any, days: Any, is_sure: Any) -> bool:
+    """Whether the cells are the mean of the valid ones of all days, or of some, in any unit. The sure cells show which days and which unit."""
+    choices, sample = [days], np.flatnonzero(is_sure & np.isfinite(days).all(axis=0))
+    if len(days) < min(len(sample) - 1, MOST_DAYS):
+        sample = sample[:: max(len(sample) // (4 * len(days)), 1)]
+        known = days[:, sample].T.astype(float)
+        weights = abs(np.linalg.lstsq(known - known.mean(axis=0), cells[sample] - cells[sample].mean(), rcond=None)[0])
+        choices.append(days[weights >= weights.max() / 2])
+    for some in choices:
+        if (counts := np.isfinite(some).sum(axis=0)).all():
+            mean = np.nansum(some, axis=0, dtype=float) / counts
+            scale, offset = np.polyfit(mean[is_sure], cells[is_sure], 1) if len(np.unique(mean[is_sure])) > 2 else (1, 0)
+            if (abs(scale * mean + offset - cells) <= 1e-6 * (abs(scale * mean).max(initial=0) + abs(offset))).all():
+                return True
+    return False
 
 
 def at_sites(layer: Any, sites: pd.DataFrame) -> Any:

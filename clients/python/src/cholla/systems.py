@@ -28,6 +28,8 @@ RADIANS = {"rad|radians?": 1, "urad|microrad(ians?)?": 1e-6}
 SAME_UNIT = 1e-5
 # No projected coordinate is this many metres, even with a zone's number in front.
 BEYOND_THE_EARTH = 1e8
+# Cells of so many km may as well be of so many metres.
+COARSE_KM = 50
 # Two statements of a system may put a place this many degrees apart for want of a datum, or of the Earth's shape.
 SAME_PLACE = 0.5
 
@@ -122,12 +124,18 @@ def _system(name: str, about: Mapping[str, Any], x: Any, y: Any, is_longitude: b
         raise InvalidInput("the raster's axes say that they are in metres, and its system has another unit; correct one of them")
     # Axes that were converted by hand keep their `units`, and lose their encoding.
     is_doubtful = any("dtype" not in axis.encoding and _size(str(axis.attrs.get("units", "")), METRES) for axis in (x, y))
-    if is_doubtful and not (_is_in_area(system, [at / own for at in middle]) and not _is_in_area(system, [at / size for at in middle])):
+    if is_doubtful and not _is_plausible(system, size, middle, max(abs(axis.diff(axis.dims[0]).values).max(initial=0) for axis in (x, y))):
         raise InvalidInput(
             "the raster's axes state another unit than its system, and are not as a file has them, so that unit may no longer hold; "
             "give them in the system's unit, and correct their `units`"
         )
     return _in_unit(_read(about, size), size)
+
+
+def _is_plausible(system: Any, size: float, middle: list[float], step: float) -> bool:
+    """Whether axes are in the unit that they state, and not in their system's. Its area of use may tell, or else the size of a cell."""
+    as_stated, as_converted = (_is_in_area(system, [at / unit for at in middle]) for unit in (system.axis_info[0].unit_conversion_factor, size))
+    return as_stated if as_stated != as_converted else size == 1000 and 0 < step < COARSE_KM
 
 
 def _is_in_area(system: Any, place: list[float]) -> bool:

@@ -76,7 +76,7 @@ class Formula:
         except (FormulaicError, SyntaxError) as error:
             raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: {error}") from None
         self._left, self._right = sides
-        self._left_tokens = list(itertools.takewhile(lambda it: it != "~", tokenize(text)))
+        self._left_tokens = list(itertools.takewhile(lambda it: not _has_tilde(it), tokenize(text)))
         for name in left + right:
             if name not in columns and name not in TRANSFORMS and not hasattr(builtins, name):
                 raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: there is no {name!r}")
@@ -101,7 +101,8 @@ class Formula:
             if expressions := {it.expr: None for term in side for it in term.factors if it.eval_method.value == "python"}:
                 columns = dict(_widened(frame, side).reset_index(drop=True).items())
                 for text in expressions:
-                    arithmetic.check(_parsed(text), text, columns)
+                    # New sites get the data's types. So only a fit that an earlier release saved rounds them, as it did its data.
+                    arithmetic.check(_parsed(text), text, columns, may_round=of_new_sites)
 
     def learn(self, frame: pd.DataFrame) -> "pd.Series[float]":
         """Takes the factors' levels and the bases of polynomials and splines from the data, and returns its values."""
@@ -128,6 +129,11 @@ def _uses(side: Any) -> Iterator[tuple[str, Use]]:
             tree = _parsed(factor.expr)
             # `Q("a name")` by itself is a term like any other.
             yield from _names(tree, Use.TERM if _callee(tree) == "Q" else Use.OPERAND)
+
+
+def _has_tilde(token: Any) -> bool:
+    """Operators that follow each other are one token, as in `~ -1`."""
+    return token.kind.value == "operator" and "~" in token.token
 
 
 def _parsed(expression: str) -> ast.expr:
