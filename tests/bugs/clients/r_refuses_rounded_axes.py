@@ -14,8 +14,9 @@ AXES = {
     "b. 0.1 degree, added up in floats": np.cumsum(np.r_[-10, [0.1] * 499].astype("f4"), dtype="f4"),
 }
 with node() as folder:
-    for what, lon in AXES.items():
-        xarray.Dataset({"value": (("lat", "lon"), np.ones((3, len(lon))))}, {"lat": [45.0, 45.5, 46.0], "lon": lon}).to_netcdf(folder / "t.nc")
-        found = r(folder, 'raster <- cholla_read("t.nc"); terra::ncell(raster)')
-        findings.note(found is None, f"{what}: {'refused' if found is None else 'read'}")
+    for nth, lon in enumerate(AXES.values()):
+        xarray.Dataset({"value": (("lat", "lon"), np.ones((3, len(lon))))}, {"lat": [45.0, 45.5, 46.0], "lon": lon}).to_netcdf(folder / f"{nth}.nc")
+    found = r(folder, 'sapply(paste0(0:4, ".nc"), function(path) tryCatch(ncol(cholla_read(path)), cholla_invalid_input = function(error) 0))')
+    for (what, lon), count in zip(AXES.items(), found, strict=True):
+        findings.note(count != len(lon), f"{what}: {'read' if count else 'refused'}")
 verdict(findings.is_bug, findings.seen)
