@@ -12,6 +12,9 @@ Draws and leave-one-out are saved from the attempt in all double if the log-like
 The answer then has none of the log-likelihood's terms. In four such models, every mean and variance that was held against 30 digits was within its bound. The spread of 10,000 draws was right to 0.2% on average in three,
 and 0.6% too wide in the fourth, whose variances were down to 2e-11 of the field's and had a warning.
 
+A tester of the numbers then found such draws 7% too wide without a nugget. The simulation's jitter of 1e-12 is taken off the noise, and where there is none, large kriging weights magnify it.
+So draws are saved in this way only if every site has that much noise, and are otherwise refused as before (`tests/bugs/numbers/draws_without_a_nugget_are_too_wide.py`).
+
 **Tests.** `test_draws_and_leave_one_out_do_without_a_loglik_that_rounding_has_spoilt` in `tests/test_maps.py`. `a_large_smooth_map_is_refused.py` and `many_draws_without_noise_are_refused.py` in `tests/bugs/clients`.
 
 **Still open.** With a nugget of 1e-12 or none, all double is often not that close. Draws there would need the regressions and the simulation in double-double, since the simulation adds 1e-12 of the variance and keeps its field in single.

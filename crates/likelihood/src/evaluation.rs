@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use covariance::Covariance;
+use covariance::simulate::JITTER;
 use geometry::Sites;
 use tile::{Intact, Sealed};
 
@@ -96,7 +97,10 @@ impl Evaluation {
         let spares_loglik = is_last && attempt.request.targets(1) > 0 && attempt.request.gradient.is_empty();
         // Means and variances at new sites can be asked for a few at a time, and so in double-double.
         let has_no_other_way = attempt.request.draws.count > 0 || attempt.request.places == Places::LeftOut;
-        let may_be_rough = spares_loglik && has_no_other_way;
+        // The simulation's jitter passes for a part of the noise. If there is less noise, large weights magnify the rest.
+        let hides_jitter = setup.noise.least >= JITTER * setup.covariance.at_squared_distance(0.0);
+        let may_be_rough =
+            spares_loglik && has_no_other_way && (attempt.request.draws.count == 0 || hides_jitter);
         let setting = Setting {
             spares_loglik,
             may_be_rough,

@@ -41,9 +41,16 @@ impl Closer {
             .then_some(model)
     }
 
-    /// The climb, if it has arrived.
-    pub fn arrived(&self) -> Option<&Climb> {
-        Some(&self.climb).filter(|climb| matches!(climb.next(), Next::Peak(_)) && self.is_near())
+    /// The climb, if it has arrived. So it has if it has risen and no step gains any more, unless refusals hold it back.
+    pub fn arrived(&self) -> Option<Climb> {
+        let Self { first, climb } = self;
+        let is_free = climb.refusals().len() == first.refusals().len();
+        match climb.next() {
+            _ if !self.is_near() => None,
+            Next::Peak(_) => Some(climb.clone()),
+            Next::Stuck if is_free && climb.height() > first.height() => climb.settled(),
+            Next::Stuck | Next::Try(_) => None,
+        }
     }
 
     fn is_near(&self) -> bool {

@@ -283,8 +283,11 @@ impl Search {
             } else if let Some(model) = wanted.is_empty().then(|| self.closing_in()).flatten() {
                 wanted.push((Purpose::Closer, model));
             } else if wanted.is_empty() {
-                let climb =
-                    self.closer.as_ref().and_then(Closer::arrived).unwrap_or(self.peaks.highest()).clone();
+                let climb = self
+                    .closer
+                    .as_ref()
+                    .and_then(Closer::arrived)
+                    .unwrap_or_else(|| self.peaks.highest().clone());
                 let Self { options, scales, peaks, leads, .. } = self;
                 let ending =
                     self.ending.get_or_insert_with(|| Ending::new(options, scales, &climb, peaks, leads));

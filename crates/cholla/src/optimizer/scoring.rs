@@ -165,6 +165,11 @@ impl Climb {
         Some(climb)
     }
 
+    /// The same, with its best point taken for the peak.
+    pub fn settled(&self) -> Option<Self> {
+        Some(Self { next: Next::Peak(self.best.as_ref()?.x.clone()), ..self.clone() })
+    }
+
     /// Takes a correction that was measured at the best point, and places a peak that it has found by that.
     pub fn correct(&mut self, correction: Option<Correction>) {
         self.correction = correction;

@@ -8,7 +8,7 @@ use super::blocks::Blocks;
 use crate::{Covariance, Model};
 
 /// The share of the variance that is added to the diagonal, so that smooth fields factor.
-pub(super) const JITTER: f64 = 1e-12;
+pub const JITTER: f64 = 1e-12;
 /// More neighbours would only average out the jitter, where a site has less than this share of the variance left.
 const NEGLIGIBLE: f64 = 1e3 * JITTER;
 /// Beside its landmarks, a block starts with this many neighbours. They are doubled until the further half matters little:

@@ -16,7 +16,7 @@ mod tree;
 
 use std::io::{self, BufWriter, Write};
 
-pub use conditional::{Room, TooSmooth};
+pub use conditional::{JITTER, Room, TooSmooth};
 use geometry::{DataError, MAX_ROWS, MarkedSites, Sites, TIME};
 pub use joint::{draws_at, joint_draws, spare_normals};
 pub use layout::{Case, Layout, UnknownName};
