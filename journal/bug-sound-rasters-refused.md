@@ -27,3 +27,5 @@ A layer without a file may have left its range together with invalid cells that 
 
 Cost: if a file has invalid cells on any day, a layer is refused whose numbers do not show that it is free of them, even if it was masked first: a maximum, a sum, an anomaly, or one that was filled, smoothed or reprojected.
 `.drop_attrs(deep=False)` gets it its answer. So are refused axes built by hand in feet, or with cells of 50 km or more, unless the system's area tells. A layer that is not one day's has every day of its file read, which can take seconds.
+Beside the release before these fixes, a few more sound inputs are refused, each with advice: a packed layer after `.where`, `.astype` or new labels, fractions with limits in 32-bit integers and no file,
+`value + 0 ~ u`, a `^` between integers, and `np.log1p` of truth values. An `_Unsigned` layer whose limits are -128 and 127 has no valid cell.
