@@ -15,14 +15,18 @@ Every file ends with its own costs. These are the ones that a user is likeliest 
 | Speed | R's `confint` and `anova` of the covariance run the fit again. The clients read CSV more slowly | [R's inference](bug-r-covariance-inference.md), [readers](bug-three-readers.md) |
 | Speed | A map's regressions and draws are worked out twice, which added about 30% to one map. A gradient takes up to 20% longer, or 60% by the whole factor | [flipped bits](bug-flipped-bit-in-a-node.md), [in a map](bug-flipped-mean-of-a-map.md) |
 | Speed | On small data, intervals take about 55% more evaluations, and weak anisotropic fits about 60% longer | [plateaus](bug-intervals-on-a-plateau.md), [narrow peaks](bug-narrow-peaks.md) |
+| Speed | A small gradient takes about 30% longer, and a whole fit up to 20%. Observed standard errors take about twice the evaluations. A small node runs fewer gradients at once | [scatter](bug-scattered-information.md), [ridges](bug-observed-errors-on-a-ridge.md), [memory](bug-small-gradients-side-by-side.md) |
 | Power | R's tests of days, stations and regions are far below their level, and need a cluster for a second fit | [patches](bug-patches-in-a-weak-field.md), [days](bug-days-and-strips.md) |
 | Power | With a trend or a faint field, intervals are wider and p-values larger. A long range often has no upper end | [trends](bug-absorbed-field.md), [faint fields](bug-doubtful-fields.md), [the mean](bug-flat-mean.md) |
 | Capacity | Three nodes or more accept only what they could hold without the largest. 800,000 sites need six nodes of 3.5 GiB, and not five | [a spare node](bug-spare-node.md) |
 | Availability | With two disks of three or [three of five](bug-suspended-voters.md) lost at once, the cluster waits for `cholla recover`. A sole voter waits for its other seeds | [former voters](bug-former-voters.md), [an old sole voter](bug-old-sole-voter.md) |
 | Availability | A cluster that is started by hand needs the file `found`, once. It cannot shrink below two nodes | [founding](bug-second-founding.md), [leaving](bug-leave.md) |
 | Availability | One call to a voter's disk that takes over 15 s costs an election or a change of voters | [a hung voter](bug-hung-voter.md) |
+| Availability | A voter that advertises an address which every machine has, such as 127.0.1.1, loses its vote. Unless that is mended before the upgrade, a cluster of three needs `cholla recover` | [addresses](bug-address-of-another-node.md) |
+| Availability | A voter with no successor takes 4 s longer to leave. An empty node waits for all its seeds before it joins a restored cluster that has others | [SIGTERM](bug-slow-sigterm.md), [copies](bug-restore-drill.md) |
+| API | Python refuses packed layers after `.where`, and most summaries of a file that has invalid cells. A refused deletion must be sent again with a new key | [rasters](bug-sound-rasters-refused.md), [late copies](bug-late-copies.md) |
 | API | A Z of points that varies is a third coordinate. Doubtful series of labels, coordinates in mixed units, and some rasters that were computed on, are refused | [heights](bug-heights-of-points.md), [series](bug-series-of-labels.md), [rasters](bug-rasters-computed-on.md) |
-| Format | The ledger's format is 12. Older folders and backups open, but an older program refuses a newer folder. After a restore, ids have 16 digits | [ids](bug-repeated-ids.md), and many others |
+| Format | The ledger's format is 13. Older folders and backups open, but an older program refuses a newer folder. After a restore, ids have 16 digits | [ids](bug-repeated-ids.md), and many others |
 | Protocol | Nodes speak another protocol. They had to be of one build already | [long messages](bug-long-messages.md), and others |
 | API | A fit or a map may have no `loglik`. What a command makes for one call is deleted afterwards, through the new route `/v1/loans` | [a fit's `loglik`](bug-fit-loglik.md), [loans](bug-clients-leave-things-behind.md) |
 
@@ -83,7 +87,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A restored or recovered cluster never started on a host with two addresses](bug-restore-address.md)
 - [No node could start once a seed's name was gone](bug-lost-seed-name.md)
 - [A voter whose disk hung kept its seat, and a leader its office](bug-hung-voter.md)
-- [A slow shutdown by SIGTERM leaves two voters](bug-slow-sigterm.md)
+- [A slow shutdown by SIGTERM left two voters](bug-slow-sigterm.md)
+- [One node's answers counted as two votes](bug-address-of-another-node.md)
+- [A call that had been answered was obeyed again, late](bug-late-copies.md)
 
 ### Access
 
@@ -125,12 +131,18 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A mean was refused if a term rested on flagged rows (open beyond 1e40)](bug-fewer-sound-rows-than-terms.md)
 - [A bit that flipped in a map's fitted mean gave wrong means](bug-flipped-mean-of-a-map.md)
 - [Under REML, repeated rows with unequal known noise could make the nugget's standard error far too small](bug-deviations-that-the-mean-uses-up.md)
-- [Expected standard errors scatter under REML (open)](bug-scattered-information.md)
+- [Expected standard errors scattered (mended, but for one evaluation of a large weak field)](bug-scattered-information.md)
 - [A sound information was withheld when the values were far beyond the model's scale](bug-information-withheld-for-large-values.md)
 - [A gradient on few sites missed its aim](bug-gradient-without-a-margin.md)
-- [Leave-one-out gives an infinite variance in place of a huge one](bug-huge-variance-left-out.md)
+- [Leave-one-out gave an infinite variance in place of a huge one (open in two corners)](bug-huge-variance-left-out.md)
 - [A short prediction was refused for its log-likelihood](bug-short-prediction-near-zero.md)
 - [Repeated rows with replicates and no nugget were refused as too large](bug-singular-rows-called-too-large.md)
+- [Leave-one-out's `inf` was silent for a fill value in a covariate](bug-fill-value-left-out.md)
+- [A bit that flipped in an answer, or in a gradient's partial sums, was not caught](bug-flipped-bit-in-an-answer.md)
+- [A lost information was given if the mean explained the values](bug-information-of-explained-values.md)
+- [Leave-one-out's mean was far off just short of a lone row](bug-mean-of-a-nearly-lone-row.md)
+- [Under REML with merged rows, a lost information on the nugget was given](bug-nuggets-information-used-up.md)
+- [One full disk changed the last digits of a fit's later evaluations](bug-predictors-on-a-full-disk.md)
 
 ### Fits and tests
 
@@ -153,6 +165,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Observed standard errors were too small on a flat ridge](bug-observed-errors-on-a-ridge.md)
 - [A shallow dip in the smoothness hid a higher peak](bug-dip-in-the-smoothness.md)
 - [Newton's method gave up on a ridge that bends](bug-bent-ridge.md)
+- [A ratio on its bound had a tiny standard error, and the angle had none](bug-error-of-a-ratio-on-its-bound.md)
 
 ### Files and formulas
 
@@ -177,8 +190,10 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A picture hid all times but one](bug-picture-of-layers.md)
 - [One input meant two things, or a sound one was refused](bug-small-misreadings.md)
 - [A fold with a whole level failed the validation](bug-fold-with-a-whole-level.md)
-- [Python and R refused a large map that the shell answered](bug-large-smooth-maps.md)
+- [Large maps and draws of very smooth data were refused](bug-large-smooth-maps.md)
 - [The scikit-learn estimator refused large data](bug-estimator-on-large-data.md)
+- [More files and formulas that the clients misread in silence](bug-cells-and-formulas-misread.md)
+- [The clients' checks of rasters and formulas refused sound input, and missed some that was not](bug-sound-rasters-refused.md)
 
 ### Hangs and losses
 
@@ -205,6 +220,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [An upload with slow copies was condemned while they were being made](bug-slow-copies-condemned.md)
 - [A clock that was once ahead stopped the ledger's time](bug-clock-ahead.md)
 - [The page went stale while its analyst predicted](bug-page-and-deleted-fits.md)
+- [The Slurm job never formed unless it exported everything](bug-slurm-export.md)
 
 ### Memory and sharing
 
@@ -232,3 +248,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A full node could not find a centre](bug-centre-on-a-full-node.md)
 - [Both tries of an upload were charged](bug-two-tries-charged.md)
 - [An operator's fits waited under the quota of optimizers](bug-operators-optimizers.md)
+- [One small node made a cluster with room refuse draws](bug-draws-on-a-small-member.md)
+- [Draws with the most neighbours took a small node beyond its memory](bug-largest-blocks-outgrow-a-node.md)
+- [Small gradients side by side took a node beyond its memory](bug-small-gradients-side-by-side.md)
