@@ -14,6 +14,9 @@ no voter's or learner's, and never for Raft's calls. So a cluster is founded wit
 The same tester followed the refusal's advice, and advertised an address. The node still took its own name among the seeds for 127.0.1.1, so no cluster was founded. A node that listens everywhere, and has seeds elsewhere,
 now reads a seed on loopback at its own port as itself.
 
+**What is left.** That is done only at the start, and only by a node that listens everywhere. One that listens on one address, or resolves the other seeds late, still founds nothing, and in the second case
+is not refused for advertising loopback. Found by a tester of the fix. No fix has been tried (`lost-data/a_seed_on_loopback_that_listens_on_one_address_founds_nothing.py`, expected to fail).
+
 **Tests.** In `lost-data/`: `a_voters_address_leads_to_another_node`, `a_host_name_on_loopback_is_advertised`, `a_node_takes_over_a_seeds_address_and_votes_twice`,
 `seeds_that_are_named_by_other_addresses_found_a_cluster` and `a_seeds_own_name_on_loopback_keeps_a_cluster_from_being_founded`.
 

@@ -8,7 +8,8 @@
 
 At first every disk that had ever held the file counted. A tester of the fix found that these include the disks that `cholla recover` gives up.
 A tester of operations found that a disk which came back old counted too, until its node had looked for the file. A copy that is being checked no longer counts.
+A tester of that fix saw the warning after every upload, whose copies are checked too. So a check now discounts a copy only if one of the file's disks has come back since it was uploaded.
 
-**Tests.** `a_cluster_that_has_grown_is_saved_twice_only_when_its_files_are`, `lost-data/saved_twice_counts_disks_that_were_given_up.py` and `lost-data/saved_twice_counts_an_old_disks_copies.py`.
+**Tests.** `a_cluster_that_has_grown_is_saved_twice_only_when_its_files_are`, `lost-data/saved_twice_is_false_after_an_upload.py`, `lost-data/saved_twice_counts_disks_that_were_given_up.py` and `lost-data/saved_twice_counts_an_old_disks_copies.py`.
 
-Cost: the warning also shows while a node is away and its files have not been copied again, and while the copies are checked after a restart or for a node that leaves.
+Cost: the warning also shows while a node is away and its files have not been copied again, and while the copies are checked after a restart, and at times for a node that leaves. Format: one more flag for each file.

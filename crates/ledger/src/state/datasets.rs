@@ -48,6 +48,9 @@ pub struct File {
     pub condemned: bool,
     /// How often it has been condemned.
     pub era: u64,
+    /// A disk that held it has come back since it was uploaded, and may be an old one.
+    #[serde(default)]
+    pub has_returned: bool,
 }
 
 impl State {
@@ -152,9 +155,10 @@ impl State {
     /// Whether each file has sound copies on two members. Those of a cluster of one do so only some time after it has grown.
     pub(super) fn has_copied_every_file(&self) -> bool {
         let sound = |file: &File| {
-            // A disk that has come back may be an old one, until it has looked for the file.
-            let is_sure =
-                |it: &&Member| !file.unsound.contains(&it.disk) && !file.fetching.contains(&it.peer.id);
+            // A disk that has come back may be an old one, until it has looked for the file. The copies of an upload are
+            // looked for too, but they have just been written.
+            let is_in_doubt = |it: &Member| file.has_returned && file.fetching.contains(&it.peer.id);
+            let is_sure = |it: &&Member| !file.unsound.contains(&it.disk) && !is_in_doubt(it);
             self.sources(file).filter(is_sure).count()
         };
         self.files.values().all(|file| file.datasets.is_empty() || sound(file) > 1)
@@ -184,6 +188,7 @@ impl State {
     /// A disk that comes back may be an old one, so its new incarnation looks for each file again.
     pub(super) fn recheck_copies(&mut self, id: MemberId) {
         for hash in self.held_by(self.members[&id].member.disk) {
+            self.file_entry(hash).has_returned = true;
             self.order_fetch(id, hash);
             self.announce_sources(hash);
         }

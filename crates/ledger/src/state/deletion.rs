@@ -58,6 +58,7 @@ impl State {
         file.unsound.clear();
         file.fetching.clear();
         file.stalled.clear();
+        file.has_returned = false;
         file.condemned = true;
         file.era += 1;
         self.expected_uploads.remove(&hash);
