@@ -166,6 +166,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A shallow dip in the smoothness hid a higher peak](bug-dip-in-the-smoothness.md)
 - [Newton's method gave up on a ridge that bends](bug-bent-ridge.md)
 - [A ratio on its bound had a tiny standard error, and the angle had none](bug-error-of-a-ratio-on-its-bound.md)
+- [The least range hid the maximum of a nested model in space and time](bug-least-range-in-spacetime.md)
 
 ### Files and formulas
 

@@ -191,8 +191,13 @@ impl Space {
                 }
                 Role::Variance => (its.role, [f64::NEG_INFINITY, f64::INFINITY]),
                 Role::Range => {
-                    let ends =
-                        [value.min(scales.spacing.least_range()), value.max(scales.diameter * LONGEST_RANGE)];
+                    let mut least = scales.spacing.least_range();
+                    // A second field's range in time grows as the first's range falls, even below the spacing.
+                    let sets_a_time = guess.has(Extension::Nested) && guess.has(Extension::Spacetime);
+                    if its.name == "range" && sets_a_time && scales.duration > 0.0 {
+                        least *= scales.time_step.least_range() / scales.duration;
+                    }
+                    let ends = [value.min(least), value.max(scales.diameter * LONGEST_RANGE)];
                     (its.role, ends.map(log))
                 }
                 Role::Shape(it) | Role::Ratio(it) | Role::Angle(it) => as_shape(it),
