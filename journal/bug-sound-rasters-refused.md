@@ -18,6 +18,15 @@ Those marked *new* came with these fixes. The tests are in `tests/bugs/clients`.
 | *New.* A saved fit with `np.log1p(wet)` could not predict. | New sites were checked for lost digits. | Only the data are. | `saved_fits_and_dots_cannot_predict` |
 | R could not predict with a `.` in `coords`. A saved fit kept an old p-value. | The dot was kept as written, and the fit's memo under the same names. | The dot is expanded, and the names are new. | the same |
 
+A second tester, of these fixes, found four more:
+
+| What showed | Cause | Fix | Test |
+|---|---|---|---|
+| *New.* A layer that was added to the bands lost its zeros, or was refused for their scale. | Every layer got the whole's attributes. | Beside untouched bands it gets no scale, and no mark of 0. After a step on the whole, those are refused. | `an_added_layer_gets_the_bands_nodata` |
+| *New.* A monthly mean from a very long file had its invalid cells fitted. | Its clean labelled day cleared it. | That day can only cast doubt. Otherwise it counts as a layer without a file. | `a_mean_from_a_long_file_hides_invalid_cells` |
+| *New.* R swapped new sites' axes for `~ . - value - y + y`. | The dot was expanded after the data's sites were read. | It is expanded first. | `r_swaps_coordinates_after_a_dot` |
+| Labels with levels raised Arrow's error beside a text index. | Tuples were compared with text. | Both are compared as objects. | `labels_with_levels_fail_beside_named_sites` |
+
 The advice to open a packed raster with `mask_and_scale=True` led to single precision. It is now to unpack it with `.astype(float)`, which `a_raster_is_decoded_twice` holds against a dense reference.
 A check of a packed layer reads no more than 50 million cells of its file, and beyond that believes its encoding.
 

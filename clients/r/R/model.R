@@ -159,9 +159,10 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
   }
   if (origin != "geometry") {
     if (is.null(coords)) coords <- usual_coords(names(data), formula, marks, source$is_file)
-    sites <- site_matrix(coords, data)
     # New sites have other columns for a `.` to stand for.
-    if ("." %in% all.vars(coords)) coords <- stats::reformulate(labels(stats::terms(coords, data = data)), env = environment(coords))
+    used <- if ("." %in% all.vars(coords)) labels(refusing(stats::terms(coords, data = data)))
+    if (length(used)) coords <- stats::reformulate(used, env = environment(coords))
+    sites <- site_matrix(coords, data)
     if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
       origin <- "table"
       if (is.null(crs) && !is.null(source[["crs"]]) && !isTRUE(geographic != is_in_degrees(source$crs))) crs <- source$crs

@@ -172,17 +172,33 @@ def _cells(raster: Any) -> Source:
     layers = layers.reset_coords([name for name in DEGREES if name in layers.coords and layers[name].ndim == 2])
     refusals = {}
     for name, layer in list(layers.items()):
-        # `to_dataset("band")` moves the bands' attributes to the whole.
-        if not layer.attrs and ("rasterio_dtype" in layer.encoding or "dtype" not in layer.encoding):
-            layer = layer.assign_attrs({key: it for key, it in raster.attrs.items() if key in (*MARKS, *PACKING)})
         try:
-            layers = layers.assign({name: decoded(layer)})
+            layers = layers.assign({name: decoded(layer if layer.attrs else layer.assign_attrs(_inherited(layer, raster)))})
         except InvalidInput as refusal:
             refusals[name] = str(refusal)
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
     source = _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))
     source = replace(source, is_transposed=any(it.dims == (x, y) for it in layers.values()))
     return replace(source, lost_system=lost, metres=None if crs else systems.bare_unit(raster, x, y), refusals=refusals)
+
+
+def _inherited(layer: Any, raster: Any) -> dict[str, Any]:
+    """`to_dataset("band")` moves the bands' attributes to the whole. These are those that hold for a layer, which may have been added."""
+    about = {key: it for key, it in raster.attrs.items() if key in (*MARKS, *PACKING)}
+    if "rasterio_dtype" in layer.encoding:
+        return about
+    if "dtype" in layer.encoding or any("source" in it.encoding for it in layer.coords.values()):
+        return {}
+    # Any layer may have zeros of its own, but hardly another mark.
+    is_zero = (_marks(about) == 0).any()
+    marks = {key: it for key, it in about.items() if key in MARKS and not is_zero}
+    is_added = any("rasterio_dtype" in it.encoding for it in raster.values())
+    if not is_added and (_packing(about) != (1, 0) or (is_zero and (layer == 0).any())):
+        raise InvalidInput(
+            f"the dataset has been computed on, so its scale or its nodata of 0 may or may not hold for the layer {layer.name!r}; "
+            "mask and scale the bands yourself, and call `.drop_attrs(deep=False)` on the dataset"
+        )
+    return marks
 
 
 def decoded(layer: Any) -> Any:
@@ -368,9 +384,11 @@ def _doubtful_cells(stored: Any, layer: Any, most: int) -> Any:
         return _is_invalid(day)
     days, is_aligned = _window(stored, layer)
     if days.size > most:
-        days, is_aligned = _window(labelled, layer)
-    if days.size > most:
-        return None
+        # The labelled day can show that cells are in doubt, but not that they are free of it.
+        day, is_aligned = _window(labelled, layer)
+        if day.size > most or not _is_invalid(day).any():
+            return None
+        days = day
     truths = days.copy(data=_is_invalid(days))
     is_doubtful = _anywhere(truths, layer) if is_aligned else np.full(layer.shape, truths.values.any())
     blocks = {} if is_aligned else _blocks(days, layer)

@@ -46,7 +46,7 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
         return pd.Series(np.ma.ravel(labels) if np.ma.isMaskedArray(labels) else np.ravel(labels))
     in_order = labels.reset_index(drop=True)
     if labels.index.nlevels != index.nlevels:
-        labels, index = labels.set_axis(labels.index.to_flat_index()), index.to_flat_index()
+        labels, index = labels.set_axis(labels.index.to_flat_index().astype(object)), index.to_flat_index().astype(object)
     if index.nlevels > 1 and set(labels.index.names) == set(index.names) and len(set(index.names)) == index.nlevels:
         labels = labels.reorder_levels([labels.index.names.index(name) for name in index.names])
     has_every_row = labels.index.is_unique and index.is_unique and index.isin(labels.index).all()
