@@ -12,7 +12,7 @@ moved on. A copy gets the same outcome, or is turned away. So is a call that its
 entries of earlier releases have no ticket and replay as they did.
 
 A client's try on another node is another call, and only its idempotency key connects the two. So a deletion of a fit or a dataset that is refused as at work or unknown now stays refused under its key.
-`DELETE /v1/datasets/ID` used to ignore the key. Other refusals still leave the key unused, since a user may well send a request again with it once a quota is raised. So a try that got no answer may still
+`DELETE /v1/datasets/ID` used to ignore the key, and the OpenAPI document listed it for no deletion. Other refusals still leave the key unused, since a user may well send a request again with it once a quota is raised. So a try that got no answer may still
 open a fit or queue an evaluation after a later try was refused. That erases nothing (`lost-data/a_late_try_opens_a_fit_that_was_refused.py`, expected to fail).
 
 **Tests.** `state::tests::late`, `test_a_deletion_that_was_refused_is_not_carried_out_by_a_late_try`, `lost-data/a_refused_deletion_is_obeyed_late.py` and `memory/a_late_charge_is_never_refunded.py`.

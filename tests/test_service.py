@@ -109,6 +109,12 @@ def test_every_documented_route_needs_a_token(cluster):
             assert refusal(cluster.request, method.upper(), path.format(id=1, seq=0, name="matern"), token="guess").status == 401
 
 
+def test_a_deletions_key_is_documented(cluster):
+    paths = cluster.request("GET", "/v1/openapi.json", token="")["paths"]
+    for path in "/v1/fits/{id}", "/v1/datasets/{id}":
+        assert "Idempotency-Key" in [it["name"] for it in paths[path]["delete"]["parameters"]]
+
+
 def test_bad_requests_name_what_is_wrong(cluster):
     dataset = cluster.upload(sites(10))
     fit = cluster.new_fit(dataset)

@@ -16,7 +16,9 @@ pub fn outline() -> OpenApi {
     document
 }
 
-/// Adds the error shape to every operation, and the idempotency key to every POST.
+const KEYED_DELETIONS: [&str; 3] = ["/v1/datasets/{id}", "/v1/fits/{id}", "/v1/quotas/{name}"];
+
+/// Adds the error shape to every operation, and the idempotency key to those that take one.
 pub fn complete(mut document: OpenApi) -> OpenApi {
     let failure = ResponseBuilder::new()
         .description("Turned down")
@@ -29,9 +31,10 @@ pub fn complete(mut document: OpenApi) -> OpenApi {
         .description(Some("Sent again, to any node, the request has its effect once"))
         .schema(Some(Object::with_type(Type::String)))
         .build();
-    for path in document.paths.paths.values_mut() {
-        if let Some(post) = &mut path.post {
-            post.parameters.get_or_insert_default().push(key.clone().into());
+    for (route, path) in &mut document.paths.paths {
+        let deletion = path.delete.as_mut().filter(|_| KEYED_DELETIONS.contains(&route.as_str()));
+        for operation in path.post.as_mut().into_iter().chain(deletion) {
+            operation.parameters.get_or_insert_default().push(key.clone().into());
         }
         for operation in [&mut path.get, &mut path.post, &mut path.delete].into_iter().flatten() {
             operation.responses.responses.insert("default".into(), failure.clone().into());
