@@ -6,7 +6,8 @@ A case made for the purpose was 20 below.
 **Cause.** The bound is where even the closest sites are uncorrelated, since no shorter range gives another likelihood. That is false for `nested,spacetime`: the second field's range in time is
 `time_range * range2 / range`, and goes on growing. So the model could not have one field that is new each day beside one that lasts.
 
-**Fix.** For that model the first range may be shorter still, by the least `time_range` over the data's duration (`Space::new`). Forty ordinary fits of the model ended where they had, in as many evaluations.
+**Fix.** For that model both ranges may be shorter still, by the least `time_range` over the greatest (`Space::new`). At first only the first was, and by less; the audit found the mirror case, also 20 below.
+Forty ordinary fits of the model ended where they had, in as many evaluations.
 
 **Test.** `tests/bugs/fits/the_least_range_keeps_a_second_field_from_lasting.py`.
 

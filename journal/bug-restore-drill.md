@@ -19,7 +19,7 @@ would shut out a node that is given living nodes as its seeds, as the manual adv
 
 A tester of that fix found two new bugs. Emptied seeds never rejoined a restored cluster that had since been given other seeds, and could found a second. And an old cluster of one no longer halted
 beside its restored successor. The next found that old machines, which booted with the seeds of their restored successor, halted it; and that a cluster which was restored at any seed but the lowest
-did not halt a second one that was founded over it. So here is every case, and the rules are these two tables. In each, the first row that fits decides.
+did not halt a second one that was founded over it. The one after found that the mending of this let a trial at a seed halt the cluster in use. So here is every case, and the rules are these two tables. In each, the first row that fits decides.
 
 Whom a blank node joins (`Context::heeds`, `Seeds::believe`). "Once sure" means that every seed has answered, each is blank or in that cluster, and a failure timeout has passed. Until then it waits, and says to start its seeds.
 
@@ -43,7 +43,7 @@ Whether a node halts its cluster on meeting another (`Context::is_second_to`). A
 | has one voter | any | for a rival, or if called as a seed, unless the node is just joining under other seeds | `an_old_cluster_of_one_serves_*`, `a_cluster_takes_back_a_seed_that_has_moved` |
 | the original | its copy | no | `a_copy_on_retired_seeds_halts_the_cluster` |
 | a copy | its original, at work under the same seeds | for a rival, or if called as a seed by one that began at a seed or has one as a voter | `a_copy_at_a_seeds_address_*`, `a_copy_on_most_seeds_*`, `abandoned_machines_halt_*` |
-| founded | restored at a seed, with the same seeds | if a node that is no seed calls this node as one | `a_second_cluster_serves_beside_one_restored_*` |
+| founded | restored at a seed, with the same seeds and no voter among them | if a node that is no seed calls this node as one | `a_second_cluster_serves_beside_one_restored_*`, `a_foreign_backup_at_a_seed_*` |
 | any | any | for a rival that is no seed, and calls this node as one | |
 
 A cluster of one yields even to its own copy. It cannot tell a trial that names it as a seed from its successor, and to halt the larger would let one forgotten folder stop a sound cluster.
@@ -53,7 +53,8 @@ out of the one and let it into the other (`lost-data/an_emptied_node_joins_a_cop
 The same holds for a copy elsewhere that has the cluster's secret and seeds, if every seed is empty and the cluster's other nodes are down: it looks like a restored cluster that was given new seeds
 (`lost-data/emptied_seeds_join_a_copy_with_the_same_seeds.py`, expected to fail).
 A cluster that neither began at its seeds nor has a voter among them halts no grown cluster that runs there, so both serve (`lost-data/abandoned_machines_serve_beside_the_restored_cluster.py`, expected to fail).
-Halting the copy was tried, and stopped the cluster in use when the original had been abandoned. An abandoned original that did live on one of these seeds still halts its successor, which cannot tell itself from a trial.
+Halting the copy was tried, and stopped the cluster in use when the original had been abandoned. An abandoned original that did live on one of these seeds still halts its successor, which cannot tell itself from a trial
+(`lost-data/abandoned_machines_halt_a_successor_that_reuses_one.py`, expected to fail). That is new with these rules. We keep it, since a trial on most of the seeds would otherwise serve in silence.
 A cluster that an earlier release restored, or that was founded apart with the same secret, has no such mark, and is still believed after a failure timeout.
 
 **Tests.** In `lost-data/`: `a_restored_copy_takes_an_emptied_node`, `a_cluster_takes_back_a_seed_that_has_moved`, `an_emptied_node_follows_a_retired_seed_into_a_copy`,

@@ -195,6 +195,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [The scikit-learn estimator refused large data](bug-estimator-on-large-data.md)
 - [More files and formulas that the clients misread in silence](bug-cells-and-formulas-misread.md)
 - [The clients' checks of rasters and formulas refused sound input, and missed some that was not](bug-sound-rasters-refused.md)
+- [Python could not tell a dataset's bands from the layers that were added to it](bug-bands.md)
 
 ### Hangs and losses
 

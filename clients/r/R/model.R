@@ -161,7 +161,11 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
     if (is.null(coords)) coords <- usual_coords(names(data), formula, marks, source$is_file)
     # New sites have other columns for a `.` to stand for.
     used <- if ("." %in% all.vars(coords)) labels(refusing(stats::terms(coords, data = data)))
-    if (length(used)) coords <- stats::reformulate(used, env = environment(coords))
+    if (length(used)) {
+      # This refuses a misspelt name that is only taken out, which `terms` lets pass.
+      site_matrix(coords, data)
+      coords <- stats::reformulate(used, env = environment(coords))
+    }
     sites <- site_matrix(coords, data)
     if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
       origin <- "table"

@@ -201,6 +201,7 @@ impl Context {
         let is_rival = ours.is_rival(&theirs.directory, seeds);
         let began_here =
             theirs.directory.lineage.is_some_and(|it| seeds.iter().any(|&seed| it.began_at(seed)));
+        let votes_here = theirs.directory.voters.iter().any(|it| seeds.contains(it));
         // A node that brings a cluster of one from elsewhere is a mistake, and no reason to stop this one.
         if theirs.directory.has_one_voter() || !(seeds.is_empty() || seeds.contains(&self.address)) {
             false
@@ -215,13 +216,15 @@ impl Context {
         } else if ours.is_copy_of(&theirs.directory) && theirs.is_led && self.seeds.are_like(&theirs.seeds) {
             // The original is at work after all, and its clients and its new nodes come to this address too. But one
             // that never lived on these seeds has been left behind on other machines.
-            let votes_here = theirs.directory.voters.iter().any(|it| seeds.contains(it));
             is_rival || (theirs.to_a_seed && (began_here || votes_here))
         } else {
-            // Only the lowest seed founds a cluster, but one may be restored at any.
+            // Only the lowest seed founds a cluster, but one may be restored at any. If that still votes there, the seeds
+            // were not all blank, so it may be the younger.
             let is_restored = |it: &Directory| it.lineage.is_some_and(Lineage::is_restored);
-            let was_restored_here =
-                began_here && is_restored(&theirs.directory) && self.seeds.are_like(&theirs.seeds);
+            let was_restored_here = began_here
+                && !votes_here
+                && is_restored(&theirs.directory)
+                && self.seeds.are_like(&theirs.seeds);
             let is_founded_over = is_rival || (was_restored_here && !is_restored(ours));
             // Every seed was blank at the founding, so whatever a seed brings is younger.
             is_founded_over && theirs.to_a_seed && !seeds.contains(&theirs.from)

@@ -1,7 +1,7 @@
 """A nested model in space and time says `converged` at the least range, far below the likelihood at a shorter one.
 
 The first field is new at each station and day, and the second lasts. Its range in time is `time_range * range2 / range`, so only a very short
-first range can say both. A right program ends no lower than from a start with such a range (P15).
+first range can say both. It is likewise with the two fields exchanged. A right program ends no lower than from a start with such a range (P15).
 """
 
 import numpy as np
@@ -16,9 +16,11 @@ lasting = np.linalg.cholesky(np.exp(-distances / 2)) @ rng.normal(size=16)
 station, day = np.mgrid[:16, :12].reshape(2, -1)
 table = pd.DataFrame({"x": stations[station, 0], "y": stations[station, 1], "time": day, "value": lasting[station] + 0.3 * rng.normal(size=len(day))})
 
-options = {"covariance": "nested,spacetime", "fixed": {"smoothness": 0.5, "smoothness2": 0.5, "variance2": 1, "range2": 2, "nugget": 0.001}}
+first, second = {"variance": 0.09, "range": 1e-4, "time_range": 0.05}, {"variance2": 0.09, "range2": 1e-6, "time_range": 1e4}
+gains = []
 with fitter() as program:
-    fit = program.fit(table, **options)
-    shorter = program.fit(table, **options, start={"variance": 0.09, "range": 1e-4, "time_range": 0.05})
-gain = shorter["loglik"] - fit["loglik"]
-verdict(not fit["converged"] or gain > 0.1, f"a range of {shorter['parameters']['range']:.2g} is {gain:.2f} higher than one of {fit['parameters']['range']:.2g}")
+    for lasting, start in ({"variance2": 1, "range2": 2}, first), ({"variance": 1, "range": 2}, second), ({}, second):
+        options = {"covariance": "nested,spacetime", "fixed": {"smoothness": 0.5, "smoothness2": 0.5, "nugget": 0.001} | lasting}
+        fit, shorter = program.fit(table, **options), program.fit(table, **options, start=start)
+        gains.append(shorter["loglik"] - fit["loglik"] if fit["converged"] else np.inf)
+verdict(max(gains) > 0.1, f"a start with a shorter range ends higher by {np.round(gains, 2)}")

@@ -29,6 +29,8 @@ PACKING = ("scale_factor", "add_offset")
 LIMITS = ("valid_range", "valid_min", "valid_max")
 # No more of a file's cells than this are read only to check a layer.
 MOST_CHECKED = 50_000_000
+# A layer may have a smaller nodata, such as 0 or 255, as a value of its own.
+PLAINLY_A_MARK = 9999
 # Among more days than this, those of a mean are not looked for.
 MOST_DAYS = 1000
 
@@ -185,20 +187,36 @@ def _cells(raster: Any) -> Source:
 def _inherited(layer: Any, raster: Any) -> dict[str, Any]:
     """`to_dataset("band")` moves the bands' attributes to the whole. These are those that hold for a layer, which may have been added."""
     about = {key: it for key, it in raster.attrs.items() if key in (*MARKS, *PACKING)}
-    if "rasterio_dtype" in layer.encoding:
-        return about
-    if "dtype" in layer.encoding or any("source" in it.encoding for it in layer.coords.values()):
+    marks, is_packed, is_from_tiff = _marks(about), _packing(about) != (1, 0), "rasterio_dtype" in layer.encoding
+    is_from_netcdf = "dtype" in layer.encoding or any("source" in it.encoding for it in layer.coords.values())
+    if layer.dtype.kind not in "iuf" or (is_from_netcdf and not is_from_tiff):
         return {}
-    # Any layer may have zeros of its own, but hardly another mark.
-    is_zero = (_marks(about) == 0).any()
-    marks = {key: it for key, it in about.items() if key in MARKS and not is_zero}
-    is_added = any("rasterio_dtype" in it.encoding for it in raster.values())
-    if not is_added and (_packing(about) != (1, 0) or (is_zero and (layer == 0).any())):
-        raise InvalidInput(
-            f"the dataset has been computed on, so its scale or its nodata of 0 may or may not hold for the layer {layer.name!r}; "
-            "mask and scale the bands yourself, and call `.drop_attrs(deep=False)` on the dataset"
-        )
-    return marks
+    is_marked = np.isin(layer.values, marks)
+    if not is_packed and not is_marked.any():
+        return about
+    if (bands := _bands_in_file(layer, raster)) is not None:
+        if ((bands == layer.values) | np.isnan(layer.values)).all(axis=(1, 2)).any():
+            return about
+        # It is no band. But if it has the mark only where bands do, that may have come through the arithmetic.
+        if not is_marked.any() or (is_marked & ~np.isin(bands, marks).any(axis=0)).any():
+            return {}
+    elif is_from_tiff or not (is_packed or (abs(marks) < PLAINLY_A_MARK).any()):
+        return about
+    raise InvalidInput(
+        f"the layer {layer.name!r} may have been computed from the dataset's bands, whose scale or nodata may or may not hold for it; "
+        "mask and scale the bands yourself, and call `.drop_attrs(deep=False)` on the dataset"
+    )
+
+
+def _bands_in_file(layer: Any, raster: Any) -> Any:
+    """Each band as it is stored, at a layer's cells. Nothing if no band of the dataset still leads to such a file."""
+    for band in (it for it in raster.values() if not it.attrs and "rasterio_dtype" in it.encoding):
+        with suppress(KeyError, OSError, ValueError, AttributeError, pd.errors.InvalidIndexError):
+            with extras.geographic("rioxarray").open_rasterio(band.encoding["source"]) as file:
+                stored, is_aligned = _window(file, layer)
+                if is_aligned and layer.ndim == 2 and stored.size <= MOST_CHECKED:
+                    return stored.transpose(..., *layer.dims).values.reshape(-1, *layer.shape)
+    return None
 
 
 def decoded(layer: Any) -> Any:
@@ -386,9 +404,11 @@ def _doubtful_cells(stored: Any, layer: Any, most: int) -> Any:
     if days.size > most:
         # The labelled day can show that cells are in doubt, but not that they are free of it.
         day, is_aligned = _window(labelled, layer)
-        if day.size > most or not _is_invalid(day).any():
+        if day.size > most:
             return None
-        days = day
+        truths = day.copy(data=_is_invalid(day))
+        is_doubtful = _anywhere(truths, layer) if is_aligned else np.full(layer.shape, truths.values.any())
+        return is_doubtful if (is_doubtful & np.isfinite(layer.values)).any() else None
     truths = days.copy(data=_is_invalid(days))
     is_doubtful = _anywhere(truths, layer) if is_aligned else np.full(layer.shape, truths.values.any())
     blocks = {} if is_aligned else _blocks(days, layer)

@@ -192,10 +192,10 @@ impl Space {
                 Role::Variance => (its.role, [f64::NEG_INFINITY, f64::INFINITY]),
                 Role::Range => {
                     let mut least = scales.spacing.least_range();
-                    // A second field's range in time grows as the first's range falls, even below the spacing.
+                    // The ratio of two fields' ranges is also that of their ranges in time, even below the spacing.
                     let sets_a_time = guess.has(Extension::Nested) && guess.has(Extension::Spacetime);
-                    if its.name == "range" && sets_a_time && scales.duration > 0.0 {
-                        least *= scales.time_step.least_range() / scales.duration;
+                    if sets_a_time && scales.duration > 0.0 {
+                        least *= scales.time_step.least_range() / (scales.duration * LONGEST_RANGE);
                     }
                     let ends = [value.min(least), value.max(scales.diameter * LONGEST_RANGE)];
                     (its.role, ends.map(log))
