@@ -1,7 +1,7 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
-All but the first three were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first four were made before [the list of promises](../docs/promise-list.md) was drawn up.
 
 ## At 4f559c5
 
@@ -29,6 +29,33 @@ Of the 111 cases that were found at 04f2766, run once as they were first written
 | `deleted_datasets_*` | The busy machine made too few rounds in its time | was right after 30,000 rounds, at 65 of 128 MiB |
 
 [The changed tests and promises](changed-tests.md) were judged too.
+
+## At 6f5ab10
+
+Someone who wrote none of the program found 31 rows broken, 53 kept and 3 not checked. Each seed was drawn at random and run once, at a load of about 100 on 32 cores.
+
+| Tool | Nodes | Faults | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|
+| checker | 3 | of membership, old disks, a hung disk, a slow link, a blackout with a wiped disk | 393680 | 29,012 | 7,277 | 68 | 23 of 23 |
+| checker | 7 | of membership, old disks, a hung disk, two nodes killed | 879395 | 31,802 | 7,152 | 76 | 23 of 23 |
+| audit | 3 | a retirement, damaged files, a wiped disk, a full disk | 648403 | 11,944 | 1,076 | 15 | 19 of 19 |
+| audit | 7 of 700 MiB | a retirement, one and two nodes killed, an old disk, a node cut off; a peak of 460 MiB | 494958 | 14,766 | 981 | 10 | 19 of 19 |
+
+The audit's runs ended before they reached `pause`, `kill_all` and `blackout`. The corners kept 14 of 14 with seeds 812806 and 129713.
+Of the 205 cases in `tests/bugs`, 204 were run: the 195 mended ones were right, and eight of the nine open ones showed their bugs.
+**The ninth passed for a wrong reason:** a fit of a strong trend said `converged` 0.003 below a known point. The change behind that was [undone](bug-bent-ridge.md) in 491a768.
+
+The runs found none of the bugs that broke rows. Those were the known issues of the time, and these, which testers of the latest fixes had found:
+
+| What | Rows |
+|---|---|
+| an emptied node joined a restored copy at a retired seed's address, and denied saved results | P39, P42, P45 to P47, P58 |
+| after a recovery, `saved_twice` counted the disks that were given up; one more loss then lost 18 of 60 files | P44, P45, P80 |
+| with a lost seed's name gone, a recovery did not hear a survivor, emptied seeds stayed out, or no cluster was founded | P39, P40, P55 |
+| coordinates with units were scaled wrongly, in silence | P84 |
+| tries of an upload under one key ended each other, or held 24 times the quota | P57, P67 |
+| under `spacetime`, R's `anova` missed a plain effect of the day | P21 |
+| the clients refused sound formulas, labels and files | P26, P83 |
 
 ## At b036878
 
