@@ -70,6 +70,13 @@ class Lab:
     def pause(self, node):
         self.processes[node].send_signal(signal.SIGSTOP)
 
+    def await_pause(self, node):
+        """A signal takes a moment to stop every thread."""
+        process, deadline = self.processes[node], time.monotonic() + 60
+        while process.poll() is None and not os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT):
+            assert time.monotonic() < deadline, f"node {node} does not stop"
+            time.sleep(0.01)
+
     def resume(self, node):
         self.processes[node].send_signal(signal.SIGCONT)
 

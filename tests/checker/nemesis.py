@@ -70,6 +70,7 @@ class Nemesis(upheavals.Upheavals):
 
     def copy_disk(self, node, how):
         self.lab.pause(node)
+        self.lab.await_pause(node)
         copy = how(self.lab.disks[node])
         self.lab.resume(node)
         return copy
