@@ -7,8 +7,8 @@ A case made for the purpose was 20 below.
 `time_range * range2 / range`, and goes on growing. So the model could not have one field that is new each day beside one that lasts.
 
 **Fix.** For that model both ranges may be shorter still, by the least `time_range` over the greatest (`Space::new`). At first only the first was, and by less; the audit found the mirror case, also 20 below.
-Forty ordinary fits of the model ended where they had, in as many evaluations.
+Of forty ordinary fits of the model, 39 ended where they had and one 0.008 lower, in as many evaluations.
 
 **Test.** `tests/bugs/fits/the_least_range_keeps_a_second_field_from_lasting.py`.
 
-Cost: none seen.
+Cost: a range far below the spacing is now seldom on its bound, and then has no warning.

@@ -1,4 +1,4 @@
-"""Layers that were added to `to_dataset("band")` are refused once the bands are left out, as "computed on". A right client fits them."""
+"""Layers that were added to `to_dataset("band")` are refused, with or without the bands, if those have a scale or a nodata that the layer holds. A right client fits them."""
 
 from _bands import compare, elevation, opened, stored, tiff
 from _maps_common import Findings, node
@@ -10,6 +10,6 @@ with node() as folder:
         bands = opened(tiff(folder / f"{nodata}.tif", stored, nodata, scale))
         bands["ndvi"] = (1.0 * bands.nir - bands.red) / (1.0 * bands.nir + bands.red)
         bands["slope"] = ("y", "x"), elevation % 4
-        compare(findings, f"{what}, control, with the bands", bands, "ndvi ~ slope", bands)
+        compare(findings, f"{what}, with the bands", bands, "ndvi ~ slope", bands)
         compare(findings, f"{what}, without them", bands[["ndvi", "slope"]], "ndvi ~ slope", bands)
 verdict(findings.is_bug, findings.seen)

@@ -1,5 +1,5 @@
 """A layer that the user adds to `open_rasterio(...).to_dataset("band")` is given the bands' nodata and scale.
-With nodata 0 (Landsat, Sentinel-2), every 0 of an indicator or an index is dropped as empty. With a scale, an index is refused."""
+With nodata 0 (Landsat, Sentinel-2), every 0 of an indicator or an index is dropped as empty. A right client keeps them, or refuses with advice that leads to the answer."""
 
 import warnings
 
@@ -11,7 +11,7 @@ from _maps_common import PARAMETERS, UTM, Findings, node, unless_refused
 from verdict import verdict
 
 warnings.simplefilter("ignore")
-rng, findings = np.random.default_rng(0), Findings(is_sound=True)
+rng, findings = np.random.default_rng(0), Findings()
 stored = rng.integers(1, 250, (2, 12, 15)).astype("u2")  # No cell is empty.
 with node() as folder:
     for what, nodata, scale in ("control, nodata 65535", 65535, 1), ("a. nodata 0", 0, 1), ("b. a scale", None, 1e-4):
@@ -24,6 +24,8 @@ with node() as folder:
         right = cholla.Model(bands[["ndvi", "slope"]].to_dataframe().reset_index(), "ndvi ~ slope")
         model = unless_refused(lambda: cholla.Model(bands, "ndvi ~ slope"))
         findings.loglik(f"{what} ({model and model.n} of {right.n} cells)", model and model.loglik(PARAMETERS), right.loglik(PARAMETERS))
+        advised = rioxarray.open_rasterio(path, mask_and_scale=True).to_dataset("band").assign(ndvi=bands.ndvi, slope=bands.slope)
+        findings.loglik(f"{what}, opened as advised", cholla.Model(advised, "ndvi ~ slope").loglik(PARAMETERS), right.loglik(PARAMETERS))
         if nodata == 0:
             # After a step on the whole, nothing tells a band from an added layer.
             stepped = bands.where(bands.slope < 9)

@@ -191,32 +191,13 @@ def _inherited(layer: Any, raster: Any) -> dict[str, Any]:
     is_from_netcdf = "dtype" in layer.encoding or any("source" in it.encoding for it in layer.coords.values())
     if layer.dtype.kind not in "iuf" or (is_from_netcdf and not is_from_tiff):
         return {}
-    is_marked = np.isin(layer.values, marks)
-    if not is_packed and not is_marked.any():
-        return about
-    if (bands := _bands_in_file(layer, raster)) is not None:
-        if ((bands == layer.values) | np.isnan(layer.values)).all(axis=(1, 2)).any():
-            return about
-        # It is no band. But if it has the mark only where bands do, that may have come through the arithmetic.
-        if not is_marked.any() or (is_marked & ~np.isin(bands, marks).any(axis=0)).any():
-            return {}
-    elif is_from_tiff or not (is_packed or (abs(marks) < PLAINLY_A_MARK).any()):
+    is_harmless = not is_packed and not np.isin(layer.values, marks[abs(marks) < PLAINLY_A_MARK]).any()
+    if is_harmless or (is_from_tiff and _is_as_stored(layer.assign_attrs(about))):
         return about
     raise InvalidInput(
-        f"the layer {layer.name!r} may have been computed from the dataset's bands, whose scale or nodata may or may not hold for it; "
-        "mask and scale the bands yourself, and call `.drop_attrs(deep=False)` on the dataset"
+        f"the dataset has the scale or the nodata of its bands, which may or may not hold for the layer {layer.name!r}; open the image with "
+        "`mask_and_scale=True`, or mask and scale the bands yourself and call `.drop_attrs(deep=False)` on the dataset"
     )
-
-
-def _bands_in_file(layer: Any, raster: Any) -> Any:
-    """Each band as it is stored, at a layer's cells. Nothing if no band of the dataset still leads to such a file."""
-    for band in (it for it in raster.values() if not it.attrs and "rasterio_dtype" in it.encoding):
-        with suppress(KeyError, OSError, ValueError, AttributeError, pd.errors.InvalidIndexError):
-            with extras.geographic("rioxarray").open_rasterio(band.encoding["source"]) as file:
-                stored, is_aligned = _window(file, layer)
-                if is_aligned and layer.ndim == 2 and stored.size <= MOST_CHECKED:
-                    return stored.transpose(..., *layer.dims).values.reshape(-1, *layer.shape)
-    return None
 
 
 def decoded(layer: Any) -> Any:
