@@ -55,6 +55,8 @@ The same holds for a copy elsewhere that has the cluster's secret and seeds, if 
 A cluster that neither began at its seeds nor has a voter among them halts no grown cluster that runs there, so both serve (`lost-data/abandoned_machines_serve_beside_the_restored_cluster.py`, expected to fail).
 Halting the copy was tried, and stopped the cluster in use when the original had been abandoned. An abandoned original that did live on one of these seeds still halts its successor, which cannot tell itself from a trial
 (`lost-data/abandoned_machines_halt_a_successor_that_reuses_one.py`, expected to fail). That is new with these rules. We keep it, since a trial on most of the seeds would otherwise serve in silence.
+A founded cluster does not halt for a restored one that still votes at a seed, which may be a trial; so a second founding over one without a quorum serves
+(`lost-data/a_second_cluster_serves_beside_a_restored_one_without_a_quorum.py`, expected to fail).
 A cluster that an earlier release restored, or that was founded apart with the same secret, has no such mark, and is still believed after a failure timeout.
 
 **Tests.** In `lost-data/`: `a_restored_copy_takes_an_emptied_node`, `a_cluster_takes_back_a_seed_that_has_moved`, `an_emptied_node_follows_a_retired_seed_into_a_copy`,

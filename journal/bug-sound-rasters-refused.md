@@ -24,7 +24,7 @@ A second tester, of these fixes, found four more:
 |---|---|---|---|
 | *New.* A layer that was added to the bands lost its zeros, or was refused for their scale. | Every layer got the whole's attributes. | See [the bands](bug-bands.md). | `an_added_layer_gets_the_bands_nodata` |
 | *New.* A monthly mean from a very long file had its invalid cells fitted. | Its clean labelled day cleared it. | That day can only cast doubt. Otherwise it counts as a layer without a file. | `a_mean_from_a_long_file_hides_invalid_cells`, `a_masked_sea_clears_a_mean_from_a_long_file` |
-| *New.* R swapped new sites' axes for `~ . - value - y + y`. | The dot was expanded after the data's sites were read. | It is expanded first, once its names are known to exist. | `r_swaps_coordinates_after_a_dot`, `r_accepts_a_misspelt_name_after_a_dot` |
+| *New.* R swapped new sites' axes for `~ . - value - y + y`. | The dot was expanded after the data's sites were read. | It is expanded first, once its names are known to exist. | `r_swaps_coordinates_after_a_dot`, `r_accepts_a_misspelt_name_after_a_dot`, `r_refuses_text_that_a_dot_leaves_out` |
 | Labels with levels raised Arrow's error beside a text index. | Tuples were compared with text. | Both are compared as objects. | `labels_with_levels_fail_beside_named_sites` |
 
 The advice to open a packed raster with `mask_and_scale=True` led to single precision. It is now to unpack it with `.astype(float)`, which `a_raster_is_decoded_twice` holds against a dense reference.

@@ -163,7 +163,7 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
     used <- if ("." %in% all.vars(coords)) labels(refusing(stats::terms(coords, data = data)))
     if (length(used)) {
       # This refuses a misspelt name that is only taken out, which `terms` lets pass.
-      site_matrix(coords, data)
+      if (!all(all.vars(coords) %in% c(".", names(data)))) site_matrix(coords, data)
       coords <- stats::reformulate(used, env = environment(coords))
     }
     sites <- site_matrix(coords, data)

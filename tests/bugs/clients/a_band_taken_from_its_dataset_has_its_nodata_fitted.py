@@ -1,6 +1,7 @@
 """The nodata of `to_dataset("band")` is still fitted for one band taken from it, for a band that was given a unit, and after `.rio.reproject`.
 A right client drops the empty cells, or refuses (P83)."""
 
+import rasterio
 from _bands import compare, opened, stored, tiff
 from _maps_common import UTM, Findings, node
 from verdict import verdict
@@ -14,4 +15,7 @@ with node() as folder:
     compare(findings, "a. one band", bands.red, "red ~ 1", truth)
     compare(findings, "b. with a unit", bands.assign(red=bands.red.assign_attrs(units="1")), "red ~ 1", truth)
     compare(findings, "c. reprojected", bands.rio.reproject(UTM), "red ~ 1", truth)
+    with rasterio.open(folder / "image.tif", "r+") as image:
+        image.scales = [0.01, 0.02]
+    compare(findings, "d. unlike scales", opened(folder / "image.tif"), "red ~ 1", truth * 0.01)
 verdict(findings.is_bug, findings.seen)

@@ -24,6 +24,7 @@ with node() as folder:
         right = cholla.Model(bands[["ndvi", "slope"]].to_dataframe().reset_index(), "ndvi ~ slope")
         model = unless_refused(lambda: cholla.Model(bands, "ndvi ~ slope"))
         findings.loglik(f"{what} ({model and model.n} of {right.n} cells)", model and model.loglik(PARAMETERS), right.loglik(PARAMETERS))
+        findings.note(model is None and nodata == 65535, f"{what}: {'answered' if model else 'refused'}")
         advised = rioxarray.open_rasterio(path, mask_and_scale=True).to_dataset("band").assign(ndvi=bands.ndvi, slope=bands.slope)
         findings.loglik(f"{what}, opened as advised", cholla.Model(advised, "ndvi ~ slope").loglik(PARAMETERS), right.loglik(PARAMETERS))
         if nodata == 0:

@@ -192,12 +192,24 @@ def _inherited(layer: Any, raster: Any) -> dict[str, Any]:
     if layer.dtype.kind not in "iuf" or (is_from_netcdf and not is_from_tiff):
         return {}
     is_harmless = not is_packed and not np.isin(layer.values, marks[abs(marks) < PLAINLY_A_MARK]).any()
-    if is_harmless or (is_from_tiff and _is_as_stored(layer.assign_attrs(about))):
+    if is_harmless or _is_band(layer, about):
         return about
     raise InvalidInput(
         f"the dataset has the scale or the nodata of its bands, which may or may not hold for the layer {layer.name!r}; open the image with "
         "`mask_and_scale=True`, or mask and scale the bands yourself and call `.drop_attrs(deep=False)` on the dataset"
     )
+
+
+def _is_band(layer: Any, about: Mapping[str, Any]) -> bool:
+    """Whether the layer's own file has this scale and nodata, and every one of its numbers."""
+    with suppress(KeyError, OSError, ValueError, AttributeError, pd.errors.InvalidIndexError):
+        with extras.geographic("rioxarray").open_rasterio(layer.encoding["source"]) as file:
+            stored, is_aligned = _window(file, layer, may_skip=True)
+            is_alike = _packing(file.attrs) == _packing(about) and np.isin(np.nan_to_num(_marks(about)), np.nan_to_num(_marks(file.attrs))).all()
+            if is_alike and is_aligned and stored.size <= MOST_CHECKED:
+                is_empty = np.isnan(layer.values) | np.isin(layer.values, _marks(about))
+                return bool((_anywhere(stored.variable == layer.variable, layer) | is_empty).all())
+    return False
 
 
 def decoded(layer: Any) -> Any:
