@@ -68,3 +68,14 @@ Of the eleven open cases, ten were run on 04f2766. Eight showed a bug there too,
 
 - A layer that the user scaled and rounded, and axes that the user converted from km, were read rightly. They now give wrong numbers in silence. It is the price of [believing attributes](bug-rasters-computed-on.md), whose neglect was also silent.
 - R's `anova` found the plain effect of the day, and now [misses it](bug-days-and-strips.md).
+
+## After 4f559c5
+
+Someone other than its author checked each of these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| the checker's `copy_disk` | It waits until the node has stopped. It had once crashed on a file that vanished | The old test was wrong, and the new is as strict. The run that had crashed got past that copy, but was stopped before it was judged |
+| `a_raster_is_decoded_twice` | A packed layer after `.where` must be refused, and the advice must give the dense reference | Weaker, for a documented cost |
+| `an_added_layer_gets_the_bands_nodata` | It accepts a refusal whose advice gives the answer | Weaker. The refusals are an expected failure of their own |
+| `test_a_valid_range_*`, `stale_attributes_*`, `anova_misses_*`, `messy/`, leave-one-out's huge variance, and two tests in the ledger | They follow their fixes | As strict, or stricter |

@@ -73,7 +73,7 @@ class Lab:
     def await_pause(self, node):
         """A signal takes a moment to stop every thread."""
         process, deadline = self.processes[node], time.monotonic() + 60
-        while process.poll() is None and not os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT):
+        while process.poll() is None and not os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT):
             assert time.monotonic() < deadline, f"node {node} does not stop"
             time.sleep(0.01)
 

@@ -18,4 +18,6 @@ with node() as folder:
     with rasterio.open(folder / "image.tif", "r+") as image:
         image.scales = [0.01, 0.02]
     compare(findings, "d. unlike scales", opened(folder / "image.tif"), "red ~ 1", truth * 0.01)
+    added = opened(tiff(folder / "signed.tif", stored, -9999, kind="int16")).assign(depth=(("y", "x"), -9999.0 + stored[0] % 50))
+    compare(findings, "e. an added layer's own -9999", added, "depth ~ 1", added)
 verdict(findings.is_bug, findings.seen)
