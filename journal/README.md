@@ -72,12 +72,13 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
 | [scrub](scrub.md) | finding and replacing damaged copies |
 | [progress](progress.md) | a progress bar that keeps moving, and notices that give the time left as a range |
+| [attack-on-access](attack-on-access.md) | an attack on the handshake, on revocation, and on the fixes for hangs |
 | [checker](checker.md) | checking the promises from outside |
 | [audits](audits.md) | the runs of earlier audits, and what they found |
 | [combinations](combinations.md) | a search for wrong answers among combinations of features, through the shell, Python and R |
 | [messy-files](messy-files.md) | a search for files, frames and formulas that the shell, Python or R misreads |
 | [second-reading](second-reading.md) | attempts to break loans, keys on pages, the spare node and tied draws, and a verdict on each test that their fixes changed |
-| [changed-tests](changed-tests.md) | a verdict on each test and promise that changed from 04f2766 to 4f559c5 |
+| [changed-tests](changed-tests.md) | a verdict on each test and promise that has changed since 04f2766 |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
 
 | Statistics | |

@@ -2,6 +2,7 @@
 
 **How it showed.** Maximum likelihood, 100 scattered sites, and an exponential field whose range is 0.3 of the region. A test of the true range or variance rejected 9% of datasets with an intercept,
 31 to 33% with a linear trend, and 74% with a quadratic one. The profile intervals missed as often. Ten random covariates did the same to the nugget, in 15%. Under REML all of these were right.
+Found by the [checks on other designs](fits-checked.md).
 
 **Cause.** The fitted mean absorbs the field's long scales, and the plain likelihood does not know that. The bias is a standard error or more, and more sites in the same region do not lessen it.
 

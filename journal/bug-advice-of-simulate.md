@@ -1,6 +1,6 @@
 # `cholla simulate --like --json` advised a flag that it refuses
 
-**How it showed.** The error said to use `--output`, which is refused beside `--like`.
+**How it showed.** The error said to use `--output`, which is refused beside `--like`. Found by the audit of 04f2766.
 
 **Cause.** Both kinds of simulation shared one message.
 

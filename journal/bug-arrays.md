@@ -1,6 +1,7 @@
 # Arrays lost their meaning
 
 **How it showed.** A raster's cells of -9999, and masked cells, were fitted as data. Columns of int16 wrapped round in a formula. Regions were scrambled on a raster with dimensions (x, y). An uneven raster was misplaced in a GeoTIFF.
+Found by the audit of 04f2766.
 
 **Cause.** Python took the bare numbers out of each container, and left behind its mask, its attributes and its coordinates.
 

@@ -1,7 +1,7 @@
 # A stranger on a dead node's port became an operator
 
 **How it showed.** Nodes keep dialling a dead node's port. Whoever listened there handed them a living node's greeting, passed their
-proof on, and had an admitted connection. Five seconds later the ledger held an operator's token of theirs.
+proof on, and had an admitted connection. Five seconds later the ledger held an operator's token of theirs. Found by the audit of 04f2766.
 
 **Cause.** Without TLS the proof was bound to no session and named no addressee, and the frames after it carried only a checksum.
 TLS alone leaves a second hole: the stranger can pass a *whole* session on, unread, to another node or back to its dialler. One voter then answers for two.

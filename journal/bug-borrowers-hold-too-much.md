@@ -1,6 +1,7 @@
 # A node that borrowed much work held over half of the sites
 
 **How it showed.** `tests/test_domains.py` allows a node half of 200,000 sites, on a gang of 16. On a busy machine the fullest node had 69,000 to 102,000, so one run in 48 was over that limit.
+Found by that test.
 
 **Cause.** An idle node borrowed from three nodes on either side, and loaded the sites round all that it borrowed. Seven shares with their halo can be more than half of sixteen. How much it borrows depends on timing.
 

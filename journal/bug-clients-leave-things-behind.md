@@ -1,6 +1,6 @@
 # The clients left a fit or a dataset behind at each call
 
-**How it showed.** One validation with 1,100 folds was refused at fold 1,000, and so was all later work of that analyst.
+**How it showed.** One validation with 1,100 folds was refused at fold 1,000, and so was all later work of that analyst. Found by the audit of 04f2766.
 
 **Cause.** Nothing deleted the fits, folds, new sites and results that a call had made. Nor could a client safely do so: equal files of one owner share an id, and so do equal results.
 

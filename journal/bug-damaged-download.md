@@ -1,7 +1,7 @@
 # A damaged piece was downloaded as sound, and a large map not at all
 
 **How it showed.** A piece of a dataset came with a flipped bit and status 200. And a node without a copy fetched a whole map for each piece
-of 4 MiB, so that a client's patience ran out before any piece came.
+of 4 MiB, so that a client's patience ran out before any piece came. Found by the audit of 04f2766.
 
 **Cause.** The only check was the hash of the whole file. A piece rested on the check that was made when the file was opened, and a whole download
 learnt of damage only after it had sent it. To make that check, a node needed the whole file.

@@ -1,6 +1,6 @@
 # Deleted datasets filled every voter for good
 
-**How it showed.** After 34,000 uploads and deletions, which used no quota, a node of 128 MiB had 160, and again after every start.
+**How it showed.** After 34,000 uploads and deletions, which used no quota, a node of 128 MiB had 160, and again after every start. Found by the audit of 04f2766.
 
 **The cause.** The record kept every deleted dataset and every condemned file, and each snapshot copied them.
 

@@ -1,6 +1,7 @@
 # A retry was refused as too large before it had had the whole cluster
 
 **How it showed.** By reading, and then beside another analyst's map: an evaluation that was stopped for memory asked for twice as much, and was refused if the cluster had less than that.
+Found by the audit of 04f2766.
 
 **The cause.** The growth of the demand knew nothing of the cluster. A run on 6 nodes of 10 could be refused, though all 10 would have held it. A run that
 others had squeezed out could be refused by its own growth of a tenth.

@@ -1,7 +1,7 @@
 # A peak of chance got a narrow interval
 
 **How it showed.** On tracks, with a field of a thirtieth of the nugget, the fit often ended at a tiny range with no nugget, and the range's interval lay closely round that. Simulated on a dense grid,
-the true variance was rejected in 13 to 19% of such datasets, the nugget in 11 to 15% and the range in up to 12%.
+the true variance was rejected in 13 to 19% of such datasets, the nugget in 11 to 15% and the range in up to 12%. Found by the [checks on other designs](fits-checked.md).
 
 **Cause.** A field without variance has no range, so the likelihood has a peak of chance wherever a few close pairs agree. The highest of them is often more than 1.92 above noise alone.
 

@@ -1,6 +1,7 @@
 # The simulation behind a map's draws could get a node killed
 
 **How it showed.** Two draws of a very smooth field at 7,000 sites of a cube took a node to 1.4 GB. Nodes of 256 and 512 MiB were killed by their cgroup's limit.
+Who found it was not recorded.
 
 **Cause.** The simulation factored up to 32 blocks at once, and [four of the largest](bug-smooth-draws-in-a-volume.md), of 100 MB each. Nothing reserved that memory, and nothing looked at the node's ceiling meanwhile.
 

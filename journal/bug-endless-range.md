@@ -1,7 +1,7 @@
 # A fit of a strong trend does not converge (open)
 
 **How it shows.** About one in a hundred [drawn fits](fits-checked.md) ends unconverged, such as 7006:687, and 7007:112, 138, 152 and 174. Each has a strong trend that is not in its mean, and most are by REML.
-They say that the peak may lie beyond a refused point, so no answer is wrong.
+They say that the peak may lie beyond a refused point, so no answer is wrong. Found by those checks.
 
 **Cause.** The restricted likelihood ignores a constant, so it goes on rising, ever more slowly, as the range and the variance grow together. Once the nugget is about 1e-12 of the variance, all double
 gives no gradient. Double-double still gives the value, but has no gradient of its own.

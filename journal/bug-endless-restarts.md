@@ -1,6 +1,8 @@
 # Work that started again without limit
 
-**How it showed.** By reading. A node counts as one loss however often it dies, and losses during an outage do not count at all. So an evaluation that needed a dying node, or that itself killed a whole quorum, ran again for ever.
+**How it showed.** Found by reading, in the audit of 04f2766.
+
+**Cause.** A node counts as one loss however often it dies, and losses during an outage do not count at all. So an evaluation that needed a dying node, or that itself killed a whole quorum, ran again for ever.
 A search for a starting point gave way to runs after a grace that doubled without limit.
 
 **Fix.** The ledger counts how often an evaluation has started over because nodes died, pardoned or not. At eight the leader refuses it as `unavailable`. That is a decision in the log, and no rule of the state,

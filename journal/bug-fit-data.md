@@ -1,7 +1,7 @@
 # `optimize.data` broke listings and filled a node
 
 **How it showed.** With lists nested 125 deep, or with a key that `serde_json` reserves, one fit made `cholla status`, `fits` and `backup` fail for every operator.
-And 256 fits with 16 kB of nested objects each took a node of 512 MiB to 650, again after every restart.
+And 256 fits with 16 kB of nested objects each took a node of 512 MiB to 650, again after every restart. Found by the audit of 04f2766.
 
 **Cause.** The field was parsed into a tree wherever a fit's options were read. A tree takes over a hundred times its text, and the parser that accepted it alone refused it inside a listing.
 

@@ -1,7 +1,7 @@
 # A fit's own log-likelihood broke the promised 1e-8
 
 **How it showed.** It was off by 3e-6 of itself near zero, and by 3e-7 on data with an offset. With values of 1e55 it was 0.0 for -38,086, and
-with 1e90 the result could not be read.
+with 1e90 the result could not be read. Found by the audit of 04f2766.
 
 **Cause.** The search evaluates any multiple of a matrix, and rescales the result. That keeps the absolute error, or magnifies it. Nothing evaluated the estimate itself,
 and nothing checked that its variance was in range.

@@ -1,7 +1,7 @@
 # R found effects in flat data
 
 **How it showed.** `anova` and `summary` rejected a true flat mean in about a fifth of datasets. Withholding the p-value of a term that is too smooth mended that only where the fit saw the field.
-In small surveys and on weak fields the tests still failed.
+In small surveys and on weak fields the tests still failed. Found by the audit of 04f2766.
 
 **Cause.** They took the covariance as known. Maximum likelihood shrinks the variance when there are few rows for each coefficient. And a fitted trend absorbs a weak field, whose estimate then vanishes:
 the very fits that mislead look as if their rows were independent.

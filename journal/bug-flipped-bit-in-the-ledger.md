@@ -1,6 +1,7 @@
 # A flipped bit in the ledger's file changed or dropped a result
 
 **How it showed.** A bit that flipped under a running voter turned a saved -154.9 into -144.9, with no error. And a bit that flipped in a killed node's file could drop its last entry in silence.
+Found by the audit of 04f2766.
 
 **Cause.** redb verifies pages only when it opens the file. A page that had left the cache was read back unchecked, and written out again under a fresh checksum. After a crash, redb takes a last
 transaction that fails its checksums for a torn write, and falls back to the one before.

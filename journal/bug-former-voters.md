@@ -1,7 +1,7 @@
 # Former voters brought an old ledger back
 
 **How it showed.** One voter crashed and was replaced. Its two fellows retired later, and their folders were emptied. When the three were
-started before the present voters, they elected the first, showed none of the results saved since, and acknowledged work that then vanished.
+started before the present voters, they elected the first, showed none of the results saved since, and acknowledged work that then vanished. Found by the audit of 04f2766.
 
 **Cause.** The gate opened whenever all the voters named in the newest log had answered, however many of them were empty. But an empty disk
 cannot say that it has retired.

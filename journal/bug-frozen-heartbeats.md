@@ -1,6 +1,7 @@
 # Sound nodes were evicted, because heartbeats waited for arithmetic
 
 **How it showed.** A map with 100 covariates, or the verdict on a gradient, froze a node for 4 to 28 s. The leader evicted it, and the work failed as `nodes_lost`.
+Found by the audit of 04f2766.
 
 **Cause.** The threads that serve sockets also send the heartbeats. They took the lock of the executor's board for each parcel, each tick and each question about progress.
 Under that lock, every batch of a map judged the check's sums afresh while it was planned, and the verdict was worked out. A panic in the verdict ended the process.

@@ -1,7 +1,7 @@
 # An answer's last bits depended on the gang's width
 
 **How it showed.** The same fit had standard errors that differed by 3% between one, two and three nodes, and so after a node was lost. The gradient differed in its last bits,
-so did the next model, and that model's bits seed the probes.
+so did the next model, and that model's bits seed the probes. Found by the audit of 04f2766.
 
 **Cause.** Two sums were taken node by node. In the triangular sweeps, each line of the grid of nodes summed its own tiles. In the product by every entry, the cut into
 products followed the grid, and each node summed its own.

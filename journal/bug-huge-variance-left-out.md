@@ -1,4 +1,4 @@
-# Leave-one-out gave an infinite variance in place of a huge one (open in two corners)
+# Leave-one-out gave an infinite variance in place of a huge one (open in some corners)
 
 **How it showed.** Found by a tester of the numbers, in 18 of 210 small datasets with flagged rows. A row is the only sound one that bears on a coefficient, and the others have a known noise of 1e10 times the sill or more.
 Left out, it has a variance of 1e8 times the sill or more. It got `inf` and no prediction, like a row that alone determines a coefficient, and there was no warning.

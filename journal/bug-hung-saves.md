@@ -1,6 +1,6 @@
 # A hung disk took all of a node's threads, and the node never fell sick
 
-**How it showed.** After 200 small uploads beside one frozen disk, every evaluation with that node in its gang stood still.
+**How it showed.** After 200 small uploads beside one frozen disk, every evaluation with that node in its gang stood still. Found by [an attack on the fixes](attack-on-access.md).
 
 **Cause.** Each request to save a copy kept one of the 66 threads for slow work, for good. With none left, no run was prepared. A sync may rightly take long, so it is not watched,
 and a small file is never written in parts, which would have been. So the node did not count itself as sick.

@@ -1,6 +1,6 @@
 # Idempotency keys took a small voter beyond its memory
 
-**How it showed.** Twelve analysts who had sent 196,000 keyed requests, and as many without a key, took a node of 128 MiB to 180.
+**How it showed.** Twelve analysts who had sent 196,000 keyed requests, and as many without a key, took a node of 128 MiB to 180. Found by the audit of 04f2766.
 
 **The cause.** Each analyst's last 100,000 keys are promised to be remembered, and the record is in memory. A key took 48 bytes there, and about 400 in all while a snapshot was
 encoded and written. Nothing reserved that.

@@ -1,6 +1,6 @@
 # Integers in formulas, earlier fits, and maps that are read back
 
-**How it showed.** By hand, in what [the search among messy files](messy-files.md) does not draw: about 190 formulas against dense solutions, also after saving them with this version and with 04f2766.
+**How it showed.** Found by a developer of the clients, by hand, in what [the search among messy files](messy-files.md) does not draw: about 190 formulas against dense solutions, also after saving them with this version and with 04f2766.
 
 - Integers had become doubles, lest they overflow. So R's `substr(code, 1, 2)` of 100000 was `1e`, and Python's `code.astype(str)` of 2 was `2.0`, in silence. `code & 1` and `table[code]` were refused.
 - R took 64-bit integers for the doubles with the same bits: as weights of regions, outside the data, and wherever bit64 was not loaded. It refused long ones as labels at new sites.

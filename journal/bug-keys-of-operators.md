@@ -1,7 +1,7 @@
 # An operator's key gave an analyst a token, and a dismissal had no key
 
 **How it showed.** One name had an operator's token and an analyst's. The analyst repeated the operator's `POST /v1/tokens`, with its idempotency key, and got the
-operator's token that it had issued. And one key dismissed two nodes, while a repeat got `not_found` once its node had gone.
+operator's token that it had issued. And one key dismissed two nodes, while a repeat got `not_found` once its node had gone. Found by [an attack on the fixes](attack-on-access.md).
 
 **Cause.** The ledger answers a repeat by owner and key, before it looks at the role. A dismissal did not pass through the ledger at all.
 

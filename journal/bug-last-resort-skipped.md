@@ -1,6 +1,6 @@
 # From 6,000 sites the last resort was skipped
 
-**How it showed.** A smooth field without a nugget was refused as `not_positive_definite` by default, and answered with `"method": "cholesky"`.
+**How it showed.** A smooth field without a nugget was refused as `not_positive_definite` by default, and answered with `"method": "cholesky"`. Found by the audit of 04f2766.
 
 **Cause.** Under the multiscale method, a pivot that failed in the pilot was a final refusal.
 

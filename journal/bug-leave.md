@@ -1,7 +1,7 @@
 # A node left before it had handed over
 
 **How it showed.** Retiring three nodes in favour of one left no ledger anywhere, and retiring two of three stopped the cluster for good.
-An outage or an eviction during the hand-over ended the old nodes with a dataset's only copies. All exited with status 0.
+An outage or an eviction during the hand-over ended the old nodes with a dataset's only copies. All exited with status 0. Found by the audit of 04f2766.
 
 **Cause.** The ledger let a node go "as nearly without harm as the others allow", and said yes of a member that it did not know. The node
 took any error for leave to go.

@@ -2,7 +2,7 @@
 
 **How it showed.** A start of `range=0.2` on sites in metres ended 174 too low. Nested fits dropped a field. A true nugget was rejected with p = 1e-43, as the
 search under the hypothesis stopped 95 below the truth. With a dense town in a sparse country fits were up to 92 too low, and on noiseless data 1.2.
-A `nested,anisotropic` fit crept along a narrow peak until its evaluations ran out.
+A `nested,anisotropic` fit crept along a narrow peak until its evaluations ran out. Found by the audit of 04f2766.
 
 **Cause.** There was one climb, in logarithms. A vanished variance or a tiny range has no slope there, so a plain passed for a peak. The least range was a tenth
 of the *median* spacing, and the least nugget 1e-8 of the variance.

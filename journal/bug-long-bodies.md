@@ -1,6 +1,6 @@
 # Long bodies silenced a node, and took memory that nobody had reserved
 
-**How it showed.** 36 requests of 12 MiB, each with a `gradient` of nested empty lists, got all three nodes counted as lost. One of them took 800 MiB.
+**How it showed.** 36 requests of 12 MiB, each with a `gradient` of nested empty lists, got all three nodes counted as lost. One of them took 800 MiB. Found by the audit of 04f2766.
 
 **Cause.** `gradient` was an `untagged` enum, whose reader copies its whole input before it looks at it. That ran on the threads that also send heartbeats, as did all else that a request causes.
 A sibling: the error for a misplaced string quotes it, at up to six times its length.

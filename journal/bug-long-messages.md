@@ -1,7 +1,7 @@
 # A message that was too long was dropped, and asked for again for ever
 
 **How it showed.** An evaluation stayed at 95 or 100% with idle workers, and held its memory. It took no fault: a second pass with the most probes, a gradient with
-100 covariates, or kriging with a gradient. After one lost node, a product of 230,000 sites did the same.
+100 covariates, or kriging with a gradient. After one lost node, a product of 230,000 sites did the same. Found by the audit of 04f2766.
 
 **Cause.** A parcel was one frame, with at most 4 MiB of head and 129 MiB of body. Sums travel in the head, and tiles in the body. The sender logged a longer one and
 dropped it, and the reader asked again. Nothing noticed that a gang had stopped.

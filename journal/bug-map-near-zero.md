@@ -1,6 +1,6 @@
 # A map was refused for its log-likelihood
 
-**How it showed.** Leave-one-out, draws and large maps failed as `inaccurate` if the data's units put the log-likelihood near zero.
+**How it showed.** Leave-one-out, draws and large maps failed as `inaccurate` if the data's units put the log-likelihood near zero. Suspected by the audit of 04f2766, and shown by the [checks of the numbers](checks-of-the-numbers.md).
 
 **Cause.** A map waited for the check to pass, and that goes by 1e-8 of the log-likelihood. A map has no use for that number, and its own bounds do not depend on its size.
 

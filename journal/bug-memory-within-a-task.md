@@ -1,6 +1,7 @@
 # Work passed `--memory` within a task, and the wrong run was blamed
 
 **How it showed.** A small map on 8 threads took a node of 256 MiB to 469. A layer took nodes of 600 MiB to 673. And one analyst's map could get another's evaluation refused.
+Found by the audit of 04f2766.
 
 **The cause.** The ceiling was read only when a task began, and only finished tiles were counted against a run.
 

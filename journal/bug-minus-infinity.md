@@ -1,6 +1,6 @@
 # Minus infinity for a finite log-likelihood
 
-**How it showed.** Both clients returned minus infinity, with a gradient of zero, where the log-likelihood was 0.005.
+**How it showed.** Both clients returned minus infinity, with a gradient of zero, where the log-likelihood was 0.005. Found by the audit of 04f2766.
 
 **Cause.** They took the refusal `inaccurate` for a singular matrix. It only says that the number cannot be vouched for.
 

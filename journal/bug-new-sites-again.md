@@ -1,6 +1,6 @@
 # More that new sites did not learn from the data
 
-**How it showed.** By [the search among messy files](messy-files.md), and by trying what statisticians write.
+**How it showed.** Found by [the search among messy files](messy-files.md), and by trying what statisticians write.
 
 - A Parquet file's double `2021.1` was taken for the label `2021.1` though the data had `2021.10` too, and its `2` was refused for `02`. Python matched a double to a serial number that it could not hold.
 - A covariate in km, hours or another time zone was used as if it were in the data's metres, days or zone. A covariate named `x` was taken from a new geometry in any system.

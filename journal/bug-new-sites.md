@@ -2,7 +2,7 @@
 
 **How it showed.** A factor's codes as integers gave means that were off by 213. New points ignored the model's named coordinates. A grid in degrees was read as metres, and R took a trend from unprojected columns.
 `I(h > median(h))` was worked out again from the new sites. Python's arrays of covariates followed the table's order. R took latitude for longitude, and grads for degrees, if a coordinate system was given.
-`predict --json` left out dropped rows, so that nothing told whose each mean was.
+`predict --json` left out dropped rows, so that nothing told whose each mean was. Found by the audit of 04f2766.
 
 **Cause.** A model kept its levels, but not its columns' types, nor where its coordinates had come from. The guard against terms that depend on other rows tried only two pairs of rows.
 

@@ -1,6 +1,6 @@
 # `--no-intercept` pinned a factor's first level to zero
 
-**How it showed.** The command line fitted another model than Python and R, and one that depended on how the levels were spelt.
+**How it showed.** The command line fitted another model than Python and R, and one that depended on how the levels were spelt. Found by the audit of 04f2766.
 
 **Cause.** Every factor lost its first level, whether or not a constant term stood in for it.
 

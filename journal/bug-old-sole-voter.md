@@ -1,7 +1,7 @@
 # One old disk erased the saved results on every node
 
 **How it showed.** A cluster grew from one node to three, and saved results. The first node came back on its disk from when it was alone, a few seconds before
-the others. It elected itself, they took it for their leader, and it overwrote their logs.
+the others. It elected itself, they took it for their leader, and it overwrote their logs. Found by the audit of 04f2766.
 
 **Cause.** A sole voter is its own majority, so nobody outvotes its disk, and the gate trusts any leader. Raft then prefers the later term. Only a sleep of 1.5 s stood in the way.
 

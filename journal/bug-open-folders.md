@@ -1,7 +1,7 @@
 # A folder that existed already was taken to be private
 
 **How it showed.** After `mkdir data; cholla restore BACKUP --data data`, any user could read the ledger and all datasets. And `cholla up --dir /tmp/cluster` used
-the `secret` and `token` of whoever had made that folder first.
+the `secret` and `token` of whoever had made that folder first. Found by the audit of 04f2766.
 
 **Cause.** A folder got its mode only if the command created it, and nobody asked whose it was.
 

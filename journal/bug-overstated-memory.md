@@ -1,6 +1,6 @@
 # A node passed its cgroup's limit before it stopped an evaluation
 
-**How it showed.** With `--memory 4GiB` under a limit of 512 MiB, a node now and then reached 586 MiB. A kernel would have killed it.
+**How it showed.** With `--memory 4GiB` under a limit of 512 MiB, a node now and then reached 586 MiB. A kernel would have killed it. Found by the audit of 04f2766.
 
 **The cause.** Only the ceiling knew of the real limit. Admission and the receive budget went by `--memory`, so the engine could pull 512 MiB of tiles
 on such a node. And it went on pulling at the ceiling, while a worker computed and after the attempt had been stopped.

@@ -1,6 +1,7 @@
 # Quotas refused an operator's work, and maps that were already computed
 
 **How it showed.** A map was accepted, computed, and thrown away as `over_quota`, even for an operator. The quota of `seconds` failed an operator's fit.
+Found by the audit of 04f2766.
 
 **Cause.** Nodes stored a map's file, and drove a fit, as an analyst of the owner's name. And nothing was checked for the file until it was written.
 

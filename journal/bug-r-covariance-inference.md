@@ -2,6 +2,7 @@
 
 **How it showed.** `anova` of an isotropic and an anisotropic fit rejected 4 of 8 isotropic surveys, after `test = c(ratio = 1)` had been [mended](bug-chance-anisotropy.md). It also gave a p-value where a fit had not converged.
 `confint` gave Wald's intervals in the logarithm. In about 25 datasets of each of 16 designs of about 100 sites, those missed the range in up to 44%, the nugget in up to 78% and the angle in up to 40%.
+Found by the [checks on other designs](fits-checked.md).
 
 **Cause.** R had its own copy of the null distributions, and two fits do not show a peak of chance. The likelihood is far from quadratic in these parameters.
 

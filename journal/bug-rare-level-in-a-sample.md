@@ -1,6 +1,7 @@
 # A rare level got a fit of millions of rows refused
 
 **How it showed.** On 2.1 million rows, a fit with an indicator that is 1 in two rows was refused: "covariate `rare` is constant or collinear". An evaluation of the same model was answered.
+Found by a [review](review-of-stored-forms.md).
 
 **Cause.** From two million rows, a fit checks its options and seeks its start on a sample. That had neither of the two rows.
 

@@ -1,6 +1,7 @@
 # `cholla recover` threw away results that a survivor had
 
 **How it showed.** Two voters of three survived, and the operator recovered from the one that lagged. The other set its longer log aside and joined. One saved result of four was left.
+Found by the audit of 04f2766.
 
 **Cause.** Every node preferred any later lineage. The command sees only one disk, and nothing compared it with the others afterwards.
 

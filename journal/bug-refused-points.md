@@ -1,6 +1,6 @@
 # A plane with a little noise was fitted as pure noise
 
-**How it showed.** The fit of a plane or a bowl ended hundreds to a thousand below a plain guess, often as `converged` and without a warning.
+**How it showed.** The fit of a plane or a bowl ended hundreds to a thousand below a plain guess, often as `converged` and without a warning. Found by the audit of 04f2766.
 
 **Cause.** The maximum of such data has a nugget of 1e-7 to 1e-11 of the variance, where double precision cannot vouch for the value. Double-double can, but has no
 gradient, so the point was refused. The search then retreated in coordinates that took the variance to 1e-12, or gave up after six refusals.

@@ -3,6 +3,7 @@
 **How it showed.** With a second field whose range was thirty times the sites' width, the gradient was off by 10 standard errors by the multiscale method, and by 23 by the whole factor. Its bound said so, but was above 1,000.
 Eight fits of that case and another were held against fits in all double. None ended more than 0.001 lower.
 On 8,000 sites the multiscale method's standard errors were wrong too, and no bound said so: a third of the right ones at ten times the width, and a two-hundredth at forty times.
+Found by the [checks of the numbers](checks-of-the-numbers.md).
 
 **Cause.** Such a field's derivative is nearly a constant, which REML takes out again. So the gradient is a small difference of a trace and a form, both huge.
 

@@ -1,6 +1,7 @@
 # Under REML, a field of very long range had too much information
 
 **How it showed.** Among drawn cases, a nested model whose second range was many times the sites' width had a standard error of a twentieth of the dense one, by either product.
+Found by a search among those cases.
 
 **Cause.** The information is the landmarks' own, which is exact, plus the rest, from the probes. Those two add up only if the landmarks' part lies within the space that
 is measured. Under REML it was projected on the contrasts of all sites, so it no longer did, and a cross term was lost. That term is what cancels a derivative that is nearly a term of the mean.

@@ -1,6 +1,6 @@
 # Standard errors under REML were far too small with the far field
 
-**How it showed.** `cholla fit --reml` on 16,000 sites in towns printed a range of 0.127 ± 0.0031, for 0.140 ± 0.032, and stopped early.
+**How it showed.** `cholla fit --reml` on 16,000 sites in towns printed a range of 0.127 ± 0.0031, for 0.140 ± 0.032, and stopped early. Found by the audit of 04f2766.
 
 **Cause.** Of a derivative `D` the far field multiplies only by a half `L`, with `L + L' = D`, and `a'Db` is `a'Lb + b'La`. The data's
 columns of `LX` came from the fine operator and the probes' from the rough one. The two halve different diagonal blocks, so between a vector of the

@@ -1,6 +1,7 @@
 # Ids were given out again after a restore
 
 **How it showed.** A notebook stayed open across a restore. Its model then returned the log-likelihood of other data, and deleting its fit erased another.
+Found by the audit of 04f2766.
 
 **Cause.** Datasets, fits and tokens were numbered on from the backup's last. The same held after `cholla recover`.
 

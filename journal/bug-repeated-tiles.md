@@ -1,6 +1,6 @@
 # A slow link filled with copies of the same tiles
 
-**How it showed.** At 100 Mbit/s an evaluation that needs 465 MiB sent 5.5 GB, and all but stopped.
+**How it showed.** At 100 Mbit/s an evaluation that needs 465 MiB sent 5.5 GB, and all but stopped. Found by the audit of 04f2766.
 
 **Cause.** A reader that has got nowhere for half a second asks again, since any message may be lost. The owner could not tell a lost tile from a late one, and queued it again.
 

@@ -1,6 +1,6 @@
 # A restart with thousands of datasets took twice a node's memory
 
-**How it showed.** With 4,500 tiny datasets, a node of 300 MiB had 626 at every start, and then refused ordinary work.
+**How it showed.** With 4,500 tiny datasets, a node of 300 MiB had 626 at every start, and then refused ordinary work. Found by the audit of 04f2766.
 
 **The cause.** A node that joins checks each of its copies, and has a task for each. Only a few copied at a time, but each task held the 130 kB of a copy's state while it waited.
 

@@ -1,6 +1,7 @@
 # A rolling restart stopped the cluster for good
 
 **How it showed.** The leader got SIGTERM and handed its vote over, and another voter restarted just then. All nodes were back, and none was ever elected.
+Found by the audit of 04f2766.
 
 **Cause.** The retired leader ended with an entry that nobody else had. The gate took the longest log of any node as the floor, so the voters waited for
 an entry that only a leader could send them, from a node that could never lead.

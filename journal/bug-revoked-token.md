@@ -1,7 +1,7 @@
 # A revoked token went on acting
 
 **How it showed.** An operator held back the last byte of `POST /v1/tokens`, was revoked, sent the byte, and had a new operator's token. A revoked
-analyst's long poll returned a result that was submitted after the revocation.
+analyst's long poll returned a result that was submitted after the revocation. Found by the audit of 04f2766.
 
 **Cause.** The token was looked up once, when the request's head arrived. From then on only its owner's name travelled.
 

@@ -1,7 +1,7 @@
 # Draws had seams between groups of new sites
 
 **How it showed.** Two new sites 1e-8 of a range apart differed by up to 1% of a standard error. Along a fine transect through noisy data, the
-variance of one step was up to 127 times too large, and between close pairs up to 386 times. Nothing warned.
+variance of one step was up to 127 times too large, and between close pairs up to 386 times. Nothing warned. Who found it was not recorded.
 
 **Cause.** A draw is the mean plus `f - w'y`. Each group of new sites has its own regression `w`, whose error is within 1% of a variance. But that error jumps at a group's border,
 and the difference of two close sites can be far smaller than it.

@@ -1,6 +1,7 @@
 # A fit waited on a full node, beside idle ones
 
 **How it showed.** While one analyst's evaluation filled one node of three, another's fit had no evaluation, and that node did not answer `POST /v1/fits`.
+Found by the audit of 04f2766.
 
 **Cause.** A fit goes to the member that drives fewest, and its search waited there for memory for as long as the run lasted. So did the check of its options.
 

@@ -1,6 +1,7 @@
 # One empty disk founded a second cluster
 
 **How it showed.** A cluster's only seed came back empty, a few seconds before the other nodes. It founded a new cluster, denied saved results, and gave their ids to other data.
+Found by the audit of 04f2766.
 
 **Cause.** Without `--explicit-founding`, empty seeds took 1.5 s of silence for a first start.
 

@@ -1,6 +1,7 @@
 # Profile intervals that stopped short, or admitted rejected isotropy
 
 **How it showed.** A 95% interval left out a model that was only 0.44 below the peak. The interval of a ratio near 0.001 reached 1, though isotropy was 37 below.
+Found by the audit of 04f2766.
 
 **Cause.** Each end followed one ridge from the estimate. Whether the data exclude isotropy was decided by Wald's test, which sees nothing when the standard error is huge.
 

@@ -1,7 +1,7 @@
 # A sick node was never counted as lost
 
 **How it showed.** One hung disk held every gang that had its node, and any fit that it drove. One full disk left an evaluation at 0% for ever, or had it refused because "no copy can be reached".
-An evaluation went to the same crashing node 15 times of 15, beside three idle ones.
+An evaluation went to the same crashing node 15 times of 15, beside three idle ones. Found by the audit of 04f2766.
 
 **Cause.** A node left a gang only by falling silent, and admission knew nothing of what had gone wrong before. A dataset that a full disk kept in memory also held a reservation, behind which its own run waited.
 

@@ -1,6 +1,6 @@
 # `cholla simulate --sites` did not draw a smooth field from the model
 
-**How it showed.** Whitened by the exact factor, a draw should have a mean square of 1. On 5,000 sites with a nugget of 1e-7, give or take 0.02, it was too large by:
+**How it showed.** Found by the audit of 04f2766. Whitened by the exact factor, a draw should have a mean square of 1. On 5,000 sites with a nugget of 1e-7, give or take 0.02, it was too large by:
 
 | Smoothness | 0.5 | 1.5 | 2.5 | 3.5 |
 |---|---|---|---|---|

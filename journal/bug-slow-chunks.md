@@ -1,6 +1,7 @@
 # Nodes, too, counted total time and not silence
 
 **How it showed.** At 1.5 Mbit/s between nodes, a dataset of 1.1 MB could not be uploaded. An evaluation failed with "no copy of the dataset can be reached", while all nodes were up.
+Found by [an attack on the fixes](attack-on-access.md).
 
 **Cause.** A chunk of 1 MiB had 5 s in all, and shared its link with those for other nodes. A chunk that failed, or a connection that was replaced, began the file again. An upload gave each copy a fixed time,
 and answered slowness by starting more copies on the same link.

@@ -1,6 +1,7 @@
 # A file that is slow to read held memory that others needed
 
 **How it showed.** A sound gzip file of empty blocks takes a second for each megabyte. Its preparation kept another analyst's evaluation queued, and the checks of its uploads kept them from reading a saved result.
+Found by the audit of 04f2766.
 
 **Cause.** An analyst's oldest preparation on a node never gave way. An upload gave way only while its client was slow, and not while it was checked or waited to be.
 

@@ -1,6 +1,6 @@
 # A Slurm job did not start without its first three machines, or when it was requeued
 
-**How it showed.** With the node of its second machine dead, a job failed after three minutes. A requeued job died at `mkdir`.
+**How it showed.** With the node of its second machine dead, a job failed after three minutes. A requeued job died at `mkdir`. Found by the audit of 04f2766.
 
 **Cause.** A cluster is founded only when all its seeds are up, and those were the first three machines. A requeued job has the same number, and so the same folder.
 

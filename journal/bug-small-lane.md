@@ -1,6 +1,6 @@
 # Small evaluations starved a large one
 
-**How it showed.** Four streams of one analyst's small evaluations kept another's large one queued for as long as they lasted.
+**How it showed.** Four streams of one analyst's small evaluations kept another's large one queued for as long as they lasted. Found by the audit of 04f2766.
 
 **Cause.** A small run was admitted to a node's small lane while the node's memory was kept for the large one. Once it ran it counted against that memory, so the large one never found all its nodes free at once.
 And each further analyst had a whole lane.

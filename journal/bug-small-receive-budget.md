@@ -1,6 +1,6 @@
 # A small receive budget refused what one node computes
 
-**How it showed.** With `--receive-budget 8MiB`, an evaluation of 30,000 sites was refused for good as `too_large`. With `nodes: 1` it was saved.
+**How it showed.** With `--receive-budget 8MiB`, an evaluation of 30,000 sites was refused for good as `too_large`. With `nodes: 1` it was saved. Found by the audit of 04f2766.
 
 **Cause.** Only a member that has built the graph knows how much one task must receive. If its budget was less, it refused the evaluation, although the request had not asked for a gang.
 

@@ -1,6 +1,6 @@
 # Small variances by the whole factor were far off
 
-**How it showed.** Below 6,000 sites, and with no nugget, the variances beside the data's sites were up to 77% off, either way. Nothing warned.
+**How it showed.** Below 6,000 sites, and with no nugget, the variances beside the data's sites were up to 77% off, either way. Nothing warned. Suspected by the audit of 04f2766, and shown by the [checks of the numbers](checks-of-the-numbers.md).
 
 **Cause.** That route held a variance only to 1e-4 of the field's. It was within its reported bound, which is one absolute number for all sites.
 

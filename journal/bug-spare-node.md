@@ -2,7 +2,7 @@
 
 **How it showed.** A reboot of 35 s ended an evaluation as `too_large`, which is not retryable. A fit took that for a wall in its parameters, and ended unconverged. A restore did the same unless all its nodes started at once.
 The other way round, a node that kept restarting held an impossible evaluation in the queue for ever. Under a quota of `seconds`, the heir of a lost node was stopped as `over_quota`.
-And `cholla plan` said that work fitted three nodes which then refused it.
+And `cholla plan` said that work fitted three nodes which then refused it. Found by the audit of 04f2766.
 
 **Cause.** Admission judged by the members of the moment, and gave all their memory away. After any loss it held back every refusal for 16 s, which was too short for a reboot and had no end in a loop of them.
 The limit on a node's time did not allow for a repair. The plan had a formula of its own.

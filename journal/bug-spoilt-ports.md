@@ -1,7 +1,7 @@
 # `ports.json` was spoilt by a command that failed
 
 **How it showed.** Two `cholla up` at once on a new folder could leave the loser's ports in the file, and the cluster never started again. A refused
-`cholla restore --nodes 300` left a folder of three nodes that demanded 300. So did a `cholla up` with a mistyped flag for its nodes.
+`cholla restore --nodes 300` left a folder of three nodes that demanded 300. So did a `cholla up` with a mistyped flag for its nodes. Found by the audit of 04f2766.
 
 **Cause.** Nothing kept two commands apart until the ports were chosen, and the file was written before the command was known to succeed.
 

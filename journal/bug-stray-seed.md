@@ -1,7 +1,7 @@
 # A seed that once ran alone halted the sound cluster
 
 **How it showed.** A seed's machine was tried out without `--seeds`, and then started with the usual command. The other seeds took its cluster of one for an older cluster,
-halted for good, and told the operator to move the only real data away.
+halted for good, and told the operator to move the only real data away. Found by the audit of 04f2766.
 
 **Cause.** Any caller with a voter among the seeds counted as the older cluster, and the stray's one voter was a seed.
 

@@ -1,6 +1,6 @@
 # A column's name could command the operator's terminal
 
-**How it showed.** `cholla fits follow` on another analyst's fit printed the names of its covariates as they were, with their escape sequences.
+**How it showed.** `cholla fits follow` on another analyst's fit printed the names of its covariates as they were, with their escape sequences. Found by the audit of 04f2766.
 
 **Cause.** Nothing between the cluster's answer and the terminal looked at the text.
 

@@ -1,6 +1,7 @@
 # Searches on many threads got a small node killed
 
 **How it showed.** The siege, with 8 threads and 384 MiB a node, under the kernel's limit. With 85 MiB reserved for searches and no evaluation, nodes had 350 MiB resident, and one was killed. Sound evaluations were stopped at the ceiling meanwhile.
+Found by the [checks on other designs](fits-checked.md).
 
 **The cause.** Each search has a pool of as many threads as the node, and four ran at once. A thread reserved 2 MiB and uses less. But the allocator gives each thread pages of its own for every size,
 and in transparent huge pages those are all resident: 4.7 MiB a thread. The ceiling stops only evaluations.

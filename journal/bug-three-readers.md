@@ -2,6 +2,7 @@
 
 **How it showed.** R fitted half of a cut-off gzip file, and lost the rows between two inch marks. Trailing commas shifted every column in both clients. pandas split one label in two.
 One `?` made a factor of a covariate. The labels `2021.1` and `2021.10` merged, as did long serial numbers and words in another encoding. Parquet's decimals became a factor, and its bytes were blank.
+Found by the audit of 04f2766.
 
 **Cause.** The clients left reading to `pandas.read_csv` and `read.csv`, which guess a column's type before anybody knows its use, and mend broken files in silence. The command line read labels as doubles if it could.
 

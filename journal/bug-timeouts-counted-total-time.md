@@ -1,7 +1,7 @@
 # Clients counted total time, and not silence
 
 **How it showed.** A map of over 3 MB could not be fetched below 2 Mbit/s. A fit of 10 million sites could not be opened. Ctrl-Z for a minute
-destroyed a local fit. A backup stood still for ten minutes when its node went silent, and then failed.
+destroyed a local fit. A backup stood still for ten minutes when its node went silent, and then failed. Found by the audit of 04f2766.
 
 **Cause.** A try had 15 s in all, whatever arrived meanwhile, and a backup's downloads had 600 s to make up for that. Patience was a deadline on the
 clock, so the time for which the client was stopped used it up.

@@ -1,6 +1,6 @@
 # Rows less than 1e-150 ranges apart got a wrong covariance
 
-**How it showed.** A nested model in space and time, with ranges of 1e-50 and 1e50, had a log-likelihood that was 3% off, with no warning.
+**How it showed.** A nested model in space and time, with ranges of 1e-50 and 1e50, had a log-likelihood that was 3% off, with no warning. Found by the audit of 04f2766.
 
 **Cause.** The generator's tables end at 1e-150 ranges, and at a tiny smoothness the correlation still changes there. Coordinates in a plane cannot come so near, but
 placed sites could, as their limit was an absolute distance. So could sites by a pole.

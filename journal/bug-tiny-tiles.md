@@ -1,6 +1,6 @@
 # Tiles of one or two sites took more than they reserved
 
-**How it showed.** 280 sites in tiles of one were admitted, stopped at the ceiling and restarted five times, and could then be refused as `too_large`.
+**How it showed.** 280 sites in tiles of one were admitted, stopped at the ceiling and restarted five times, and could then be refused as `too_large`. Found by the siege (`tests/test_siege.py`).
 
 **The cause.** The forecast counted a tile's padded entries, 8 KiB, but not the 3 to 4 KiB of the allocator's rounding, the summary and the engine's tables. It
 also counted vectors without their padding.

@@ -1,6 +1,6 @@
 # Tiny values were blamed on the hardware
 
-**How it showed.** Any map from values near 1e-100 failed as `internal`, and rang the alarm for damaged memory.
+**How it showed.** Any map from values near 1e-100 failed as `internal`, and rang the alarm for damaged memory. Found by the audit of 04f2766.
 
 **Cause.** Finishing a tile drops numbers below 5e-91, since subnormal products stall a CPU. A map's copy of the solution got its checksum before that. The tiles
 with the results dropped such numbers too, though they are in the data's own units: with a variance of 1e-95, every predicted variance was zero.

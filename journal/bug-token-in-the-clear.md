@@ -1,6 +1,6 @@
 # Clients given `https://` sent their token in the clear
 
-**How it showed.** Only one node had a certificate. When it failed, Python and R went on to the others over plain HTTP, with the token and the data.
+**How it showed.** Only one node had a certificate. When it failed, Python and R went on to the others over plain HTTP, with the token and the data. Found by the audit of 04f2766.
 
 **Cause.** They learn of further nodes from the status, and took any scheme. Only the command line filtered.
 

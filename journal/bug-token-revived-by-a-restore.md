@@ -1,6 +1,6 @@
 # A restore revives a token that was revoked after the backup (open)
 
-**How it shows.** Take a backup, revoke a token, and restore the backup. The token works again.
+**How it shows.** Take a backup, revoke a token, and restore the backup. The token works again. Found by [an attack on the fixes](attack-on-access.md).
 
 **Cause.** The revocation is part of the history that the restore gives up.
 

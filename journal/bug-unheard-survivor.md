@@ -2,6 +2,8 @@
 
 **How it showed.** A survivor with a longer log [should stop a recovery](bug-recovery-from-a-lagging-disk.md), or at least keep its log. In three cases it did not. Found by a tester of operations, the last by reading.
 
+**Causes.**
+
 1. *All nodes had new addresses.* The survivor tried the old voters in turn, and reached the recovered node only after that had taken in another node.
 2. *The survivor's file could not be opened at its start.* It was blank meanwhile, and took the recovery's word. When the file opened, it set it aside without comparing.
 3. *It came back after two recoveries.* A lineage named only what the last one had kept.

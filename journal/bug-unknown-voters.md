@@ -1,6 +1,6 @@
 # A living member was evicted just after the voters had changed
 
-**How it showed.** A member could reach only a voter that had just been promoted. It was evicted, which counts as a loss for its evaluations.
+**How it showed.** A member could reach only a voter that had just been promoted. It was evicted, which counts as a loss for its evaluations. Found by [repeated runs of the tests](test-run.md).
 
 **Cause.** A member learns of new voters from the answer to its heartbeat, and calls only those that it knows. The leader called at a member only after evicting it.
 

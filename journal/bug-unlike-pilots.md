@@ -1,6 +1,6 @@
 # Members with unlike kernels could choose different numbers of probes
 
-**How it showed.** Once, an evaluation on a gang of unlike CPUs failed as `internal`.
+**How it showed.** Once, an evaluation on a gang of unlike CPUs failed as `internal`. Found by the audit of 04f2766.
 
 **Cause.** Each member runs the pilot by itself, and takes the budget and the number of probes from its guess. The pilot used the tile kernels, whose last bits depend on the CPU. So a guess
 at a threshold could fall on either side of it, and the members then built different graphs.

@@ -1,6 +1,6 @@
 # One disk that could not be opened kept the cluster down
 
-**How it showed.** Three nodes restarted, and one could not open its ledger's file. The other two waited for it for ever, although it was running.
+**How it showed.** Three nodes restarted, and one could not open its ledger's file. The other two waited for it for ever, although it was running. Found by the audit of 04f2766.
 
 **Cause.** A node without a store declined the gate's question, where one with an empty or damaged disk answers it.
 

@@ -1,6 +1,6 @@
 # An evaluation whose whole gang died reported no loss
 
-**How it showed.** After all nodes were killed and started again, an evaluation was saved with `nodes_lost: 0` and `attempts: 1`.
+**How it showed.** After all nodes were killed and started again, an evaluation was saved with `nodes_lost: 0` and `attempts: 1`. Found by the audit of 04f2766.
 
 **Cause.** Losses while the quorum is away are pardoned, so that they do not refuse the evaluation. The same list decided the refusal and filled the report, so they left no trace.
 

@@ -1,6 +1,6 @@
 # A result that could not be written was reported as success
 
-**How it showed.** `cholla fit data.csv --json > fit.json` on a full disk ended with status 0. Its cluster ended with it, so the fit was gone.
+**How it showed.** `cholla fit data.csv --json > fit.json` on a full disk ended with status 0. Its cluster ended with it, so the fit was gone. Found by the audit of 04f2766.
 
 **Cause.** Every error of standard output was taken for a closed pipe.
 

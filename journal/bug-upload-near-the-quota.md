@@ -1,7 +1,7 @@
 # An upload near the quota was acknowledged, and not stored
 
 **How it showed.** All copies of a dataset were damaged, and its owner uploaded it again with little room left in the quota. The answer was 200, and no disk had the file.
-A map or a list of new sites that its owner had already took the same path.
+A map or a list of new sites that its owner had already took the same path. Found by the audit of 04f2766.
 
 **Cause.** A file that the quota has no room for is only hashed. If its owner had a dataset with that hash, that was taken for proof that it was stored.
 

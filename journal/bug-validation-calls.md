@@ -1,6 +1,6 @@
 # Two plain calls on a validation failed
 
-**How it showed.** Python's `validate(groups="station")` raised `TypeError`, and R's `plot` of a validation failed.
+**How it showed.** Python's `validate(groups="station")` raised `TypeError`, and R's `plot` of a validation failed. Found by the audit of 04f2766.
 
 **Cause.** Python took the name for the labels. R's validation was a bare list.
 

@@ -1,6 +1,7 @@
 # The far field gave a weak field an information that was far too large
 
 **How it showed.** With `variance2` at 1e-6 of the sill, its information was up to 7,500 times the exact one. A single field far below its nugget had the same fault.
+Found by the audit of 04f2766.
 
 **Cause.** A derivative's tolerances were 1,000 and 100 times those of the covariance, however small its entries were. And the derivative by the variance is
 worked out from the covariance's own product, whose tolerances go by the diagonal, nugget included.

@@ -1,34 +1,38 @@
 # The bugs found since 04f2766, and what their fixes cost
 
-Each bug has a short file of its own, [listed below](#every-bug). Those that are still open are under [known issues](../README.md#known-issues).
+Each bug has a short file of its own, [listed below](#every-bug). Those that are still open, wholly or in part, are under [known issues](../README.md#known-issues).
+*The audit of 04f2766* is the search of that commit by testers and reviewers who had written none of it.
 
-## The costs that matter most
+## What the fixes cost
 
-Every file ends with its own costs. These are the ones that a user is likeliest to notice.
+Every file ends with its own costs, in full. A fix that is not named here cost nothing, or little: a field, a few bytes, a sync, or another pass over its input.
 
-| Kind | Cost | Fix |
-|---|---|---|
-| Speed | A fit first surveys its likelihood, in 0.3 to 3.5 core-seconds for a plain model and up to ten times that for a richer one. A faint field takes dozens of evaluations | [lesser peaks](bug-lesser-peaks.md) |
-| Speed | The whole factor moves 5 to 40% more bytes on a gang, and takes about a sixth longer | [bits on any gang](bug-gang-bits.md) |
-| Speed | All traffic between nodes is under TLS: about a core-second a gigabyte, and 44 KiB for a connection in place of 18 | [the borrowed proof](bug-borrowed-proof.md) |
-| Speed | Draws take longer, and a seed gives other values than it did | [seams](bug-seams-in-draws.md), [volumes](bug-smooth-draws-in-a-volume.md) |
-| Speed | R's `confint` and `anova` of the covariance run the fit again. The clients read CSV more slowly | [R's inference](bug-r-covariance-inference.md), [readers](bug-three-readers.md) |
-| Speed | A map's regressions and draws are worked out twice, which added about 30% to one map. A gradient takes up to 20% longer, or 60% by the whole factor | [flipped bits](bug-flipped-bit-in-a-node.md), [in a map](bug-flipped-mean-of-a-map.md) |
-| Speed | On small data, intervals take about 55% more evaluations, and weak anisotropic fits about 60% longer | [plateaus](bug-intervals-on-a-plateau.md), [narrow peaks](bug-narrow-peaks.md) |
-| Speed | A small gradient takes about 30% longer, and a whole fit up to 20%. Observed standard errors take about twice the evaluations. A small node runs fewer gradients at once | [scatter](bug-scattered-information.md), [ridges](bug-observed-errors-on-a-ridge.md), [memory](bug-small-gradients-side-by-side.md) |
-| Power | R's tests of days, stations and regions are far below their level, and need a cluster for a second fit | [patches](bug-patches-in-a-weak-field.md), [days](bug-days-and-strips.md) |
-| Power | With a trend or a faint field, intervals are wider and p-values larger. A long range often has no upper end | [trends](bug-absorbed-field.md), [faint fields](bug-doubtful-fields.md), [the mean](bug-flat-mean.md) |
-| Capacity | Three nodes or more accept only what they could hold without the largest. 800,000 sites need six nodes of 3.5 GiB, and not five | [a spare node](bug-spare-node.md) |
-| Availability | With two disks of three or [three of five](bug-suspended-voters.md) lost at once, the cluster waits for `cholla recover`. A sole voter waits for its other seeds | [former voters](bug-former-voters.md), [an old sole voter](bug-old-sole-voter.md) |
-| Availability | A cluster that is started by hand needs the file `found`, once. It cannot shrink below two nodes | [founding](bug-second-founding.md), [leaving](bug-leave.md) |
-| Availability | One call to a voter's disk that takes over 15 s costs an election or a change of voters | [a hung voter](bug-hung-voter.md) |
-| Availability | A voter that advertises an address which every machine has, such as 127.0.1.1, loses its vote. Unless that is mended before the upgrade, a cluster of three needs `cholla recover` | [addresses](bug-address-of-another-node.md) |
-| Availability | A voter with no successor takes 4 s longer to leave. An empty node waits for all its seeds before it joins a restored cluster that has others | [SIGTERM](bug-slow-sigterm.md), [copies](bug-restore-drill.md) |
-| API | Python refuses packed layers after `.where`, and most summaries of a file that has invalid cells. A refused deletion must be sent again with a new key | [rasters](bug-sound-rasters-refused.md), [late copies](bug-late-copies.md) |
-| API | A Z of points that varies is a third coordinate. Doubtful series of labels, coordinates in mixed units, and some rasters that were computed on, are refused | [heights](bug-heights-of-points.md), [series](bug-series-of-labels.md), [rasters](bug-rasters-computed-on.md) |
-| Format | The ledger's format is 13. Older folders and backups open, but an older program refuses a newer folder. After a restore, ids have 16 digits | [ids](bug-repeated-ids.md), and many others |
-| Protocol | Nodes speak another protocol. They had to be of one build already | [long messages](bug-long-messages.md), and others |
-| API | A fit or a map may have no `loglik`. What a command makes for one call is deleted afterwards, through the new route `/v1/loans` | [a fit's `loglik`](bug-fit-loglik.md), [loans](bug-clients-leave-things-behind.md) |
+| Kind | Cost |
+|---|---|
+| Speed: evaluations | On a gang the whole factor [moves 5 to 40% more bytes](bug-gang-bits.md), and takes about a sixth longer. Traffic between nodes is [under TLS](bug-borrowed-proof.md), at about a core-second a gigabyte. A slow node has [four neighbours to relieve it](bug-borrowers-hold-too-much.md), and not six. The pilot is slower [on unlike CPUs](bug-unlike-pilots.md) |
+| Speed: gradients | [Up to 20% longer, or 60% by the whole factor](bug-flipped-bit-in-a-node.md), and [30% more on few sites](bug-scattered-information.md). More work [below 1,200 sites](bug-gradient-without-a-margin.md), for a [weak](bug-weak-field-information.md) or [faint](bug-derivatives-below-rounding.md) field, and for a [very long one](bug-reml-gradient-of-a-long-field.md) |
+| Speed: fits | A [survey](bug-lesser-peaks.md) comes first, of 0.3 to 3.5 core-seconds for a plain model and up to ten times that for a richer one, with [one more climb](bug-dip-in-the-smoothness.md) on small data. A faint field takes dozens of evaluations, and a [weak anisotropic one](bug-narrow-peaks.md) 60% longer. A fit that [stalls](bug-empty-promise.md), [follows a ridge](bug-bent-ridge.md) or [gives up](bug-endless-range.md) takes more, and one [near a log-likelihood of zero](bug-fit-loglik.md) takes one more. A [tiny nugget](bug-refused-points.md) takes double-double |
+| Speed: inference | Small fits' intervals take [55% more evaluations](bug-intervals-on-a-plateau.md) and [further surveys](bug-short-intervals.md), and observed errors [twice the evaluations](bug-observed-errors-on-a-ridge.md). R's `confint` and `anova` [run the fit again](bug-r-covariance-inference.md), and so need a cluster |
+| Speed: maps | [Regressions](bug-flipped-bit-in-a-node.md) and [draws](bug-flipped-mean-of-a-map.md) are worked out twice, which added about 30% to one map. Draws are slower for [seams](bug-seams-in-draws.md), [volumes](bug-smooth-draws-in-a-volume.md), [memory](bug-draws-outgrow-a-node.md) and in [`cholla simulate`](bug-simulate-smooth-fields.md). [Tiny variances](bug-small-swept-variances.md) take a second attempt, and [very smooth data](bug-large-smooth-maps.md) an evaluation for every 4,096 sites |
+| Speed: small nodes | They run fewer [gradients](bug-small-gradients-side-by-side.md), [predictions](bug-memory-within-a-task.md) and [searches](bug-threads-in-huge-pages.md) at once. A [long preparation](bug-slow-files.md) can take three times its work, and a [small evaluation](bug-small-lane.md) can wait for its owner's large one. A small [receive budget](bug-small-receive-budget.md) means one node |
+| Speed: refusals | Some come an attempt later: for [memory](bug-demand-doubled-past-the-cluster.md), a [singular matrix](bug-last-resort-skipped.md), [repeated rows](bug-repeats-with-replicates.md) or a [repair](bug-a-repair-starts-over-differently.md) |
+| Speed: clients and disks | The clients [read CSV more slowly](bug-three-readers.md), read some [rasters](bug-sound-rasters-refused.md) and [points](bug-zones-of-points.md) twice, and [upload a file again](bug-clients-leave-things-behind.md) for each call. A download [takes a round trip for each part](bug-damaged-download.md) through a node without a copy. A cluster of one [syncs twice](bug-flipped-bit-in-the-ledger.md) |
+| Power | With a [trend](bug-absorbed-field.md), a [faint field](bug-doubtful-fields.md) or a [poorly known anisotropy](bug-chance-anisotropy.md), intervals are wider and p-values larger. A long range often has no upper end. R's tests of [the mean](bug-flat-mean.md), [regions, stations](bug-patches-in-a-weak-field.md) and [days](bug-days-and-strips.md) are far below their level, and often give no p-value |
+| Capacity | **Three nodes or more accept only what they could hold [without the largest](bug-spare-node.md).** 800,000 sites need six nodes of 3.5 GiB, and not five. Three can fit 360,000 sites, and not 540,000. [Older fits](bug-false-spare.md) keep no spare, and wait if that node is lost |
+| Capacity | A connection between nodes takes [44 KiB](bug-borrowed-proof.md) in place of 18, and an idle node [3 MiB more](bug-long-bodies.md). All double reserves [up to 3.5% more](bug-tiny-tiles.md). The smoothest draws need [330 MiB on each node](bug-largest-blocks-outgrow-a-node.md), and [ask for it](bug-draws-on-a-small-member.md). An [overstated `--memory`](bug-overstated-memory.md) no longer counts |
+| Capacity | A map is refused if it [might exceed the quota](bug-quotas-refuse-accepted-work.md), by a bound about a quarter above its usual size. A backup needs room for [a second ledger](bug-converted-backup.md), and an upload that repairs a dataset for [its file](bug-upload-near-the-quota.md) |
+| Availability: quorum | With [two disks of three](bug-former-voters.md) or [three of five](bug-suspended-voters.md) lost at once, the cluster waits for `cholla recover`. That may be [needed twice](bug-recovery-from-a-lagging-disk.md), and [work begins 4 s later](bug-unheard-survivor.md). A [sole voter](bug-old-sole-voter.md) waits for its other seeds, and for [their names](bug-lost-seed-name.md). An [unreadable disk](bug-unreadable-disk.md) counts as the one faulty disk. A disk call of [over 15 s](bug-hung-voter.md) costs an election or a change of voters |
+| Availability: members | A cluster that is started by hand needs [the file `found`](bug-second-founding.md), once. It [cannot shrink below two nodes](bug-leave.md), and a voter with no successor [takes 4 s longer to leave](bug-slow-sigterm.md). An empty node waits for all its seeds before it [joins a restored cluster](bug-restore-drill.md) that has others, and an abandoned original can halt its successor. Slurm [leaves out a seed](bug-slurm-start.md) that takes over half a minute |
+| Availability: addresses | A voter that advertises [an address which every machine has](bug-address-of-another-node.md), such as 127.0.1.1, loses its vote. Unless that is mended before the upgrade, a cluster of three needs `cholla recover`. It also waits for a voter whose address changed while all were stopped. A seed cannot be named by [a forwarded port](bug-borrowed-proof.md) |
+| Availability: work | An evaluation is `unavailable` after [eight restarts](bug-endless-restarts.md) for dead nodes, or [ten minutes](bug-spare-node.md) without nodes that it needs. A [sick](bug-sick-nodes.md) or [cut-off](bug-cut-off-from-holders.md) node leaves its gangs. One of [two tries of an upload](bug-two-tries-charged.md) may get a 503. A download [ends without a quorum](bug-revoked-token.md) |
+| Availability: clients | They take longer to give up on a [silent node](bug-timeouts-counted-total-time.md), a [lost cluster](bug-sessions-forget.md) or a [large upload](bug-slow-copies-condemned.md), as nodes do on a [slow holder](bug-slow-chunks.md). Given `https://`, they [fail over to fewer nodes](bug-token-in-the-clear.md) |
+| Answers | A [fit](bug-fit-loglik.md), [map](bug-map-near-zero.md), [prediction](bug-short-prediction-near-zero.md) or [draw](bug-large-smooth-maps.md) may have no `loglik`. The information [may be withheld](bug-derivatives-below-rounding.md), also [for small values](bug-information-withheld-for-large-values.md) or [the nugget](bug-nuggets-information-used-up.md), and an interval's end [may be null](bug-intervals-on-a-plateau.md). The smoothest draws [may be refused](bug-smooth-draws-in-a-volume.md). The clients [raise `inaccurate`](bug-minus-infinity.md) where they gave minus infinity |
+| Answers | A seed gives [other draws](bug-seams-in-draws.md). Last digits differ from earlier releases' in [gradients](bug-flipped-bit-in-an-answer.md), [leave-one-out](bug-mean-of-a-nearly-lone-row.md), and with [merged](bug-deviations-that-the-mean-uses-up.md) or [flagged](bug-fewer-sound-rows-than-terms.md) rows. From 20,000 sites they also [depend on a fit's earlier points](experience.md), which came with work on speed and not with a fix |
+| API | Unsuitable options may fail a fit, in place of a 400, on a [full](bug-search-on-a-full-node.md) or [small](bug-small-driver.md) node, or on [millions of rows](bug-rare-level-in-a-sample.md). A refused [deletion](bug-late-copies.md) needs a new key, and so does a [token after a restore](bug-repeats-of-operators-requests.md). [`optimize.data`](bug-fit-data.md) may be 32 deep. What a command makes for one call is [deleted afterwards](bug-clients-leave-things-behind.md). `saved_twice` is [false more often](bug-saved-twice-too-soon.md). Two users [cannot share a `--dir`](bug-open-folders.md) |
+| Input | A [Z that varies](bug-heights-of-points.md) is a third coordinate, and [`lon` and `lat`](bug-estimator-on-large-data.md) are degrees to scikit-learn. Some sound input is refused, with advice: [rasters](bug-rasters-computed-on.md) [that were computed on](bug-sound-rasters-refused.md), [added layers](bug-bands.md), [unknown systems](bug-netcdf-systems.md), [mixed units](bug-units-of-new-coordinates.md), [series](bug-series-of-labels.md), [labels](bug-new-sites-again.md), [formulas](bug-integers-spelt-as-doubles.md), [replicates](bug-small-misreadings.md) and [pictures of several layers](bug-picture-of-layers.md). R reads NetCDF [with ncdf4](bug-arrays.md), and [holds every layer](bug-mirrored-netcdf.md) |
+| Format | The ledger's format is 13, where it was 10. Older folders and backups open, but an older program refuses a newer folder. It has new commands and fields for [tickets](bug-late-copies.md), [loans](bug-clients-leave-things-behind.md), [keys](bug-idempotency-keys-in-memory.md), [tokens](bug-revoked-token.md), [deletions](bug-deleted-datasets-stay-in-the-ledger.md), [lineages](bug-old-sole-voter.md), [spares](bug-spare-node.md), [leaving](bug-leave.md), [quotas](bug-operators-optimizers.md), [reports](bug-unreported-restart.md) and more. After a restore, [ids have 16 digits](bug-repeated-ids.md) |
+| Format | Fits that the clients save have more fields, so [an earlier client may not load them](bug-cells-and-formulas-misread.md). [A few earlier fits](bug-integers-and-earlier-fits.md) must be made again before they predict, and one from R may [hold a token](bug-token-in-a-call.md) |
+| Protocol | Nodes speak another protocol: [always TLS](bug-borrowed-proof.md), [parcels in pieces](bug-long-messages.md), [receipts](bug-repeated-tiles.md), and new fields in [greetings](bug-restore-drill.md), [heartbeats](bug-sick-nodes.md), [votes](bug-former-voters.md) and [sums](bug-flipped-bit-in-a-node.md). They had to be of one build already. HTTP has the new route [`/v1/loans`](bug-clients-leave-things-behind.md) |
 
 ## The main benchmark, before and after
 
