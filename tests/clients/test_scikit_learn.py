@@ -1,11 +1,13 @@
 """Cholla against scikit-learn, converted as docs/parameters.md says. The R package's tests do the same for fields."""
 
+import pickle
 import warnings
 
 import cholla
 import numpy as np
 import pytest
 from cholla.sklearn import ChollaRegressor
+from sklearn.base import clone
 from sklearn.gaussian_process import GaussianProcessRegressor
 from sklearn.gaussian_process.kernels import ConstantKernel, Matern, WhiteKernel
 from sklearn.linear_model import LinearRegression
@@ -84,3 +86,12 @@ def test_the_estimator_is_cross_validated_by_workers(survey, connection):
     assert (kriging > cross_val_score(LinearRegression(), table, survey.value, cv=folds) + 0.1).all()
     mean, deviation = ours.fit(table[:300], survey.value[:300]).predict(table[300:], return_std=True)
     assert np.std((survey.value[300:] - mean) / deviation) == pytest.approx(1, abs=0.2)
+
+
+def test_a_pickle_of_a_fitted_estimator_holds_no_token(survey, connection, cluster):
+    sites, ours = survey[["x", "y"]][:100], ChollaRegressor(fixed={"smoothness": 0.5}, cluster=connection)
+    assert pickle.loads(pickle.dumps(ours)).cluster.identity == connection.identity
+    pickled = pickle.dumps(ours.fit(sites, survey.value[:100]))
+    assert cluster.token.encode() not in pickled
+    assert ours.cluster is connection and clone(ours).cluster.identity == connection.identity
+    assert pickle.loads(pickled).predict(sites[:3]) == pytest.approx(ours.predict(sites[:3]))

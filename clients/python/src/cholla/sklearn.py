@@ -31,7 +31,8 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
             covariates. As in R's `lm`, one that adds nothing to those before it is left out, with a warning.
         fixed: Parameters to hold, such as `{"smoothness": 0.5}`.
         geographic: Whether they are longitude and latitude in degrees; by default, if `X` is a table that names them so.
-        covariance, intercept, reml, cluster: As for `cholla.Model`.
+        covariance, intercept, reml, cluster: As for `cholla.Model`. A pickle holds the `cluster`'s token only until the
+            estimator is fitted. A search or an ensemble keeps an unfitted one, so name its cluster in $CHOLLA_SERVER instead.
 
     Attributes:
         fit_: The `cholla.Fit`, with the estimates and their standard errors.
@@ -53,6 +54,11 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
     ) -> None:
         self.coordinates, self.geographic, self.covariance, self.fixed = coordinates, geographic, covariance, fixed
         self.intercept, self.reml, self.cluster = intercept, reml, cluster
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Once fitted it may be passed around, so like its fit it leaves out a shared cluster. Until then, workers need that."""
+        is_dropped = hasattr(self, "fit_") and self.cluster is not None and not self.cluster.is_local
+        return dict(super().__getstate__()) | ({"cluster": None} if is_dropped else {})
 
     def fit(self, X: ArrayLike, y: ArrayLike) -> Self:
         limits = {"ensure_min_samples": 3, "ensure_min_features": len(self.coordinates)}
