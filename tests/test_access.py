@@ -7,7 +7,7 @@ import stat
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
-from cluster import Cluster, printed, refusal
+from cluster import Cluster, cholla, printed, refusal
 from samples import POINT, sites
 
 
@@ -70,3 +70,15 @@ def test_a_key_that_has_expired_does_not_give_away_its_first_token(tmp_path):
         cluster.request("POST", "/v1/tokens", {"name": "root", "operator": True}, key="reused")
         use_keys(cluster, 106_000)
         assert refusal(cluster.request, "POST", "/v1/tokens", {"name": "guest"}, key="reused").code == "conflict"
+
+
+def test_no_name_is_taken_whose_quotas_could_not_be_reset(cluster):
+    for name in ".", "..":
+        assert "URL" in str(refusal(cluster.request, "POST", "/v1/tokens", {"name": name}))
+        assert "URL" in str(refusal(cluster.request, "POST", "/v1/quotas", {"name": name, "fits": 3}))
+        # An earlier release may have taken it.
+        cluster.request("DELETE", f"/v1/quotas/{name}")
+    for name in "...", "../a", "%2E":
+        cluster.request("POST", "/v1/quotas", {"name": name, "fits": 3})
+        assert cholla("quota", "reset", name, env={"CHOLLA_SERVER": cluster.urls[0], "CHOLLA_TOKEN": cluster.token}).returncode == 0
+    assert all(it["quotas"]["fits"] != 3 for it in cluster.request("GET", "/v1/quotas")["accounts"])

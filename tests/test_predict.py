@@ -95,6 +95,14 @@ def test_bad_sites_are_refused(cluster):
         assert error["code"] == "invalid_input" and f"`{name}`" in error["message"]
 
 
+def test_a_column_that_is_given_twice_is_refused(cluster):
+    path = f"/v1/fits/{open_fit(cluster, draw(20))}/evaluations"
+    body = json.dumps({"parameters": PARAMETERS, "predict": {"x": [0.1], "y": [0.2], "again": [0.9]}})
+    with pytest.raises(Refused, match="400 invalid_input.*`x` is given twice"):
+        cluster.request("POST", path, body.replace("again", "x").encode())
+    assert cluster.request("POST", path, {"parameters": PARAMETERS, "predict": None})["seq"] == 0
+
+
 def test_a_node_lost_while_kriging_changes_nothing(tmp_path):
     table, new = draw(3000), sites(4096, 2)
     with Cluster(4, tmp_path) as cluster:

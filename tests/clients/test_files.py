@@ -245,6 +245,19 @@ def test_in_r(name, answers_of_r):
     check(CASES[name], answers_of_r[name])
 
 
+@pytest.mark.parametrize("unit, in_a_second", [("s", 1), ("ms", 10**3), ("us", 10**6), ("ns", 10**9)])
+def test_durations_are_seconds_at_the_shell_in_any_unit(unit, in_a_second, cluster, tmp_path):
+    seconds, data, new = [0, 10, -3, None, 200], tmp_path / "data.parquet", tmp_path / "new.parquet"
+    data.write_bytes(parquet([it and it * in_a_second for it in seconds], pyarrow.duration(unit)))
+    new.write_bytes(parquet([-50, 1500, 20_000], pyarrow.duration("ms"), new=True))
+    flags = ["--covariates=c", "--drop-missing", "--json", "--server", cluster.urls[0], *as_flags(POINT)]
+    done = shell("predict", data, "--at", new, *flags, env={"CHOLLA_TOKEN": cluster.token})
+    right = dense(Case(b"", "covariate", seconds, new.read_bytes(), [-0.05, 1.5, 20]))[1:]
+    assert json.loads(done.stdout)["prediction"]["mean"] == pytest.approx(right, abs=1e-5)
+    # R reads Parquet through this command.
+    assert [row.split(",")[-1] for row in shell("csv", new).stdout.splitlines()[1:4]] == ["-0.05", "1.5", "20"]
+
+
 def test_a_fit_with_no_intercept_keeps_every_level_and_an_older_one_its_reference(paths, cluster, tmp_path):
     def ask(*arguments):
         done = shell(*arguments, "--json", "--server", cluster.urls[0], env={"CHOLLA_TOKEN": cluster.token})

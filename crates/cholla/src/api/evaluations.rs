@@ -5,6 +5,7 @@ use geometry::{Centre, Marks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::statistics::distinct_columns;
 use super::{
     Derivatives, Error, Estimates, GradientBy, Mean, NewSites, Parameters, Prediction, Report, covariance_of,
 };
@@ -83,7 +84,7 @@ pub struct NewEvaluation {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mean: Option<Mean>,
     /// New sites to predict at.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "distinct_columns", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<std::collections::BTreeMap<String, Vec<f64>>>)]
     pub predict: Option<NewSites>,
     /// Or the id of a dataset whose rows are the new sites, however many. Its values are not read.

@@ -1,8 +1,10 @@
 //! Mean models, standard errors and predictions.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::de::{self, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use super::{Interval, RatioTest};
@@ -108,6 +110,40 @@ pub struct Inference {
 
 /// Up to 4,096 new sites: a column for each coordinate and each covariate, named as in the dataset.
 pub type NewSites = BTreeMap<String, Vec<f64>>;
+
+/// Reads new sites, and refuses a column that is given twice. A plain map would keep the last.
+pub(super) fn distinct_columns<'de, D: Deserializer<'de>>(from: D) -> Result<Option<NewSites>, D::Error> {
+    from.deserialize_option(DistinctColumns)
+}
+
+struct DistinctColumns;
+
+impl<'de> Visitor<'de> for DistinctColumns {
+    type Value = Option<NewSites>;
+
+    fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("a map")
+    }
+
+    fn visit_none<E>(self) -> Result<Self::Value, E> {
+        Ok(None)
+    }
+
+    fn visit_some<D: Deserializer<'de>>(self, from: D) -> Result<Self::Value, D::Error> {
+        from.deserialize_map(self)
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+        let mut sites = NewSites::new();
+        while let Some((name, column)) = map.next_entry::<String, _>()? {
+            if sites.contains_key(&name) {
+                return Err(de::Error::custom(format_args!("column `{name}` is given twice")));
+            }
+            sites.insert(name, column);
+        }
+        Ok(Some(sites))
+    }
+}
 
 /// Kriging at new sites, in their order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

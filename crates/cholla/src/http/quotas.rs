@@ -6,7 +6,7 @@ use ledger::{Caller, Resource};
 use super::app::App;
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, Path};
-use super::tokens::check_name;
+use super::tokens::{check_name, check_new_name};
 use crate::api::{Account, Amounts, NewQuotas, Quotas, invalid};
 
 /// The default quotas, and what you have used of yours. An operator sees everyone's.
@@ -24,7 +24,7 @@ pub async fn set_quotas(
     Key(key): Key,
     Document(NewQuotas { name, storage, datasets, fits, optimizers, seconds }): Document<NewQuotas>,
 ) -> Reply<Quotas> {
-    name.as_deref().map(check_name).transpose()?;
+    name.as_deref().map(check_new_name).transpose()?;
     let given = [
         (Resource::Storage, storage),
         (Resource::Datasets, datasets),

@@ -21,7 +21,7 @@ pub async fn issue_token(
 ) -> Reply<Token> {
     // The ledger answers a repeat by its owner and key alone, and an analyst may have the same name.
     require_operator(&caller)?;
-    check_name(&name)?;
+    check_new_name(&name)?;
     if name == OPERATOR && !operator {
         return Err(invalid(format!(
             "name `{OPERATOR}` owns the operator's fits; choose another for an analyst"
@@ -41,6 +41,14 @@ pub async fn issue_token(
         return Err(Error::new(Code::Conflict, message));
     }
     Ok(Json(Token { token: Some(secret), ..show(issued) }))
+}
+
+/// A name must be able to stand in the path that resets its quotas, where clients take `.` and `..` for folders.
+pub fn check_new_name(name: &str) -> Result<(), Error> {
+    if matches!(name, "." | "..") {
+        return Err(invalid(format!("name `{name}` cannot be part of a URL; choose another")));
+    }
+    check_name(name)
 }
 
 pub fn check_name(name: &str) -> Result<(), Error> {

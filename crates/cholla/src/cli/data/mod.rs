@@ -1,6 +1,7 @@
 //! The user's files: CSV or Parquet, with any names for the columns, gaps and factors.
 
 mod columns;
+mod durations;
 mod labels;
 mod lines;
 mod moments;

@@ -1,14 +1,17 @@
 //! Parquet files. They are turned into CSV, with every bit of every number, and then read as any other file.
 
 use bytes::Bytes;
+use itertools::izip;
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type as Physical};
 use parquet::errors::Result;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
-use parquet::schema::types::Type;
+use parquet::schema::types::{Type, TypePtr};
 
+use super::durations;
 use super::labels::Storage;
 use super::lines::on_one_line;
+use crate::cli::output::note;
 
 pub fn is_parquet(file: &[u8]) -> bool {
     file.starts_with(b"PAR1")
@@ -47,6 +50,7 @@ impl Parquet {
     pub fn to_csv(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<u8>> {
         let mut fields = self.schema().get_fields().to_vec();
         fields.retain(|field| field.is_primitive() && is_wanted(field.name()));
+        let decimals = self.decimals_of_durations(&fields);
         let mut csv = csv::Writer::from_writer(Vec::new());
         let unwritable = |error: csv::Error| std::io::Error::from(error);
         csv.write_record(fields.iter().map(|field| field.name())).map_err(unwritable)?;
@@ -54,13 +58,25 @@ impl Parquet {
             Type::group_type_builder(self.schema().name()).with_fields(fields.clone()).build()?;
         for row in self.0.get_row_iter(Some(projection))? {
             let row = row?;
-            let cells = row.get_column_iter().zip(&fields);
-            csv.write_record(
-                cells.map(|((_, cell), field)| text(cell, field.get_basic_info().logical_type_ref())),
-            )
+            let cells = izip!(row.get_column_iter(), &fields, &decimals);
+            csv.write_record(cells.map(|((_, cell), field, decimals)| match (cell, *decimals) {
+                (&Field::Long(count), Some(decimals)) => durations::in_seconds(count, decimals),
+                _ => text(cell, field.get_basic_info().logical_type_ref()),
+            }))
             .map_err(unwritable)?;
         }
         Ok(csv.into_inner().map_err(csv::IntoInnerError::into_error)?)
+    }
+
+    /// Each file counts its durations in a unit of its own, so they are all read in seconds.
+    fn decimals_of_durations(&self, fields: &[TypePtr]) -> Vec<Option<u32>> {
+        let mut about = self.0.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let schema = about.find(|it| it.key == durations::SCHEMA).and_then(|it| it.value.as_deref());
+        let known = schema.and_then(durations::decimals).unwrap_or_default();
+        for name in fields.iter().map(|field| field.name()).filter(|&name| known.contains_key(name)) {
+            note(format_args!("`{name}` holds durations, which are read in seconds"));
+        }
+        fields.iter().map(|field| known.get(field.name()).copied()).collect()
     }
 
     fn schema(&self) -> &Type {

@@ -1,0 +1,11 @@
+# Durations in Parquet were read without their unit
+
+**How it showed.** A covariate held durations, in seconds in the data and in milliseconds at the new sites. `cholla predict` gave 3,483 where 380 was right, with no warning. Found by following up a tester's lead.
+
+**Cause.** Parquet has no type for durations. Arrow and pandas store a bare count, and put its unit in their own copy of the schema, which the command line did not read. R reads Parquet through it. Python refuses durations as numbers.
+
+**Fix** (`cli/data/durations.rs`). That schema is read, and each count becomes seconds with every digit. The command line says so.
+
+**Test.** `test_durations_are_seconds_at_the_shell_in_any_unit` in `tests/clients/test_files.py`.
+
+Cost: a fit that an earlier release made of durations in another unit has its parameters in that unit, if they were its times, coordinates, values or noise. It must be fitted again. Bare numbers at new sites mean seconds.
