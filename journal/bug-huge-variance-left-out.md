@@ -1,4 +1,4 @@
-# Leave-one-out gave an infinite variance in place of a huge one (open in two corners)
+# Leave-one-out gave an infinite variance in place of a huge one (open in four corners)
 
 **How it showed.** Found by a tester of the numbers, in 18 of 210 small datasets with flagged rows. A row is the only sound one that bears on a coefficient, and the others have a known noise of 1e10 times the sill or more.
 Left out, it has a variance of 1e8 times the sill or more. It got `inf` and no prediction, like a row that alone determines a coefficient, and there was no warning.
@@ -19,6 +19,6 @@ Any other infinite variance has a warning, if the exact one is finite. That test
 
 A stored dataset has no such warning, as no node holds all of its design. It has no known noise either.
 
-**Tests.** `test_a_row_that_all_but_alone_fixes_a_coefficient_has_its_variance` in `tests/test_maps.py`, and the three after it. `test_every_finite_variance_is_given` is expected to fail.
+**Tests.** `test_a_row_that_all_but_alone_fixes_a_coefficient_has_its_variance` in `tests/test_maps.py`, and the four after it. `test_every_finite_variance_is_given` is expected to fail, in each of the four corners.
 
 Cost: a few passes over the design in double-double, if some variance is infinite. A map has one bound for all its means and one for all its variances, so such a row widens both.

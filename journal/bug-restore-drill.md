@@ -57,7 +57,9 @@ Halting the copy was tried, and stopped the cluster in use when the original had
 (`lost-data/abandoned_machines_halt_a_successor_that_reuses_one.py`, expected to fail). That is new with these rules. We keep it, since a trial on most of the seeds would otherwise serve in silence.
 A founded cluster does not halt for a restored one that still votes at a seed, which may be a trial; so a second founding over one without a quorum serves
 (`lost-data/a_second_cluster_serves_beside_a_restored_one_without_a_quorum.py`, expected to fail).
-A cluster that an earlier release restored, or that was founded apart with the same secret, has no such mark, and is still believed after a failure timeout.
+A cluster that an earlier release restored, or that was founded apart with the same secret, has no such mark, and is still believed after a failure timeout
+(`lost-data/an_emptied_node_joins_a_cluster_founded_apart_with_its_secret.py`, expected to fail). Never believing it would shut out a node that is given living nodes as its seeds.
+The restored kind needs an earlier program, and has no case. It was tried by hand, as `an_emptied_node_joins_a_copy_while_its_true_seeds_are_down` with the backup and the restore made by 4f559c5.
 
 **Tests.** In `lost-data/`: `a_restored_copy_takes_an_emptied_node`, `a_cluster_takes_back_a_seed_that_has_moved`, `an_emptied_node_follows_a_retired_seed_into_a_copy`,
 `an_added_node_follows_retired_seeds_and_halts_the_cluster`, `an_emptied_node_joins_a_copy_while_its_true_seeds_are_down`, and the others in the tables.

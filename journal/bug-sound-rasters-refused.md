@@ -28,7 +28,7 @@ A second tester, of these fixes, found four more:
 | Labels with levels raised Arrow's error beside a text index. | Tuples were compared with text. | Both are compared as objects. | `labels_with_levels_fail_beside_named_sites` |
 
 The advice to open a packed raster with `mask_and_scale=True` led to single precision. It is now to unpack it with `.astype(float)`, which `a_raster_is_decoded_twice` holds against a dense reference.
-A check of a packed layer reads no more than 50 million cells of its file, and beyond that believes its encoding.
+A check of a packed layer reads no more than 50 million cells of its file, and beyond that believes its encoding (`test_at_most_fifty_million_cells_of_a_file_are_read_to_check_a_layer`).
 
 **Still open.** Two parts of the earlier fix are undone, since they refused ordinary rasters, and nothing tells those from the unsound ones. Both are expected to fail.
 Cells under 50 m that were converted from km by hand, near their system's origin, are taken for km (`fine_axes_that_were_converted_are_taken_for_km`).

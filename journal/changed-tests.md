@@ -79,3 +79,10 @@ Someone other than its author checked each of these.
 | `a_raster_is_decoded_twice` | A packed layer after `.where` must be refused, and the advice must give the dense reference | Weaker, for a documented cost |
 | `an_added_layer_gets_the_bands_nodata` | It accepts a refusal whose advice gives the answer | Weaker. The refusals are an expected failure of their own |
 | `test_a_valid_range_*`, `stale_attributes_*`, `anova_misses_*`, `messy/`, leave-one-out's huge variance, and two tests in the ledger | They follow their fixes | As strict, or stricter |
+
+Two of those had lost a check after all. Both are back, and the program met them unchanged.
+
+| Test | What was lost | Now |
+|---|---|---|
+| Leave-one-out's huge variance | The cluster's own prediction without row 0, at 1e15. A noise of 1e16 was tried only by Cholesky | `test_that_is_the_variance_at_its_site_once_it_is_dropped` has the old data, limits and default method. 1e16 is tried by both methods |
+| `test_a_valid_range_*` | The refusal that a layer "has lost the scale" | It is asked for once the layer's file is gone. While the file is there, the same layer is refused for its invalid cells, which the test asks for too |

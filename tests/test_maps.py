@@ -1,5 +1,7 @@
 """Large maps and leave-one-out, against dense solutions."""
 
+import re
+
 import dense_models
 import exact
 import maps
@@ -86,13 +88,13 @@ def test_a_site_that_alone_fixes_a_coefficient_cannot_be_left_out(cluster):
     assert list(np.flatnonzero(np.isinf(found["variance"]))) == [7] and not evaluation["prediction"].get("warnings")
 
 
-def lone_row(cluster, table, covariates, **way):
+def lone_row(cluster, table, covariates, parameters=PARAMETERS, **way):
     """Leave-one-out, and the exact mean and variance of row 0."""
     sites, terms = table[["x", "y"]].to_numpy(), np.column_stack([np.ones(len(table)), table[covariates]])
     values, noise = table.value.to_numpy(), table.noise.to_numpy()
-    dropped = exact.Solution(sites[1:], False, values[1:], PARAMETERS, terms[1:], False, sites[:1], terms[:1], noise[1:])
-    evaluation, found = maps.run(cluster, open_fit(cluster, table), PARAMETERS, mean={"covariates": covariates}, noise="noise", **way)
-    return evaluation["prediction"], found.iloc[0], dropped.means[0], dropped.variances[0] + PARAMETERS["nugget"] + noise[0]
+    dropped = exact.Solution(sites[1:], False, values[1:], parameters, terms[1:], False, sites[:1], terms[:1], noise[1:])
+    evaluation, found = maps.run(cluster, open_fit(cluster, table), parameters, mean={"covariates": covariates}, noise="noise", **way)
+    return evaluation["prediction"], found.iloc[0], dropped.means[0], dropped.variances[0] + parameters["nugget"] + noise[0]
 
 
 def one_sound_row_in_a_level(huge, stations=200):
@@ -103,12 +105,22 @@ def one_sound_row_in_a_level(huge, stations=200):
     return table.assign(level=(rows <= 10) * 1.0, noise=noise, value=table.value + np.sqrt(noise) * np.sin(rows))
 
 
-@pytest.mark.parametrize("huge, stations, method", [(1e12, 200, "multiscale"), (1e16, 200, "cholesky"), (1e16, 50, "cholesky"), (1e20, 200, "cholesky")])
+@pytest.mark.parametrize("huge, stations, method", [(1e12, 200, "multiscale"), (1e16, 200, "multiscale"), (1e16, 200, "cholesky"), (1e16, 50, "cholesky"), (1e20, 200, "cholesky")])
 def test_a_row_that_all_but_alone_fixes_a_coefficient_has_its_variance(cluster, huge, stations, method):
     bounds, found, mean, variance = lone_row(cluster, one_sound_row_in_a_level(huge, stations), ["x", "level"], method=method)
     assert 0 <= found["variance"] - variance <= min(bounds["variance_error_bound"], 0.01 * variance)
     assert abs(found["mean"] - mean) <= min(bounds["mean_error_bound"], 1e-3 * np.sqrt(variance))
     assert not bounds.get("warnings")
+
+
+def test_that_is_the_variance_at_its_site_once_it_is_dropped(cluster):
+    rows = np.arange(200)
+    table = draw(200).assign(level=(rows <= 10) * 1.0, noise=((0 < rows) & (rows <= 10)) * 1e16)
+    way = {"mean": {"covariates": ["level"]}, "noise": "noise"}
+    dropped = cluster.evaluate(open_fit(cluster, table[1:]), PARAMETERS, predict=table[["x", "y", "level"]][:1].to_dict("list"), **way)
+    assert dropped["prediction"]["variance"] == pytest.approx([1e15], rel=0.01)
+    evaluation, found = maps.run(cluster, open_fit(cluster, table), PARAMETERS, **way)
+    assert found["variance"][0] == pytest.approx(1e15, rel=0.02) and not evaluation["prediction"].get("warnings")
 
 
 def test_so_have_two_such_rows(cluster):
@@ -119,15 +131,30 @@ def test_so_have_two_such_rows(cluster):
         assert found["variance"] == pytest.approx(variance, rel=1e-4) and abs(found["mean"] - mean) < 1e-3 * np.sqrt(variance)
 
 
-@pytest.fixture(params=["noise", "covariate"])
+def lone_row_in_a_large_design(cluster):
+    """Its rows times the square of its terms are just over 2e8. The variance is that of the flagged rows' weighted mean, to 1e-12."""
+    rows, rng = np.arange(20_000), np.random.default_rng(0)
+    covariates = pd.DataFrame(rng.integers(10, size=(len(rows), 99))).add_prefix("c").assign(level=(rows <= 10) * 1.0)
+    table = draw(20).iloc[rows % 20].reset_index(drop=True).join(covariates)
+    table = table.assign(noise=np.where((0 < rows) & (rows <= 10), 1e16 * rows, 0.01), value=table.value + rng.normal(size=len(rows)))
+    evaluation, found = maps.run(cluster, open_fit(cluster, table), PARAMETERS, mean={"covariates": list(covariates)}, noise="noise")
+    return evaluation["prediction"], found.iloc[0], None, 1 / (1 / table.noise[1:11]).sum()
+
+
+@pytest.fixture(scope="module", params=["noise", "covariate", "a row without noise", "a large design"])
 def beyond_reach(cluster, request):
+    if request.param == "a large design":
+        return lone_row_in_a_large_design(cluster)
+    if request.param == "a row without noise":
+        table = one_sound_row_in_a_level(1e16)
+        return lone_row(cluster, table.assign(noise=table.noise.mask(table.index == 50, 0)), ["level"], PARAMETERS | {"nugget": 0})
     far_out = draw(200).assign(noise=0.01, level=np.r_[1e7, np.sin(np.arange(199))])
     return lone_row(cluster, one_sound_row_in_a_level(1e30) if request.param == "noise" else far_out, ["level"])
 
 
 def test_an_infinite_variance_in_place_of_a_huge_one_is_announced(beyond_reach):
     bounds, found, *_ = beyond_reach
-    is_announced = any("1 of 200 rows have no prediction" in it for it in bounds.get("warnings", []))
+    is_announced = any(re.match(r"1 of (200|20000) rows have no prediction", it) for it in bounds.get("warnings", []))
     assert is_announced == np.isinf(found["variance"])
 
 

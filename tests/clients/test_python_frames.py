@@ -1,6 +1,7 @@
 """Frames, arrays and rasters keep their meaning in Python, and new sites are read as the data was."""
 
 import pickle
+import tracemalloc
 
 import cholla
 import geopandas
@@ -208,6 +209,27 @@ def test_a_valid_range_is_in_stored_or_in_true_units(raster, model, tmp_path, ab
         model(layer + 273)
     assert model((layer + 273).drop_attrs(deep=False)).n == raster.size
     assert model(layer.where(raster != 3) + 273).n == model(layer).n
+    if "valid_max" in about:
+        # Without the file, packed limits look the same after `.where`, which leaves the invalid cells in.
+        path.unlink()
+        with pytest.raises(cholla.InvalidInput, match="lost the scale"):
+            model(layer + 273)
+
+
+@pytest.mark.parametrize("step, days, is_read", [("packed", 13_888, True), ("packed", 13_889, False), ("mean", 13_889, False)])
+def test_at_most_fifty_million_cells_of_a_file_are_read_to_check_a_layer(model, tmp_path, step, days, is_read):
+    axes = {"time": np.arange(days), "y": np.arange(60.0), "x": np.arange(60.0)}
+    day = np.random.default_rng(0).integers(100, size=(60, 60), dtype="int8")
+    about = {"scale_factor": 0.5} if step == "packed" else {"valid_max": np.int8(100)}
+    xarray.Dataset({"value": (tuple(axes), np.broadcast_to(day, (days, 60, 60)), about)}, axes).to_netcdf(path := tmp_path / "a.nc")
+    with xarray.open_dataset(path, mask_and_scale=False) as file:
+        layer = file.value.isel(time=0, drop=True).load() if step == "packed" else file.value[:2].mean("time", keep_attrs=True)
+    tracemalloc.start()
+    try:
+        count, (_, most_bytes) = model(layer).n, tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert count == day.size and (most_bytes >= days * day.size) == is_read
 
 
 def test_cells_that_know_their_longitude_and_latitude_are_placed_by_them(table, model):
