@@ -36,20 +36,23 @@ Every file ends with its own costs, in full. A fix that is not named here cost n
 
 ## The main benchmark, before and after
 
-`bench/institute.py --seed 61207 --nodes 16 --check-seconds 0`, with one script for both programs. They took turns on a quiet machine of 32 cores. These are all the runs.
+`bench/institute.py --seed 61207 --nodes 16 --check-seconds 0`, with one script for both programs. They took turns on a quiet machine of 32 cores. These are all the runs of that comparison.
 
-| | 04f2766 | b036878 |
+| | 04f2766 | d533f34 |
 |---|---|---|
-| Evaluations an hour | 4,632; 5,152; 4,882 | 37,733; 39,737; 41,245 |
-| Answers in the 130 s by the multiscale method | 179; 195; 187 | 172; 179; 188 |
-| The same by the whole factor | none | 1,204; 1,268; 1,313 |
-| The analysts' geometric mean, an hour | 230; 252; 239 | 657; 694; 724 |
-| Slowest evaluation, s | unfinished after 183, each time | 56; 52; 60 |
-| Moved, GB | 5.1; 5.6; 5.3 | 48.1; 50.5; 51.3 |
-| Peak on a node, GB | 3.9 | 1.9; 1.9; 2.1 |
+| Evaluations an hour | 3,991; 4,811; 5,067 | 37,241; 39,007; 36,506 |
+| Answers in the 130 s by the multiscale method | 155; 185; 191 | 181; 194; 169 |
+| The same by the whole factor | none | 1,175; 1,227; 1,161 |
+| The analysts' geometric mean, an hour | 201; 240; 248 | 676; 742; 655 |
+| Slowest evaluation, s | unfinished after 183, each time | 94; 48; 49 |
+| Moved, GB | 4.6; 5.2; 5.4 | 45.3; 49.0; 46.1 |
+| Peak on a node, GB | 3.9; 3.8; 3.9 | 2.0; 2.1; 1.9 |
 
 **The gain is not from the fixes.** It is in the third row, most likely from [merging repeated sites](../docs/models.md#repeated-sites), which came between the two commits. The second row is the fairer one:
-the median is 4% lower, and the ranges overlap. No answer was wrong, but few of the third row had a second opinion. This is one seed, and it times evaluations, so it does not show what a fit's survey costs. The seals against flipped bits came after it.
+the median is 2% lower, and the ranges overlap. The first run of 04f2766 also drew the data. No answer was wrong, but few of the third row had a second opinion. This is one seed, and it times evaluations,
+so it does not show what a fit's survey costs. The few fixes after d533f34 were not timed.
+
+An earlier comparison of the same kind gave 4,632, 5,152 and 4,882 an hour for 04f2766, and 37,733, 39,737 and 41,245 for b036878.
 
 ## The cases before any fix
 
