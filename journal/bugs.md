@@ -19,12 +19,12 @@ Every file ends with its own costs, in full. A fix that is not named here cost n
 | Speed: clients and disks | The clients [read CSV more slowly](bug-three-readers.md), read some [rasters](bug-sound-rasters-refused.md) and [points](bug-zones-of-points.md) twice, and [upload a file again](bug-clients-leave-things-behind.md) for each call. A download [takes a round trip for each part](bug-damaged-download.md) through a node without a copy. A cluster of one [syncs twice](bug-flipped-bit-in-the-ledger.md) |
 | Power | With a [trend](bug-absorbed-field.md), a [faint field](bug-doubtful-fields.md) or a [poorly known anisotropy](bug-chance-anisotropy.md), intervals are wider and p-values larger. A long range often has no upper end. R's tests of [the mean](bug-flat-mean.md), [regions, stations](bug-patches-in-a-weak-field.md) and [days](bug-days-and-strips.md) are far below their level, and often give no p-value |
 | Capacity | **Three nodes or more accept only what they could hold [without the largest](bug-spare-node.md).** 800,000 sites need six nodes of 3.5 GiB, and not five. Three can fit 360,000 sites, and not 540,000. [Older fits](bug-false-spare.md) keep no spare, and wait if that node is lost |
-| Capacity | A connection between nodes takes [44 KiB](bug-borrowed-proof.md) in place of 18, and an idle node [3 MiB more](bug-long-bodies.md). All double reserves [up to 3.5% more](bug-tiny-tiles.md). The smoothest draws need [330 MiB on each node](bug-largest-blocks-outgrow-a-node.md), and [ask for it](bug-draws-on-a-small-member.md). An [overstated `--memory`](bug-overstated-memory.md) no longer counts |
+| Capacity | A connection between nodes takes [44 KiB](bug-borrowed-proof.md) in place of 18, and an idle node [3 MiB more](bug-long-bodies.md). All double reserves [up to 3.5% more](bug-tiny-tiles.md), so an upgrade [can fail unfinished work that only just fitted](bug-upgrade-at-the-limit.md). The smoothest draws need [330 MiB on each node](bug-largest-blocks-outgrow-a-node.md), and [ask for it](bug-draws-on-a-small-member.md). An [overstated `--memory`](bug-overstated-memory.md) no longer counts |
 | Capacity | A map is refused if it [might exceed the quota](bug-quotas-refuse-accepted-work.md), by a bound about a quarter above its usual size. A backup needs room for [a second ledger](bug-converted-backup.md), and an upload that repairs a dataset for [its file](bug-upload-near-the-quota.md) |
 | Availability: quorum | With [two disks of three](bug-former-voters.md) or [three of five](bug-suspended-voters.md) lost at once, the cluster waits for `cholla recover`. That may be [needed twice](bug-recovery-from-a-lagging-disk.md), and [work begins 4 s later](bug-unheard-survivor.md). A [sole voter](bug-old-sole-voter.md) waits for its other seeds, and for [their names](bug-lost-seed-name.md). An [unreadable disk](bug-unreadable-disk.md) counts as the one faulty disk. A disk call of [over 15 s](bug-hung-voter.md) costs an election or a change of voters |
 | Availability: members | A cluster that is started by hand needs [the file `found`](bug-second-founding.md), once. It [cannot shrink below two nodes](bug-leave.md), and a voter with no successor [takes 4 s longer to leave](bug-slow-sigterm.md). An empty node waits for all its seeds before it [joins a restored cluster](bug-restore-drill.md) that has others, and an abandoned original can halt its successor. Slurm [leaves out a seed](bug-slurm-start.md) that takes over half a minute |
 | Availability: addresses | A voter that advertises [an address which every machine has](bug-address-of-another-node.md), such as 127.0.1.1, loses its vote. Unless that is mended before the upgrade, a cluster of three needs `cholla recover`. It also waits for a voter whose address changed while all were stopped. A seed cannot be named by [a forwarded port](bug-borrowed-proof.md) |
-| Availability: work | An evaluation is `unavailable` after [eight restarts](bug-endless-restarts.md) for dead nodes, or [ten minutes](bug-spare-node.md) without nodes that it needs. A [sick](bug-sick-nodes.md) or [cut-off](bug-cut-off-from-holders.md) node leaves its gangs. One of [two tries of an upload](bug-two-tries-charged.md) may get a 503. A download [ends without a quorum](bug-revoked-token.md) |
+| Availability: work | An evaluation is `unavailable` after [eight restarts](bug-endless-restarts.md) for dead nodes, or [ten minutes](bug-spare-node.md) without nodes that it needs. A [sick](bug-sick-nodes.md) or [cut-off](bug-cut-off-from-holders.md) node leaves its gangs. One of [two tries of an upload](bug-two-tries-charged.md) may get a 503. A download [ends without a quorum](bug-revoked-token.md). A run [keeps its memory](bug-map-in-an-outage.md) through an outage, and on a slow node it [lasts longer](bug-pause-charged.md) before a quota stops it |
 | Availability: clients | They take longer to give up on a [silent node](bug-timeouts-counted-total-time.md), a [lost cluster](bug-sessions-forget.md) or a [large upload](bug-slow-copies-condemned.md), as nodes do on a [slow holder](bug-slow-chunks.md). Given `https://`, they [fail over to fewer nodes](bug-token-in-the-clear.md) |
 | Answers | A [fit](bug-fit-loglik.md), [map](bug-map-near-zero.md), [prediction](bug-short-prediction-near-zero.md) or [draw](bug-large-smooth-maps.md) may have no `loglik`. The information [may be withheld](bug-derivatives-below-rounding.md), also [for small values](bug-information-withheld-for-large-values.md) or [the nugget](bug-nuggets-information-used-up.md), and an interval's end [may be null](bug-intervals-on-a-plateau.md). The smoothest draws [may be refused](bug-smooth-draws-in-a-volume.md). The clients [raise `inaccurate`](bug-minus-infinity.md) where they gave minus infinity |
 | Answers | A seed gives [other draws](bug-seams-in-draws.md). Last digits differ from earlier releases' in [gradients](bug-flipped-bit-in-an-answer.md), [leave-one-out](bug-mean-of-a-nearly-lone-row.md), and with [merged](bug-deviations-that-the-mean-uses-up.md) or [flagged](bug-fewer-sound-rows-than-terms.md) rows. From 20,000 sites they also [depend on a fit's earlier points](experience.md), which came with work on speed and not with a fix |

@@ -40,7 +40,7 @@ use self::board::Board;
 pub use self::busy::BusyClock;
 use self::clerk::{Arrived, Inbox};
 pub use self::duty::{Config, Duty, Event};
-pub use self::program::{Malformed, Observation, Place, Program, Wire};
+pub use self::program::{Malformed, Observation, Place, Program, Wire, thread_time};
 pub use self::run::RunStatus;
 use self::shared::Shared;
 use self::worker::or_die;

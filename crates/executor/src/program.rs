@@ -82,11 +82,16 @@ pub struct Place {
     pub busy: Arc<BusyClock>,
 }
 
+/// The processor time that this thread has used. It stands still while the process is paused or kept from its cores.
+pub fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 /// Something that a run has done on this node.
 #[expect(missing_docs, reason = "each variant explains its fields")]
 pub enum Observation<T> {
-    /// A worker has run some tasks of one tile.
-    Ran { worker: usize, tile: T, tasks: usize, started: Instant, took: Duration },
+    /// A worker has run some tasks of one tile. They `took` so long by the clock, and `used` so much [`thread_time`].
+    Ran { worker: usize, tile: T, tasks: usize, started: Instant, took: Duration, used: Duration },
     /// This many bytes were sent besides those of tiles.
     SentNotes(usize),
     /// The node holds, or has asked for, this many bytes of other nodes' tiles.

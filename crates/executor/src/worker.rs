@@ -75,6 +75,7 @@ fn compute<P: Program>(
     stint: Stint<P::Kernel>,
 ) -> Ended<P> {
     let (tile, tasks, started) = (stint.tile, stint.steps.len(), Instant::now());
+    let before = crate::thread_time();
     let run = || {
         let outcome = program.kernel().run(stint);
         let output = match &outcome {
@@ -84,9 +85,9 @@ fn compute<P: Program>(
         (outcome, output)
     };
     let (outcome, output) = contain(run).map_err(P::panicked)?;
-    let took = started.elapsed();
+    let (took, used) = (started.elapsed(), crate::thread_time().saturating_sub(before));
     shared.busy.add(took);
-    program.observe(Observation::Ran { worker, tile, tasks, started, took });
+    program.observe(Observation::Ran { worker, tile, tasks, started, took, used });
     let mut board = shared.board.lock();
     board.charge(id, took.as_secs_f64());
     let output = board.run(id).and_then(|run| {

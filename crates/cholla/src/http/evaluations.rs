@@ -53,8 +53,10 @@ pub async fn submit(
     let machine = app.node.machine;
     let price = move || records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), machine);
     let (submission, apart) = app.aside(price).await?;
+    let to = records::Destination { fit: id, rows: fit.n, is_search: false };
     let mut submission =
-        records::counting_if_refused((&app.ledger, machine), (&caller, id, fit.n), submission).await?;
+        records::for_its_fit((&app.ledger, machine), to, app.ledger.most_seconds(&caller), submission)
+            .await?;
     let mut _arrival = None;
     if let Some(columns) = apart {
         let (sites, arrival) = maps::store_sites(&app.node, (&caller, key.clone()), columns).await?;

@@ -256,10 +256,11 @@ impl Driver<'_> {
             self.node.machine,
         )?;
         let Drive { caller, fit, dataset, .. } = self.drive;
-        let (pricing, place) = ((&self.node.ledger, self.node.machine), (caller, *fit, dataset.n));
-        let mut submission =
-            persist(|| records::counting_if_refused(pricing, place, submission.clone())).await?;
-        submission.attempt = records::for_a_search(&submission.attempt);
+        let (ledger, machine) = (&self.node.ledger, self.node.machine);
+        let to = records::Destination { fit: *fit, rows: dataset.n, is_search: true };
+        let price =
+            || records::for_its_fit((ledger, machine), to, ledger.most_seconds(caller), submission.clone());
+        let mut submission = persist(price).await?;
         if leads.is_some() {
             let mut asked: records::Asked = records::decode(&submission.request)?;
             (asked.correction, asked.leads) = (correction, leads);

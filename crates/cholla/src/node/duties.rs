@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Duty, Event};
-use ledger::{Assignments, Dataset, Digest, FitId, Run, RunId};
-use likelihood::{Answer, Attempt, Verdict};
+use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
+use likelihood::{Answer, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -120,16 +120,22 @@ impl<K: Eq + Hash> Tasks<K> {
     }
 }
 
-/// Nothing if another build stored it. The run is then started afresh.
-fn attempt(node: &Node, run: &Run) -> Option<Attempt> {
-    let attempt = records::attempt(&run.attempt);
-    if attempt.is_none() {
-        match records::start_afresh(run, node.machine) {
-            Ok(again) => hand_in(node, run.run, again),
-            Err(error) => refuse(node, run.run, &error),
-        }
+/// Replaces an attempt that another build stored by this build's first attempt at the same request.
+async fn start_afresh(node: &Node, run: &Run) {
+    let submission = match records::afresh(run, node.machine) {
+        Ok(submission) => submission,
+        Err(error) => return refuse(node, run.run, &error),
+    };
+    let (reader, submission) = (&Caller { owner: run.analyst.clone(), role: Role::Operator }, &submission);
+    let price = move |run: Run| async move {
+        let is_search = node.ledger.fit(reader, run.fit, Duration::ZERO).await?.spec.is_some();
+        let to = records::Destination { fit: run.fit, rows: run.dataset.n, is_search };
+        let most_seconds = std::future::ready(Ok(run.most_seconds));
+        Ok(records::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission.clone()).await?)
+    };
+    if let Some(ledger::Submission { attempt, demand, .. }) = persevere(node, run.run, price).await {
+        hand_in(node, run.run, ledger::Verdict::Again { attempt, demand });
     }
-    attempt
 }
 
 fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {
@@ -142,7 +148,10 @@ fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {
 async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handover)>) {
     let (stopwatch, guard) = (Arc::new(Stopwatch::default()), StopWhenDropped::default());
     let start = async {
-        let attempt = attempt(&node, &run)?;
+        let Some(attempt) = records::attempt(&run.attempt) else {
+            Box::pin(start_afresh(&node, &run)).await;
+            return None;
+        };
         let (node, attempt, stopwatch, guard) = (&node, &attempt, &stopwatch, &guard);
         let prepare = move |run: Run| async move {
             preparing::prepare(node, &run, attempt.clone(), (stopwatch.clone(), guard.flag())).await
@@ -196,6 +205,8 @@ fn assigned(node: &Node, run: RunId) -> Option<Run> {
 
 /// Tries something that a run needs until it succeeds, or the run is withdrawn. If it fails for good or for too long, the
 /// run is refused. Each try gets the run as it then is, since its dataset's sources change as nodes come and go.
+///
+/// An outage of the quorum is waited out, and the patience then starts anew: until then no refusal could be recorded either.
 async fn persevere<T, F>(node: &Node, run: RunId, step: impl Fn(Run) -> F) -> Option<T>
 where
     F: Future<Output = Result<T, api::Error>>,
@@ -204,13 +215,17 @@ where
     let withdrawn =
         async { drop(assignments.wait_for(|now| now.runs.iter().all(|mine| mine.run != run)).await) };
     let tries = async {
-        let (began, mut first_failure, mut was_late) = (Instant::now(), None, false);
+        let (mut began, mut first_failure, mut was_late) = (Instant::now(), None, false);
         loop {
             let is_late = node.is_late(began);
             let error = match node.datasets.ailments().duty(is_late, step(assigned(node, run)?)).await {
                 Ok(done) => return Some(done),
                 Err(error) => error,
             };
+            if error.retryable && await_quorum(node, assigned(node, run)?.fit).await {
+                (began, first_failure, was_late) = (Instant::now(), None, false);
+                continue;
+            }
             // One try can outlast the patience. If it has made the node sick, the leader needs the next to act on that.
             let is_overdue = first_failure.get_or_insert_with(Instant::now).elapsed() > node.dataset_patience;
             if !error.retryable || is_overdue && was_late {
@@ -225,6 +240,16 @@ where
         done = tries => done,
         () = withdrawn => None,
     }
+}
+
+/// Waits until the ledger answers a question. Returns whether there was an outage.
+async fn await_quorum(node: &Node, fit: FitId) -> bool {
+    let mut was_away = false;
+    while Box::pin(node.ledger.memories(fit)).await.is_err_and(|error| error.is_outage()) {
+        was_away = true;
+        sleep(FETCH_PAUSE).await;
+    }
+    was_away
 }
 
 /// Makes the copy that the ledger wants here. Stopped when it is no longer wanted. A node that has just started has

@@ -33,7 +33,7 @@ pub struct Holdings {
     pub _reservation: Arc<Reservation>,
 }
 
-/// Adds up the time that this node's threads have spent on a run.
+/// Adds up the processor time that this node's threads have spent on a run. A pause or a slow node is not its owner's doing.
 #[derive(Default)]
 pub struct Stopwatch(watch::Sender<Duration>);
 

@@ -6,8 +6,9 @@
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use executor::thread_time;
 use futures_util::FutureExt;
 use ledger::Run;
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Refusal, Verdict};
@@ -65,7 +66,7 @@ pub async fn prepare(
     let (fast_bf16, may_borrow, shares) = (run.bf16, run.is_alike, run.shares.clone());
     let build = move || {
         let gang = Gang { nodes, fast_bf16, shares: &shares };
-        let (started, is_traced) = (Instant::now(), attempt.request().trace);
+        let (before, is_traced) = (thread_time(), attempt.request().trace);
         if let Some(next) = attempt.counted(&holdings.lease.problem).map_err(Verdict::Refused)? {
             return Err(Verdict::Again(next).into());
         }
@@ -75,7 +76,7 @@ pub async fn prepare(
             return Err(Box::new(verdict));
         }
         let graph = evaluation.graph();
-        stopwatch.add(started.elapsed());
+        stopwatch.add(thread_time().saturating_sub(before));
         Ok(Prepared { evaluation, graph, is_traced, may_borrow, allowance, stopwatch, stop, holdings })
     };
     let unreadable = |error| api::Error::new(api::Code::Unavailable, error);

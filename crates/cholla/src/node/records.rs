@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use geometry::{Census, Columns, Marks, TIME};
-use ledger::{Caller, DatasetId, Demand, FitId, Ledger, Submission};
+use ledger::{DatasetId, Demand, FitId, Ledger, Submission};
 use likelihood::{
     Attempt, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request,
 };
@@ -165,16 +165,14 @@ fn attempt_mark() -> &'static [u8] {
     &BUILD.as_bytes()[..16]
 }
 
-/// Replaces an attempt that another build stored by this build's first attempt at the same request.
-pub fn start_afresh(run: &ledger::Run, machine: Machine) -> Result<ledger::Verdict, api::Error> {
+/// This build's [`submission`] of a request whose attempt another build stored.
+pub fn afresh(run: &ledger::Run, machine: Machine) -> Result<Submission, api::Error> {
     let asked: Asked = decode(&run.request)?;
     if asked.new_sites.is_some() || asked.request.predict_at.is_some() {
         let message = "the cluster was upgraded before this prediction was finished; submit it again";
         return Err(api::Error::new(Code::Unavailable, message));
     }
-    let (Submission { attempt, demand, .. }, _) =
-        submission(asked.request, census(&run.dataset), None, None, machine)?;
-    Ok(ledger::Verdict::Again { attempt, demand })
+    Ok(submission(asked.request, census(&run.dataset), None, None, machine)?.0)
 }
 
 impl From<Precision> for Mode {
@@ -235,7 +233,7 @@ pub fn census(dataset: &ledger::Dataset) -> Census {
 }
 
 /// Checks a request on such a dataset, and prices its first attempt. `predict_at` is the dataset that it names as such.
-/// Also returns the listed new sites, if the caller must store them.
+/// Also returns the listed new sites, if the caller must store them. It must then be [fitted](for_its_fit) to its fit.
 pub fn submission(
     request: NewEvaluation,
     census @ Census { rows: n, .. }: Census,
@@ -305,21 +303,34 @@ pub fn submission(
     Ok((Submission { request, attempt, demand, nodes, seq: None, sites, result_bytes }, apart))
 }
 
-/// Nothing is refused for rows that may merge until its stations have been counted. So a submission on `n` rows that would
-/// be refused begins with that.
-pub async fn counting_if_refused(
+/// What a [`submission`] is made to.
+#[derive(Clone, Copy)]
+pub struct Destination {
+    pub fit: FitId,
+    pub rows: usize,
+    /// Whether the cluster optimizes the fit.
+    pub is_search: bool,
+}
+
+/// The last step in pricing any [`submission`], whether a client, a search or an upgrade has made it.
+///
+/// Nothing is refused for rows that may merge until its stations have been counted. So a submission that would be refused,
+/// for memory or for its quota of `most_seconds`, begins with that.
+pub async fn for_its_fit(
     (ledger, machine): (&Ledger, Machine),
-    (caller, fit, n): (&Caller, FitId, usize),
+    Destination { fit, rows, is_search }: Destination,
+    most_seconds: impl Future<Output = Result<Option<u64>, ledger::Error>>,
     mut submission: Submission,
 ) -> Result<Submission, ledger::Error> {
-    let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) else {
-        return Ok(submission);
-    };
-    let (refusal, most) =
-        tokio::try_join!(ledger.refusal(fit, submission.demand), ledger.most_seconds(caller))?;
-    let is_too_dear = most.is_some_and(|most| submission.demand.work.div_ceil(1000) > most);
-    if is_too_dear || refusal.is_some() {
-        (submission.attempt, submission.demand) = price(counting, n, machine);
+    if let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) {
+        let (refusal, most) = tokio::try_join!(ledger.refusal(fit, submission.demand), most_seconds)?;
+        let is_too_dear = most.is_some_and(|most| submission.demand.work.div_ceil(1000) > most);
+        if is_too_dear || refusal.is_some() {
+            (submission.attempt, submission.demand) = price(counting, rows, machine);
+        }
+    }
+    if is_search {
+        submission.attempt = for_a_search(&submission.attempt);
     }
     Ok(submission)
 }
@@ -338,7 +349,7 @@ pub async fn refusal_for_the_spare(
 }
 
 /// A submission's `attempt` for a search, which [may borrow](Attempt::borrowing_gradient) its gradient.
-pub fn for_a_search(record: &[u8]) -> Bytes {
+fn for_a_search(record: &[u8]) -> Bytes {
     let attempt = attempt(record).expect("this build has just stored it").borrowing_gradient();
     postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data").into()
 }

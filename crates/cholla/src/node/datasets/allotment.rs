@@ -1,9 +1,11 @@
 //! The memory and the time that a chore, or the preparation of a run, may use.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::{Instant, timeout};
 
 use crate::api::{self, Code};
 use crate::node::memory::Reservation;
@@ -12,6 +14,8 @@ use crate::node::shares::Shares;
 /// Work is stopped once it has taken this many times its owner's quota of seconds. Forecasts are rough, and the nodes
 /// of a gang do not get equal parts.
 pub const OVERRUN: f64 = 2.0;
+/// A scan's time is counted in laps of at most this, so that a pause of the process costs it no more than one.
+const LAP: Duration = Duration::from_millis(250);
 
 /// The refusal of `what` has taken far longer than a quota of `most` seconds.
 pub fn overrun(what: &str, most: u64) -> api::Error {
@@ -30,7 +34,7 @@ pub struct Allotment<'a> {
     pub what: &'a str,
     /// Its owner's quota of seconds.
     pub most_seconds: Option<u64>,
-    /// How long its scans have run so far. Waiting for a turn does not count.
+    /// How long its scans have run so far. Waiting for a turn does not count, nor does waiting for a core.
     pub spent: Duration,
 }
 
@@ -42,39 +46,48 @@ impl Allotment<'_> {
         turns: &Shares,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, api::Error> {
-        let Self { owner, what, most_seconds, spent, .. } = *self;
+        let Self { owner, what, most_seconds, .. } = *self;
         let reservation = self.reservation.clone();
-        let timed = move || {
-            let (_reservation, started) = (reservation, Instant::now());
-            (work(), started.elapsed())
+        let reserved = move || {
+            let _reservation = reservation;
+            work()
         };
         let limit = most_seconds.and_then(|most| Duration::try_from_secs_f64(OVERRUN * most as f64).ok());
-        let left = limit.unwrap_or_default().saturating_sub(spent);
-        let turn = turns.take(owner, 1).await;
-        tokio::select! {
-            (outcome, took) = turn.hold_during(timed) => {
-                self.spent += took;
-                Ok(outcome)
+        let mut working = pin!(turns.take(owner, 1).await.hold_during(reserved));
+        while limit.is_none_or(|limit| self.spent < limit) {
+            let (started, before) = (Instant::now(), process_time());
+            let lap = timeout(LAP, &mut working).await;
+            self.spent += started.elapsed().min(LAP).min(process_time().saturating_sub(before));
+            if let Ok(outcome) = lap {
+                return Ok(outcome);
             }
-            () = sleep(left), if limit.is_some() => Err(overrun(what, most_seconds.unwrap_or_default())),
         }
+        Err(overrun(what, most_seconds.unwrap_or_default()))
     }
+}
+
+/// The processor time of all threads, since a search has several.
+fn process_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::timeout;
-
     use super::*;
     use crate::node::Budget;
     use crate::node::memory::Account;
 
     const MOMENT: Duration = Duration::from_millis(20);
 
+    fn compute() {
+        let before = executor::thread_time();
+        while executor::thread_time() < before + 3 * MOMENT {}
+    }
+
     fn endless() {
         loop {
             geometry::checkpoint();
-            std::thread::sleep(MOMENT);
+            compute();
         }
     }
 
@@ -89,10 +102,10 @@ mod tests {
             most_seconds: Some(3600),
             spent: Duration::ZERO,
         };
-        allotment.spend(&turns, || std::thread::sleep(MOMENT)).await.unwrap();
+        allotment.spend(&turns, compute).await.unwrap();
         assert!(allotment.spent >= MOMENT);
 
-        allotment.spent = Duration::from_secs(3600).mul_f64(OVERRUN);
+        allotment.spent = Duration::from_secs(3600).mul_f64(OVERRUN) - MOMENT;
         let turn = turns.take("ann", 1).await;
         assert!(timeout(MOMENT, allotment.spend(&turns, endless)).await.is_err());
         drop(turn);

@@ -136,8 +136,8 @@ impl Program for Evaluating {
 
     fn observe(&self, observation: Observation<Tile>) {
         match observation {
-            Observation::Ran { worker, tile, tasks, started, took } => {
-                self.stopwatch.add(took);
+            Observation::Ran { worker, tile, tasks, started, took, used } => {
+                self.stopwatch.add(used);
                 self.meter.ran(worker, tile, tasks, started, took)
             }
             Observation::SentNotes(bytes) => self.meter.sent_notes(bytes),

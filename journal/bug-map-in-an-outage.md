@@ -1,0 +1,13 @@
+# A map that ended without a quorum was failed
+
+**How it showed.** Two nodes of three were stopped for 75 s while the third worked out a map. When they were back it failed as `unavailable`, with advice to use the same key, which gave the same failure.
+Found by a tester of operations.
+
+**Cause.** Storing a map needs the ledger. Its "no quorum" used up the 32 s for which a run waits for its files, and the refusal was recorded when the quorum returned.
+
+**Fix.** After a try has failed, `persevere` asks whether the ledger answers. If not it waits, and the patience starts anew. The wait ends with the outage, or when the run is withdrawn,
+as that of every verdict does. With a quorum the patience is what it was. Preparations go the same way.
+
+**Test.** `tests/bugs/hangs/a_map_that_ends_without_a_quorum_is_failed.py`.
+
+Cost: one read of the ledger for each failed try. A run keeps its answer in memory for as long as the outage lasts.

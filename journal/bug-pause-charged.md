@@ -1,0 +1,12 @@
+# A pause was charged to the quota of seconds
+
+**How it showed.** With a quota of 8 s, one node of eight was paused for 2.8 s, and an evaluation of 1.6 s failed for good as `over_quota`. Found by a tester of the runtime.
+
+**Cause.** Tasks, preparations and searches were timed by the clock. Any member stops a run at twice its even part of the quota, so the wider the gang, the shorter the pause that was fatal.
+
+**Fix.** A run's tasks are charged their thread's processor time. A preparation or a search may have several threads, so it is counted in laps of a quarter of a second, each charged the least of that,
+the clock and the process's processor time. Work that runs away uses the processor, and is stopped as before. Reports and the sharing of workers still go by the clock.
+
+**Tests.** `tests/bugs/hangs/a_pause_is_charged_to_the_seconds_quota.py`. The unit test in `allotment.rs` stops an endless scan; its scans now compute where they slept.
+
+Cost: two more system calls for each batch of tasks. On a slow node, work that runs away lasts longer by the clock. A preparation on a slow node that is busy with other work too is still charged for some of its waiting.
