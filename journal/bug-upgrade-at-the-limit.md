@@ -8,4 +8,4 @@ Found by a tester of operations.
 **No change to the program.** To admit it by the earlier forecast would start a run with less memory than this release can vouch for. The error is explicit, and nothing saved is lost.
 [Upgrading](../docs/operations.md#upgrading) now says so, and what to do.
 
-Cost: unfinished work within a few percent of the cluster's whole memory must end before an upgrade, or be submitted again with another node.
+Cost: unfinished work within a few percent of the cluster's whole memory must end before an upgrade, or be submitted again with more nodes.
