@@ -1,7 +1,105 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
-All but the first four were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first five were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## At 88ac407
+
+Someone who wrote none of the program held commit 88ac407 against [the 87 promises](../docs/promise-list.md): **30 are broken, 54 kept and 3 not checked.**
+In the runs, every node was its own process, with its own network namespace and disk.
+[The checker](../tests/checker/README.md) and [the audit](../tests/audit/README.md) recorded what clients sent and got back while nodes failed, and judged the record.
+
+### What is broken
+
+The runs found none of these bugs, which came from other searches and from cases written for them.
+
+These were [known issues](../README.md#known-issues) at that commit:
+
+| Rows | What | Is the user told? |
+|---|---|---|
+| P44 to P47, P58 | **a node that is its own only seed answers from an old disk,** and what it acknowledges is lost | no |
+| P39, P42, P45 to P47, P58 | **an empty node joins a backup that is tried out at a seed's address,** and denies saved results | no |
+| P53, P62 | a restore revives a token that was revoked after the backup | no |
+| P83, P84 | Python fits some invalid cells, and takes some converted axes for km | no |
+| P12 | one evaluation's information on a large, weak field can put a standard error a fifth off | no |
+| P11 | some flipped bits are not caught | no |
+| P21 | under `spacetime`, R's `anova` can miss a plain effect of the day | not always |
+| P75, P80 | a restart with a clock that is ahead makes a reported time too long | no |
+| P40 | a cluster that is stopped slowly, node by node, with SIGTERM needs its last two voters | yes |
+| P15, P16, P19 | a fit can end on the bound of the ratio, or unconverged on a strong trend | yes |
+| P23, P24 | leave-one-out gives `inf` for a huge variance | yes |
+| P6, P9, P67 | refusals: a mean with too few sound rows, smooth draws with next to no nugget, a loop of 1,000 fits | yes |
+| P74 | one analyst went unanswered on 512 machines, which is unexplained | |
+
+Testers of the latest fixes found the first nine of these, and the audit the last. It ran a script for each on 88ac407, and each showed its bug. *New* means that 4f559c5 did not have it.
+
+| Rows | What | Is the user told? |
+|---|---|---|
+| P83 | *New:* **Python drops the zeros of a layer that is added to a file's bands,** if those have a nodata of 0. If they have a scale, it refuses the layer | only by the count of empty cells |
+| P22, P83 | *New:* **R swaps the coordinates of new sites** for `coords = ~ . - value - y + y` | no |
+| P83 | *New:* a monthly mean from a file of over 50 million cells has its invalid cells fitted, where it was refused | no |
+| P53 | *New:* **abandoned machines halt the restored cluster that is in use,** if their seeds now lead to it. They then deny saved results | with harmful advice |
+| P48 | **a second cluster never halts,** if the first was restored at any seed but the lowest and its seeds have no vote | no |
+| P39, P40, P54 | *New:* a cluster of three stays down if a seed returns under a second address of its machine, also after an upgrade | with wrong advice |
+| P40 | with its own name at 127.0.1.1, a node can keep a cluster from being founded | with wrong advice |
+| P80 | *New:* `saved_twice` is false for about 0.1 s after an upload | |
+| P26 | Python fails on labels with a `MultiIndex` beside sites with a text index | by a foreign exception |
+| P15 | a `nested,spacetime` fit says `converged` at a bound of a range, [far below its maximum](#the-newest-fix) | only of the bound |
+
+A tester of later commits found more forms of the first four, in the same rows. By those reports some are in 88ac407 too: a band taken from its dataset, for one, has its nodata fitted. The audit did not run them.
+
+### The runs at 88ac407
+
+Each seed was drawn at random and run once, and every run is listed. The machine had 32 cores and a load of up to about 100, so no time here says anything about speed.
+
+| Tool | Nodes | Faults | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|
+| checker | 3 | of membership, old disks, a hung disk, a slow link, a blackout with a wiped disk | 806057 | 24,522 | 6,035 | 72 | 23 of 23 |
+| checker | 7 | of membership, old disks, a hung disk, two nodes killed | 308572 | 32,931 | 7,503 | 85 | 23 of 23 |
+| audit | 3 | a full disk, damaged files, all nodes killed | 566717 | 5,095 | 592 | 25 | **no verdict: the tool crashed** |
+| audit | 7 of 700 MiB | a retirement, a blackout, an old disk; a peak of 494 MiB | 644265 | 8,836 | 505 | 4 | 19 of 19 |
+
+**The third run is no pass.** The tool was copying a node's folder when the node, rightly, erased a deleted dataset: it seems that the tool does not wait for its signal to stop the node.
+So nothing was read back at the end, and no backup was restored. The judge found nothing under 18 rules in the record up to then. Under `never_vanishes` it missed the last reading,
+and had no other complaint. The run was not repeated.
+
+`audit.corners`, with seed 590322, kept 14 of 14. After 360 flipped bits, 10 of 60 evaluations were tried again, and all 60 were right.
+
+### The newest fix
+
+88ac407 [lowers the bound on the first range](bug-least-range-in-spacetime.md) of `nested,spacetime` fits. The audit made 67 such fits with and without it, of up to 560 rows. They had
+extreme durations, steps and units, one or two times, fixed parameters, anisotropy, REML, intervals and tests. Five ended higher, none lower, and the same inputs were refused. But the fix is incomplete:
+
+- If the lasting field is given as the first, `range2` stops at its own bound. On the data of the fix's test, that is 20 below the likelihood at a shorter one.
+- On the same data, with only the nugget and the smoothnesses fixed, the fit stops at the new bound, 0.34 below a known point. It had been 17 below.
+
+A first range far below the spacing is now not always on a bound, and can then come without a warning.
+
+### Evidence from other commits
+
+Others made these runs, and the audit only read their output. Fixes have landed since each.
+
+| Commit | Check | Result |
+|---|---|---|
+| 0db62bb, which lacks only the newest fix | the project's tests | None failed. In Rust 522 passed. In `tests/bugs` 276 passed, and the 13 open cases showed their bugs. Of the rest 967 passed, 3 failed as expected and 3 were skipped |
+| a65a583 | an hour's search among combinations, seed 517595363 | One case of 3,611 was wrong. It is the bug of the newest fix |
+| a65a583 | 1,145 drawn fits | One, of a strong trend, did not converge and said so. No other was faulted. That tester's own cases showed three bugs, which are mended |
+| a65a583 | the sizes of tests, in 11 designs of 400 draws | A true hypothesis was rejected 3 to 32 times, where 20 is 5%. Two designs reached 30 and 32 |
+| 4f559c5 | [the checker for 30 minutes, and the 111 original cases](#at-4f559c5) | 23 of 23 rules kept, on three nodes and on seven. 109 cases were right, and two could not be set up |
+| 4f559c5 | `bench/institute.py`: twelve analysts, 52,000 to 148,000 sites, 16 nodes of which one was killed; seeds 71148, 64500 and 49911 | All evaluations and fits ended, and none was refused. None was wrong of the 328 evaluations (of 586) and 37 fits (of 42) that had a second opinion. The slowest fit took 959 s |
+| before 88ac407 | their fits on 100 nodes, seed 75541, twice, on a crowded machine | **No pass: both were stopped before their end.** The first ran for 25 minutes, unobserved. The second ran for 7, and then had three fits unfinished: two were advancing on slow paths, and one waited for a gang |
+
+### Not covered at 88ac407
+
+- **Any later commit,** including those that are meant to mend the bugs in the second table.
+- **Scale:** at this commit, more than seven nodes or 30,000 sites, and separate machines (P71, P74). Nothing here shows that a dozen analysts' fits end on 100 nodes. Above 20,000 sites an answer is held only against its twin.
+- **Long runs since the ledger last changed.** Its rules for joining, halting and late copies of a call are newer than the runs of 30 minutes.
+- A last reading after a full disk or damaged files, since only the run that crashed had those faults.
+- The audit's runs ended before they reached `wipe`, `pause`, `kill`, `kill_two` and `isolate`. No run cut links, or paused a node for longer than it took to copy or damage its disk.
+- Casts by themselves (P10); what a stalled evaluation says (P43); how much is redone after a loss; the eight restarts for cut links; 100,000 keys; uploads of 4 GiB. `audit.flips` was not run.
+- TLS, R, the readers of files, the page, Slurm and systemd met only cases and the project's tests.
+- Gangs of unlike CPUs.
+- Some of the faults [found nothing even on a program that had their bugs](#whether-the-tools-find-the-known-bugs), so passing them says little.
 
 ## At 4f559c5
 
