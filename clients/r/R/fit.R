@@ -133,11 +133,14 @@ follow <- function(cluster, fit, progress) {
     if (fit$state == "running") cancel(cluster, path)
     if (progress) message()
   })
-  told <- NULL
+  told <- awaited <- NULL
   while (fit$state == "running") {
     fit <- request(cluster, "GET", sprintf("%s?wait=2&ended=%.0f", path, fit$ended))
     if (progress) told <- tell_notice(fit$notice, told)
-    if (progress && !is.null(fit$waiting_for)) message("\rfinding a start ", appendLF = FALSE)
+    if (progress && !is.null(fit$waiting_for) && !identical(fit$waiting_for, awaited)) {
+      awaited <- fit$waiting_for
+      message("\nwaiting for ", awaited)
+    }
     if (progress) message(sprintf("\r%.0f evaluations, best %.3f ", fit$ended, fit$loglik), appendLF = FALSE)
   }
   if (fit$state == "cancelled") refuse("cancelled", paste("fit", fit$id, "was cancelled"))

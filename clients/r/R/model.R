@@ -167,9 +167,11 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
       coords <- stats::reformulate(used, env = environment(coords))
     }
     sites <- site_matrix(coords, data)
-    if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
+    if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, east_first(colnames(sites))[1:2]], source$sites)) {
       origin <- "table"
       if (is.null(crs) && !is.null(source[["crs"]]) && !isTRUE(geographic != is_in_degrees(source$crs))) crs <- source$crs
+    } else if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
+      invalid("the columns ", toString(colnames(sites)[1:2]), " hold the geometry's x and y, but are named otherwise; drop `coords`, or rename them")
     }
   }
   if (!is.null(crs)) {
@@ -273,8 +275,25 @@ is_geographic <- function(names, geographic) {
   if (!length(names) %in% if (geographic) 2 else 2:3) {
     invalid("sites need a longitude and a latitude, or two or three Euclidean coordinates")
   }
-  if (geographic && tolower(names[1]) %in% c("lat", "latitude")) invalid("give longitude before latitude")
+  if (geographic && (tolower(names[1]) %in% c("lat", "latitude") || is.unsorted(east_first(names)))) invalid("give longitude before latitude")
   geographic
+}
+
+# The names of an easting and of its northing, a line each: `x` and `y`, `utm_e` and `utm_n`, `easting` and `northing`, and the like.
+EAST_AND_NORTH <- c("(.*)x(.*)\n\\1y\\2", "(.*)east(.*)\n\\1north\\2", "(|.*[_. ]|utm)e\n\\1n", "(.*)lon(?:g|gitude)?(.*)\n\\1lat(?:itude)?\\2")
+
+# The places of coordinates, in the order of a geometry's x, y and z. They keep their own, unless their names tell another.
+# Some systems, such as Gauss-Krueger, call the easting y. In such a `crs`, `y, x` may be meant either way.
+east_first <- function(names, crs = NULL) {
+  places <- seq_along(names)
+  for (east in places) for (north in places[-east]) {
+    is_pair <- vapply(paste0("(?i)^", EAST_AND_NORTH, "$"), grepl, NA, paste0(names[east], "\n", names[north]), perl = TRUE)
+    if (is_pair[1] && north < east && any(grepl("(east|west)ing \\(y\\)", crs, ignore.case = TRUE))) {
+      invalid("this coordinate system calls its easting y, so ", toString(names), " may be meant either way; name the columns east and north")
+    }
+    if (any(is_pair)) return(union(c(east, north), places))
+  }
+  places
 }
 
 offset_of <- function(frame) {

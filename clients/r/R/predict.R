@@ -60,6 +60,14 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   `attr<-`(prediction, "error_bound", attr(found, "error_bound"))
 }
 
+# A data frame loses its attributes when columns are chosen, as they are by subset().
+#' @export
+`[.cholla_prediction` <- function(x, ...) {
+  part <- NextMethod()
+  if (is.data.frame(part)) for (name in c("geographic", "crs", "error_bound")) attr(part, name) <- attr(x, name)
+  part
+}
+
 with_marks <- function(table, marks) if (length(marks)) data.frame(table, marks, check.names = FALSE) else table
 
 fitted_sites <- function(model) {
@@ -152,8 +160,9 @@ locate_new_sites <- function(model, source) {
   # Axes that have no system may merely count the cells.
   if (model$geographic && origin != "instead" && !is.null(degrees <- degrees_beside(source))) return(`colnames<-`(degrees, colnames(model$sites)))
   can_project <- !is.null(model[["crs"]]) && !is.null(source[["crs"]])
+  places <- east_first(colnames(model$sites))
   is_geometry <- !is.null(source[["sites"]]) && switch(origin,
-    geometry = TRUE, table = can_project || any(names[1:2] %in% missing), instead = can_project && length(missing) > 0
+    geometry = TRUE, table = can_project || any(names[places[1:2]] %in% missing), instead = can_project && length(missing) > 0
   )
   if (!is_geometry) {
     if (length(missing)) invalid("the model's sites are the columns ", toString(names), ", so the new sites need them too")
@@ -161,19 +170,23 @@ locate_new_sites <- function(model, source) {
     return(site_matrix(model$coords, source$frame))
   }
   sites <- project(source, model)
-  if (ncol(model$sites) == 2) return(sites)
+  if (length(places) == 3) sites <- cbind(sites, third_coordinate(model, source, places[3], origin == "geometry" || "z" %in% missing))
+  sites[, order(places), drop = FALSE]
+}
+
+third_coordinate <- function(model, source, place, may_be_height) {
   # The points' Z stands only for a coordinate that is called z.
-  if (!is.null(source[["heights"]]) && colnames(model$sites)[3] == "z" && (origin == "geometry" || "z" %in% missing)) {
-    if (can_project && as_crs(source$crs) != as_crs(model$crs)) {
+  if (!is.null(source[["heights"]]) && colnames(model$sites)[place] == "z" && may_be_height) {
+    if (!is.null(model[["crs"]]) && !is.null(source[["crs"]]) && as_crs(source$crs) != as_crs(model$crs)) {
       lengths <- c(axis_lengths(source$crs), axis_lengths(model$crs))
       if (length(lengths) > 4 || varies(lengths)) invalid("the new points' Z may have another unit or origin; give them in the model's coordinate system")
     }
-    return(cbind(sites, z = source$heights))
+    return(cbind(z = source$heights))
   }
-  third <- stats::reformulate(labels(stats::terms(model$coords))[3], env = environment(model$coords))
-  if (!all(all.vars(third) %in% names(source$frame))) invalid("the new sites need the column ", colnames(model$sites)[3])
-  refuse_mixed_units(source$frame, colnames(model$sites)[3], model[["crs"]])
-  cbind(sites, site_matrix(third, source$frame))
+  third <- stats::reformulate(labels(stats::terms(model$coords))[place], env = environment(model$coords))
+  if (!all(all.vars(third) %in% names(source$frame))) invalid("the new sites need the column ", colnames(model$sites)[place])
+  refuse_mixed_units(source$frame, colnames(model$sites)[place], model[["crs"]])
+  site_matrix(third, source$frame)
 }
 
 krige <- function(fit, columns, options, cluster, progress) {

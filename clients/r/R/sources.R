@@ -77,14 +77,69 @@ read_geotiff <- function(path) {
   need("terra")
   raster <- terra::rast(path)
   about <- terra::describe(path)
-  # It also overlooks a mask, and has no place for a rotated raster's cells.
+  # It also has no place for a rotated raster's cells.
   if (!any(startsWith(about, "Origin ="))) invalid(path, " is rotated or has no coordinates; warp it so that its rows run from west to east")
-  if (any(grepl("Mask Flags: PER_DATASET", about, fixed = TRUE))) {
-    raster <- terra::mask(raster, terra::rast(paste0("vrt://", normalizePath(path), "?bands=mask")), maskvalues = 0)
-  }
+  raster <- as_its_files_mean(raster)
   if (!any(startsWith(about, "Coordinate System is"))) terra::crs(raster) <- ""
   raster
 }
+
+# terra overlooks a file's mask, the sign of its bytes, and some of NetCDF's empty cells. They are made good in the layers
+# that it still reads from a file. One that was computed on no longer says where it came from.
+as_its_files_mean <- function(raster) {
+  if (!terra::hasValues(raster)) return(raster)
+  files <- terra::sources(raster, bands = TRUE)$source
+  for (file in unique(files[nzchar(files)])) {
+    about <- terra::describe(file)
+    is_masked <- any(grepl("Mask Flags: PER_DATASET", about, fixed = TRUE))
+    is_signed <- any(grepl("PIXELTYPE=SIGNEDBYTE", about, fixed = TRUE))
+    has_marks <- any(startsWith(about, "Driver: netCDF")) && any(grepl("^ +(valid_m..|valid_range|missing_value)=", about))
+    if (!is_masked && !is_signed && !has_marks) next
+    stated <- function(key) substring(grep(key, trimws(about), value = TRUE, fixed = TRUE)[1], nchar(key) + 1)
+    for (place in which(files == file)) {
+      layer <- raster[[place]]
+      packing <- terra::scoff(layer)
+      stored <- (terra::values(layer, mat = FALSE) - packing[2]) / packing[1]
+      is_negative <- is_signed & !is.na(stored) & stored > 127.5
+      if (is_signed) stored <- round(stored) - 256 * is_negative
+      is_empty <- is_signed & stored %in% as.double(stated("NoData Value="))
+      if (is_masked) is_empty <- is_empty | is_under_mask(layer, file)
+      if (has_marks) is_empty <- is_empty | is_empty_in_netcdf(stored, file, stated("NETCDF_VARNAME="))
+      if (!any(is_negative | is_empty & !is.na(stored))) next
+      cells <- replace(if (is_signed) stored * packing[1] + packing[2] else terra::values(layer, mat = FALSE), is_empty, NA)
+      mended <- terra::rast(layer, vals = cells)
+      if (terra::is.factor(layer)) mended <- terra::categories(mended, 1, terra::cats(layer)[[1]], active = terra::activeCat(layer))
+      raster <- stats::setNames(`[[<-`(raster, place, value = mended), names(raster))
+    }
+  }
+  raster
+}
+
+is_under_mask <- function(layer, file) {
+  mask <- terra::rast(paste0("vrt://", file, "?bands=mask"))
+  # The layer may be a window on the file.
+  if (terra::ncell(mask) != terra::ncell(layer)) {
+    if (!isTRUE(all.equal(terra::res(mask), terra::res(layer)))) invalid("the mask of ", file, " does not fit the raster; open it with cholla_read()")
+    mask <- terra::crop(mask, terra::ext(layer))
+  }
+  terra::values(mask, mat = FALSE) == 0
+}
+
+# GDAL names one variable of several as in `NETCDF:"path":name`.
+is_empty_in_netcdf <- function(stored, source, name) {
+  need("ncdf4")
+  parts <- regmatches(source, regexec('^NETCDF:"?(.*?)"?:/?([^:]*)$', source, perl = TRUE))[[1]]
+  unreadable <- function(...) invalid("the valid cells of ", source, " cannot be told; mask any others, with terra::clamp() or terra::classify()")
+  file <- tryCatch(ncdf4::nc_open(if (length(parts)) parts[2] else source), error = unreadable)
+  on.exit(ncdf4::nc_close(file))
+  variable <- Find(function(it) if (length(parts)) it$name == parts[3] else basename(it$name) == name, file$var)
+  if (is.null(variable)) unreadable()
+  # Undoing terra's unpacking has rounded them.
+  stored <- switch(variable$prec, double = stored, float = in_single(stored), round(stored))
+  is.na(read_cells(file, variable, stored))
+}
+
+in_single <- function(numbers) readBin(writeBin(numbers, raw(), size = 4), "double", length(numbers), size = 4)
 
 # An axis that has four decimals, or was worked out in single precision, is off by up to this much.
 AXIS_SLACK <- 2e-4
@@ -143,11 +198,10 @@ UNWRITTEN <- c(
 )
 
 # In their true units, and NA where they are empty.
-read_cells <- function(file, variable) {
+read_cells <- function(file, variable, stored = as.double(ncdf4::ncvar_get(file, variable, raw_datavals = TRUE))) {
   about <- ncdf4::ncatt_get(file, variable)
-  stored <- as.double(ncdf4::ncvar_get(file, variable, raw_datavals = TRUE))
   marks <- as.double(c(about[["missing_value"]], c(about[["_FillValue"]], UNWRITTEN[variable$prec])[1]))
-  if (variable$prec == "float") marks <- readBin(writeBin(marks, raw(), size = 4), "double", length(marks), size = 4)
+  if (variable$prec == "float") marks <- in_single(marks)
   stored[stored %in% marks] <- NA
   is_unsigned <- identical(tolower(about[["_Unsigned"]]), "true") && variable$prec %in% c("byte", "short", "int")
   unsigned <- function(numbers) if (is_unsigned) numbers %% c(byte = 2^8, short = 2^16, int = 2^32)[[variable$prec]] else numbers
@@ -176,6 +230,7 @@ cholla_raster <- function(prediction) {
   if (!inherits(prediction, "cholla_prediction")) invalid("give what predict() returned for a grid or a raster")
   table <- as.data.frame(prediction)
   variables <- names(table)[match("mean", names(table)):ncol(table)]
+  table <- table[union(east_first(utils::head(setdiff(names(table), variables), 3), attr(prediction, "crs")), seq_along(table))]
   sites <- as.matrix(table[1:2])
   x <- grid_lines(sites[, 1])
   y <- grid_lines(sites[, 2])
@@ -258,7 +313,7 @@ as_source <- function(data) {
     sites <- terra::xyFromCell(data, seq_len(terra::ncell(data)))
     refuse_unconverted(data, sites)
     unreadable <- function(error) invalid("the raster cannot be read: ", conditionMessage(error))
-    frame <- if (terra::hasValues(data)) tryCatch(terra::values(data, dataframe = TRUE), error = unreadable) else as.data.frame(sites)[0]
+    frame <- if (terra::hasValues(data)) tryCatch(terra::values(as_its_files_mean(data), dataframe = TRUE), error = unreadable) else as.data.frame(sites)[0]
     list(frame = frame, sites = sites, crs = if (nzchar(terra::crs(data))) terra::crs(data))
   } else if (inherits(data, c("sf", "SpatVector"))) {
     need("sf")
@@ -354,9 +409,9 @@ refuse_other_place <- function(source, model) {
 
 varies <- function(numbers) length(unique(stats::na.omit(numbers))) > 1
 
-# The first two coordinates of points or cells, in the model's coordinate system.
+# The x and y of points or cells, in the model's coordinate system.
 project <- function(source, model) {
-  sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[1:2])
+  sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[east_first(colnames(model$sites), model[["crs"]])[1:2]])
   if (!is.null(lost <- attr(source$given, "lost_system")) && is.null(source[["crs"]]) && !is.null(model[["crs"]])) {
     invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system, or it cannot be read; use cholla_read(), and set terra::crs()")
   }

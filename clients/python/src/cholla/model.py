@@ -26,7 +26,7 @@ from .placement import Placement, Ticket
 from .prediction import Prediction
 from .records import Estimates, Evaluation, Information, Method, Precision, Product
 from .series import progress_bar
-from .sites import EUCLIDEAN, GEOGRAPHIC, is_geographic, refuse_latitude_first
+from .sites import EUCLIDEAN, GEOGRAPHIC, east_first, is_geographic, refuse_latitude_first
 from .sources import Source, Table
 from .table import by_row, floats
 from .validation import Validation, deal, hold_out
@@ -224,7 +224,7 @@ class Model:
     ) -> Self:
         """A model of n values at n x 2 or n x 3 sites. The n x p covariates get the names x1, x2, ...
 
-        A frame that has such a name in another place, as `table[["y", "x"]]` does, keeps its own names.
+        A frame that has such a name in another place, as `table[["y", "x"]]` does, keeps its own names. So does one with its northing first.
         """
         frame = _frame_of_arrays(sites, GEOGRAPHIC if geographic else EUCLIDEAN, covariates, None)
         if isinstance(sites, pd.DataFrame) and (geographic or (options.get("crs") and is_geographic(options["crs"]))):
@@ -234,10 +234,12 @@ class Model:
         axes = [name for name in frame.columns if name in GEOGRAPHIC + EUCLIDEAN]
         names = _own_names(covariates, list(frame.columns[len(axes) :]), r"x\d+")
         axes = _own_names(sites, axes, "|".join(GEOGRAPHIC if geographic else EUCLIDEAN))
+        marks = [options.get(role) for role in ("time", "replicate", "noise")]
+        if isinstance(sites, pd.DataFrame) and east_first(sites) != list(sites):
+            axes = [name if name in marks else str(own) for name, own in zip(axes, sites, strict=True)]
         table = dict(frame.set_axis(axes + names, axis=1).assign(value=floats(values)).items())
         if len(table) <= frame.shape[1]:
             raise errors.InvalidInput(f"the names {[*axes, *names, 'value']} clash; give arrays, or one table to `Model`")
-        marks = [options.get(role) for role in ("time", "replicate", "noise")]
         options.setdefault("coordinates", axes[:2] + [name for name in axes[2:] if name not in marks])
         # Unlike a frame, a mapping does not say that the index is the user's.
         return cls(table, geographic=geographic, covariates=names, **options)
@@ -377,12 +379,14 @@ class Model:
         with progress_bar(progress, desc="fitting", unit=" evaluations") as bar:
             while json["state"] == "running":
                 json = self.cluster.request("GET", f"/v1/fits/{fit}?wait=2&ended={json['ended']}")
-                if "notice" in json:
+                if "waiting_for" in json:
+                    bar.set_postfix_str(f"waiting for {json['waiting_for']}", refresh=False)
+                elif "notice" in json:
                     bar.set_postfix_str(json["notice"], refresh=False)
                 elif "loglik" in json:
                     bar.set_postfix_str(f"best {json['loglik']:.3f}", refresh=False)
                 else:
-                    bar.set_postfix_str("finding a start" if "waiting_for" in json else "", refresh=False)
+                    bar.set_postfix_str("", refresh=False)
                 bar.update(json["ended"] - bar.n)
         if json["state"] == "cancelled":
             raise errors.Cancelled(f"fit {fit} was cancelled")
@@ -428,7 +432,7 @@ class Model:
         rows = np.full((len(complete), 2 + draws), np.nan)
         rows[complete] = kriged.rows
         if source.sites is not None:
-            located = source.sites if source.raster else pd.concat([source.sites, located.iloc[:, 2:]], axis=1)
+            located = source.sites if source.raster else pd.concat([source.sites, located[east_first(located)[2:]]], axis=1)
         # The map keeps the raster's axes, which are in no known system if they did not place its cells.
         crs = None if self._data.axes.placing_degrees(source) else source.crs or self.crs
         return Prediction(
@@ -478,7 +482,7 @@ class Model:
                 if self._table is None or not self._table[0].raster:
                     raise errors.InvalidInput("give the groups as a list with a label for each row, or as a DataArray")
                 sources.check_layout(groups, self._table[0].raster, self._table[0].is_transposed)
-            labels = sources.at_sites(groups, self._data.sites) if is_raster else groups
+            labels = sources.at_sites(groups, self._data.sites[east_first(self._data.sites)]) if is_raster else groups
             return by_row(labels, self._data.sites.index, self._is_indexed, self.dropped)
         if self._table is None:
             if groups not in self._data.frame:

@@ -1,10 +1,10 @@
 """Predictions, as tables, points, rasters and files."""
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 import numpy as np
 import pandas as pd
@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import extras, rasters, sources
 from .errors import InvalidInput
+from .sites import east_first
 from .table import by_row
 
 if TYPE_CHECKING:
@@ -83,17 +84,20 @@ class Prediction:
 
     def _by_site(self, given: ArrayLike) -> "pd.Series[Any]":
         if extras.belongs_to(given, "xarray"):
-            given = sources.at_sites(given, self.sites)
+            given = sources.at_sites(given, self.sites[east_first(self.sites)])
         elif self.raster and np.ndim(given) > 1:
             sources.check_layout(given, self.raster, self._is_transposed)
         return by_row(given if np.size(given) == len(self.sites) else np.ravel(given), self.sites.index, self._is_indexed)
 
+    def _east_first(self) -> Self:
+        return replace(self, sites=self.sites[east_first(self.sites, self.crs)])
+
     def to_geopandas(self) -> Any:
         """A GeoDataFrame of points, with the other columns of `to_frame`. A third coordinate is their Z, and unless it is
         called z, a column too."""
-        geopandas = extras.geographic("geopandas")
-        points = geopandas.points_from_xy(*self.sites.to_numpy().T, crs=self.crs)
-        spent = [name for nth, name in enumerate(self.sites.columns) if nth < 2 or name == "z"]
+        geopandas, sites = extras.geographic("geopandas"), self._east_first().sites
+        points = geopandas.points_from_xy(*sites.to_numpy().T, crs=self.crs)
+        spent = [name for nth, name in enumerate(sites.columns) if nth < 2 or name == "z"]
         return geopandas.GeoDataFrame(self.to_frame().drop(columns=spent), geometry=points)
 
     def to_xarray(self) -> Any:
@@ -101,7 +105,7 @@ class Prediction:
 
         A time, a replicate or a third coordinate that varies is a further dimension.
         """
-        return rasters.to_xarray(self)
+        return rasters.to_xarray(self._east_first())
 
     def save(self, path: str | PathLike[str]) -> None:
         """Writes a file of the kind that its ending names: .tif (GeoTIFF), .nc (NetCDF), .gpkg, .parquet or .csv.

@@ -18,7 +18,8 @@ WAITING, WORKING = "{elapsed}{postfix}", "{l_bar}{bar}| {elapsed}{postfix}"
 
 def progress_bar(show: bool | None, **options: Any) -> "tqdm[Any]":
     """By default, a bar appears in terminals and notebooks once the work has taken a second."""
-    return tqdm(disable=None if show is None else not show, delay=0 if show else 1, leave=False, **options)
+    # Without `miniters`, a bar that has once advanced is not drawn again while the work stands still.
+    return tqdm(disable=None if show is None else not show, delay=0 if show else 1, leave=False, miniters=0, **options)
 
 
 class Series:

@@ -1,8 +1,10 @@
 """Where the rows are: which columns are the coordinates, and in what coordinate system."""
 
 import math
-from collections.abc import Sequence
+import re
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
+from itertools import permutations
 from typing import Any, Literal, Self
 
 import numpy as np
@@ -20,6 +22,8 @@ EUCLIDEAN = ("x", "y", "z")
 SAME_HEIGHT = 0.01
 # A cell's longitude and latitude may put it this far from where its axes do, for want of a datum or of digits.
 SAME_CELL_METRES = 1000
+# The names of an easting and of its northing, a line each: `x` and `y`, `utm_e` and `utm_n`, `easting` and `northing`, and the like.
+EAST_AND_NORTH = (r"(.*)x(.*)\n\1y\2", r"(.*)east(.*)\n\1north\2", r"(|.*[_. ]|utm)e\n\1n", r"(.*)lon(?:g|gitude)?(.*)\n\1lat(?:itude)?\2")
 
 
 @dataclass(frozen=True)
@@ -58,10 +62,12 @@ class Axes:
                 columns = list(source.frame.columns)
                 raise InvalidInput(f"say which of {columns} hold the sites, as in coordinates=['east', 'north']")
             names = EUCLIDEAN if found[0] != GEOGRAPHIC and "z" in source.frame and "z" not in others else found[0]
-        elif source.sites is not None and _are_alike(columns_of(source, names[:2]), source.sites):
+        elif source.sites is not None and _are_alike(columns_of(source, east_first(names)[:2]), source.sites):
             origin = "table"
             if crs is None and source.crs is not None and geographic in (None, is_geographic(source.crs)):
                 crs = source.crs
+        elif source.sites is not None and _are_alike(columns_of(source, names[:2]), source.sites):
+            raise InvalidInput(f"the columns {list(names[:2])} hold the geometry's x and y, but are named otherwise; drop `coordinates`, or rename them")
         metres = None if origin == "instead" else source.metres
         if crs is not None:
             # Many programs call any unit metres, so that says less than the user's `crs` does.
@@ -106,7 +112,7 @@ class Axes:
         if source.sites is None or source.crs is not None or self.geographic:
             return source
         names = tuple(source.sites.columns)
-        return source if names[0] not in DEGREES or names == self.names[:2] else replace(source, crs=WGS84)
+        return source if names[0] not in DEGREES or list(names) == east_first(self.names)[:2] else replace(source, crs=WGS84)
 
     def locate(self, source: Source) -> pd.DataFrame:
         """The sites of new data, in the model's coordinate system."""
@@ -114,17 +120,18 @@ class Axes:
             return columns_of(source, self.names)
         if degrees := self.placing_degrees(source):
             return columns_of(source, degrees).set_axis(list(self.names), axis=1)
-        has_columns = all(name in source.frame and name not in source.added for name in self.names[:2])
+        names = east_first(self.names)
+        has_columns = all(name in source.frame and name not in source.added for name in names[:2])
         can_project = self.crs is not None and source.crs is not None
         if has_columns and (self.origin == "instead" or (self.origin == "table" and not can_project)):
             return columns_of(source, self.names)
         if self.origin == "instead" and not can_project:
             raise InvalidInput(f"the model's sites are the columns {list(self.names)}, so the new sites need them too")
-        flat = self._projected(source.sites.set_axis(list(self.names[:2]), axis=1), source.crs)
+        flat = self._projected(source.sites.set_axis(east_first(self.names, self.crs)[:2], axis=1), source.crs)
         if not can_project:
             _refuse_other_unit(source.metres or _unit_of(source.crs), math.inf if self.geographic else self.metres or _unit_of(self.crs))
             self._refuse_other_place(source)
-        return flat if len(self.names) == 2 else pd.concat([flat, self._third(source)], axis=1)
+        return (flat if len(names) == 2 else pd.concat([flat, self._third(source, names[2])], axis=1))[list(self.names)]
 
     def placing_degrees(self, source: Source) -> Sequence[str] | None:
         """For a model in degrees, the columns that place cells whose axes have no system, and may merely count them."""
@@ -140,11 +147,11 @@ class Axes:
                     "give it its system with `.rio.write_crs`, or give its cells as points"
                 )
 
-    def _third(self, source: Source) -> pd.DataFrame:
+    def _third(self, source: Source, name: str) -> pd.DataFrame:
         """Of new points. Their Z stands only for a coordinate that is called z."""
         is_column = self.origin != "geometry" and "z" in source.frame and "z" not in source.added
-        if source.heights is None or self.names[2] != "z" or is_column:
-            return columns_of(source, self.names[2:])
+        if source.heights is None or name != "z" or is_column:
+            return columns_of(source, [name])
         if self.crs and source.crs and not _system(self.crs).equals(source.crs, ignore_axis_order=True):
             systems = _system(self.crs), _system(source.crs)
             if any(len(it.axis_info) > 2 for it in systems) or len(_lengths(systems[0]) | _lengths(systems[1])) > 1:
@@ -238,8 +245,22 @@ def are_named_as_degrees(names: Sequence[Any]) -> bool:
 
 
 def refuse_latitude_first(names: Sequence[Any]) -> None:
-    if str(names[0]).lower() in ("lat", "latitude"):
+    if str(names[0]).lower() in ("lat", "latitude") or east_first(names[:2]) != list(names[:2]):
         raise InvalidInput("give longitude before latitude")
+
+
+def east_first(names: Iterable[Any], crs: str | None = None) -> list[Any]:
+    """Coordinates in the order of a geometry's x, y and z. They keep their own, unless their names tell another.
+
+    Some systems, such as Gauss-Krüger, call the easting y. In such a `crs`, `y, x` may be meant either way.
+    """
+    names = list(names)
+    for east, north in permutations(names, 2):
+        if any(is_pair := [re.fullmatch(it, f"{east}\n{north}".lower()) for it in EAST_AND_NORTH]):
+            if is_pair[0] and names.index(north) < names.index(east) and re.search(r"(east|west)ing \(y\)", crs or "", re.IGNORECASE):
+                raise InvalidInput(f"this coordinate system calls its easting y, so {names} may be meant either way; name the columns east and north")
+            return [east, north, *(name for name in names if name not in (east, north))]
+    return names
 
 
 def _are_alike(columns: pd.DataFrame, sites: pd.DataFrame) -> bool:
