@@ -11,7 +11,7 @@ So there is no guess now. A layer gets the nodata and the scale if its own file 
 **Still open,** and expected to fail. A band that has left its dataset, has an attribute or was reprojected gets no nodata (`a_band_taken_from_its_dataset_has_its_nodata_fitted`). Reading it from the file would
 overrule a user who has removed a wrong nodata on purpose, and was not tried. Sound added layers are refused, since they look like bands that were computed on (`added_layers_are_refused_without_their_bands`).
 
-An image with another scale for each band is not scaled either, and an added layer's own -9999 is dropped if that is the bands' nodata. The first of those cases shows both.
+An added layer's own -9999 is dropped if that is the bands' nodata. The first of those cases shows that too. [Later finds](bug-stale-marks.md) were in bands that were masked, saved, marked or reprojected.
 
 **Tests.** In `tests/bugs/clients`: `an_added_layer_gets_the_bands_nodata`, `an_added_layer_loses_cells_like_the_nodata`, `a_masked_band_has_its_nodata_fitted`, `another_images_layer_gets_the_bands_scale`, `stacked_bands_are_scaled_unlike` and `clipped_bands_have_their_nodata_fitted`.
 

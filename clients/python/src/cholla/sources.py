@@ -1,8 +1,8 @@
 """Reads whatever holds the user's data: tables, points and rasters, in memory or in files."""
 
 import re
-from collections.abc import Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from numbers import Integral, Real
 from os import PathLike
@@ -26,11 +26,15 @@ DEGREES = ("lon", "lat", "longitude", "latitude")
 UNWRITTEN = {"i2": -32767, "u2": 65535, "i4": -2147483647, "u4": 4294967295, "i8": 2 - 2**63, "u8": 2**64 - 2, "f4": 9.96921e36, "f8": 9.96921e36}
 MARKS = ("_FillValue", "missing_value", "nodata", "nodatavals")
 PACKING = ("scale_factor", "add_offset")
+# An image has these instead if its bands are packed unlike.
+PACKINGS = ("scales", "offsets")
 LIMITS = ("valid_range", "valid_min", "valid_max")
 # No more of a file's cells than this are read only to check a layer.
 MOST_CHECKED = 50_000_000
 # A layer may have a smaller nodata, such as 0 or 255, as a value of its own.
 PLAINLY_A_MARK = 9999
+# Cells that a narrower gap parts from the rest, or from fewer, are not taken for empty ones.
+WIDE_GAP, FEWEST_BEFORE_GAP = 50, 10
 # Among more days than this, those of a mean are not looked for.
 MOST_DAYS = 1000
 
@@ -175,7 +179,7 @@ def _cells(raster: Any) -> Source:
     refusals = {}
     for name, layer in list(layers.items()):
         try:
-            layers = layers.assign({name: decoded(layer if layer.attrs else layer.assign_attrs(_inherited(layer, raster)))})
+            layers = layers.assign({name: decoded(layer.assign_attrs(_inherited(layer, raster)))})
         except InvalidInput as refusal:
             refusals[name] = str(refusal)
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
@@ -186,13 +190,12 @@ def _cells(raster: Any) -> Source:
 
 def _inherited(layer: Any, raster: Any) -> dict[str, Any]:
     """`to_dataset("band")` moves the bands' attributes to the whole. These are those that hold for a layer, which may have been added."""
-    about = {key: it for key, it in raster.attrs.items() if key in (*MARKS, *PACKING)}
-    marks, is_packed, is_from_tiff = _marks(about), _packing(about) != (1, 0), "rasterio_dtype" in layer.encoding
-    is_from_netcdf = "dtype" in layer.encoding or any("source" in it.encoding for it in layer.coords.values())
-    if layer.dtype.kind not in "iuf" or (is_from_netcdf and not is_from_tiff):
+    if set(layer.attrs) - {"grid_mapping"} or layer.dtype.kind not in "iuf" or not _may_be_band(layer, raster):
         return {}
-    is_harmless = not is_packed and not np.isin(layer.values, marks[abs(marks) < PLAINLY_A_MARK]).any()
-    if is_harmless or _is_band(layer, about):
+    about = {key: it for key, it in raster.attrs.items() if key in (*MARKS, *PACKING)}
+    marks = _marks(about)
+    is_harmless = _packing(about) == (1, 0) and not np.isin(layer.values, marks[abs(marks) < PLAINLY_A_MARK]).any()
+    if not _packings(raster.attrs) and (is_harmless or _is_band(layer, about, raster)):
         return about
     raise InvalidInput(
         f"the dataset has the scale or the nodata of its bands, which may or may not hold for the layer {layer.name!r}; open the image with "
@@ -200,13 +203,33 @@ def _inherited(layer: Any, raster: Any) -> dict[str, Any]:
     )
 
 
-def _is_band(layer: Any, about: Mapping[str, Any]) -> bool:
-    """Whether the layer's own file has this scale and nodata, and every one of its numbers."""
-    with suppress(KeyError, OSError, ValueError, AttributeError, pd.errors.InvalidIndexError):
-        with extras.geographic("rioxarray").open_rasterio(layer.encoding["source"]) as file:
+def _may_be_band(layer: Any, raster: Any) -> bool:
+    """A NetCDF file's own attributes do not hold for its layers, unless it was saved from an image's bands."""
+    if "rasterio_dtype" in layer.encoding:
+        return True
+    if "dtype" not in layer.encoding:
+        return _is_of_image(raster.attrs) or not any("source" in layer[name].encoding for name in layer.dims)
+    if _is_of_image(raster.attrs):
+        with suppress(KeyError, OSError, ValueError), extras.geographic("xarray").open_dataset(layer.encoding["source"], decode_cf=False) as file:
+            return _is_of_image(file.attrs)
+    return _is_of_image(raster.attrs)
+
+
+def _is_of_image(about: Mapping[str, Any]) -> bool:
+    """Whether rioxarray wrote these attributes."""
+    return "AREA_OR_POINT" in about or {"_FillValue", *PACKING} <= set(about)
+
+
+def _is_band(layer: Any, about: Mapping[str, Any], raster: Any) -> bool:
+    """Whether the layer's own file has this scale and nodata, and every one of its numbers. A dataset that is all of one file may
+    have been given its nodata since."""
+    with suppress(KeyError, OSError, ValueError, AttributeError, RuntimeError, pd.errors.InvalidIndexError):
+        with extras.geographic("rioxarray").open_rasterio(path := layer.encoding["source"]) as file:
             stored, is_aligned = _window(file, layer, may_skip=True)
-            is_alike = _packing(file.attrs) == _packing(about) and np.isin(np.nan_to_num(_marks(about)), np.nan_to_num(_marks(file.attrs))).all()
-            if is_alike and is_aligned and stored.size <= MOST_CHECKED:
+            is_marked_alike = np.isin(np.nan_to_num(_marks(about)), np.nan_to_num(_marks(file.attrs))).all()
+            is_whole = all(it.encoding.get("source") == path for it in raster.values())
+            if _packing(file.attrs) == _packing(about) and (is_marked_alike or is_whole) and stored.size <= MOST_CHECKED:
+                stored = stored if is_aligned else file.rio.reproject_match(layer)
                 is_empty = np.isnan(layer.values) | np.isin(layer.values, _marks(about))
                 return bool((_anywhere(stored.variable == layer.variable, layer) | is_empty).all())
     return False
@@ -214,9 +237,13 @@ def _is_band(layer: Any, about: Mapping[str, Any]) -> bool:
 
 def decoded(layer: Any) -> Any:
     """A raster's layer with NaN in its empty cells and in its true units, even if it was opened as it is stored."""
-    about = layer.attrs
     if layer.dtype.kind not in "iuf":
         return layer
+    layer = _with_own_packing(layer)
+    if _has_left_its_range(layer):
+        layer = layer.copy(deep=False)
+        layer.encoding = {}
+    about = layer.attrs
     empty = _marks(about)
     with np.errstate(over="ignore"):
         is_empty = layer.isin(empty.astype(layer.dtype) if layer.dtype.kind == "f" else empty) | _is_invalid(layer)
@@ -227,6 +254,8 @@ def decoded(layer: Any) -> Any:
     if layer.dtype == np.int64:
         is_empty |= layer == np.iinfo(np.int64).min
     scale, offset = _packing(about)
+    if (scale, offset) == (1, 0):
+        _refuse_doubtful_marks(layer, is_empty.values)
     if not is_empty.any() and (scale, offset) == (1, 0):
         return layer
     if (scale, offset) != (1, 0) and not _is_as_stored(layer):
@@ -235,6 +264,96 @@ def decoded(layer: Any) -> Any:
             "if it is still packed, mask its empty cells and take `.astype(float) * scale_factor + add_offset`; then call `.drop_attrs(deep=False)`"
         )
     return layer.astype(float).where(~is_empty) * scale + offset
+
+
+def _with_own_packing(layer: Any) -> Any:
+    """One band of an image still has the scales of all."""
+    if not (packings := _packings(layer.attrs)):
+        return layer
+    band = layer.coords["band"].values.item() if "band" in layer.coords and layer.coords["band"].size == 1 else None
+    if not isinstance(band, int) or not all(1 <= band <= len(it) for it in packings.values()):
+        raise InvalidInput(
+            f"the layer {layer.name!r} is from an image with another scale for each band, and it is not known which is its own; "
+            "open the image with `mask_and_scale=True`, or mask and scale the layer yourself and call `.drop_attrs(deep=False)`"
+        )
+    return layer.assign_attrs({name: it[band - 1] for name, it in packings.items()})
+
+
+def _refuse_doubtful_marks(layer: Any, is_empty: Any) -> None:
+    """An image's nodata outlasts arithmetic, which may make true cells equal to it, or move the empty ones away from it. A layer that
+    the user has made and marked is believed: only rioxarray gives each a scale and an offset."""
+    if not set(PACKING) <= set(layer.attrs):
+        return
+    is_full = ~is_empty & np.isfinite(layer.values)
+    for mark in filter(np.isfinite, _marks(layer.attrs)):
+        cells, is_plain = layer.values[is_full].astype(float), abs(mark) >= PLAINLY_A_MARK
+        may_be_true = not is_plain and (layer.values == mark).any() and mark not in _apart(np.append(cells, mark), mark)
+        may_be_moved = (is_plain or mark < 0) and len(_apart(cells, mark)) > 0
+        if (may_be_true or may_be_moved) and _is_computed_on(layer, is_full):
+            raise InvalidInput(
+                f"the layer {layer.name!r} has been computed on, so its nodata of {mark:g} may no longer tell which cells are empty; open the "
+                "image with `masked=True`, or mask its empty cells with `.where` before other steps and call `.drop_attrs(deep=False)`"
+            )
+
+
+def _apart(cells: Any, mark: float) -> Any:
+    """The numbers that follow a wide gap on the way to the nodata. It must be wider than the range of the cells before it, which must
+    be many and not all alike."""
+    cells = np.sort(cells * np.sign(mark))
+    before, after, spread = cells[:-1], cells[1:], cells[:-1] - cells[:1]
+    is_apart = (after - before > np.maximum(spread, WIDE_GAP)) & (spread > 0) & (after > max(WIDE_GAP, abs(mark) / 200))
+    return after[FEWEST_BEFORE_GAP:][is_apart[FEWEST_BEFORE_GAP:]] * np.sign(mark)
+
+
+def _is_computed_on(layer: Any, is_full: Any) -> bool:
+    """Images that were stacked all name the first one's file. So other numbers of the same type count only if they follow from that."""
+    if _is_as_stored(layer):
+        return False
+    if layer.dtype != layer.encoding.get("rasterio_dtype", layer.encoding.get("dtype", object)):
+        return True
+    with suppress(KeyError, OSError, ValueError, AttributeError, TypeError), extras.geographic("rioxarray").open_rasterio(layer.encoding["source"]) as file:
+        stored, is_aligned = _window(file, layer)
+        bands = stored.transpose(..., *layer.dims).values.reshape(-1, *layer.shape) if is_aligned and stored.size <= MOST_CHECKED else []
+        return any(_is_in_step(layer.values[is_full], it[is_full]) for it in bands)
+    return False
+
+
+def _has_left_its_range(layer: Any) -> bool:
+    """Arithmetic in place keeps a layer's encoding. This tells whether a cell that is invalid, here or in its NetCDF file, has been changed.
+    If the file cannot show that, the encoding is believed."""
+    with suppress(KeyError, OSError, ValueError, TypeError, pd.errors.InvalidIndexError), _variable(layer) as stored:
+        stored = _at_labels(stored, layer)
+        # Files that were joined all name the first.
+        if any(name in layer.coords and not layer[name].ndim and not np.array_equal(it, layer[name]) for name, it in stored.coords.items()):
+            return False
+        stored, is_aligned = _window(stored, layer, may_skip=True)
+        if stored.size > max(MOST_CHECKED, layer.size):
+            return False
+        stored, cells = stored.load(), layer.variable.astype(float)
+        is_full = np.isfinite(cells.values) & ~np.isin(cells.values, _marks(layer.attrs))
+        is_invalid, was_invalid = is_full & _is_invalid(layer), stored.copy(data=_is_invalid(stored))
+        slack = 1e-6 * (abs(cells) + abs(_packing(stored.encoding)[1]))
+        if is_aligned:
+            is_changed = is_full & ~_anywhere(abs(stored.variable - cells) <= slack, layer)
+            return bool((is_changed & (is_invalid | _anywhere(was_invalid, layer))).any())
+        known = np.append(np.unique(stored.values[was_invalid.values]), np.inf)
+        low, high = (cells - slack).values[is_invalid], (cells + slack).values[is_invalid]
+        return bool((known[np.searchsorted(known, low)] > high).any())
+    return False
+
+
+@contextmanager
+def _variable(layer: Any) -> Iterator[Any]:
+    """The one that a layer with a valid range has in its NetCDF file, packed if the layer is. A KeyError or an OSError if there is none."""
+    limits = {key: layer.attrs[key] for key in LIMITS if key in layer.attrs}
+    if not limits:
+        raise KeyError(LIMITS)
+    # GDAL names a variable as `netcdf:path:name`.
+    path = re.sub(r'(?i)^netcdf:"?(.*?)"?:[^:]*$', r"\1", str(layer.encoding["source"]))
+    is_packed = bool({*PACKING, "_Unsigned"} & set(layer.attrs))
+    with extras.geographic("xarray").open_dataset(path, engine="netcdf4", mask_and_scale=not is_packed) as file:
+        alike = [name for name, it in file.items() if all(np.allclose(it.attrs.get(key, np.nan), limit) for key, limit in limits.items())]
+        yield file[alike[0] if len(alike) == 1 else layer.name]
 
 
 def _is_as_stored(layer: Any) -> bool:
@@ -295,10 +414,16 @@ def _packing(about: Mapping[str, Any]) -> tuple[float, float]:
     return float(about.get("scale_factor", 1)), float(about.get("add_offset", 0))
 
 
+def _packings(about: Mapping[str, Any]) -> dict[str, Any]:
+    """The scale or the offset of each band, where those differ."""
+    given = {name: np.ravel(about.get(key, ())) for name, key in zip(PACKING, PACKINGS, strict=True)}
+    return {name: it for name, it in given.items() if it.dtype.kind in "iuf" and len(set(it)) > 1}
+
+
 def _is_invalid(layer: Any) -> Any:
     """NetCDF's other empty cells, which xarray leaves in: those outside the valid range, and those never written."""
     if "rasterio_dtype" in layer.encoding:
-        return _is_under_mask(layer)
+        return _is_under_mask(layer) | _is_past_lone_limit(layer)
     # Only a layer that is still as its file has it knows its stored type.
     if "dtype" not in layer.encoding:
         _refuse_doubtful_range(layer)
@@ -325,6 +450,24 @@ def _is_invalid(layer: Any) -> Any:
             slack = max(1e-6 * abs(float(limit)), abs(scale) / 2 * ((scale, offset) != (1, 0)))
             is_invalid |= side * (stored * scale + offset - limit) > slack * (not isinstance(limit, Integral))
     return is_invalid
+
+
+def _is_past_lone_limit(layer: Any) -> Any:
+    """GDAL applies a NetCDF file's valid range only if it has both ends. It also forgets the limit's type, which tells its unit."""
+    limits = {key: layer.attrs[key] for key in LIMITS if key in layer.attrs}
+    if set(limits) not in ({"valid_min"}, {"valid_max"}):
+        return False
+    storage = {"dtype": layer.encoding["rasterio_dtype"]}
+    try:
+        with _variable(layer) as stored:
+            limits = {key: stored.attrs[key] for key in limits}
+            storage = {key: it for key, it in (stored.attrs | stored.encoding).items() if key in ("dtype", "_Unsigned")}
+    except (KeyError, OSError, ValueError, TypeError):
+        if not re.search(r"(?i)^netcdf:|\.nc4?$", str(layer.encoding.get("source"))):
+            return False
+    layer = layer.assign_attrs(limits)
+    layer.encoding = {key: it for key, it in layer.encoding.items() if key != "rasterio_dtype"} | storage
+    return _is_invalid(layer)
 
 
 def _is_under_mask(layer: Any) -> Any:
