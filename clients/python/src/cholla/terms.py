@@ -21,6 +21,8 @@ from .errors import InvalidInput
 from .table import numeric
 
 UNKNOWN_LEVEL = "a factor has a value that is not among its levels in the data"
+# A string, or a column's name in backticks.
+QUOTED = r"""("[^"]*"|'[^']*')|`([^`]*)`"""
 
 
 class Columns:
@@ -137,7 +139,7 @@ def _has_tilde(token: Any) -> bool:
 
 
 def _parsed(expression: str) -> ast.expr:
-    quoted = re.sub(r"""("[^"]*"|'[^']*')|`([^`]*)`""", lambda it: it[1] or f"Q({it[2]!r})", expression)
+    quoted = re.sub(QUOTED, lambda it: it[1] or f"Q({it[2]!r})", expression)
     return ast.parse(quoted.strip(), mode="eval").body
 
 
@@ -227,8 +229,22 @@ def _matrix(terms: Any, frame: pd.DataFrame) -> Any:
     return matrix
 
 
-def _evaluate(terms: Any, frame: pd.DataFrame) -> Any:
+def _materializer(terms: Any, frame: pd.DataFrame) -> Any:
+    """Formulaic keeps what `scale` or `poly` has learnt under the column's name, with `_` for each sign, or under a random name if
+    that is taken. So names that would be alike there are worked out under others."""
+    used = {name for name, _ in _uses(getattr(terms, "formula", terms)) if name in frame.columns}
+    plain = {name: re.sub(r"\W|^(?=\d)", "_", name) for name in used}
+    aliases = {name: f"_{name.encode().hex()}" for name, it in plain.items() if list(plain.values()).count(it) > 1}
+    frame = frame.drop(columns=list(set(plain.values()) - used), errors="ignore").assign(**{it: frame[name] for name, it in aliases.items()})
     materializer = PandasMaterializer(frame.reset_index(drop=True), context={})
+    if aliases:
+        evaluate = materializer._evaluate
+        materializer._evaluate = lambda text, *rest: evaluate(re.sub(QUOTED, lambda it: aliases.get(it[2], it[0]), text), *rest)
+    return materializer
+
+
+def _evaluate(terms: Any, frame: pd.DataFrame) -> Any:
+    materializer = _materializer(terms, frame)
     try:
         with np.errstate(all="ignore"):
             matrix = materializer.get_model_matrix(terms, na_action="ignore")
