@@ -311,7 +311,8 @@ def _is_computed_on(layer: Any, is_full: Any) -> bool:
         return False
     if layer.dtype != layer.encoding.get("rasterio_dtype", layer.encoding.get("dtype", object)):
         return True
-    with suppress(KeyError, OSError, ValueError, AttributeError, TypeError), extras.geographic("rioxarray").open_rasterio(layer.encoding["source"]) as file:
+    opener = extras.geographic("rioxarray").open_rasterio
+    with suppress(KeyError, OSError, ValueError, AttributeError, TypeError), opener(layer.encoding["source"]) as file:
         stored, is_aligned = _window(file, layer)
         bands = stored.transpose(..., *layer.dims).values.reshape(-1, *layer.shape) if is_aligned and stored.size <= MOST_CHECKED else []
         return any(_is_in_step(layer.values[is_full], it[is_full]) for it in bands)
