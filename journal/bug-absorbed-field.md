@@ -12,6 +12,8 @@ another model the *bias* (`Scale::bias`). If it is above 0.5, a test's p-value i
 We compared six rules on a dense grid in NumPy, with 1,000 datasets in each of 32 designs, of which the three above are some. Without a threshold, this rule rejected at most 6.3% in all designs but one, where it
 rejected 8.6%: the quadratic trend above. Barndorff-Nielsen's first-order shift of the signed root left 13% there. [The program's own sizes](fits-checked.md) are for fewer designs.
 
-**Test.** `tests/bugs/fits/a_trend_shrinks_intervals_of_the_field.py`. The search among combinations holds such a p-value against the dense restricted likelihood.
+The warning was at first left out where both p-values underflow to 0. The search among combinations found that, in case 540980233:1697.
+
+**Tests.** `a_trend_shrinks_intervals_of_the_field` and `an_absorbing_mean_goes_unsaid_beside_a_p_value_of_zero` in `tests/bugs/fits`. The search among combinations holds such a p-value against the dense restricted likelihood.
 
 Cost: a test takes no more evaluations. The upper end of a long range or its variance now often does not exist, as under REML, and finding that out takes 10 to 25 evaluations.

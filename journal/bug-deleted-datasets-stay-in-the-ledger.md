@@ -14,6 +14,7 @@
 A limit on deletions was the alternative. But ordinary clients delete all the time, and would have reached it.
 
 **Tests.** `tests/bugs/memory/deleted_datasets_fill_a_voters_memory_for_good.py`, and the two tests of forgetting in `ledger/src/state/tests.rs`.
+`tests/bugs/security/an_old_folder_keeps_a_deleted_dataset_that_is_forgotten.py` shows the file that stays, below, and is expected to fail.
 
 Cost: the format has a new command, `Forget`, and a new field, `history`; older folders open as they are. Deleting a forgotten dataset again is `not_found`.
 A file stays on a disk whose node was a member throughout, if that node could not sweep during the whole wait, or if an older copy of its folder is put back.

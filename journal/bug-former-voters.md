@@ -15,6 +15,7 @@ Some old majorities cannot be told from sound ones: an old disk of two voters be
 **What is left.** Such a majority answers until a node that knows of the change reaches it. If it changes its own voters before that, at a later index, it is not seen to be outdated.
 
 **Tests.** `lost-data/former_voters_bring_back_an_old_ledger.py`, `empty_disks_do_not_vouch_for_one_that_may_be_a_former_voters` and `nor_does_one_that_an_emptied_former_voter_has_elected`.
+`lost-data/an_old_disk_beside_an_empty_one_answers_for_former_voters.py` shows what is left, and is expected to fail.
 
 Cost: availability. When two disks of three are lost at once, or three of five across a restart, the cluster waits for `cholla recover`. It used to go on,
 and could lose results in silence. Protocol: a testimony has three more fields, and Raft's messages one.

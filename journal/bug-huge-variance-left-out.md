@@ -17,7 +17,8 @@ Any other infinite variance has a warning, if the exact one is finite. That test
 - A noise over about 1e21 times the rest, where one rounding of the mean's basis matters.
 - Data with a row that has no noise at all, or whose rows times the square of the terms are over 2e8.
 
-A stored dataset has no such warning, as no node holds all of its design. It has no known noise either.
+A stored dataset, from 80,000 sites, at first had no such warning, as no node holds all of its design. That was found by a check of the documents. Now every infinite variance has it there, with the words
+"unless such a row alone determines it", since the two kinds cannot be told apart (`test_so_it_is_in_a_stored_dataset`). A stored dataset has no known noise.
 
 **Tests.** `test_a_row_that_all_but_alone_fixes_a_coefficient_has_its_variance` in `tests/test_maps.py`, and the four after it. `test_every_finite_variance_is_given` is expected to fail, in each of the four corners.
 

@@ -14,7 +14,8 @@ Of 179 fits of 100 nearly uncorrelated sites, 27 then ended over 0.1 higher. One
 A fit from another's estimates used to widen the ratio's bound, and so found other peaks than the first. It now keeps the same bound.
 
 **Still open.** These peaks go on rising as the ratio falls, so such a fit often ends on the ratio's bound, which it says. A wider bound only moves that: two values can be as alike as chance makes them.
-The search among combinations reports it now and then, as in case 60106902:11. Pairs are not searched above 320 rows, where the approximation does not see far pairs, or for a `nested` fit.
+The search among combinations reports it now and then, as in cases 60106902:11 and 540980233:53. The second is a grid of 132 sites, and its angle is that of five steps across and nine down.
+A dense profile there rises from -435.3 on the bound, at 0.00055, to -433.3 at 0.0001 and -432.7 at 0.00001. Pairs are not searched above 320 rows, where the approximation does not see far pairs, or for a `nested` fit.
 The test of isotropy puts all such peaks down to chance.
 
 **Tests.** `a_narrow_peak_hides_a_higher_one` and `a_narrow_peak_in_the_angle_is_missed` in `tests/bugs/fits`. `the_bound_on_the_ratio_hides_a_higher_peak` is expected to fail.

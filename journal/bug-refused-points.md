@@ -18,3 +18,4 @@ gradient, so the point was refused. The search then retreated in coordinates tha
 
 Cost: speed. Such an evaluation is no longer refused but takes double-double, which is about a core-minute at 10,000 sites. A plane at 6,500 sites
 took 12 evaluations and five minutes on a crowded machine. Above 10,000 sites, such a fit ends on the floor and has not converged.
+A plane of 10,500 sites did so after 44 evaluations and 15 core-minutes, which is too long for a test.

@@ -158,6 +158,16 @@ def test_an_infinite_variance_in_place_of_a_huge_one_is_announced(beyond_reach):
     assert is_announced == np.isinf(found["variance"])
 
 
+def test_so_it_is_in_a_stored_dataset(tmp_path):
+    table = pd.DataFrame(np.random.default_rng(0).random((80_000, 4)), columns=["x", "y", "value", "height"])
+    table.loc[7, "height"] = 1e9
+    point = {"variance": 1, "range": 0.002, "smoothness": 0.5, "nugget": 1}
+    with Cluster(1, tmp_path, threads=4) as cluster:
+        evaluation, found = maps.run(cluster, open_fit(cluster, table), point, mean={"covariates": ["height"]})
+    assert list(np.flatnonzero(np.isinf(found["variance"]))) == [7]
+    assert any(it.startswith("1 of 80000 rows have no prediction") for it in evaluation["prediction"].get("warnings", []))
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-huge-variance-left-out.md")
 def test_every_finite_variance_is_given(beyond_reach):
     _, found, _, variance = beyond_reach

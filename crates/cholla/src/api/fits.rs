@@ -156,7 +156,7 @@ pub struct Fit {
     /// What to know before trusting the estimate.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
-    /// While it is running: what it is doing, if that is not to evaluate.
+    /// While it is running: its turn, its starting point or, if asked for singly, what holds up its oldest unfinished evaluation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
     /// While it is running: the `notice` of its oldest unfinished evaluation.

@@ -171,6 +171,8 @@ pub async fn follow(client: &mut Client, id: &str) -> Result<Fit, Error> {
             let evaluation = client.await_evaluation(id, ended).await?;
             progress::advance(&bar, evaluation.progress.unwrap_or(0.0));
             bar.set_message(progress::remark(&evaluation));
+        } else if let Some(what) = &fit.waiting_for {
+            bar.set_message(output::printable(&format!("waiting for {what}")));
         }
         fit = if is_evaluating { client.fit(id).await? } else { client.await_fit(id, ended).await? };
     }

@@ -122,6 +122,11 @@ pub async fn follow_evaluation(
 ) -> Reply<Evaluation> {
     let (wait, _place) = app.wait(&caller, wait)?;
     let evaluation = app.ledger.evaluation(&caller, id, seq, wait).await?;
+    Ok(Json(with_progress(&app, evaluation).await?))
+}
+
+/// An evaluation with how far it has got, and what it waits for.
+pub async fn with_progress(app: &App, evaluation: ledger::Evaluation) -> Result<Evaluation, Error> {
     let mut shown = show(&evaluation)?;
     match (shown.state, evaluation.run) {
         (api::State::Queued, _) => shown.waiting_for = Some("its turn, and nodes with room for it".into()),
@@ -136,7 +141,7 @@ pub async fn follow_evaluation(
         }
         (api::State::Saved | api::State::Failed, _) => {}
     }
-    Ok(Json(shown))
+    Ok(shown)
 }
 
 /// Cancel an evaluation, unless it has ended. It keeps its place in the order.

@@ -194,10 +194,11 @@ pub async fn follow_fit(
         }
     }
     if shown.state == FitState::Running && fit.settled < fit.submitted {
-        // A notice is no reason to fail the request.
-        let evaluation = app.ledger.evaluation(&caller, id, fit.settled, Duration::ZERO).await;
-        if let Ok(ledger::Evaluation { run: Some(run), gang, .. }) = evaluation {
-            shown.notice = app.node.progress(run, &gang).await.notice;
+        // Such remarks are no reason to fail the request.
+        if let Ok(oldest) = app.ledger.evaluation(&caller, id, fit.settled, Duration::ZERO).await
+            && let Ok(oldest) = evaluations::with_progress(&app, oldest).await
+        {
+            (shown.waiting_for, shown.notice) = (shown.waiting_for.or(oldest.waiting_for), oldest.notice);
         }
     }
     Ok(Json(shown))

@@ -159,9 +159,11 @@ impl Hypothesis {
         let plain = tail(statistic);
         let by_score = score.filter(|it| it.error > POORLY_KNOWN);
         let by_score = by_score.map_or(0.0, |it| tail(it.statistic).min(CHANCE_PEAKS * plain));
-        let restricted = tail((statistic - 2.0 * whole.scale.bias(&peak.value, under)).max(0.0));
+        let bias = whole.scale.bias(&peak.value, under);
+        let restricted = tail((statistic - 2.0 * bias).max(0.0));
         let doubt = Some(if by_score > restricted { (by_score, BY_CHANCE) } else { (restricted, ABSORBED) });
-        let doubt = doubt.filter(|doubt| plain < doubt.0.min(NO_EVIDENCE));
+        // Above a statistic of about 1,500, both p-values underflow.
+        let doubt = doubt.filter(|doubt| plain < doubt.0.min(NO_EVIDENCE) || doubt.0 == 0.0 && bias > 0.0);
         let test = RatioTest {
             hypothesis: self.tested.clone(),
             parameters: (&self.space.reported(&model)).into(),

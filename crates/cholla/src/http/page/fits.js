@@ -65,7 +65,8 @@ function showFit(fit, csv) {
   $("fit-title").textContent = `fit ${fit.id} of ${fit.owner}, after ${count(fit.ended, "evaluation")}`;
   const remark = fit.error?.message ?? fit.warnings?.join(" ");
   $("fit-note").className = remark ? "wary" : "quiet";
-  $("fit-note").textContent = remark ?? "How far each log-likelihood is below the best. The line is the best up to then.";
+  const waiting = fit.waiting_for ? ` Waiting for ${fit.waiting_for}.` : "";
+  $("fit-note").textContent = remark ?? `How far each log-likelihood is below the best. The line is the best up to then.${waiting}`;
   $("export").hidden = false;
   $("export").onclick = () => {
     const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));

@@ -14,13 +14,18 @@ pub(crate) fn allowed_error(variance: f64, sill: f64) -> f64 {
 }
 
 /// The warning about rows that were left out, and whose `variances` are given as infinite though the exact ones are not.
-pub(super) fn unresolved(design: &Design, variances: &[f64]) -> Option<String> {
+/// Without the whole `design` they cannot be told from those that are truly infinite, so it is about all.
+pub(super) fn unresolved(design: Option<&Design>, variances: &[f64]) -> Option<String> {
     let infinite = variances.iter().positions(|variance| variance.is_infinite()).collect_vec();
-    let count = if infinite.is_empty() { 0 } else { design.count_dispensable(&infinite) };
+    let (count, doubt) = match design {
+        _ if infinite.is_empty() => return None,
+        Some(design) => (design.count_dispensable(&infinite), ""),
+        None => (infinite.len(), ", unless such a row alone determines it"),
+    };
     (count > 0).then(|| {
         format!(
             "{count} of {} rows have no prediction, and an infinite variance in place of a very large one: what the \
-             other rows say of a coefficient is lost in rounding beside them. Drop such a row from the data and \
+             other rows say of a coefficient is lost in rounding beside them{doubt}. Drop such a row from the data and \
              predict at its site, or use fewer covariates",
             variances.len()
         )

@@ -305,8 +305,8 @@ impl Mapping {
             (all.draws, all.warnings) = draws::assemble(self, rows, &firsts);
         }
         all.warnings.extend(loose.warning(self.new.is_some()));
-        if has_design {
-            all.warnings.extend(loose::unresolved(&self.setup.design, &all.variance));
+        if self.new.is_none() {
+            all.warnings.extend(loose::unresolved(has_design.then_some(&*self.setup.design), &all.variance));
         }
         Some(all)
     }
