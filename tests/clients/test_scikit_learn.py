@@ -1,5 +1,6 @@
 """Cholla against scikit-learn, converted as docs/parameters.md says. The R package's tests do the same for fields."""
 
+import copy
 import pickle
 import warnings
 
@@ -95,3 +96,15 @@ def test_a_pickle_of_a_fitted_estimator_holds_no_token(survey, connection, clust
     assert cluster.token.encode() not in pickled
     assert ours.cluster is connection and clone(ours).cluster.identity == connection.identity
     assert pickle.loads(pickled).predict(sites[:3]) == pytest.approx(ours.predict(sites[:3]))
+
+
+def test_a_fitted_estimator_is_never_fitted_again_on_another_cluster(survey, connection):
+    sites, values = survey[["x", "y"]][:100], survey.value[:100]
+    ours = ChollaRegressor(fixed={"smoothness": 0.5}, cluster=connection).fit(sites, values)
+    for twin in copy.copy(ours), copy.deepcopy(ours):
+        assert twin.cluster.identity == connection.identity
+        assert twin.predict(sites[:3]) == pytest.approx(ours.predict(sites[:3]))
+    unpickled = pickle.loads(pickle.dumps(ours))
+    with pytest.raises(cholla.InvalidInput, match="left out its cluster"):
+        unpickled.fit(sites, values)
+    assert unpickled.set_params(cluster=connection).fit(sites, values).fit_.loglik == pytest.approx(ours.fit_.loglik)

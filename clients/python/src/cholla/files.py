@@ -1,5 +1,6 @@
 """Tables in CSV and Parquet files, read by the rules of docs/data.md, which the command line and R share."""
 
+import base64
 import csv
 import gzip
 import io
@@ -109,18 +110,31 @@ def read_parquet(path: str | PathLike[str]) -> pd.DataFrame | None:
     """Nothing if it holds a geometry. Whole numbers keep every digit, even beside a gap."""
     try:
         if os.path.isdir(path):
-            table = pyarrow.parquet.read_table(path)
+            table, pieces = pyarrow.parquet.read_table(path), pyarrow.parquet.ParquetDataset(path).fragments
+            about = pieces[0].metadata.metadata if pieces else None
         else:
             with get_handle(path, "rb", is_text=False) as opened:
-                table = pyarrow.parquet.ParquetFile(opened.handle).read()
+                file = pyarrow.parquet.ParquetFile(opened.handle)
+                table, about = file.read(), file.metadata.metadata
         if b"geo" in (table.schema.metadata or {}):
             return None
-        frame: pd.DataFrame = table.to_pandas(integer_object_nulls=True)
+        frame: pd.DataFrame = _with_durations(table, about or {}).to_pandas(integer_object_nulls=True)
     except (pyarrow.ArrowException, OSError) as error:
         if isinstance(error, FileNotFoundError | PermissionError):
             raise
         raise InvalidInput(f"the Parquet file {path} cannot be read ({error}); write it again") from None
     return tidied(frame)
+
+
+def _with_durations(table: Any, about: dict[bytes, bytes]) -> Any:
+    """PyArrow reads categories that are durations as bare counts. Their unit is only in its own copy of the schema."""
+    if b"ARROW:schema" not in about:
+        return table
+    for field in pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(about[b"ARROW:schema"]))):
+        place = table.schema.get_field_index(field.name)
+        if place >= 0 and pyarrow.types.is_dictionary(field.type) and pyarrow.types.is_duration(field.type.value_type):
+            table = table.set_column(place, field.name, table[place].cast(field.type.value_type))
+    return table
 
 
 def tidied(frame: pd.DataFrame) -> pd.DataFrame:

@@ -1,5 +1,6 @@
 """A scikit-learn estimator. It needs scikit-learn, which `pip install 'cholla[sklearn]'` brings."""
 
+import copy
 import warnings
 from collections.abc import Mapping, Sequence
 from typing import Any, Self
@@ -32,7 +33,7 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         fixed: Parameters to hold, such as `{"smoothness": 0.5}`.
         geographic: Whether they are longitude and latitude in degrees; by default, if `X` is a table that names them so.
         covariance, intercept, reml, cluster: As for `cholla.Model`. A pickle holds the `cluster`'s token only until the
-            estimator is fitted. A search or an ensemble keeps an unfitted one, so name its cluster in $CHOLLA_SERVER instead.
+            estimator is fitted. A search or another wrapper keeps an unfitted one, so name its cluster in $CHOLLA_SERVER instead.
 
     Attributes:
         fit_: The `cholla.Fit`, with the estimates and their standard errors.
@@ -58,9 +59,25 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
     def __getstate__(self) -> dict[str, Any]:
         """Once fitted it may be passed around, so like its fit it leaves out a shared cluster. Until then, workers need that."""
         is_dropped = hasattr(self, "fit_") and self.cluster is not None and not self.cluster.is_local
-        return dict(super().__getstate__()) | ({"cluster": None} if is_dropped else {})
+        return dict(super().__getstate__()) | ({"cluster": None, "_has_lost_cluster": True} if is_dropped else {})
+
+    # A copy stays in this process, so it keeps the cluster.
+    def __copy__(self) -> Self:
+        twin = object.__new__(type(self))
+        vars(twin).update(vars(self))
+        return twin
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> Self:
+        memo[id(self)] = twin = object.__new__(type(self))
+        vars(twin).update(copy.deepcopy(vars(self), memo))
+        return twin
 
     def fit(self, X: ArrayLike, y: ArrayLike) -> Self:
+        if self.cluster is None and hasattr(self, "_has_lost_cluster"):
+            raise InvalidInput(
+                "this estimator was pickled after a fit, which left out its cluster; name one with `set_params(cluster=...)`, "
+                "or give workers `sklearn.base.clone(estimator)`"
+            )
         limits = {"ensure_min_samples": 3, "ensure_min_features": len(self.coordinates)}
         table, values = validate_data(self, _unmasked(X), _unmasked(y), dtype=float, y_numeric=True, **limits)
         self.coordinates_ = [self._place(column) for column in self.coordinates]

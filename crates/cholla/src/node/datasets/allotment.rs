@@ -103,12 +103,15 @@ mod tests {
             spent: Duration::ZERO,
         };
         allotment.spend(&turns, compute).await.unwrap();
-        assert!(allotment.spent >= MOMENT);
+        assert!(allotment.spent >= 3 * MOMENT);
 
-        allotment.spent = Duration::from_secs(3600).mul_f64(OVERRUN) - MOMENT;
+        let limit = Duration::from_secs(3600).mul_f64(OVERRUN);
+        allotment.spent = limit;
         let turn = turns.take("ann", 1).await;
-        assert!(timeout(MOMENT, allotment.spend(&turns, endless)).await.is_err());
+        assert!(timeout(2 * LAP, allotment.spend(&turns, endless)).await.is_err());
+        assert_eq!(allotment.spent, limit);
         drop(turn);
+        allotment.spent = limit - MOMENT;
         let stopped = timeout(Duration::from_secs(60), allotment.spend(&turns, endless)).await.unwrap();
         assert_eq!(stopped.unwrap_err().code, Code::OverQuota);
     }
