@@ -6,12 +6,19 @@ The command line has only tables, which go by name, and was right.
 
 **Cause.** A geometry's axes were matched with the model's coordinates by place.
 
-**Fix.** One function in each client, `east_first`, looks for two names that differ only as `x` and `y`, `east` and `north`, `e` and `n`, or `lon` and `lat` do. Wherever columns meet a geometry, those two are its x and y.
-Other names go by place, as before. The model keeps the user's order, so fits and saved files do not change.
+**A first fix** went by the names, and refused `y, x` only if the text of the model's system called its easting y. A tester of that fix found that it mirrored maps which had been right: a surveyor's `Y, X`, whose easting is first,
+where the system was written as WKT1 or only the raster had one, and in fits that an earlier release had saved.
 
-Surveyors call the easting y. So `y, x` is refused where it meets a geometry, if the model's system does so too, as Gauss-Krüger does. It is refused at once if the data's own points have their x in the column `y`.
+**Fix.** `east_first` looks for two names that differ only as `east` and `north`, a lone `e` and `n`, or `lon` and `lat` do. Wherever columns meet a geometry, those two are its x and y.
+Names that only hint at another order, as `y, x`, `N_m, E_m` and `Northing, East` do, are refused there by `as_geometry`, whatever the system. It needs only the names, so it holds for saved fits too.
+The fit itself and tables go by name, and are answered. Other names go by place. The model keeps the user's order, so the format of a saved fit does not change.
 
 **Test.** `tests/bugs/clients/coordinates_named_north_first_mirror_a_map.py`.
 
-Cost: those two refusals, and that of degrees that are named north first. `from_arrays` keeps such a frame's names, so `lat, lon` there needs `geographic=False`. A table whose `y` is its easting, with nothing else to say so, must be renamed.
+**Still open.** `Hoch, Rechts` and a surveyor's `X, Y` go by place, and mirror a map. Reading the system's names for its axes was tried, and failed as above: most people call the easting x in any system, and to refuse `x, y` would refuse them all.
+Test: `tests/bugs/clients/a_northing_first_under_another_name_mirrors_a_map.py`, which is expected to fail.
+A column called `north` is believed, too. If it holds the x of the data's own points, the model is refused. But an earlier release's fit of such points cannot be told from a table's, and its map, which went by place, is now mirrored.
+
+Cost: `y, x` is refused against a geometry even where it was right, and even if the data's own points showed which is which, for a fit does not keep that. Degrees that are named north first are refused.
+`from_arrays` keeps such a frame's names, so `lat, lon` there needs `geographic=False`.
 A vertical section such as `x, z, y` is no longer written as if it were a map.

@@ -7,10 +7,19 @@ Even by its path, a GeoTIFF of signed bytes had -5 read as 251, and its nodata f
 
 **Fix.** `as_its_files_mean` goes through every layer that terra still reads from a file, whoever opened it. It applies the mask, the sign, and the rules by which the client reads NetCDF.
 
+A tester of this fix found that it took 25 ms a layer for NetCDF, and took a layer for signed bytes if its `history` spoke of them. It misplaced the mask of a window on a shifted raster, refused paths with a `?` or in an archive,
+and dropped the cells where the fourth of four bands of bytes is 0, since GDAL calls that band alpha by default. Now a file's layers are mended together, only a band of bytes can be signed, and the mask is laid on the whole raster before the window is cut.
+An alpha band is a mask only for a file that is given by its path, as it was before. A file that ncdf4 cannot open stays as terra read it.
+
 **Test.** `tests/bugs/clients/r_fits_empty_cells_that_terra_overlooks.py`.
 
 **Still open.** After a step such as `raster / 100`, terra holds the numbers in memory, and `terra::sources()` is empty. We looked there for the file, as Python does in a layer's coordinates, and found no trace of it.
 Such a layer looks like any that was made by hand, so to refuse it would be to refuse them all. `cholla_read()` mends the cells before any step.
 Test: `tests/bugs/clients/r_fits_empty_cells_after_a_step_in_terra.py`, which is expected to fail.
 
-Cost: GDAL describes each file once more, and a mended layer is held in memory. A NetCDF layer with a valid range or a `missing_value` now needs ncdf4 even if terra opened it, and is refused if ncdf4 cannot open its file.
+Four kinds of file are misread even with no step, as they were before. The tester of the fix found the first two.
+GDAL does not remark on the signed bytes that `terra::writeCDF` writes. It empties sound cells if a packed layer's valid range is in true units, and our mending can only empty more. To read those cells anew with ncdf4 would mean guessing which of them terra's layers are, and was not tried.
+Invalid cells of NetCDF in an archive, and transparent cells, are fitted: refusing the one and masking the other were tried, and harmed sound files. By their paths all four are right.
+Test: `tests/bugs/clients/r_misreads_some_files_that_terra_opened.py`, which is expected to fail.
+
+Cost: GDAL describes each file once more, and the layers of a mended file are held in memory. A NetCDF layer with a valid range or a `missing_value` now needs ncdf4 even if terra opened it.

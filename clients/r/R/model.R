@@ -167,7 +167,8 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
       coords <- stats::reformulate(used, env = environment(coords))
     }
     sites <- site_matrix(coords, data)
-    if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, east_first(colnames(sites))[1:2]], source$sites)) {
+    places <- if (are_in_doubt(colnames(sites))) 1:2 else east_first(colnames(sites))[1:2]
+    if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, places], source$sites)) {
       origin <- "table"
       if (is.null(crs) && !is.null(source[["crs"]]) && !isTRUE(geographic != is_in_degrees(source$crs))) crs <- source$crs
     } else if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
@@ -279,21 +280,32 @@ is_geographic <- function(names, geographic) {
   geographic
 }
 
-# The names of an easting and of its northing, a line each: `x` and `y`, `utm_e` and `utm_n`, `easting` and `northing`, and the like.
-EAST_AND_NORTH <- c("(.*)x(.*)\n\\1y\\2", "(.*)east(.*)\n\\1north\\2", "(|.*[_. ]|utm)e\n\\1n", "(.*)lon(?:g|gitude)?(.*)\n\\1lat(?:itude)?\\2")
+# The names of an easting and of its northing, a line each: `easting` and `northing`, `utm_e` and `utm_n`, and the like.
+EAST_AND_NORTH <- c("(.*)east(.*)\n\\1north\\2", "(|.*[_. ]|utm)e\n\\1n", "(.*)lon(?:g|gitude)?(.*)\n\\1lat(?:itude)?\\2")
+# Names that only hint at those: `x` and `y`, which surveyors use the other way round, `E_m` and `N_m`, `East` and `Northing`.
+HINTS <- c("(.*)x(.*)\n\\1y\\2", "(.*)e(.*)\n\\1n\\2", ".*east.*\n.*north.*")
 
-# The places of coordinates, in the order of a geometry's x, y and z. They keep their own, unless their names tell another.
-# Some systems, such as Gauss-Krueger, call the easting y. In such a `crs`, `y, x` may be meant either way.
-east_first <- function(names, crs = NULL) {
+# The places of coordinates, in the order of x, y and z that their names suggest, or else in their own.
+east_first <- function(names, pairs = c(EAST_AND_NORTH, HINTS)) {
   places <- seq_along(names)
   for (east in places) for (north in places[-east]) {
-    is_pair <- vapply(paste0("(?i)^", EAST_AND_NORTH, "$"), grepl, NA, paste0(names[east], "\n", names[north]), perl = TRUE)
-    if (is_pair[1] && north < east && any(grepl("(east|west)ing \\(y\\)", crs, ignore.case = TRUE))) {
-      invalid("this coordinate system calls its easting y, so ", toString(names), " may be meant either way; name the columns east and north")
-    }
+    is_pair <- vapply(paste0("(?i)^", pairs, "$"), grepl, NA, paste0(names[east], "\n", names[north]), perl = TRUE)
     if (any(is_pair)) return(union(c(east, north), places))
   }
   places
+}
+
+are_in_doubt <- function(names) any(east_first(names) != east_first(names, EAST_AND_NORTH))
+
+# Their places in the order of a geometry's x, y and z. A mere hint at another order than their own is refused.
+as_geometry <- function(names) {
+  if (are_in_doubt(names)) {
+    invalid(
+      "the coordinates ", toString(names), " do not say which is the x of points or of a raster, since surveyors call the easting y; ",
+      "keep to tables, for the new sites and the map, or fit with these columns named east and north"
+    )
+  }
+  east_first(names)
 }
 
 offset_of <- function(frame) {

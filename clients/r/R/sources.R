@@ -79,61 +79,71 @@ read_geotiff <- function(path) {
   about <- terra::describe(path)
   # It also has no place for a rotated raster's cells.
   if (!any(startsWith(about, "Origin ="))) invalid(path, " is rotated or has no coordinates; warp it so that its rows run from west to east")
-  raster <- as_its_files_mean(raster)
+  raster <- as_its_files_mean(raster, alpha = TRUE)
   if (!any(startsWith(about, "Coordinate System is"))) terra::crs(raster) <- ""
   raster
 }
 
 # terra overlooks a file's mask, the sign of its bytes, and some of NetCDF's empty cells. They are made good in the layers
 # that it still reads from a file. One that was computed on no longer says where it came from.
-as_its_files_mean <- function(raster) {
+# The fourth of four bands of bytes is often called `alpha` by default, so it is no mask in a raster that the user has seen whole.
+as_its_files_mean <- function(raster, alpha = FALSE) {
   if (!terra::hasValues(raster)) return(raster)
   files <- terra::sources(raster, bands = TRUE)$source
   for (file in unique(files[nzchar(files)])) {
-    about <- terra::describe(file)
-    is_masked <- any(grepl("Mask Flags: PER_DATASET", about, fixed = TRUE))
-    is_signed <- any(grepl("PIXELTYPE=SIGNEDBYTE", about, fixed = TRUE))
-    has_marks <- any(startsWith(about, "Driver: netCDF")) && any(grepl("^ +(valid_m..|valid_range|missing_value)=", about))
+    about <- trimws(terra::describe(file))
+    is_masked <- any(c("Mask Flags: PER_DATASET", if (alpha) "Mask Flags: PER_DATASET ALPHA") %in% about)
+    is_signed <- "PIXELTYPE=SIGNEDBYTE" %in% about && any(grepl("^Band 1 .*Type=Byte", about))
+    has_marks <- any(startsWith(about, "Driver: netCDF")) && any(grepl("^(valid_m..|valid_range|missing_value)=", about))
     if (!is_masked && !is_signed && !has_marks) next
-    stated <- function(key) substring(grep(key, trimws(about), value = TRUE, fixed = TRUE)[1], nchar(key) + 1)
-    for (place in which(files == file)) {
-      layer <- raster[[place]]
-      packing <- terra::scoff(layer)
-      stored <- (terra::values(layer, mat = FALSE) - packing[2]) / packing[1]
-      is_negative <- is_signed & !is.na(stored) & stored > 127.5
-      if (is_signed) stored <- round(stored) - 256 * is_negative
-      is_empty <- is_signed & stored %in% as.double(stated("NoData Value="))
-      if (is_masked) is_empty <- is_empty | is_under_mask(layer, file)
-      if (has_marks) is_empty <- is_empty | is_empty_in_netcdf(stored, file, stated("NETCDF_VARNAME="))
-      if (!any(is_negative | is_empty & !is.na(stored))) next
-      cells <- replace(if (is_signed) stored * packing[1] + packing[2] else terra::values(layer, mat = FALSE), is_empty, NA)
-      mended <- terra::rast(layer, vals = cells)
-      if (terra::is.factor(layer)) mended <- terra::categories(mended, 1, terra::cats(layer)[[1]], active = terra::activeCat(layer))
-      raster <- stats::setNames(`[[<-`(raster, place, value = mended), names(raster))
+    stated <- function(key) substring(about[startsWith(about, key)][1], nchar(key) + 1)
+    places <- which(files == file)
+    layers <- raster[[places]]
+    packing <- function(part) rep(terra::scoff(layers)[, part], each = terra::ncell(layers))
+    cells <- terra::values(layers, mat = FALSE)
+    stored <- (cells - packing(2)) / packing(1)
+    is_negative <- is_signed & !is.na(stored) & stored > 127.5
+    if (is_signed) stored <- round(stored) - 256 * is_negative
+    is_empty <- is_signed & stored %in% as.double(stated("NoData Value="))
+    if (is_masked) is_empty <- is_empty | is_under_mask(layers, file)
+    if (has_marks) is_empty <- is_empty | is_empty_in_netcdf(stored, file, stated("NETCDF_VARNAME="))
+    if (!any(is_negative | is_empty & !is.na(stored))) next
+    if (is_signed) cells <- stored * packing(1) + packing(2)
+    mended <- terra::rast(layers, vals = replace(cells, is_empty, NA))
+    for (nth in which(terra::is.factor(layers))) {
+      mended <- terra::categories(mended, nth, terra::cats(layers)[[nth]], active = terra::activeCat(layers, nth))
     }
+    chosen <- replace(seq_along(files), places, length(files) + seq_along(places))
+    raster <- stats::setNames(c(raster, mended)[[chosen]], names(raster))
   }
   raster
 }
 
-is_under_mask <- function(layer, file) {
-  mask <- terra::rast(paste0("vrt://", file, "?bands=mask"))
-  # The layer may be a window on the file.
-  if (terra::ncell(mask) != terra::ncell(layer)) {
-    if (!isTRUE(all.equal(terra::res(mask), terra::res(layer)))) invalid("the mask of ", file, " does not fit the raster; open it with cholla_read()")
-    mask <- terra::crop(mask, terra::ext(layer))
-  }
-  terra::values(mask, mat = FALSE) == 0
+# The layers may be a window on the file, and may have been moved. So the mask is laid on the whole that they are part of.
+is_under_mask <- function(layers, file) {
+  whole <- if (any(terra::window(layers))) terra::`window<-`(layers[[1]], value = NULL) else layers
+  path <- tempfile(fileext = ".vrt")
+  on.exit(unlink(path))
+  writeLines(sprintf(MASK_AS_BAND, ncol(whole), nrow(whole), gsub("<", "&lt;", gsub("&", "&amp;", file))), path)
+  mask <- terra::rast(whole, nlyrs = 1, vals = terra::values(terra::rast(path), mat = FALSE))
+  terra::values(terra::crop(mask, terra::ext(layers)), mat = FALSE) == 0
 }
 
-# GDAL names one variable of several as in `NETCDF:"path":name`.
+# GDAL's shorter `vrt://path?bands=mask` cannot hold a path with a question mark.
+MASK_AS_BAND <- '<VRTDataset rasterXSize="%d" rasterYSize="%d"><GeoTransform>0, 1, 0, 0, 0, -1</GeoTransform>
+  <VRTRasterBand dataType="Byte" band="1"><SimpleSource><SourceFilename>%s</SourceFilename><SourceBand>mask,1</SourceBand></SimpleSource></VRTRasterBand>
+</VRTDataset>'
+
+# GDAL names one variable of several as in `NETCDF:"path":name`. What ncdf4 cannot open, as within an archive, stays as terra read it.
 is_empty_in_netcdf <- function(stored, source, name) {
   need("ncdf4")
-  parts <- regmatches(source, regexec('^NETCDF:"?(.*?)"?:/?([^:]*)$', source, perl = TRUE))[[1]]
-  unreadable <- function(...) invalid("the valid cells of ", source, " cannot be told; mask any others, with terra::clamp() or terra::classify()")
-  file <- tryCatch(ncdf4::nc_open(if (length(parts)) parts[2] else source), error = unreadable)
+  parts <- regmatches(source, regexec('^NETCDF:"?(.*?)"?(?::/?([^:"]*))?$', source, perl = TRUE))[[1]]
+  path <- if (length(parts)) parts[2] else source
+  file <- if (!startsWith(path, "/vsi")) tryCatch(ncdf4::nc_open(path), error = function(...) NULL)
+  if (is.null(file)) return(FALSE)
   on.exit(ncdf4::nc_close(file))
-  variable <- Find(function(it) if (length(parts)) it$name == parts[3] else basename(it$name) == name, file$var)
-  if (is.null(variable)) unreadable()
+  variable <- Find(function(it) if (length(parts) && nzchar(parts[3])) it$name == parts[3] else basename(it$name) == name, file$var)
+  if (is.null(variable)) return(FALSE)
   # Undoing terra's unpacking has rounded them.
   stored <- switch(variable$prec, double = stored, float = in_single(stored), round(stored))
   is.na(read_cells(file, variable, stored))
@@ -230,7 +240,7 @@ cholla_raster <- function(prediction) {
   if (!inherits(prediction, "cholla_prediction")) invalid("give what predict() returned for a grid or a raster")
   table <- as.data.frame(prediction)
   variables <- names(table)[match("mean", names(table)):ncol(table)]
-  table <- table[union(east_first(utils::head(setdiff(names(table), variables), 3), attr(prediction, "crs")), seq_along(table))]
+  table <- table[union(as_geometry(utils::head(setdiff(names(table), variables), 3)), seq_along(table))]
   sites <- as.matrix(table[1:2])
   x <- grid_lines(sites[, 1])
   y <- grid_lines(sites[, 2])
@@ -411,7 +421,7 @@ varies <- function(numbers) length(unique(stats::na.omit(numbers))) > 1
 
 # The x and y of points or cells, in the model's coordinate system.
 project <- function(source, model) {
-  sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[east_first(colnames(model$sites), model[["crs"]])[1:2]])
+  sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[as_geometry(colnames(model$sites))[1:2]])
   if (!is.null(lost <- attr(source$given, "lost_system")) && is.null(source[["crs"]]) && !is.null(model[["crs"]])) {
     invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system, or it cannot be read; use cholla_read(), and set terra::crs()")
   }

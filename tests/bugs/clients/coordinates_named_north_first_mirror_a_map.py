@@ -1,5 +1,6 @@
 """A model whose coordinates are named `y, x` or `northing, easting` takes a new raster's x, or a point's, for its northing. The map is mirrored
-in the diagonal, in silence. So is the map of a table that it saves. A right client goes by the names, and refuses where they leave a doubt (P83, P84)."""
+in the diagonal, in silence. So is the map of a table that it saves. A right client goes by names that say north and east (P83, P84).
+A surveyor's `Y, X` has the easting first, and a first fix mirrored that. Such names are refused where the order matters, and only there."""
 
 import cholla
 import geopandas
@@ -23,7 +24,7 @@ def as_points(table, crs=None):
 
 
 with node() as folder:
-    for y, x, crs in ("y", "x", None), ("y", "x", UTM), ("northing", "easting", None), ("UTM_N", "UTM_E", UTM):
+    for y, x, crs in ("northing", "easting", None), ("UTM_N", "UTM_E", UTM):
         what, names = f"{y}, {x} in {crs}", {"x": x, "y": y}
         model = cholla.Model(data.rename(columns=names), coordinates=[y, x], crs=crs)
         for new in raster, points.set_crs(UTM).to_crs(4326) if crs else points:
@@ -35,17 +36,32 @@ with node() as folder:
         findings.means(f"{what}, the x of its points", table.to_geopandas().geometry.x, cells.x)
     model = cholla.Model.from_arrays(data[["y", "x"]].set_axis(["north", "east"], axis=1), data.value)
     findings.means("from_arrays", model.predict(PARAMETERS, raster).mean, right)
-    model = cholla.Model(as_points(data, UTM), coordinates=["y", "x"])
-    findings.means("columns that repeat a geometry", unless_refused(lambda: model.predict(PARAMETERS, raster).mean), right)
-    found = cholla.Model(solid, coordinates=["z", "y", "x"]).predict(PARAMETERS, geopandas.GeoSeries.from_xy(level.x, level.y, level.z))
-    findings.means("z, y, x", found.mean, right_solid)
-    findings.means("z, y, x, its points", found.to_geopandas().get_coordinates(include_z=True), level[["x", "y", "z"]].values)
+    model = cholla.Model(as_points(data.assign(north=data.y, east=data.x), UTM), coordinates=["north", "east"])
+    findings.means("columns that repeat a geometry", model.predict(PARAMETERS, raster).mean, right)
+    model = cholla.Model(solid.rename(columns={"x": "east", "y": "north"}), coordinates=["z", "north", "east"])
+    found = model.predict(PARAMETERS, geopandas.GeoSeries.from_xy(level.x, level.y, level.z))
+    findings.means("z, north, east", found.mean, right_solid)
+    findings.means("z, north, east, its points", found.to_geopandas().get_coordinates(include_z=True), level[["x", "y", "z"]].values)
 
-    surveyed = cholla.Model(data, coordinates=["y", "x"], crs="EPSG:31467")
-    findings.refusal("a system whose y is east", unless_refused(lambda: surveyed.predict(PARAMETERS, raster)))
-    findings.means("a table in that system", surveyed.predict(PARAMETERS, cells).mean, right)
-    misnamed = as_points(data).rename(columns={"x": "y", "y": "x"})
-    findings.refusal("a y that is the geometry's x", unless_refused(lambda: cholla.Model(misnamed, coordinates=["y", "x"])))
+    labels = xarray.DataArray(np.arange(20).reshape(4, 5) % 3, raster.coords, ("y", "x"))
+    for pair in ["y", "x"], ["Y", "X"], ["N_UTM", "E_UTM"], ["N_m", "E_m"], ["Northing", "East"], ["coordN", "coordE"]:
+        names = dict(zip("xy", pair, strict=True))
+        own, new = data.rename(columns=names), cells.rename(columns=names)
+        for rows, crs in (own, None), (own, "EPSG:31467"), (geopandas.GeoDataFrame(own, geometry=as_points(data, UTM).geometry), None):
+            model = cholla.Model(rows, coordinates=pair, crs=crs)
+            table = model.predict(PARAMETERS, new, draws=2)
+            findings.means(f"{pair}, a table", table.mean, right)
+            calls = (lambda: model.predict(PARAMETERS, raster), lambda: model.predict(PARAMETERS, points), table.to_xarray, table.to_geopandas)
+            findings.note(any(unless_refused(it) is not None for it in calls), f"{pair} against a geometry")
+        if pair != ["y", "x"]:
+            findings.refusal(f"{pair}, a raster of labels", unless_refused(lambda: table.regions(labels)))
+    table = cholla.Model(data, coordinates=["y", "x"]).predict(PARAMETERS, cells, draws=2)
+    findings.means("labels whose axes have the same names", table.regions(labels)["mean"], table.regions(labels.values.ravel())["mean"])
+    found = cholla.Model(as_points(data, UTM), coordinates=["y", "x"]).predict(PARAMETERS, as_points(cells, UTM))
+    findings.means("points that have the columns", found.mean, right)
+    findings.means("their map", found.to_geopandas().geometry.x, cells.x)
+    misnamed = as_points(data).rename(columns={"x": "north", "y": "east"})
+    findings.refusal("a north that is the geometry's x", unless_refused(lambda: cholla.Model(misnamed, coordinates=["north", "east"])))
     findings.refusal("degrees", unless_refused(lambda: cholla.Model(data / 1e5, coordinates=["y", "x"], geographic=True)))
 
     solid.to_csv(folder / "data.csv", index=False)
@@ -59,8 +75,14 @@ with node() as folder:
         points <- sf::st_as_sf(cbind(cells[1:2], z = 2e3), coords = c("x", "y", "z"), crs = "{UTM}")
         maps <- function(it) c(predict(it, raster)$mean[], cholla_raster(predict(it, cells))$mean[], predict(it, points)$mean)
         is_refused <- function(call) tryCatch(is.null(call), cholla_invalid_input = function(...) TRUE)
-        c(maps(fit(~ y + x)), maps(fit(~ y + x, "{UTM}")), maps(fit(~ northing + easting)), maps(fit(~ northing + easting, "{UTM}")),
-          predict(fit(~ z + y + x), points)$mean, is_refused(predict(fit(~ y + x, "EPSG:31467"), raster)),
-          is_refused(fit(~ y + x, "EPSG:4326", data / 1e5)), is_refused(fit(~ y + x, NULL, sf::st_as_sf(data, coords = c("y", "x"), remove = FALSE))))"""
-    findings.means("R", r(folder, code), np.r_[np.tile(right, 12), right_solid, 1, 1, 1])
+        doubted <- function(pair, is_points = FALSE) {{
+          rows <- setNames(data[c("x", "y", "value")], c(pair, "value"))
+          it <- fit(reformulate(pair), NULL, if (is_points) sf::st_as_sf(rows, coords = pair, remove = FALSE, crs = "{UTM}") else rows)
+          table <- predict(it, setNames(cells[c("x", "y")], pair))
+          c(table$mean, is_refused(predict(it, raster)), is_refused(predict(it, points)), is_refused(cholla_raster(table)))
+        }}
+        c(maps(fit(~ northing + easting)), maps(fit(~ northing + easting, "{UTM}")), predict(fit(~ z + northing + easting), points)$mean,
+          is_refused(fit(~ y + x, "EPSG:4326", data / 1e5)), doubted(c("Y", "X"), TRUE),
+          sapply(list(c("y", "x"), c("N_UTM", "E_UTM"), c("Northing", "East"), c("coordN", "coordE")), doubted))"""
+    findings.means("R", r(folder, code), np.r_[np.tile(right, 6), right_solid, 1, np.tile(np.r_[right, 1, 1, 1], 5)])
 verdict(findings.is_bug, findings.seen)

@@ -1,5 +1,8 @@
 """R fits a raster's empty cells if terra opened it: those under a GeoTIFF's mask, and a NetCDF layer's invalid ones. However a GeoTIFF was opened,
-it reads signed bytes as unsigned, and fits their nodata. A right client has the same cells as Python (P83)."""
+it reads signed bytes as unsigned, and fits their nodata. A right client has the same cells as Python (P83).
+A first fix misread or refused the last five of these rasters, and took 10 s for 400 days."""
+
+import shutil
 
 import numpy as np
 import rasterio
@@ -33,6 +36,11 @@ cases = {
     'terra::rast("all.nc")[[c("bytes", "least")]]': right,
     'terra::rast("all.nc")$marked': right,
     'terra::rast("all.nc")$sound': cells[0],
+    'terra::rast("history.nc")': stored[0] + 0.25,
+    'terra::`window<-`(terra::shift(terra::rast("masked.tif"), 2e3), value = terra::ext(504e3, 514e3, 5492e3, 55e5))': right[:8, 2:12],
+    'terra::rast("four.tif")': stored[0],
+    'terra::rast(file.path(getwd(), "what?&.tif"))': right,
+    'terra::rast("/vsizip/all.zip/sound.nc")': cells[0],
 }
 with node() as folder:
     tiff(folder / "signed.tif", cells, -128, 1, "int8")
@@ -43,13 +51,25 @@ with node() as folder:
     dataset = xarray.Dataset({name: (("y", "x"), *it) for name, it in layers.items()}, axes)
     dataset.to_netcdf(folder / "all.nc")
     dataset[["least"]].to_netcdf(folder / "least.nc")
+    dataset[["sound"]].to_netcdf(folder / "sound.nc")
+    shutil.make_archive(folder / "all", "zip", folder, "sound.nc")
+    shutil.copy(folder / "masked.tif", folder / "what?&.tif")
+    tiff(folder / "four.tif", stored[[0, 0, 0, 0]] % np.reshape([256, 256, 256, 2], (4, 1, 1)), None, 1, "uint8")
+    history = {"history": "gdal_translate -co PIXELTYPE=SIGNEDBYTE a.tif b.tif"}
+    xarray.Dataset({"v": (("y", "x"), stored[0] + 0.25)}, axes, history).to_netcdf(folder / "history.nc")
+    xarray.Dataset({"v": (("day", "y", "x"), cells[[0] * 400].astype("f4"), layers["least"][1])}, axes).to_netcdf(folder / "days.nc")
     code = f"""fitted_cells <- function(data) {{
-          name <- names(if (is.character(data)) terra::rast(data) else data)[1]
+          name <- as.name(names(if (is.character(data)) terra::rast(data) else data)[1])
           values <- model.frame(cholla(reformulate("1", name), data, fixed = p))[[1]]
           c(length(values), sum(values), sum(values * seq_along(values)))
         }}
-        sapply(list({", ".join(cases)}), fitted_cells)"""
-    for (what, truth), found in zip(cases.items(), r(folder, code).reshape(-1, 3), strict=True):
+        opened <- 0
+        capture.output(trace("nc_open", quote(opened <<- opened + 1), print = FALSE, where = asNamespace("ncdf4")))
+        days <- fitted_cells(terra::rast("days.nc"))
+        c(days[1], opened, sapply(list({", ".join(cases)}), fitted_cells))"""
+    count, opened, *sums = r(folder, code)
+    findings.note(count != 175 or not 1 <= opened <= 5, f"400 days: {count} cells, and the file was opened {opened} times")
+    for (what, truth), found in zip(cases.items(), np.reshape(sums, (-1, 3)), strict=True):
         values = truth[np.isfinite(truth)]
         findings.means(what, found, [len(values), values.sum(), values @ np.arange(1, len(values) + 1)])
 verdict(findings.is_bug, findings.seen)

@@ -26,7 +26,7 @@ from .placement import Placement, Ticket
 from .prediction import Prediction
 from .records import Estimates, Evaluation, Information, Method, Precision, Product
 from .series import progress_bar
-from .sites import EUCLIDEAN, GEOGRAPHIC, east_first, is_geographic, refuse_latitude_first
+from .sites import EUCLIDEAN, GEOGRAPHIC, cells_at, east_first, is_geographic, refuse_latitude_first
 from .sources import Source, Table
 from .table import by_row, floats
 from .validation import Validation, deal, hold_out
@@ -482,7 +482,7 @@ class Model:
                 if self._table is None or not self._table[0].raster:
                     raise errors.InvalidInput("give the groups as a list with a label for each row, or as a DataArray")
                 sources.check_layout(groups, self._table[0].raster, self._table[0].is_transposed)
-            labels = sources.at_sites(groups, self._data.sites[east_first(self._data.sites)]) if is_raster else groups
+            labels = cells_at(groups, self._data.sites) if is_raster else groups
             return by_row(labels, self._data.sites.index, self._is_indexed, self.dropped)
         if self._table is None:
             if groups not in self._data.frame:

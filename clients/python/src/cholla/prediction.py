@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import extras, rasters, sources
 from .errors import InvalidInput
-from .sites import east_first
+from .sites import as_geometry, cells_at
 from .table import by_row
 
 if TYPE_CHECKING:
@@ -84,13 +84,13 @@ class Prediction:
 
     def _by_site(self, given: ArrayLike) -> "pd.Series[Any]":
         if extras.belongs_to(given, "xarray"):
-            given = sources.at_sites(given, self.sites[east_first(self.sites)])
+            given = cells_at(given, self.sites)
         elif self.raster and np.ndim(given) > 1:
             sources.check_layout(given, self.raster, self._is_transposed)
         return by_row(given if np.size(given) == len(self.sites) else np.ravel(given), self.sites.index, self._is_indexed)
 
     def _east_first(self) -> Self:
-        return replace(self, sites=self.sites[east_first(self.sites, self.crs)])
+        return replace(self, sites=self.sites[as_geometry(self.sites)])
 
     def to_geopandas(self) -> Any:
         """A GeoDataFrame of points, with the other columns of `to_frame`. A third coordinate is their Z, and unless it is

@@ -13,7 +13,7 @@ import pandas as pd
 from . import extras
 from .cells import Use, of_data
 from .errors import InvalidInput
-from .sources import DEGREES, Source
+from .sources import DEGREES, RASTER_AXES, Source, at_sites
 from .systems import SAME_UNIT, WGS84
 
 GEOGRAPHIC = ("lon", "lat")
@@ -22,8 +22,10 @@ EUCLIDEAN = ("x", "y", "z")
 SAME_HEIGHT = 0.01
 # A cell's longitude and latitude may put it this far from where its axes do, for want of a datum or of digits.
 SAME_CELL_METRES = 1000
-# The names of an easting and of its northing, a line each: `x` and `y`, `utm_e` and `utm_n`, `easting` and `northing`, and the like.
-EAST_AND_NORTH = (r"(.*)x(.*)\n\1y\2", r"(.*)east(.*)\n\1north\2", r"(|.*[_. ]|utm)e\n\1n", r"(.*)lon(?:g|gitude)?(.*)\n\1lat(?:itude)?\2")
+# The names of an easting and of its northing, a line each: `easting` and `northing`, `utm_e` and `utm_n`, and the like.
+EAST_AND_NORTH = (r"(.*)east(.*)\n\1north\2", r"(|.*[_. ]|utm)e\n\1n", r"(.*)lon(?:g|gitude)?(.*)\n\1lat(?:itude)?\2")
+# Names that only hint at those: `x` and `y`, which surveyors use the other way round, `E_m` and `N_m`, `East` and `Northing`.
+HINTS = (r"(.*)x(.*)\n\1y\2", r"(.*)e(.*)\n\1n\2", r".*east.*\n.*north.*")
 
 
 @dataclass(frozen=True)
@@ -62,7 +64,7 @@ class Axes:
                 columns = list(source.frame.columns)
                 raise InvalidInput(f"say which of {columns} hold the sites, as in coordinates=['east', 'north']")
             names = EUCLIDEAN if found[0] != GEOGRAPHIC and "z" in source.frame and "z" not in others else found[0]
-        elif source.sites is not None and _are_alike(columns_of(source, east_first(names)[:2]), source.sites):
+        elif source.sites is not None and _are_alike(columns_of(source, (names if _are_in_doubt(names) else east_first(names))[:2]), source.sites):
             origin = "table"
             if crs is None and source.crs is not None and geographic in (None, is_geographic(source.crs)):
                 crs = source.crs
@@ -127,7 +129,7 @@ class Axes:
             return columns_of(source, self.names)
         if self.origin == "instead" and not can_project:
             raise InvalidInput(f"the model's sites are the columns {list(self.names)}, so the new sites need them too")
-        flat = self._projected(source.sites.set_axis(east_first(self.names, self.crs)[:2], axis=1), source.crs)
+        flat = self._projected(source.sites.set_axis(as_geometry(self.names)[:2], axis=1), source.crs)
         if not can_project:
             _refuse_other_unit(source.metres or _unit_of(source.crs), math.inf if self.geographic else self.metres or _unit_of(self.crs))
             self._refuse_other_place(source)
@@ -249,18 +251,35 @@ def refuse_latitude_first(names: Sequence[Any]) -> None:
         raise InvalidInput("give longitude before latitude")
 
 
-def east_first(names: Iterable[Any], crs: str | None = None) -> list[Any]:
-    """Coordinates in the order of a geometry's x, y and z. They keep their own, unless their names tell another.
-
-    Some systems, such as Gauss-Krüger, call the easting y. In such a `crs`, `y, x` may be meant either way.
-    """
+def east_first(names: Iterable[Any], pairs: Sequence[str] = EAST_AND_NORTH + HINTS) -> list[Any]:
+    """Coordinates in the order of x, y and z that their names suggest, or else in their own."""
     names = list(names)
     for east, north in permutations(names, 2):
-        if any(is_pair := [re.fullmatch(it, f"{east}\n{north}".lower()) for it in EAST_AND_NORTH]):
-            if is_pair[0] and names.index(north) < names.index(east) and re.search(r"(east|west)ing \(y\)", crs or "", re.IGNORECASE):
-                raise InvalidInput(f"this coordinate system calls its easting y, so {names} may be meant either way; name the columns east and north")
+        if any(re.fullmatch(it, f"{east}\n{north}".lower()) for it in pairs):
             return [east, north, *(name for name in names if name not in (east, north))]
     return names
+
+
+def _are_in_doubt(names: Sequence[Any]) -> bool:
+    return east_first(names) != east_first(names, EAST_AND_NORTH)
+
+
+def as_geometry(names: Iterable[Any]) -> list[Any]:
+    """Coordinates in the order of a geometry's x, y and z. A mere hint at another order than their own is refused."""
+    names = list(names)
+    if _are_in_doubt(names):
+        raise InvalidInput(
+            f"the coordinates {names} do not say which is the x of points or of a raster, since surveyors call the easting y; "
+            "keep to tables, for the new sites and the map, or make the model with these columns named east and north"
+        )
+    return east_first(names)
+
+
+def cells_at(layer: Any, sites: pd.DataFrame) -> Any:
+    """A raster's cell at each site. Axes that are named as the coordinates are go by name."""
+    names = east_first(sites)
+    has_other_axes = any(it in pair and it not in names[:2] for it in layer.dims for pair in RASTER_AXES)
+    return at_sites(layer, sites[as_geometry(sites) if has_other_axes else names])
 
 
 def _are_alike(columns: pd.DataFrame, sites: pd.DataFrame) -> bool:
