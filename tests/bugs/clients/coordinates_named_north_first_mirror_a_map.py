@@ -36,6 +36,8 @@ with node() as folder:
         findings.means(f"{what}, the x of its points", table.to_geopandas().geometry.x, cells.x)
     model = cholla.Model.from_arrays(data[["y", "x"]].set_axis(["north", "east"], axis=1), data.value)
     findings.means("from_arrays", model.predict(PARAMETERS, raster).mean, right)
+    model = cholla.Model.from_arrays(data[["y", "x"]].set_axis(["north", "east"], axis=1), data.value, coordinates=["x", "y"])
+    findings.means("from_arrays, by the names that it gives", model.predict(PARAMETERS, cells[["y", "x"]].values).mean, right)
     model = cholla.Model(as_points(data.assign(north=data.y, east=data.x), UTM), coordinates=["north", "east"])
     findings.means("columns that repeat a geometry", model.predict(PARAMETERS, raster).mean, right)
     model = cholla.Model(solid.rename(columns={"x": "east", "y": "north"}), coordinates=["z", "north", "east"])

@@ -235,7 +235,7 @@ class Model:
         names = _own_names(covariates, list(frame.columns[len(axes) :]), r"x\d+")
         axes = _own_names(sites, axes, "|".join(GEOGRAPHIC if geographic else EUCLIDEAN))
         marks = [options.get(role) for role in ("time", "replicate", "noise")]
-        if isinstance(sites, pd.DataFrame) and east_first(sites) != list(sites):
+        if isinstance(sites, pd.DataFrame) and east_first(sites) != list(sites) and options.get("coordinates") is None:
             axes = [name if name in marks else str(own) for name, own in zip(axes, sites, strict=True)]
         table = dict(frame.set_axis(axes + names, axis=1).assign(value=floats(values)).items())
         if len(table) <= frame.shape[1]:
