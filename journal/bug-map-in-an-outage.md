@@ -8,6 +8,8 @@ Found by a tester of operations.
 **Fix.** After a try has failed, `persevere` asks whether the ledger answers. If not it waits, and the patience starts anew. The wait ends with the outage, or when the run is withdrawn,
 as that of every verdict does. With a quorum the patience is what it was. Preparations go the same way.
 
-**Test.** `tests/bugs/hangs/a_map_that_ends_without_a_quorum_is_failed.py`.
+A tester of the fix found that it failed a map when outages of 14 s came 0.3 s apart, which the earlier program had saved. The question outlasted each outage, and so saw none. Now a try that itself fails for want of a quorum counts as an outage too.
+
+**Tests.** In `tests/bugs/hangs/`: `a_map_that_ends_without_a_quorum_is_failed` and `a_map_is_failed_when_the_quorum_comes_and_goes`.
 
 Cost: one read of the ledger for each failed try. A run keeps its answer in memory for as long as the outage lasts.

@@ -9,9 +9,9 @@
 **Fix.** Each column of new sites is turned into the data's own type and labels before any formula sees it. The model records whether its sites were the geometry, columns chosen instead of it, or a table's,
 and one function locates new sites by that. Terms are tried on single rows, among them those where any input or result is least or greatest. A dropped row is `null` in JSON.
 
-**Still open.** No finite trial proves that a term is by row. Both clients also check that nothing changes when the new sites join the data. But a cap such as `pmin(h, 3 * median(h))` passes all that if no row of the data
-reaches it, and the new sites are so many and so high that they set the median. They are then not capped. Only a list of permitted functions would end that, and it would refuse users' own sound ones.
-`a_tied_term_that_changes_no_row_slips_through` is expected to fail.
+Both clients also check that nothing changes when the new sites join the data. A cap such as `pmin(h, 3 * median(h))` passed all that if no row of the data reached it, and the new sites were so many and so high
+that they set the median. Means were off by 27. Found by a review of this file's limits. So the extreme new sites are now also tried among a thousand rows of the data (`a_tied_term_that_changes_no_row_slips_through`).
+These are trials, and no finite trial proves that a term is by row. We know of none that passes them and changes a prediction.
 
 **Tests.** `tests/clients/test_python_frames.py`, `test_files.py` and R's `test-cells.R`. In `tests/bugs/clients/`: `numeric_codes_at_new_sites_break_a_factor`, `new_points_ignore_the_named_coordinates`,
 `new_sites_in_another_system_are_not_projected` and `a_term_tied_to_other_rows_slips_through`.

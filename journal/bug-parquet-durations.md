@@ -6,6 +6,8 @@
 
 **Fix** (`cli/data/durations.rs`). That schema is read, and each count becomes seconds with every digit. The command line says so.
 
-**Test.** `test_durations_are_seconds_at_the_shell_in_any_unit` in `tests/clients/test_files.py`.
+A tester of the fix found that Python did take the counts of a categorical column of durations, which PyArrow reads as integers. It now reads that schema too, and treats them as other durations.
+
+**Tests.** `test_durations_are_seconds_at_the_shell_in_any_unit` in `tests/clients/test_files.py`, and `tests/bugs/clients/categories_of_durations_are_read_as_counts.py`.
 
 Cost: a fit that an earlier release made of durations in another unit has its parameters in that unit, if they were its times, coordinates, values or noise. It must be fitted again. Bare numbers at new sites mean seconds.

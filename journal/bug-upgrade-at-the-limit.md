@@ -1,4 +1,4 @@
-# An upgrade fails unfinished work that only just fitted
+# An upgrade fails unfinished work that only just fitted (open)
 
 **How it showed.** On four nodes of 256 MiB, 04f2766 accepted 9,000 sites in all double. After an upgrade the evaluation failed as `too_large`: it needs 546 MiB, and the cluster has 544. With 8,550 sites it was answered.
 Found by a tester of operations.

@@ -97,6 +97,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A slow shutdown by SIGTERM left two voters](bug-slow-sigterm.md)
 - [One node's answers counted as two votes](bug-address-of-another-node.md)
 - [A call that had been answered was obeyed again, late](bug-late-copies.md)
+- [Voters that move in quick turns stop the cluster (open)](bug-moved-voters.md)
 
 ### Access
 
@@ -112,6 +113,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A column's name could command the operator's terminal](bug-terminal-escapes.md)
 - [An R fit could hold the token](bug-token-in-a-call.md)
 - [Two of an operator's requests went wrong when they were repeated](bug-repeats-of-operators-requests.md)
+- [A pickled estimator held the cluster's token](bug-token-in-an-estimator.md)
+- [A column that was given twice, and an analyst named `..`](bug-odd-names-in-requests.md)
 
 ### Numbers
 
@@ -141,7 +144,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Expected standard errors scattered (mended, but for one evaluation of a large weak field)](bug-scattered-information.md)
 - [A sound information was withheld when the values were far beyond the model's scale](bug-information-withheld-for-large-values.md)
 - [A gradient on few sites missed its aim](bug-gradient-without-a-margin.md)
-- [Leave-one-out gave an infinite variance in place of a huge one (open in two corners)](bug-huge-variance-left-out.md)
+- [Leave-one-out gave an infinite variance in place of a huge one (open in some corners)](bug-huge-variance-left-out.md)
 - [A short prediction was refused for its log-likelihood](bug-short-prediction-near-zero.md)
 - [Repeated rows with replicates and no nugget were refused as too large](bug-singular-rows-called-too-large.md)
 - [Leave-one-out's `inf` was silent for a fill value in a covariate](bug-fill-value-left-out.md)
@@ -174,6 +177,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Newton's method gave up on a ridge that bends](bug-bent-ridge.md)
 - [A ratio on its bound had a tiny standard error, and the angle had none](bug-error-of-a-ratio-on-its-bound.md)
 - [The least range hid the maximum of a nested model in space and time](bug-least-range-in-spacetime.md)
+- [A test of `nugget=0` was withheld (open)](bug-hypothesis-out-of-reach.md)
 
 ### Files and formulas
 
@@ -203,6 +207,12 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [More files and formulas that the clients misread in silence](bug-cells-and-formulas-misread.md)
 - [The clients' checks of rasters and formulas refused sound input, and missed some that was not](bug-sound-rasters-refused.md)
 - [Python could not tell a dataset's bands from the layers that were added to it](bug-bands.md)
+- [Coordinates named `y, x` mirrored a map](bug-north-first.md)
+- [Durations in Parquet were read without their unit](bug-parquet-durations.md)
+- [Python mixed up the transforms of columns whose names differ only in signs](bug-quoted-names.md)
+- [Python believed a layer's nodata and valid range when they no longer held, and overlooked some that did](bug-stale-marks.md)
+- [R wrote a map without its coordinate system after `subset()`](bug-subset-loses-the-system.md)
+- [R fitted cells that terra misreads](bug-terra-overlooks-cells.md)
 
 ### Hangs and losses
 
@@ -230,6 +240,10 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A clock that was once ahead stopped the ledger's time](bug-clock-ahead.md)
 - [The page went stale while its analyst predicted](bug-page-and-deleted-fits.md)
 - [The Slurm job never formed unless it exported everything](bug-slurm-export.md)
+- [A map that ended without a quorum was failed](bug-map-in-an-outage.md)
+- [An upgrade priced unfinished work by its rows](bug-priced-anew.md)
+- [A stalled fit did not say what it waited for](bug-silent-fit.md)
+- [Python and R did not say what a fit waits for](bug-clients-hide-a-wait.md)
 
 ### Memory and sharing
 
@@ -260,3 +274,5 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One small node made a cluster with room refuse draws](bug-draws-on-a-small-member.md)
 - [Draws with the most neighbours took a small node beyond its memory](bug-largest-blocks-outgrow-a-node.md)
 - [Small gradients side by side took a node beyond its memory](bug-small-gradients-side-by-side.md)
+- [A pause was charged to the quota of seconds (open in part)](bug-pause-charged.md)
+- [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)

@@ -113,6 +113,9 @@ refuse_tied <- function(variable) {
   invalid("`", variable, "` depends on the other rows, so it would mean something else at new sites; make it a column of the data")
 }
 
+# So many rows of the data stand beside the extreme new sites.
+MAJORITY <- 1000
+
 # Expressions are worked out together with the data's `inputs`, so that one such as `factor(code, labels = names)` meets the
 # same levels again. Neither the data nor the new sites may change by that.
 frame_of_new_sites <- function(terms, data, inputs, levels) {
@@ -121,7 +124,10 @@ frame_of_new_sites <- function(terms, data, inputs, levels) {
   joined <- rbind(inputs, data[names(inputs)], make.row.names = FALSE)
   is_new <- seq_len(nrow(joined)) > nrow(inputs)
   together <- suppressWarnings(evaluate(joined))
-  for (part in list(!is_new, is_new)) {
+  # Many new sites would set a median themselves. So the extreme ones must also hold where the data outnumbers them.
+  numbers <- lapply(Filter(is.numeric, c(joined, together)), function(column) rows_of(unclass(column), is_new))
+  extremes <- nrow(inputs) + unique(unlist(lapply(Filter(is.vector, numbers), function(column) c(which.min(column), which.max(column)))))
+  for (part in list(!is_new, is_new, c(round(seq(1, nrow(inputs), length.out = MAJORITY)), extremes))) {
     alone <- tryCatch(suppressWarnings(evaluate(joined[part, , drop = FALSE])), error = function(...) NULL)
     for (name in names(alone)) if (!are_equal(alone[[name]], rows_of(together[[name]], part))) refuse_tied(name)
   }

@@ -22,6 +22,8 @@ from .terms import Columns, Formula
 RESERVED = {*GEOGRAPHIC, *EUCLIDEAN, "value", "intercept"}
 # On how many evenly spread rows, beside the extreme ones, a formula's terms are tried alone.
 ROWS_TRIED = 8
+# So many rows of the data stand beside the extreme new sites.
+MAJORITY = 1000
 
 
 class NewSites(NamedTuple):
@@ -100,12 +102,19 @@ class Data:
 
     def _check_terms_are_by_row(self, new: pd.DataFrame) -> None:
         """A term such as `I(x - x.mean())` would be centred anew on the new sites. Then a row's number changes with
-        the rows beside it: when rows of the data stand alone, or when the new sites join them."""
+        the rows beside it: when rows of the data stand alone, or when the new sites join them, be it all or a few."""
         if not any(use is Use.OPERAND for _, use in self.terms.uses(of_new_sites=True)):
             return
         whole = self._design_by_row
         joined = pd.concat([self.frame[new.columns], new], ignore_index=True)
-        _refuse_tied(self.terms.design(joined), np.vstack([whole, self.terms.design(new)]), whole)
+        apart = np.vstack([whole, self.terms.design(new)])
+        _refuse_tied(self.terms.design(joined), apart, whole)
+        if len(new):
+            # Many new sites would set a median themselves. So the extreme ones must also hold where the data outnumbers them.
+            numbers = np.column_stack([apart, joined.select_dtypes("number", exclude="timedelta").astype(float)])[len(whole) :]
+            extremes = len(whole) + np.unique([*numbers.argmin(axis=0), *numbers.argmax(axis=0)])
+            rows = np.append(np.linspace(0, len(whole) - 1, MAJORITY).astype(int), extremes)
+            _refuse_tied(self.terms.design(joined.iloc[rows]), apart[rows], whole)
 
     @cached_property
     def _design_by_row(self) -> pd.DataFrame:
