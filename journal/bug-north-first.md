@@ -20,5 +20,5 @@ Test: `tests/bugs/clients/a_northing_first_under_another_name_mirrors_a_map.py`,
 A column called `north` is believed, too. If it holds the x of the data's own points, the model is refused. But an earlier release's fit of such points cannot be told from a table's, and its map, which went by place, is now mirrored.
 
 Cost: `y, x` is refused against a geometry even where it was right, and even if the data's own points showed which is which, for a fit does not keep that. Degrees that are named north first are refused.
-`from_arrays` keeps such a frame's names, so `lat, lon` there needs `geographic=False`.
+`from_arrays` keeps such a frame's names unless it is given `coordinates`, so `lat, lon` there needs `geographic=False`.
 A vertical section such as `x, z, y` is no longer written as if it were a map.

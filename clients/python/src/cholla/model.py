@@ -224,7 +224,7 @@ class Model:
     ) -> Self:
         """A model of n values at n x 2 or n x 3 sites. The n x p covariates get the names x1, x2, ...
 
-        A frame that has such a name in another place, as `table[["y", "x"]]` does, keeps its own names. So does one with its northing first.
+        A frame that has such a name in another place, as `table[["y", "x"]]` does, keeps its own names. So does one with its northing first, unless `coordinates` are given.
         """
         frame = _frame_of_arrays(sites, GEOGRAPHIC if geographic else EUCLIDEAN, covariates, None)
         if isinstance(sites, pd.DataFrame) and (geographic or (options.get("crs") and is_geographic(options["crs"]))):

@@ -64,12 +64,12 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
     # A copy stays in this process, so it keeps the cluster.
     def __copy__(self) -> Self:
         twin = object.__new__(type(self))
-        vars(twin).update(vars(self))
+        twin.__dict__.update(vars(self))
         return twin
 
     def __deepcopy__(self, memo: dict[int, Any]) -> Self:
         memo[id(self)] = twin = object.__new__(type(self))
-        vars(twin).update(copy.deepcopy(vars(self), memo))
+        twin.__dict__.update(copy.deepcopy(vars(self), memo))
         return twin
 
     def fit(self, X: ArrayLike, y: ArrayLike) -> Self:
