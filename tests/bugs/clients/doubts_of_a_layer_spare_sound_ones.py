@@ -52,13 +52,9 @@ with node() as folder:
         compare(findings, f"{what}, beside bands", beside, "other ~ 1", beside)
         findings.is_sound = False
         check(f"{what}, changed into its range", day.copy(data=day.values + 100), truth + 100)
-        check(f"{what}, moved and changed", moved.copy(data=moved.values - 20), moved.where(moved >= 0) - 20)
         findings.is_sound = True
 
-    findings.is_sound, truth = False, image.where(image != 0) // 50
-    check("nodata -999, moved", classes - 3, classes.where(classes != -999) - 3)
-    image //= 50
-    check("classes in place", image, truth)
+    findings.is_sound = False
     bands = opened(tiff(folder / "bands.tif", stored, 0, 1e-4))
     warped = bands.assign(dem=bands.red.copy(data=(elevation % 4).astype("u2"))).rio.pad_box(498e3, 5486e3, 517e3, 5502e3)
     warped = warped.assign(dem=warped.dem.drop_attrs())

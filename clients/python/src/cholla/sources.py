@@ -33,8 +33,8 @@ LIMITS = ("valid_range", "valid_min", "valid_max")
 MOST_CHECKED = 50_000_000
 # A layer may have a smaller nodata, such as 0 or 255, as a value of its own.
 PLAINLY_A_MARK = 9999
-# Cells that a narrower gap parts from the rest, or from fewer, are not taken for empty ones.
-WIDE_GAP, FEWEST_BEFORE_GAP = 50, 10
+# A day with no more different numbers than this may be in line with another by chance.
+FEWEST_IN_LINE = 10
 # Among more days than this, those of a mean are not looked for.
 MOST_DAYS = 1000
 
@@ -190,13 +190,18 @@ def _cells(raster: Any) -> Source:
 
 def _inherited(layer: Any, raster: Any) -> dict[str, Any]:
     """`to_dataset("band")` moves the bands' attributes to the whole. These are those that hold for a layer, which may have been added."""
-    if set(layer.attrs) - {"grid_mapping"} or layer.dtype.kind not in "iuf" or not _may_be_band(layer, raster):
+    if set(layer.attrs) - {"grid_mapping"} or layer.dtype.kind not in "iuf":
         return {}
     about = {key: it for key, it in raster.attrs.items() if key in (*MARKS, *PACKING)}
-    marks = _marks(about)
-    is_harmless = _packing(about) == (1, 0) and not np.isin(layer.values, marks[abs(marks) < PLAINLY_A_MARK]).any()
-    if not _packings(raster.attrs) and (is_harmless or _is_band(layer, about, raster)):
-        return about
+    marks, is_packed, is_from_tiff = _marks(about), _packing(about) != (1, 0), "rasterio_dtype" in layer.encoding
+    is_from_netcdf = "dtype" in layer.encoding or any("source" in it.encoding for it in layer.coords.values())
+    if layer.attrs or (is_from_netcdf and not is_from_tiff):
+        is_saved_unpacked = "dtype" in layer.encoding and layer.dtype.kind == "f"
+        is_harmless = (is_saved_unpacked or not is_packed) and not np.isin(layer.values, marks).any()
+        if is_harmless or not _may_be_band(layer, raster):
+            return {}
+    elif (not is_packed and not np.isin(layer.values, marks[abs(marks) < PLAINLY_A_MARK]).any()) or _is_band(layer, about, raster):
+        return about | {key: it for key, it in raster.attrs.items() if key in PACKINGS}
     raise InvalidInput(
         f"the dataset has the scale or the nodata of its bands, which may or may not hold for the layer {layer.name!r}; open the image with "
         "`mask_and_scale=True`, or mask and scale the bands yourself and call `.drop_attrs(deep=False)` on the dataset"
@@ -204,15 +209,12 @@ def _inherited(layer: Any, raster: Any) -> dict[str, Any]:
 
 
 def _may_be_band(layer: Any, raster: Any) -> bool:
-    """A NetCDF file's own attributes do not hold for its layers, unless it was saved from an image's bands."""
-    if "rasterio_dtype" in layer.encoding:
-        return True
-    if "dtype" not in layer.encoding:
-        return _is_of_image(raster.attrs) or not any("source" in layer[name].encoding for name in layer.dims)
-    if _is_of_image(raster.attrs):
-        with suppress(KeyError, OSError, ValueError), extras.geographic("xarray").open_dataset(layer.encoding["source"], decode_cf=False) as file:
-            return _is_of_image(file.attrs)
-    return _is_of_image(raster.attrs)
+    """A NetCDF file's own attributes do not hold for its layers. But an image's bands may have been masked by one, or saved as one."""
+    if "dtype" not in layer.encoding or not _is_of_image(raster.attrs):
+        return _is_of_image(raster.attrs)
+    with suppress(KeyError, OSError, ValueError), extras.geographic("xarray").open_dataset(layer.encoding["source"], decode_cf=False) as file:
+        return _is_of_image(file.attrs)
+    return False
 
 
 def _is_of_image(about: Mapping[str, Any]) -> bool:
@@ -229,7 +231,10 @@ def _is_band(layer: Any, about: Mapping[str, Any], raster: Any) -> bool:
             is_marked_alike = np.isin(np.nan_to_num(_marks(about)), np.nan_to_num(_marks(file.attrs))).all()
             is_whole = all(it.encoding.get("source") == path for it in raster.values())
             if _packing(file.attrs) == _packing(about) and (is_marked_alike or is_whole) and stored.size <= MOST_CHECKED:
-                stored = stored if is_aligned else file.rio.reproject_match(layer)
+                if not is_aligned:
+                    if file.sizes["band"] * layer.size > MOST_CHECKED:
+                        return False
+                    stored, _ = _window(file.rio.reproject_match(layer), layer)
                 is_empty = np.isnan(layer.values) | np.isin(layer.values, _marks(about))
                 return bool((_anywhere(stored.variable == layer.variable, layer) | is_empty).all())
     return False
@@ -240,9 +245,7 @@ def decoded(layer: Any) -> Any:
     if layer.dtype.kind not in "iuf":
         return layer
     layer = _with_own_packing(layer)
-    if _has_left_its_range(layer):
-        layer = layer.copy(deep=False)
-        layer.encoding = {}
+    _refuse_change_in_place(layer)
     about = layer.attrs
     empty = _marks(about)
     with np.errstate(over="ignore"):
@@ -254,8 +257,6 @@ def decoded(layer: Any) -> Any:
     if layer.dtype == np.int64:
         is_empty |= layer == np.iinfo(np.int64).min
     scale, offset = _packing(about)
-    if (scale, offset) == (1, 0):
-        _refuse_doubtful_marks(layer, is_empty.values)
     if not is_empty.any() and (scale, offset) == (1, 0):
         return layer
     if (scale, offset) != (1, 0) and not _is_as_stored(layer):
@@ -267,80 +268,71 @@ def decoded(layer: Any) -> Any:
 
 
 def _with_own_packing(layer: Any) -> Any:
-    """One band of an image still has the scales of all."""
-    if not (packings := _packings(layer.attrs)):
+    """One band of an image still has the scales of all. Its own is that of the band of its file that has its very numbers.
+    In a NetCDF file those attributes mean nothing."""
+    if not (packings := _packings(layer.attrs)) or ("dtype" in layer.encoding and "rasterio_dtype" not in layer.encoding):
         return layer
+    opener, is_full = extras.geographic("rioxarray").open_rasterio, np.isfinite(layer.values) & ~np.isin(layer.values, _marks(layer.attrs))
+    with suppress(KeyError, OSError, ValueError, AttributeError, TypeError, pd.errors.InvalidIndexError), opener(layer.encoding["source"]) as file:
+        bands = [nth for nth, it in enumerate(_sheets(file, layer)) if np.array_equal(it[is_full], layer.values[is_full])]
+        own = {name: set(it[bands]) for name, it in _packings(file.attrs).items()}
+        if set(own) == set(packings) and all(len(it) == 1 for it in own.values()):
+            return layer.assign_attrs({name: it.pop() for name, it in own.items()})
     band = layer.coords["band"].values.item() if "band" in layer.coords and layer.coords["band"].size == 1 else None
-    if not isinstance(band, int) or not all(1 <= band <= len(it) for it in packings.values()):
-        raise InvalidInput(
-            f"the layer {layer.name!r} is from an image with another scale for each band, and it is not known which is its own; "
-            "open the image with `mask_and_scale=True`, or mask and scale the layer yourself and call `.drop_attrs(deep=False)`"
-        )
-    return layer.assign_attrs({name: it[band - 1] for name, it in packings.items()})
+    if isinstance(band, int) and all(1 <= band <= len(it) for it in packings.values()):
+        if _packing({name: it[band - 1] for name, it in packings.items()}) == (1, 0):
+            return layer
+    raise InvalidInput(
+        f"the layer {layer.name!r} is from an image with another scale for each band, and it is not known which is its own; "
+        "open the image with `mask_and_scale=True`, or mask and scale the layer yourself and call `.drop_attrs(deep=False)`"
+    )
 
 
-def _refuse_doubtful_marks(layer: Any, is_empty: Any) -> None:
-    """An image's nodata outlasts arithmetic, which may make true cells equal to it, or move the empty ones away from it. A layer that
-    the user has made and marked is believed: only rioxarray gives each a scale and an offset."""
-    if not set(PACKING) <= set(layer.attrs):
+def _sheets(stored: Any, layer: Any) -> Any:
+    """The numbers that each band or day of a file has in a layer's cells. None at all if it lacks those cells, or they are too many."""
+    stored, is_aligned = _window(stored, layer, may_skip=True)
+    if not is_aligned or stored.size > min(max(MOST_CHECKED, layer.size), MOST_DAYS * layer.size):
+        return np.empty((0, *layer.shape))
+    return stored.transpose(..., *layer.dims).values.reshape(-1, *layer.shape)
+
+
+def _is_equal(cells: Any, layer: Any) -> Any:
+    """For each of a layer's cells, whether it is the same but for unpacking in single precision."""
+    return np.isclose(cells, layer.values, rtol=1e-6, atol=1e-6 * abs(_packing(layer.encoding)[1]))
+
+
+def _refuse_change_in_place(layer: Any) -> None:
+    """Arithmetic in place keeps a layer's encoding and its valid range. But files that were joined all name the first, so other numbers
+    than the file's prove nothing, unless they are the file's in another unit."""
+    if "rasterio_dtype" in layer.encoding:
         return
-    is_full = ~is_empty & np.isfinite(layer.values)
-    for mark in filter(np.isfinite, _marks(layer.attrs)):
-        cells, is_plain = layer.values[is_full].astype(float), abs(mark) >= PLAINLY_A_MARK
-        may_be_true = not is_plain and (layer.values == mark).any() and mark not in _apart(np.append(cells, mark), mark)
-        may_be_moved = (is_plain or mark < 0) and len(_apart(cells, mark)) > 0
-        if (may_be_true or may_be_moved) and _is_computed_on(layer, is_full):
-            raise InvalidInput(
-                f"the layer {layer.name!r} has been computed on, so its nodata of {mark:g} may no longer tell which cells are empty; open the "
-                "image with `masked=True`, or mask its empty cells with `.where` before other steps and call `.drop_attrs(deep=False)`"
-            )
-
-
-def _apart(cells: Any, mark: float) -> Any:
-    """The numbers that follow a wide gap on the way to the nodata. It must be wider than the range of the cells before it, which must
-    be many and not all alike."""
-    cells = np.sort(cells * np.sign(mark))
-    before, after, spread = cells[:-1], cells[1:], cells[:-1] - cells[:1]
-    is_apart = (after - before > np.maximum(spread, WIDE_GAP)) & (spread > 0) & (after > max(WIDE_GAP, abs(mark) / 200))
-    return after[FEWEST_BEFORE_GAP:][is_apart[FEWEST_BEFORE_GAP:]] * np.sign(mark)
-
-
-def _is_computed_on(layer: Any, is_full: Any) -> bool:
-    """Images that were stacked all name the first one's file. So other numbers of the same type count only if they follow from that."""
-    if _is_as_stored(layer):
-        return False
-    if layer.dtype != layer.encoding.get("rasterio_dtype", layer.encoding.get("dtype", object)):
-        return True
-    opener = extras.geographic("rioxarray").open_rasterio
-    with suppress(KeyError, OSError, ValueError, AttributeError, TypeError), opener(layer.encoding["source"]) as file:
-        stored, is_aligned = _window(file, layer)
-        bands = stored.transpose(..., *layer.dims).values.reshape(-1, *layer.shape) if is_aligned and stored.size <= MOST_CHECKED else []
-        return any(_is_in_step(layer.values[is_full], it[is_full]) for it in bands)
-    return False
-
-
-def _has_left_its_range(layer: Any) -> bool:
-    """Arithmetic in place keeps a layer's encoding. This tells whether a cell that is invalid, here or in its NetCDF file, has been changed.
-    If the file cannot show that, the encoding is believed."""
+    is_moved = False
     with suppress(KeyError, OSError, ValueError, TypeError, pd.errors.InvalidIndexError), _variable(layer) as stored:
-        stored = _at_labels(stored, layer)
-        # Files that were joined all name the first.
-        if any(name in layer.coords and not layer[name].ndim and not np.array_equal(it, layer[name]) for name, it in stored.coords.items()):
-            return False
-        stored, is_aligned = _window(stored, layer, may_skip=True)
-        if stored.size > max(MOST_CHECKED, layer.size):
-            return False
-        stored, cells = stored.load(), layer.variable.astype(float)
-        is_full = np.isfinite(cells.values) & ~np.isin(cells.values, _marks(layer.attrs))
-        is_invalid, was_invalid = is_full & _is_invalid(layer), stored.copy(data=_is_invalid(stored))
-        slack = 1e-6 * (abs(cells) + abs(_packing(stored.encoding)[1]))
-        if is_aligned:
-            is_changed = is_full & ~_anywhere(abs(stored.variable - cells) <= slack, layer)
-            return bool((is_changed & (is_invalid | _anywhere(was_invalid, layer))).any())
-        known = np.append(np.unique(stored.values[was_invalid.values]), np.inf)
-        low, high = (cells - slack).values[is_invalid], (cells + slack).values[is_invalid]
-        return bool((known[np.searchsorted(known, low)] > high).any())
-    return False
+        is_full = np.isfinite(layer.values) & ~np.isin(layer.values, _marks(layer.attrs))
+        sheets = _sheets(_at_labels(stored, layer), layer)
+        if any(_is_equal(it, layer)[is_full].all() for it in sheets):
+            return
+        for sheet in sheets:
+            ours, theirs = layer.values[is_full].astype(float), sheet[is_full].astype(float)
+            if np.isfinite(theirs).all() and len(np.unique(theirs)) > FEWEST_IN_LINE and np.ptp(ours) > 0:
+                rank = np.argsort(theirs)
+                steps, our_steps = np.diff(theirs[rank]), np.diff(ours[rank])
+                slope = our_steps.sum() / steps.sum()
+                if np.allclose(our_steps, slope * steps, rtol=1e-5, atol=1e-5 * np.median(abs(ours))):
+                    was_invalid, is_invalid = (_invalid_as(stored, it) for it in (sheet, layer.values))
+                    is_moved |= (was_invalid != is_invalid)[is_full].any()
+    if is_moved:
+        raise InvalidInput(
+            f"the layer {layer.name!r} has been computed on, so its valid range no longer tells which cells are invalid; "
+            "mask any invalid cells with `.where` before other steps, and call `.drop_attrs(deep=False)`"
+        )
+
+
+def _invalid_as(stored: Any, cells: Any) -> Any:
+    """Which of these numbers would be invalid in a file's variable."""
+    layer = extras.geographic("xarray").DataArray(cells, attrs=stored.attrs)
+    layer.encoding = stored.encoding
+    return _is_invalid(layer)
 
 
 @contextmanager
@@ -454,21 +446,26 @@ def _is_invalid(layer: Any) -> Any:
 
 
 def _is_past_lone_limit(layer: Any) -> Any:
-    """GDAL applies a NetCDF file's valid range only if it has both ends. It also forgets the limit's type, which tells its unit."""
+    """GDAL applies a NetCDF file's valid range only if it has both ends. It also forgets the limit's type, which tells its unit.
+    So cells are dropped only from a layer that has its file's very numbers."""
     limits = {key: layer.attrs[key] for key in LIMITS if key in layer.attrs}
     if set(limits) not in ({"valid_min"}, {"valid_max"}):
         return False
-    storage = {"dtype": layer.encoding["rasterio_dtype"]}
-    try:
-        with _variable(layer) as stored:
-            limits = {key: stored.attrs[key] for key in limits}
-            storage = {key: it for key, it in (stored.attrs | stored.encoding).items() if key in ("dtype", "_Unsigned")}
-    except (KeyError, OSError, ValueError, TypeError):
-        if not re.search(r"(?i)^netcdf:|\.nc4?$", str(layer.encoding.get("source"))):
-            return False
-    layer = layer.assign_attrs(limits)
-    layer.encoding = {key: it for key, it in layer.encoding.items() if key != "rasterio_dtype"} | storage
-    return _is_invalid(layer)
+    is_full = np.isfinite(layer.values) & ~np.isin(layer.values, _marks(layer.attrs))
+    with suppress(KeyError, OSError, ValueError, TypeError, pd.errors.InvalidIndexError), _variable(layer) as stored:
+        for sheet in _sheets(_at_labels(stored, layer), layer):
+            if _is_equal(sheet, layer)[is_full].all():
+                return _invalid_as(stored, sheet) & is_full
+    [(key, limit)] = limits.items()
+    if isinstance(limit, Real) and re.search(r"(?i)^netcdf:|\.nc4?$", str(layer.encoding.get("source"))):
+        (scale, offset), (undone, shift), cells = _packing(layer.attrs), _packing(layer.encoding), layer.values[is_full].astype(float)
+        side, units = 1 if key == "valid_max" else -1, np.array([cells * scale + offset, (cells - shift) / undone])
+        if (side * (units - limit) > 1e-6 * (abs(limit) + abs(offset) + abs(shift))).all(axis=0).any():
+            raise InvalidInput(
+                f"the layer {layer.name!r} has cells beyond its `{key}`, and its file does not show whether they are invalid; open it with "
+                "`xarray.open_dataset`, or mask any invalid cells with `.where` and call `.drop_attrs(deep=False)`"
+            )
+    return False
 
 
 def _is_under_mask(layer: Any) -> Any:
