@@ -460,7 +460,7 @@ def _is_past_lone_limit(layer: Any) -> Any:
     if isinstance(limit, Real) and re.search(r"(?i)^netcdf:|\.nc4?$", str(layer.encoding.get("source"))):
         (scale, offset), (undone, shift), cells = _packing(layer.attrs), _packing(layer.encoding), layer.values[is_full].astype(float)
         side, units = 1 if key == "valid_max" else -1, np.array([cells * scale + offset, (cells - shift) / undone])
-        if (side * (units - limit) > 1e-6 * (abs(limit) + abs(offset) + abs(shift))).all(axis=0).any():
+        if (side * (units - limit) > 1e-6 * (abs(float(limit)) + abs(offset) + abs(shift))).all(axis=0).any():
             raise InvalidInput(
                 f"the layer {layer.name!r} has cells beyond its `{key}`, and its file does not show whether they are invalid; open it with "
                 "`xarray.open_dataset`, or mask any invalid cells with `.where` and call `.drop_attrs(deep=False)`"
