@@ -28,6 +28,7 @@ Every file ends with its own costs, in full. A fix that is not named here cost n
 | Availability: clients | They take longer to give up on a [silent node](bug-timeouts-counted-total-time.md), a [lost cluster](bug-sessions-forget.md) or a [large upload](bug-slow-copies-condemned.md), as nodes do on a [slow holder](bug-slow-chunks.md). Given `https://`, they [fail over to fewer nodes](bug-token-in-the-clear.md) |
 | Answers | A [fit](bug-fit-loglik.md), [map](bug-map-near-zero.md), [prediction](bug-short-prediction-near-zero.md) or [draw](bug-large-smooth-maps.md) may have no `loglik`. The information [may be withheld](bug-derivatives-below-rounding.md), also [for small values](bug-information-withheld-for-large-values.md) or [the nugget](bug-nuggets-information-used-up.md), and an interval's end [may be null](bug-intervals-on-a-plateau.md). The smoothest draws [may be refused](bug-smooth-draws-in-a-volume.md). The clients [raise `inaccurate`](bug-minus-infinity.md) where they gave minus infinity |
 | Answers | A seed gives [other draws](bug-seams-in-draws.md). Last digits differ from earlier releases' in [gradients](bug-flipped-bit-in-an-answer.md), [leave-one-out](bug-mean-of-a-nearly-lone-row.md), and with [merged](bug-deviations-that-the-mean-uses-up.md) or [flagged](bug-fewer-sound-rows-than-terms.md) rows. From 20,000 sites they also [depend on a fit's earlier points](experience.md), which came with work on speed and not with a fix |
+| Answers: clients | Coordinates named `y, x` are [refused against a geometry](bug-north-first.md). Some [sound layers](bug-stale-marks.md) that their file cannot vouch for are refused. An unpickled estimator [must be given its cluster](bug-token-in-an-estimator.md) before another fit. An earlier fit of [Parquet durations](bug-parquet-durations.md) may have to be made again |
 | API | Unsuitable options may fail a fit, in place of a 400, on a [full](bug-search-on-a-full-node.md) or [small](bug-small-driver.md) node, or on [millions of rows](bug-rare-level-in-a-sample.md). A refused [deletion](bug-late-copies.md) needs a new key, and so does a [token after a restore](bug-repeats-of-operators-requests.md). [`optimize.data`](bug-fit-data.md) may be 32 deep. What a command makes for one call is [deleted afterwards](bug-clients-leave-things-behind.md). `saved_twice` is [false more often](bug-saved-twice-too-soon.md). Two users [cannot share a `--dir`](bug-open-folders.md) |
 | Input | A [Z that varies](bug-heights-of-points.md) is a third coordinate, and [`lon` and `lat`](bug-estimator-on-large-data.md) are degrees to scikit-learn. Some sound input is refused, with advice: [rasters](bug-rasters-computed-on.md) [that were computed on](bug-sound-rasters-refused.md), [added layers](bug-bands.md), [unknown systems](bug-netcdf-systems.md), [mixed units](bug-units-of-new-coordinates.md), [series](bug-series-of-labels.md), [labels](bug-new-sites-again.md), [formulas](bug-integers-spelt-as-doubles.md), [replicates](bug-small-misreadings.md) and [pictures of several layers](bug-picture-of-layers.md). R reads NetCDF [with ncdf4](bug-arrays.md), and [holds every layer](bug-mirrored-netcdf.md) |
 | Format | The ledger's format is 13, where it was 10. Older folders and backups open, but an older program refuses a newer folder. It has new commands and fields for [tickets](bug-late-copies.md), [loans](bug-clients-leave-things-behind.md), [keys](bug-idempotency-keys-in-memory.md), [tokens](bug-revoked-token.md), [deletions](bug-deleted-datasets-stay-in-the-ledger.md), [lineages](bug-old-sole-voter.md), [spares](bug-spare-node.md), [leaving](bug-leave.md), [quotas](bug-operators-optimizers.md), [reports](bug-unreported-restart.md) and more. After a restore, [ids have 16 digits](bug-repeated-ids.md) |

@@ -102,9 +102,13 @@ def test_a_fitted_estimator_is_never_fitted_again_on_another_cluster(survey, con
     sites, values = survey[["x", "y"]][:100], survey.value[:100]
     ours = ChollaRegressor(fixed={"smoothness": 0.5}, cluster=connection).fit(sites, values)
     for twin in copy.copy(ours), copy.deepcopy(ours):
-        assert twin.cluster.identity == connection.identity
+        assert twin.cluster.identity == twin.fit_.model.cluster.identity == connection.identity
         assert twin.predict(sites[:3]) == pytest.approx(ours.predict(sites[:3]))
     unpickled = pickle.loads(pickle.dumps(ours))
     with pytest.raises(cholla.InvalidInput, match="left out its cluster"):
         unpickled.fit(sites, values)
+    with pytest.raises(cholla.InvalidInput, match="left out its cluster"):
+        clone(pickle.loads(pickle.dumps(unpickled))).fit(sites, values)
+    by_default = pickle.loads(pickle.dumps(ours)).set_params(cluster=None)
+    assert by_default.fit(sites, values).fit_.loglik == pytest.approx(ours.fit_.loglik)
     assert unpickled.set_params(cluster=connection).fit(sites, values).fit_.loglik == pytest.approx(ours.fit_.loglik)

@@ -113,7 +113,7 @@ refuse_tied <- function(variable) {
   invalid("`", variable, "` depends on the other rows, so it would mean something else at new sites; make it a column of the data")
 }
 
-# So many rows of the data stand beside the extreme new sites.
+# The data is repeated to at least so many rows, to stand beside the extreme new sites.
 MAJORITY <- 1000
 
 # Expressions are worked out together with the data's `inputs`, so that one such as `factor(code, labels = names)` meets the
@@ -125,9 +125,9 @@ frame_of_new_sites <- function(terms, data, inputs, levels) {
   is_new <- seq_len(nrow(joined)) > nrow(inputs)
   together <- suppressWarnings(evaluate(joined))
   # Many new sites would set a median themselves. So the extreme ones must also hold where the data outnumbers them.
-  numbers <- lapply(Filter(is.numeric, c(joined, together)), function(column) rows_of(unclass(column), is_new))
-  extremes <- nrow(inputs) + unique(unlist(lapply(Filter(is.vector, numbers), function(column) c(which.min(column), which.max(column)))))
-  for (part in list(!is_new, is_new, c(round(seq(1, nrow(inputs), length.out = MAJORITY)), extremes))) {
+  numbers <- Filter(function(column) is.numeric(column) && is.null(dim(column)), lapply(c(joined, together), unclass))
+  extremes <- nrow(inputs) + unique(unlist(lapply(numbers, function(column) c(which.min(column[is_new]), which.max(column[is_new])))))
+  for (part in list(!is_new, is_new, c(rep_len(seq_len(nrow(inputs)), max(nrow(inputs), MAJORITY)), extremes))) {
     alone <- tryCatch(suppressWarnings(evaluate(joined[part, , drop = FALSE])), error = function(...) NULL)
     for (name in names(alone)) if (!are_equal(alone[[name]], rows_of(together[[name]], part))) refuse_tied(name)
   }

@@ -21,6 +21,7 @@ import pyarrow.parquet  # type: ignore[import-untyped]
 from pandas.api.types import infer_dtype
 from pandas.io.common import get_handle  # type: ignore[import-not-found]
 
+from . import extras
 from .errors import InvalidInput
 
 SPACES = " \t\n\r\f"
@@ -106,35 +107,49 @@ def _open_quote(row: int, column: int) -> InvalidInput:
     )
 
 
-def read_parquet(path: str | PathLike[str]) -> pd.DataFrame | None:
-    """Nothing if it holds a geometry. Whole numbers keep every digit, even beside a gap."""
+def read_parquet(path: str | PathLike[str]) -> pd.DataFrame:
+    """Whole numbers keep every digit, even beside a gap, unless it holds a geometry."""
     try:
         if os.path.isdir(path):
-            table, pieces = pyarrow.parquet.read_table(path), pyarrow.parquet.ParquetDataset(path).fragments
-            about = pieces[0].metadata.metadata if pieces else None
+            table = pyarrow.parquet.read_table(path)
+            durations = _durations(pyarrow.parquet.ParquetDataset(path).files)
         else:
             with get_handle(path, "rb", is_text=False) as opened:
-                file = pyarrow.parquet.ParquetFile(opened.handle)
-                table, about = file.read(), file.metadata.metadata
-        if b"geo" in (table.schema.metadata or {}):
-            return None
-        frame: pd.DataFrame = _with_durations(table, about or {}).to_pandas(integer_object_nulls=True)
+                table, durations = pyarrow.parquet.ParquetFile(opened.handle).read(), _durations([opened.handle])
+        for name, column in durations.items():
+            if (place := table.schema.get_field_index(name)) >= 0:
+                table = table.set_column(place, name, column)
+        if b"geo" not in (table.schema.metadata or {}):
+            return tidied(table.to_pandas(integer_object_nulls=True))
     except (pyarrow.ArrowException, OSError) as error:
         if isinstance(error, FileNotFoundError | PermissionError):
             raise
         raise InvalidInput(f"the Parquet file {path} cannot be read ({error}); write it again") from None
-    return tidied(frame)
+    frame = tidied(extras.geographic("geopandas").read_parquet(path))
+    for name in durations.keys() & set(frame):
+        frame[name] = durations[name].to_numpy()
+    return frame
 
 
-def _with_durations(table: Any, about: dict[bytes, bytes]) -> Any:
-    """PyArrow reads categories that are durations as bare counts. Their unit is only in its own copy of the schema."""
-    if b"ARROW:schema" not in about:
-        return table
-    for field in pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(about[b"ARROW:schema"]))):
-        place = table.schema.get_field_index(field.name)
-        if place >= 0 and pyarrow.types.is_dictionary(field.type) and pyarrow.types.is_duration(field.type.value_type):
-            table = table.set_column(place, field.name, table[place].cast(field.type.value_type))
-    return table
+def _durations(pieces: list[Any]) -> dict[str, Any]:
+    """The columns that any piece has as categories of durations. PyArrow reads those as bare counts, each in its piece's unit."""
+    units = [_hidden_units(piece) for piece in pieces]
+    columns = {}
+    for name in {name for it in units for name in it}:
+        parts = []
+        for piece, hidden in zip(pieces, units, strict=True):
+            part = pyarrow.parquet.ParquetFile(piece).read([name])
+            parts.append(pyarrow.table({name: part[name].cast(hidden[name])}) if name in hidden else part)
+        columns[name] = pyarrow.concat_tables(parts, promote_options="permissive")[name]
+    return columns
+
+
+def _hidden_units(piece: Any) -> dict[str, Any]:
+    """They are only in PyArrow's own copy of the schema."""
+    stored = (pyarrow.parquet.read_metadata(piece).metadata or {}).get(b"ARROW:schema")
+    schema = pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(stored))) if stored else []
+    categories = {field.name: field.type.value_type for field in schema if pyarrow.types.is_dictionary(field.type)}
+    return {name: kind for name, kind in categories.items() if pyarrow.types.is_duration(kind)}
 
 
 def tidied(frame: pd.DataFrame) -> pd.DataFrame:

@@ -22,6 +22,8 @@ from .table import floats
 COLLINEAR = 1e-6
 # From so many sites, all double costs far more than the fit did.
 LARGE = 6000
+# In place of a shared cluster, in a pickle. It is a parameter, so a clone has it too.
+LEFT_OUT: Any = "left out"
 
 
 class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
@@ -58,10 +60,10 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
 
     def __getstate__(self) -> dict[str, Any]:
         """Once fitted it may be passed around, so like its fit it leaves out a shared cluster. Until then, workers need that."""
-        is_dropped = hasattr(self, "fit_") and self.cluster is not None and not self.cluster.is_local
-        return dict(super().__getstate__()) | ({"cluster": None, "_has_lost_cluster": True} if is_dropped else {})
+        is_dropped = hasattr(self, "fit_") and isinstance(self.cluster, Cluster) and not self.cluster.is_local
+        return dict(super().__getstate__()) | ({"cluster": LEFT_OUT} if is_dropped else {})
 
-    # A copy stays in this process, so it keeps the cluster.
+    # A copy stays in this process, so it keeps the cluster. Even a deep one shares the fit, whose own copy would not.
     def __copy__(self) -> Self:
         twin = object.__new__(type(self))
         twin.__dict__.update(vars(self))
@@ -69,14 +71,16 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
 
     def __deepcopy__(self, memo: dict[int, Any]) -> Self:
         memo[id(self)] = twin = object.__new__(type(self))
+        if hasattr(self, "fit_"):
+            memo[id(self.fit_)] = self.fit_
         twin.__dict__.update(copy.deepcopy(vars(self), memo))
         return twin
 
     def fit(self, X: ArrayLike, y: ArrayLike) -> Self:
-        if self.cluster is None and hasattr(self, "_has_lost_cluster"):
+        if self.cluster == LEFT_OUT:
             raise InvalidInput(
                 "this estimator was pickled after a fit, which left out its cluster; name one with `set_params(cluster=...)`, "
-                "or give workers `sklearn.base.clone(estimator)`"
+                "or the default with `None`"
             )
         limits = {"ensure_min_samples": 3, "ensure_min_features": len(self.coordinates)}
         table, values = validate_data(self, _unmasked(X), _unmasked(y), dtype=float, y_numeric=True, **limits)

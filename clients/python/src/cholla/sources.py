@@ -98,8 +98,7 @@ def read(data: Table) -> Source:
 def _open(path: str | PathLike[str]) -> Source:
     match ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower():
         case ".parquet" | ".pq" | ".geoparquet":
-            if (frame := files.read_parquet(path)) is None:
-                frame = files.tidied(extras.geographic("geopandas").read_parquet(path))
+            frame = files.read_parquet(path)
             # True and false are the same two words in every kind of file.
             words = {name: it.map(str, na_action="ignore") for name, it in frame.items() if infer_dtype(it) == "boolean"}
             for name, column in words.items():

@@ -81,7 +81,7 @@ mod tests {
 
     fn compute() {
         let before = executor::thread_time();
-        while executor::thread_time() < before + 3 * MOMENT {}
+        while executor::thread_time() < before + 4 * MOMENT {}
     }
 
     fn endless() {
