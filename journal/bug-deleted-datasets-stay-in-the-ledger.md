@@ -1,4 +1,4 @@
-# Deleted datasets filled every voter for good
+# Deleted datasets filled every voter for good (open in part)
 
 **How it showed.** After 34,000 uploads and deletions, which used no quota, a node of 128 MiB had 160, and again after every start. Found by the audit of 04f2766.
 

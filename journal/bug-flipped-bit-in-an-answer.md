@@ -1,4 +1,4 @@
-# A bit that flipped in an answer, or in a gradient's partial sums, was not caught
+# A bit that flipped in an answer, or in a gradient's partial sums, was not caught (open in part)
 
 **How it showed.** Found by the audit, as what the [first seals](bug-flipped-bit-in-a-node.md) had left. A log-likelihood of -173.68 was flipped while its draws were being stored, and -141.68 was saved.
 One digit of a saved answer was changed in the ledger's memory, and -373.68 was served.

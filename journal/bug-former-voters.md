@@ -1,4 +1,4 @@
-# Former voters brought an old ledger back
+# Former voters brought an old ledger back (open in part)
 
 **How it showed.** One voter crashed and was replaced. Its two fellows retired later, and their folders were emptied. When the three were
 started before the present voters, they elected the first, showed none of the results saved since, and acknowledged work that then vanished. Found by the audit of 04f2766.

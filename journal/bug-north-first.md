@@ -1,4 +1,4 @@
-# Coordinates named `y, x` mirrored a map
+# Coordinates named `y, x` mirrored a map (open in part)
 
 **How it showed.** Found by a tester of the clients. With `coordinates=["y", "x"]`, or `coords = ~ y + x` in R, the fit and a table of new sites were right. But a new raster or new points had their x taken for the model's `y`,
 and a table's map was saved with `y` as its x. Nothing warned. So it was with `northing, easting` and `z, y, x`, with or without a `crs`. In degrees, `y` was taken for the longitude.

@@ -1,4 +1,4 @@
-# A plane with a little noise was fitted as pure noise
+# A plane with a little noise was fitted as pure noise (open in part)
 
 **How it showed.** The fit of a plane or a bowl ended hundreds to a thousand below a plain guess, often as `converged` and without a warning. Found by the audit of 04f2766.
 

@@ -1,4 +1,4 @@
-# Python believed a layer's nodata and valid range when they no longer held, and overlooked some that did
+# Python believed a layer's nodata and valid range when they no longer held, and overlooked some that did (open in part)
 
 **How it showed.** Found by a tester of the clients. Each case is in `tests/bugs/clients`.
 

@@ -1,4 +1,4 @@
-# R fitted cells that terra misreads
+# R fitted cells that terra misreads (open in part)
 
 **How it showed.** Found by a tester of the clients. After `terra::rast(file)`, R fitted the cells under a GeoTIFF's mask, and those of a NetCDF layer below a lone `valid_min`. By their paths both files were right.
 Even by its path, a GeoTIFF of signed bytes had -5 read as 251, and its nodata fitted as 128.

@@ -73,7 +73,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 ### Lost data
 
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)
-- [Former voters brought an old ledger back](bug-former-voters.md)
+- [Former voters brought an old ledger back (open in part)](bug-former-voters.md)
 - [One empty disk founded a second cluster](bug-second-founding.md)
 - [`cholla recover` threw away results that a survivor had](bug-recovery-from-a-lagging-disk.md)
 - [A node left before it had handed over](bug-leave.md)
@@ -149,7 +149,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A short prediction was refused for its log-likelihood](bug-short-prediction-near-zero.md)
 - [Repeated rows with replicates and no nugget were refused as too large](bug-singular-rows-called-too-large.md)
 - [Leave-one-out's `inf` was silent for a fill value in a covariate](bug-fill-value-left-out.md)
-- [A bit that flipped in an answer, or in a gradient's partial sums, was not caught](bug-flipped-bit-in-an-answer.md)
+- [A bit that flipped in an answer, or in a gradient's partial sums, was not caught (open in part)](bug-flipped-bit-in-an-answer.md)
 - [A lost information was given if the mean explained the values](bug-information-of-explained-values.md)
 - [Leave-one-out's mean was far off just short of a lone row](bug-mean-of-a-nearly-lone-row.md)
 - [Under REML with merged rows, a lost information on the nugget was given](bug-nuggets-information-used-up.md)
@@ -157,7 +157,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Fits and tests
 
-- [A plane with a little noise was fitted as pure noise](bug-refused-points.md)
+- [A plane with a little noise was fitted as pure noise (open in part)](bug-refused-points.md)
 - [Fits that stopped below the maximum and said `converged`](bug-lesser-peaks.md)
 - [True isotropy was rejected in up to half of small surveys](bug-chance-anisotropy.md)
 - [With a trend in the mean, 95% intervals of the range missed in a third of datasets or more](bug-absorbed-field.md)
@@ -208,12 +208,12 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [More files and formulas that the clients misread in silence](bug-cells-and-formulas-misread.md)
 - [The clients' checks of rasters and formulas refused sound input, and missed some that was not](bug-sound-rasters-refused.md)
 - [Python could not tell a dataset's bands from the layers that were added to it](bug-bands.md)
-- [Coordinates named `y, x` mirrored a map](bug-north-first.md)
+- [Coordinates named `y, x` mirrored a map (open in part)](bug-north-first.md)
 - [Durations in Parquet were read without their unit](bug-parquet-durations.md)
 - [Python mixed up the transforms of columns whose names differ only in signs](bug-quoted-names.md)
-- [Python believed a layer's nodata and valid range when they no longer held, and overlooked some that did](bug-stale-marks.md)
+- [Python believed a layer's nodata and valid range when they no longer held, and overlooked some that did (open in part)](bug-stale-marks.md)
 - [R wrote a map without its coordinate system after `subset()`](bug-subset-loses-the-system.md)
-- [R fitted cells that terra misreads](bug-terra-overlooks-cells.md)
+- [R fitted cells that terra misreads (open in part)](bug-terra-overlooks-cells.md)
 
 ### Hangs and losses
 
@@ -250,7 +250,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 - [A node passed its cgroup's limit before it stopped an evaluation](bug-overstated-memory.md)
 - [Work passed `--memory` within a task, and the wrong run was blamed](bug-memory-within-a-task.md)
-- [Deleted datasets filled every voter for good](bug-deleted-datasets-stay-in-the-ledger.md)
+- [Deleted datasets filled every voter for good (open in part)](bug-deleted-datasets-stay-in-the-ledger.md)
 - [Idempotency keys took a small voter beyond its memory](bug-idempotency-keys-in-memory.md)
 - [A restart with thousands of datasets took twice a node's memory](bug-restart-with-many-datasets.md)
 - [Searches on many threads got a small node killed](bug-threads-in-huge-pages.md)
