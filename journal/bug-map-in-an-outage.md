@@ -9,7 +9,8 @@ Found by a tester of operations.
 as that of every verdict does. With a quorum the patience is what it was. Preparations go the same way.
 
 A tester of the fix found that it failed a map when outages of 14 s came 0.3 s apart, which the earlier program had saved. The question outlasted each outage, and so saw none. Now a try that itself fails for want of a quorum counts as an outage too.
+The next tester found the same when the voters restarted, for the ledger then names the outage otherwise. An error now keeps the ledger's own word on whether it is an outage.
 
-**Tests.** In `tests/bugs/hangs/`: `a_map_that_ends_without_a_quorum_is_failed` and `a_map_is_failed_when_the_quorum_comes_and_goes`.
+**Tests.** In `tests/bugs/hangs/`: `a_map_that_ends_without_a_quorum_is_failed`, `a_map_is_failed_when_the_quorum_comes_and_goes` and `a_map_is_failed_when_voters_restart_in_a_row`.
 
 Cost: one read of the ledger for each failed try. A run keeps its answer in memory for as long as the outage lasts.

@@ -32,7 +32,7 @@
 - A band on another grid is compared with its file on that grid. A dataset that is all of one file may have been given its nodata since.
 - Bands that were masked by a NetCDF file, or saved as one, are refused if they hold their nodata or have a scale. Saved floats are taken to be unpacked.
 
-`doubts_of_a_layer_spare_sound_ones` tries these against sound layers too.
+`doubts_of_a_layer_spare_sound_ones` tries these against sound layers too. A tester of this second fix found two more harms, both mended: `a_saved_band_takes_the_first_bands_scale` and `a_corrected_valid_range_is_refused`.
 
 **Still open,** and expected to fail.
 
@@ -40,6 +40,7 @@
   Refusing every such layer would refuse all arithmetic on images that have a nodata.
 - `stale_marks_that_leave_no_sign_are_believed`. A layer that differs from its file may be another of several that were joined. So it is believed, unless it is the file's in another unit.
 - `a_change_in_place_is_missed_though_the_file_is_there`, found by the tester of the fix. The variable is not found again if it is in a group, has times in months, or was renamed and shares its range. Nor are cells that were moved. A wider search was not tried.
+- `layers_that_were_moved_or_changed_in_place_keep_their_marks` has five more cases of those causes, which the first fix had met.
 - `sound_layers_that_their_file_cannot_vouch_for_are_refused`. Each looks like a layer that would be fitted wrongly.
 
 A packed band with unlike scales that was saved as NetCDF is fitted as it is stored, as xarray reads it. So are packed bands that were saved as floats.

@@ -11,7 +11,10 @@ A tester of this fix found that it took 25 ms a layer for NetCDF, and took a lay
 and dropped the cells where the fourth of four bands of bytes is 0, since GDAL calls that band alpha by default. Now a file's layers are mended together, only a band of bytes can be signed, and the mask is laid on the whole raster before the window is cut.
 An alpha band is a mask only for a file that is given by its path, as it was before. A file that ncdf4 cannot open stays as terra read it.
 
-**Test.** `tests/bugs/clients/r_fits_empty_cells_that_terra_overlooks.py`.
+The next tester found that the mask was now upside down on an image whose rows run from south to north. It now follows the file. And ncdf4 gives a limit of 64 whole bits as a double, which was taken to be in true units, by path too.
+ncdf4 prints that it has done so, and the client goes by that.
+
+**Tests.** In `tests/bugs/clients/`: `r_fits_empty_cells_that_terra_overlooks`, `r_mirrors_the_mask_of_a_south_up_image` and `r_takes_whole_limits_for_true_units`.
 
 **Still open.** After a step such as `raster / 100`, terra holds the numbers in memory, and `terra::sources()` is empty. We looked there for the file, as Python does in a layer's coordinates, and found no trace of it.
 Such a layer looks like any that was made by hand, so to refuse it would be to refuse them all. `cholla_read()` mends the cells before any step.

@@ -86,3 +86,14 @@ Two of those had lost a check after all. Both are back, and the program met them
 |---|---|---|
 | Leave-one-out's huge variance | The cluster's own prediction without row 0, at 1e15. A noise of 1e16 was tried only by Cholesky | `test_that_is_the_variance_at_its_site_once_it_is_dropped` has the old data, limits and default method. 1e16 is tried by both methods |
 | `test_a_valid_range_*` | The refusal that a layer "has lost the scale" | It is asked for once the layer's file is gone. While the file is there, the same layer is refused for its invalid cells, which the test asks for too |
+
+## After d533f34
+
+Someone other than its author checked each of these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| the unit test in `allotment.rs` | Its scans compute where they slept, since a pause is [no longer charged](bug-pause-charged.md) | As strict |
+| `r_fits_empty_cells_that_terra_overlooks` | Five more rasters | Stricter |
+| `coordinates_named_north_first_mirror_a_map` | `y, x` against a geometry must be refused, where the first fix answered | Another promise, for a [documented cost](bug-north-first.md). The review found three checks missing, and they were added |
+| `doubts_of_a_layer_spare_sound_ones` | Five checks have gone with a fix that [was undone](bug-stale-marks.md) | **Weaker.** They are now an expected failure of their own, as `an_images_nodata_is_believed_after_arithmetic` is. d533f34 fails them too |

@@ -105,7 +105,7 @@ as_its_files_mean <- function(raster, alpha = FALSE) {
     is_negative <- is_signed & !is.na(stored) & stored > 127.5
     if (is_signed) stored <- round(stored) - 256 * is_negative
     is_empty <- is_signed & stored %in% as.double(stated("NoData Value="))
-    if (is_masked) is_empty <- is_empty | is_under_mask(layers, file)
+    if (is_masked) is_empty <- is_empty | is_under_mask(layers, file, any(grepl("^Pixel Size = .*,[0-9]", about)))
     if (has_marks) is_empty <- is_empty | is_empty_in_netcdf(stored, file, stated("NETCDF_VARNAME="))
     if (!any(is_negative | is_empty & !is.na(stored))) next
     if (is_signed) cells <- stored * packing(1) + packing(2)
@@ -120,17 +120,18 @@ as_its_files_mean <- function(raster, alpha = FALSE) {
 }
 
 # The layers may be a window on the file, and may have been moved. So the mask is laid on the whole that they are part of.
-is_under_mask <- function(layers, file) {
+is_under_mask <- function(layers, file, is_south_up) {
   whole <- if (any(terra::window(layers))) terra::`window<-`(layers[[1]], value = NULL) else layers
   path <- tempfile(fileext = ".vrt")
   on.exit(unlink(path))
-  writeLines(sprintf(MASK_AS_BAND, ncol(whole), nrow(whole), gsub("<", "&lt;", gsub("&", "&amp;", file))), path)
+  writeLines(sprintf(MASK_AS_BAND, ncol(whole), nrow(whole), if (is_south_up) 1L else -1L, gsub("<", "&lt;", gsub("&", "&amp;", file))), path)
   mask <- terra::rast(whole, nlyrs = 1, vals = terra::values(terra::rast(path), mat = FALSE))
-  terra::values(terra::crop(mask, terra::ext(layers)), mat = FALSE) == 0
+  if (any(terra::window(layers))) mask <- terra::crop(mask, terra::ext(layers))
+  terra::values(mask, mat = FALSE) == 0
 }
 
 # GDAL's shorter `vrt://path?bands=mask` cannot hold a path with a question mark.
-MASK_AS_BAND <- '<VRTDataset rasterXSize="%d" rasterYSize="%d"><GeoTransform>0, 1, 0, 0, 0, -1</GeoTransform>
+MASK_AS_BAND <- '<VRTDataset rasterXSize="%d" rasterYSize="%d"><GeoTransform>0, 1, 0, 0, 0, %d</GeoTransform>
   <VRTRasterBand dataType="Byte" band="1"><SimpleSource><SourceFilename>%s</SourceFilename><SourceBand>mask,1</SourceBand></SimpleSource></VRTRasterBand>
 </VRTDataset>'
 
@@ -209,7 +210,8 @@ UNWRITTEN <- c(
 
 # In their true units, and NA where they are empty.
 read_cells <- function(file, variable, stored = as.double(ncdf4::ncvar_get(file, variable, raw_datavals = TRUE))) {
-  about <- ncdf4::ncatt_get(file, variable)
+  # ncdf4 gives whole numbers of 64 bits as doubles, and only prints that it did.
+  said <- utils::capture.output(about <- ncdf4::ncatt_get(file, variable))
   marks <- as.double(c(about[["missing_value"]], c(about[["_FillValue"]], UNWRITTEN[variable$prec])[1]))
   if (variable$prec == "float") marks <- in_single(marks)
   stored[stored %in% marks] <- NA
@@ -221,12 +223,14 @@ read_cells <- function(file, variable, stored = as.double(ncdf4::ncvar_get(file,
   limits <- if (length(about[["valid_range"]]) == 2) as.list(about$valid_range) else list(about[["valid_min"]], about[["valid_max"]])
   for (side in which(vapply(limits, is.numeric, NA))) {
     limit <- limits[[side]]
+    name <- if (length(about[["valid_range"]]) == 2) "valid_range" else c("valid_min", "valid_max")[side]
+    is_whole <- is.integer(limit) || any(grepl(paste(name, "is an 8-byte"), said, fixed = TRUE))
     # Limits of another kind than the stored cells are in the true units.
-    is_true <- is.double(limit) && variable$prec %in% c("byte", "unsigned byte", "short", "unsigned short", "int")
+    is_true <- !is_whole && variable$prec %in% c("byte", "unsigned byte", "short", "unsigned short", "int")
     compared <- if (is_true) cells else stored
     # Packing has moved a cell by up to half a step.
-    slack <- max(1e-6 * abs(limit) * is.double(limit), if (is_true && any(packing != c(1, 0))) abs(packing[1]) / 2)
-    bound <- if (is.integer(limit) && limit < 0) unsigned(limit) else limit
+    slack <- max(1e-6 * abs(limit) * (!is_whole), if (is_true && any(packing != c(1, 0))) abs(packing[1]) / 2)
+    bound <- if (is_whole && limit < 0) unsigned(limit) else limit
     cells[which(c(-1, 1)[side] * (compared - bound) > slack)] <- NA
   }
   cells

@@ -45,6 +45,9 @@ with node() as folder:
     findings.means("z, north, east", found.mean, right_solid)
     findings.means("z, north, east, its points", found.to_geopandas().get_coordinates(include_z=True), level[["x", "y", "z"]].values)
 
+    found = unless_refused(lambda: cholla.Model(solid, coordinates=["z", "y", "x"]).predict(PARAMETERS, geopandas.GeoSeries.from_xy(level.x, level.y, level.z)))
+    findings.refusal("z, y, x", found)
+
     labels = xarray.DataArray(np.arange(20).reshape(4, 5) % 3, raster.coords, ("y", "x"))
     for pair in ["y", "x"], ["Y", "X"], ["N_UTM", "E_UTM"], ["N_m", "E_m"], ["Northing", "East"], ["coordN", "coordE"]:
         names = dict(zip("xy", pair, strict=True))
@@ -84,7 +87,9 @@ with node() as folder:
           c(table$mean, is_refused(predict(it, raster)), is_refused(predict(it, points)), is_refused(cholla_raster(table)))
         }}
         c(maps(fit(~ northing + easting)), maps(fit(~ northing + easting, "{UTM}")), predict(fit(~ z + northing + easting), points)$mean,
+          is_refused(predict(fit(~ z + y + x), points)),
+          is_refused(fit(~ northing + easting, NULL, sf::st_as_sf(data, coords = c("northing", "easting"), remove = FALSE))),
           is_refused(fit(~ y + x, "EPSG:4326", data / 1e5)), doubted(c("Y", "X"), TRUE),
           sapply(list(c("y", "x"), c("N_UTM", "E_UTM"), c("Northing", "East"), c("coordN", "coordE")), doubted))"""
-    findings.means("R", r(folder, code), np.r_[np.tile(right, 6), right_solid, 1, np.tile(np.r_[right, 1, 1, 1], 5)])
+    findings.means("R", r(folder, code), np.r_[np.tile(right, 6), right_solid, 1, 1, 1, np.tile(np.r_[right, 1, 1, 1], 5)])
 verdict(findings.is_bug, findings.seen)

@@ -13,13 +13,16 @@ pub struct Error {
     pub message: String,
     /// Whether the same request may succeed later.
     pub retryable: bool,
+    /// Whether no leader settled a call that this node made. It is neither sent nor saved.
+    #[serde(skip)]
+    pub is_outage: bool,
 }
 
 impl Error {
     /// An error that is retryable if its code is.
     pub fn new(code: Code, message: impl ToString) -> Self {
         let retryable = matches!(code, Code::NodesLost | Code::Unavailable);
-        Self { code, message: message.to_string(), retryable }
+        Self { code, message: message.to_string(), retryable, is_outage: false }
     }
 }
 

@@ -223,8 +223,7 @@ where
                 Err(error) => error,
             };
             // A question can outlast a short outage and so miss it, but then the try has named it.
-            let is_outage = error == ledger::Error::Unavailable.into();
-            if is_outage || error.retryable && await_quorum(node, assigned(node, run)?.fit).await {
+            if error.is_outage || error.retryable && await_quorum(node, assigned(node, run)?.fit).await {
                 sleep(FETCH_PAUSE).await;
                 (began, first_failure, was_late) = (Instant::now(), None, false);
                 continue;

@@ -543,7 +543,7 @@ fn report(answer: &likelihood::Answer) -> api::Report {
 
 impl From<ledger::Error> for api::Error {
     fn from(error: ledger::Error) -> Self {
-        Self::new(Code::named(error.code()), error)
+        Self { is_outage: error.is_outage(), ..Self::new(Code::named(error.code()), error) }
     }
 }
 

@@ -1,0 +1,20 @@
+"""xarray writes a valid range of Python's whole numbers in 64 bits, and ncdf4 reads those as doubles. R then takes a packed layer's limits for
+true units, and drops sound cells in silence. A right client has the cells that Python has (P83)."""
+
+import cholla
+import numpy as np
+import xarray
+from _bands import stored
+from _maps_common import Findings, node, r
+from verdict import verdict
+
+axes = {"y": ("y", 55e5 - 1e3 * np.arange(12), {"axis": "Y"}), "x": ("x", 5e5 + 1e3 * np.arange(15), {"axis": "X"})}
+findings, celsius = Findings(), stored[0] / 5 - 20
+packed = {"dtype": "i2", "scale_factor": 0.01, "add_offset": -50.0, "_FillValue": -9999}
+with node() as folder:
+    for what, limits in {"control, 16 bits": np.int16([0, 10000]), "64 bits": [0, 10000]}.items():
+        xarray.Dataset({"v": (("y", "x"), celsius, {"valid_range": limits})}, axes).to_netcdf(folder / "air.nc", encoding={"v": packed})
+        by_terra, by_path = r(folder, 'capture.output(counts <- sapply(list(terra::rast("air.nc"), "air.nc"), function(it) nobs(cholla(v ~ 1, it, fixed = p)))); counts')
+        python = cholla.Model(folder / "air.nc", "v ~ 1").n
+        findings.note({by_terra, by_path, python} != {celsius.size}, f"{what}: of {celsius.size} cells Python has {python}, R by terra {by_terra:.0f}, by path {by_path:.0f}")
+verdict(findings.is_bug, findings.seen)
