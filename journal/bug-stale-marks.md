@@ -33,6 +33,7 @@
 - Bands that were masked by a NetCDF file, or saved as one, are refused if they hold their nodata or have a scale. Saved floats are taken to be unpacked.
 
 `doubts_of_a_layer_spare_sound_ones` tries these against sound layers too. A tester of this second fix found two more harms, both mended: `a_saved_band_takes_the_first_bands_scale` and `a_corrected_valid_range_is_refused`.
+A tester of those found two in turn, also mended: `saved_packed_bands_lose_their_scale` and `a_narrowed_range_is_refused`.
 
 **Still open,** and expected to fail.
 

@@ -22,7 +22,7 @@ Every file ends with its own costs, in full. A fix that is not named here cost n
 | Capacity | A connection between nodes takes [44 KiB](bug-borrowed-proof.md) in place of 18, and an idle node [3 MiB more](bug-long-bodies.md). All double reserves [up to 3.5% more](bug-tiny-tiles.md), so an upgrade [can fail unfinished work that only just fitted](bug-upgrade-at-the-limit.md). The smoothest draws need [330 MiB on each node](bug-largest-blocks-outgrow-a-node.md), and [ask for it](bug-draws-on-a-small-member.md). An [overstated `--memory`](bug-overstated-memory.md) no longer counts |
 | Capacity | A map is refused if it [might exceed the quota](bug-quotas-refuse-accepted-work.md), by a bound about a quarter above its usual size. A backup needs room for [a second ledger](bug-converted-backup.md), and an upload that repairs a dataset for [its file](bug-upload-near-the-quota.md) |
 | Availability: quorum | With [two disks of three](bug-former-voters.md) or [three of five](bug-suspended-voters.md) lost at once, the cluster waits for `cholla recover`. That may be [needed twice](bug-recovery-from-a-lagging-disk.md), and [work begins 4 s later](bug-unheard-survivor.md). A [sole voter](bug-old-sole-voter.md) waits for its other seeds, and for [their names](bug-lost-seed-name.md). An [unreadable disk](bug-unreadable-disk.md) counts as the one faulty disk. A disk call of [over 15 s](bug-hung-voter.md) costs an election or a change of voters |
-| Availability: members | A cluster that is started by hand needs [the file `found`](bug-second-founding.md), once. It [cannot shrink below two nodes](bug-leave.md), and a voter with no successor [takes 4 s longer to leave](bug-slow-sigterm.md). An empty node waits for all its seeds before it [joins a restored cluster](bug-restore-drill.md) that has others, and an abandoned original can halt its successor. Slurm [leaves out a seed](bug-slurm-start.md) that takes over half a minute |
+| Availability: members | A cluster that is started by hand needs [the file `found`](bug-second-founding.md), once. It [cannot shrink below two nodes](bug-leave.md), and a voter with no successor [takes 4 s longer to leave](bug-slow-sigterm.md). An empty node waits for all its seeds before it [joins a restored cluster](bug-restore-drill.md) that has others, and an abandoned original can halt its successor, as can [an abandoned restore](bug-restored-on-every-seed.md). Slurm [leaves out a seed](bug-slurm-start.md) that takes over half a minute |
 | Availability: addresses | A voter that advertises [an address which every machine has](bug-address-of-another-node.md), such as 127.0.1.1, loses its vote. Unless that is mended before the upgrade, a cluster of three needs `cholla recover`. It also waits for a voter whose address changed while all were stopped. A seed cannot be named by [a forwarded port](bug-borrowed-proof.md) |
 | Availability: work | An evaluation is `unavailable` after [eight restarts](bug-endless-restarts.md) for dead nodes, or [ten minutes](bug-spare-node.md) without nodes that it needs. A [sick](bug-sick-nodes.md) or [cut-off](bug-cut-off-from-holders.md) node leaves its gangs. One of [two tries of an upload](bug-two-tries-charged.md) may get a 503. A download [ends without a quorum](bug-revoked-token.md). A run [keeps its memory](bug-map-in-an-outage.md) through an outage, and on a slow node it [lasts longer](bug-pause-charged.md) before a quota stops it |
 | Availability: clients | They take longer to give up on a [silent node](bug-timeouts-counted-total-time.md), a [lost cluster](bug-sessions-forget.md) or a [large upload](bug-slow-copies-condemned.md), as nodes do on a [slow holder](bug-slow-chunks.md). Given `https://`, they [fail over to fewer nodes](bug-token-in-the-clear.md) |
@@ -98,6 +98,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A slow shutdown by SIGTERM left two voters](bug-slow-sigterm.md)
 - [One node's answers counted as two votes](bug-address-of-another-node.md)
 - [A call that had been answered was obeyed again, late](bug-late-copies.md)
+- [A backup that was restored on every seed made clusters that served side by side](bug-restored-on-every-seed.md)
 - [Voters that move in quick turns stop the cluster (open)](bug-moved-voters.md)
 
 ### Access
@@ -242,6 +243,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [The page went stale while its analyst predicted](bug-page-and-deleted-fits.md)
 - [The Slurm job never formed unless it exported everything](bug-slurm-export.md)
 - [A map that ended without a quorum was failed](bug-map-in-an-outage.md)
+- [A node that doubted its seeds was given work, and never did it](bug-enrolled-in-doubt.md)
+- [An outage is reported as faulty memory (open)](bug-outage-taken-for-damage.md)
 - [An upgrade priced unfinished work by its rows](bug-priced-anew.md)
 - [A stalled fit did not say what it waited for](bug-silent-fit.md)
 - [Python and R did not say what a fit waits for](bug-clients-hide-a-wait.md)

@@ -38,6 +38,8 @@ KEPT_IN_A_NICHE = 3
 NEW_SITES = 12
 # With more rows than this, the whole factor or the dense solution would take up the search's time.
 LARGE = 10_000
+# A log-likelihood is near zero if it is under this much for each row.
+NEAR_ZERO = 0.02
 # A request's options for each way of answering.
 METHODS = {"multiscale": {"method": "multiscale"}, "cholesky": {"method": "cholesky"}, "double": {"precision": "double"}}
 FLAT = ("plane", "solid", "layer")
@@ -287,6 +289,14 @@ class Problem:
                 self.exact = self.solve()
         return self.exact.shares(evaluation)
 
+    def check_without_loglik(self, evaluation):
+        """docs/api.md lets a prediction do without a log-likelihood whose terms all but cancel. The rest must keep its bounds."""
+        if self.rings and len(self.values) <= LARGE:
+            self.rings = None
+            self.exact = self.solve()
+        assert "predict" in self.options and abs(self.exact.loglik) < NEAR_ZERO * len(self.values), evaluation
+        assert max(self.exact.kriging_shares(evaluation).values()) <= 1, evaluation
+
     def csv(self):
         n = len(self.values)
         rows = np.column_stack([self.coordinates[:n], self.covariate[:n], self.noise, self.values])[self.order].tolist()
@@ -306,7 +316,9 @@ class Trial:
 
     @property
     def outcome(self):
-        return self.evaluation["report"]["method"] if self.shares else self.evaluation["error"]["code"]
+        if self.shares:
+            return self.evaluation["report"]["method"]
+        return "no loglik" if self.evaluation["state"] == "saved" else self.evaluation["error"]["code"]
 
     @property
     def niche(self):
@@ -343,6 +355,9 @@ class Search:
         evaluation = cluster.result(fit, seq)
         cluster.request("DELETE", f"/v1/fits/{fit}")
         cluster.request("DELETE", f"/v1/datasets/{dataset}")
+        if evaluation["state"] == "saved" and "loglik" not in evaluation:
+            problem.check_without_loglik(evaluation)
+            return Trial(genes, problem, evaluation, {})
         return Trial(genes, problem, evaluation, problem.shares(evaluation) if evaluation["state"] == "saved" else {})
 
     def cancel_if_it_gives_way(self, fit, seq):

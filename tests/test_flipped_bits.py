@@ -172,15 +172,19 @@ def test_in_the_fitted_mean_of_a_map(tmp_path):
         calm = cluster.evaluate(fit, POINT, **fields)
         ticks, right = ticks_of(memory) - began, rows(calm)
         weight = (table.value.mean() - calm["coefficients"]["estimates"][0]) * len(table) ** 0.5
-        began, seq = ticks_of(memory), cluster.submit(fit, POINT, **fields)
-        wait_until(lambda: ticks_of(memory) > began + ticks / 3, "a part of the map")
-        cluster.pause(0)
-        for place in places_of(memory, weight) + places_of(memory, -weight):
-            flip(memory, place)
-        cluster.resume(0)
-        answer = cluster.result(fit, seq)
-        assert answer["state"] == "saved", answer
-        assert rows(answer).to_numpy() == pytest.approx(right.to_numpy(), abs=1e-4)
+        # The map takes a tenth of a second, so the pause can come too late. The answer must be right each time.
+        for _ in range(20):
+            began, seq = ticks_of(memory), cluster.submit(fit, POINT, **fields)
+            wait_until(lambda: ticks_of(memory) > began + ticks / 3, "a part of the map")
+            cluster.pause(0)
+            for place in places_of(memory, weight) + places_of(memory, -weight):
+                flip(memory, place)
+            cluster.resume(0)
+            answer = cluster.result(fit, seq)
+            assert answer["state"] == "saved", answer
+            assert rows(answer).to_numpy() == pytest.approx(right.to_numpy(), abs=1e-4)
+            if was_damaged(answer):
+                break
         assert was_damaged(answer)
 
 

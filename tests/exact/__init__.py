@@ -113,6 +113,11 @@ class Solution:
             miss = np.linalg.norm(self.triangle @ (evaluation["coefficients"]["estimates"] - self.estimates))
             unavoidable = np.linalg.norm(abs(self.triangle) @ abs(self.estimates)) * np.finfo(float).eps
             errors["coefficients"] = np.maximum(miss - unavoidable, 0) ** 2 / 2 / abs(self.loglik), evaluation["error_bound"]
+        return self.kriging_shares(evaluation, errors)
+
+    def kriging_shares(self, evaluation, others=()):
+        """The same for its prediction alone, and for `others`, which are errors with their bounds."""
+        errors = dict(others)
         if len(self.means):
             found = evaluation["prediction"]
             errors["kriged mean"] = abs(found["mean"] - self.means).max(), found["mean_error_bound"]

@@ -92,6 +92,10 @@ as_its_files_mean <- function(raster, alpha = FALSE) {
   files <- terra::sources(raster, bands = TRUE)$source
   for (file in unique(files[nzchar(files)])) {
     about <- trimws(terra::describe(file))
+    is_south_up <- any(grepl("^Pixel Size = .*,[0-9]", about))
+    if (is_south_up && any(startsWith(about, "Driver: GTiff")) && any(terra::window(raster)[files == file])) {
+      invalid("the rows of ", file, " run from south to north, and terra reads a window on such a file upside down; use terra::crop() on cholla_read()")
+    }
     is_masked <- any(c("Mask Flags: PER_DATASET", if (alpha) "Mask Flags: PER_DATASET ALPHA") %in% about)
     is_signed <- "PIXELTYPE=SIGNEDBYTE" %in% about && any(grepl("^Band 1 .*Type=Byte", about))
     has_marks <- any(startsWith(about, "Driver: netCDF")) && any(grepl("^(valid_m..|valid_range|missing_value)=", about))
@@ -105,7 +109,7 @@ as_its_files_mean <- function(raster, alpha = FALSE) {
     is_negative <- is_signed & !is.na(stored) & stored > 127.5
     if (is_signed) stored <- round(stored) - 256 * is_negative
     is_empty <- is_signed & stored %in% as.double(stated("NoData Value="))
-    if (is_masked) is_empty <- is_empty | is_under_mask(layers, file, any(grepl("^Pixel Size = .*,[0-9]", about)))
+    if (is_masked) is_empty <- is_empty | is_under_mask(layers, file, is_south_up)
     if (has_marks) is_empty <- is_empty | is_empty_in_netcdf(stored, file, stated("NETCDF_VARNAME="))
     if (!any(is_negative | is_empty & !is.na(stored))) next
     if (is_signed) cells <- stored * packing(1) + packing(2)
@@ -224,7 +228,7 @@ read_cells <- function(file, variable, stored = as.double(ncdf4::ncvar_get(file,
   for (side in which(vapply(limits, is.numeric, NA))) {
     limit <- limits[[side]]
     name <- if (length(about[["valid_range"]]) == 2) "valid_range" else c("valid_min", "valid_max")[side]
-    is_whole <- is.integer(limit) || any(grepl(paste(name, "is an 8-byte"), said, fixed = TRUE))
+    is_whole <- is.integer(limit) || any(grepl(paste("attribute", name, "is an 8-byte"), said, fixed = TRUE))
     # Limits of another kind than the stored cells are in the true units.
     is_true <- !is_whole && variable$prec %in% c("byte", "unsigned byte", "short", "unsigned short", "int")
     compared <- if (is_true) cells else stored

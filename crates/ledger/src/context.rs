@@ -202,9 +202,16 @@ impl Context {
         let began_here =
             theirs.directory.lineage.is_some_and(|it| seeds.iter().any(|&seed| it.began_at(seed)));
         let votes_here = theirs.directory.voters.iter().any(|it| seeds.contains(it));
-        // A node that brings a cluster of one from elsewhere is a mistake, and no reason to stop this one.
-        if theirs.directory.has_one_voter() || !(seeds.is_empty() || seeds.contains(&self.address)) {
+        if !(seeds.is_empty() || seeds.contains(&self.address)) {
             false
+        } else if theirs.directory.has_one_voter() {
+            // A node that brings a cluster of one from elsewhere is a mistake, and no reason to stop this one.
+            // But if a backup was restored on several seeds, only the first may serve.
+            let lineages = ours.lineage.zip(theirs.directory.lineage);
+            lineages.is_some_and(|(ours, theirs)| ours.is_restored_after(theirs))
+                && ours.voters == [self.address]
+                && seeds.contains(&theirs.from)
+                && self.seeds.are_like(&theirs.seeds)
         } else if ours.has_one_voter() {
             // It would deny the other's results, at an address that the other's clients use. But a node that is just
             // joining it under other seeds has been moved here on purpose.
@@ -334,7 +341,9 @@ impl Context {
                 else {
                     return Bytes::new();
                 };
-                let is_welcome = context.heeds(&theirs) && context.meet(&theirs);
+                // A blank node may not believe our answer. Were it enrolled meanwhile, it would never hear of its work.
+                let is_too_soon = matches!(service, Service::Beats) && theirs.directory.lineage.is_none();
+                let is_welcome = context.heeds(&theirs) && context.meet(&theirs) && !is_too_soon;
                 let lineage = context.directory.borrow().lineage;
                 let answer = if is_welcome { handler(context.clone(), question).await } else { None };
                 let ours = context.greeting(false);

@@ -80,6 +80,11 @@ impl Lineage {
         self.restore.is_some()
     }
 
+    /// Whether both were restored, and this one later.
+    pub fn is_restored_after(self, other: Self) -> bool {
+        self.restore.zip(other.restore).is_some_and(|(ours, theirs)| ours.at > theirs.at)
+    }
+
     pub fn is_same_cluster(self, other: Self) -> bool {
         self.cluster == other.cluster
     }

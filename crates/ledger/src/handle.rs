@@ -101,6 +101,11 @@ impl Ledger {
         self.presence.assignments.subscribe()
     }
 
+    /// Whether a leader has lately answered this node's heartbeat.
+    pub fn is_led(&self) -> bool {
+        self.context.is_led()
+    }
+
     /// Waits until this node is a member, the cluster takes writes, and a vote of this node's can be counted on.
     pub async fn ready(&self) {
         drop(self.assignments().wait_for(|assignments| assignments.me.is_some()).await);

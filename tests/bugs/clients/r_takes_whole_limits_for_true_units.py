@@ -11,9 +11,14 @@ from verdict import verdict
 axes = {"y": ("y", 55e5 - 1e3 * np.arange(12), {"axis": "Y"}), "x": ("x", 5e5 + 1e3 * np.arange(15), {"axis": "X"})}
 findings, celsius = Findings(), stored[0] / 5 - 20
 packed = {"dtype": "i2", "scale_factor": 0.01, "add_offset": -50.0, "_FillValue": -9999}
+LIMITS = {
+    "control, 16 bits": {"valid_range": np.int16([0, 10000])},
+    "64 bits": {"valid_range": [0, 10000]},
+    "a float beside another whole number": {"valid_max": 50.0, "raw_valid_max": 10000},
+}
 with node() as folder:
-    for what, limits in {"control, 16 bits": np.int16([0, 10000]), "64 bits": [0, 10000]}.items():
-        xarray.Dataset({"v": (("y", "x"), celsius, {"valid_range": limits})}, axes).to_netcdf(folder / "air.nc", encoding={"v": packed})
+    for what, limits in LIMITS.items():
+        xarray.Dataset({"v": (("y", "x"), celsius, limits)}, axes).to_netcdf(folder / "air.nc", encoding={"v": packed})
         by_terra, by_path = r(folder, 'capture.output(counts <- sapply(list(terra::rast("air.nc"), "air.nc"), function(it) nobs(cholla(v ~ 1, it, fixed = p)))); counts')
         python = cholla.Model(folder / "air.nc", "v ~ 1").n
         findings.note({by_terra, by_path, python} != {celsius.size}, f"{what}: of {celsius.size} cells Python has {python}, R by terra {by_terra:.0f}, by path {by_path:.0f}")

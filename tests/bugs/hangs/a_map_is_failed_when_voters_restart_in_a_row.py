@@ -18,8 +18,12 @@ with Nodes(3, seeds=3, flags=("--explicit-founding", "--failure-timeout=1"), mem
     nodes.found()
     fit = nodes.new_fit(nodes.upload(sites(1500)))
     seq = nodes.submit(fit, POINT, nodes=1, leave_one_out=True)
-    busy = wait_until(lambda: [it["url"] for it in nodes.status()["nodes"] if it["runs"]], "its start")
-    worker = nodes.urls.index(busy[0])
+
+    def workers():
+        busy = [it["url"] for it in nodes.status()["nodes"] if it["runs"]]
+        return busy or nodes.request("GET", f"/v1/fits/{fit}/evaluations/{seq}")["state"] == "saved" and nodes.urls
+
+    worker = nodes.urls.index(wait_until(workers, "its start")[0])
     quick, slow = {0, 1, 2} - {worker}
     for seconds in OUTAGES:
         nodes.kill(quick, slow)

@@ -274,8 +274,10 @@ def _with_own_packing(layer: Any) -> Any:
     opener, is_full = extras.geographic("rioxarray").open_rasterio, np.isfinite(layer.values) & ~np.isin(layer.values, _marks(layer.attrs))
     with suppress(KeyError, OSError, ValueError, AttributeError, TypeError, pd.errors.InvalidIndexError), opener(layer.encoding["source"]) as file:
         # A band that was saved by itself has brought them along.
-        if any(len(it) != file.sizes.get("band", 1) for it in _packings(file.attrs).values()):
-            return layer
+        if any(len(it) != file.shape[0] for it in _packings(file.attrs).values()):
+            if file.dtype.kind == "f":
+                return layer
+            raise KeyError("band")
         bands = [nth for nth, it in enumerate(_sheets(file, layer)) if np.array_equal(it[is_full], layer.values[is_full])]
         own = {name: set(it[bands]) for name, it in _packings(file.attrs).items()}
         if set(own) == set(packings) and all(len(it) == 1 for it in own.values()):
@@ -321,8 +323,9 @@ def _refuse_change_in_place(layer: Any) -> None:
                 steps, our_steps = np.diff(theirs[rank]), np.diff(ours[rank])
                 slope = our_steps.sum() / steps.sum()
                 if np.allclose(our_steps, slope * steps, rtol=1e-5, atol=1e-5 * np.median(abs(ours))):
-                    was_invalid, is_invalid = _invalid_as(stored, sheet), _is_invalid(layer)
-                    is_moved |= (was_invalid != is_invalid)[is_full].any()
+                    # The user may have given the layer a range of its own since.
+                    was_invalid, by_file, by_own = _invalid_as(stored, sheet), _invalid_as(stored, layer.values), _is_invalid(layer)
+                    is_moved |= ((was_invalid != by_file) & (was_invalid != by_own))[is_full].any()
     if is_moved:
         raise InvalidInput(
             f"the layer {layer.name!r} has been computed on, so its valid range no longer tells which cells are invalid; "

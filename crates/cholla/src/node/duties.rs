@@ -222,8 +222,9 @@ where
                 Ok(done) => return Some(done),
                 Err(error) => error,
             };
-            // A question can outlast a short outage and so miss it, but then the try has named it.
-            if error.is_outage || error.retryable && await_quorum(node, assigned(node, run)?.fit).await {
+            // A question can outlast an outage and so miss it. But then the try has named it, or the heartbeats show it.
+            let is_outage = error.is_outage || error.retryable && !node.ledger.is_led();
+            if is_outage || error.retryable && await_quorum(node, assigned(node, run)?.fit).await {
                 sleep(FETCH_PAUSE).await;
                 (began, first_failure, was_late) = (Instant::now(), None, false);
                 continue;
