@@ -1,7 +1,36 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
-All but the first five were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first six were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## At d533f34
+
+Someone who wrote none of the program held commit d533f34 against [the 87 promises](../docs/promise-list.md): **36 were broken and 51 kept.** No run lost a saved result or gave a wrong answer.
+The broken rows were P5, P6, P9, P11, P12, P15 to P17, P19, P21 to P24, P31, P37, P39, P40, P42 to P48, P53, P54, P57, P58, P62, P67, P69, P74, P75, P80, P83 and P84.
+
+All 22 open cases showed their bugs. Eleven more kinds of bug were not yet known issues: a mirrored map, misread cells of rasters, Parquet's durations, `scale()`, a lost coordinate system, a pause that was charged to a quota,
+work that an upgrade failed, a map that an outage failed, quick changes of address, refused bands, and a stalled fit that said nothing. The audit found the last, and other testers the rest.
+
+Each seed was drawn at random and run once, on 12 cores of a machine with a load of 100 to 230.
+
+| Tool | Nodes | Faults | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|
+| checker | 3 | 63 of 44 kinds, in 30 minutes | 505160 | 115,272 | 26,783 | 3,057 | 23 of 23 |
+| checker | 7 | 63 of 47 kinds, in 30 minutes | 225785 | 125,048 | 28,174 | 925 | 23 of 23 |
+| checker | 7 | 9: former voters, old disks, and three nodes gone for good | 545511 | 22,989 | 5,237 | 118 | 23 of 23 |
+| audit | 3 | 12 of 11 kinds, in 13 minutes | 613796 | 40,407 | 3,191 | 75 | 19 of 19 |
+| audit | 7 of 700 MiB | 15 of 11 kinds, in 13 minutes | 648194 | 49,191 | 2,793 | 32 | 19 of 19 |
+
+| Check | Seeds | Result |
+|---|---|---|
+| the 111 cases of 04f2766, as first written | | 109 right. Two could not be set up, and their copies in `tests/bugs` were right, as were 182 newer cases |
+| `audit.corners`; `audit.flips`; `audit.stalls` | 944682; 456375; 931126 | 14 of 14; 800 flips and no wrong answer; all 17 evaluations said what they waited for, and a fit did not |
+| `audit.fan_out`, on 36, 24 and 6 nodes | 910977, 513994, 415211 | 20 evaluations kept their budgets. Two were refused as `too_large`, and three for a budget of 3 MiB |
+| the same, beside all the long runs | 265989, 526993 | **No pass: both ended on `unavailable`, with no fault.** Some 45 nodes shared 12 cores, which is the likely cause |
+| casts, by a separate program on the `tile` library | 955794, 894592, 405721, 213112, 993118 | 493 million entries, most of them at or beside a tie, on five kernel sets: none was rounded wrongly. All 60,000 widenings and second casts were refused |
+| nine files of the project's tests | | 61 passed |
+
+A tile of the factor may be kept in single, and a reader's half is then rounded from that single. The audit counted that as one cast, since the single is the factor.
 
 ## At 88ac407
 
