@@ -6,4 +6,4 @@
 
 **Not fixed.** No fix was tried. It needs a new reason for a retry, and there was no time to test that.
 
-**Test.** `hangs/an_outage_is_taken_for_faulty_memory.py`, expected to fail.
+**Test.** `hangs/an_outage_is_taken_for_faulty_memory.py`, expected to fail. The pause must meet one read, so it often shows nothing: it showed the bug in three runs of five, and then in none of ten.

@@ -179,6 +179,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Newton's method gave up on a ridge that bends](bug-bent-ridge.md)
 - [A ratio on its bound had a tiny standard error, and the angle had none](bug-error-of-a-ratio-on-its-bound.md)
 - [The least range hid the maximum of a nested model in space and time](bug-least-range-in-spacetime.md)
+- [A fit ends on the least smoothness, a little below a higher point (open)](bug-least-smoothness.md)
 - [A test of `nugget=0` was withheld (open)](bug-hypothesis-out-of-reach.md)
 
 ### Files and formulas
