@@ -13,4 +13,4 @@ The next tester found that a `clone` forgot the loss, that `cluster=None` could 
 
 **Tests.** `test_a_pickle_of_a_fitted_estimator_holds_no_token` and `test_a_fitted_estimator_is_never_fitted_again_on_another_cluster` in `tests/clients/test_scikit_learn.py`.
 
-Cost: a fitted estimator that was unpickled, as by joblib's workers, must be given its cluster with `set_params` before it is fitted again. So must its `clone`.
+Cost: a fitted estimator that was unpickled, as by joblib's workers, must be given its cluster with `set_params` before it is fitted again. So must its `clone`. A parallel wrapper, such as bagging, must be given an unfitted estimator.

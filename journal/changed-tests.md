@@ -93,7 +93,7 @@ Someone other than its author checked each of these.
 
 | Test | Change | Verdict |
 |---|---|---|
-| the unit test in `allotment.rs` | Its scans compute where they slept, since a pause is [no longer charged](bug-pause-charged.md) | As strict |
+| the unit test in `allotment.rs` | Its scans compute where they slept, since a pause is [no longer charged](bug-pause-charged.md). The clocks can differ a little, so of 400 ms of work it asks that 380 be charged | As strict but for that 5%, as its reviewer proposed |
 | `r_fits_empty_cells_that_terra_overlooks` | Five more rasters | Stricter |
 | `coordinates_named_north_first_mirror_a_map` | `y, x` against a geometry must be refused, where the first fix answered | Another promise, for a [documented cost](bug-north-first.md). The review found three checks missing, and they were added |
 | `doubts_of_a_layer_spare_sound_ones` | Five checks have gone with a fix that [was undone](bug-stale-marks.md) | **Weaker.** They are now an expected failure of their own, as `an_images_nodata_is_believed_after_arithmetic` is. d533f34 fails them too |

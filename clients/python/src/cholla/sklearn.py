@@ -80,7 +80,7 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         if self.cluster == LEFT_OUT:
             raise InvalidInput(
                 "this estimator was pickled after a fit, which left out its cluster; name one with `set_params(cluster=...)`, "
-                "or the default with `None`"
+                "or the default with `None`; give a parallel wrapper `sklearn.base.clone(estimator)`"
             )
         limits = {"ensure_min_samples": 3, "ensure_min_features": len(self.coordinates)}
         table, values = validate_data(self, _unmasked(X), _unmasked(y), dtype=float, y_numeric=True, **limits)

@@ -81,7 +81,7 @@ mod tests {
 
     fn compute() {
         let before = executor::thread_time();
-        while executor::thread_time() < before + 4 * MOMENT {}
+        while executor::thread_time() < before + 20 * MOMENT {}
     }
 
     fn endless() {
@@ -103,7 +103,7 @@ mod tests {
             spent: Duration::ZERO,
         };
         allotment.spend(&turns, compute).await.unwrap();
-        assert!(allotment.spent >= 3 * MOMENT);
+        assert!(allotment.spent >= 19 * MOMENT);
 
         let limit = Duration::from_secs(3600).mul_f64(OVERRUN);
         allotment.spent = limit;

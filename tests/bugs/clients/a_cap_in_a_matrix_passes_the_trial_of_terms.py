@@ -1,0 +1,27 @@
+"""R's trial of terms misses a cap by the median in a matrix, such as scale() makes.
+
+A right client refuses each, or answers as it does when the data's own number is written out.
+"""
+
+import numpy as np
+import pandas as pd
+from _maps_common import Findings, node, r, sites
+from verdict import verdict
+
+random, findings = np.random.default_rng(3), Findings()
+data = sites(200, 1).assign(h=random.uniform(1, 2, 200))
+data["value"] = 5 * data.h + random.normal(size=200) / 10
+new = sites(3000, 2).assign(h=random.uniform(9, 10, 3000))
+READ = 'd <- read.csv("data.csv"); n <- read.csv("new.csv"); d$s <- scale(d$h, 0, 1); n$s <- scale(n$h, 0, 1)'
+CASES = {
+    "pmin(h, 3 * median(h))": "pmin(h, 3 * median(d$h))",
+    "pmin(s, 3 * median(s))": "pmin(s, 3 * median(d$s))",
+    "scale(pmin(as.Date(day), median(as.Date(day)) + 30))": "scale(pmin(as.Date(day), median(as.Date(d$day)) + 30))",
+}
+with node() as folder:
+    for name, table in ("data", data), ("new", new):
+        table.assign(day=pd.Timestamp("2020-01-01") + pd.to_timedelta((10 * table.h).round(), unit="D")).to_csv(folder / f"{name}.csv", index=False)
+    for tied, sound in CASES.items():
+        found, right = (r(folder, f"{READ}; predict(cholla(value ~ {it}, d, fixed = p), n)$mean") for it in (tied, sound))
+        findings.means(tied, found, right)
+verdict(findings.is_bug, findings.seen)
