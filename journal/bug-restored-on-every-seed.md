@@ -4,8 +4,10 @@
 
 **Cause.** No cluster halted for one that had a single voter, since that is usually [a stray folder](bug-restore-drill.md).
 
-**Fix** (`is_second_to`). A restored cluster that is still alone on a seed halts when it meets one that was restored earlier, is alone on another seed, and has the same seeds.
+**Fix** (`is_second_to`). A restored cluster that is still alone on a seed halts when it meets another such with the same seeds, if that has a longer log. Of two that are as long, the later halts.
 
-**Test.** `lost-data/clusters_of_one_serve_side_by_side_at_the_seeds.py`.
+At first the later always halted. A tester of the fix found that an unused restore then halted one that had saved results, and denied them.
 
-Cost: a restore that was abandoned on one seed halts a later one on another, if it is started before that has grown. Move its folder away. Each can serve until they meet, and their clocks say which is the earlier.
+**Tests.** In `lost-data/`: `clusters_of_one_serve_side_by_side_at_the_seeds` and `an_unused_restore_halts_the_one_that_has_saved_work`.
+
+Cost: an abandoned restore with a longer log, as from a newer backup, halts the one in use if it is started before that has a second voter. Nodes that have joined halt too. Move its folder away. Each can serve until they meet.

@@ -34,6 +34,7 @@
 
 `doubts_of_a_layer_spare_sound_ones` tries these against sound layers too. A tester of this second fix found two more harms, both mended: `a_saved_band_takes_the_first_bands_scale` and `a_corrected_valid_range_is_refused`.
 A tester of those found two in turn, also mended: `saved_packed_bands_lose_their_scale` and `a_narrowed_range_is_refused`.
+The next found `a_saved_band_takes_the_first_bands_lack_of_scale`. Some of an image's bands of whole numbers, saved as NetCDF and opened by rioxarray, are now refused if the image's scales differed.
 
 **Still open,** and expected to fail.
 

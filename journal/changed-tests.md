@@ -97,5 +97,5 @@ Someone other than its author checked each of these.
 | `r_fits_empty_cells_that_terra_overlooks` | Five more rasters | Stricter |
 | `coordinates_named_north_first_mirror_a_map` | `y, x` against a geometry must be refused, where the first fix answered | Another promise, for a [documented cost](bug-north-first.md). The review found three checks missing, and they were added |
 | `doubts_of_a_layer_spare_sound_ones` | Five checks have gone with a fix that [was undone](bug-stale-marks.md) | **Weaker.** They are now an expected failure of their own, as `an_images_nodata_is_believed_after_arithmetic` is. d533f34 fails them too |
-| `test_in_the_fitted_mean_of_a_map` | On a busy machine its flip once came after the map, which takes a tenth of a second. It now flips until one is caught, at most 20 times, and each answer must be right | REVIEW1 |
-| the search in `test_rounding.py` | On another machine it met a prediction that was saved without its log-likelihood, as [it may be](bug-short-prediction-near-zero.md), and crashed. It now checks that the exact one is near zero, and that the prediction keeps its bounds | REVIEW2 |
+| `test_in_the_fitted_mean_of_a_map` | On a busy machine its flip once came after the map, which takes a tenth of a second. It now flips until one is caught, at most 20 times, and each answer must be right | The old test was wrong, and the new is as strict |
+| the search in `test_rounding.py` | On another machine it met a prediction that was saved without its log-likelihood, as [it may be](bug-short-prediction-near-zero.md), and crashed. It now checks that the exact one is near zero, and that the prediction keeps its bounds | The old test was wrong, on d533f34 too. Other answers are judged as before. The review asked for a cap on such answers, which is 2%. Their coefficients and terms are not checked |

@@ -96,4 +96,5 @@ def test_a_short_search_finds_no_answer_over_its_bound(cluster):
         found.breed()
     print(found.summary())
     assert not found.failed
+    assert found.outcomes["no loglik"] < found.outcomes.total() / 50
     assert min(found.outcomes["multiscale"], found.outcomes["cholesky"]) > 50, "a method went untested"

@@ -206,9 +206,8 @@ impl Context {
             false
         } else if theirs.directory.has_one_voter() {
             // A node that brings a cluster of one from elsewhere is a mistake, and no reason to stop this one.
-            // But if a backup was restored on several seeds, only the first may serve.
-            let lineages = ours.lineage.zip(theirs.directory.lineage);
-            lineages.is_some_and(|(ours, theirs)| ours.is_restored_after(theirs))
+            // But if a backup was restored on several seeds, only the one that has done most may serve.
+            ours.is_lesser_restore(&theirs.directory)
                 && ours.voters == [self.address]
                 && seeds.contains(&theirs.from)
                 && self.seeds.are_like(&theirs.seeds)

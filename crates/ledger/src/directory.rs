@@ -80,11 +80,6 @@ impl Lineage {
         self.restore.is_some()
     }
 
-    /// Whether both were restored, and this one later.
-    pub fn is_restored_after(self, other: Self) -> bool {
-        self.restore.zip(other.restore).is_some_and(|(ours, theirs)| ours.at > theirs.at)
-    }
-
     pub fn is_same_cluster(self, other: Self) -> bool {
         self.cluster == other.cluster
     }
@@ -178,6 +173,14 @@ pub struct Directory {
 }
 
 impl Directory {
+    /// Whether both clusters were restored, and this one has the shorter log, or else is the later.
+    pub fn is_lesser_restore(&self, other: &Self) -> bool {
+        let at = |it: &Self| Some(it.lineage?.restore?.at);
+        at(self)
+            .zip(at(other))
+            .is_some_and(|(ours, theirs)| (self.witnessed, theirs) < (other.witnessed, ours))
+    }
+
     pub fn has_one_voter(&self) -> bool {
         self.voters.len() == 1
     }

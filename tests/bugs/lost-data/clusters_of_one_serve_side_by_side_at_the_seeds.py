@@ -36,4 +36,4 @@ with Nodes(3, seeds=3) as nodes:
             answer = patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0", node=other), 5)
             if isinstance(answer, Refused) and answer.code == "not_found":
                 denials.append(other)
-verdict(bool(denials), f"nodes {ready} are ready, and {denials} deny a result that the first has saved; none should deny it")
+verdict(bool(denials) or not ready, f"nodes {ready} are ready, and {denials} deny a result that the first has saved; none should deny it")

@@ -271,18 +271,20 @@ def _with_own_packing(layer: Any) -> Any:
     In a NetCDF file those attributes mean nothing."""
     if not (packings := _packings(layer.attrs)) or ("dtype" in layer.encoding and "rasterio_dtype" not in layer.encoding):
         return layer
+    band = layer.coords["band"].values.item() if "band" in layer.coords and layer.coords["band"].size == 1 else None
     opener, is_full = extras.geographic("rioxarray").open_rasterio, np.isfinite(layer.values) & ~np.isin(layer.values, _marks(layer.attrs))
     with suppress(KeyError, OSError, ValueError, AttributeError, TypeError, pd.errors.InvalidIndexError), opener(layer.encoding["source"]) as file:
-        # A band that was saved by itself has brought them along.
-        if any(len(it) != file.shape[0] for it in _packings(file.attrs).values()):
-            if file.dtype.kind == "f":
-                return layer
-            raise KeyError("band")
-        bands = [nth for nth, it in enumerate(_sheets(file, layer)) if np.array_equal(it[is_full], layer.values[is_full])]
-        own = {name: set(it[bands]) for name, it in _packings(file.attrs).items()}
-        if set(own) == set(packings) and all(len(it) == 1 for it in own.values()):
-            return layer.assign_attrs({name: it.pop() for name, it in own.items()})
-    band = layer.coords["band"].values.item() if "band" in layer.coords and layer.coords["band"].size == 1 else None
+        if all(len(it) == file.shape[0] for it in _packings(file.attrs).values()):
+            bands = [nth for nth, it in enumerate(_sheets(file, layer)) if np.array_equal(it[is_full], layer.values[is_full])]
+            own = {name: set(it[bands]) for name, it in _packings(file.attrs).items()}
+            if set(own) == set(packings) and all(len(it) == 1 for it in own.values()):
+                return layer.assign_attrs({name: it.pop() for name, it in own.items()})
+        elif file.dtype.kind == "f":
+            # Bands that were saved by themselves have brought the scales of all along. Floats are taken to be unpacked.
+            return layer
+        else:
+            # Such bands are numbered anew.
+            band = None
     if isinstance(band, int) and all(1 <= band <= len(it) for it in packings.values()):
         if _packing({name: it[band - 1] for name, it in packings.items()}) == (1, 0):
             return layer
