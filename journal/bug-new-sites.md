@@ -13,6 +13,7 @@ Both clients also check that nothing changes when the new sites join the data. A
 that they set the median. Means were off by 27. Found by a review of this file's limits. So the extreme new sites are now also tried among the rows of the data (`a_tied_term_that_changes_no_row_slips_through`).
 A tester of that fix found that R took only a sample of those rows, and no dates. Without a rare level the trial failed and was skipped, or refused a sound term. R now takes every row (`a_rare_level_spoils_the_trial_of_terms`).
 The next tester found that it took no extremes from a matrix, which it now does (`a_cap_in_a_matrix_passes_the_trial_of_terms`).
+A tester of that found two harms, both mended: `a_wide_matrix_hides_a_cap` and `names_in_latin1_spoil_the_trial_of_terms`.
 
 **Still open.** No finite trial proves that a term is by row. `pmin(h, max(h))` changes no row, whichever rows stand together, so all these trials fail to see it. New sites above the data are then not capped.
 Only refusing functions by their names would end that, and `max` has sound uses. `a_cap_by_the_maximum_passes_the_trial_of_terms` is expected to fail.

@@ -125,9 +125,9 @@ frame_of_new_sites <- function(terms, data, inputs, levels) {
   is_new <- seq_len(nrow(joined)) > nrow(inputs)
   together <- suppressWarnings(evaluate(joined))
   # Many new sites would set a median themselves. So the extreme ones must also hold where the data outnumbers them.
-  numbers <- lapply(Filter(is.numeric, lapply(c(joined, together), unclass)), function(it) as.data.frame(as.matrix(it)[is_new, , drop = FALSE]))
+  numbers <- lapply(Filter(is.numeric, lapply(c(joined, together), unclass)), function(it) as.data.frame(unname(as.matrix(it))[is_new, , drop = FALSE]))
   extremes <- nrow(inputs) + unique(unlist(lapply(numbers, lapply, function(column) c(which.min(column), which.max(column)))))
-  for (part in list(!is_new, is_new, c(rep_len(seq_len(nrow(inputs)), max(nrow(inputs), MAJORITY)), extremes))) {
+  for (part in list(!is_new, is_new, c(rep_len(seq_len(nrow(inputs)), max(nrow(inputs), MAJORITY, 10 * length(extremes))), extremes))) {
     alone <- tryCatch(suppressWarnings(evaluate(joined[part, , drop = FALSE])), error = function(...) NULL)
     for (name in names(alone)) if (!are_equal(alone[[name]], rows_of(together[[name]], part))) refuse_tied(name)
   }

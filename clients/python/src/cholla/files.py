@@ -139,8 +139,10 @@ def _durations(pieces: list[Any]) -> dict[str, Any]:
         parts = []
         for piece, hidden in zip(pieces, units, strict=True):
             part = pyarrow.parquet.ParquetFile(piece).read([name])
-            if name not in hidden and part.num_columns and part[name].null_count == len(part):
-                part = pyarrow.table({name: pyarrow.nulls(len(part))})
+            # These are the types that pandas gives a column of nothing but NaN or NaT.
+            if name in part.column_names and part[name].null_count == len(part):
+                if pyarrow.types.is_floating(part[name].type) or pyarrow.types.is_timestamp(part[name].type):
+                    part = pyarrow.table({name: pyarrow.nulls(len(part))})
             parts.append(pyarrow.table({name: part[name].cast(hidden[name])}) if name in hidden else part)
         columns[name] = pyarrow.concat_tables(parts, promote_options="permissive")[name]
     return columns
