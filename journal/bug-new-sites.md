@@ -16,7 +16,8 @@ The next tester found that it took no extremes from a matrix, which it now does 
 A tester of that found two harms, both mended: `a_wide_matrix_hides_a_cap` and `names_in_latin1_spoil_the_trial_of_terms`.
 
 **Still open.** No finite trial proves that a term is by row. `pmin(h, max(h))` changes no row, whichever rows stand together, so all these trials fail to see it. New sites above the data are then not capped.
-Only refusing functions by their names would end that, and `max` has sound uses. `a_cap_by_the_maximum_passes_the_trial_of_terms` is expected to fail.
+Only refusing functions by their names would end that, and `max` has sound uses. A cap by a high quantile passes too, beside a matrix of a hundred columns, whose extremes then set it.
+`a_cap_by_the_maximum_passes_the_trial_of_terms` and `a_wide_matrix_hides_a_cap_by_a_quantile` are expected to fail.
 
 **Tests.** `tests/clients/test_python_frames.py`, `test_files.py` and R's `test-cells.R`. In `tests/bugs/clients/`: `numeric_codes_at_new_sites_break_a_factor`, `new_points_ignore_the_named_coordinates`,
 `new_sites_in_another_system_are_not_projected` and `a_term_tied_to_other_rows_slips_through`.

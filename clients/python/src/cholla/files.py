@@ -116,16 +116,13 @@ def read_parquet(path: str | PathLike[str]) -> pd.DataFrame:
         else:
             with get_handle(path, "rb", is_text=False) as opened:
                 table, durations = pyarrow.parquet.ParquetFile(opened.handle).read(), _durations([opened.handle])
-        for name, column in durations.items():
-            if (place := table.schema.get_field_index(name)) >= 0:
-                table = table.set_column(place, name, column)
-        if b"geo" not in (table.schema.metadata or {}):
-            return tidied(table.to_pandas(integer_object_nulls=True))
+        is_plain = b"geo" not in (table.schema.metadata or {})
+        frame = table.to_pandas(integer_object_nulls=True) if is_plain else None
     except (pyarrow.ArrowException, OSError) as error:
         if isinstance(error, FileNotFoundError | PermissionError):
             raise
         raise InvalidInput(f"the Parquet file {path} cannot be read ({error}); write it again") from None
-    frame = tidied(extras.geographic("geopandas").read_parquet(path))
+    frame = tidied(extras.geographic("geopandas").read_parquet(path) if frame is None else frame)
     for name in durations.keys() & set(frame):
         frame[name] = durations[name].to_numpy()
     return frame
@@ -139,10 +136,8 @@ def _durations(pieces: list[Any]) -> dict[str, Any]:
         parts = []
         for piece, hidden in zip(pieces, units, strict=True):
             part = pyarrow.parquet.ParquetFile(piece).read([name])
-            # These are the types that pandas gives a column of nothing but NaN or NaT.
-            if name in part.column_names and part[name].null_count == len(part):
-                if pyarrow.types.is_floating(part[name].type) or pyarrow.types.is_timestamp(part[name].type):
-                    part = pyarrow.table({name: pyarrow.nulls(len(part))})
+            if name not in hidden and name in part.column_names and part[name].null_count == len(part):
+                part = pyarrow.table({name: pyarrow.nulls(len(part))})
             parts.append(pyarrow.table({name: part[name].cast(hidden[name])}) if name in hidden else part)
         columns[name] = pyarrow.concat_tables(parts, promote_options="permissive")[name]
     return columns
