@@ -39,7 +39,7 @@ Whether a node halts its cluster on meeting another (`Context::is_second_to`). A
 | This cluster | The other | This one halts | Case in `lost-data/` |
 |---|---|---|---|
 | met at a node that is no seed | any | no | |
-| any | has one voter | no | `one_seed_that_ran_alone_halts_the_cluster` |
+| any | has one voter | no, unless [both are restores on seeds](bug-restored-on-every-seed.md) | `one_seed_that_ran_alone_halts_the_cluster` |
 | has one voter | any | for a rival, or if called as a seed, unless the node is just joining under other seeds | `an_old_cluster_of_one_serves_*`, `a_cluster_takes_back_a_seed_that_has_moved` |
 | the original | its copy | no | `a_copy_on_retired_seeds_halts_the_cluster` |
 | a copy | its original, at work under the same seeds | for a rival, or if called as a seed by one that began at a seed or has one as a voter | `a_copy_at_a_seeds_address_*`, `a_copy_on_most_seeds_*`, `abandoned_machines_halt_*` |

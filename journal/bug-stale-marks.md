@@ -34,7 +34,7 @@
 
 `doubts_of_a_layer_spare_sound_ones` tries these against sound layers too. A tester of this second fix found two more harms, both mended: `a_saved_band_takes_the_first_bands_scale` and `a_corrected_valid_range_is_refused`.
 A tester of those found two in turn, also mended: `saved_packed_bands_lose_their_scale` and `a_narrowed_range_is_refused`.
-The next found `a_saved_band_takes_the_first_bands_lack_of_scale`. Some of an image's bands of whole numbers, saved as NetCDF and opened by rioxarray, are now refused if the image's scales differed.
+The next found `a_saved_band_takes_the_first_bands_lack_of_scale`. Some of an image's bands of whole numbers, saved as NetCDF and opened by rioxarray, are now refused if the image's scales differed, as long as they still name their file.
 
 **Still open,** and expected to fail.
 
@@ -43,6 +43,7 @@ The next found `a_saved_band_takes_the_first_bands_lack_of_scale`. Some of an im
 - `stale_marks_that_leave_no_sign_are_believed`. A layer that differs from its file may be another of several that were joined. So it is believed, unless it is the file's in another unit.
 - `a_change_in_place_is_missed_though_the_file_is_there`, found by the tester of the fix. The variable is not found again if it is in a group, has times in months, or was renamed and shares its range. Nor are cells that were moved. A wider search was not tried.
 - `layers_that_were_moved_or_changed_in_place_keep_their_marks` has five more cases of those causes, which the first fix had met.
+- `a_saved_band_that_is_masked_takes_band_ones_lack_of_scale`. After a step the layer has lost its file, and its new number is believed. Bands that were saved in another order take the scale of their new place.
 - `sound_layers_that_their_file_cannot_vouch_for_are_refused`. Each looks like a layer that would be fitted wrongly.
 
 A packed band with unlike scales that was saved as NetCDF is fitted as it is stored, as xarray reads it. So are packed bands that were saved as floats.

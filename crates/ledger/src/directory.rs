@@ -176,9 +176,9 @@ impl Directory {
     /// Whether both clusters were restored, and this one has the shorter log, or else is the later.
     pub fn is_lesser_restore(&self, other: &Self) -> bool {
         let at = |it: &Self| Some(it.lineage?.restore?.at);
-        at(self)
-            .zip(at(other))
-            .is_some_and(|(ours, theirs)| (self.witnessed, theirs) < (other.witnessed, ours))
+        // A restore or a recovery has witnessed nothing until it first leads.
+        let length = |it: &Self| it.witnessed.max(it.as_of);
+        at(self).zip(at(other)).is_some_and(|(ours, theirs)| (length(self), theirs) < (length(other), ours))
     }
 
     pub fn has_one_voter(&self) -> bool {
