@@ -7,7 +7,7 @@
 **Fix** (`cli/data/durations.rs`). That schema is read, and each count becomes seconds with every digit. The command line says so.
 
 A tester of the fix found that Python did take the counts of a categorical column of durations, which PyArrow reads as integers. It now reads that schema too, and treats them as other durations.
-The next tester found that it read a whole folder in its first piece's unit, and passed over a file with a geometry. Now each piece is read in its own. A third found that a piece with only gaps was then refused, which is mended (`a_piece_without_durations_spoils_the_folder`). pandas then gave the durations the first piece's type, so they are now put in after it has read the rest (`gaps_of_text_turn_durations_into_counts`, `gaps_of_text_or_integers_spoil_the_folder`).
+The next tester found that it read a whole folder in its first piece's unit, and passed over a file with a geometry. Now each piece is read in its own. A third found that a piece with only gaps was then refused, which is mended (`a_piece_without_durations_spoils_the_folder`). pandas then gave the durations the first piece's type, so they are now put in after it has read the rest (`gaps_of_text_turn_durations_into_counts`, `gaps_of_text_or_integers_spoil_the_folder`). That missed a column whose name is a number (`durations_in_a_numbered_column_become_counts`).
 
 **Tests.** `test_durations_are_seconds_at_the_shell_in_any_unit` in `tests/clients/test_files.py`. In `tests/bugs/clients/`: `categories_of_durations_are_read_as_counts` and `durations_in_pieces_or_beside_a_geometry_lose_their_unit`.
 

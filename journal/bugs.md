@@ -98,7 +98,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A slow shutdown by SIGTERM left two voters](bug-slow-sigterm.md)
 - [One node's answers counted as two votes](bug-address-of-another-node.md)
 - [A call that had been answered was obeyed again, late](bug-late-copies.md)
-- [A backup that was restored on every seed made clusters that served side by side](bug-restored-on-every-seed.md)
+- [A backup that was restored on every seed made clusters that served side by side (the fix has open bugs)](bug-restored-on-every-seed.md)
 - [Voters that move in quick turns stop the cluster (open)](bug-moved-voters.md)
 
 ### Access

@@ -209,6 +209,7 @@ impl Context {
             // But if a backup was restored on several seeds, only the one that has done most may serve.
             ours.is_lesser_restore(&theirs.directory)
                 && ours.voters == [self.address]
+                && theirs.directory.voters == [theirs.from]
                 && seeds.contains(&theirs.from)
                 && self.seeds.are_like(&theirs.seeds)
         } else if ours.has_one_voter() {

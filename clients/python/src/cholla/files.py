@@ -123,8 +123,9 @@ def read_parquet(path: str | PathLike[str]) -> pd.DataFrame:
             raise
         raise InvalidInput(f"the Parquet file {path} cannot be read ({error}); write it again") from None
     frame = tidied(extras.geographic("geopandas").read_parquet(path) if frame is None else frame)
-    for name in durations.keys() & set(frame):
-        frame[name] = durations[name].to_numpy()
+    for place, label in enumerate(frame.columns):
+        if str(label) in durations:
+            frame.isetitem(place, durations[str(label)].to_numpy())
     return frame
 
 
