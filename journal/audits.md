@@ -1,7 +1,36 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
-All but the first six were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first seven were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## At 1f16711
+
+Someone who wrote none of the program held commit 1f16711 against [the 87 promises](../docs/promise-list.md): **36 were broken and 51 kept.** No run lost a saved result or gave a wrong answer.
+The broken rows were P6, P9, P11, P12, P15, P16, P19, P21 to P24, P31, P37, P39, P40, P42 to P48, P51, P53, P54, P57, P58, P62, P66, P67, P69, P74, P75, P80, P83 and P84.
+
+Other testers had found bugs that were not yet known issues. [The next audit](../docs/audit.md#what-the-last-audit-listed-as-new) lists them.
+
+Each seed was drawn at random and run once, on 12 cores of a machine with a load of up to about 80.
+
+| Tool | Nodes | Faults | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|
+| checker | 3 | 61 of 44 kinds, in 30 minutes | 891744 | 137,223 | 34,796 | 1,556 | 23 of 23 |
+| checker | 7 | 61 of 47 kinds, in 30 minutes | 343176 | 168,098 | 39,829 | 2,766 | 23 of 23 |
+| checker | 7 | 9: former voters, old disks, and three nodes gone for good | 252434 | 27,185 | 6,374 | 111 | 23 of 23 |
+| audit | 3 | 17 of 11 kinds, in 13 minutes | 795692 | 43,691 | 4,210 | 99 | 19 of 19 |
+| audit | 7 of 700 MiB | 19 kinds, in 15 minutes | 781289 | 59,491 | 4,122 | 190 | 19 of 19 |
+| audit | 7 | 10 kinds that the last had not reached, in 7 minutes | 357604 | 33,479 | 2,604 | 53 | 19 of 19 |
+
+| Check | Seed | Result |
+|---|---|---|
+| all 346 cases in `tests/bugs` | | 311 right. The 35 open ones showed their bugs |
+| `audit.corners` | 961089 | 14 of 14, with 360 flipped bits |
+| `audit.flips` | 900329 | 800 flips in 100 evaluations: 38 were tried again, and all were right |
+| `audit.stalls` | 466637 | all 17 stalled or queued evaluations said what they waited for, and so did a fit |
+| `audit.fan_out`, 36 nodes, a budget of 12 MiB | 911685 | 8 evaluations, four of them at once while a node was killed. None passed the budget |
+| pauses under a quota of `seconds`, on 5 nodes, by a separate script | 592355 | 23 pauses of one node, and 6 of a majority for up to 35 s. All 442 evaluations, maps and fits ended within 2e-8 of their log-likelihood without faults. 127 had met a pause |
+| a fit of 800,000 sites of the medium case, on one node with 8 threads and `--memory 8GiB` | 532064 | It converged, after three points were refused as `too_large`. The node's peak was 8,122 of 8,192 MiB. An [earlier commit](../docs/scale.md#one-machine) had passed the limit |
+| 26 files of the project's tests | | 487 passed, and 5 failed as expected |
 
 ## At d533f34
 
