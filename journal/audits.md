@@ -1,14 +1,41 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
-All but the first seven were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first eight were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## At 88c540f8
+
+Someone who wrote none of the program held commit 88c540f8 against [the 87 promises](../docs/promise-list.md): **34 were broken and 53 kept.** No run lost a saved result or gave a wrong answer.
+Since 1f16711, P31 and P43 had become kept. The verdicts of P10, P11, P16, P37, P71 and P74 were carried over.
+
+Other testers had found bugs that were not yet known issues. [The next audit](../docs/audit.md#what-the-last-audit-listed-as-new) lists them.
+
+Each seed was drawn at random and run once, on 12 cores of a machine with a load of up to about 90.
+
+| Tool | Nodes | Faults | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|
+| checker | 3 | 41 kinds, in 18 minutes | 676416 | 75,021 | 17,812 | 740 | 23 of 23 |
+| checker | 7 | 36 kinds, in 18 minutes | 881696 | 71,759 | 15,992 | 1,049 | 23 of 23 |
+| checker | 7 | 9: former voters, old disks, and three nodes gone for good | 536196 | 21,924 | 5,071 | 129 | 23 of 23 |
+| checker | 7 | 8 kinds that the long run on seven did not reach | 939110 | 20,928 | 4,981 | 33 | 23 of 23 |
+| audit | 3 | 11 kinds, in 10 minutes | 903529 | 27,864 | 2,201 | 54 | 19 of 19 |
+| audit | 7 of 700 MiB | 10 kinds, in 10 minutes | 523504 | 32,554 | 1,736 | 207 | 19 of 19 |
+
+| Check | Seed | Result |
+|---|---|---|
+| the 111 cases of 04f2766, as first written | | 109 right. Two could not be set up: one never took its second pass, and one was too slow to tell. Their copies in `tests/bugs` were right |
+| the 255 newer cases in `tests/bugs`, 19 of them added since 1f16711 | | 214 right. Of the 41 open ones, 40 showed their bugs |
+| `audit.corners` | 560742 | 14 of 14, with 360 flipped bits |
+| `audit.flips` | 441733 | 800 flips in 100 evaluations: 39 were tried again, and all were right |
+| `audit.stalls` | 514184 | all 17 stalled or queued evaluations said what they waited for, and so did a fit |
+| 28 files of the project's tests | | 502 passed, and 5 failed as expected |
 
 ## At 1f16711
 
 Someone who wrote none of the program held commit 1f16711 against [the 87 promises](../docs/promise-list.md): **36 were broken and 51 kept.** No run lost a saved result or gave a wrong answer.
 The broken rows were P6, P9, P11, P12, P15, P16, P19, P21 to P24, P31, P37, P39, P40, P42 to P48, P51, P53, P54, P57, P58, P62, P66, P67, P69, P74, P75, P80, P83 and P84.
 
-Other testers had found bugs that were not yet known issues. [The next audit](../docs/audit.md#what-the-last-audit-listed-as-new) lists them.
+Other testers had found bugs that were not yet known issues. By 88c540f8 each was mended or a known issue.
 
 Each seed was drawn at random and run once, on 12 cores of a machine with a load of up to about 80.
 
