@@ -4,13 +4,11 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use ledger::Hindrance;
+use node::{Error, Options, http};
 use rustix::fs::Mode;
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
-
-use crate::http;
-use crate::node::{self, Error, Options};
 
 /// How long a node drains its runs after SIGTERM. Service managers kill at 30 s or later.
 const TERMINATION_GRACE: Duration = Duration::from_secs(20);

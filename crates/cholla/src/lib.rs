@@ -1,9 +1,4 @@
-//! The `cholla` program: a cluster node, its HTTP API, and the command line that talks to it.
+//! The `cholla` program: the command line, and the process that runs a node.
 
-pub mod api;
 pub mod cli;
-pub mod client;
 mod daemon;
-mod http;
-pub mod node;
-pub mod optimizer;

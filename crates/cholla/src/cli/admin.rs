@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use api::NodeRole;
 use indicatif::HumanBytes;
 use serde_json::json;
 
 use super::output::{Failure, Output, count, titled};
 use super::session::Server;
 use super::{cannot, fit};
-use crate::api::{self, NodeRole};
 
 #[derive(clap::Args)]
 pub struct FitsOptions {
@@ -185,7 +185,7 @@ pub fn recover(options: &RecoverOptions, output: Output) -> Result<(), Failure> 
 }
 
 pub fn resolve(address: &str) -> Result<SocketAddr, api::Error> {
-    crate::node::address_of(address).map_err(cannot(format!("resolve {address}")))
+    node::address_of(address).map_err(cannot(format!("resolve {address}")))
 }
 
 fn node_table(status: &api::Status) -> String {

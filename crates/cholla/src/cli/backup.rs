@@ -4,16 +4,16 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use api::client::Client;
+use api::{Code, Error};
 use ledger::{Inventory, LEDGER_FILE};
+use node::datasets::{Disk, FOLDER, Verified};
 use serde_json::json;
 
 use super::output::{Failure, Output, count, note};
 use super::progress;
 use super::session::{Interrupts, Server};
 use super::{admin, cannot, invalid, local};
-use crate::api::{Code, Error};
-use crate::client::Client;
-use crate::node::datasets::{Disk, FOLDER, Verified};
 
 const RELEASE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
@@ -110,7 +110,7 @@ fn unpack(backup: &Path, data: &Path, address: SocketAddr) -> io::Result<Invento
     if data.join(LEDGER_FILE).exists() {
         return Err(io::Error::other("that folder already holds a ledger; move the folder away first"));
     }
-    crate::node::make_private(data)?;
+    node::make_private(data)?;
     local::withhold(data, local::OTHERS)?;
     let draft = private_draft(data)?;
     io::copy(

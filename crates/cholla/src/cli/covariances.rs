@@ -1,7 +1,8 @@
 //! `cholla covariances`: what `--covariance` and `--with` accept.
 
+use api::{Covariance, Covariances, Error};
+
 use super::output::{self, Output};
-use crate::api::{Covariance, Covariances, Error};
 
 pub fn run(output: Output) -> Result<(), Error> {
     let section = |covariance: &Covariance| {

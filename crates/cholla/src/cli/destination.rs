@@ -5,12 +5,12 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use api::Error;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use tempfile::NamedTempFile;
 
 use super::{cannot, invalid};
-use crate::api::Error;
 
 /// What a command writes.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,11 +1,11 @@
 //! What the commands that evaluate have in common: the flags for how, and the wait for an answer.
 
+use api::client::Client;
+use api::{Error, Evaluation, Method, NewEvaluation, Precision, Product};
 use indicatif::ProgressBar;
 
 use super::output;
 use super::progress;
-use crate::api::{Error, Evaluation, Method, NewEvaluation, Precision, Product};
-use crate::client::Client;
 
 /// How often an evaluation that lost too many nodes is submitted again.
 const RESUBMISSIONS: usize = 3;

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use api::client::Client;
+use api::{Code, Error, Fit, FitState};
 use serde::Serialize;
 
 use super::data::{ColumnOptions, Data};
@@ -12,8 +14,6 @@ use super::model::{self, CovarianceOption, MeanOptions, settings};
 use super::output::{self, Failure, Output, count};
 use super::progress;
 use super::session::{ClusterOptions, Interrupts, Keeping, Session};
-use crate::api::{self, Code, Error, Fit, FitState};
-use crate::client::Client;
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -110,7 +110,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let named = optimize.start.iter().chain(optimize.fixed.iter()).chain(optimize.test.iter());
     model.with_some(named).map_err(invalid)?;
     // The fit would say this too, but only at its end.
-    if let Some(warning) = crate::optimizer::unbounded(&data.dataset, &optimize) {
+    if let Some(warning) = optimizer::unbounded(&data.dataset, &optimize) {
         output::note(format_args!("warning: {warning}"));
     }
     let mut interrupts = Interrupts::catch()?;

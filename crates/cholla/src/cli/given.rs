@@ -2,13 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
+use api::{Error, Mean};
 use covariance::Model;
 use serde::{Deserialize, Serialize};
 
 use super::data::{ColumnOptions, Data, Terms};
 use super::model::{MeanOptions, ParameterOptions};
 use super::{invalid, read};
-use crate::api::{self, Error, Mean};
 
 #[derive(clap::Args)]
 #[command(mut_args = require_parameter)]

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use api::Evaluation;
 use indicatif::HumanBytes;
 
 use super::destination::{Destination, Format};
@@ -10,7 +11,6 @@ use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count};
 use super::session::{ClusterOptions, Interrupts, Keeping, Session};
 use super::{model, progress};
-use crate::api::{self, Evaluation};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]

@@ -29,11 +29,10 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::ExitCode;
 
+use api::{Error, invalid};
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::api::{Error, invalid};
-use crate::node;
 use output::Output;
 
 const EXAMPLES: &str = "\
@@ -157,7 +156,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Covariances => Ok(covariances::run(output)?),
         Command::Up(options) => block_on(local::up::run(options, output)),
         Command::Node(options) => {
-            set_up_allocator(crate::node::affords_huge_pages(&options));
+            set_up_allocator(node::affords_huge_pages(&options));
             if options.tethered {
                 local::scratch::tether();
             }

@@ -1,10 +1,10 @@
 //! The flags that describe a model, and tables of estimates.
 
+use api::{Error, Estimates, Mean, Parameters, invalid};
 use covariance::Model;
 
 use super::data::{Data, Terms};
 use super::output::{self, figure};
-use crate::api::{self, Error, Estimates, Mean, Parameters, invalid};
 
 #[derive(clap::Args)]
 pub struct ParameterOptions {

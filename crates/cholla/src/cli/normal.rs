@@ -13,7 +13,7 @@ pub fn below(z: f64) -> f64 {
 
 /// The half width of the central interval that has this probability.
 pub fn half_width(level: f64) -> f64 {
-    crate::optimizer::chi_squared::quantile(level).sqrt()
+    optimizer::chi_squared::quantile(level).sqrt()
 }
 
 /// The value below which this share lies.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 
+use api::{Error, Opaque, Parameters};
 use comfy_table::{Table, presets};
 use rustix::io::Errno;
 use serde::Serialize;
@@ -10,7 +11,6 @@ use serde_json::json;
 
 use super::cannot;
 use super::destination::rescue;
-use crate::api::{Error, Opaque, Parameters};
 
 /// A longer result that cannot be written goes to a temporary file, and not to standard error.
 const LONGEST_NOTE: usize = 64 << 10;

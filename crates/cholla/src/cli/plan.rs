@@ -2,17 +2,17 @@
 
 use std::path::PathBuf;
 
+use api::{Error, Method, Precision};
 use indicatif::HumanBytes;
 use likelihood::{Attempt, Difficulty, Forecast, Machine, Mode, Problem, Request};
+use node::memory::sizes;
+use node::{Budget, parse_size, records};
 use serde::Serialize;
 
 use super::model::ParameterOptions;
 use super::output::{self, Output, count, rough};
 use super::progress;
 use super::{invalid, read};
-use crate::api::{Error, Method, Precision};
-use crate::node::memory::sizes;
-use crate::node::{Budget, parse_size, records};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -44,7 +44,7 @@ pub struct Options {
     memory: u64,
 
     /// What a node can send in a second, while it receives as much
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = crate::node::USUAL_NETWORK_RATE)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = node::USUAL_NETWORK_RATE)]
     network_rate: u64,
 
     /// Of one worker, in double

@@ -3,10 +3,10 @@
 use std::fmt::Write;
 use std::time::Duration;
 
+use api::Evaluation;
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressState, ProgressStyle, WeakProgressBar};
 
 use super::output::{note, printable};
-use crate::api::Evaluation;
 
 const STEPS: u64 = 1000;
 /// The time to a log's first line. It doubles after each line, up to the longest.

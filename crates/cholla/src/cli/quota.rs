@@ -1,11 +1,11 @@
 //! `cholla quota`.
 
+use api::{Amounts, NewQuotas, Quotas};
 use indicatif::HumanBytes;
+use node::parse_size;
 
 use super::output::{Failure, Output, titled};
 use super::session::Server;
-use crate::api::{Amounts, NewQuotas, Quotas};
-use crate::node::parse_size;
 
 #[derive(clap::Args)]
 pub struct Options {

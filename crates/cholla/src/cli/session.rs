@@ -3,13 +3,13 @@
 use std::io::IsTerminal;
 use std::time::Duration;
 
+use api::client::Client;
+use api::{Code, Error};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::data::Data;
 use super::local::{Resources, scratch::ScratchCluster};
 use super::{cannot, invalid, progress};
-use crate::api::{self, Code, Error};
-use crate::client::Client;
 
 /// Fewer sites than this a thread leave the extra threads idle.
 const SITES_A_THREAD: usize = 500;

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use api::{Error, Parameters};
 use covariance::simulate::{Case, Layout, Simulation, draws_at};
 use serde_json::json;
 
@@ -11,7 +12,6 @@ use super::model::ParameterOptions;
 use super::output::{Output, count};
 use super::progress;
 use super::{cannot, invalid};
-use crate::api::{Error, Parameters};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true, mut_group("ColumnOptions", |group| group.conflicts_with("sites")))]

@@ -5,12 +5,12 @@ use std::fmt::Display;
 use std::path::Path;
 use std::slice::from_ref;
 
+use api::{Error, invalid};
 use covariance::MAX_COVARIATES;
 use geometry::{CellProblem, DataError, Table, is_gap};
 
 use super::labels::{Census, Labels, Storage, check_encoding};
 use super::{File, moments};
-use crate::api::{Error, invalid};
 
 /// A covariate under one of these names would be read as something else.
 const RESERVED: [&str; 7] = ["x", "y", "z", "lon", "lat", "value", "intercept"];

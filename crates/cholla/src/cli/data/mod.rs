@@ -9,6 +9,7 @@ mod parquet;
 
 use std::path::Path;
 
+use api::{Error, Fit};
 use bytes::Bytes;
 use covariance::{Extension, Model};
 use geometry::{Centre, Columns, Dataset, MarkedSites, Marks, TIME, Table};
@@ -20,7 +21,6 @@ use self::labels::Storage;
 use self::parquet::{Parquet, is_parquet};
 use super::output::note;
 use super::{invalid, read};
-use crate::api::{Error, Fit};
 
 /// Which columns to read. `cholla fit --json` prints these, so that `--fit` finds the same ones.
 #[derive(clap::Args, Clone, Default, Serialize, Deserialize)]

@@ -3,12 +3,12 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
+use api::{Code, Error};
 use ledger::LEDGER_FILE;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
 use super::{Ports, data_folder, is_empty, write_private};
-use crate::api::{Code, Error};
 use crate::cli::{cannot, invalid};
 
 pub const PORTS_FILE: &str = "ports.json";

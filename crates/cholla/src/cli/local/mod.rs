@@ -13,15 +13,15 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
+use api::client::Client;
+use api::{Code, Error};
+use node::{cores, parse_size, usable_memory};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
 use super::output::count;
 use super::progress;
 use super::{cannot, invalid};
-use crate::api::{Code, Error};
-use crate::client::Client;
-use crate::node::{cores, parse_size, usable_memory};
 use ports::Ports;
 
 /// Generous, because a thousand processes may be starting on a few cores.
@@ -149,7 +149,7 @@ impl Cluster {
         let voters = if nodes < SEEDS { 1 } else { SEEDS as u64 };
         let start = Instant::now();
         for index in 0..nodes {
-            let whole = |ready: crate::api::Ready| ready.nodes >= nodes as u64 && ready.voters >= voters;
+            let whole = |ready: api::Ready| ready.nodes >= nodes as u64 && ready.voters >= voters;
             while !client.ready(index).await.is_ok_and(whole) {
                 if let Some(death) = self.deaths().into_iter().next() {
                     return Err(invalid(death));

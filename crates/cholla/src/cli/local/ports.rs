@@ -7,11 +7,11 @@
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 
+use api::{Code, Error};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use super::SEEDS;
-use crate::api::{Code, Error};
 
 const BLOCK: u16 = 20;
 /// Two ports each, after the claim.

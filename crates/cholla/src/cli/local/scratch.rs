@@ -14,10 +14,11 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::Duration;
 
+use api::client::Client;
+use api::{Code, Error};
+
 use super::{Cluster, Ports};
-use crate::api::{Code, Error};
 use crate::cli::cannot;
-use crate::client::Client;
 
 /// The fields are dropped in this order: the nodes end before their folder goes.
 pub struct ScratchCluster {

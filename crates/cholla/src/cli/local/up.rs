@@ -6,15 +6,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use api::{Code, Error};
+use node::make_private;
 use serde_json::json;
 
 use super::claim::{Claim, PORTS_FILE};
 use super::{Cluster, Ports, Resources, data_folder, withhold, write_private};
-use crate::api::{Code, Error};
 use crate::cli::output::{Failure, Output, count, note};
 use crate::cli::session::Interrupts;
 use crate::cli::{cannot, invalid};
-use crate::node::make_private;
 
 /// How long nodes get to stop before they are killed, which loses nothing that was acknowledged.
 const GRACE: Duration = Duration::from_secs(5);

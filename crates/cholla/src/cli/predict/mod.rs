@@ -7,6 +7,7 @@ pub mod request;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
+use api::{NewEvaluation, Parameters, Prediction};
 use serde::Serialize;
 
 use self::places::Places;
@@ -18,7 +19,6 @@ use super::output::{self, Failure, Output, count, figure};
 use super::picture::{self, Ground, Map};
 use super::session::{ClusterOptions, Interrupts, Keeping, Session};
 use super::{invalid, normal};
-use crate::api::{self, NewEvaluation, Parameters, Prediction};
 
 /// Unless told otherwise, a region's standard error is from this many draws, and so is good to 5%.
 const DRAWS_FOR_REGIONS: usize = 200;

@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 
+use api::Error;
 use geometry::{Columns, MAX_ROWS};
 
-use crate::api::Error;
 use crate::cli::data::{Data, Rows};
 use crate::cli::invalid;
 use crate::cli::picture::{extent, shape};

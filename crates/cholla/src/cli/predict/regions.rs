@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use api::{Error, Prediction};
 use serde::Serialize;
 
-use crate::api::{Error, Prediction};
 use crate::cli::data::Rows;
 use crate::cli::invalid;
 

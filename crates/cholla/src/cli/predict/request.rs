@@ -1,14 +1,14 @@
 //! Asking a cluster for predictions, and fetching them.
 
+use api::client::Client;
+use api::{Code, Error, Estimates, NewEvaluation, NewFit, Prediction};
 use covariance::Model;
 use geometry::Columns;
 use indicatif::ProgressBar;
 
-use crate::api::{self, Code, Error, Estimates, NewEvaluation, NewFit, Prediction};
 use crate::cli::data::Data;
 use crate::cli::evaluation::Pending;
 use crate::cli::{output, progress};
-use crate::client::Client;
 
 /// Coordinates and covariates in one request, which the ledger limits to 1 MiB.
 const MOST_NUMBERS: usize = 27 * 4096;

@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::path::Path;
 
+use api::{Error, Mean};
 use geometry::Columns;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::api::{Error, Mean};
 use crate::cli::data::Data;
 use crate::cli::invalid;
 

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
+use api::client::Client;
+use api::{Error, Estimates, Parameters};
 use covariance::{Covariance, Model};
 use geometry::Columns;
 use itertools::Itertools;
@@ -23,8 +25,6 @@ use super::picture::Ground;
 use super::predict::request::{self, Predictor};
 use super::session::{ClusterOptions, Interrupts, Keeping, Session};
 use super::{invalid, normal};
-use crate::api::{self, Error, Estimates, Parameters};
-use crate::client::Client;
 
 /// How many of the rows that disagree most are listed.
 const OUTLIERS: usize = 10;

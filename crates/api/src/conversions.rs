@@ -1,0 +1,80 @@
+//! Conversions between the API's types and those of other crates.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use likelihood::{Method, Mode, Product};
+
+use crate::{self as api, Code, Error, Failure, Precision};
+
+impl From<Precision> for Mode {
+    fn from(precision: Precision) -> Self {
+        match precision {
+            Precision::Mixed => Self::Mixed,
+            Precision::Double => Self::Double,
+        }
+    }
+}
+
+impl From<api::Method> for Method {
+    fn from(method: api::Method) -> Self {
+        match method {
+            api::Method::Cholesky => Self::Cholesky,
+            api::Method::Multiscale => Self::Multiscale,
+        }
+    }
+}
+
+impl From<Method> for api::Method {
+    fn from(method: Method) -> Self {
+        match method {
+            Method::Cholesky => Self::Cholesky,
+            Method::Multiscale => Self::Multiscale,
+        }
+    }
+}
+
+impl From<api::Product> for Product {
+    fn from(product: api::Product) -> Self {
+        if product == api::Product::FarField { Self::FarField } else { Self::EveryEntry }
+    }
+}
+
+impl From<Product> for api::Product {
+    fn from(product: Product) -> Self {
+        if product == Product::FarField { Self::FarField } else { Self::EveryEntry }
+    }
+}
+
+impl From<ledger::Error> for api::Error {
+    fn from(error: ledger::Error) -> Self {
+        Self { is_outage: error.is_outage(), ..Self::new(Code::named(error.code()), error) }
+    }
+}
+
+impl From<&ledger::Failure> for api::Error {
+    fn from(failure: &ledger::Failure) -> Self {
+        Self::new(Code::named(failure.code()), failure)
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let (status, hint) = match self.code {
+            Code::InvalidInput => (StatusCode::BAD_REQUEST, None),
+            Code::Unauthorized => (StatusCode::UNAUTHORIZED, Some((header::WWW_AUTHENTICATE, "Bearer"))),
+            Code::Forbidden | Code::OverQuota => (StatusCode::FORBIDDEN, None),
+            Code::NotFound => (StatusCode::NOT_FOUND, None),
+            Code::Conflict | Code::Cancelled => (StatusCode::CONFLICT, None),
+            Code::Internal => (StatusCode::INTERNAL_SERVER_ERROR, None),
+            Code::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, None),
+            Code::NotPositiveDefinite | Code::Inaccurate => (StatusCode::UNPROCESSABLE_ENTITY, None),
+            Code::Unavailable | Code::NodesLost => {
+                (StatusCode::SERVICE_UNAVAILABLE, Some((header::RETRY_AFTER, "1")))
+            }
+        };
+        let mut response = (status, Json(Failure { error: self })).into_response();
+        response.headers_mut().extend(hint.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        response
+    }
+}

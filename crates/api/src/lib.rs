@@ -1,0 +1,31 @@
+//! The JSON that the HTTP API reads and writes, shared by the node and the client.
+
+pub mod client;
+mod cluster;
+mod conversions;
+mod datasets;
+mod errors;
+mod evaluations;
+mod fits;
+mod gradient;
+mod json;
+mod parameters;
+mod quotas;
+mod ratios;
+mod report;
+mod statistics;
+mod tokens;
+
+pub use cluster::*;
+pub use datasets::*;
+pub use errors::*;
+pub use evaluations::*;
+pub use fits::*;
+pub use gradient::*;
+pub use json::*;
+pub use parameters::*;
+pub use quotas::*;
+pub use ratios::*;
+pub use report::*;
+pub use statistics::*;
+pub use tokens::*;

@@ -1,0 +1,143 @@
+//! Work on a dataset that is no part of a run, such as the search for a fit's starting point.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use geometry::{Centre, DataError};
+use ledger::{Caller, Dataset, Role};
+use likelihood::Problem;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::cache::Origin;
+use super::library::parse;
+use super::{Allotment, Datasets};
+
+/// A chore that has held its memory for this long gives it up to a waiting run, and starts again. It then has
+/// twice as long, so that it ends however many runs come, and wastes at most twice its own time.
+const FIRST_GRACE: Duration = Duration::from_secs(4);
+/// One that is still in the way after this long is refused for now, so that no run waits longer for it.
+const LONGEST_GRACE: Duration = Duration::from_secs(512);
+const DELETION_GLANCE: Duration = Duration::from_secs(2);
+const GLANCE: Duration = Duration::from_millis(250);
+
+impl Datasets {
+    /// Runs a chore on a parsed dataset. `need` has the most bytes that it takes, and what a refusal calls it.
+    /// With a `thinning` above 1 it gets a [sample](geometry::Dataset::sample).
+    /// It may be interrupted and run again. Any threads that it starts must watch the token that it is given.
+    /// While it waits for memory, `meanwhile` runs. If that ends first, its outcome stands for the chore's.
+    pub async fn examine<T: Send + 'static, F: Future<Output = Result<T, api::Error>>>(
+        &self,
+        caller: &Caller,
+        (dataset, thinning): (&Dataset, usize),
+        need: (u64, &str),
+        meanwhile: impl Fn() -> F,
+        chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
+    ) -> Result<T, api::Error> {
+        tokio::select! {
+            outcome = self.examine_to_the_end(caller, (dataset, thinning), need, meanwhile, chore) => outcome,
+            gone = self.deletion_of(dataset) => Err(gone.into()),
+        }
+    }
+
+    /// The centre of a dataset, or of its sample, or else why it has none. Like the check of an upload this keeps no rows,
+    /// and so needs none of the memory that runs may have filled.
+    pub async fn centre(
+        &self,
+        caller: &Caller,
+        (dataset, thinning): (&Dataset, usize),
+    ) -> Result<Result<Centre, DataError>, api::Error> {
+        let scan = async {
+            let (file, files) = (self.obtain(dataset, &[]).await?, self.files.clone());
+            let find = move || match geometry::Dataset::centre(&file.verified, thinning as u64) {
+                found @ (Ok(_) | Err(DataError::NoCentre | DataError::CentreInPlane)) => Ok(found),
+                Err(error) => Err(files.blame(&file.verified, api::invalid(error))),
+            };
+            self.transfers.take(&caller.owner, 1).await.hold_during(find).await
+        };
+        tokio::select! {
+            outcome = scan => outcome,
+            gone = self.deletion_of(dataset) => Err(gone.into()),
+        }
+    }
+
+    /// An open file keeps its place on the disk after it has left its owner's quota.
+    async fn deletion_of(&self, dataset: &Dataset) -> ledger::Error {
+        let reader = Caller { owner: dataset.owner.clone(), role: Role::Analyst };
+        loop {
+            sleep(DELETION_GLANCE).await;
+            if let Err(gone @ ledger::Error::NotFound(_)) = self.ledger.dataset(&reader, dataset.id).await {
+                return gone;
+            }
+        }
+    }
+
+    async fn examine_to_the_end<T: Send + 'static, F: Future<Output = Result<T, api::Error>>>(
+        &self,
+        caller: &Caller,
+        (dataset, thinning): (&Dataset, usize),
+        (bytes, what): (u64, &str),
+        meanwhile: impl Fn() -> F,
+        chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
+    ) -> Result<T, api::Error> {
+        let (owner, chore, mut grace) = (&caller.owner, Arc::new(chore), FIRST_GRACE);
+        let (file, most_seconds) =
+            (self.obtain(dataset, &[]).await?, self.ledger.most_seconds(caller).await?);
+        loop {
+            let reservation = tokio::select! {
+                biased;
+                reserved = self.unless_crowded_out(self.account.reserve(owner, bytes, what)) => Arc::new(reserved??),
+                outcome = meanwhile() => return outcome,
+            };
+            reservation.make_room().await;
+            let mut allotment = Allotment { owner, reservation, what, most_seconds, spent: Duration::ZERO };
+            let stop = CancellationToken::new();
+            let _stop_when_dropped = stop.clone().drop_guard();
+            let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.clone());
+            let (file, chore) = (file.clone(), chore.clone());
+            let work = move || {
+                let sample = || geometry::Dataset::sample(Arc::new(file.verified.clone()), thinning as u64);
+                let dataset = match thinning {
+                    1 => parse(&cache, &files, &file)?,
+                    _ => sample().map_err(|error| files.blame(&file.verified, api::invalid(error)))?,
+                };
+                let outcome = chore(&dataset, &stop).map_err(|error| files.blame(&file.verified, error));
+                if thinning == 1 && cache.find(&file.verified.hash).is_none() {
+                    cache.insert(&name, Origin::Parsed(file), None, Problem::new(dataset));
+                }
+                outcome
+            };
+            let is_in_the_way = async {
+                sleep(grace).await;
+                while !self.account.is_in_the_way(owner) {
+                    sleep(GLANCE).await;
+                }
+            };
+            tokio::select! {
+                outcome = self.scan_within(&mut allotment, work) => return outcome?,
+                () = is_in_the_way => grace = next_grace(grace, what)?,
+            }
+            tracing::info!(owner, what, "giving way to an evaluation");
+        }
+    }
+}
+
+fn next_grace(grace: Duration, what: &str) -> Result<Duration, api::Error> {
+    let message = format!(
+        "{what} kept evaluations waiting for over {} s, and had to give way; try again when the cluster is less busy",
+        grace.as_secs()
+    );
+    if grace < LONGEST_GRACE { Ok(grace * 2) } else { Err(api::Error::new(api::Code::Unavailable, message)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chore_that_keeps_runs_waiting_is_refused_in_the_end() {
+        let graces = std::iter::successors(Some(FIRST_GRACE), |&grace| next_grace(grace, "a search").ok());
+        assert_eq!(graces.take(20).last(), Some(LONGEST_GRACE));
+        assert!(next_grace(LONGEST_GRACE, "a search").unwrap_err().retryable);
+    }
+}

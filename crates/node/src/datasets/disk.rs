@@ -1,0 +1,183 @@
+//! Dataset files on this node's disk, named by their hashes. Every call here blocks.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use ledger::Digest;
+use parking_lot::Mutex;
+
+use super::ailments::Ailments;
+use super::content::{Draft, Verified};
+use crate::memory::Account;
+
+const UNFINISHED: &str = "part";
+
+#[derive(Clone)]
+pub struct Disk {
+    pub(super) ailments: Ailments,
+    folder: PathBuf,
+    /// The files whose saving has begun since the last inventory. Held while erasing.
+    saves: Arc<Mutex<HashSet<Digest>>>,
+}
+
+/// A check of one file that is under way.
+pub struct Inspection {
+    file: File,
+    expected: Digest,
+    hasher: blake3::Hasher,
+}
+
+impl Inspection {
+    /// Hashes up to `bytes` more. Returns false at the end of a sound file, and an error if it is not sound.
+    pub fn advance(&mut self, bytes: u64) -> io::Result<bool> {
+        let before = self.hasher.count();
+        let is_at_end = self.hasher.update_reader((&self.file).take(bytes))?.count() - before < bytes;
+        if is_at_end && self.hasher.finalize() != self.expected {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "its bytes have changed"));
+        }
+        Ok(!is_at_end)
+    }
+}
+
+impl Disk {
+    /// Clears away writes that a crash cut short. It cannot fail: a node with a bad disk still computes.
+    pub fn open(folder: PathBuf) -> Self {
+        let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        let drafts = paths.filter(|path| path.extension().is_some_and(|extension| extension == UNFINISHED));
+        drafts.for_each(|draft| drop(fs::remove_file(draft)));
+        Self { ailments: Ailments::default(), folder, saves: Arc::default() }
+    }
+
+    /// For a file that is about to arrive.
+    pub fn draft(&self, account: &Arc<Account>) -> Draft {
+        Draft::new(self.folder.clone(), Some(account.clone())).watched_by(&self.ailments)
+    }
+
+    /// The whole file, if it is there and undamaged.
+    pub fn read(&self, hash: &Digest) -> Option<Verified> {
+        let file = self.ailments.unless_hung(|| File::open(self.path(hash))).ok()?;
+        Verified::open_watched(file, *hash, &self.ailments).ok()
+    }
+
+    /// Begins to check a file against its hash.
+    pub fn inspect(&self, hash: &Digest) -> io::Result<Inspection> {
+        let file = File::open(self.path(hash))?;
+        // Or we would check the system's cache of the file, and not what the disk holds.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        Ok(Inspection { file, expected: *hash, hasher: blake3::Hasher::new() })
+    }
+
+    /// One piece, unverified: whoever uses it checks it.
+    pub fn chunk(&self, hash: &Digest, offset: u64, most: usize) -> io::Result<Vec<u8>> {
+        self.ailments.unless_hung(|| {
+            let mut file = File::open(self.path(hash))?;
+            file.seek(SeekFrom::Start(offset))?;
+            let mut chunk = Vec::with_capacity(most.min(file.metadata()?.len() as usize));
+            file.take(most as u64).read_to_end(&mut chunk)?;
+            Ok(chunk)
+        })
+    }
+
+    /// Succeeds if the file is here, is sound, and would survive a loss of power.
+    pub fn confirm(&self, hash: &Digest) -> io::Result<()> {
+        self.saves.lock().insert(*hash);
+        let mut inspection = self.inspect(hash)?;
+        inspection.advance(u64::MAX)?;
+        // It may have been copied here, or renamed a moment ago, and not be synced yet.
+        inspection.file.sync_all()?;
+        self.sync_names()
+    }
+
+    /// Returns once the file would survive a loss of power. A damaged copy stays until a sound one is whole on
+    /// the disk and takes its name.
+    pub fn save(&self, file: &Verified) -> io::Result<()> {
+        if self.confirm(&file.hash).is_ok() {
+            return Ok(());
+        }
+        fs::create_dir_all(&self.folder)?;
+        let path = self.path(&file.hash);
+        let draft = path.with_extension(format!("{:x}.{UNFINISHED}", rand::random::<u64>()));
+        let copy = || {
+            let mut out = File::create(&draft)?;
+            io::copy(&mut file.reader(), &mut out).map(|_| out)
+        };
+        let made = match file.link(&draft) {
+            Ok(linked) => file.check().map(|()| linked),
+            Err(_) => copy(),
+        };
+        let written = made.and_then(|out| out.sync_all()).and_then(|()| fs::rename(&draft, &path));
+        // Renaming leaves both names if another save has just linked the same file.
+        drop(fs::remove_file(&draft));
+        written?;
+        self.sync_names()
+    }
+
+    /// A file's name must last too, and so must the folder's.
+    fn sync_names(&self) -> io::Result<()> {
+        File::open(&self.folder)?.sync_all()?;
+        File::open(self.folder.join(".."))?.sync_all()
+    }
+
+    /// The files that are here. Only one sweep may be under way.
+    pub fn inventory(&self) -> Vec<Digest> {
+        self.saves.lock().clear();
+        let names = fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        let hashes = names.filter_map(|name| blake3::Hash::from_hex(name.as_encoded_bytes()).ok());
+        hashes.map(Digest::from).collect()
+    }
+
+    /// Spares a file whose saving has begun since the inventory, and then returns false. That may be for a new upload
+    /// of a file that was condemned a moment ago.
+    pub fn erase(&self, condemned: &[Digest]) -> bool {
+        let saves = self.saves.lock();
+        for path in condemned.iter().filter(|&hash| !saves.contains(hash)).map(|hash| self.path(hash)) {
+            match fs::remove_file(&path) {
+                Ok(()) => tracing::info!(path = %path.display(), "erased a deleted dataset"),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => {
+                    tracing::warn!(path = %path.display(), %error, "cannot erase a deleted dataset")
+                }
+            }
+        }
+        !condemned.iter().any(|hash| saves.contains(hash))
+    }
+
+    fn path(&self, hash: &Digest) -> PathBuf {
+        self.folder.join(blake3::Hash::from(*hash).to_hex().as_str())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::calls::CHUNK;
+
+    #[test]
+    fn a_file_that_was_saved_during_a_sweep_is_spared() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, file) = (Disk::open(folder.path().join("datasets")), Verified::of(b"file"));
+        disk.save(&file).unwrap();
+        let inventory = disk.inventory();
+        disk.save(&file).unwrap();
+        assert!(!disk.erase(&inventory) && disk.read(&file.hash).is_some());
+        assert!(disk.erase(&disk.inventory()) && disk.read(&file.hash).is_none());
+    }
+
+    #[test]
+    fn a_damaged_file_is_not_read_and_is_saved_anew() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::open(folder.path().join("datasets"));
+        let bytes = b"x,y,value\n0,0,1\n";
+        let file @ Verified { hash, .. } = &Verified::of(bytes);
+        disk.save(file).unwrap();
+        fs::write(disk.path(hash), b"x,y,value\n0,0,7\n").unwrap();
+        assert!(disk.read(hash).is_none());
+        disk.save(file).unwrap();
+        assert_eq!(disk.read(hash).unwrap().content.chunk(0, CHUNK).unwrap(), bytes);
+        assert_eq!(disk.chunk(hash, 10, CHUNK).unwrap(), &bytes[10..]);
+    }
+}

@@ -1,0 +1,249 @@
+//! Getting a dataset ready to compute on, from the cache, the disk or another node.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use api::Code;
+use bytes::Bytes;
+use geometry::DataError;
+use ledger::{Caller, Dataset, Digest, FEWEST_STAYING, Ledger, Role};
+use likelihood::Problem;
+use parking_lot::Mutex;
+use tile::Intact;
+use tokio::sync::{Semaphore, mpsc};
+use transport::{Endpoint, Peer};
+
+use super::Allotment;
+use super::ailments::Ailments;
+use super::cache::{Cache, Lease, Origin};
+use super::content::{FILES, Verified};
+use super::disk::Disk;
+use super::files::{File, Files, no_copy};
+use super::keeping::Keeping;
+use super::parts::{Download, Parts};
+use super::spread::Sources;
+use super::view::View;
+use crate::blocking;
+use crate::memory::Account;
+use crate::shares::Shares;
+
+/// Where the files are, in a data folder and in a backup.
+pub const FOLDER: &str = "datasets";
+/// Threads that read or prepare datasets, beyond one for each worker. An analyst may have one more than the workers,
+/// so the system shares the cores about evenly between the analysts, and a long reading holds up only its owner.
+const FURTHER_SCANS: u64 = 16;
+/// Copies that are checked or fetched at once. A restarted node is asked to check all of its own.
+const COPIES_AT_ONCE: usize = 4;
+/// How often work that waits for memory looks whether files have taken it.
+const GLANCE: Duration = Duration::from_secs(1);
+
+pub struct Datasets {
+    pub(super) ledger: Ledger,
+    pub(super) endpoint: Endpoint,
+    pub(super) files: Arc<Files>,
+    pub(super) cache: Arc<Cache>,
+    pub(super) keeping: Keeping,
+    /// For the scrub, which takes it.
+    pub(super) doubted: Mutex<Option<mpsc::Receiver<Digest>>>,
+    pub(super) damage_found: AtomicU64,
+    parts: Arc<Parts>,
+    copying: Semaphore,
+    /// Turns at going through a whole dataset.
+    scans: Shares,
+    /// The same for uploads and downloads. Work that holds memory of the runs' must not queue behind those.
+    pub(super) transfers: Shares,
+    pub(super) account: Arc<Account>,
+}
+
+impl Datasets {
+    pub fn open(
+        folder: PathBuf,
+        ledger: Ledger,
+        endpoint: Endpoint,
+        account: Arc<Account>,
+        threads: usize,
+    ) -> Self {
+        let (files, doubted) =
+            Files::start(endpoint.clone(), Disk::open(folder), ledger.disk(), account.clone());
+        let cache = Arc::new(Cache::new(account.budget.work / 4));
+        account.add_cache(&cache);
+        super::stored::serve(&endpoint, files.clone());
+        Self {
+            keeping: Keeping::start(&endpoint),
+            parts: Parts::start(endpoint.clone(), files.clone()),
+            ledger,
+            endpoint,
+            files,
+            cache,
+            doubted: Mutex::new(Some(doubted)),
+            damage_found: AtomicU64::new(0),
+            copying: Semaphore::new(COPIES_AT_ONCE),
+            transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
+            scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
+            account,
+        }
+    }
+
+    pub fn is_cached(&self, hash: &Digest) -> bool {
+        self.cache.hashes().contains(hash)
+    }
+
+    /// The most sites of any one dataset that have been in this node's memory for evaluations.
+    pub fn peak_sites(&self) -> usize {
+        self.cache.peak_sites()
+    }
+
+    /// The dataset's file, fetched if need be along with the rest of `gang`.
+    pub async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<File, api::Error> {
+        self.obtain_from(dataset, &Sources::new(self.endpoint.me(), &dataset.sources, gang)).await
+    }
+
+    /// Begins a download at `from`, and reads its first part. That may hash a whole file, so it takes one of the
+    /// client's turns.
+    pub async fn download(
+        &self,
+        reader: &str,
+        dataset: &Dataset,
+        from: u64,
+    ) -> Result<(Bytes, Download), api::Error> {
+        let (_turn, mut download) = (self.transfers.take(reader, 1).await, self.parts.download(dataset));
+        let first = if from < dataset.size { download.read(from).await? } else { Bytes::new() };
+        Ok((first, download))
+    }
+
+    pub fn ailments(&self) -> &Ailments {
+        &self.files.disk().ailments
+    }
+
+    /// Waits for a reservation, but not behind files that are in memory for want of a disk. One may be the caller's own.
+    pub async fn unless_crowded_out<T>(&self, reserve: impl Future<Output = T>) -> Result<T, api::Error> {
+        let crowded_out = async {
+            loop {
+                tokio::time::sleep(GLANCE).await;
+                let account = self.account.clone();
+                if account.holds_much(FILES) && !blocking(move || account.evict_chores_of(FILES)).await {
+                    return self.ailments().note_shortage();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reservation = reserve => Ok(reservation),
+            () = crowded_out => Err(self.no_room()),
+        }
+    }
+
+    fn no_room(&self) -> api::Error {
+        let node = self.endpoint.me().address;
+        let message = format!(
+            "the disk of node {node} is full or does not answer, and its memory cannot hold the dataset as well; make room there, or add a node"
+        );
+        api::Error::new(Code::Unavailable, message)
+    }
+
+    /// The parsed dataset for a run, whose reservation covers it.
+    pub async fn lease(
+        &self,
+        allotment: &mut Allotment<'_>,
+        file: File,
+        view: View,
+    ) -> Result<Lease, api::Error> {
+        let hash = file.verified.hash;
+        let cached = self.cache.lease(&hash, &view);
+        allotment.reservation.make_room().await;
+        if let Some(lease) = cached {
+            return Ok(lease);
+        }
+        let (cache, files, name) = (self.cache.clone(), self.files.clone(), allotment.owner.to_owned());
+        let load = move || match cache.lease(&hash, &view) {
+            Some(lease) => Ok(lease),
+            None => {
+                let dataset = parse(&cache, &files, &file)?;
+                Ok(cache.insert(&name, Origin::Parsed(file), Some(view), Problem::new(dataset)))
+            }
+        };
+        self.scan_within(allotment, load).await?
+    }
+
+    /// Becomes one of the dataset's holders, or makes sure that it still is one.
+    pub async fn hold(&self, dataset: &Dataset) -> Result<(), api::Error> {
+        let turn = self.copying.acquire().await;
+        // Thousands may wait for their turn, so the large state of a copy is made only now.
+        Box::pin(self.check_or_copy(dataset)).await?;
+        // The ledger commits many of these together.
+        drop(turn);
+        Ok(Box::pin(self.ledger.holds(dataset.hash, dataset.era)).await?)
+    }
+
+    async fn check_or_copy(&self, dataset: &Dataset) -> Result<(), api::Error> {
+        let (hash, me) = (dataset.hash, self.endpoint.me());
+        if let Err(error) = self.files.confirm(hash).await {
+            if dataset.sources.contains(&me) && !dataset.unsound.contains(&me) {
+                self.report_damage(hash, &error).await?;
+            }
+            let sources = Sources { own_disk: false, ..Sources::new(me, &dataset.sources, &[]) };
+            let file = self.obtain_from(dataset, &sources).await?;
+            self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
+        }
+        Ok(())
+    }
+
+    /// Becomes a holder of each dataset that lacks copies, if this disk has a sound one that the ledger does not count.
+    pub async fn declare_spares(&self) -> Result<(), ledger::Error> {
+        let (reader, mut from) = (Caller { owner: String::new(), role: Role::Operator }, 1);
+        while let page = self.ledger.datasets(&reader, from).await?
+            && let Some(last) = page.last()
+        {
+            from = last.id + 1;
+            for dataset in page.iter().filter(|dataset| dataset.sound_copies() < FEWEST_STAYING) {
+                if self.files.confirm(dataset.hash).await.is_ok() {
+                    self.ledger.holds(dataset.hash, dataset.era).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `work`, which goes through a dataset, on another thread and in `owner`'s turn. It is interrupted if
+    /// the caller stops waiting.
+    pub async fn scan<T: Send + 'static>(&self, owner: &str, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.scans.take(owner, 1).await.hold_during(work).await
+    }
+
+    /// The same, for work whose memory is reserved and whose time is limited.
+    pub async fn scan_within<T: Send + 'static>(
+        &self,
+        allotment: &mut Allotment<'_>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, api::Error> {
+        allotment.spend(&self.scans, work).await
+    }
+
+    /// What to make of an `error` that came from reading a file. See [`Files::blame`].
+    pub async fn blame(&self, owner: &str, file: Verified, error: api::Error) -> api::Error {
+        let files = self.files.clone();
+        self.scan(owner, move || files.blame(&file, error)).await
+    }
+
+    async fn obtain_from(&self, dataset: &Dataset, sources: &Sources) -> Result<File, api::Error> {
+        let shortages = self.ailments().shortages();
+        let file = self.files.obtain(dataset.hash, dataset.size, sources).await;
+        file.ok_or_else(|| if self.ailments().shortages() > shortages { self.no_room() } else { no_copy() })
+    }
+}
+
+/// Copies the dataset from the cache, or else parses it. It blocks.
+pub(super) fn parse(cache: &Cache, files: &Arc<Files>, file: &File) -> Result<geometry::Dataset, api::Error> {
+    let copy = cache.find(&file.verified.hash).map(|problem| problem.dataset().clone());
+    if let Some(dataset) = copy.filter(Intact::is_intact) {
+        return Ok(dataset);
+    }
+    let blame = |error: DataError| files.blame(&file.verified, api::invalid(error));
+    let dataset = geometry::Dataset::read(Arc::new(file.verified.clone())).map_err(blame)?;
+    // This copy only spares a later fetch, so nothing waits for it.
+    let (files, file) = (files.clone(), file.clone());
+    tokio::spawn(async move { files.save(file).await });
+    Ok(dataset)
+}

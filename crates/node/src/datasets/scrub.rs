@@ -1,0 +1,85 @@
+//! Finding this node's damaged and missing copies before they are needed.
+//!
+//! The scrub only finds and reports. The ledger then stops counting the copy and orders a new one, which
+//! [`Datasets::hold`] makes as it makes any other.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use ledger::Digest;
+use tokio::time::{Instant, sleep};
+
+use super::Datasets;
+use crate::blocking;
+
+/// The scrub reads this much and then pauses, which keeps it below 16 MiB a second.
+const STEP_BYTES: u64 = 1 << 20;
+const STEP_PAUSE: Duration = Duration::from_micros(62_500);
+/// After a round, the scrub rests this many times as long as the round took.
+const REST_FACTOR: u32 = 20;
+
+impl Datasets {
+    /// Checks every copy in rounds that are at least `least_rest` apart, and a copy that is in doubt at once.
+    /// No round is needed at the start: the ledger has a node that joins check all its copies.
+    pub async fn keep_scrubbing(self: Arc<Self>, least_rest: Duration) {
+        let Some(mut doubted) = self.doubted.lock().take() else { return };
+        let rounds = async {
+            let mut rest = least_rest;
+            loop {
+                sleep(rest).await;
+                let started = Instant::now();
+                self.scrub(|_| true, STEP_PAUSE).await;
+                rest = least_rest.max(REST_FACTOR * started.elapsed());
+            }
+        };
+        let doubts = async {
+            let mut hashes = Vec::new();
+            while doubted.recv_many(&mut hashes, usize::MAX).await > 0 {
+                self.scrub(|hash| hashes.contains(hash), Duration::ZERO).await;
+                hashes.clear();
+            }
+        };
+        tokio::join!(rounds, doubts);
+    }
+
+    /// How many damaged or missing copies this process has found.
+    pub fn damage_found(&self) -> u64 {
+        self.damage_found.load(Ordering::Relaxed)
+    }
+
+    pub(super) async fn report_damage(&self, hash: Digest, error: &io::Error) -> Result<(), ledger::Error> {
+        let file = blake3::Hash::from(hash);
+        tracing::warn!(%file, %error, "a copy of a dataset is damaged or missing, and will be fetched again");
+        self.damage_found.fetch_add(1, Ordering::Relaxed);
+        self.ledger.found_unsound(hash).await
+    }
+
+    /// Checks the chosen files among those that this node is to hold. What fails here is left to the next round.
+    async fn scrub(&self, is_chosen: impl Fn(&Digest) -> bool, pause: Duration) {
+        let held = self.ledger.held().await.unwrap_or_default();
+        for hash in held.into_iter().filter(is_chosen) {
+            let is_ordered = self.ledger.assignments().borrow().fetches.iter().any(|it| it.hash == hash);
+            if !is_ordered
+                && let Err(error) = self.inspect(hash, pause).await
+                // It may have been deleted during the round.
+                && self.ledger.condemned(&[hash]).await.is_ok_and(|condemned| condemned.is_empty())
+            {
+                drop(self.report_damage(hash, &error).await);
+            }
+        }
+    }
+
+    async fn inspect(&self, hash: Digest, pause: Duration) -> io::Result<()> {
+        let disk = self.files.disk().clone();
+        let mut inspection = blocking(move || disk.inspect(&hash)).await?;
+        let mut has_more = true;
+        while has_more {
+            let step = move || inspection.advance(STEP_BYTES).map(|has_more| (inspection, has_more));
+            (inspection, has_more) = blocking(step).await?;
+            sleep(pause).await;
+        }
+        Ok(())
+    }
+}

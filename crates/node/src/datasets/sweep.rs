@@ -1,0 +1,43 @@
+//! Erasing the files of deleted datasets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::Datasets;
+use crate::blocking;
+
+const RETRY: Duration = Duration::from_millis(500);
+const ROUTINE: Duration = Duration::from_secs(600);
+
+impl Datasets {
+    /// Sweeps on joining and after each deletion, but never in a cluster that has had none. It also sweeps after saving
+    /// a file, which may have been condemned while it was on its way.
+    pub async fn keep_sweeping(self: Arc<Self>) {
+        let mut assignments = self.ledger.assignments();
+        loop {
+            let seen = assignments.borrow_and_update().condemnations;
+            let pause = if seen == 0 || self.sweep().await { ROUTINE } else { RETRY };
+            tokio::select! {
+                changed = assignments.wait_for(|now| now.condemnations != seen) => if changed.is_err() { return },
+                () = self.files.saved.notified() => {}
+                () = sleep(pause) => {}
+            }
+        }
+    }
+
+    /// False if it should be tried again.
+    async fn sweep(&self) -> bool {
+        let disk = self.files.disk().clone();
+        let (mut held, disk) = blocking(move || (disk.inventory(), disk)).await;
+        held.extend(self.cache.hashes());
+        let Ok(condemned) = self.ledger.condemned(&held).await else { return false };
+        let cache = self.cache.clone();
+        blocking(move || {
+            cache.forget(&condemned);
+            disk.erase(&condemned)
+        })
+        .await
+    }
+}

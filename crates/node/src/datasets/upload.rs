@@ -1,0 +1,265 @@
+//! An upload: charged as it arrives, validated, synced on several disks, and only then recorded.
+
+use std::time::Duration;
+
+use api::Code;
+use futures_util::future::OptionFuture;
+use geometry::Census;
+use itertools::Itertools;
+use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Ledger, Upload};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+use transport::Peer;
+
+use super::Datasets;
+use super::ailments::Ailments;
+use super::content::{Draft, Verified};
+use super::files::Keep;
+use crate::{blocking, calls};
+
+/// A transfer slower than this, in bytes a second, has stalled.
+const SLOWEST: u64 = 4 << 20;
+/// A file of unknown length is charged this far ahead, so that the ledger need not hear of each part.
+const CHARGED_AHEAD: u64 = 8 << 20;
+
+/// A file that is arriving. If this is dropped, all of it goes: from the disks, and from its owner's quota.
+pub struct Incoming {
+    arrival: Arrival,
+    size: u64,
+    ahead: u64,
+    fate: Fate,
+    /// Set once the quota has no room for the file.
+    excess: Option<Excess>,
+    ledger: Ledger,
+    ailments: Ailments,
+}
+
+enum Fate {
+    /// Nothing only while a part is being written.
+    Kept(Option<Box<Draft>>),
+    /// It takes no room on the disk.
+    Hashed(Box<blake3::Hasher>),
+}
+
+/// A file that is over the quota costs nothing if its owner has it already, so it is still taken in.
+struct Excess {
+    refusal: ledger::Error,
+    /// None of the owner's files is longer.
+    longest: u64,
+    /// The length of the longest of them that lacks copies. Up to there the file is kept, since it may be that one.
+    longest_lacking: u64,
+}
+
+impl Incoming {
+    /// Ends once a client's upload must be given up: it is [replaced](Arrival::replaced), or the disk has begun to hang
+    /// under it. It would otherwise keep its room in the quota for as long as that lasts.
+    pub fn called_off(&self) -> impl Future<Output = api::Error> + use<> {
+        let (replaced, ailments) = (self.arrival.replaced(), self.ailments.clone());
+        async move {
+            tokio::select! {
+                error = replaced => error.into(),
+                () = ailments.next_hang() => {
+                    api::Error::new(Code::Unavailable, "this node's disk has stopped answering; try another")
+                }
+            }
+        }
+    }
+
+    /// Charges nothing ahead, for a file whose request needs more of the quota before the file is recorded.
+    pub fn charged_exactly(self) -> Self {
+        Self { ahead: 0, ..self }
+    }
+
+    /// Charges all of a file whose length is known, so that one which cannot fit is refused before it is sent.
+    pub async fn expect(&mut self, size: u64) -> Result<(), api::Error> {
+        self.allow(size, 0).await
+    }
+
+    pub async fn append(&mut self, part: Vec<u8>) -> Result<(), api::Error> {
+        self.size += part.len() as u64;
+        self.allow(self.size, self.ahead).await?;
+        match &mut self.fate {
+            Fate::Hashed(hasher) => _ = hasher.update(&part),
+            Fate::Kept(place) => {
+                let mut draft = place.take().expect("nothing is appended after a failure");
+                let appended = blocking(move || draft.append(&part).map(|()| draft)).await;
+                let full = |error| format!("a node has no room for the file ({error}); try another");
+                *place = Some(appended.map_err(|error| api::Error::new(Code::Unavailable, full(error)))?);
+            }
+        }
+        Ok(())
+    }
+
+    async fn allow(&mut self, size: u64, ahead: u64) -> Result<(), api::Error> {
+        if self.excess.is_none() {
+            match self.arrival.allow(size, ahead).await {
+                Err(refusal @ ledger::Error::OverQuota { used, .. }) => {
+                    let (_, required) = self.ledger.upload_targets(Digest::default()).await?;
+                    let own = owned_by(&self.ledger, self.arrival.caller()).await?;
+                    let lacking = own.iter().filter(|dataset| dataset.sound_copies() < required);
+                    let longest_lacking = lacking.map(|dataset| dataset.size).max().unwrap_or(0);
+                    self.excess = Some(Excess { refusal, longest: used, longest_lacking });
+                }
+                charged => charged?,
+            }
+        }
+        match (&self.excess, &self.fate) {
+            (Some(excess), _) if size > excess.longest => return Err(excess.refusal.clone().into()),
+            (Some(excess), Fate::Kept(Some(draft))) if size > excess.longest_lacking => {
+                self.fate = Fate::Hashed(Box::new(draft.hasher().clone()));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+async fn owned_by(ledger: &Ledger, caller: &Caller) -> Result<Vec<Dataset>, api::Error> {
+    let (mut own, mut from) = (Vec::new(), 1);
+    loop {
+        let page = ledger.datasets(caller, from).await?;
+        let Some(last) = page.last() else { return Ok(own) };
+        from = last.id + 1;
+        own.extend(page.into_iter().filter(|dataset| dataset.owner == caller.owner));
+    }
+}
+
+impl Datasets {
+    /// Where a file of the caller's is put as it arrives. `key` is the idempotency key of its request.
+    pub fn receive(&self, caller: &Caller, key: Option<String>) -> Incoming {
+        let fate = Fate::Kept(Some(Box::new(self.files.draft())));
+        Incoming {
+            arrival: Arrival::new(&self.ledger, caller).with_key(key),
+            size: 0,
+            ahead: CHARGED_AHEAD,
+            fate,
+            excess: None,
+            ledger: self.ledger.clone(),
+            ailments: self.files.disk().ailments.clone(),
+        }
+    }
+
+    /// For what a node keeps on its own disk for a while.
+    pub fn draft(&self) -> Draft {
+        self.files.draft()
+    }
+
+    /// Checks a file as a dataset, in its `owner`'s turn.
+    pub async fn check(&self, owner: &str, file: Verified) -> Result<Census, api::Error> {
+        let turn = self.transfers.take(owner, 1).await;
+        let files = self.files.clone();
+        let check =
+            move || geometry::Dataset::check(&file).map_err(|why| files.blame(&file, api::invalid(why)));
+        turn.hold_during(check).await
+    }
+
+    /// Returns once the file has passed its `check`, and would survive the loss of any one node.
+    ///
+    /// The copies stay on the disks for as long as the arrival lasts, which must be until the upload has been recorded.
+    pub async fn copy<F: Future<Output = Result<Census, api::Error>>>(
+        &self,
+        incoming: Incoming,
+        check: impl FnOnce(Verified) -> F,
+    ) -> Result<(Upload, Arrival), api::Error> {
+        let Incoming { arrival, size, fate, excess, .. } = incoming;
+        let caller = arrival.caller();
+        let (hash, csv) = match fate {
+            Fate::Kept(draft) => {
+                let csv = draft.expect("nothing is copied after a failure").finish();
+                (csv.hash, Some(csv))
+            }
+            Fate::Hashed(hasher) => (hasher.finalize().into(), None),
+        };
+        if let Some(Excess { refusal, .. }) = excess {
+            let known = owned_by(&self.ledger, caller).await?.into_iter().find(|it| it.hash == hash);
+            let upload = self.copy_again(known.ok_or(refusal)?, csv).await?;
+            return Ok((Upload { arrival: Some(arrival.id()), ..upload }, arrival));
+        }
+        let csv = csv.expect("a file within the quota is kept");
+        // Its bytes have been charged, but the number of datasets has a quota too.
+        self.ledger.may_upload(caller, hash, 0).await?;
+        let Census { rows: n, repeats, checks_labels } = check(csv.clone()).await?;
+        let _served = self.files.adopt(csv).await;
+        let era = arrival.begin_copies(hash).await?;
+        let holders = arrival.during(hash, self.replicate(hash, size, Vec::new())).await?;
+        let upload = Upload {
+            hash,
+            n,
+            repeats,
+            checks_labels,
+            size,
+            holders,
+            era,
+            arrival: Some(arrival.id()),
+            ..Upload::default()
+        };
+        Ok((upload, arrival))
+    }
+
+    /// Makes sure that a dataset which its owner has sent again is still on enough disks. If it is not, and `csv` was
+    /// not kept, the holders report their damage, and so the next try is kept.
+    async fn copy_again(&self, known: Dataset, csv: Option<Verified>) -> Result<Upload, api::Error> {
+        let Dataset { hash, n, repeats, checks_labels, size, era, sources, .. } = known;
+        let _served = OptionFuture::from(csv.map(|csv| self.files.adopt(csv))).await;
+        let holders = self.replicate(hash, size, sources).await?;
+        Ok(Upload { hash, n, repeats, checks_labels, size, holders, era, ..Upload::default() })
+    }
+
+    /// Has the best targets save the file, beginning with its `former` holders. Another is added for each that fails,
+    /// and whenever all dawdle.
+    async fn replicate(&self, hash: Digest, size: u64, former: Vec<Peer>) -> Result<Vec<DiskId>, api::Error> {
+        let from = self.endpoint.me().address;
+        let (targets, required) = self.ledger.upload_targets(hash).await?;
+        let patience = Duration::from_secs(1 + size / SLOWEST);
+        let targets = former.into_iter().chain(targets.into_iter().map(|member| member.peer));
+        let mut targets = Vec::from_iter(targets.map(|peer| peer.address).unique()).into_iter();
+        let mut copies = JoinSet::new();
+        let mut start_next = |copies: &mut JoinSet<_>| {
+            let (Some(target), endpoint) = (targets.next(), self.endpoint.clone()) else { return };
+            let files = self.files.clone();
+            copies.spawn(async move {
+                // To ask again is to wait for the same transfer.
+                let saved = loop {
+                    let (before, wait, keep) =
+                        (files.demand(&hash), 10 * patience, Keep { hash, size, from });
+                    match timeout(wait, calls::ask(&endpoint, target, &keep, 2 * wait)).await {
+                        Err(_) if files.demand(&hash) > before => {}
+                        saved => break saved.ok().flatten(),
+                    }
+                };
+                saved.unwrap_or(Err("no answer".into())).map_err(|reason| format!("{target}: {reason}"))
+            });
+        };
+        (0..COPIES).for_each(|_| start_next(&mut copies));
+
+        let started = Instant::now();
+        let (mut holders, mut obstacle) = (Vec::new(), "too few nodes are alive".to_owned());
+        while holders.len() < COPIES {
+            // The ledger has a missing spare copy made later, so it is worth only a short wait.
+            let enough = holders.len() >= required;
+            let wait = if enough { patience.min(started.elapsed() + patience / 10) } else { patience };
+            let before = self.files.demand(&hash);
+            match timeout(wait, copies.join_next()).await {
+                Ok(None) => break,
+                Ok(Some(Ok(Ok(disk)))) if !holders.contains(&disk) => holders.push(disk),
+                Err(_) if enough => break,
+                // The link is slow, and one more copy would only share it.
+                Err(_) if self.files.demand(&hash) > before + COPIES as u64 => {}
+                setback => {
+                    if let Ok(Some(Ok(Err(reason)))) = setback {
+                        obstacle = reason;
+                    }
+                    start_next(&mut copies);
+                }
+            }
+        }
+        if holders.len() < required {
+            let saved = holders.len();
+            let message = format!(
+                "the dataset reached {saved} of the {required} disks it needs ({obstacle}); try again"
+            );
+            return Err(api::Error::new(Code::Unavailable, message));
+        }
+        Ok(holders)
+    }
+}

@@ -1,0 +1,399 @@
+//! The loop between the ledger and the executor: assignments go down, verdicts come back.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::sync::Arc;
+use std::time::Duration;
+
+use executor::{Duty, Event};
+use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
+use likelihood::{Answer, Verdict};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::blocking::StopWhenDropped;
+use super::datasets::{OVERRUN, overrun};
+use super::evaluating::Evaluating;
+use super::prepared::{Prepared, Stopwatch};
+use super::preparing;
+use super::{Node, blocking, driver, maps, records};
+
+const FETCH_PAUSE: Duration = Duration::from_millis(300);
+const REPAIR_PAUSE: Duration = Duration::from_secs(3);
+const STUCK_PAUSE: Duration = Duration::from_secs(2);
+const LACKS_AT_ONCE: usize = 16;
+/// After a loss one member may do its own part, the lost one's, and again whatever that one had been sent.
+const PARTS_OF_AN_HEIR: f64 = 3.0;
+
+/// Follows the ledger's assignments for as long as the node runs.
+pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
+    let mut assignments = node.ledger.assignments();
+    let (prepared, mut readied) = mpsc::channel(16);
+    let mut duties = Duties {
+        node: node.clone(),
+        ready: HashMap::new(),
+        prepared,
+        runs: Tasks(HashMap::new()),
+        repairs: Tasks(HashMap::new()),
+        lacking: Arc::new(Semaphore::new(LACKS_AT_ONCE)),
+        drivers: Tasks(HashMap::new()),
+    };
+    let mut reports = JoinSet::new();
+    loop {
+        let assigned = assignments.borrow_and_update().clone();
+        duties.reconcile(&assigned);
+        loop {
+            tokio::select! {
+                changed = assignments.changed() => if changed.is_ok() { break } else { return },
+                Some((run, prepared)) = readied.recv() => {
+                    duties.ready.insert(run, prepared);
+                    break;
+                }
+                event = events.recv() => match event {
+                    Some(Event::Ended { run, output }) => drop(reports.spawn(report(node.clone(), run, *output))),
+                    Some(Event::Unreachable { run, peer }) => node.ledger.complain(run, peer),
+                    Some(Event::Undeliverable { run, why }) => drop(reports.spawn(unstick(node.clone(), run, why))),
+                    None => return,
+                },
+                Some(_) = reports.join_next() => {}
+            }
+        }
+    }
+}
+
+/// A prepared run, until a worker takes it.
+type Handover = Arc<Mutex<Option<Prepared>>>;
+
+struct Duties {
+    node: Arc<Node>,
+    /// The runs that the executor has been given.
+    ready: HashMap<RunId, Handover>,
+    prepared: mpsc::Sender<(RunId, Handover)>,
+    runs: Tasks<RunId>,
+    repairs: Tasks<Digest>,
+    /// Turns at telling the ledger that a copy is still lacking.
+    lacking: Arc<Semaphore>,
+    drivers: Tasks<FitId>,
+}
+
+impl Duties {
+    /// Never waits: whatever is slow gets a task, and a run starts when it has been prepared.
+    fn reconcile(&mut self, assigned: &Assignments) {
+        let node = &self.node;
+        self.ready.retain(|&id, _| assigned.runs.iter().any(|run| run.run == id));
+        let duties =
+            assigned.runs.iter().filter_map(|run| Some(duty(run, self.ready.get(&run.run)?.clone())));
+        node.executor.reconcile(duties.collect());
+        node.ledger.report_preparing(
+            assigned.runs.iter().map(|run| run.run).filter(|run| !self.ready.contains_key(run)),
+        );
+        self.runs.keep(
+            assigned
+                .runs
+                .iter()
+                .map(|run| (run.run, attend(node.clone(), run.clone(), self.prepared.clone()))),
+        );
+        let repair = |hash| (hash, repair(node.clone(), hash, self.lacking.clone()));
+        self.repairs.keep(assigned.fetches.iter().map(|wanted| repair(wanted.hash)));
+        self.drivers
+            .keep(assigned.drives.iter().map(|drive| (drive.fit, driver::run(node.clone(), drive.clone()))));
+    }
+}
+
+/// One task for each key that is wanted.
+struct Tasks<K>(HashMap<K, AbortOnDropHandle<()>>);
+
+impl<K: Eq + Hash> Tasks<K> {
+    /// Starts the wanted tasks that are not running, and stops all others.
+    fn keep(&mut self, wanted: impl IntoIterator<Item = (K, impl Future<Output = ()> + Send + 'static)>) {
+        let mut before = std::mem::take(&mut self.0);
+        for (key, task) in wanted {
+            let running = before.remove(&key).filter(|task| !task.is_finished());
+            self.0
+                .entry(key)
+                .or_insert_with(|| running.unwrap_or_else(|| AbortOnDropHandle::new(tokio::spawn(task))));
+        }
+    }
+}
+
+/// Replaces an attempt that another build stored by this build's first attempt at the same request.
+async fn start_afresh(node: &Node, run: &Run) {
+    let submission = match records::afresh(run, node.machine) {
+        Ok(submission) => submission,
+        Err(error) => return refuse(node, run.run, &error),
+    };
+    let (reader, submission) = (&Caller { owner: run.analyst.clone(), role: Role::Operator }, &submission);
+    let price = move |run: Run| async move {
+        let is_search = node.ledger.fit(reader, run.fit, Duration::ZERO).await?.spec.is_some();
+        let to = records::Destination { fit: run.fit, rows: run.dataset.n, is_search };
+        let most_seconds = std::future::ready(Ok(run.most_seconds));
+        Ok(records::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission.clone()).await?)
+    };
+    if let Some(ledger::Submission { attempt, demand, .. }) = persevere(node, run.run, price).await {
+        hand_in(node, run.run, ledger::Verdict::Again { attempt, demand });
+    }
+}
+
+fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {
+    let &Run { run: id, owner, fit, lost, .. } = run;
+    let prepare = move |place| Evaluating::new(handover.lock().take().expect("a run starts once"), place);
+    Duty { run: id, owner, job: fit, gang: run.gang.to_vec(), lost, prepare: Arc::new(prepare) }
+}
+
+/// Prepares a run, and stops it if it is stuck or takes far longer than its owner may spend. Lasts until the run is withdrawn.
+async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handover)>) {
+    let (stopwatch, guard) = (Arc::new(Stopwatch::default()), StopWhenDropped::default());
+    let start = async {
+        let Some(attempt) = records::attempt(&run.attempt) else {
+            Box::pin(start_afresh(&node, &run)).await;
+            return None;
+        };
+        let (node, attempt, stopwatch, guard) = (&node, &attempt, &stopwatch, &guard);
+        let prepare = move |run: Run| async move {
+            preparing::prepare(node, &run, attempt.clone(), (stopwatch.clone(), guard.flag())).await
+        };
+        match persevere(node, run.run, prepare).await? {
+            Ok(ready) => drop(prepared.send((run.run, Arc::new(Mutex::new(Some(ready))))).await),
+            Err(verdict) => report(node.clone(), run.run, *verdict).await,
+        }
+        Some(())
+    };
+    start.await;
+    let stop_if_dear = async {
+        let Some(most) = run.most_seconds else { return };
+        let limit = OVERRUN * most as f64 * node.machine.threads as f64 / run.gang.len() as f64;
+        overruns(&stopwatch, limit, || assigned(&node, run.run).is_some_and(|now| now.lost.is_some())).await;
+        refuse(&node, run.run, &overrun("this evaluation", most));
+    };
+    let stop_if_stuck = async {
+        while let Some(run) = assigned(&node, run.run) {
+            if let Some(awaited) = node.stuck_on(&run).await {
+                unstick(node.clone(), run.run, format!("all its nodes were idle, waiting for {awaited}"))
+                    .await;
+            }
+            sleep(STUCK_PAUSE).await;
+        }
+    };
+    tokio::join!(stop_if_dear, stop_if_stuck);
+    std::future::pending().await
+}
+
+/// Returns once a run has spent more than its `limit` of seconds on this node, and what a loss may add to that.
+async fn overruns(stopwatch: &Stopwatch, limit: f64, has_lost_a_member: impl Fn() -> bool) {
+    let passes = |limit| stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX));
+    passes(limit).await;
+    if has_lost_a_member() {
+        passes(PARTS_OF_AN_HEIR * limit).await;
+    }
+}
+
+/// Ends an attempt that would never end by itself.
+async fn unstick(node: Arc<Node>, run: RunId, why: String) {
+    if let Some(attempt) = assigned(&node, run).and_then(|run| records::attempt(&run.attempt)) {
+        tracing::error!(run, why, "a run is stuck");
+        report(node, run, attempt.stuck(why)).await;
+    }
+}
+
+fn assigned(node: &Node, run: RunId) -> Option<Run> {
+    node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).cloned()
+}
+
+/// Tries something that a run needs until it succeeds, or the run is withdrawn. If it fails for good or for too long, the
+/// run is refused. Each try gets the run as it then is, since its dataset's sources change as nodes come and go.
+///
+/// An outage of the quorum is waited out, and the patience then starts anew: until then no refusal could be recorded either.
+async fn persevere<T, F>(node: &Node, run: RunId, step: impl Fn(Run) -> F) -> Option<T>
+where
+    F: Future<Output = Result<T, api::Error>>,
+{
+    let mut assignments = node.ledger.assignments();
+    let withdrawn =
+        async { drop(assignments.wait_for(|now| now.runs.iter().all(|mine| mine.run != run)).await) };
+    let tries = async {
+        let (mut began, mut first_failure, mut was_late) = (Instant::now(), None, false);
+        loop {
+            let is_late = node.is_late(began);
+            let error = match node.datasets.ailments().duty(is_late, step(assigned(node, run)?)).await {
+                Ok(done) => return Some(done),
+                Err(error) => error,
+            };
+            // A question can outlast an outage and so miss it. But then the try has named it, or the heartbeats show it.
+            let is_outage = error.is_outage || error.retryable && !node.ledger.is_led();
+            if is_outage || error.retryable && await_quorum(node, assigned(node, run)?.fit).await {
+                sleep(FETCH_PAUSE).await;
+                (began, first_failure, was_late) = (Instant::now(), None, false);
+                continue;
+            }
+            // One try can outlast the patience. If it has made the node sick, the leader needs the next to act on that.
+            let is_overdue = first_failure.get_or_insert_with(Instant::now).elapsed() > node.dataset_patience;
+            if !error.retryable || is_overdue && was_late {
+                refuse(node, run, &error);
+                return None;
+            }
+            was_late = is_late;
+            sleep(FETCH_PAUSE).await;
+        }
+    };
+    tokio::select! {
+        done = tries => done,
+        () = withdrawn => None,
+    }
+}
+
+/// Waits until the ledger answers a question. Returns whether there was an outage.
+async fn await_quorum(node: &Node, fit: FitId) -> bool {
+    let mut was_away = false;
+    while Box::pin(node.ledger.memories(fit)).await.is_err_and(|error| error.is_outage()) {
+        was_away = true;
+        sleep(FETCH_PAUSE).await;
+    }
+    was_away
+}
+
+/// Makes the copy that the ledger wants here. Stopped when it is no longer wanted. A node that has just started has
+/// one of these for each of its files, so it must be small while it waits.
+async fn repair(node: Arc<Node>, hash: Digest, lacking: Arc<Semaphore>) {
+    let wanted = || -> Option<Dataset> {
+        node.ledger.assignments().borrow().fetches.iter().find(|dataset| dataset.hash == hash).cloned()
+    };
+    let copying = async {
+        while let Some(dataset) = wanted() {
+            if let Err(error) = node.datasets.hold(&dataset).await {
+                tracing::warn!(dataset = dataset.id, %error, "cannot make a copy yet");
+            }
+            sleep(REPAIR_PAUSE).await;
+        }
+    };
+    // By the clock, because a disk or a transfer may hang rather than fail. Once for each incarnation.
+    let owning_up = async {
+        let mut told = None;
+        loop {
+            sleep(node.dataset_patience / 2).await;
+            let me = Some(node.endpoint.me());
+            if told != me
+                && let Ok(_turn) = lacking.acquire().await
+                && Box::pin(node.ledger.lacks(hash)).await.is_ok()
+            {
+                told = me;
+            }
+        }
+    };
+    tokio::select! {
+        () = copying => {}
+        () = owning_up => {}
+    }
+}
+
+fn refuse(node: &Node, run: RunId, error: &api::Error) {
+    tracing::warn!(run, %error, "refusing a run");
+    hand_in(node, run, records::refusal(error));
+}
+
+fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
+    let ledger = node.ledger.clone();
+    tokio::spawn(async move { ledger.report(run, verdict).await });
+}
+
+async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
+    let Some(assigned) = assigned(&node, run) else { return };
+    if let Verdict::Again(next) = &verdict
+        && let Some(&likelihood::Retry { method, reason }) = next.retries().last()
+    {
+        node.retries.get_or_create(&[("reason", reason.code())]).inc();
+        match reason {
+            likelihood::Reason::Damaged => tracing::warn!(run, ?method, %reason, "trying again"),
+            _ => tracing::info!(run, ?method, %reason, "trying again"),
+        }
+    }
+    if let Some(repaired) = assigned.lost.and_then(|_| records::attempt(&assigned.attempt)) {
+        verdict = verdict.after_repair(&repaired);
+    }
+    if let Verdict::Again(next) = &mut verdict
+        && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
+    {
+        let memories = node.ledger.memories(assigned.fit).await;
+        let (n, was_repaired) = (assigned.dataset.n, assigned.lost.is_some());
+        match memories.map(|it| records::within(next.clone(), &before, n, node.machine, &it, was_repaired)) {
+            Ok(Ok(less)) => *next = less,
+            Ok(Err(error)) => return refuse(&node, run, &error),
+            Err(error) => tracing::debug!(run, %error, "a retry asks for all that it wants"),
+        }
+    }
+    if let Verdict::Again(next) = &verdict
+        && records::attempt(&assigned.attempt).is_some_and(|before| before.only_counts())
+        && let Some(error) =
+            records::refusal_for_the_spare((&node.ledger, node.machine), &assigned, next).await
+    {
+        return refuse(&node, run, &error);
+    }
+    let rates = if let Verdict::Answer(answer) = &verdict { answer.rates.clone() } else { Vec::new() };
+    let verdict = match verdict {
+        Verdict::Answer(answer) => {
+            let Some((answer, apart)) = store_apart(&node, &assigned, answer).await else { return };
+            let Some(record) = blocking(move || records::answer(&answer, apart)).await else {
+                let Some(attempt) = records::attempt(&assigned.attempt) else { return };
+                return Box::pin(report(node, run, attempt.spoilt())).await;
+            };
+            ledger::Verdict::Answer(record)
+        }
+        Verdict::Again(attempt) => records::again(attempt, assigned.dataset.n, node.machine),
+        Verdict::Refused(why) => {
+            ledger::Verdict::Refused { code: why.code().into(), message: why.to_string() }
+        }
+    };
+    // The rates leave first, so that they are in time for the fit's next evaluation.
+    let ((), reported) =
+        tokio::join!(node.ledger.report_rates(&assigned, &rates), node.ledger.report(run, verdict));
+    match reported {
+        // Nobody else will end the run.
+        Err(error @ ledger::Error::TooLong { .. }) => {
+            refuse(
+                &node,
+                run,
+                &api::Error::new(api::Code::TooLarge, format!("its outcome cannot be saved: {error}")),
+            );
+        }
+        Err(error) => tracing::debug!(run, %error, "a verdict was not recorded"),
+        Ok(()) => {}
+    }
+}
+
+/// Stores the parts of an answer that are too large for the ledger. Nothing if the run has been withdrawn or refused.
+async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<Answer>, records::Apart)> {
+    let mut apart = records::Apart::default();
+    if let Some(predictors) = answer.predictors.take() {
+        apart.predictors = node.anchors.store(run, predictors).await;
+    }
+    if let Some(timeline) = answer.trace.take() {
+        apart.trace = node.traces.keep(run.run, timeline, node.datasets.draft()).await;
+    }
+    let answer = Arc::new(answer);
+    if answer.prediction.is_some()
+        && records::attempt(&run.attempt).is_some_and(|it| !it.request().predicts_little())
+    {
+        apart.map = Some(persevere(node, run.run, |_| maps::store(node, run, answer.clone())).await?);
+    }
+    Some((answer, apart))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_heir_has_time_for_the_lost_members_part_too() {
+        let is_stopped = async |seconds, has_lost_a_member| {
+            let stopwatch = Stopwatch::default();
+            stopwatch.add(Duration::from_secs(seconds));
+            tokio::time::timeout(Duration::ZERO, overruns(&stopwatch, 10.0, || has_lost_a_member))
+                .await
+                .is_ok()
+        };
+        assert!(!is_stopped(9, false).await && is_stopped(11, false).await);
+        assert!(!is_stopped(21, true).await && is_stopped(31, true).await);
+    }
+}

@@ -1,0 +1,184 @@
+//! `/v1/ready`, `/v1/status` and `/v1/nodes`.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use api::{Code, Error, NodeRole, Ready, Status};
+use axum::Json;
+use futures_util::TryStreamExt;
+use ledger::{FitState, Hindrance, Member};
+use serde::Deserialize;
+
+use super::app::App;
+use super::errors::{Reply, not_found};
+use super::extract::{Bearer, Key, Path, Query, operator, require_operator};
+use super::fits;
+use crate::inquiries::Usage;
+
+/// The status lists fits until they take about this much, each with its options.
+const MOST_LISTED_BYTES: usize = 1 << 20;
+const FIT_BYTES: usize = 256;
+
+const READY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Whether this node takes work. Needs no token.
+#[utoipa::path(get, path = "/v1/ready", tag = "cluster", security(()), responses((status = OK, body = Ready)))]
+pub async fn ready(app: App) -> Reply<Ready> {
+    let not_ready = || match app.ledger.outage() {
+        ledger::Error::Unavailable if app.ledger.is_taking_its_seat() => {
+            Error::new(Code::Unavailable, "this node is waiting for a quorum to bring its ledger up to date")
+        }
+        ledger::Error::Unavailable => {
+            Error::new(Code::Unavailable, "this node is not in a cluster with a quorum yet")
+        }
+        explained => explained.into(),
+    };
+    if app.ledger.assignments().borrow().me.is_none() {
+        return Err(not_ready());
+    }
+    let status = async {
+        app.ledger.ready().await;
+        app.ledger.status(&operator()).await
+    };
+    let status = tokio::time::timeout(READY_TIMEOUT, status).await.map_err(|_| not_ready())??;
+    Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Detail {
+    /// If false, the nodes are not asked how busy they are: their counters are zero, and none is `silent`.
+    usage: Option<bool>,
+}
+
+/// The nodes, the queue, and the fits with work in hand.
+#[utoipa::path(get, path = "/v1/status", tag = "cluster", params(Detail), responses((status = OK, body = Status)))]
+pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detail>) -> Reply<Status> {
+    let (mut pages, mut fits, mut bytes) = (std::pin::pin!(fits::pages(&app, &caller, 1)), Vec::new(), 0);
+    while bytes < MOST_LISTED_BYTES
+        && let Some(page) = pages.try_next().await?
+    {
+        let is_at_work = |fit: &ledger::Fit| {
+            fit.state == FitState::Open && (fit.spec.is_some() || fit.settled < fit.submitted)
+        };
+        for (_, fit) in page.into_iter().filter(|(_, fit)| is_at_work(fit)) {
+            bytes += FIT_BYTES + fit.spec.as_ref().map_or(0, |spec| spec.len());
+            fits.extend((bytes < MOST_LISTED_BYTES).then_some(fit));
+        }
+    }
+    let status = app.ledger.status(&caller).await?;
+    if bytes > super::pacing::FRAME {
+        app.holding.reserve(4 * bytes.min(MOST_LISTED_BYTES) as u64).await?;
+    }
+    let usage = match detail.usage {
+        Some(false) => status.members.iter().map(|_| Some(Usage::default())).collect(),
+        _ => app.node.usage(&status.members).await,
+    };
+    let gangs = gangs(&status);
+    let nodes: Vec<_> = status
+        .members
+        .iter()
+        .zip(usage)
+        .map(|(member, usage)| show(member, &status, &gangs, usage))
+        .collect();
+    Ok(Json(Status {
+        leader: nodes.iter().find(|node| node.role == NodeRole::Leader).map(|node| node.id.clone()),
+        voters: nodes
+            .iter()
+            .filter(|node| node.role != NodeRole::Other)
+            .map(|node| node.id.clone())
+            .collect(),
+        saved_twice: status.replicated,
+        nodes,
+        queued: status.queued as u64,
+        running: status.runs.len() as u64,
+        fits: fits.iter().map(fits::listed).collect(),
+    }))
+}
+
+/// Have a node finish its runs, hand over its copies and its vote, and exit. For operators.
+#[utoipa::path(post, path = "/v1/nodes/{id}/leave", tag = "cluster", params(("id" = String, Path)),
+    responses((status = OK, body = api::Node)))]
+pub async fn leave(
+    app: App,
+    Bearer(caller): Bearer,
+    Path(id): Path<String>,
+    Key(key): Key,
+) -> Reply<api::Node> {
+    require_operator(&caller)?;
+    let number = u64::from_str_radix(&id, 16).map_err(|_| not_found("node"))?;
+    // The key is taken before the node is asked. That the node has agreed is noted under another, which no header can spell.
+    if let Some(key) = &key {
+        app.ledger.note_dismissal(&caller, key.clone(), number).await?;
+    }
+    let key = key.map(|key| key + "\nagreed");
+    let is_repeat = match key.clone() {
+        Some(key) => app.ledger.has_dismissed(&caller, key, number).await?,
+        None => false,
+    };
+    let status = app.ledger.status(&caller).await?;
+    let Some(member) = status.members.iter().find(|member| name(member) == id) else {
+        let gone = api::Node { id, leaving: true, silent: true, ..Default::default() };
+        return if is_repeat { Ok(Json(gone)) } else { Err(not_found("node")) };
+    };
+    match if member.leaving || is_repeat { None } else { app.node.dismiss(member).await } {
+        None => {}
+        Some(why @ Hindrance::TooFewStay(_)) => {
+            return Err(Error::new(Code::Conflict, format!("the node cannot be spared: {why}")));
+        }
+        Some(_) => {
+            let why = "the node does not answer; if it stays silent it will be dropped";
+            return Err(Error::new(Code::Unavailable, why));
+        }
+    }
+    if let Some(key) = key.filter(|_| !is_repeat) {
+        app.ledger.note_dismissal(&caller, key, number).await?;
+    }
+    Ok(Json(api::Node { leaving: true, ..show(member, &status, &gangs(&status), Some(Usage::default())) }))
+}
+
+fn name(member: &Member) -> String {
+    format!("{:016x}", member.peer.id)
+}
+
+/// How many gangs each node is in.
+fn gangs(status: &ledger::Status) -> HashMap<u64, u64> {
+    let mut gangs = HashMap::new();
+    status
+        .runs
+        .iter()
+        .flat_map(|run| run.gang.iter())
+        .for_each(|peer| *gangs.entry(peer.id).or_default() += 1);
+    gangs
+}
+
+fn show(
+    member: &Member,
+    status: &ledger::Status,
+    gangs: &HashMap<u64, u64>,
+    usage: Option<Usage>,
+) -> api::Node {
+    let address = member.peer.address;
+    let role = match status.voters.contains(&address) {
+        true if status.leader == address => NodeRole::Leader,
+        true => NodeRole::Voter,
+        false => NodeRole::Other,
+    };
+    let silent = usage.is_none();
+    let Usage { busy_seconds, peak_rss_bytes, bytes_sent, bytes_received } = usage.unwrap_or_default();
+    api::Node {
+        id: name(member),
+        address: address.to_string(),
+        url: member.profile.url.clone(),
+        role,
+        leaving: member.leaving,
+        silent,
+        threads: member.profile.threads as u64,
+        memory: member.profile.memory,
+        busy_seconds,
+        peak_rss_bytes,
+        bytes_sent,
+        bytes_received,
+        runs: gangs.get(&member.peer.id).copied().unwrap_or(0),
+    }
+}

@@ -1,0 +1,170 @@
+//! `/v1/datasets`.
+
+use std::io;
+use std::sync::Arc;
+
+use api::{Dataset, DatasetCentre, Datasets, Error, StoredDataset, invalid};
+use axum::Json;
+use axum::body::Body;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use futures_util::stream;
+use ledger::{Caller, DatasetId, Upload};
+use serde::Deserialize;
+
+use super::app::App;
+use super::body::Arriving;
+use super::errors::Reply;
+use super::extract::{Bearer, Key, Path, Query};
+use super::listing::{self, Range};
+use super::loans::Loan;
+use crate::datasets::{LARGEST_FILE, PART, Verified};
+
+/// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
+const UPLOAD_BYTES: u64 = 3 << 20;
+/// What a download has in memory: a part, the next one, and the buffers of the connection and of the system.
+pub const DOWNLOAD_BYTES: u64 = 4 * PART as u64;
+
+/// Upload a CSV file, plain or gzipped. Answers once it is on two disks.
+#[utoipa::path(post, path = "/v1/datasets", tag = "datasets", params(Loan),
+    request_body(content = String, content_type = "text/csv"), responses((status = OK, body = Dataset)))]
+pub async fn upload(
+    app: App,
+    Bearer(caller): Bearer,
+    Key(key): Key,
+    Query(loan): Query<Loan>,
+    body: Body,
+) -> Reply<Dataset> {
+    let mut body = Arriving::new(body, LARGEST_FILE)?;
+    app.holding.reserve(UPLOAD_BYTES).await?;
+    let mut incoming = app.node.datasets.receive(&caller, key.clone());
+    let called_off = incoming.called_off();
+    let copied = async {
+        incoming.expect(body.declared().unwrap_or(0)).await?;
+        while let Some(part) = body.next_part(&app.holding).await? {
+            incoming.append(part).await?;
+        }
+        app.ledger.confirm_token().await?;
+        let (datasets, owner) = (&app.node.datasets, &caller.owner);
+        let check = |file: Verified| {
+            app.holding.giving_way(UPLOAD_BYTES, move || datasets.check(owner, file.clone()))
+        };
+        datasets.copy(incoming, check).await
+    };
+    let (upload, _arrival) = tokio::select! {
+        copied = copied => copied?,
+        error = called_off => return Err(error),
+    };
+    let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
+    Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
+}
+
+/// List your datasets, or all of them for an operator.
+#[utoipa::path(get, path = "/v1/datasets", tag = "datasets", params(Range), responses((status = OK, body = Datasets)))]
+pub async fn list_datasets(
+    app: App,
+    Bearer(caller): Bearer,
+    Query(range): Query<Range>,
+) -> Result<Response, Error> {
+    let ledger = app.ledger.clone();
+    let pages = listing::pages(range.from.unwrap_or(1), move |from| {
+        let (ledger, caller) = (ledger.clone(), caller.clone());
+        async move {
+            Ok((
+                ledger.datasets(&caller, from).await?.into_iter().map(|it| (it.id, show(it))).collect(),
+                true,
+            ))
+        }
+    });
+    listing::json(&app, "datasets", range, pages).await
+}
+
+#[derive(Default, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Piece {
+    /// The first byte to send.
+    from: Option<u64>,
+    /// The most bytes to send. Fewer come only at the end of the file.
+    bytes: Option<u64>,
+}
+
+/// A dataset's file or a piece of it: as it was uploaded, or as an evaluation stored its predictions.
+#[utoipa::path(get, path = "/v1/datasets/{id}/content", tag = "datasets", params(("id" = String, Path), Piece),
+    responses((status = OK, content_type = "application/octet-stream")))]
+pub async fn content(
+    app: App,
+    Bearer(caller): Bearer,
+    Path(id): Path<DatasetId>,
+    Query(piece): Query<Piece>,
+) -> Result<impl IntoResponse, Error> {
+    let (dataset, ledger, reader) =
+        (app.ledger.dataset(&caller, id).await?, app.node.ledger.clone(), caller.clone());
+    // An open file keeps its place on the disk after it has been deleted.
+    _ = app.holding.condition.set(Arc::new(move || {
+        let (ledger, reader) = (ledger.clone(), reader.clone());
+        Box::pin(async move { !matches!(ledger.dataset(&reader, id).await, Err(ledger::Error::NotFound(_))) })
+    }));
+    stream(&app, &caller, &dataset, piece).await
+}
+
+/// Sends only bytes that have just been verified. If no node has the next part, the answer breaks off before the
+/// length that it has announced.
+pub async fn stream(
+    app: &App,
+    caller: &Caller,
+    dataset: &ledger::Dataset,
+    piece: Piece,
+) -> Result<Response, Error> {
+    let from = piece.from.unwrap_or(0).min(dataset.size);
+    let end = from.saturating_add(piece.bytes.unwrap_or(u64::MAX)).min(dataset.size);
+    let begin = || app.node.datasets.download(&caller.owner, dataset, from);
+    let (first, download) = app.holding.giving_way(DOWNLOAD_BYTES, begin).await?;
+    app.ledger.confirm_token().await?;
+    let parts =
+        stream::try_unfold((from, Some(first), download), move |(at, first, mut download)| async move {
+            let mut part = match first {
+                _ if at == end => return io::Result::Ok(None),
+                Some(first) => first,
+                None => download.read(at).await.map_err(|error| io::Error::other(error.message))?,
+            };
+            part.truncate((end - at) as usize);
+            let next = at + part.len() as u64;
+            Ok(Some((part, (next, None, download))))
+        });
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream".into()),
+        (header::CONTENT_LENGTH, (end - from).to_string()),
+    ];
+    Ok((headers, Body::from_stream(parts)).into_response())
+}
+
+/// Where an anisotropic model of this dataset takes east and north, unless a request has a `centre`.
+#[utoipa::path(get, path = "/v1/datasets/{id}/centre", tag = "datasets", params(("id" = String, Path)),
+    responses((status = OK, body = DatasetCentre)))]
+pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>) -> Reply<DatasetCentre> {
+    let dataset = app.ledger.dataset(&caller, id).await?;
+    let _turn = app.checks.take(&caller, 1).await?;
+    let centre = app.node.datasets.centre(&caller, (&dataset, 1)).await?.map_err(invalid)?;
+    app.ledger.confirm_token().await?;
+    Ok(Json(DatasetCentre { centre }))
+}
+
+/// Delete a dataset that no fit is at work on. Its fits keep their results, and take no more evaluations.
+#[utoipa::path(delete, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
+    responses((status = OK, body = StoredDataset)))]
+pub async fn delete_dataset(
+    app: App,
+    Bearer(caller): Bearer,
+    Path(id): Path<DatasetId>,
+    Key(key): Key,
+) -> Reply<StoredDataset> {
+    let dataset = app.ledger.delete_dataset(&caller, key, id).await?;
+    tracing::info!(dataset = id, by = caller.owner, "deleted a dataset");
+    Ok(Json(show(dataset)))
+}
+
+fn show(dataset: ledger::Dataset) -> StoredDataset {
+    let copies = dataset.sound_copies() as u64;
+    let ledger::Dataset { id, owner, n, size, .. } = dataset;
+    StoredDataset { id: id.to_string(), owner, n: n as u64, bytes: size, copies }
+}

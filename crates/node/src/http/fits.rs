@@ -1,0 +1,357 @@
+//! `/v1/fits`.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use api::{DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
+use axum::Json;
+use axum::response::Response;
+use futures_util::{Stream, TryStreamExt};
+use ledger::{Caller, DatasetId, FitId};
+use optimizer::{Estimate, Scale, Search, Value};
+use serde::Deserialize;
+
+use super::app::App;
+use super::errors::{Reply, not_found};
+use super::evaluations;
+use super::extract::{Bearer, Document, Key, Path, Query};
+use super::holding::PATIENCE_WITH_RUNS;
+use super::listing::{self, Range};
+use super::loans::Loan;
+use crate::memory::sizes;
+use crate::records;
+
+/// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
+#[utoipa::path(post, path = "/v1/fits", tag = "fits", params(Loan), request_body = NewFit,
+    responses((status = OK, body = Fit)))]
+pub async fn open_fit(
+    app: App,
+    Bearer(caller): Bearer,
+    Key(key): Key,
+    Query(loan): Query<Loan>,
+    Document(NewFit { dataset, mut optimize }): Document<NewFit>,
+) -> Reply<Fit> {
+    let dataset = dataset.parse().map_err(|_| not_found("dataset"))?;
+    match (loan.id(), &optimize) {
+        (Some(loan), None) => {
+            return show(&app.ledger.lend_fit(&caller, key, dataset, loan).await?).map(Json);
+        }
+        (Some(_), Some(_)) => {
+            return Err(api::invalid("a fit that the cluster optimizes is kept; drop `loan`"));
+        }
+        (None, _) => {}
+    }
+    if let Some(Optimize { data: Some(data), .. }) = &mut optimize {
+        *data = data.vetted("optimize.data")?;
+    }
+    // The key comes first: the dataset may have been deleted since the request took effect.
+    if let (Some(key), Some(optimize)) = (key.clone(), &optimize)
+        && let Some(first) = app.ledger.fit_by_key(&caller, key).await?
+    {
+        let is_same = first.dataset == dataset && is_search_of(&app, &caller, &first, optimize).await?;
+        return if is_same { show(&first).map(Json) } else { Err(ledger::Error::KeyReused.into()) };
+    }
+    let result_bytes =
+        sizes::estimate(api::Mean::model(optimize.as_ref().and_then(|it| it.mean.as_ref())).terms());
+    let spec = match optimize {
+        Some(optimize) => Some(records::encode(&resolve_search(&app, &caller, dataset, optimize).await?)),
+        None => None,
+    };
+    show(&app.ledger.create_fit(&caller, key, dataset, spec.zip(Some(result_bytes))).await?).map(Json)
+}
+
+/// Whether a fit was opened with these options. Its record may have been written by an earlier release, and may have a
+/// centre that a node filled in.
+async fn is_search_of(
+    app: &App,
+    caller: &Caller,
+    fit: &ledger::Fit,
+    asked: &Optimize,
+) -> Result<bool, Error> {
+    let Some(spec) = &fit.spec else { return Ok(false) };
+    let agrees = |options: &Optimize| records::agree::<Optimize>(spec, &records::encode(options));
+    if agrees(asked) {
+        return Ok(true);
+    }
+    if !agrees(&Optimize { centre: records::decode::<Optimize>(spec)?.centre, ..asked.clone() }) {
+        return Ok(false);
+    }
+    match resolve_search(app, caller, fit.dataset, asked.clone()).await {
+        // Without the dataset, nothing tells a centre that was filled in from one that was given.
+        Err(error) if error.code == api::Code::NotFound => Ok(asked.centre.is_none()),
+        resolved => Ok(agrees(&resolved?)),
+    }
+}
+
+/// Checks a search, and fills in its centre. That is then saved with the fit, and never derived again.
+///
+/// The driver makes the same check. So a node that has no memory for it leaves it to that, and only finds the centre.
+async fn resolve_search(
+    app: &App,
+    caller: &Caller,
+    dataset: DatasetId,
+    optimize: Optimize,
+) -> Result<Optimize, Error> {
+    let dataset = app.ledger.dataset(caller, dataset).await?;
+    records::check_tile(optimize.tile, dataset.n)?;
+    let _turn = app.checks.take(caller, 1).await?;
+    let (terms, marks) = (api::Mean::model(optimize.mean.as_ref()).terms(), optimize.marks());
+    let what = "the search for a starting point";
+    let thinning = sizes::thinning(dataset.n);
+    let rows = dataset.n / thinning;
+    let threads = sizes::search_threads(app.node.machine.threads, app.node.account.budget.work);
+    let bytes = sizes::search(rows, terms, &marks, threads);
+    let is_anisotropic = optimize.covariance.as_ref().is_some_and(|name| name.contains("anisotropic"));
+    let asked = optimize.clone();
+    let unchecked = || async {
+        tokio::time::sleep(PATIENCE_WITH_RUNS).await;
+        let centre = match asked.centre {
+            None if is_anisotropic => match app.node.datasets.centre(caller, (&dataset, thinning)).await? {
+                Err(geometry::DataError::CentreInPlane) => None,
+                found => Some(found.map_err(api::invalid)?),
+            },
+            given => given,
+        };
+        Ok(Optimize { centre, ..asked.clone() })
+    };
+    if let Err(too_large) = app.node.account.check_size(bytes, what) {
+        // Only a fit that no member could search for is refused now.
+        let [_, members] = app.ledger.memories(FitId::MAX).await?;
+        return if members.iter().any(|&memory| memory >= bytes) {
+            unchecked().await
+        } else {
+            Err(too_large)
+        };
+    }
+    let resolve =
+        move |dataset: &geometry::Dataset, _: &_| Ok(Search::new(dataset, &optimize)?.options().clone());
+    app.node
+        .datasets
+        .examine(caller, (&dataset, thinning), (sizes::check(rows, terms, &marks), what), unchecked, resolve)
+        .await
+}
+
+/// List your fits, or all of them for an operator.
+#[utoipa::path(get, path = "/v1/fits", tag = "fits", params(Range), responses((status = OK, body = Fits)))]
+pub async fn list_fits(
+    app: App,
+    Bearer(caller): Bearer,
+    Query(range): Query<Range>,
+) -> Result<Response, Error> {
+    let shown = |page: Vec<(u64, ledger::Fit)>| page.iter().map(|(id, fit)| (*id, listed(fit))).collect();
+    let pages = pages(&app, &caller, range.from.unwrap_or(1)).map_ok(shown);
+    listing::json::<Fit>(&app, "fits", range, pages).await
+}
+
+pub fn pages(
+    app: &App,
+    caller: &Caller,
+    from: FitId,
+) -> impl Stream<Item = Result<Vec<(u64, ledger::Fit)>, Error>> + use<> {
+    let (ledger, caller) = (app.ledger.clone(), caller.clone());
+    listing::pages(from, move |from| {
+        let (ledger, caller) = (ledger.clone(), caller.clone());
+        async move { Ok((ledger.fits(&caller, from).await?.into_iter().map(|fit| (fit.id, fit)).collect(), true)) }
+    })
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Follow {
+    /// Seconds to wait for the fit to end, up to 300.
+    wait: Option<f64>,
+    /// Stop waiting once more than this many evaluations are final.
+    ended: Option<u64>,
+}
+
+/// A fit, as soon as it has ended or the wait is over.
+#[utoipa::path(get, path = "/v1/fits/{id}", tag = "fits", params(("id" = String, Path), Follow),
+    responses((status = OK, body = Fit)))]
+pub async fn follow_fit(
+    app: App,
+    Bearer(caller): Bearer,
+    Path(id): Path<FitId>,
+    Query(follow): Query<Follow>,
+) -> Reply<Fit> {
+    let (wait, _place) = app.wait(&caller, follow.wait)?;
+    let fit = app.ledger.fit_beyond(&caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
+    let mut shown = show(&fit)?;
+    if shown.parameters.is_none() && fit.settled > 0 {
+        let spec: Option<Optimize> = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
+        let (mut pages, mut best) = (pin!(evaluations::pages(&app, &caller, id, 0)), None);
+        while let Some(page) = pages.try_next().await? {
+            // While the search runs, its progress must have a number. Where rescaling blurs that, the evaluation's own will do.
+            let is_shown = |peak: &Value| shown.state != FitState::Running || peak.vouched().is_some();
+            let peaks = page.iter().filter_map(|(_, it)| {
+                peak(spec.as_ref(), fit.n, it).filter(is_shown).or_else(|| peak(None, fit.n, it))
+            });
+            best = best.into_iter().chain(peaks).max_by(|a, b| a.loglik.total_cmp(&b.loglik));
+        }
+        if let Some(best) = best {
+            shown.covariance = api::covariance_of(&best.model);
+            shown.parameters = Some((&best.model).into());
+            shown.loglik = best.vouched();
+        }
+    }
+    if shown.state == FitState::Running && fit.settled < fit.submitted {
+        // Such remarks are no reason to fail the request.
+        if let Ok(oldest) = app.ledger.evaluation(&caller, id, fit.settled, Duration::ZERO).await
+            && let Ok(oldest) = evaluations::with_progress(&app, oldest).await
+        {
+            (shown.waiting_for, shown.notice) = (shown.waiting_for.or(oldest.waiting_for), oldest.notice);
+        }
+    }
+    Ok(Json(shown))
+}
+
+/// A saved evaluation's model and log-likelihood. The optimizer evaluates any multiple of the matrix that suits it, so
+/// for its evaluations these are of the best multiple.
+pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<Value> {
+    let (model, loglik) = (it.parameters.model(it.covariance.as_deref()).ok()?, it.loglik?);
+    let (quadratic, error) = (it.quadratic?, it.error_bound? * loglik.abs());
+    let value = Value { model, loglik, quadratic, error, gradient: Default::default(), coefficients: None };
+    Some(match spec {
+        Some(spec) => Scale::new(spec, n).best(value),
+        None => value,
+    })
+}
+
+/// Cancel a fit and its unfinished evaluations. What is saved stays.
+#[utoipa::path(post, path = "/v1/fits/{id}/cancel", tag = "fits", params(("id" = String, Path)),
+    responses((status = OK, body = Fit)))]
+pub async fn cancel_fit(
+    app: App,
+    Bearer(caller): Bearer,
+    Path(id): Path<FitId>,
+    Key(key): Key,
+) -> Reply<Fit> {
+    Ok(Json(listed(&app.ledger.cancel_fit(&caller, key, id).await?)))
+}
+
+/// Erase a fit that is not at work, with all its results.
+#[utoipa::path(delete, path = "/v1/fits/{id}", tag = "fits", params(("id" = String, Path)),
+    responses((status = OK, body = DeletedFit)))]
+pub async fn delete_fit(
+    app: App,
+    Bearer(caller): Bearer,
+    Path(id): Path<FitId>,
+    Key(key): Key,
+) -> Reply<DeletedFit> {
+    app.ledger.delete_fit(&caller, key, id).await?;
+    tracing::info!(fit = id, by = caller.owner, "deleted a fit");
+    Ok(Json(DeletedFit { id: id.to_string() }))
+}
+
+/// A fit whose record cannot be read is listed with that error, so that it hides no other and can be deleted.
+pub fn listed(fit: &ledger::Fit) -> Fit {
+    show(fit).unwrap_or_else(|error| Fit { state: FitState::Failed, error: Some(error), ..outline(fit) })
+}
+
+/// What the ledger itself knows of a fit.
+fn outline(fit: &ledger::Fit) -> Fit {
+    Fit {
+        id: fit.id.to_string(),
+        dataset: fit.dataset.to_string(),
+        n: fit.n as u64,
+        owner: fit.owner.clone(),
+        state: FitState::Open,
+        evaluations: fit.submitted,
+        ended: fit.settled,
+        covariance: None,
+        noise: None,
+        replicate: None,
+        centre: None,
+        data: None,
+        parameters: None,
+        loglik: None,
+        converged: None,
+        inference: Default::default(),
+        warnings: Vec::new(),
+        waiting_for: None,
+        notice: None,
+        error: None,
+    }
+}
+
+fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
+    let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
+    let Optimize { noise, replicate, centre, data, .. } = spec.unwrap_or_default();
+    let open = Fit { noise, replicate, centre, data, ..outline(fit) };
+    Ok(match &fit.state {
+        ledger::FitState::Open if fit.spec.is_none() => open,
+        ledger::FitState::Open => {
+            let waiting_for = match fit.driver {
+                None => Some("its turn under the `optimizers` quota, and a node to drive it".into()),
+                Some(_) => {
+                    (fit.submitted == 0).then(|| "a starting point, from a quick approximation".into())
+                }
+            };
+            Fit { state: FitState::Running, waiting_for, ..open }
+        }
+        ledger::FitState::Cancelled => Fit { state: FitState::Cancelled, ..open },
+        ledger::FitState::Finished(result) => match records::decode(result)? {
+            Ok(Estimate {
+                covariance,
+                parameters,
+                loglik,
+                withholds_loglik,
+                converged,
+                warnings,
+                inference,
+            }) => Fit {
+                state: FitState::Done,
+                covariance,
+                parameters: Some(parameters),
+                loglik: (!withholds_loglik).then_some(loglik),
+                converged: Some(converged),
+                inference,
+                warnings,
+                ..open
+            },
+            Err(error) => Fit { state: FitState::Failed, error: Some(error), ..open },
+        },
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn saved_with(spec: &str) -> ledger::Fit {
+        ledger::Fit {
+            id: 1,
+            owner: "eve".into(),
+            dataset: 1,
+            n: 10,
+            repeats: 0,
+            checks_labels: true,
+            spec: Some(spec.to_owned().into()),
+            driver: None,
+            state: ledger::FitState::Open,
+            submitted: 0,
+            settled: 0,
+            created: 0,
+            ended: None,
+        }
+    }
+
+    /// As the command line gets it.
+    fn through_a_listing(fit: &ledger::Fit) -> Fit {
+        let listing = records::encode(&Fits { fits: vec![listed(fit)], next: None });
+        serde_json::from_slice::<Fits>(&listing).unwrap().fits.remove(0)
+    }
+
+    #[test]
+    fn data_that_an_earlier_release_took_is_listed_as_it_was_saved() {
+        let deep = "[".repeat(125) + &"]".repeat(125);
+        let fit = through_a_listing(&saved_with(&format!(r#"{{"data":{deep}}}"#)));
+        assert_eq!((fit.state, &records::encode(&fit.data)[..]), (FitState::Running, deep.as_bytes()));
+    }
+
+    /// Earlier releases saved this, and could not read it either.
+    #[test]
+    fn a_fit_that_cannot_be_read_is_listed_with_its_error() {
+        let fit = through_a_listing(&saved_with(r#"{"data":{"$serde_json::private::RawValue":1,"a":1}}"#));
+        assert_eq!((fit.owner.as_str(), fit.error.unwrap().code), ("eve", api::Code::Internal));
+    }
+}

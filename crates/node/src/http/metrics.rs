@@ -1,0 +1,126 @@
+//! `/metrics` and `/metrics/cluster`, for Prometheus. All but the counts of requests is read when scraped.
+
+use std::time::Instant;
+
+use api::{Code, Error};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+
+use super::app::{App, Exchange, Requests};
+use super::extract::{Bearer, operator};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Counts and logs each request.
+pub async fn observe(State(requests): State<Requests>, request: Request, next: Next) -> Response {
+    let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
+    let (method, started) = (request.method().clone(), Instant::now());
+    let response = next.run(request).await;
+    let status = response.status().as_u16();
+    tracing::debug!(%method, route, status, seconds = started.elapsed().as_secs_f64(), "answered");
+    requests.get_or_create(&Exchange { route, status }).inc();
+    response
+}
+
+/// This node's metrics.
+#[utoipa::path(get, path = "/metrics", tag = "cluster",
+    responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
+pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
+    let (usage, traffic) = (app.node.own_usage(), app.node.traffic());
+    let assigned = app.ledger.assignments().borrow().clone();
+    let mut registry = Registry::with_prefix("cholla");
+    let build = [("version", env!("CARGO_PKG_VERSION")), ("arithmetic", tile::arithmetic())];
+    registry.register("build", "The program and its kernels", Info::new(build));
+    registry.register("http_requests", "Requests answered", app.requests.clone());
+    registry.register(
+        "retries",
+        "Attempts that ended on this node without an answer",
+        app.node.retries.clone(),
+    );
+    registry.register(
+        "busy_seconds",
+        "Time in tasks, over all workers",
+        ConstCounter::new(usage.busy_seconds),
+    );
+    let counters = [
+        ("sent_bytes", "Bytes sent to other nodes", traffic.bytes_sent),
+        ("received_bytes", "Bytes received from other nodes", traffic.bytes_received),
+        ("dropped_parcels", "Parcels given up unsent, to be asked for again", traffic.parcels_dropped),
+        ("corrupt_frames", "Connections dropped for a bad checksum or length", traffic.corrupt_frames),
+        ("strangers", "Connections that did not prove the cluster's secret", traffic.strangers),
+        ("detours", "Connections made through a third node, because a peer was silent", traffic.detours),
+        ("ended_detours", "Detours given up because the peer answered again", traffic.detours_ended),
+        ("relayed_bytes", "Bytes passed on between two other nodes", traffic.bytes_relayed),
+        (
+            "damaged_copies",
+            "Copies of datasets found damaged or missing here",
+            app.node.datasets.damage_found(),
+        ),
+    ];
+    let gauges = [
+        ("member", "1 while this node is a member of the cluster", u64::from(assigned.me.is_some())),
+        ("workers", "Worker threads", app.node.workers() as u64),
+        ("runs", "Gangs that this node is in", assigned.runs.len() as u64),
+        ("admitted_bytes", "Memory admitted to those runs", assigned.runs.iter().map(|run| run.memory).sum()),
+        ("reserved_bytes", "Memory that runs and searches have reserved", app.node.account.reserved_bytes()),
+        ("request_bytes", "Memory that bodies and answers have reserved", app.node.account.requests.used()),
+        ("cached_bytes", "Memory in caches that can be evicted", app.node.account.cached_bytes()),
+        ("peak_resident_bytes", "The most memory that the process has had", usage.peak_rss_bytes),
+        (
+            "peak_sites",
+            "The most sites of one dataset that evaluations have held here",
+            app.node.datasets.peak_sites() as u64,
+        ),
+        ("optimizers", "Fits that this node drives", assigned.drives.len() as u64),
+        ("owed_copies", "Datasets that this node has yet to save", assigned.owed_copies as u64),
+    ];
+    render(registry, &counters, &gauges)
+}
+
+/// The cluster's metrics, which are the same from every node.
+#[utoipa::path(get, path = "/metrics/cluster", tag = "cluster",
+    responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
+pub async fn cluster_metrics(app: App, _: Bearer) -> Result<Response, Error> {
+    // Only totals are shown, so a scraper need not hold an operator's token.
+    let status = app.ledger.status(&operator()).await?;
+    let members = || status.members.iter();
+    let living_voters = members().filter(|member| status.voters.contains(&member.peer.address)).count();
+    let counters = [
+        ("saved_evaluations", "Evaluations with an answer", status.saved),
+        ("failed_evaluations", "Evaluations refused or cancelled", status.failed),
+        ("lost_nodes", "Nodes that went without leaving", status.losses),
+    ];
+    let gauges = [
+        ("nodes", "Living nodes", status.members.len() as u64),
+        ("voters", "Nodes that keep the ledger, living or not", status.voters.len() as u64),
+        ("living_voters", "Those of them that are alive", living_voters as u64),
+        ("workers", "Worker threads", members().map(|member| member.profile.threads as u64).sum()),
+        ("memory_bytes", "Memory that runs may be admitted to", members().map(|it| it.profile.memory).sum()),
+        ("queued_evaluations", "Evaluations that wait for a gang", status.queued as u64),
+        ("running_evaluations", "Evaluations that have one", status.runs.len() as u64),
+        ("sound_copies", "Copies of datasets that were whole when last checked", status.copies.sound),
+        ("unsound_copies", "Copies found damaged or missing, and not replaced yet", status.copies.unsound),
+        ("unreadable_files", "Files with no sound copy on a living node", status.copies.files_with_none),
+    ];
+    render(Registry::with_prefix("cholla_cluster"), &counters, &gauges)
+}
+
+/// A name, its help, and its value.
+type Reading = (&'static str, &'static str, u64);
+
+fn render(mut registry: Registry, counters: &[Reading], gauges: &[Reading]) -> Result<Response, Error> {
+    counters.iter().for_each(|&(name, help, value)| registry.register(name, help, ConstCounter::new(value)));
+    gauges
+        .iter()
+        .for_each(|&(name, help, value)| registry.register(name, help, ConstGauge::new(value as f64)));
+    let mut page = String::new();
+    text::encode(&mut page, &registry).map_err(|error| Error::new(Code::Internal, error))?;
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], page).into_response())
+}

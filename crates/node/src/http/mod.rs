@@ -1,0 +1,92 @@
+//! The HTTP API. Every node serves all of it, and keeps nothing between requests.
+
+mod app;
+mod backup;
+mod body;
+mod cluster;
+mod covariances;
+mod datasets;
+mod errors;
+mod evaluations;
+mod extract;
+mod fits;
+mod history;
+mod holding;
+mod listing;
+mod loans;
+mod metrics;
+mod openapi;
+mod pacing;
+mod page;
+mod quotas;
+mod room;
+mod runs;
+mod server;
+mod socket;
+mod tokens;
+
+use std::sync::Arc;
+
+use axum::http::header;
+use axum::routing::get;
+use axum::{Router, middleware};
+use bytes::Bytes;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::app::App;
+use crate::Node;
+
+pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<Node>) {
+    let app = App::new(node);
+    let connections = app.node.account.budget.connections as usize;
+    let router = router()
+        .layer(middleware::from_fn_with_state(app.clone(), pacing::hold_and_pace))
+        .layer(middleware::from_fn_with_state(app.requests.clone(), metrics::observe));
+    server::accept(listener, tls, router.with_state(app), connections).await;
+}
+
+fn router() -> Router<App> {
+    let (router, document) = OpenApiRouter::with_openapi(openapi::outline())
+        .routes(routes!(datasets::upload, datasets::list_datasets))
+        .routes(routes!(datasets::delete_dataset))
+        .routes(routes!(datasets::content))
+        .routes(routes!(datasets::centre))
+        .routes(routes!(loans::end_loan))
+        .routes(routes!(covariances::list_covariances))
+        .routes(routes!(covariances::describe_covariance))
+        .routes(routes!(fits::open_fit, fits::list_fits))
+        .routes(routes!(fits::follow_fit, fits::delete_fit))
+        .routes(routes!(fits::cancel_fit))
+        .routes(routes!(evaluations::submit, evaluations::list_evaluations))
+        .routes(routes!(evaluations::follow_evaluation))
+        .routes(routes!(evaluations::cancel_evaluation))
+        .routes(routes!(evaluations::trace))
+        .routes(routes!(tokens::issue_token, tokens::list_tokens))
+        .routes(routes!(tokens::revoke_token))
+        .routes(routes!(quotas::list_quotas, quotas::set_quotas))
+        .routes(routes!(quotas::reset_quotas))
+        .routes(routes!(cluster::ready))
+        .routes(routes!(cluster::status))
+        .routes(routes!(cluster::leave))
+        .routes(routes!(backup::copy_ledger))
+        .routes(routes!(backup::copy_dataset))
+        .routes(routes!(backup::release_hold))
+        .routes(routes!(history::history))
+        .routes(routes!(runs::list_runs))
+        .routes(routes!(runs::tiles))
+        .routes(routes!(metrics::node_metrics))
+        .routes(routes!(metrics::cluster_metrics))
+        .split_for_parts();
+    let document = Bytes::from(openapi::complete(document).to_json().expect("the document is plain data"));
+    router
+        .route(
+            "/v1/openapi.json",
+            get(async move || ([(header::CONTENT_TYPE, "application/json")], document.clone())),
+        )
+        .merge(page::routes())
+        .fallback(errors::unknown_route)
+        .method_not_allowed_fallback(errors::unknown_method)
+}

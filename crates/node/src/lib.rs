@@ -1,0 +1,38 @@
+//! One node of a cluster: it joins the ledger, the executor and the datasets. Only [`http`] knows of HTTP.
+
+mod anchors;
+mod blocking;
+mod calls;
+pub mod datasets;
+mod driver;
+mod duties;
+mod error;
+pub(crate) mod evaluating;
+mod folder;
+mod host;
+pub mod http;
+pub(crate) mod inquiries;
+pub(crate) mod maps;
+pub mod memory;
+mod options;
+mod parts;
+mod prepared;
+mod preparing;
+pub mod records;
+pub(crate) mod secrets;
+pub(crate) mod shares;
+mod speed;
+mod startup;
+mod tile_maps;
+pub mod tls;
+mod traces;
+
+pub(crate) use blocking::{blocking, interruptible};
+pub use error::Error;
+pub use folder::make_private;
+pub use host::{affords_huge_pages, cores, usable_memory};
+pub use memory::{Budget, Excess};
+pub use options::{Options, USUAL_NETWORK_RATE, parse_size};
+pub use parts::Node;
+pub use startup::{address_of, start, work};
+pub use tls::TlsError;

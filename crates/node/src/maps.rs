@@ -1,0 +1,114 @@
+//! Maps are too large for the ledger. So their sites come from a dataset, and their results are stored as one.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use geometry::{Census, Columns};
+use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
+use likelihood::{Answer, Prediction, Problem, Request};
+
+use super::datasets::{Allotment, Incoming};
+use super::{Node, blocking};
+
+/// Text is added to a file in parts of about this size.
+const PART_BYTES: usize = 256 << 10;
+
+/// The coordinates and covariates in the dataset of a run's new sites.
+pub(super) async fn new_sites(
+    node: &Node,
+    (run, allotment): (&Run, &mut Allotment<'_>),
+    (problem, request): (&Problem, &Request),
+    id: DatasetId,
+) -> Result<Arc<Columns>, api::Error> {
+    // The analyst's right to read was checked when the evaluation was submitted.
+    let reader = Caller { owner: run.analyst.clone(), role: Role::Operator };
+    let file = node.datasets.obtain(&node.ledger.dataset(&reader, id).await?, &[]).await?.verified;
+    let (source, names) = (file.clone(), request.columns_of_new_sites(problem.dataset()));
+    match node.datasets.scan_within(allotment, move || Columns::read(&source, &names)).await? {
+        Ok(columns) => Ok(Arc::new(columns)),
+        Err(error) => {
+            let field = if request.predict.is_some() { "predict" } else { "predict_at" };
+            Err(node.datasets.blame(&run.analyst, file, api::invalid(format!("in `{field}`: {error}"))).await)
+        }
+    }
+}
+
+/// Stores new sites that a request lists, but that are too many for the ledger. Keep the arrival until the
+/// evaluation has been submitted.
+pub async fn store_sites(
+    node: &Node,
+    (caller, key): (&Caller, Option<String>),
+    columns: Arc<Columns>,
+) -> Result<(NewSites, Arrival), api::Error> {
+    for name in columns.0.keys() {
+        columns.column(name).map_err(|error| api::invalid(format!("in `predict`: {error}")))?;
+    }
+    let quoted = columns.0.keys().map(|name| format!("\"{}\"", name.replace('"', "\"\"")));
+    let (header, rows) = (Vec::from_iter(quoted).join(","), columns.rows());
+    let write = move |row: usize, text: &mut String| {
+        columns.0.values().for_each(|column| _ = write!(text, "{:?},", column[row]));
+        text.pop();
+    };
+    let incoming = node.datasets.receive(caller, key).charged_exactly();
+    let called_off = incoming.called_off();
+    let copied =
+        async { node.datasets.copy(table(incoming, header, rows, write).await?, |_| census(rows)).await };
+    let (upload, arrival) = tokio::select! {
+        copied = copied => copied?,
+        error = called_off => return Err(error),
+    };
+    Ok((NewSites::File(upload.into()), arrival))
+}
+
+/// Stores predictions as a CSV file of the fit's owner. Returns once that is on two disks. The ledger deletes it again
+/// unless the evaluation is saved.
+///
+/// A verdict that is made again has the same bits, and so finds its file already there.
+pub(super) async fn store(node: &Node, run: &Run, answer: Arc<Answer>) -> Result<DatasetId, api::Error> {
+    let prediction = prediction_of(&answer);
+    // The quotas were checked when the evaluation was submitted.
+    let (owner, rows) = (Caller { owner: run.analyst.clone(), role: Role::Operator }, prediction.mean.len());
+    let (mut header, count) = (String::from("mean,variance"), prediction.draws.len() / rows);
+    header.extend((1..=count).map(|nth| format!(",draw{nth}")));
+    let write = move |row: usize, text: &mut String| {
+        let prediction = prediction_of(&answer);
+        _ = write!(text, "{:?},{:?}", prediction.mean[row], prediction.variance[row]);
+        prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
+    };
+    let incoming = table(node.datasets.receive(&owner, None), header, rows, write).await?;
+    let (upload, _arrival) = node.datasets.copy(incoming, |_| census(rows)).await?;
+    Ok(node.ledger.record_dataset(&owner, None, Upload { result_of: Some(run.run), ..upload }).await?.id)
+}
+
+fn prediction_of(answer: &Answer) -> &Prediction {
+    answer.prediction.as_ref().expect("only an answer with a map is stored")
+}
+
+/// A table of the node's own making needs no check.
+async fn census(rows: usize) -> Result<Census, api::Error> {
+    Ok(Census { rows, repeats: 0, checks_labels: true })
+}
+
+/// Writes a CSV file in parts. `write` adds one row to the text, without its line break.
+async fn table(
+    mut incoming: Incoming,
+    header: String,
+    rows: usize,
+    write: impl Fn(usize, &mut String) + Send + Sync + 'static,
+) -> Result<Incoming, api::Error> {
+    let (write, mut text, mut row) = (Arc::new(write), header + "\n", 0);
+    while row < rows {
+        let write = write.clone();
+        let fill = move || {
+            while row < rows && text.len() < PART_BYTES {
+                write(row, &mut text);
+                text.push('\n');
+                row += 1;
+            }
+            (text, row)
+        };
+        (text, row) = blocking(fill).await;
+        incoming.append(std::mem::take(&mut text).into_bytes()).await?;
+    }
+    Ok(incoming)
+}

@@ -1,0 +1,19 @@
+//! The node's one account of its memory. See `journal/account.md`.
+//!
+//! Whatever grows with a request's input is reserved here, in an analyst's name, before it is allocated. A reservation
+//! gives its bytes back when it is dropped. Caches take what nobody has reserved, and are evicted when somebody does.
+//!
+//! | File | Subject |
+//! |---|---|
+//! | `budget` | how `--memory` is divided |
+//! | `account` | reservations and caches |
+//! | `book` | who is next when memory is short, as a pure state machine |
+//! | `sizes` | what reading and preparing a dataset take |
+
+mod account;
+mod book;
+mod budget;
+pub mod sizes;
+
+pub(crate) use account::{Account, Cache, Reservation};
+pub use budget::{Budget, Excess};

@@ -1,0 +1,93 @@
+//! From an assigned run to a graph that is ready for the workers.
+//!
+//! This reads files and orders sites, which can take minutes and cannot be cut into tasks. So it is kept off the workers:
+//! it runs in its owner's turn, within the run's reservation, and ends soon after the run is withdrawn.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use executor::thread_time;
+use futures_util::FutureExt;
+use ledger::Run;
+use likelihood::{Allowance, Attempt, Evaluation, Gang, Refusal, Verdict};
+
+use super::datasets::{Allotment, View};
+use super::prepared::{Holdings, Prepared, Stopwatch};
+use super::{Node, maps};
+
+/// Returns the prepared run, or else the verdict if that is known without running it.
+pub async fn prepare(
+    node: &Node,
+    run: &Run,
+    mut attempt: Attempt,
+    (stopwatch, stop): (Arc<Stopwatch>, Arc<AtomicBool>),
+) -> Result<Result<Prepared, Box<Verdict>>, api::Error> {
+    let (file, subscription) = match attempt.suits_stored_form(run.dataset.n) {
+        true => match node.datasets.subscribe(run, &attempt).await? {
+            None => return Ok(Err(Verdict::Again(attempt.holding_all_sites()).into())),
+            subscription => (None, subscription),
+        },
+        false => (Some(node.datasets.obtain(&run.dataset, &run.survivors()).await?), None),
+    };
+    let reservation = node.account.reserve_for_run(&run.analyst, run.memory);
+    let reservation = Arc::new(node.datasets.unless_crowded_out(reservation).await?);
+    // Every member of the gang does all of this work, so each has the whole quota for it.
+    let mut allotment = Allotment {
+        owner: &run.analyst,
+        reservation: reservation.clone(),
+        what: "the preparation of this evaluation",
+        most_seconds: run.most_seconds,
+        spent: Duration::ZERO,
+    };
+    let lease = match (&file, &subscription) {
+        (Some(file), _) => {
+            node.datasets.lease(&mut allotment, file.clone(), View::of(attempt.request())).await?
+        }
+        (_, stored) => {
+            node.datasets.lease_stored(&mut allotment, stored.as_ref().expect("it has one")).await?
+        }
+    };
+    if let Some(id) = run.sites {
+        let sites =
+            maps::new_sites(node, (run, &mut allotment), (&lease.problem, attempt.request()), id).await?;
+        attempt = attempt.with_new_sites(sites);
+    }
+    if !node.anchors.supply(&node.ledger, run, &mut attempt).await? {
+        return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
+    }
+    if run.gang.len() > 1 && !run.is_alike {
+        attempt = attempt.on_unlike_kernels();
+    }
+    let holdings = Holdings { lease, _subscription: subscription, _reservation: reservation };
+    let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.gang.len());
+    let (fast_bf16, may_borrow, shares) = (run.bf16, run.is_alike, run.shares.clone());
+    let build = move || {
+        let gang = Gang { nodes, fast_bf16, shares: &shares };
+        let (before, is_traced) = (thread_time(), attempt.request().trace);
+        if let Some(next) = attempt.counted(&holdings.lease.problem).map_err(Verdict::Refused)? {
+            return Err(Verdict::Again(next).into());
+        }
+        let evaluation = Evaluation::new(&holdings.lease.problem, attempt, gang).map_err(Verdict::Refused)?;
+        // If that is stopped for want of memory, so is the graph's first task.
+        if let Ok(Some(verdict)) = allowance.watching(|| Ok(evaluation.foregone())) {
+            return Err(Box::new(verdict));
+        }
+        let graph = evaluation.graph();
+        stopwatch.add(thread_time().saturating_sub(before));
+        Ok(Prepared { evaluation, graph, is_traced, may_borrow, allowance, stopwatch, stop, holdings })
+    };
+    let unreadable = |error| api::Error::new(api::Code::Unavailable, error);
+    let build = move || geometry::stored::reading(build).map_err(unreadable);
+    let built = AssertUnwindSafe(node.datasets.scan_within(&mut allotment, build)).catch_unwind().await;
+    let crashed = || Verdict::Refused(Refusal::Bug("its preparation panicked; see the node's log".into()));
+    let built = built.unwrap_or_else(|_| Ok(Ok(Err(crashed().into()))))??;
+    if let Err(verdict) = &built
+        && let Verdict::Refused(Refusal::Input(why)) = &**verdict
+        && let Some(file) = file
+    {
+        return Err(node.datasets.blame(&run.analyst, file.verified, api::invalid(why)).await);
+    }
+    Ok(built)
+}

@@ -1,0 +1,538 @@
+//! The bytes that the ledger keeps without reading them: requests, attempts and answers.
+//!
+//! What outlives a run is JSON, which keeps every bit of a float and lets later versions add fields. A new field
+//! needs a default. An attempt is only read by the build that wrote it, so it may change freely.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use api::{Code, Estimates, Mean, NewEvaluation};
+use bytes::Bytes;
+use geometry::{Census, Columns, Marks, TIME};
+use ledger::{DatasetId, Demand, FitId, Ledger, Submission};
+use likelihood::{
+    Attempt, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request,
+};
+use optimizer::{Correction, Leads};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tile::{Intact, checksum_of};
+
+use super::memory::sizes;
+use super::secrets::BUILD;
+use super::traces::Location;
+
+/// The longest side of a tile. In double precision it then has 128 MiB.
+const LARGEST_TILE: usize = 4096;
+/// Bounds the bookkeeping that a request can cause by asking for tiny tiles.
+const MOST_TILES_ACROSS: usize = 4096;
+/// These bound a result's file to about a gigabyte, and a batch's tile to about 128 MiB.
+const MOST_DRAWN: usize = 50_000_000;
+const MOST_DRAWS: usize = 10_000;
+/// Listed new sites with more numbers than this are stored as a file. The attempt then keeps only one of their
+/// columns, which tells how many they are.
+const MOST_LISTED_NUMBERS: usize = 3 * MAX_NEW_SITES;
+/// What the ledger keeps of a request, and so what every answer about it carries.
+const LONGEST_ASKED: usize = 16 << 10;
+/// A gang is widened beyond this parallel efficiency only with nodes that nobody else can use better.
+const LEAST_EFFICIENCY: f64 = 0.5;
+/// Begins the last field of a saved answer.
+const SEAL: &str = r#","seal":""#;
+
+/// What the ledger keeps of a request for good. New sites are many, so they leave only a digest, by which a
+/// request that is sent again is recognized.
+#[derive(Serialize, Deserialize)]
+pub struct Asked {
+    #[serde(flatten)]
+    pub request: NewEvaluation,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    new_sites: Option<String>,
+    /// The first evaluation of a search has these parts of its start, for a node that takes over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub correction: Option<Correction>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leads: Option<Leads>,
+}
+
+impl Asked {
+    /// The record of a request, and the new sites that it listed.
+    pub fn of(mut request: NewEvaluation) -> Result<(Self, Option<api::NewSites>), api::Error> {
+        let (predict, model) = (request.predict.take(), request.model()?);
+        // In one order, so that a request that is sent again is recognized whatever the order of its parameters.
+        let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
+        let request = NewEvaluation { covariance, parameters, ..request };
+        Ok((
+            Self { request, new_sites: predict.as_ref().map(digest), correction: None, leads: None },
+            predict,
+        ))
+    }
+}
+
+/// An evaluation's answer.
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    pub loglik: f64,
+    pub logdet: f64,
+    pub quadratic: f64,
+    pub error_bound: f64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rough: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub logdet_information: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coefficients: Option<Estimates>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prediction: Option<api::Prediction>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gradient: Option<likelihood::Gradient>,
+    /// Without the figures that the ledger counts itself.
+    pub report: api::Report,
+    pub trace: Option<Location>,
+    /// An [`Experience`]. It may change freely, since one that cannot be read is done without.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub experience: Option<serde_json::Value>,
+    /// The nodes that were given its [predictors](super::anchors), if it has kept any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub predictors: Vec<SocketAddr>,
+}
+
+impl Saved {
+    /// It fails if the record's seal is broken. Earlier releases made none.
+    pub fn read(record: &[u8]) -> Result<Self, api::Error> {
+        let (bytes, ending) = record.split_at(record.len().saturating_sub(ending_of(&[]).len()));
+        if ending.starts_with(SEAL.as_bytes()) && ending != ending_of(bytes).as_bytes() {
+            let message =
+                "the saved answer has changed in a node's memory; test the nodes' hardware, and submit again";
+            return Err(api::Error::new(Code::Internal, message));
+        }
+        decode(record)
+    }
+}
+
+/// See [`Saved::predictors`].
+pub fn holders_of_predictors(evaluation: &ledger::Evaluation) -> Vec<SocketAddr> {
+    let ledger::EvaluationState::Saved(answer) = &evaluation.state else { return Vec::new() };
+    Saved::read(answer).map(|saved| saved.predictors).unwrap_or_default()
+}
+
+/// What a saved evaluation can teach a later one of its fit.
+#[derive(Clone)]
+pub struct Earlier {
+    seq: u64,
+    experience: Experience,
+}
+
+impl Earlier {
+    pub fn of(evaluation: &ledger::Evaluation) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Part {
+            experience: Experience,
+        }
+        let ledger::EvaluationState::Saved(answer) = &evaluation.state else { return None };
+        Some(Self { seq: evaluation.seq, experience: decode::<Part>(answer).ok()?.experience })
+    }
+}
+
+/// Where the parts of an answer are that are too large for the ledger.
+#[derive(Default)]
+pub struct Apart {
+    pub trace: Option<Location>,
+    pub map: Option<DatasetId>,
+    pub predictors: Vec<SocketAddr>,
+}
+
+pub fn encode(record: &impl Serialize) -> Bytes {
+    serde_json::to_vec(record).expect("the keys of records are strings").into()
+}
+
+pub fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T, api::Error> {
+    serde_json::from_slice(record).map_err(unreadable)
+}
+
+/// Whether two records say the same. Their bytes may differ even so, if two releases wrote them.
+pub fn agree<T: Serialize + DeserializeOwned>(a: &[u8], b: &[u8]) -> bool {
+    let meaning = |record| serde_json::to_value(decode::<T>(record).ok()?).ok();
+    meaning(a).is_some_and(|a| Some(a) == meaning(b))
+}
+
+/// The attempt, unless another build stored it.
+pub fn attempt(record: &[u8]) -> Option<Attempt> {
+    postcard::from_bytes(record.strip_prefix(attempt_mark())?).ok()
+}
+
+/// Begins every attempt that this build stores.
+fn attempt_mark() -> &'static [u8] {
+    &BUILD.as_bytes()[..16]
+}
+
+/// This build's [`submission`] of a request whose attempt another build stored.
+pub fn afresh(run: &ledger::Run, machine: Machine) -> Result<Submission, api::Error> {
+    let asked: Asked = decode(&run.request)?;
+    if asked.new_sites.is_some() || asked.request.predict_at.is_some() {
+        let message = "the cluster was upgraded before this prediction was finished; submit it again";
+        return Err(api::Error::new(Code::Unavailable, message));
+    }
+    Ok(submission(asked.request, census(&run.dataset), None, None, machine)?.0)
+}
+
+fn unreadable(error: impl std::fmt::Display) -> api::Error {
+    let message = format!("a record cannot be read ({error}); run the same version on every node");
+    api::Error::new(Code::Internal, message)
+}
+
+pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
+    let least = n.div_ceil(MOST_TILES_ACROSS).max(1);
+    if tile.is_none_or(|tile| (least..=LARGEST_TILE).contains(&tile)) {
+        return Ok(());
+    }
+    let message = format!("tile must be between {least} and {LARGEST_TILE} for {n} sites, or left out");
+    Err(api::invalid(message))
+}
+
+pub fn census(dataset: &ledger::Dataset) -> Census {
+    Census { rows: dataset.n, repeats: dataset.repeats, checks_labels: dataset.checks_labels }
+}
+
+/// Checks a request on such a dataset, and prices its first attempt. `predict_at` is the dataset that it names as such.
+/// Also returns the listed new sites, if the caller must store them. It must then be [fitted](for_its_fit) to its fit.
+pub fn submission(
+    request: NewEvaluation,
+    census @ Census { rows: n, .. }: Census,
+    predict_at: Option<&ledger::Dataset>,
+    earlier: Option<&Earlier>,
+    machine: Machine,
+) -> Result<(Submission, Option<Arc<Columns>>), api::Error> {
+    let model = request.model()?;
+    let (asked, predict) = Asked::of(request)?;
+    let request @ &NewEvaluation { precision, method, tile, nodes, trace, ref mean, .. } = &asked.request;
+    check_tile(tile, n)?;
+    if nodes == Some(0) {
+        return Err(api::invalid("nodes must be at least 1, or left out"));
+    }
+    let (precision, method) = (Mode::from(precision), method.map(Method::from));
+    let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
+    mean.validate(n).map_err(api::invalid)?;
+    let mut marks = request.marks();
+    marks.checks_labels = census.checks_labels && marks.replicate.is_some();
+    let predict = predict.map(|columns| check_new_sites(columns, &mean, &marks)).transpose()?;
+    let places = match (&predict, predict_at, request.leave_one_out) {
+        (_, None, false) => Places::Listed,
+        (None, Some(sites), false) => Places::Stored { dataset: sites.id, rows: sites.n },
+        (None, None, true) => Places::LeftOut,
+        _ => return Err(api::invalid("give only one of `predict`, `predict_at` and `leave_one_out`")),
+    };
+    let draws = Draws { count: request.draws.unwrap_or(0), seed: request.seed.unwrap_or(0) };
+    check_draws(draws, predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())))?;
+    let product = request.product.map(Product::from);
+    let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
+    let rows = predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())).unwrap_or(n);
+    let result_bytes =
+        (places != Places::Listed || draws.count > 0).then(|| sizes::map_file(rows, draws.count));
+    let apart = predict.clone().filter(|columns| is_too_long(columns));
+    let first = Attempt::first_on(
+        Request {
+            model,
+            marks,
+            precision,
+            method,
+            product,
+            tile,
+            trace,
+            mean,
+            restricted,
+            predict,
+            places,
+            draws,
+            gradient,
+        },
+        census,
+    );
+    let plain = earlier.map(|_| demand(&first, n, &Forecast::new(n, &first, machine)));
+    let first = match earlier {
+        Some(Earlier { seq, experience }) => first.learning_from(*seq, experience),
+        None => first,
+    };
+    let (attempt, mut demand) = price(first, n, machine);
+    demand.is_raised =
+        plain.is_some_and(|plain| demand.bytes > plain.bytes || demand.bytes_per_node > plain.bytes_per_node);
+    let (request, sites) = (encode(&asked), predict_at.map(|sites| ledger::NewSites::Dataset(sites.id)));
+    if request.len() > LONGEST_ASKED {
+        let message =
+            format!("beside its new sites, a request may have {LONGEST_ASKED} bytes; use shorter names");
+        return Err(api::invalid(message));
+    }
+    Ok((Submission { request, attempt, demand, nodes, seq: None, sites, result_bytes }, apart))
+}
+
+/// What a [`submission`] is made to.
+#[derive(Clone, Copy)]
+pub struct Destination {
+    pub fit: FitId,
+    pub rows: usize,
+    /// Whether the cluster optimizes the fit.
+    pub is_search: bool,
+}
+
+/// The last step in pricing any [`submission`], whether a client, a search or an upgrade has made it.
+///
+/// Nothing is refused for rows that may merge until its stations have been counted. So a submission that would be refused,
+/// for memory or for its quota of `most_seconds`, begins with that.
+pub async fn for_its_fit(
+    (ledger, machine): (&Ledger, Machine),
+    Destination { fit, rows, is_search }: Destination,
+    most_seconds: impl Future<Output = Result<Option<u64>, ledger::Error>>,
+    mut submission: Submission,
+) -> Result<Submission, ledger::Error> {
+    if let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) {
+        let (refusal, most) = tokio::try_join!(ledger.refusal(fit, submission.demand), most_seconds)?;
+        let is_too_dear = most.is_some_and(|most| submission.demand.work.div_ceil(1000) > most);
+        if is_too_dear || refusal.is_some() {
+            (submission.attempt, submission.demand) = price(counting, rows, machine);
+        }
+    }
+    if is_search {
+        submission.attempt = for_a_search(&submission.attempt);
+    }
+    Ok(submission)
+}
+
+/// An attempt whose stations have just been counted is new work, but admission takes it for work that it has accepted,
+/// which may have the spare. So it is asked beforehand.
+pub async fn refusal_for_the_spare(
+    (ledger, machine): (&Ledger, Machine),
+    run: &ledger::Run,
+    counted: &Attempt,
+) -> Option<api::Error> {
+    let n = run.dataset.n;
+    let demand = demand(counted, n, &Forecast::new(n, counted, machine));
+    let failure = ledger.refusal(run.fit, demand).await.ok()??;
+    matches!(failure, ledger::Failure::TooLargeForALoss { .. }).then(|| (&failure).into())
+}
+
+/// A submission's `attempt` for a search, which [may borrow](Attempt::borrowing_gradient) its gradient.
+fn for_a_search(record: &[u8]) -> Bytes {
+    let attempt = attempt(record).expect("this build has just stored it").borrowing_gradient();
+    postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data").into()
+}
+
+fn digest(columns: &api::NewSites) -> String {
+    let mut hasher = std::io::BufWriter::new(blake3::Hasher::new());
+    serde_json::to_writer(&mut hasher, columns).expect("the keys of records are strings");
+    hasher.into_inner().expect("hashing cannot fail").finalize().to_string()
+}
+
+fn is_too_long(columns: &Columns) -> bool {
+    columns.0.values().map(Vec::len).sum::<usize>() > MOST_LISTED_NUMBERS
+}
+
+fn check_draws(Draws { count, .. }: Draws, new_sites: Option<usize>) -> Result<(), api::Error> {
+    match new_sites.map(|sites| (sites, MOST_DRAWS.min(MOST_DRAWN / sites))) {
+        None if count > 0 => Err(api::invalid("`draws` needs new sites, in `predict` or `predict_at`")),
+        Some((sites, most)) if count > most => Err(api::invalid(format!(
+            "one evaluation makes at most {most} draws at {sites} sites; ask for fewer, and again with another seed"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Drops the columns that can be of no use. What is missing shows when the dataset is read.
+fn check_new_sites(
+    columns: api::NewSites,
+    mean: &covariance::Mean,
+    marks: &Marks,
+) -> Result<Arc<Columns>, api::Error> {
+    let is_used = |name: &String| {
+        ["x", "y", "z", "lon", "lat", TIME].contains(&&**name)
+            || marks.replicate.as_ref() == Some(name)
+            || mean.covariates.contains(name)
+    };
+    let mut columns = Columns(columns);
+    columns.0.retain(|name, _| is_used(name));
+    if (1..=MAX_NEW_SITES).contains(&columns.rows()) {
+        return Ok(Arc::new(columns));
+    }
+    let message = format!(
+        "`predict` must have the coordinates of 1 to {MAX_NEW_SITES} sites; upload more as a dataset, for `predict_at`"
+    );
+    Err(api::invalid(message))
+}
+
+/// What admission is told of an attempt on `n` sites.
+pub fn demand(attempt: &Attempt, n: usize, forecast: &Forecast) -> Demand {
+    let likelihood::Demand { bytes, bytes_per_node, spared_alone, useful_nodes, takes_shares } =
+        forecast.demand();
+    let alone = forecast.seconds(1);
+    let mut widths = std::iter::successors(Some(useful_nodes), |&nodes| (nodes > 1).then(|| nodes * 7 / 8));
+    let efficient_nodes =
+        widths.find(|&nodes| forecast.seconds(nodes) * nodes as f64 * LEAST_EFFICIENCY <= alone);
+    let work = (alone * 1e3) as u64 + sizes::milliseconds_for_mean(n, attempt.request());
+    let [spread, on_each] = sizes::inputs(n, attempt);
+    let on_each = on_each + attempt.bytes_of_predictors(n);
+    let (bytes, bytes_per_node) = (bytes + spread, bytes_per_node + on_each);
+    Demand {
+        bytes,
+        bytes_per_node,
+        spared_alone,
+        useful_nodes,
+        efficient_nodes,
+        work,
+        takes_shares,
+        is_raised: false,
+    }
+}
+
+fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
+    let demand = demand(&attempt, n, &Forecast::new(n, &attempt, machine));
+    if let Some(columns) = attempt.request().predict.as_ref().filter(|columns| is_too_long(columns)) {
+        let first = columns.0.iter().take(1).map(|(name, column)| (name.clone(), column.clone())).collect();
+        attempt = attempt.with_new_sites(Arc::new(Columns(first)));
+    }
+    let attempt = postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data");
+    (attempt.into(), demand)
+}
+
+/// A retry that asks for no more memory than the `present` members have, if that is still more than it had `before`.
+/// Failing that, it asks for what `all` have, and so waits for the absent ones.
+pub fn within(
+    next: Attempt,
+    before: &Attempt,
+    n: usize,
+    machine: Machine,
+    [present, all]: &[Vec<u64>; 2],
+    was_repaired: bool,
+) -> Result<Attempt, api::Error> {
+    let fits = |attempt: &Attempt, memories| {
+        ledger::could_hold(memories, &demand(attempt, n, &Forecast::new(n, attempt, machine)))
+    };
+    let next = next.within(before, |it| fits(it, present)).within(before, |it| fits(it, all));
+    // A gang that lacked a member has not shown that the cluster is too small.
+    if was_repaired && !fits(&next, all) {
+        let message = "it ran out of memory again and again after losing a node; mend that node or add one, and submit it again";
+        return Err(api::Error::new(api::Code::Unavailable, message));
+    }
+    Ok(next)
+}
+
+pub fn again(attempt: Attempt, n: usize, machine: Machine) -> ledger::Verdict {
+    let (attempt, demand) = price(attempt, n, machine);
+    ledger::Verdict::Again { attempt, demand }
+}
+
+/// The sealed record of an answer whose other parts have been stored. Nothing if it has changed since it was judged.
+///
+/// The record is made twice, and the answer's own seal is looked at last. So there is no moment that neither covers.
+pub fn answer(answer: &likelihood::Answer, apart: Apart) -> Option<Bytes> {
+    let make = || sealed(encode(&saved(answer, &apart)).into());
+    Some(make()).filter(|record| *record == make() && answer.is_intact())
+}
+
+/// Adds a last field to a record, with the checksum of all the bytes before it.
+fn sealed(mut record: Vec<u8>) -> Bytes {
+    record.pop();
+    record.extend(ending_of(&record).bytes());
+    record.into()
+}
+
+fn ending_of(bytes: &[u8]) -> String {
+    format!("{SEAL}{:016x}\"}}", checksum_of(&bytes))
+}
+
+pub fn refusal(error: &api::Error) -> ledger::Verdict {
+    ledger::Verdict::Refused { code: error.code.to_string(), message: error.message.clone() }
+}
+
+fn saved(answer: &likelihood::Answer, Apart { trace, map, predictors }: &Apart) -> Saved {
+    let &likelihood::Answer { loglik, logdet, quadratic, error_bound, is_rough, .. } = answer;
+    let coefficients = answer.coefficients.clone();
+    let listed = |numbers: &[f64]| if map.is_some() { Vec::new() } else { numbers.to_vec() };
+    let prediction = answer.prediction.as_ref().map(|it| api::Prediction {
+        mean: listed(&it.mean),
+        variance: listed(&it.variance),
+        draws: listed(&it.draws),
+        file: map.map(|id| id.to_string()),
+        mean_error_bound: it.mean_error_bound,
+        variance_error_bound: it.variance_error_bound,
+        warnings: it.warnings.clone(),
+    });
+    Saved {
+        loglik,
+        logdet,
+        quadratic,
+        error_bound,
+        is_rough,
+        logdet_information: coefficients.as_ref().and_then(|it| it.logdet_information),
+        coefficients: coefficients.map(|it| Estimates::new(it.names, it.estimates, it.covariance)),
+        prediction,
+        gradient: Some(answer.gradient.clone()).filter(|it| !it.parameters.is_empty()),
+        report: report(answer),
+        trace: *trace,
+        experience: answer.experience.as_ref().and_then(|it| serde_json::to_value(it).ok()),
+        predictors: predictors.clone(),
+    }
+}
+
+fn report(answer: &likelihood::Answer) -> api::Report {
+    let report = &answer.report;
+    let likelihood::Bytes { f64, f32, f16, other } = report.bytes_moved;
+    let bytes_moved = api::BytesMoved { f64, f32, f16, other };
+    let likelihood::Updates { f64, f32, f16, skipped } = report.updates;
+    let by_precision = |likelihood::ByPrecision { f64, f32, f16 }| api::ByPrecision { f64, f32, f16 };
+    let retry = |&likelihood::Retry { method, reason }| api::Retry {
+        method: method.into(),
+        reason: reason.code().into(),
+        message: reason.to_string(),
+    };
+    api::Report {
+        retries: answer.retries.iter().map(retry).collect(),
+        learned_from: answer.learned_from,
+        predictors_from: answer.predictors_from,
+        idle_fraction: report.idle_fraction,
+        task_seconds: report.task_seconds,
+        bytes_moved,
+        updates: api::Updates { f64, f32, f16, skipped },
+        flops: by_precision(report.flops),
+        weight_bytes: by_precision(report.weight_bytes),
+        peak_receive_bytes: report.peak_receive_bytes,
+        peak_rss_bytes: report.peak_rss_bytes,
+        method: report.method.into(),
+        product: report.product.into(),
+        tile: report.tile as u64,
+        checksum: format!("{:016x}", answer.checksum),
+        ..api::Report::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use covariance::simulate::Case;
+
+    use super::*;
+    use crate::{Budget, USUAL_NETWORK_RATE, parse_size};
+
+    /// A node takes seven eighths of its machine's memory, and a machine of 4 GiB reports about 3.8.
+    #[test]
+    fn twelve_fits_of_800_000_sites_start_together_on_512_small_machines_and_one_on_42() {
+        let (sites, network) = (800_000, parse_size(USUAL_NETWORK_RATE).unwrap() as f64);
+        let memory = Budget::new((3_800 << 20) / 8 * 7, None).unwrap().for_runs(1);
+        let mean = covariance::Mean { intercept: true, covariates: Vec::new() };
+        let request = Request { gradient: vec![0, 1, 2, 3], mean, ..Request::at(Case::Medium.model()) };
+        let machine = Machine { threads: 1, flops: Machine::USUAL_FLOPS, network };
+        let (_, demand) = price(Attempt::first(request, sites), sites, machine);
+
+        let widths = ledger::rehearse(512, 1, memory, &[demand; 12]);
+        assert!(widths.iter().all(|&width| width >= 42) && widths.iter().sum::<usize>() <= 512, "{widths:?}");
+        assert_eq!(ledger::rehearse(42, 1, memory, &[demand]), [42]);
+        assert!(ledger::accepts(&[memory; 28], &demand) && ledger::accepts(&[memory; 27], &demand));
+    }
+
+    #[test]
+    fn a_retry_that_no_gang_could_hold_is_not_refused_for_good_if_a_member_was_missing() {
+        let machine = Machine { threads: 1, flops: Machine::USUAL_FLOPS, network: 1e9 };
+        let attempt = Attempt::first(Request::at(Case::Medium.model()), 50_000);
+        let retry = |all: u64, was_repaired| {
+            within(attempt.clone(), &attempt, 50_000, machine, &[vec![1], vec![1, all]], was_repaired)
+        };
+        assert!(retry(1, false).is_ok() && retry(1 << 40, true).is_ok());
+        assert!(retry(1, true).is_err_and(|error| error.retryable));
+    }
+}

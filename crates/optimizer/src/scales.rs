@@ -1,0 +1,172 @@
+//! The scales of a dataset, from which a search takes its start and bounds.
+
+use std::collections::HashMap;
+
+use api::Optimize;
+use covariance::{Design, SHOW_SPREAD};
+use geometry::{Dataset, MarkedSites, Sites};
+
+/// The sites are halved at least so many times. Those that divide them have their nearest neighbour sought.
+const HALVINGS: u32 = 7;
+/// They are halved more often, up to all of them, while that compares no more pairs than this.
+const PAIRS: usize = 1 << 25;
+/// At this many ranges, even the smoothest field is uncorrelated.
+const UNCORRELATED: f64 = 30.0;
+/// That search can be interrupted after each so many sites.
+const SITES_A_CHECKPOINT: usize = 1 << 16;
+/// A second field's variance is sought within this factor of the values' mean square.
+const VARIANCES: f64 = 1e8;
+
+#[derive(Clone, Debug)]
+pub struct Scales {
+    pub sites: usize,
+    /// Whether the sites have two Euclidean coordinates.
+    pub is_planar: bool,
+    /// Zero if all rows are at one site.
+    pub diameter: f64,
+    pub spacing: Gaps,
+    /// The same two for the times, if the model has any.
+    pub duration: f64,
+    pub time_step: Gaps,
+    /// Of the values, less their mean by ordinary least squares if the model has one.
+    pub mean: f64,
+    pub mean_square: f64,
+    /// Whether the likelihood is [`unbounded`].
+    pub is_unbounded: bool,
+}
+
+/// Of the distances from a site to the nearest other one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Gaps {
+    pub least: f64,
+    /// One in ten is shorter.
+    pub short: f64,
+    pub median: f64,
+}
+
+impl Gaps {
+    /// No shorter range gives another likelihood. The median would not do: a dense town shows what the country cannot.
+    pub fn least_range(&self) -> f64 {
+        self.least / UNCORRELATED
+    }
+}
+
+impl Scales {
+    pub fn of(dataset: &MarkedSites, design: &Design, is_unbounded: bool) -> Self {
+        let values = &design.vectors()[0];
+        // A flagged row's value may be wild. Its weight is squared, so that it adds less the noisier it is.
+        let trust = dataset.sites().noise().and_then(|known| covariance::trust(values, known, SHOW_SPREAD));
+        let weight = |row: usize| trust.as_ref().map_or(1.0, |trust| trust[row].powi(2));
+        let sum = |power| {
+            values.iter().enumerate().map(|(row, value)| weight(row) * value.powi(power)).sum::<f64>()
+        };
+        // The squares of values that are not zero may underflow.
+        let least_square = if values.iter().all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE };
+        let times =
+            Sites::from_points(dataset.times().unwrap_or(&[0.0]).iter().map(|&time| [time, 0.0, 0.0]));
+        Self {
+            sites: values.len(),
+            is_planar: dataset.sites().points().all(|site| site[2] == 0.0),
+            duration: times.diameter(),
+            time_step: spacing(&times),
+            diameter: dataset.sites().diameter(),
+            spacing: spacing(dataset.sites()),
+            mean: if design.mean().intercept { 0.0 } else { sum(1) / sum(0) },
+            mean_square: (sum(2) / sum(0)).max(least_square),
+            is_unbounded,
+        }
+    }
+
+    /// The least variance of a field that is worth telling from zero.
+    pub fn least_variance(&self) -> f64 {
+        self.mean_square / VARIANCES
+    }
+
+    /// The greatest variance that a second field is given.
+    pub fn greatest_variance(&self) -> f64 {
+        self.mean_square * VARIANCES
+    }
+
+    /// A model without an intercept can only explain an offset by a huge variance and range.
+    pub fn warning(&self) -> Option<String> {
+        (self.mean * self.mean > 0.8 * self.mean_square).then(|| {
+            format!(
+                "the values have mean {:.4}, but the model has no intercept; add one, or subtract it first",
+                self.mean
+            )
+        })
+    }
+}
+
+/// Rows that agree exactly are ever likelier as the nugget shrinks, unless other rows at one site differ.
+pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
+    if options.noise.is_some() {
+        return None;
+    }
+    let mut first = HashMap::with_capacity(dataset.len());
+    let mut rows = dataset.sites().points().zip(dataset.values());
+    let all_agree = rows.all(|(site, value)| *first.entry(site.map(f64::to_bits)).or_insert(value) == value);
+    let repeats = dataset.len() - first.len();
+    (all_agree && repeats > 0 && options.fixed.get("nugget").is_none()).then(|| {
+        format!(
+            "the site and the value of an earlier row recur in {repeats} of the rows, so the likelihood grows \
+             without limit as the nugget falls, and the search is slow; drop the repeats, or fix the nugget"
+        )
+    })
+}
+
+/// The sites of these `rows` at evenly spaced ranks, by their coordinates. The order of the rows does not change them.
+fn quantiles(sites: &Sites, rows: &mut [u32], halvings: u32) -> Vec<[f64; 3]> {
+    if halvings == 0 || rows.is_empty() {
+        return Vec::new();
+    }
+    geometry::checkpoint();
+    let point = |&row: &u32| sites.point(row as usize);
+    let (below, middle, above) = rows.select_nth_unstable_by(rows.len() / 2, |a, b| {
+        point(a).partial_cmp(&point(b)).expect("coordinates are finite")
+    });
+    [quantiles(sites, below, halvings - 1), vec![point(middle)], quantiles(sites, above, halvings - 1)]
+        .concat()
+}
+
+/// All are 1 if there is only one site.
+fn spacing(sites: &Sites) -> Gaps {
+    let halvings = (PAIRS / sites.len()).max(1).ilog2().max(HALVINGS);
+    let sample = quantiles(sites, &mut Vec::from_iter(0..sites.len() as u32), halvings);
+    let [xs, ys, zs] = [0, 1, 2].map(|axis| Vec::from_iter(sample.iter().map(|point| point[axis])));
+    let mut gaps = vec![f64::INFINITY; sample.len()];
+    // One pass over the sites, with the sample in vector lanes.
+    for (nth, [x, y, z]) in sites.points().enumerate() {
+        if nth % SITES_A_CHECKPOINT == 0 {
+            geometry::checkpoint();
+        }
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for (gap, a, b, c) in itertools::izip!(&mut gaps, &xs, &ys, &zs) {
+                    let squared = (x - a) * (x - a) + (y - b) * (y - b) + (z - c) * (z - c);
+                    *gap = if squared > 0.0 && squared < *gap { squared } else { *gap };
+                }
+            },
+        );
+    }
+    gaps.retain(|gap| gap.is_finite());
+    gaps.sort_by(f64::total_cmp);
+    let [least, short, median] =
+        [0, gaps.len() / 10, gaps.len() / 2].map(|nth| gaps.get(nth).map_or(1.0, |squared| squared.sqrt()));
+    Gaps { least, short, median }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_order_of_the_rows_does_not_change_the_spacing() {
+        // No two sites have the same gap, so another sample would have another median.
+        let site = |nth: usize| [(nth * nth) as f64, 0.0, 0.0];
+        let in_steps_of =
+            |step: usize| spacing(&Sites::from_points((0..10_000).map(|nth| site(nth * step % 10_000))));
+        assert_eq!([1, 7, 333].map(|step| in_steps_of(step).median), [9999.0; 3]);
+    }
+}
