@@ -4,12 +4,13 @@ import contextlib
 import json
 import os
 import signal
-import socket
 import subprocess
 import time
 import urllib.error
 import urllib.request
 from pathlib import Path
+
+from ports import free_ports
 
 BINARY = os.environ.get("CHOLLA_BIN") or str(Path(__file__).parents[1] / "target/release/cholla")
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -42,8 +43,7 @@ def as_flags(parameters):
 
 
 def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
+    return f"127.0.0.1:{free_ports(1)[0]}"
 
 
 def wait_until(condition, what, seconds=60):

@@ -49,6 +49,7 @@ def run(case, log):
     return process.wait()
 
 
+@pytest.mark.own_job
 @pytest.mark.parametrize("case", map(marked, cases()))
 def test_case(case, tmp_path):
     with open(tmp_path / "output", "w") as log:

@@ -2,10 +2,11 @@
 
 import contextlib
 import os
-import socket
 import subprocess
 import sys
 import time
+
+from ports import free_ports
 
 _UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 _INSIDE = "CHOLLA_CHECKER_LEFT_NAMESPACE"
@@ -30,8 +31,7 @@ class Loopback:
     is_private = False
 
     def __init__(self, nodes):
-        # Below the range of outgoing ports, or a client could take a port while its node is down.
-        ports = (port for port in range(10_000 + os.getpid() % 200 * 100, 32_000) if _is_free(port))
+        ports = iter(free_ports(2 * nodes))
         self.peers = [f"127.0.0.1:{next(ports)}" for _ in range(nodes)]
         self.http = [f"127.0.0.1:{next(ports)}" for _ in range(nodes)]
 
@@ -99,12 +99,3 @@ def _new_namespace():
 
 def _ip(prefix, *commands):
     subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-
-
-def _is_free(port):
-    with socket.socket() as probe:
-        try:
-            probe.bind(("127.0.0.1", port))
-        except OSError:
-            return False
-    return True

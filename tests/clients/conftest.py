@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
+import r_package
 from cluster import BINARY
 
 ROOT = Path(__file__).parents[2]
@@ -35,12 +36,10 @@ def run():
 
 
 @pytest.fixture(scope="session")
-def r_library(tmp_path_factory, run):
+def r_library():
     if not shutil.which("R"):
         pytest.skip("R is not installed; see tests/debian-packages.txt")
-    library = tmp_path_factory.mktemp("library")
-    run("R", "CMD", "INSTALL", f"--library={library}", "clients/r")
-    return library
+    return Path(r_package.r_library())
 
 
 @pytest.fixture(scope="module")

@@ -5,6 +5,7 @@ import subprocess
 import tempfile
 
 from cluster import Cluster
+from r_package import r_library
 from scipy.stats import binom
 from verdict import needs, verdict
 
@@ -19,10 +20,9 @@ p_value <- function(d, ...) anova(suppressWarnings(cholla(value ~ term, d, fixed
 def printed(script):
     """The numbers that it prints. NA becomes NaN."""
     needs("R")
-    with tempfile.TemporaryDirectory() as library, tempfile.TemporaryDirectory() as folder:
-        subprocess.run(["R", "CMD", "INSTALL", f"--library={library}", "clients/r"], check=True, capture_output=True)
+    with tempfile.TemporaryDirectory() as folder:
         with Cluster(1, folder, flags=["--memory", "1GiB"]) as cluster:
-            variables = {"R_LIBS": library, "CHOLLA_SERVER": cluster.urls[0], "CHOLLA_TOKEN": cluster.token}
+            variables = {"R_LIBS": r_library(), "CHOLLA_SERVER": cluster.urls[0], "CHOLLA_TOKEN": cluster.token}
             done = subprocess.run(["Rscript", "-"], input=PRELUDE + script, env=os.environ | variables, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
     return [float(word.replace("NA", "nan")) for word in done.stdout.split()]

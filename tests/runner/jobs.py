@@ -1,0 +1,58 @@
+"""All that is checked: lints, Rust's tests, and pytest's tests of the built program."""
+
+import json
+import shutil
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from .plugin import LISTED
+from .scheduler import Job
+
+ROOT = Path(__file__).resolve().parents[2]
+# A copy, because the test of the wheel builds in `target/release` while other tests start nodes.
+PROGRAM = ROOT / "target/tested/cholla"
+
+
+def cargo(*arguments: str) -> list[str]:
+    return ["cargo", "--locked", *arguments]
+
+
+def lints() -> Job:
+    return Job("scripts/lint", ["scripts/lint"], ROOT)
+
+
+def build_rust_tests(profile: str, threads: int) -> Job:
+    test = cargo("test", "--workspace", f"--profile={profile}")
+
+    def followers(messages: str) -> Iterator[Job]:
+        yield Job("doctests", [*test, "--doc"], ROOT)
+        for built in (json.loads(line) for line in messages.splitlines() if line.startswith("{")):
+            if built.get("executable") and built["profile"]["test"]:
+                name = str(Path(built["target"]["src_path"]).relative_to(ROOT))
+                command = ["env", f"RUST_TEST_THREADS={threads}", built["executable"]]
+                yield Job(name, command, Path(built["manifest_path"]).parent)
+
+    return Job("build Rust's tests", [*test, "--no-run", "--message-format=json-render-diagnostics"], ROOT, followers)
+
+
+def collect_pytests(arguments: list[str], scratch: Path) -> Job:
+    pytest = [sys.executable, "-m", "pytest", "-q", "-rfEsx", "--durations=0", "--durations-min=5", *arguments]
+
+    def followers(listing: str) -> Iterator[Job]:
+        for name in (line.removeprefix(LISTED) for line in listing.splitlines() if line.startswith(LISTED)):
+            own = [name.split("::")[0], f"--job={name}", f"--basetemp={tempfile.mkdtemp(dir=scratch)}"]
+            yield Job(name, [*pytest, *own], ROOT)
+
+    return Job("collect pytest's tests", [*pytest, "tests", "--collect-only", "--list-jobs"], ROOT, followers)
+
+
+def build_program(profile: str, then: list[Job]) -> Job:
+    def followers(_output: str) -> list[Job]:
+        PROGRAM.parent.mkdir(exist_ok=True)
+        PROGRAM.unlink(missing_ok=True)
+        shutil.copy(ROOT / "target" / profile / "cholla", PROGRAM)
+        return then
+
+    return Job("build the program", cargo("build", f"--profile={profile}"), ROOT, followers)
