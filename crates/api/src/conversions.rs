@@ -46,14 +46,14 @@ impl From<Product> for api::Product {
     }
 }
 
-impl From<ledger::Error> for api::Error {
-    fn from(error: ledger::Error) -> Self {
+impl From<record::Error> for api::Error {
+    fn from(error: record::Error) -> Self {
         Self { is_outage: error.is_outage(), ..Self::new(Code::named(error.code()), error) }
     }
 }
 
-impl From<&ledger::Failure> for api::Error {
-    fn from(failure: &ledger::Failure) -> Self {
+impl From<&record::Failure> for api::Error {
+    fn from(failure: &record::Failure) -> Self {
         Self::new(Code::named(failure.code()), failure)
     }
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use record::state::{Command, Outcome, Query, Reply};
+use record::{ArrivalId, Caller, Digest};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use crate::record::{ArrivalId, Caller, Digest};
-use crate::state::{Command, Outcome, Query, Reply};
 use crate::{Error, Ledger};
 
 /// How often an upload asks whether another try waits for its room.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::record::Profile;
+use record::Profile;
 
 /// A node's settings for the ledger. Give every node the same timeouts.
 #[derive(Debug, Clone)]

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use record::DiskId;
+use record::admission::Health;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -13,10 +15,8 @@ use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
 
 use crate::Config;
-use crate::admission::Health;
 use crate::directory::{Directory, Lineage};
 use crate::leader::Office;
-use crate::record::DiskId;
 use crate::seat::dissent::{self, Dissent};
 use crate::seat::{Store, Voter};
 use crate::second::Halt;

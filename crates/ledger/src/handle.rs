@@ -7,19 +7,18 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
+use record::admission::Timing;
+use record::state::{Command, Key, Lookup, Order, Outcome, Query, Reply};
+use record::*;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::DropGuard;
 use transport::{Endpoint, Peer};
 
-use crate::admission::Timing;
 use crate::context::Context;
 use crate::presence::Presence;
-use crate::quota::{Amounts, Quotas};
-use crate::record::*;
 use crate::route::{Router, answer_call};
-use crate::state::{Command, Key, Lookup, Order, Outcome, Query, Reply};
 use crate::wire::{self, Request, Service};
 use crate::{Config, Error, seat};
 
@@ -290,8 +289,7 @@ impl Ledger {
     ) -> Result<Fit, Error> {
         let most_bytes = self.context.config.fit_bytes;
         let order = spec.map_or(Order::CreateFit { dataset, spec: None }, |(spec, result_bytes)| {
-            let (bytes, operators_optimizers) =
-                (spec.len() as u64 + result_bytes, crate::quota::USUAL_OPTIMIZERS);
+            let (bytes, operators_optimizers) = (spec.len() as u64 + result_bytes, record::USUAL_OPTIMIZERS);
             Order::CreateSearch { dataset, bytes, spec, most_bytes, operators_optimizers }
         });
         expect!(self.order(caller, key, order).await, Fit)

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use record::state::Reply;
+use record::{Assignments, Hindrance, Member, MemberId, RunId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
-use crate::record::{Assignments, Hindrance, Member, MemberId, RunId};
 use crate::route::Router;
-use crate::state::Reply;
 use crate::wire::{Beat, Request};
 
 /// Complaints that one heartbeat carries.

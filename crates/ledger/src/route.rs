@@ -10,13 +10,13 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use record::admission::BAD_LINK;
+use record::state::{Outcome, Ticket};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Error;
-use crate::admission::BAD_LINK;
 use crate::context::Context;
-use crate::state::{Outcome, Ticket};
 use crate::wire::{Answer, Beat, Call, Request};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);

@@ -3,13 +3,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
-use serde::de::DeserializeOwned;
+use record::admission::{Health, Timing};
+use record::state::{Command, Outcome, Query, Ticket};
+pub use record::wire::{decode, encode, length};
+use record::{Digest, Member, MemberId, RunId};
 use serde::{Deserialize, Serialize};
-
-use crate::admission::{Health, Timing};
-use crate::record::{Digest, Member, MemberId, RunId};
-use crate::state::{Command, Outcome, Query, Ticket};
 
 /// Transport services. Each has a connection of its own, so that none waits behind another.
 #[derive(Debug, Clone, Copy)]
@@ -77,18 +75,4 @@ pub enum Answer {
     Elsewhere(Option<SocketAddr>),
     /// This node knows of no leader, and is kept at the gate until these voters answer.
     Awaiting(Vec<SocketAddr>),
-}
-
-pub fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("the ledger's types all have lengths known in advance").into()
-}
-
-/// The length that [`encode`] would give.
-pub fn length(message: &impl Serialize) -> u64 {
-    let counter = postcard::ser_flavors::Size::default();
-    postcard::serialize_with_flavor(message, counter).map_or(u64::MAX, |length: usize| length as u64)
-}
-
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
-    postcard::from_bytes(bytes)
 }

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use record::RunId;
+use record::admission::Cuts;
 use transport::Peer;
-
-use crate::admission::Cuts;
-use crate::record::RunId;
 
 /// Failure timeouts for which two nodes are kept out of the same gang.
 const CUTS_KEPT_FOR: u32 = 15;

@@ -23,19 +23,19 @@ use futures_util::future::{join_all, pending};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, ServerState};
 use parking_lot::Mutex;
+use record::DEFAULT_QUOTAS;
+use record::admission::{History, Node, Rates, admit, grade, have_bad_links};
+use record::state::{Command, Decision, Outcome, Ticket};
+use record::{FitId, MemberId, Stamp};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::complaints::Complaints;
 use self::detector::Detector;
-use crate::admission::{History, Node, Rates, admit, grade, have_bad_links};
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::quota::DEFAULT_QUOTAS;
-use crate::record::{FitId, MemberId, Stamp};
 use crate::seat::{Proposal, Voter, is_within_reach, knock};
-use crate::state::{Command, Decision, Outcome, Ticket};
 
 /// Addresses of lost members, and of late ones, that are called at in one round.
 const KNOCKS: usize = 8;

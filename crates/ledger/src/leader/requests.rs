@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use record::state::{Command, KeyPages, Lookup, Outcome, Query, Reply, Ticket, Topic};
+use record::{Digest, Hindrance, MemberId};
 use tokio::time::timeout;
 
 use super::Office;
-use crate::record::{Digest, Hindrance, MemberId};
-use crate::state::{Command, KeyPages, Lookup, Outcome, Query, Reply, Ticket, Topic};
 use crate::wire::{self, Beat, Request};
 use crate::{Error, LONGEST_PAGE};
 

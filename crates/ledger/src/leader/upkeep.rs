@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use record::state::Command;
 use tokio::time::sleep;
 
 use super::Office;
-use crate::state::Command;
 
 /// A backup that has not renewed its hold for this long has been abandoned.
 const HOLD_PATIENCE: Duration = Duration::from_secs(300);

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
+use record::MemberId;
 use tokio::time::{sleep, timeout};
 
 use super::Office;
-use crate::record::MemberId;
 
 /// Failure timeouts for which a lost voter that no node can replace keeps its seat. While it does, a short
 /// pause or cut costs no change of voters, but a restart of another voter would have to wait for it.

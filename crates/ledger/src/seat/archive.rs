@@ -6,12 +6,12 @@ use bytes::Bytes;
 use flate2::Compression;
 use flate2::read::DeflateDecoder;
 use flate2::write::DeflateEncoder;
+use record::state::{Manifest, Page, PageId};
+use record::stored::decode;
 use tokio::task::spawn_blocking;
 
 use super::raft::SnapshotMeta;
 use super::store::{Store, Write};
-use crate::state::{Manifest, Page, PageId};
-use crate::stored::decode;
 
 /// The writes that keep these pages.
 pub async fn pack(pages: Vec<Page>) -> io::Result<Vec<Write>> {

@@ -6,13 +6,13 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::{fs, io};
 
+use record::{DatasetId, Digest};
 use tokio::task::spawn_blocking;
 
 use super::founding::{offline, replay, restart_history};
 use super::store::{FILE, Store, Write};
 use super::{Voter, archive};
 use crate::directory::Directory;
-use crate::record::{DatasetId, Digest};
 
 /// The name of the ledger's file, in a data folder and in a backup.
 pub const LEDGER_FILE: &str = FILE;

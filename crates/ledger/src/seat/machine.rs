@@ -10,6 +10,9 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
+use record::Stamp;
+use record::state::{Manifest, Outcome, Reply, State, Topic};
+use record::stored::{decode_pair, encode_pair};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::task::spawn_blocking;
@@ -17,9 +20,6 @@ use tokio::task::spawn_blocking;
 use super::archive;
 use super::raft::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types};
 use super::store::Store;
-use crate::record::Stamp;
-use crate::state::{Manifest, Outcome, Reply, State, Topic};
-use crate::stored::{decode_pair, encode_pair};
 
 /// Long polls wait on one of this many bells, so that a commit wakes few that it does not concern.
 const BELLS: usize = 1024;

@@ -31,6 +31,8 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
+use record::DiskId;
+use record::state::{Page, PageId};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -47,8 +49,6 @@ pub use self::survey::{is_within_reach, knock};
 use crate::context::Context;
 use crate::directory::{Directory, Lineage};
 use crate::leader;
-use crate::record::DiskId;
-use crate::state::{Page, PageId};
 use crate::wire::Service;
 
 /// A node that has passed the gate and runs Raft.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
 use openraft::raft::*;
+use record::state::{Page, PageId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -16,7 +17,6 @@ use super::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 use super::{Store, Voter, archive, fence};
 use crate::context::Context;
 use crate::directory::Lineage;
-use crate::state::{Page, PageId};
 use crate::wire::{Service, decode, encode};
 
 const CHUNK_BYTES: usize = 4 << 20;

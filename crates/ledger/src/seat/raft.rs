@@ -6,12 +6,12 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use openraft::SnapshotPolicy;
 use openraft::type_config::alias;
+use record::Stamp;
+use record::state::{Command, Outcome, Ticket};
 use serde::{Deserialize, Serialize};
 
 use super::machine::Machine;
 use crate::Config;
-use crate::record::Stamp;
-use crate::state::{Command, Outcome, Ticket};
 
 openraft::declare_raft_types!(
     /// A voter's Raft identity is its address. Whoever listens there holds the seat, once through the gate.

@@ -10,6 +10,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use openraft::EntryPayload;
+use record::{Error, RECOVER};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +20,6 @@ use super::raft::Vote;
 use super::store::{Contents, Store};
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::error::{Error, RECOVER};
 use crate::wire::Service;
 
 #[derive(Serialize, Deserialize)]

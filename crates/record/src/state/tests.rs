@@ -1089,7 +1089,7 @@ fn churn(state: &mut State, files: u64) -> Digest {
     hash
 }
 
-fn forget(state: &mut State, leader: &mut crate::leader::forgetting::Forgetting) {
+fn forget(state: &mut State, leader: &mut crate::forgetting::Forgetting) {
     for _ in 0..2 {
         leader.look(state);
         leader.end_round(state).into_iter().for_each(|command| drop(state.take(command).unwrap()));

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::quota::Resource;
 
-pub(crate) const RECOVER: &str = "give up what only they had with `cholla recover` (see docs/operations.md)";
+/// The last resort when voters are lost for good, as messages word it.
+pub const RECOVER: &str = "give up what only they had with `cholla recover` (see docs/operations.md)";
 
 /// Why a call to the ledger was turned down. The record keeps recent refusals, so this is a stored type.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -26,10 +26,10 @@ pub type Amounts = BTreeMap<Resource, u64>;
 /// The default quota of fits.
 pub(crate) const USUAL_FITS: u64 = 2_000;
 /// The default quota of optimizers. No lower one holds back an operator's fits, but they too need some bound.
-pub(crate) const USUAL_OPTIMIZERS: u64 = 256;
+pub const USUAL_OPTIMIZERS: u64 = 256;
 
 /// What a new cluster allows each analyst, until an operator says otherwise.
-pub(crate) const DEFAULT_QUOTAS: [(Resource, u64); 4] = [
+pub const DEFAULT_QUOTAS: [(Resource, u64); 4] = [
     (Resource::Storage, 10 << 30),
     (Resource::Datasets, 1_000),
     (Resource::Fits, USUAL_FITS),
