@@ -11,7 +11,7 @@ CLAIMS: list[contextlib.ExitStack] = []
 def free_ports(count: int) -> range:
     """Consecutive ports below the default ones and those of outgoing connections, so still free at a restart."""
     while True:
-        first = random.SystemRandom().randrange(2000, 7000)
+        first = random.SystemRandom().randrange(2000, 5900)
         with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
             # The claims come first: to try a port that another test has would keep its node from listening there.
             for port in range(first, first + count):
