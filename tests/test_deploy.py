@@ -154,3 +154,9 @@ def test_a_node_keeps_within_the_memory_of_its_cgroup(tmp_path, file):
 
         assert loglik(12_000)["error"]["code"] == "too_large"
         assert loglik(4_000)["report"]["peak_rss_bytes"] < limit
+
+
+def test_the_later_of_two_flags_counts(tmp_path):
+    """The unit puts an operator's FLAGS after its own."""
+    with lone_node(tmp_path, "--threads", "1", "--threads", "3") as node:
+        assert node["threads"] == 3

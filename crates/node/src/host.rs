@@ -83,14 +83,17 @@ fn memory() -> u64 {
 }
 
 /// The files that may hold a memory limit. Slurm and systemd set theirs on an ancestor of our cgroup.
+/// Above `memory.high` the kernel throttles a process so hard that its heartbeats stop, so that is a limit too.
 fn limit_files(groups: &str) -> impl Iterator<Item = String> {
     let hierarchies = groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(':')? {
-        ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
-        ("memory", group) => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
+        ("", group) => Some(("/sys/fs/cgroup", group, &["memory.max", "memory.high"][..])),
+        ("memory", group) => Some(("/sys/fs/cgroup/memory", group, &["memory.limit_in_bytes"][..])),
         _ => None,
     });
-    hierarchies.flat_map(|(mount, group, file)| {
-        std::path::Path::new(group).ancestors().map(move |group| format!("{mount}{}/{file}", group.display()))
+    hierarchies.flat_map(|(mount, group, files)| {
+        let groups = std::path::Path::new(group).ancestors();
+        itertools::iproduct!(groups, files)
+            .map(move |(group, file)| format!("{mount}{}/{file}", group.display()))
     })
 }
 
@@ -106,7 +109,7 @@ mod tests {
     #[test]
     fn limits_are_sought_in_every_ancestor() {
         let files: Vec<_> = super::limit_files("3:cpu:/other\n0::/slurm/job\n").collect();
-        assert_eq!(files.len(), 3);
-        assert_eq!(files[1], "/sys/fs/cgroup/slurm/memory.max");
+        assert_eq!(files.len(), 6);
+        assert_eq!(files[2..4], ["/sys/fs/cgroup/slurm/memory.max", "/sys/fs/cgroup/slurm/memory.high"]);
     }
 }

@@ -8,6 +8,8 @@ pub(super) const LOOPBACK_RATE: &str = "1GiB";
 
 /// How to run one node. Secrets come from files or the environment, never from the command line.
 #[derive(Clone, Debug, clap::Args)]
+// The later of two flags counts, so that an operator can override those of a service's unit.
+#[command(args_override_self = true)]
 pub struct Options {
     /// Folder for this node's copy of the ledger and of datasets; made if missing
     #[arg(long, value_name = "DIR")]
