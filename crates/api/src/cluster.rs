@@ -33,6 +33,8 @@ pub struct Node {
     pub address: String,
     /// Where clients reach it.
     pub url: String,
+    /// The nodes of one zone may all be lost together. It is the node's `--zone`, or else its host.
+    pub zone: String,
     /// Its part in the ledger.
     pub role: NodeRole,
     /// It finishes its runs and takes no more.

@@ -94,6 +94,7 @@ async fn start(nodes: usize, folder: &std::path::Path) -> Result<Vec<Ledger>> {
             small_lane: 0,
             arithmetic: String::new(),
             bf16: false,
+            zone: None,
         };
         Ledger::start(Config::new(folder.join(node.to_string()), seeds.clone(), profile), endpoint)
     });

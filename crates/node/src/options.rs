@@ -31,6 +31,11 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise_http: Option<String>,
 
+    /// Nodes of one zone, such as a rack, may all be lost together, so the ledger and the datasets are spread over the
+    /// zones [default: the host of --advertise]
+    #[arg(long, value_name = "NAME", value_parser = parse_zone)]
+    pub zone: Option<String>,
+
     // Keeps tokens and data from being read between a client and a node. Off, since only the operator can
     // supply a certificate. Turn it on unless the clients' network is trusted. Its cost on the API was not
     // measured; between nodes, TLS took about a core-second a gigabyte. See journal/tls.md.
@@ -116,6 +121,15 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     }
 }
 
+/// Spaces are refused, since a stray one would make two zones of one rack.
+fn parse_zone(text: &str) -> Result<String, String> {
+    let is_plain = text.chars().all(|it| it.is_alphanumeric() || "._-:/".contains(it));
+    match text.chars().count() {
+        1..=100 if is_plain => Ok(text.into()),
+        _ => Err("expected 1 to 100 letters, digits or any of . _ - : /".into()),
+    }
+}
+
 fn parse_seconds(text: &str) -> Result<std::time::Duration, String> {
     match text.parse::<f64>() {
         Ok(seconds) if (0.1..=3600.0).contains(&seconds) => Ok(std::time::Duration::from_secs_f64(seconds)),
@@ -125,7 +139,13 @@ fn parse_seconds(text: &str) -> Result<std::time::Duration, String> {
 
 #[cfg(test)]
 mod tests {
-    use super::parse_size;
+    use super::{parse_size, parse_zone};
+
+    #[test]
+    fn a_zone_has_a_short_plain_name() {
+        assert!(["rack-7", "s0.s12", "süd/2"].iter().all(|&text| parse_zone(text).as_deref() == Ok(text)));
+        assert!(["", "rack 7", "a\u{1b}[2J", &"a".repeat(101)].iter().all(|text| parse_zone(text).is_err()));
+    }
 
     #[test]
     fn sizes_take_binary_units() {

@@ -83,6 +83,7 @@ pub async fn start(
         small_lane: budget.small_lane,
         arithmetic: arithmetic.into(),
         bf16: tile::has_fast_bf16(),
+        zone: options.zone.clone(),
     };
     let needs_all = ledger::is_to_found(&options.data);
     let (mut seeds, unknown) = seeds(&options.seeds, needs_all, failure_timeout).await?;

@@ -3,7 +3,8 @@
 //! Requests, attempts, answers and optimizer specifications are opaque bytes: the ledger orders and saves
 //! them, and never looks inside.
 
-use std::net::SocketAddr;
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -53,6 +54,9 @@ pub struct Profile {
     pub arithmetic: String,
     /// Whether bf16 products are fast there.
     pub bf16: bool,
+    /// The zone that the operator has named. Read it through [`Member::zone`].
+    #[serde(default)]
+    pub zone: Option<String>,
 }
 
 /// One incarnation of a node.
@@ -66,6 +70,31 @@ pub struct Member {
     pub profile: Profile,
     /// It finishes its runs and takes no more.
     pub leaving: bool,
+}
+
+impl Member {
+    /// The zone that the operator has named, or else its host.
+    pub fn zone(&self) -> Zone<'_> {
+        self.profile.zone.as_deref().map_or(Zone::Host(self.peer.address.ip()), Zone::Named)
+    }
+}
+
+/// Nodes that may all be lost together, such as those of a rack.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Zone<'a> {
+    /// The nodes that were given this name.
+    Named(&'a str),
+    /// The nodes of this host that were given none.
+    Host(IpAddr),
+}
+
+impl fmt::Display for Zone<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Named(name) => name.fmt(f),
+            Self::Host(host) => host.fmt(f),
+        }
+    }
 }
 
 /// Why a node that is leaving cannot go yet.

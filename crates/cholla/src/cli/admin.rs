@@ -196,9 +196,17 @@ fn node_table(status: &api::Status) -> String {
             NodeRole::Other => "-",
         };
         let (threads, memory) = (node.threads.to_string(), HumanBytes(node.memory).to_string());
-        [node.id.clone(), node.url.clone(), ledger.into(), threads, memory, node.runs.to_string()]
+        [
+            node.id.clone(),
+            node.url.clone(),
+            ledger.into(),
+            threads,
+            memory,
+            node.runs.to_string(),
+            node.zone.clone(),
+        ]
     });
-    titled(["NODE", "URL", "LEDGER", "THREADS", "MEMORY", "GANGS"], rows)
+    titled(["NODE", "URL", "LEDGER", "THREADS", "MEMORY", "GANGS", "ZONE"], rows)
 }
 
 fn fit_table(fits: &[api::Fit]) -> String {

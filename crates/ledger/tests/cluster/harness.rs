@@ -111,6 +111,7 @@ impl Cluster {
             small_lane: 0,
             arithmetic: "same".into(),
             bf16: false,
+            zone: None,
         };
         let seeds = (0..self.seeds).map(|seed| self.address(seed)).collect();
         let mut config = Config::new(self.dir(node), seeds, profile);

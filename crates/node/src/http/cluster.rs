@@ -170,6 +170,7 @@ fn show(
         id: name(member),
         address: address.to_string(),
         url: member.profile.url.clone(),
+        zone: member.zone().to_string(),
         role,
         leaving: member.leaving,
         silent,

@@ -32,6 +32,7 @@ fn member(id: MemberId) -> Member {
         small_lane: 0,
         arithmetic: "a".into(),
         bf16: true,
+        zone: None,
     };
     let peer = Peer { id, address: ([127, 0, 0, 1], id as u16 % 10).into() };
     Member { peer, disk: id % 10, profile, leaving: false }

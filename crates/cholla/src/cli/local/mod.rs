@@ -67,6 +67,7 @@ impl Resources {
 struct Node {
     pid: u32,
     url: String,
+    zone: String,
     data: PathBuf,
     log: PathBuf,
     command: Vec<String>,
@@ -96,10 +97,12 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// Starts a node on each pair of ports, with its files in `dir`. `adjust` has the last word on each.
+    /// Starts a node on each pair of ports, with its files in `dir`, and deals them into so many `zones`.
+    /// `adjust` has the last word on each.
     fn spawn(
         dir: &Path,
         ports: Ports,
+        zones: Option<u16>,
         flags: &[String],
         adjust: impl Fn(&mut Command) -> io::Result<()>,
     ) -> Result<Self, Error> {
@@ -129,10 +132,13 @@ impl Cluster {
             ] {
                 command.extend([flag.into(), value]);
             }
+            let zone = zones.map(|zones| format!("zone-{}", index % usize::from(zones)));
+            command.extend(zone.iter().flat_map(|zone| ["--zone".into(), zone.clone()]));
+            let zone = zone.unwrap_or(http.ip().to_string());
             command.extend_from_slice(flags);
             let process = launch(&command, &log, &adjust).map_err(cannot(format!("start node {index}")))?;
             let url = format!("http://{http}");
-            cluster.nodes.push(Node { pid: process.id(), url, data, log, command, process });
+            cluster.nodes.push(Node { pid: process.id(), url, zone, data, log, command, process });
         }
         Ok(cluster)
     }

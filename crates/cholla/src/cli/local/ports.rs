@@ -40,7 +40,7 @@ impl Ports {
                 )
             })?);
         }
-        let mut candidates = candidates().into_iter();
+        let (had, mut candidates) = (self.blocks.len(), candidates().into_iter());
         while self.blocks.len() * NODES_A_BLOCK < nodes {
             let exhausted = || Error::new(Code::Unavailable, "too few ports are free; start fewer nodes");
             let block = candidates.next().ok_or_else(exhausted)?;
@@ -51,6 +51,8 @@ impl Ports {
                 self.claims.push(claim);
             }
         }
+        // Copies are kept apart by address, so nodes with neighbouring numbers should have neighbouring addresses.
+        self.blocks[had..].sort_unstable();
         (self.nodes, self.seeds) = (nodes, nodes.min(SEEDS));
         Ok(self)
     }

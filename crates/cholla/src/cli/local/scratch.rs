@@ -44,7 +44,7 @@ impl ScratchCluster {
     pub async fn start(nodes: usize, flags: &[String]) -> Result<(Self, Client), Error> {
         let (keeper, lease, dir) = lease_folder().map_err(cannot("make a temporary folder"))?;
         let (tethered, tether) = io::pipe().map_err(cannot("make a pipe"))?;
-        let cluster = Cluster::spawn(&dir, Ports::default().claim(nodes)?, flags, |node| {
+        let cluster = Cluster::spawn(&dir, Ports::default().claim(nodes)?, None, flags, |node| {
             node.arg("--tethered").stdin(tethered.try_clone()?).stdout(lease.try_clone()?);
             Ok(())
         })?;

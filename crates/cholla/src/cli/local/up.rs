@@ -33,6 +33,10 @@ pub struct Options {
     #[arg(long)]
     dir: PathBuf,
 
+    /// Deal the nodes into this many zones; with three or more, any one can be lost [default: one, this machine]
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u16).range(1..=2000))]
+    zones: Option<u16>,
+
     #[command(flatten)]
     resources: Resources,
 
@@ -44,6 +48,11 @@ pub struct Options {
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut interrupts = Interrupts::catch()?;
     let nodes = usize::from(options.nodes);
+    if let Some(zones) = options.zones.filter(|&zones| zones > options.nodes) {
+        return Err(
+            invalid(format!("{zones} zones need {zones} nodes or more, and --nodes is {nodes}")).into()
+        );
+    }
     let dir = make(&options.dir)?;
     let (mut claim, ports) = claim_ports(&dir, nodes)?;
     // Its presence says that the cluster takes work.
@@ -51,7 +60,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let _ = fs::remove_file(&description);
 
     let flags = [options.resources.share(nodes, usize::MAX), options.node_flags].concat();
-    let mut cluster = Cluster::spawn(&dir, ports, &flags, |_| Ok(()))?;
+    let mut cluster = Cluster::spawn(&dir, ports, options.zones, &flags, |_| Ok(()))?;
     interrupts.guard(cluster.ready()).await?;
     claim.keep();
     write_private(&description, &serde_json::to_vec_pretty(&cluster).map_err(invalid)?)?;
