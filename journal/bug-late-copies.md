@@ -7,7 +7,7 @@ a deletion that the Python client had given up there, and had seen refused elsew
 **Cause.** A node repeats a call by other ways until it is answered, and the first copy may arrive at any later time. The record knew a copy only by its key, and only if the order had succeeded.
 A member's own commands had no key. Applying one twice was harmless only if nothing came between.
 
-**Fix.** Every write has a [ticket](../crates/ledger/src/state/tickets.rs): its sender, its number, and the oldest number that the sender still waits for. The record keeps what each call came to until its sender has
+**Fix.** Every write has a [ticket](../crates/record/src/state/tickets.rs): its sender, its number, and the oldest number that the sender still waits for. The record keeps what each call came to until its sender has
 moved on. A copy gets the same outcome, or is turned away. So is a call that its sender gave up, once a later one has arrived. A `Join` has one ticket for each incarnation. No clock is involved, and
 entries of earlier releases have no ticket and replay as they did.
 

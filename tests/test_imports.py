@@ -1,15 +1,15 @@
-"""The files of `http` and `node` import each other in one direction only."""
+"""The files of the crate `node` import each other in one direction only."""
 
 import graphlib
 import re
 from pathlib import Path
 
-SOURCE = Path(__file__).parents[1] / "crates/cholla/src"
+SOURCE = Path(__file__).parents[1] / "crates/node/src"
 
 
 def modules(source):
     """The text of each module, without its tests, by its path."""
-    files = {tuple(p for p in file.relative_to(source).with_suffix("").parts if p != "mod"): file for file in source.rglob("*.rs")}
+    files = {tuple(p for p in file.relative_to(source).with_suffix("").parts if p not in ("mod", "lib")): file for file in source.rglob("*.rs")}
     return {path: re.sub(r"//.*", "", file.read_text().split("#[cfg(test)]\nmod tests {")[0]) for path, file in files.items()}
 
 
@@ -33,11 +33,10 @@ def home(texts, module, path):
     return module
 
 
-def imports(source, folders):
+def imports(source):
     texts = modules(source)
-    inside = {module for module in texts if module[0] in folders}
-    return {it: {home(texts, it, path) for path in paths_in(texts[it])} & inside - {it} for it in inside}
+    return {it: {home(texts, it, path) for path in paths_in(texts[it])} - {it} for it in texts}
 
 
 def test_there_are_no_circles():
-    graphlib.TopologicalSorter(imports(SOURCE, ["http", "node"])).prepare()
+    graphlib.TopologicalSorter(imports(SOURCE)).prepare()

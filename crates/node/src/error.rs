@@ -49,6 +49,7 @@ pub enum Error {
 }
 
 impl Error {
+    /// Wraps an I/O error with what the node was trying to do.
     pub fn doing(what: impl Into<String>) -> impl FnOnce(io::Error) -> Self {
         |cause| Self::System { what: what.into(), cause }
     }

@@ -86,17 +86,17 @@ pub(super) fn answer(node: &Arc<Node>) {
 }
 
 impl Node {
-    pub fn own_usage(&self) -> Usage {
+    pub(crate) fn own_usage(&self) -> Usage {
         let Counters { bytes_sent, bytes_received, .. } = self.traffic();
         let busy_seconds = self.executor.busy_seconds();
         Usage { busy_seconds, peak_rss_bytes: host::peak_rss(), bytes_sent, bytes_received }
     }
 
-    pub fn traffic(&self) -> Counters {
+    pub(crate) fn traffic(&self) -> Counters {
         self.endpoint.counters()
     }
 
-    pub fn workers(&self) -> usize {
+    pub(crate) fn workers(&self) -> usize {
         self.executor.workers()
     }
 

@@ -3,6 +3,7 @@
 mod anchors;
 mod blocking;
 mod calls;
+#[allow(missing_docs, reason = "public only for the command line")]
 pub mod datasets;
 mod driver;
 mod duties;
@@ -18,6 +19,7 @@ mod options;
 mod parts;
 mod prepared;
 mod preparing;
+#[allow(missing_docs, reason = "public only for the command line")]
 pub mod records;
 pub(crate) mod secrets;
 pub(crate) mod shares;

@@ -16,11 +16,12 @@ use super::{Error, datasets, secrets, shares, traces};
 pub struct Node {
     /// What this node takes all nodes to be like, when it prices an evaluation.
     pub machine: likelihood::Machine,
+    /// The cluster's record, as this node reaches it.
     pub ledger: Ledger,
-    pub account: Arc<super::memory::Account>,
-    pub datasets: Arc<datasets::Datasets>,
-    pub traces: traces::Traces,
-    pub secrets: secrets::Secrets,
+    pub(crate) account: Arc<super::memory::Account>,
+    pub(crate) datasets: Arc<datasets::Datasets>,
+    pub(crate) traces: traces::Traces,
+    pub(crate) secrets: secrets::Secrets,
     /// Attempts that ended here without an answer, by their reason.
     pub retries: Family<[(&'static str, &'static str); 1], Counter>,
     pub(super) anchors: super::anchors::Anchors,

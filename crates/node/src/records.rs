@@ -91,7 +91,7 @@ pub struct Saved {
     /// An [`Experience`]. It may change freely, since one that cannot be read is done without.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub experience: Option<serde_json::Value>,
-    /// The nodes that were given its [predictors](super::anchors), if it has kept any.
+    /// The nodes that were given its predictors, if it has kept any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predictors: Vec<SocketAddr>,
 }

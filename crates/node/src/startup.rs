@@ -40,6 +40,7 @@ const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
 const SEARCHES: u64 = 2;
 const MOST_SEARCH_THREADS: usize = 8;
 
+/// Opens the data folder and starts the parts of a node. The events are for [`work`], and the listener for HTTP.
 pub async fn start(
     options: &Options,
     threads: usize,

@@ -180,7 +180,7 @@ pub struct Upload {
     pub size: u64,
     /// At least two, unless the cluster has only ever had one node.
     pub holders: Vec<DiskId>,
-    /// What [`Arrival::begin_copies`](crate::Arrival::begin_copies) returned before those copies were made.
+    /// What `ledger::Arrival::begin_copies` returned before those copies were made.
     pub era: u64,
     /// Under which its bytes have been charged so far.
     #[serde(default)]

@@ -15,7 +15,7 @@ from verdict import verdict
 OUTAGES, SECONDS = (1, 165) if sys.argv[1:] else (3, 55)
 # The two highest addresses keep the ordered dataset. The third node reads about 22 records from them, nearly all to prepare.
 KEEPERS, READS = (1, 2), 15
-os.environ["CHOLLA_LOG"] = "info,openraft=off,cholla::node::datasets::stored=debug"
+os.environ["CHOLLA_LOG"] = "info,openraft=off,node::datasets::stored=debug"
 
 with Nodes(3, seeds=3, memory="1GiB") as nodes:
     nodes.found()

@@ -16,7 +16,7 @@ from verdict import verdict
 OUTAGES, SECONDS = int(sys.argv[1]) if sys.argv[1:] else 1, 55
 # The two highest addresses keep the ordered dataset. The third node reads 21 records from them at its start, and one in a later task.
 KEEPERS, READS = (1, 2), 21
-os.environ["CHOLLA_LOG"] = "info,openraft=off,cholla::node::datasets::stored=debug"
+os.environ["CHOLLA_LOG"] = "info,openraft=off,node::datasets::stored=debug"
 
 with Nodes(3, seeds=3, memory="1GiB") as nodes:
     nodes.found()

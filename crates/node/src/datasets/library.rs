@@ -221,7 +221,7 @@ impl Datasets {
         allotment.spend(&self.scans, work).await
     }
 
-    /// What to make of an `error` that came from reading a file. See [`Files::blame`].
+    /// What to make of an `error` that came from reading a file. See `Files::blame`.
     pub async fn blame(&self, owner: &str, file: Verified, error: api::Error) -> api::Error {
         let files = self.files.clone();
         self.scan(owner, move || files.blame(&file, error)).await

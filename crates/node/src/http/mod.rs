@@ -39,6 +39,7 @@ use utoipa_axum::routes;
 use self::app::App;
 use crate::Node;
 
+/// Answers the clients that connect to `listener`.
 pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<Node>) {
     let app = App::new(node);
     let connections = app.node.account.budget.connections as usize;

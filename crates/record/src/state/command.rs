@@ -150,7 +150,7 @@ pub enum Order {
         fit: FitId,
         submission: Submission,
         queue_limit: usize,
-        /// See [`Config::queue_bytes`](crate::Config::queue_bytes). Without it, only waiting attempts are counted.
+        /// See `ledger::Config::queue_bytes`. Without it, only waiting attempts are counted.
         #[serde(default)]
         queue_bytes: Option<u64>,
     },
