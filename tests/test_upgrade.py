@@ -6,8 +6,8 @@ import signal
 import subprocess
 
 import pytest
-from cluster import history, refusal, wait_until
-from old_folders import ARCHIVES, FixedCluster, unpack
+from cluster import Cluster, history, printed, refusal, wait_until
+from old_folders import ARCHIVES, BACKUPS, FixedCluster, unpack
 from samples import point
 
 each_archive = pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
@@ -69,6 +69,24 @@ def test_old_folders_open_and_their_work_goes_on(archive, tmp_path):
         cluster.kill_all()
         cluster.start_all()
         assert_nothing_is_lost(cluster, answers)
+        for fit in answers["open"]:
+            before = history(cluster, fit)[9]
+            assert cluster.evaluate(fit, before["parameters"])["loglik"] == pytest.approx(before["loglik"], rel=2e-8)
+
+
+@pytest.mark.parametrize("archive", BACKUPS, ids=lambda path: path.name.removesuffix(".tar.xz"))
+def test_old_backups_are_restored_and_their_work_goes_on(archive, tmp_path):
+    answers = unpack(archive, tmp_path)
+    printed("restore", tmp_path / "backup", "--dir", tmp_path / "new", "--nodes", 3)
+    # This fit was opened after the backup.
+    del answers["got"][f"/v1/fits/{answers['optimizing']}/evaluations/0"]
+    with Cluster(3, tmp_path / "new") as cluster:
+        copies = lambda: {dataset["copies"] for dataset in cluster.request("GET", "/v1/datasets")["datasets"]}
+        wait_until(lambda: copies() == {3}, "three copies of each dataset")
+        for path, answer in answers["got"].items():
+            assert_still_says(cluster.request("GET", path), answer, path)
+        cluster.result(answers["backed_up_busy"], 23)
+        assert [it["state"] for it in history(cluster, answers["backed_up_busy"])] == ["saved"] * 24
         for fit in answers["open"]:
             before = history(cluster, fit)[9]
             assert cluster.evaluate(fit, before["parameters"])["loglik"] == pytest.approx(before["loglik"], rel=2e-8)

@@ -1,4 +1,4 @@
-"""Data folders that earlier releases wrote, and a way to start nodes on them."""
+"""Data folders and backups that earlier releases wrote, and a way to start nodes on them."""
 
 import fcntl
 import json
@@ -8,7 +8,8 @@ from pathlib import Path
 
 from cluster import BINARY, Cluster
 
-ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+BACKUPS = sorted(Path(__file__).parent.glob("*-backup.tar.xz"))
+ARCHIVES = sorted(set(Path(__file__).parent.glob("*.tar.xz")) - set(BACKUPS))
 
 
 def unpack(archive, directory):

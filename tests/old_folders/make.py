@@ -1,4 +1,5 @@
-"""Makes the folders of one release. Run it once for each released format, with that release's program:
+"""Makes the folders and a backup of one release. Run it once for each released format, in that release's
+sources and with its program:
 
     cd tests && CHOLLA_BIN=/path/to/cholla python -m old_folders.make format-8
 
@@ -13,7 +14,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import history, refusal, wait_until
+from cluster import history, printed, refusal, wait_until
 from samples import POINT, SLOW, point, sites
 
 from . import FixedCluster
@@ -71,6 +72,13 @@ def make(cluster):
     answers["ended"].append(endless)
     finished_work(cluster, "bob", 2, answers)
 
+    answers["backed_up_busy"] = cluster.new_fit(large)
+    for step in range(24):
+        cluster.submit(answers["backed_up_busy"], point(step), **SLOW)
+    printed("backup", cluster.directory / "backup", "--server", cluster.urls[0], env={"CHOLLA_TOKEN": cluster.token})
+    assert history(cluster, answers["backed_up_busy"])[-1]["state"] != "saved"
+    cluster.result(answers["backed_up_busy"], 23)
+
     optimizing = cluster.new_fit(large, optimize=SLOW | {"max_evaluations": 12})
     wait_until(lambda: any(it["state"] == "saved" for it in history(cluster, optimizing)), "a first evaluation")
     busy = cluster.new_fit(large)
@@ -93,11 +101,17 @@ def anonymous(member):
     return member
 
 
+def pack(kind, directory, names):
+    with tarfile.open(Path(__file__).with_name(f"{sys.argv[1]}-{kind}.tar.xz"), "w:xz", preset=9) as packed:
+        for name in ["answers.json", *names]:
+            packed.add(Path(directory, name), name, filter=anonymous)
+
+
 for nodes, kind in (1, "node"), (3, "cluster"):
     with tempfile.TemporaryDirectory() as directory, FixedCluster(nodes, directory) as cluster:
         cluster.permit_founding()
         cluster.start_all()
         Path(directory, "answers.json").write_text(json.dumps(make(cluster)))
-        with tarfile.open(Path(__file__).with_name(f"{sys.argv[1]}-{kind}.tar.xz"), "w:xz", preset=9) as packed:
-            for name in ["answers.json"] + [f"node-{node}" for node in range(nodes)]:
-                packed.add(Path(directory, name), name, filter=anonymous)
+        pack(kind, directory, [f"node-{node}" for node in range(nodes)])
+        if nodes > 1:
+            pack("backup", directory, ["backup"])
