@@ -68,6 +68,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [account](account.md) | one account for the memory, time and disk that a request can hold |
 | [history](history.md) | keeping old results out of memory and snapshots |
 | [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
+| [record-seals](record-seals.md) | a checksum on every record, checked before it is acknowledged or written |
 | [upgrades](upgrades.md) | a stored format that later releases can read, and backups |
 | [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
 | [scrub](scrub.md) | finding and replacing damaged copies |

@@ -1,4 +1,4 @@
-# A bit that flipped in an answer, or in a gradient's partial sums, was not caught (open in part)
+# A bit that flipped in an answer, or in a gradient's partial sums, was not caught
 
 **How it showed.** Found by the audit, as what the [first seals](bug-flipped-bit-in-a-node.md) had left. A log-likelihood of -173.68 was flipped while its draws were being stored, and -141.68 was saved.
 One digit of a saved answer was changed in the ledger's memory, and -373.68 was served.
@@ -11,8 +11,7 @@ One digit of a saved answer was changed in the ledger's memory, and -373.68 was 
 - The record is made twice, and ends with a checksum of its bytes, which is compared whenever it is read. A broken one gives `internal`, and no number. Records of earlier releases have none, and read as they did.
 - A gradient's sums are sealed after each term (`Sealed::change`), and so is a tile of the inverse between its two uses.
 
-**Left.** The ledger does not look into a record. So one that is spoilt after it was made is saved as it is, and reading it is an error for good: submit it again. If only one node's memory has the fault,
-a restart mends it, unless that node has written a snapshot since.
+That left a record which was spoilt after it was made. [Every record now has a seal that the ledger checks](record-seals.md).
 
 **Tests.** `test_in_an_answer_while_its_map_is_stored` and `test_in_an_answer_that_the_ledger_holds` in `tests/test_flipped_bits.py`. `in_an_answer` and `in_a_gradients_partial_sums` in `crates/likelihood/tests/late_damage.rs`.
 

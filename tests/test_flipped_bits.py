@@ -9,7 +9,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from audit import jobs
-from cluster import Cluster, refusal, wait_until
+from cluster import Cluster, Refused, wait_until
 
 POINT = {"variance": 1.2, "range": 0.1, "smoothness": 0.5, "nugget": 0.16}
 WHOLE, MULTISCALE = {"method": "cholesky"}, {"method": "multiscale"}
@@ -206,18 +206,56 @@ def test_in_an_answer_while_its_map_is_stored(tmp_path):
         assert answer["loglik"] == pytest.approx(calm["loglik"], rel=1e-8) and was_damaged(answer)
 
 
-def test_in_an_answer_that_the_ledger_holds(tmp_path):
-    """A digit of its text is changed. That is an error until the node has read its disk again."""
-    with Cluster(1, tmp_path) as cluster:
+def change_a_digit(cluster, node, loglik):
+    """In every copy of its text that the node has in memory. Returns how many there were."""
+    text, changed = f'"loglik":{loglik!r}'.encode(), 0
+    with memory_of(cluster, node) as memory:
+        for start, part in parts_in_use(memory):
+            for found in re.finditer(re.escape(text), part):
+                memory.seek(start + found.start() + 10)
+                changed += memory.write(bytes([text[10] ^ 2 if text[10] < ord("8") else text[10] ^ 1]))
+    return changed
+
+
+def read_until_available(cluster, path, node=0):
+    def read():
+        try:
+            return cluster.request("GET", path, node=node)
+        except Refused as refused:
+            assert refused.code == "unavailable", refused
+
+    return wait_until(read, "the voter to read its disk again")
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_in_an_answer_that_the_ledger_holds(tmp_path, nodes):
+    """The voters read their disks again, with no restart."""
+    with Cluster(nodes, tmp_path) as cluster:
         fit = cluster.new_fit(cluster.upload(jobs.plane(np.random.default_rng(1), 100).to_csv(index=False)))
         calm = cluster.evaluate(fit, POINT)
-        text, path = f'"loglik":{calm["loglik"]!r}'.encode(), f"/v1/fits/{fit}/evaluations/{calm['seq']}"
-        with memory_of(cluster, 0) as memory:
-            for start, part in parts_in_use(memory):
-                for found in re.finditer(re.escape(text), part):
-                    memory.seek(start + found.start() + 10)
-                    memory.write(bytes([text[10] ^ 2 if text[10] < ord("8") else text[10] ^ 1]))
-        assert "changed in a node's memory" in refusal(cluster.request, "GET", path).message
+        assert sum(change_a_digit(cluster, node, calm["loglik"]) for node in range(nodes))
+        assert read_until_available(cluster, f"/v1/fits/{fit}/evaluations/{calm['seq']}") == calm
         cluster.kill(0)
         cluster.restart(0)
-        assert cluster.result(fit, calm["seq"])["loglik"] == calm["loglik"]
+        assert read_until_available(cluster, f"/v1/fits/{fit}/evaluations/{calm['seq']}") == calm
+
+
+def test_in_a_result_that_nobody_reads_before_the_next_snapshot(tmp_path):
+    with Cluster(1, tmp_path) as cluster:
+        dataset = cluster.upload(jobs.plane(np.random.default_rng(1), 100).to_csv(index=False))
+        path = f"/v1/fits/{cluster.new_fit(dataset, optimize={})}"
+        wait_until(lambda: "converged" in cluster.request("GET", path + "?wait=20"), "the fit", 600)
+        calm = cluster.request("GET", path)
+        assert change_a_digit(cluster, 0, calm["loglik"])
+
+        def lengthen_the_log():
+            with contextlib.suppress(Refused):
+                bulky = f"/v1/fits/{cluster.new_fit(dataset, optimize={'data': 'x' * 60_000})}"
+                cluster.request("POST", bulky + "/cancel")
+                cluster.request("DELETE", bulky)
+            return any("has changed in this node's memory" in log.read_text() for log in tmp_path.rglob("*.log"))
+
+        assert any(lengthen_the_log() for _ in range(3000))
+        cluster.kill(0)
+        cluster.restart(0)
+        assert cluster.request("GET", path) == calm

@@ -335,8 +335,7 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
         Verdict::Answer(answer) => {
             let Some((answer, apart)) = store_apart(&node, &assigned, answer).await else { return };
             let Some(record) = blocking(move || records::answer(&answer, apart)).await else {
-                let Some(attempt) = records::attempt(&assigned.attempt) else { return };
-                return Box::pin(report(node, run, attempt.spoilt())).await;
+                return report_spoilt(node, &assigned).await;
             };
             ledger::Verdict::Answer(record)
         }
@@ -357,8 +356,16 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
                 &api::Error::new(api::Code::TooLarge, format!("its outcome cannot be saved: {error}")),
             );
         }
+        Err(ledger::Error::BrokenSeal) => report_spoilt(node, &assigned).await,
         Err(error) => tracing::debug!(run, %error, "a verdict was not recorded"),
         Ok(()) => {}
+    }
+}
+
+/// Asks for another attempt, because the answer has changed in memory.
+async fn report_spoilt(node: Arc<Node>, run: &Run) {
+    if let Some(attempt) = records::attempt(&run.attempt) {
+        Box::pin(report(node, run.run, attempt.spoilt())).await;
     }
 }
 

@@ -36,7 +36,7 @@ const MOST_LISTED_NUMBERS: usize = 3 * MAX_NEW_SITES;
 const LONGEST_ASKED: usize = 16 << 10;
 /// A gang is widened beyond this parallel efficiency only with nodes that nobody else can use better.
 const LEAST_EFFICIENCY: f64 = 0.5;
-/// Begins the last field of a saved answer.
+/// Up to format 13, only an answer was sealed: by a last field that begins with this.
 const SEAL: &str = r#","seal":""#;
 
 /// What the ledger keeps of a request for good. New sites are many, so they leave only a digest, by which a
@@ -97,13 +97,11 @@ pub struct Saved {
 }
 
 impl Saved {
-    /// It fails if the record's seal is broken. Earlier releases made none.
+    /// It fails if the record's seal is broken, in whichever format it was made.
     pub fn read(record: &[u8]) -> Result<Self, api::Error> {
         let (bytes, ending) = record.split_at(record.len().saturating_sub(ending_of(&[]).len()));
         if ending.starts_with(SEAL.as_bytes()) && ending != ending_of(bytes).as_bytes() {
-            let message =
-                "the saved answer has changed in a node's memory; test the nodes' hardware, and submit again";
-            return Err(api::Error::new(Code::Internal, message));
+            return Err(changed_in_memory());
         }
         decode(record)
     }
@@ -141,12 +139,20 @@ pub struct Apart {
     pub predictors: Vec<SocketAddr>,
 }
 
+/// The sealed JSON of a record.
 pub fn encode(record: &impl Serialize) -> Bytes {
-    serde_json::to_vec(record).expect("the keys of records are strings").into()
+    ledger::seal(serde_json::to_vec(record).expect("the keys of records are strings"))
 }
 
 pub fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T, api::Error> {
-    serde_json::from_slice(record).map_err(unreadable)
+    serde_json::from_slice(ledger::unseal(record).ok_or_else(changed_in_memory)?).map_err(unreadable)
+}
+
+fn changed_in_memory() -> api::Error {
+    api::Error::new(
+        Code::Internal,
+        "a saved record has changed in a node's memory; ask again, and test the nodes' hardware",
+    )
 }
 
 /// Whether two records say the same. Their bytes may differ even so, if two releases wrote them.
@@ -422,15 +428,8 @@ pub fn again(attempt: Attempt, n: usize, machine: Machine) -> ledger::Verdict {
 ///
 /// The record is made twice, and the answer's own seal is looked at last. So there is no moment that neither covers.
 pub fn answer(answer: &likelihood::Answer, apart: Apart) -> Option<Bytes> {
-    let make = || sealed(encode(&saved(answer, &apart)).into());
+    let make = || encode(&saved(answer, &apart));
     Some(make()).filter(|record| *record == make() && answer.is_intact())
-}
-
-/// Adds a last field to a record, with the checksum of all the bytes before it.
-fn sealed(mut record: Vec<u8>) -> Bytes {
-    record.pop();
-    record.extend(ending_of(&record).bytes());
-    record.into()
 }
 
 fn ending_of(bytes: &[u8]) -> String {

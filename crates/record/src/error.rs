@@ -173,6 +173,9 @@ pub enum Error {
          cancel it, and delete with a new key"
     )]
     WasAtWork,
+    /// A record has changed since it was [sealed](crate::seal), so the ledger did not take it.
+    #[error("the request has changed in a node's memory; send it again, and test the nodes' hardware")]
+    BrokenSeal,
 }
 
 /// What was not found.
@@ -206,6 +209,7 @@ impl Error {
                 "unavailable"
             }
             Self::SeedUnresolved(_) => "unavailable",
+            Self::BrokenSeal => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",

@@ -9,6 +9,7 @@ mod error;
 pub mod forgetting;
 mod quota;
 mod record;
+mod seal;
 mod share;
 #[allow(missing_docs)]
 pub mod state;
@@ -21,4 +22,5 @@ pub use admission::{MOST_RUNS_PER_NODE, accepts, could_hold, footprint, rehearse
 pub use error::{Error, Kind, RECOVER};
 pub use quota::{Account, Amounts, DEFAULT_QUOTAS, Quotas, Resource, USUAL_OPTIMIZERS};
 pub use record::*;
+pub use seal::{seal, unseal};
 pub use share::share_of;

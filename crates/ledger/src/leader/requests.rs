@@ -42,6 +42,9 @@ impl Office {
                 }
                 outcome => outcome,
             };
+            if let Ok(reply) = &outcome {
+                self.voter.check_seals(reply.records()).await.ok()?;
+            }
             let bytes = wire::length(&outcome);
             Some(if bytes > most_bytes { Err(Error::Bulky { bytes }) } else { outcome })
         };
@@ -51,6 +54,9 @@ impl Office {
     }
 
     async fn write(&self, ticket: Option<Ticket>, mut command: Command) -> Option<Outcome> {
+        if command.record().is_some_and(|sealed| record::unseal(sealed).is_none()) {
+            return Some(Err(Error::BrokenSeal));
+        }
         loop {
             match (self.propose_with(ticket, command.clone()).await?, &mut command) {
                 (

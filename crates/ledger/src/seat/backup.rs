@@ -40,7 +40,9 @@ impl Voter {
         for ids in applied.state.manifest().pages.chunks(PAGES_AT_ONCE) {
             copy.write(archive::pack(self.pages(ids).await?).await?).await?;
         }
+        let state = applied.state.clone();
         let (meta, snapshot) = spawn_blocking(move || applied.into_snapshot()).await?;
+        self.check_seals(state.records().collect()).await?;
         let mut writes = Vec::from_iter(meta.last_log_id.map(Write::Purge));
         writes.extend([Write::Snapshot(meta, snapshot), Write::Directory(directory)]);
         copy.write(writes).await?;

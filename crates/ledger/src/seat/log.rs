@@ -28,14 +28,16 @@ impl RaftLogReader<Types> for Store {
             bytes += encode(entry).len();
             room
         };
-        Ok(self
+        let entries: Vec<_> = self
             .contents()
             .log
             .range(start..end)
             .map(|(_, entry)| entry)
             .take_while(has_room)
             .cloned()
-            .collect())
+            .collect();
+        super::seals::check_entries(&entries)?;
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

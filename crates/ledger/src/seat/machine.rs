@@ -11,7 +11,7 @@ use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use record::Stamp;
-use record::state::{Manifest, Outcome, Reply, State, Topic};
+use record::state::{Command, Manifest, Outcome, Reply, State, Topic};
 use record::stored::{decode_pair, encode_pair};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 
 use super::archive;
 use super::raft::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types};
+use super::seals;
 use super::store::Store;
 
 /// Long polls wait on one of this many bells, so that a commit wakes few that it does not concern.
@@ -157,13 +158,18 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
+            let mut shelved = Vec::new();
             if let EntryPayload::Normal(proposal) = &entry.payload {
                 self.record.bulk.fetch_add(proposal.command.bulk() as u64, Ordering::Relaxed);
+                if matches!(proposal.command, Command::Shelve) {
+                    shelved.extend(self.record.state().records().cloned());
+                }
             }
             let (outcome, topics, pages) = {
                 let mut applied = self.record.applied.write();
                 (applied.apply(entry), applied.state.take_changes(), applied.state.take_pages())
             };
+            seals::check(&shelved)?;
             self.record.set_clock();
             if !pages.is_empty() {
                 // The log can make them again until a snapshot is synced, and that is written after them.
@@ -209,6 +215,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let copy = self.copy.clone();
         let (meta, snapshot) = spawn_blocking(move || copy.into_snapshot()).await?;
+        seals::check(self.copy.state.records())?;
         self.store.write(archive::with_snapshot(&self.store, meta.clone(), snapshot.clone())?).await?;
         Ok(Snapshot { meta, snapshot })
     }

@@ -17,6 +17,7 @@ mod network;
 mod outdated;
 mod pulse;
 mod raft;
+mod seals;
 mod store;
 mod survey;
 
@@ -77,6 +78,15 @@ impl Voter {
 
     pub async fn pages(&self, ids: &[PageId]) -> io::Result<Vec<Page>> {
         archive::read(&self.store, ids).await
+    }
+
+    /// Fails if one of the records has changed in memory. The voter then reads its disk again.
+    pub async fn check_seals(&self, records: Vec<&bytes::Bytes>) -> io::Result<()> {
+        let checked = seals::check(records);
+        if checked.is_err() {
+            self.store.close().await;
+        }
+        checked
     }
 
     fn is_caught_up(&self) -> bool {

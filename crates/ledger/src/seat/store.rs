@@ -37,7 +37,6 @@ const PAGES: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("pages");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
 const QUEUED_WRITES: usize = 1024;
-const CACHE_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct Contents {
@@ -229,7 +228,8 @@ fn closed() -> io::Error {
 fn load(path: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
     let attempt = || -> Result<_, redb::Error> {
         let database = Database::builder()
-            .set_cache_size(CACHE_BYTES)
+            // A bit that flipped in a cached page would be written out under a fresh checksum.
+            .set_cache_size(0)
             .set_check_integrity_on_open(true)
             .create_with_backend(CheckedFile::open(path, pulse.clone())?)?;
         upgrade(&database)?;
@@ -433,6 +433,7 @@ fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool) -> Result
                 entries
                     .iter()
                     .try_for_each(|entry| log.insert(entry.log_id.index, &*encode(entry)).map(drop))?;
+                super::seals::check_entries(&entries)?;
                 continue;
             }
         };
@@ -486,9 +487,9 @@ mod tests {
         let (store, path) = (Store::open(dir.path()).unwrap(), dir.path().join(FILE));
         store.write(vec![page(0, NUMBER)]).await.unwrap();
         store.close().await;
-        // A file that has just been opened has read everything, and what follows pushes that out of the cache.
+        // A file that has just been opened has read everything, and what follows pushes that out of any cache.
         let store = Store::open(dir.path()).unwrap();
-        let bulk = Vec::from_iter(1..=(4 * CACHE_BYTES / 3000) as u64);
+        let bulk = Vec::from_iter(1..=(32 << 20) / 3000);
         store.write(bulk.iter().map(|&number| page(number, &[0; 3000])).collect()).await.unwrap();
         let ids =
             |numbers: &[u64]| Vec::from_iter(numbers.iter().map(|&number| PageId { number, checksum: 0 }));

@@ -278,7 +278,7 @@ mod tests {
                 started: None,
                 ended: None,
             };
-            let it: Evaluation = serde_json::from_slice(&records::encode(&listed(&evaluation))).unwrap();
+            let it: Evaluation = records::decode(&records::encode(&listed(&evaluation))).unwrap();
             assert_eq!((it.seq, it.state, it.error.unwrap().code), (7, api::State::Failed, Code::Internal));
         }
     }

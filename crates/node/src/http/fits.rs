@@ -338,14 +338,17 @@ mod tests {
     /// As the command line gets it.
     fn through_a_listing(fit: &ledger::Fit) -> Fit {
         let listing = records::encode(&Fits { fits: vec![listed(fit)], next: None });
-        serde_json::from_slice::<Fits>(&listing).unwrap().fits.remove(0)
+        records::decode::<Fits>(&listing).unwrap().fits.remove(0)
     }
 
     #[test]
     fn data_that_an_earlier_release_took_is_listed_as_it_was_saved() {
         let deep = "[".repeat(125) + &"]".repeat(125);
         let fit = through_a_listing(&saved_with(&format!(r#"{{"data":{deep}}}"#)));
-        assert_eq!((fit.state, &records::encode(&fit.data)[..]), (FitState::Running, deep.as_bytes()));
+        assert_eq!(
+            (fit.state, &serde_json::to_vec(&fit.data).unwrap()[..]),
+            (FitState::Running, deep.as_bytes())
+        );
     }
 
     /// Earlier releases saved this, and could not read it either.

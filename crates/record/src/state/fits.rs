@@ -83,6 +83,12 @@ impl Series {
         self.unsettled().iter().map(|step| step.answer_bytes() as u64).sum()
     }
 
+    pub(super) fn records(&self) -> impl Iterator<Item = &Bytes> {
+        let requests = self.steps.iter().map(|step| &step.request);
+        let answers = self.steps.iter().filter_map(|step| step.outcome.as_ref()?.1.as_ref().ok());
+        self.spec.iter().chain(self.state.result()).chain(requests).chain(answers)
+    }
+
     fn index(&self, seq: u64) -> usize {
         (seq - self.shelved) as usize
     }

@@ -20,6 +20,7 @@ mod numbering;
 mod provisional;
 mod query;
 mod runs;
+mod sealed;
 mod shelf;
 #[cfg(test)]
 mod tests;
