@@ -250,12 +250,12 @@ def test_in_a_result_that_nobody_reads_before_the_next_snapshot(tmp_path):
 
         def lengthen_the_log():
             with contextlib.suppress(Refused):
-                bulky = f"/v1/fits/{cluster.new_fit(dataset, optimize={'data': 'x' * 60_000})}"
+                bulky = f"/v1/fits/{cluster.new_fit(dataset, optimize={'data': 'x' * 16_000})}"
                 cluster.request("POST", bulky + "/cancel")
                 cluster.request("DELETE", bulky)
             return any("has changed in this node's memory" in log.read_text() for log in tmp_path.rglob("*.log"))
 
-        assert any(lengthen_the_log() for _ in range(3000))
+        assert any(lengthen_the_log() for _ in range(6000))
         cluster.kill(0)
         cluster.restart(0)
         assert cluster.request("GET", path) == calm

@@ -16,9 +16,7 @@ const TERMINATION_GRACE: Duration = Duration::from_secs(20);
 /// Runs a node on a runtime of its own. SIGINT stops it at once, and SIGTERM after it has left the cluster.
 /// A node that has been told to leave succeeds only if it has, and so its folder can be destroyed.
 pub fn run(options: Options) -> Result<(), Error> {
-    let filter =
-        std::env::var("CHOLLA_LOG").ok().and_then(|it| EnvFilter::try_new(current_targets(&it)).ok());
-    let filter = filter.unwrap_or_else(|| "info,openraft=off".into());
+    let filter = EnvFilter::try_from_env("CHOLLA_LOG").unwrap_or_else(|_| "info,openraft=off".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log).with_ansi(false);
     // A log on a full disk must not take the node down.
     let log = log.log_internal_errors(false);
@@ -33,19 +31,6 @@ pub fn run(options: Options) -> Result<(), Error> {
         runtime.shutdown_timeout(Duration::from_millis(500));
     }
     outcome
-}
-
-/// Translates a log filter that names the node or the optimizer as parts of `cholla`, as older releases did.
-fn current_targets(filter: &str) -> String {
-    let translate = |directive: &str| match directive.strip_prefix("cholla") {
-        Some(rest) if rest.starts_with("::http") => format!("node{rest}"),
-        Some(rest) if rest.starts_with("::node") || rest.starts_with("::optimizer") => rest[2..].to_owned(),
-        Some(rest) if rest.is_empty() || rest.starts_with('=') => {
-            format!("{directive},node{rest},optimizer{rest}")
-        }
-        _ => directive.to_owned(),
-    };
-    Vec::from_iter(filter.split(',').map(translate)).join(",")
 }
 
 /// Standard error, for one entry at a time. An entry may quote a name of an analyst's choice.
@@ -106,21 +91,4 @@ async fn live(options: &Options, threads: usize, for_clients: &Handle) -> Result
     drop(tokio::time::timeout(Duration::from_secs(1), node.ledger.shutdown()).await);
     tracing::info!("stopped");
     outcome
-}
-
-#[cfg(test)]
-mod tests {
-    use super::current_targets;
-
-    #[test]
-    fn the_log_filters_of_older_releases_are_translated() {
-        for (old, new) in [
-            ("info,openraft=off,cholla::http=debug", "info,openraft=off,node::http=debug"),
-            ("cholla::node::datasets=debug,cholla::optimizer", "node::datasets=debug,optimizer"),
-            ("cholla=debug", "cholla=debug,node=debug,optimizer=debug"),
-            ("cholla::daemon=off,likelihood=debug", "cholla::daemon=off,likelihood=debug"),
-        ] {
-            assert_eq!(current_targets(old), new);
-        }
-    }
 }

@@ -24,7 +24,8 @@ pub async fn observe(State(requests): State<Requests>, request: Request, next: N
     let (method, started) = (request.method().clone(), Instant::now());
     let response = next.run(request).await;
     let status = response.status().as_u16();
-    tracing::debug!(%method, route, status, seconds = started.elapsed().as_secs_f64(), "answered");
+    // The manual names this target, so it does not follow the crate.
+    tracing::debug!(target: "cholla::http", %method, route, status, seconds = started.elapsed().as_secs_f64(), "answered");
     requests.get_or_create(&Exchange { route, status }).inc();
     response
 }
