@@ -2,7 +2,7 @@
 """The tile Cholesky in mixed precision and in all double, on gangs of several sizes. Exits with 1 if an answer is wrong.
 
     bench/gangs.py run --server URLS --seed 7 > runs.csv
-    bench/gangs.py report runs.csv --plot docs/gangs.png
+    bench/gangs.py report runs.csv --plot gangs.png
 
 `run` prints a line of CSV for each size, gang and precision, and needs only the standard library. It leaves out what does not fit
 the nodes' memory, or would take too long by `cholla plan`. Every answer is held against the others of its size.

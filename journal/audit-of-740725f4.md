@@ -1,11 +1,11 @@
 # An independent audit
 
-Someone who wrote none of the program held commit 740725f4 against [its 87 promises](promise-list.md): **34 are broken and 53 kept.** That list has a verdict for each.
+Someone who wrote none of the program held commit 740725f4 against [its 87 promises](../docs/promise-list.md): **34 are broken and 53 kept.** That list has a verdict for each.
 A promise with an open bug is broken, however rare the bug. *Kept* means only that nothing tried broke it.
 
 Four runs put a cluster under load while its nodes failed. **None lost a saved result or gave a wrong answer.** The bugs below came from other searches, and from cases written for them.
 
-**59 verdicts rest on runs of this commit.** 13 of them also cite earlier evidence, and say so. **The other 28 are carried over** from [the audit of 88c540f8](../journal/audits.md#at-88c540f8):
+**59 verdicts rest on runs of this commit.** 13 of them also cite earlier evidence, and say so. **The other 28 are carried over** from [the audit of 88c540f8](audits.md#at-88c540f8):
 
 - Kept: P10, P13, P26, P28, P29, P43, P59, P63, P64, P65, P71, P72, P73, P76, P78, P79, P81, P82, P85, P86 and P87.
 - Broken: P6, P11, P16, P23, P24, P37 and P74.
@@ -15,7 +15,7 @@ The program has changed only in which of two restores halts, in how Python reads
 
 ## What is broken
 
-The [README](known-issues.md) describes these. Of the 45 open cases in `tests/bugs`, 44 showed their bugs. A star marks what was not seen on this commit.
+The [README](../docs/known-issues.md) describes these. Of the 45 open cases in `tests/bugs`, 44 showed their bugs. A star marks what was not seen on this commit.
 
 | Rows | What | Is the user told? |
 |---|---|---|
@@ -48,12 +48,12 @@ The [README](known-issues.md) describes these. Of the 45 open cases in `tests/bu
 
 | Bug at 88c540f8 | Now right | Still open |
 |---|---|---|
-| an unused restore halts the one in use | `an_unused_restore_halts_*`, `a_recovered_cluster_halts_*`, `a_shorter_restore_halts_*` | it [still does](../journal/bug-restored-on-every-seed.md) if its log is longer. Not tried here |
+| an unused restore halts the one in use | `an_unused_restore_halts_*`, `a_recovered_cluster_halts_*`, `a_shorter_restore_halts_*` | it [still does](bug-restored-on-every-seed.md) if its log is longer. Not tried here |
 | Python fits a saved band unscaled | `a_saved_band_takes_the_first_bands_lack_*`: it is refused | `a_saved_band_that_is_masked_*` |
 | R misses terms that depend on other rows | `a_cap_in_a_matrix_*`, `a_wide_matrix_hides_a_cap` | `a_cap_by_the_maximum_*`, `a_wide_matrix_hides_a_cap_by_*` |
 | a fit ends on the least smoothness | | `the_bound_on_the_smoothness_*` |
 | a Parquet folder with gaps is refused | `a_piece_without_durations_*`, `gaps_of_text_*` | |
-| a saved band that has no scale is refused | | such bands are [refused on purpose](../journal/bug-stale-marks.md) |
+| a saved band that has no scale is refused | | such bands are [refused on purpose](bug-stale-marks.md) |
 | parallel wrappers refuse a fitted estimator | | the error now advises `clone`. Not tried here |
 
 ## The runs
@@ -92,18 +92,18 @@ The program's authors ran these, once each.
 
 An earlier run on 100 nodes, of d533f34 on a far busier machine, was stopped after about an hour with one fit unfinished.
 
-3c64e620 is the last fix. It adds one condition to [a rule for restores](../journal/bug-restored-on-every-seed.md), and changes three lines of Python's Parquet reader. It met only their cases, the project's tests and the fit above.
+3c64e620 is the last fix. It adds one condition to [a rule for restores](bug-restored-on-every-seed.md), and changes three lines of Python's Parquet reader. It met only their cases, the project's tests and the fit above.
 The two open bugs of that rule were found after 740725f4.
 
 ## Not covered
 
-- **What only [88c540f8](../journal/audits.md#at-88c540f8) met:** the other mended cases, `audit.corners`, `audit.flips`, `audit.stalls`, 22 more files of tests, and a run in which three nodes go for good.
+- **What only [88c540f8](audits.md#at-88c540f8) met:** the other mended cases, `audit.corners`, `audit.flips`, `audit.stalls`, 22 more files of tests, and a run in which three nodes go for good.
 - **Scale:** more than seven nodes under drawn faults; drawn faults on more than 30,000 sites; separate machines; gangs of unlike CPUs. Above 20,000 sites an answer is held only against the same request without faults.
-- Three checks [of 1f16711](../journal/audits.md#at-1f16711): the fan-out on 36 nodes, pauses under a quota of `seconds`, and the fit of 800,000 sites in 8 GiB.
+- Three checks [of 1f16711](audits.md#at-1f16711): the fan-out on 36 nodes, pauses under a quota of `seconds`, and the fit of 800,000 sites in 8 GiB.
 - Casts by themselves. The sum of a node's receive buffers over evaluations that run at once, which no report shows.
 - How much is redone after a loss; the eight restarts for cut links; 100,000 keys; uploads of 4 GiB.
 - R and the readers of files met only cases and the project's tests. TLS, the page, Slurm and systemd were not tried, nor were the Rust tests run.
-- Some of the faults [found nothing even on a program that had their bugs](../journal/audits.md#whether-the-tools-find-the-known-bugs), so passing them says little.
+- Some of the faults [found nothing even on a program that had their bugs](audits.md#whether-the-tools-find-the-known-bugs), so passing them says little.
 
 ## To repeat it
 

@@ -1,6 +1,6 @@
 # Earlier audits
 
-The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](../docs/audit.md) has the latest check.
+The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](audit-of-740725f4.md) has the latest check.
 All but the first eight were made before [the list of promises](../docs/promise-list.md) was drawn up.
 
 ## At 88c540f8
@@ -8,7 +8,7 @@ All but the first eight were made before [the list of promises](../docs/promise-
 Someone who wrote none of the program held commit 88c540f8 against [the 87 promises](../docs/promise-list.md): **34 were broken and 53 kept.** No run lost a saved result or gave a wrong answer.
 Since 1f16711, P31 and P43 had become kept. The verdicts of P10, P11, P16, P37, P71 and P74 were carried over.
 
-Other testers had found bugs that were not yet known issues. [The next audit](../docs/audit.md#what-the-last-audit-listed-as-new) lists them.
+Other testers had found bugs that were not yet known issues. [The next audit](audit-of-740725f4.md#what-the-last-audit-listed-as-new) lists them.
 
 Each seed was drawn at random and run once, on 12 cores of a machine with a load of up to about 90.
 
@@ -56,7 +56,7 @@ Each seed was drawn at random and run once, on 12 cores of a machine with a load
 | `audit.stalls` | 466637 | all 17 stalled or queued evaluations said what they waited for, and so did a fit |
 | `audit.fan_out`, 36 nodes, a budget of 12 MiB | 911685 | 8 evaluations, four of them at once while a node was killed. None passed the budget |
 | pauses under a quota of `seconds`, on 5 nodes, by a separate script | 592355 | 23 pauses of one node, and 6 of a majority for up to 35 s. All 442 evaluations, maps and fits ended within 2e-8 of their log-likelihood without faults. 127 had met a pause |
-| a fit of 800,000 sites of the medium case, on one node with 8 threads and `--memory 8GiB` | 532064 | It converged, after three points were refused as `too_large`. The node's peak was 8,122 of 8,192 MiB. An [earlier commit](../docs/scale.md#one-machine) had passed the limit |
+| a fit of 800,000 sites of the medium case, on one node with 8 threads and `--memory 8GiB` | 532064 | It converged, after three points were refused as `too_large`. The node's peak was 8,122 of 8,192 MiB. An [earlier commit](separate-machines.md#one-machine) had passed the limit |
 | 26 files of the project's tests | | 487 passed, and 5 failed as expected |
 
 ## At d533f34

@@ -7,7 +7,7 @@ time was idle. With a gradient it took 20 to 40 s.
 median node for 5.4. No change to the order of tasks can help while that is so.
 
 All figures are from one set of 42 separate machines, at points that are drawn within 20% of the true parameters. The programs ran one after another. The
-same work varied by about a tenth between runs, so smaller differences mean nothing. [The raw lines](../bench/results/balance.txt) have every run.
+same work varied by about a tenth between runs, so smaller differences mean nothing. [The raw lines](results/balance.txt) have every run.
 
 ## Shares from the last evaluation
 
@@ -81,7 +81,7 @@ it planned that chain's later steps, whose inputs were empty too. That panicked,
 
 ## What 512 machines showed
 
-Twelve analysts got [3,502 evaluations an hour](../docs/scale.md#twelve-analysts-on-512-machines), and those with the strong data waited 106 s at the median.
+Twelve analysts got [3,502 evaluations an hour](separate-machines.md#twelve-analysts-on-512-machines), and those with the strong data waited 106 s at the median.
 *Wrong guess:* that admission gave them less than their share. The fits' own reports show that all twelve had the same gangs: about 30 nodes for the first point,
 then mostly five each for a batch of four points, then 42 for each later point. The strong data costs two to three times as much, so those analysts were still in their batch when the others had left it.
 

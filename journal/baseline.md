@@ -21,4 +21,4 @@ last four rows differ by no more than runs of one commit do. b80abcd has paid fo
 no idle time to win back. It used wider gangs and moved 26 to 34 GB in a window, against 2 to 5 GB.
 The warm-up alone moves the baseline by 13%: compare only runs with the same flags.
 
-Every run is in [bench/results/one-machine.md](../bench/results/one-machine.md).
+Every run is in [bench/results/one-machine.md](results/one-machine.md).

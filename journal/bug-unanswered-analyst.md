@@ -1,6 +1,6 @@
 # On 512 machines, one analyst of twelve had no answer in a minute (open)
 
-**How it showed.** At f32db99, twelve analysts each drove an optimizer on 800,000 sites. One had no answer in the window of 62 s, and the script gave up on three evaluations ([the output](../bench/results/first-user.txt)).
+**How it showed.** At f32db99, twelve analysts each drove an optimizer on 800,000 sites. One had no answer in the window of 62 s, and the script gave up on three evaluations ([the output](results/first-user.txt)).
 Found by that benchmark.
 
 **Cause.** Not known. The output has only totals. Evaluations of the strong field took a median of 106 s on 8 nodes, so slowness alone would explain it. So would [a message that was too long](bug-long-messages.md), which is mended.

@@ -57,7 +57,7 @@ An earlier comparison of the same kind gave 4,632, 5,152 and 4,882 an hour for 0
 
 ## The cases before any fix
 
-The 111 cases that were found at 04f2766 were first run on 1285c34, the commit that the fixes began from. [96 showed their bug](../bench/results/cases-before-the-fixes.txt). Of the others:
+The 111 cases that were found at 04f2766 were first run on 1285c34, the commit that the fixes began from. [96 showed their bug](results/cases-before-the-fixes.txt). Of the others:
 
 | Case | Why it did not |
 |---|---|

@@ -8,7 +8,7 @@ Fast multipole codes solve this with a *locally essential tree*: a process owns 
 
 All figures are for 800,000 sites on 42 separate one-core machines of 4 GiB, unless they say otherwise. Each is one evaluation. Those machines differ
 up to fivefold, and a new set of them can be a third slower than the last, so compare times only within a table. Bytes do not depend on that.
-[The raw lines](../bench/results/domains.txt) are the reports of evaluations that asked for 42 nodes and a trace, on data from `cholla simulate --sites 800000`. The script that sent them is not kept.
+[The raw lines](results/domains.txt) are the reports of evaluations that asked for 42 nodes and a trace, on data from `cholla simulate --sites 800000`. The script that sent them is not kept.
 
 ## The basis
 

@@ -115,7 +115,7 @@ The medians are 1.06 and 1.03 times those before, which is within the noise. So 
 At first it was tried three times, and the whole factor then began from the pilot's guess again. A log-likelihood of 1 at 20,000 sites
 took five attempts and 13.4 s, against 7.5 s in all double. Now it is tried again only if the budget need shrink by less than 30, or `n / 200` if
 that is more, since the whole factor's cost grows faster. It hands on the log-likelihood that it measured, and goes straight to all double
-if rounding alone would use up the tolerance. [The runs](../bench/results/one-machine.md).
+if rounding alone would use up the tolerance. [The runs](results/one-machine.md).
 
 The whole factor may not fit where this method does, so the optimizer now goes round a point that is `too_large`.
 

@@ -95,7 +95,7 @@ With the multiscale method and a rehearsed start it takes ten minutes: see [opti
 
 ## With the multiscale method
 
-[The runs](../docs/scale.md). I had meant to cut the whole factor's bytes by half, in the three ways above. Not sending a factor at all
+[The runs](separate-machines.md). I had meant to cut the whole factor's bytes by half, in the three ways above. Not sending a factor at all
 ([multiscale](multiscale.md)) cut them from 1,672 GB on 225 machines to 18 GB on 42, so none of the three was built. With relays round silent links, no gang of 256 or 511 was refused.
 
 **The goal of an evaluation every 24 s from 512 machines is passed:** twelve at once take 43 s each, which is one every 3.6 s. That is from
@@ -115,7 +115,7 @@ it may have been a gang of one, as below.
 
 ## A thousand machines
 
-[The runs](../docs/scale.md#a-thousand-machines), at b80abcd. Six whole fits at 800,000 sites on 256 machines took 21 minutes, so nothing measured
+[The runs](separate-machines.md#a-thousand-machines), at b80abcd. Six whole fits at 800,000 sites on 256 machines took 21 minutes, so nothing measured
 now stands between us and twelve in twelve hours, on data that the model fits.
 
 The rehearsals on 16 and 64 found two faults that no test had:
@@ -135,7 +135,7 @@ Two more showed only on the 1,000:
   The benchmark now has the real clients' limits, and records what it sends again. In two losses of the leader on 256 machines, three first tries timed out on living nodes, since a
   poll of 3 s and an election are more than 5 s. One client's next node was the dead one, and cost it 3 s; under the old limits that would have been 65 s in all.
 
-*Wrong guess:* that a cluster of 256 was 20 to 37% slower than one of 64. On [the same machines](../docs/scale.md#one-evaluation) four clusters of 64 differed by up to 30% among themselves.
+*Wrong guess:* that a cluster of 256 was 20 to 37% slower than one of 64. On [the same machines](separate-machines.md#one-evaluation) four clusters of 64 differed by up to 30% among themselves.
 
 ### The forecast, fitted again
 
@@ -161,7 +161,7 @@ now with small gangs too (`separate-machines.csv`, and seed 7 of the calibration
 - In all double the chain of columns is nearly hidden: charging it as in mixed precision had made 256 nodes 63% too slow.
 - What admission sets aside was half of a node's peak, so the plan now gives that peak too: 1,400 bytes a site more, or for a whole factor its copies and a quarter.
 
-[On new runs](../docs/scale.md#how-good-cholla-plan-is) eight of ten times were within 30%. The strong case at 120,000 sites was 55% under, so the long range is still not modelled.
+[On new runs](separate-machines.md#how-good-cholla-plan-is) eight of ten times were within 30%. The strong case at 120,000 sites was 55% under, so the long range is still not modelled.
 
 ### The forecast, a fourth time
 

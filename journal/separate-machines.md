@@ -1,10 +1,10 @@
 # On separate machines
 
-**All figures here are of earlier commits,** from before the [fixes and their costs](../journal/bugs.md).
+**All figures here are of earlier commits,** from before the [fixes and their costs](bugs.md).
 
 One-core, 4 GiB virtual machines (AMD EPYC with AVX-512). Their traffic goes through
 tunnels that use that one core, at about 75 MB/s, and machines differ by up to a factor of two. The raw figures are in
-[`bench/results`](../bench/results), with idle time, receive buffers and memory.
+[`results`](results), with idle time, receive buffers and memory.
 
     python3 bench/scale.py --server URLS --seed 7 medium:50000:16 medium:50000:64:double cities:800000:64
     python3 bench/analysts.py --server URLS --sites 50000,50000,50000 --seconds 30 --warmup 15
@@ -23,7 +23,7 @@ These scripts need only Python's standard library and the program, so they run o
 
 ## At 800,000 sites
 
-These are single runs on seed 91160, of f32db99 on 512 machines and of 62a2222 on fewer. The [raw lines](../bench/results/first-user.txt) are kept.
+These are single runs on seed 91160, of f32db99 on 512 machines and of 62a2222 on fewer. The [raw lines](results/first-user.txt) are kept.
 **The first user's load runs on the first user's machines, and nothing was refused. It is less than half as fast as we aim for.**
 Every answer passed its own check. On 512 machines, the twelve calm fits and 14 of the analysts' 129 evaluations were computed again on rotated sites, and were within 0.02 of their bounds.
 The other log-likelihoods had no second computation, unless one is named below.
@@ -77,11 +77,11 @@ and after 290 s the fit ended far from it, as not converged and with a warning t
 ### Ten million sites, and a bad link
 
 On 64 machines, with earlier commits, ten million sites on rings gave the exact log-likelihood to 7e-12. The first evaluation took 210 s and lost a node that was
-overloaded while it [ordered the sites](../journal/stored-form.md). A later one took 57 s and moved 26 GB, and a whole fit took 299 s.
+overloaded while it [ordered the sites](stored-form.md). A later one took 57 s and moved 26 GB, and a whole fit took 299 s.
 Our first try at that fit, with an earlier commit, was refused because one node had too little memory to order the sites.
 We have not run 100 million: `cholla plan` refuses them on 511 such machines, and the node that orders them would need 20 GB.
 
-When one of 16 machines was given a slow link, the evaluation under way took 38 s. Later ones [left that machine out](../journal/balance.md), and took 4.4 to 5.3 s, as before.
+When one of 16 machines was given a slow link, the evaluation under way took 38 s. Later ones [left that machine out](balance.md), and took 4.4 to 5.3 s, as before.
 
 The next two sections are from before the far field, at commit b80abcd unless another is named.
 
@@ -100,8 +100,8 @@ The dense limit is about 9,900 an hour. With one point in flight a fit, the work
 **The 66 s misses its target of 56.** The evaluation that lost the leader took 8.8 s, and no evaluation ran for more than 19.1. One client
 waited, by all appearances for its 5 s and then its 60 s timeout. We do not know why its second node was silent. That 60 s was the benchmark's own: Cholla's clients
 give a node 3 s to connect and 15 s to answer, and now the benchmark does too. That shortens such a wait, and does not explain it.
-On 1,000 local processes [the first 5 s was reproduced and shortened, and the 60 s was not](../journal/failure-detection.md#the-client-that-waited-66-s).
-The 23 s came of an evaluation that was started on one node, which [admission no longer does](../journal/admission.md#the-rest).
+On 1,000 local processes [the first 5 s was reproduced and shortened, and the 60 s was not](failure-detection.md#the-client-that-waited-66-s).
+The 23 s came of an evaluation that was started on one node, which [admission no longer does](admission.md#the-rest).
 
 We could not have 1,000 machines again. These are of 45aa4ee on 256, with the leader among the clients' nodes and every repeated request recorded; one run each, with
 `--sites 50000,50000,50000 --warmup 8 --seconds 27 --seed 21 --verify 0`. One node shared a larger machine with the client, and each machine also held an idle node of another cluster.
@@ -121,7 +121,7 @@ No request was kept waiting by a living node after its first try. Above 256 mach
 
 ## One evaluation
 
-![Time and bytes against the size of the gang](scale.png)
+![Time and bytes against the size of the gang](results/scale.png)
 
 The medium case, on three separate clusters. "Mixed" is the default, which at these sizes is the multiscale method; its figures are the
 median of three runs after a first. The plot shows the earliest of the three.
@@ -151,7 +151,7 @@ wider gang that did not pay. Its six runs took 3.1 to 3.9 s.
 
 ## The whole factor
 
-This is the tile Cholesky factorization, `--method cholesky`, with [tiles of low rank](../journal/low-rank.md), at f32db99. The runs of a2a83ec are first evaluations, on other machines of the same kind.
+This is the tile Cholesky factorization, `--method cholesky`, with [tiles of low rank](low-rank.md), at f32db99. The runs of a2a83ec are first evaluations, on other machines of the same kind.
 
 | Case | Machines | Commit | Seconds, run by run | Moved | Idle | Most resident |
 |---|---|---|---|---|---|---|
@@ -168,9 +168,9 @@ The four answers at 800,000 sites agree with the multiscale method's to 2e-11, a
 
 ### Mixed precision against all double
 
-![Time, bytes, idle time and receive buffers against the size of the gang](gangs.png)
+![Time, bytes, idle time and receive buffers against the size of the gang](results/gangs.png)
 
-This is the medium case at f32db99, [one run each](../bench/results/gangs.csv); a mixed run follows one that warms the gang. We had 510 machines, not 1,000. All answers of one size agree within their bounds.
+This is the medium case at f32db99, [one run each](results/gangs.csv); a mixed run follows one that warms the gang. We had 510 machines, not 1,000. All answers of one size agree within their bounds.
 
     python3 bench/gangs.py run --server URLS --seed 91160 --gangs 16 64 256 510 --longest 60 > runs.csv
     python3 bench/gangs.py report runs.csv --plot gangs.png
@@ -202,8 +202,28 @@ The 47 s on 16 machines is more than twice the forecast, and all double took ove
 
     cholla plan data.csv --nodes 64 --variance 1 --range 0.1 --smoothness 0.5 --nugget 0.05
 
-Given a point, it tries a few of its regressions. Its time is that of a later point of a fit; the first takes longer. [On one machine](../journal/scale.md#the-forecast-a-fourth-time) it is within 30% on eight of ten times and nine of ten figures for memory.
+Given a point, it tries a few of its regressions. Its time is that of a later point of a fit; the first takes longer. [On one machine](scale.md#the-forecast-a-fourth-time) it is within 30% on eight of ten times and nine of ten figures for memory.
 
 **On separate machines its time is too low.** On ten new runs of 19,000 to 400,000 sites and 2 to 16 machines, it was 0.29 to 0.77 of the time measured, and within 30% only once.
-Its memory was within 30% all ten times. See the [raw lines](../bench/results/first-user.txt).
-For a whole factor in mixed precision its memory was [once 134% too high](../journal/audits.md#what-it-found).
+Its memory was within 30% all ten times. See the [raw lines](results/first-user.txt).
+For a whole factor in mixed precision its memory was [once 134% too high](audits.md#what-it-found).
+
+## The checker
+
+At earlier commits, the checker's load ran against separate one-core machines while these happened in turn: power loss on one machine, a partition
+both ways, a partition each way, a pause, power loss on all, and two machines destroyed, one of which came back empty.
+
+| Commit | Machines | Also | Exchanges | Saved | Survived a loss | Rules kept |
+|---|---|---|---|---|---|---|
+| be0c3b8 | 16 | | 53,809 | 22,580 | 17 | 16 of 16 |
+| ef4fe11 | 32 | clocks set hours ahead and back; an old disk | 95,000 | 25,310 | 17 | 16 of 16 |
+| 02eb31a | 32 | an old disk; an empty one on a third machine, and neither destroyed one back | 65,763 | 18,833 | 33 | 18 of 18 |
+| 03bdda3 | 32 | the same, with another seed | 77,691 | 22,451 | 31 | 18 of 18 |
+| b80abcd | 32 | the same, with another seed | 57,383 | 15,801 | 25 | 18 of 18 |
+| 45aa4ee | 32 | the same, with another seed | 54,542 | 14,806 | 34 | 18 of 18 |
+
+The last had twelve analysts for 320 s (seed 50127). The auditor judged its record, and held its 11 logged faults against the 17 steps that
+were timed on the machines: they agree. Five evaluations ended as `nodes_lost`, and the log of no surviving machine shows a panic.
+
+An earlier run on 16 was spoilt, and its record lost: the replaced machine came back with a newer program, and its gangs hung. Nodes of
+different versions now refuse each other. [The audit](audit-of-740725f4.md) has the last runs on one machine, and what no test covers.

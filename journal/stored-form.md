@@ -51,7 +51,7 @@ A fit of more than two million rows checks its options and seeks its start on an
 
 ## Figures
 
-One process made the graph of an evaluation with its gradient, on uniform sites, and ran no task. [The raw lines](../bench/results/stored-form.txt) are of single runs on a busy machine.
+One process made the graph of an evaluation with its gradient, on uniform sites, and ran no task. [The raw lines](results/stored-form.txt) are of single runs on a busy machine.
 
 | Sites | Each node before | Each node now | The keeper, once | Head | Body |
 |---|---|---|---|---|---|

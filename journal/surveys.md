@@ -7,7 +7,7 @@ and no solid layout. And at 800,000 sites no script held an answer against a sec
 
 ## What we built
 
-[`bench/tail.py`](../bench/tail.py) surveys drawn cases on one thread each. The scripts for separate machines are listed in [docs/scale.md](../docs/scale.md).
+[`bench/tail.py`](../bench/tail.py) surveys drawn cases on one thread each. The scripts for separate machines are listed in [docs/scale.md](separate-machines.md).
 
 | Choice | Why | The alternative |
 |---|---|---|
@@ -40,7 +40,7 @@ so the second column is no test on fresh seeds. Every answer had a second opinio
 **Units still matter.** The promise is relative, so a log-likelihood of a thousandth a site leaves a thousandth of the usual room. The best of seven cases then took 2.7 times
 as long as in its cheapest units. Three passed 40 core-seconds, and one was refused for lack of memory.
 
-On 300 fresh cases at 62a2222 the shares were 83% and 92%: see [the results](../bench/results/tail.md).
+On 300 fresh cases at 62a2222 the shares were 83% and 92%: see [the results](results/tail.md).
 
 ## The size at which the default method changes
 

@@ -1,4 +1,4 @@
-"""`cholla plan`: what it takes, and that its verdict on memory is the cluster's. Its times are judged in docs/scale.md."""
+"""`cholla plan`: what it takes, and that its verdict on memory is the cluster's. Its times are judged by bench/forecasts.py."""
 
 import json
 

@@ -22,7 +22,7 @@ except all double (bbca637).
 | a node lost half way | 1.3 times plus 10 s | 5.1 s for 2.0; 15.9 s for 11.2 | met |
 | slowest wait under load, with a loss | twice plus 10 s | 1.32 times, in one run | met |
 
-![Speed against the dense limit](../../docs/speed.png)
+![Speed against the dense limit](speed.png)
 
 ## One evaluation
 

@@ -1,7 +1,7 @@
 # The slow tail at 62a2222
 
-Single runs of [`tail.py`](../tail.py), on seeds that nothing was tuned on. The machine was shared and busy, so costs are processor time.
-No answer was wrong. Of 805 answers, 804 had a second opinion, and the furthest was 0.1 of the bounds away. [The journal](../../journal/surveys.md) explains the method.
+Single runs of [`tail.py`](../../bench/tail.py), on seeds that nothing was tuned on. The machine was shared and busy, so costs are processor time.
+No answer was wrong. Of 805 answers, 804 had a second opinion, and the furthest was 0.1 of the bounds away. [The journal](../surveys.md) explains the method.
 
 | Measure | Target | Measured | |
 |---|---|---|---|
@@ -63,7 +63,7 @@ The promise is relative, so the error that is allowed shrinks with the log-likel
 |---|---|---|---|---|---|
 | within 1.25 times, of 20 | 20 | 11 | 16 | 18 | 19 |
 
-At 6,000 sites the worst was 4.2 times. [Moving the threshold would slow fits](../../journal/surveys.md#the-size-at-which-the-default-method-changes).
+At 6,000 sites the worst was 4.2 times. [Moving the threshold would slow fits](../surveys.md#the-size-at-which-the-default-method-changes).
 One slab of 25,000 sites passed the limit of 38 core-seconds by the chosen method, and took 30 by the whole factor. That is the answer without a second opinion.
 
 ## CO2
