@@ -25,7 +25,9 @@ into its next transaction, under a fresh checksum. It now has no cache, so each 
   checksum, one flip leaves the other to give it away.
 - *Reloading for as long as a record is broken.* One that is broken on the disk would keep every voter down. So a process reloads once for each broken record, and then lets it pass.
 
-**Cost.** 16 bytes a record, where an answer had 26. A reload takes a voter away for one failure timeout. In the tests, with every copy in memory changed, the right answer came back with no restart, on one node and on three.
+**Cost.** The ledger alone (`throng 5 12 1 8`, alternately on 32 cores of an AMD EPYC) saves 1,148, 1,156, 1,258 and 1,309 evaluations a second, where it saved 1,579, 1,419, 1,397 and 1,531.
+That is 2 ms more for each. We did not time the seals and the cache apart. Twelve analysts need about seven a second.
+The seals take 16 bytes a record, where an answer had 26. A reload takes a voter away for one failure timeout. In the tests, with every copy in memory changed, the right answer came back with no restart, on one node and on three.
 
 **Left.** A bit that flips before the first checksum looks like a computed one. The encoded snapshot that a voter holds in memory for followers has no check of its own: a follower that is sent a
 broken record in it gives an error for that record while it leads.
