@@ -37,7 +37,7 @@ uses_of_terms <- function(formula, data, use) {
 }
 
 uses_of_marks <- function(marks) {
-  unlist(unname(Map(function(mark, role) uses_in(mark[[2]], if (role == "noise") "number" else role), marks, names(marks))))
+  unlist(unname(Map(function(mark, role) uses_in(mark[[2]], switch(role, noise = "number", effects = "text", role)), marks, names(marks))))
 }
 
 # The data, with numbers or labels in the columns that are used.

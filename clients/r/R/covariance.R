@@ -2,7 +2,7 @@
 describe_covariance <- function(cluster, name) {
   if (!is.character(name) || !length(name) || anyNA(name)) invalid("give the covariance by name, as in \"matern\"")
   json <- request(cluster, "GET", paste0("/v1/covariances/", curl::curl_escape(paste(name, collapse = ","))))
-  list(name = json$name, names = vapply(json$parameters, `[[`, "", "name"), parameters = json$parameters)
+  list(name = json$name, names = vapply(json$parameters, `[[`, "", "name"), parameters = json$parameters, with_effects = json$with_effects)
 }
 
 # A matrix with a point in each row, and the covariance's parameters as its columns.

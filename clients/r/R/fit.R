@@ -33,6 +33,9 @@
 #'   as in `c("nested", "anisotropic")`.
 #' @param noise A known error variance for each row, which is added to the nugget, as in `~ sd^2`.
 #' @param replicate Rows that differ in this, as in `~ day` or `~ year + month`, are independent and share the parameters.
+#' @param effects Rows that agree in this, as in `~ station`, share a random level of variance `effect_variance`.
+#'   `(1 | station)` in the formula says the same. Unless it is given, or is `"none"`, a fit gives each site an effect where
+#'   sites repeat in time.
 #' @param time What a `"spacetime"` covariance takes lags in; by default `~ time`. Dates are counted in days.
 #' @param centre For `"anisotropic"` on the sphere, the longitude and latitude at which east and north are taken; by
 #'   default the mean direction of the sites.
@@ -49,13 +52,16 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
                    information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
-                   product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL) {
+                   product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL, effects = NULL) {
   # `reml` removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
   # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a trend or
   # many terms. See journal/bug-absorbed-field.md.
-  model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise), centre)
+  split <- split_effects(formula, effects)
+  model <- new_model(split$formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise, split$mark), centre)
+  model$effects <- split$reserved
   if (is.null(cluster)) cluster <- default_cluster()
-  covariance <- describe_covariance(cluster, covariance)
+  # Whether the sites have effects is for the cluster to decide.
+  covariance <- with_effects(describe_covariance(cluster, covariance), TRUE)
   optimize <- list(
     covariance = covariance$name, mean = model[["mean"]],
     fixed = some_parameters(fixed, covariance), start = some_parameters(start, covariance),
@@ -70,8 +76,8 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)
   structure(class = "cholla", list(
-    call = without_token(match.call(), cluster), terms = model$terms, na.action = model$na.action, spatial = model,
-    domains = stats::setNames(covariance$parameters, covariance$names),
+    call = without_token(with_effects_apart(match.call(), split), cluster), terms = model$terms, na.action = model$na.action, spatial = model,
+    domains = stats::setNames(covariance$parameters, covariance$names)[names(fit$parameters)],
     covariance = covariance$name, parameters = unlist(fit$parameters) + 0, coefficients = mean$estimates,
     vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
     information = fit[["information"]], intervals = interval_ends(fit[["intervals"]]), test = as_htest(fit[["test"]]),
@@ -114,6 +120,7 @@ run_again <- function(fit, ..., mean = fit$spatial[["mean"]]) {
     covariance = fit$covariance, mean = mean,
     fixed = if (length(fit$fixed)) as.list(fit$fixed), start = if (length(free)) as.list(free), ...
   )
+  if (!"effect_variance" %in% names(fit$parameters)) fit$spatial$effects <- "none"
   cluster <- recall(fit$cluster)
   loan <- new_loan()
   begun <- ended <- NULL

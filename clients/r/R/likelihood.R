@@ -22,12 +22,14 @@ EVALUATIONS_IN_FLIGHT <- 32
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
                               covariance = "matern", crs = NULL, product = NULL, noise = NULL, replicate = NULL,
-                              time = NULL, centre = NULL) {
+                              time = NULL, centre = NULL, effects = NULL) {
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
   # `reml` is off, as in `cholla()`, which says why and when to turn it on (journal/bug-absorbed-field.md).
-  model <- new_model(formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise), centre)
+  split <- split_effects(formula, effects)
+  model <- new_model(split$formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise, split$mark), centre)
+  model$effects <- split$reserved
   if (is.null(cluster)) cluster <- default_cluster()
   covariance <- describe_covariance(cluster, covariance)
   series <- lend_series(cluster, model)
@@ -35,6 +37,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   # to debug. Nothing was measured. See journal/clients.md. `gradient` saves finite differences. Off, since it
   # added 65% to 130% to the time; turn it on for an optimizer that can use it. See journal/gradient.md.
   function(parameters, strict = FALSE, gradient = FALSE) {
+    covariance <- with_effects(covariance, has_effects(model) || "effect_variance" %in% c(names(parameters), colnames(parameters)))
     points <- as_points(parameters, covariance)
     inside <- which(strict | in_domain(points, covariance))
     requests <- lapply(inside, function(row) {

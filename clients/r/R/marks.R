@@ -1,19 +1,19 @@
 # What a row may have besides its site, its value and its covariates. These are the cluster's names for the columns.
-MARKS <- c(time = "time", replicate = "(replicate)", noise = "(noise)")
+MARKS <- c(time = "time", replicate = "(replicate)", noise = "(noise)", effects = "(effects)")
 
 # The one-sided formulas that the model has, by role.
-choose_marks <- function(covariance, time, replicate, noise) {
+choose_marks <- function(covariance, time, replicate, noise, effects = NULL) {
   has_time <- any(grepl("spacetime", covariance, fixed = TRUE))
   if (!has_time && !is.null(time)) invalid("only covariance = \"spacetime\" reads times; add that, or drop `time`")
   if (has_time && is.null(time)) time <- "time"
   as_formula <- function(mark) if (is.character(mark)) stats::reformulate(sprintf("`%s`", mark), env = baseenv()) else mark
-  marks <- lapply(Filter(Negate(is.null), list(time = time, replicate = replicate, noise = noise)), as_formula)
+  marks <- lapply(Filter(Negate(is.null), list(time = time, replicate = replicate, noise = noise, effects = effects)), as_formula)
   for (role in names(marks)) {
     if (!inherits(marks[[role]], "formula") || length(marks[[role]]) != 2) invalid("give `", role, "` as a one-sided formula, as in ~ day")
   }
-  if (length(joined <- joined_labels(marks[["replicate"]][[2]])) > 1) {
-    marks$replicate[[2]] <- as.call(c(quote(joint_label), joined))
-    marks$replicate <- with_constants(marks$replicate, list(joint_label = joint_label))
+  for (role in c("replicate", "effects")) if (length(joined <- joined_labels(marks[[role]][[2]])) > 1) {
+    marks[[role]][[2]] <- as.call(c(quote(joint_label), joined))
+    marks[[role]] <- with_constants(marks[[role]], list(joint_label = joint_label))
   }
   marks
 }
@@ -51,9 +51,14 @@ as_labels <- function(column) if (is.numeric(column) && !is.object(column) || in
 
 has_dates <- function(columns) inherits(columns[["time"]], c("Date", "POSIXt"))
 
-# A column for each. Dates become days, and replicates their places among the `labels` of the data.
-mark_matrix <- function(columns, labels) {
+# A column for each. Dates become days, and replicates their places among the `labels` of the data. So do the
+# labels of effects among its `groups`, which new ones follow.
+mark_matrix <- function(columns, labels, groups = NULL) {
   as_column <- function(column, role) {
+    if (role == "effects") {
+      column <- if (is.character(groups)) as.character(column) else as_labels(column)
+      return(match(column, union(groups, column[!is.na(column)])))
+    }
     if (role == "replicate") {
       places <- match(if (is.character(labels)) as.character(column) else as_labels(column), labels)
       unknown <- !is.na(column) & is.na(places)
@@ -70,6 +75,7 @@ mark_matrix <- function(columns, labels) {
 # What every request says about the rows, so that a fit, its folds and its maps are of one model.
 mark_fields <- function(model) {
   fields <- as.list(MARKS[setdiff(names(model[["marks"]]), "time")])
+  if (!is.null(model[["effects"]])) fields$effects <- model$effects
   if (!is.null(model[["centre"]])) fields$centre <- I(model$centre)
   fields
 }

@@ -17,7 +17,8 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   marked <- read_marks(marks, located$data)
   replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
   dated <- has_dates(marked)
-  marked <- mark_matrix(marked, replicates)
+  groups <- unique(stats::na.omit(as_labels(marked[["effects"]])))
+  marked <- mark_matrix(marked, replicates, groups)
   frame <- refusing(do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE)))
   for (name in names(Filter(function(it) inherits(it, "integer64"), frame))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
@@ -30,7 +31,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
     coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin,
     metres = located[["metres"]], sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
-    marks = marks, replicates = replicates, dated = dated, centre = if (!is.null(centre)) as.double(centre)
+    marks = marks, replicates = replicates, groups = groups, dated = dated, centre = if (!is.null(centre)) as.double(centre)
   )
   evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), marks[names(marks) != "noise"])
   model$tied <- unlist(lapply(evaluated_again, tied_variables, located$data), use.names = FALSE)

@@ -76,6 +76,7 @@ fitted_sites <- function(model) {
 
 new_sites <- function(model, source) {
   if (length(model[["tied"]])) refuse_tied(model$tied[1])
+  model <- for_new_sites(model, names(source$frame))
   constants <- model[["constants"]]
   model[c("terms", "coords")] <- lapply(model[c("terms", "coords")], with_constants, constants)
   model$marks <- lapply(model[["marks"]], with_constants, constants)
@@ -105,8 +106,8 @@ new_sites <- function(model, source) {
     kind <- if (model$dated) "dates" else "numbers"
     invalid("the data's times are ", kind, ", so the new sites need ", kind, " too")
   }
-  marked <- mark_matrix(marks, model$replicates)
-  list(sites = sites, marks = marks, columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
+  marked <- mark_matrix(marks, model$replicates, model[["groups"]])
+  list(sites = sites, marks = marks[names(marks) != "effects"], columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
 }
 
 refuse_tied <- function(variable) {

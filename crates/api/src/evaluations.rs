@@ -7,7 +7,8 @@ use utoipa::ToSchema;
 
 use super::statistics::distinct_columns;
 use super::{
-    Derivatives, Error, Estimates, GradientBy, Mean, NewSites, Parameters, Prediction, Report, covariance_of,
+    Derivatives, Effects, Error, Estimates, GradientBy, Mean, NewSites, Parameters, Prediction, Report,
+    covariance_of, invalid,
 };
 
 /// The arithmetic that an evaluation may use. Both keep the 1e-8 promise.
@@ -114,6 +115,11 @@ pub struct NewEvaluation {
     /// A column of labels. Rows that differ in it are independent, and share the parameters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicate: Option<String>,
+    /// A column of labels. Rows that agree in it share a random level, of variance `effect_variance`. If that parameter is
+    /// given without a column, the rows at one site do. `none` says that the lack of effects is meant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub effects: Option<Effects>,
     // Lets a fold hold a whole replicate. Off, since an unknown label is usually a mistake. Turn it on for
     // cross-validation, as the clients do. Nothing was measured. See journal/schema.md.
     /// Let new sites have labels that the data lacks, as those of a fold may. Each is a further independent replicate.
@@ -130,7 +136,7 @@ impl NewEvaluation {
     /// The likelihood with this mean, and every choice left to the cluster.
     pub fn new(
         model: &Model,
-        Marks { noise, replicate, new_replicates, centre, .. }: Marks,
+        Marks { noise, replicate, effects, new_replicates, centre, .. }: Marks,
         mean: Option<Mean>,
         precision: Precision,
     ) -> Self {
@@ -152,6 +158,7 @@ impl NewEvaluation {
             gradient: None,
             noise,
             replicate,
+            effects: effects.map(Effects::Column),
             new_replicates,
             centre,
         }
@@ -162,6 +169,7 @@ impl NewEvaluation {
         Marks {
             noise: self.noise.clone(),
             replicate: self.replicate.clone(),
+            effects: Effects::column(self.effects.as_ref()),
             new_replicates: self.new_replicates,
             centre: self.centre,
             checks_labels: false,
@@ -170,7 +178,9 @@ impl NewEvaluation {
 
     /// Its covariance and parameters, if they are valid.
     pub fn model(&self) -> Result<Model, Error> {
-        self.parameters.model(self.covariance.as_deref())
+        let model = self.parameters.model(self.covariance.as_deref())?;
+        let model = Effects::added_to(self.effects.as_ref(), model, model.effect_variance().is_some())?;
+        model.with_all(self.parameters.iter()).map_err(invalid)
     }
 }
 

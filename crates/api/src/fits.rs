@@ -1,10 +1,13 @@
 //! Fits, and how the cluster is to search.
 
+use covariance::{EFFECT_VARIANCE, Model};
 use geometry::{Centre, Marks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Error, Inference, Information, Mean, Method, Opaque, Parameters, Precision, Product};
+use super::{
+    Effects, Error, Inference, Information, Mean, Method, Opaque, Parameters, Precision, Product, model_named,
+};
 
 /// A request to open a fit.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -66,6 +69,11 @@ pub struct Optimize {
     /// A column of labels. Rows that differ in it are independent, and share the parameters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicate: Option<String>,
+    /// A column of labels: rows that agree in it share a random level, of variance `effect_variance`. Or `(site)`, for the rows
+    /// at one site; or `none`. Unless it is given, sites that repeat under a covariance in time have effects.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub effects: Option<Effects>,
     /// For anisotropy with `lon,lat`: the longitude and latitude at which east and north are taken. The dataset's own
     /// centre unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -79,12 +87,19 @@ pub struct Optimize {
 }
 
 impl Optimize {
+    /// The model that is searched, with [placeholders](Model::of) for values. It lacks effects that only the data can decide on.
+    pub fn model(&self) -> Result<Model, Error> {
+        let is_named = [&self.start, &self.fixed].iter().any(|it| it.get(EFFECT_VARIANCE.name).is_some());
+        Effects::added_to(self.effects.as_ref(), model_named(self.covariance.as_deref())?, is_named)
+    }
+
     /// What it says about the rows.
     pub fn marks(&self) -> Marks {
         Marks {
             checks_labels: false,
             noise: self.noise.clone(),
             replicate: self.replicate.clone(),
+            effects: Effects::column(self.effects.as_ref()),
             new_replicates: false,
             centre: self.centre,
         }
@@ -133,6 +148,10 @@ pub struct Fit {
     /// The same of the column with the labels of replicates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicate: Option<String>,
+    /// What the request had as `optimize.effects`. Without it, an `effect_variance` is that of the sites.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub effects: Option<Effects>,
     /// For anisotropy with `lon,lat`: where `angle` is measured. Give it to evaluations of this model on other rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<[f64; 2]>)]

@@ -4,6 +4,7 @@ pub mod client;
 mod cluster;
 mod conversions;
 mod datasets;
+mod effects;
 mod errors;
 mod evaluations;
 mod fits;
@@ -18,6 +19,7 @@ mod tokens;
 
 pub use cluster::*;
 pub use datasets::*;
+pub use effects::*;
 pub use errors::*;
 pub use evaluations::*;
 pub use fits::*;

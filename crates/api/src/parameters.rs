@@ -115,6 +115,8 @@ pub struct Covariance {
     pub description: String,
     /// In the order that results follow.
     pub parameters: Vec<Parameter>,
+    /// The same for a model with random effects.
+    pub with_effects: Vec<Parameter>,
 }
 
 /// One parameter of a covariance.
@@ -159,14 +161,16 @@ impl From<&Model> for Covariance {
             Bound::Excluded(value) => Some(Limit { value, included: false }),
             Bound::Unbounded => None,
         };
-        let parameters = model.parameters().map(|parameter| Parameter {
+        let described = |parameter: &covariance::Parameter| Parameter {
             name: parameter.name.into(),
             description: parameter.description.into(),
             domain: parameter.domain.to_string(),
             lower: limit(parameter.domain.lower),
             upper: limit(parameter.domain.upper),
             start: parameter.role.search().map(|search| search.start),
-        });
-        Self { name: model.name(), description: model.description(), parameters: parameters.collect() }
+        };
+        let [parameters, with_effects] =
+            [*model, model.with_effects()].map(|it| it.parameters().map(described).collect());
+        Self { name: model.name(), description: model.description(), parameters, with_effects }
     }
 }

@@ -169,4 +169,7 @@ pub struct Prediction {
     /// What to know before trusting the variances or the draws.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
+    /// True if the draws must not be used for the error of a mean over several times. A warning says why.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withholds_period_errors: bool,
 }

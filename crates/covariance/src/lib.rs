@@ -3,6 +3,7 @@
 //! Every result has the same bits on every CPU, because nodes that never compare notes must agree
 //! on the matrix. So elementary functions come from `libm`, not from the platform.
 
+mod effects;
 mod extension;
 mod family;
 mod generator;
@@ -12,6 +13,7 @@ mod parameter;
 pub mod simulate;
 mod small_factor;
 
+pub use effects::{EFFECT_VARIANCE, MAX_LEVELS, too_many_sites};
 pub use extension::Extension;
 pub use family::{BranchCut, FAMILIES, Family};
 pub use generator::{

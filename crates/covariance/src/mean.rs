@@ -5,11 +5,11 @@
 //! by an orthonormal basis, and by the residual of ordinary least squares. See `journal/mean-model.md`.
 
 use geometry::stored::{Reader, Writer};
-use geometry::{Columns, DataError, Dataset, Paged};
+use geometry::{Columns, DataError, Dataset, Numbering, Paged};
 use serde::{Deserialize, Serialize};
 use tile::{CompensatedSum, Intact, checksum_of};
 
-use crate::SmallFactor;
+use crate::{MAX_LEVELS, SmallFactor};
 
 /// The most covariates that a mean may have.
 pub const MAX_COVARIATES: usize = 100;
@@ -86,9 +86,15 @@ pub enum MeanError {
          centre it if it varies little for its size"
     )]
     Collinear(String),
+    #[error(
+        "the random effects have {0} levels, each within one replicate, and at most {MAX_LEVELS} can be computed with; \
+         group the rows more coarsely, fit one region at a time, or set `effects` to `none`"
+    )]
+    TooManyLevels(usize),
 }
 
-/// The vectors that an evaluation solves for: the residual first, then the basis.
+/// The vectors that an evaluation solves for: the residual, an indicator for each level of any random effects, and then
+/// the basis.
 #[derive(Clone, Debug)]
 pub struct Design {
     mean: Mean,
@@ -96,9 +102,11 @@ pub struct Design {
     /// Each vector as a combination of the mean's terms, to which the residual adds the values.
     weights: Vec<Vec<f64>>,
     log_volume: f64,
+    /// How many of the vectors are indicators. A design that has any is not stored.
+    levels: usize,
     /// See [`far_out`]. They are not stored.
     far_out: Vec<usize>,
-    /// Of the weights and the volume.
+    /// Of the weights, the volume and the levels.
     seal: u64,
 }
 
@@ -126,6 +134,7 @@ impl Design {
             vectors: Vec::new(),
             weights: Vec::new(),
             log_volume: 0.0,
+            levels: 0,
             far_out: Vec::new(),
             seal: 0,
         };
@@ -185,9 +194,27 @@ impl Design {
         Ok(design)
     }
 
+    /// The same with an indicator for each of these `levels`. They are no terms of the mean, so their weights are zero.
+    pub fn with_levels(mut self, levels: &Numbering) -> Result<Self, MeanError> {
+        if levels.count > MAX_LEVELS {
+            return Err(MeanError::TooManyLevels(levels.count));
+        }
+        let indicator =
+            |level| Vec::from_iter(levels.of_row.iter().map(|&its| f64::from(its == level))).into();
+        self.vectors.splice(1..1, (0..levels.count as u32).map(indicator));
+        self.weights.splice(1..1, vec![vec![0.0; self.mean.terms()]; levels.count]);
+        Ok(Self { levels: levels.count, ..self }.sealed())
+    }
+
+    /// How many indicators follow the residual.
+    pub fn levels(&self) -> usize {
+        self.levels
+    }
+
     /// How many of these `rows` are such that the other rows determine every coefficient.
     pub fn count_dispensable(&self, rows: &[usize]) -> usize {
-        let (basis, count) = (&self.vectors[1..], self.vectors.len() - 1);
+        let basis = &self.vectors[1 + self.levels..];
+        let count = basis.len();
         let Some(factor) = SmallFactor::new(count, count, |r, c| precise_dot(&basis[r], &basis[c])) else {
             return rows.len();
         };
@@ -245,11 +272,11 @@ impl Design {
     pub fn load(from: &mut Reader) -> Option<Self> {
         let (mean, weights, log_volume): (_, Vec<_>, _) = from.value()?;
         let vectors = weights.iter().map(|_| from.list()).collect::<Option<_>>()?;
-        Some(Self { mean, vectors, weights, log_volume, far_out: Vec::new(), seal: 0 }.sealed())
+        Some(Self { mean, vectors, weights, log_volume, levels: 0, far_out: Vec::new(), seal: 0 }.sealed())
     }
 
     fn checksum(&self) -> u64 {
-        checksum_of(&(&self.weights, self.log_volume))
+        checksum_of(&(&self.weights, self.log_volume, self.levels))
     }
 
     fn sealed(self) -> Self {
@@ -281,7 +308,7 @@ impl Design {
         &self.mean
     }
 
-    /// The residual, then the basis; in the order of the file, and each entry good to one rounding.
+    /// The residual, any indicators, and the basis; in the order of the file, and each entry good to one rounding.
     pub fn vectors(&self) -> &[Paged<f64>] {
         &self.vectors
     }
@@ -296,11 +323,12 @@ impl Design {
         self.log_volume
     }
 
-    /// The vectors as they would be at new sites whose values were zero.
+    /// The residual and the basis, as they would be at new sites whose values were zero.
     pub fn extend(&self, sites: &Columns) -> Result<Vec<Vec<f64>>, DataError> {
         let covariates = self.mean.covariates.iter().map(|name| sites.column(name).map(<[f64]>::to_vec));
         let terms = self.mean.columns(sites.rows(), covariates.collect::<Result<_, _>>()?);
-        Ok(self.weights.iter().map(|weights| combine(&terms, weights, None, sites.rows())).collect())
+        let weights = self.weights[..1].iter().chain(&self.weights[1 + self.levels..]);
+        Ok(weights.map(|weights| combine(&terms, weights, None, sites.rows())).collect())
     }
 }
 

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::family::matern::Matern;
-use crate::{Domain, Extension, FAMILIES, Family, Parameter, Role};
+use crate::{Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role};
 
 /// The generator's tables end at a tenth of this distance, in ranges.
 const LEAST_IN_RANGES: f64 = 1e-149;
@@ -17,12 +17,13 @@ const USUAL_RANGE: f64 = 1e19;
 /// `variance * correlation(distance / range)`, plus `nugget` on the diagonal.
 ///
 /// The parameters have one order, which values, gradients and tables all follow: `variance`, `range`, the
-/// family's shape, `nugget`, and those of any [extensions](Extension). Values are not checked until [`validate`](Self::validate).
+/// family's shape, `nugget`, those of any [extensions](Extension), and any `effect_variance`. Values are not checked until [`validate`](Self::validate).
 #[derive(Clone, Copy)]
 pub struct Model {
     family: &'static dyn Family,
     /// Which of [`Extension::ALL`] it has.
     extensions: [bool; Extension::ALL.len()],
+    has_effects: bool,
     values: [f64; Model::MOST_PARAMETERS],
 }
 
@@ -79,7 +80,8 @@ impl Model {
     }
 
     fn extended(family: &'static dyn Family, extensions: [bool; Extension::ALL.len()]) -> Self {
-        let mut model = Self { family, extensions, values: [0.0; Model::MOST_PARAMETERS] };
+        let mut model =
+            Self { family, extensions, has_effects: false, values: [0.0; Model::MOST_PARAMETERS] };
         for (index, parameter) in model.parameters().enumerate() {
             model.values[index] = match parameter.role {
                 Role::Nugget => 0.0,
@@ -121,6 +123,17 @@ impl Model {
     /// Whether it has this extension.
     pub fn has(&self, extension: Extension) -> bool {
         self.extensions[extension as usize]
+    }
+
+    /// The same covariance, as a model with random effects. If it had none, their variance is zero.
+    pub fn with_effects(self) -> Self {
+        let wider = Self { has_effects: true, values: [0.0; Self::MOST_PARAMETERS], ..self };
+        wider.with_some(self.names().zip(self.values)).expect("it has all the parameters that it had")
+    }
+
+    /// The variance of its random effects, if it has those.
+    pub fn effect_variance(&self) -> Option<f64> {
+        self.parameters().zip(self.values).find(|(it, _)| it.role == Role::Effect).map(|(_, value)| value)
     }
 
     fn extensions(&self) -> impl Iterator<Item = Extension> + Clone + use<> {
@@ -176,6 +189,7 @@ impl Model {
             .chain(self.family.shape())
             .chain([&Parameter::NUGGET])
             .chain(self.extensions().flat_map(Extension::parameters))
+            .chain(self.has_effects.then_some(&EFFECT_VARIANCE))
     }
 
     /// The role of the parameter at `index`.
@@ -221,7 +235,7 @@ impl Model {
     /// A change in the parameter at `index` that moves the covariance by about the variance.
     pub fn unit(&self, index: usize) -> f64 {
         match self.role(index) {
-            Role::Nugget => self.variance(),
+            Role::Nugget | Role::Effect => self.variance(),
             Role::Variance | Role::Range | Role::Ratio(_) | Role::TimeRange => self.values[index],
             Role::Angle(_) => self.metric().anisotropy.map_or(1.0, |it| it.ratio).to_degrees(),
             Role::Shape(_) => 1.0,
@@ -253,9 +267,15 @@ impl Model {
         Ok(self)
     }
 
-    /// A valid model of the same family, from a value for every parameter.
-    pub fn with_all<'a>(self, given: impl IntoIterator<Item = (&'a str, f64)>) -> Result<Self, ModelError> {
+    /// A valid model of the same family, from a value for every parameter. It has random effects if their variance is given.
+    pub fn with_all<'a>(
+        mut self,
+        given: impl IntoIterator<Item = (&'a str, f64)>,
+    ) -> Result<Self, ModelError> {
         let given: Vec<_> = given.into_iter().collect();
+        if given.iter().any(|pair| pair.0 == EFFECT_VARIANCE.name) {
+            self = self.with_effects();
+        }
         let model = self.with_some(given.iter().copied())?;
         match self.names().find(|&name| given.iter().all(|pair| pair.0 != name)) {
             Some(name) => Err(ModelError::Missing { name, model: Box::new(self) }),
@@ -273,7 +293,7 @@ impl Model {
     /// The model whose covariance matrix is `factor` times this one's, but for any known noise.
     pub fn scaled(mut self, factor: f64) -> Self {
         for (parameter, value) in self.parameters().zip(&mut self.values) {
-            if matches!(parameter.role, Role::Variance | Role::Nugget) {
+            if matches!(parameter.role, Role::Variance | Role::Nugget | Role::Effect) {
                 *value *= factor;
             }
         }
@@ -304,6 +324,7 @@ impl Model {
 impl PartialEq for Model {
     fn eq(&self, other: &Self) -> bool {
         (self.family.name(), self.extensions) == (other.family.name(), other.extensions)
+            && self.has_effects == other.has_effects
             && self.values() == other.values()
     }
 }

@@ -42,6 +42,8 @@ pub enum Role {
     Angle(Search),
     /// A scale of time, in the units of the times.
     TimeRange,
+    /// The variance of random effects, in the squared units of the values.
+    Effect,
 }
 
 impl Role {
@@ -49,7 +51,7 @@ impl Role {
     pub fn search(self) -> Option<Search> {
         match self {
             Self::Shape(search) | Self::Ratio(search) | Self::Angle(search) => Some(search),
-            Self::Variance | Self::Range | Self::Nugget | Self::TimeRange => None,
+            Self::Variance | Self::Range | Self::Nugget | Self::TimeRange | Self::Effect => None,
         }
     }
 }
@@ -68,12 +70,14 @@ pub struct Search {
 }
 
 /// A scale on which the log-likelihood is nearer to a quadratic than on the parameter's own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Transform {
     /// Steps are added to the value.
     Identity,
     /// Steps are added to its logarithm. Only for a positive parameter.
     Log,
+    /// Steps are added to the logarithm of the value plus this offset, so that zero is a few steps away.
+    Offset(f64),
 }
 
 impl Parameter {
@@ -137,6 +141,7 @@ impl Transform {
         match self {
             Self::Identity => value,
             Self::Log => libm::log(value),
+            Self::Offset(offset) => libm::log1p(value / offset),
         }
     }
 
@@ -145,6 +150,7 @@ impl Transform {
         match self {
             Self::Identity => transformed,
             Self::Log => libm::exp(transformed),
+            Self::Offset(offset) => offset * libm::expm1(transformed),
         }
     }
 }

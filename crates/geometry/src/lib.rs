@@ -11,7 +11,7 @@ pub mod stored;
 
 pub use dataset::{CellProblem, Census, Columns, DataError, Dataset, MAX_ROWS, Source, Table, is_gap};
 pub use interrupt::{checkpoint, interruptible};
-pub use marks::{Anisotropy, Centre, MarkedSites, Marks, Metric, TIME};
+pub use marks::{Anisotropy, Centre, MarkedSites, Marks, Metric, Numbering, TIME};
 pub use order::{
     Cells, Half, Hierarchy, Level, Preferred, Rotations, SIBLINGS, TileLevels, curve_order, halving_order,
     tile_order,

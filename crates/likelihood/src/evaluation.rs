@@ -267,6 +267,8 @@ impl Evaluation {
             Some(None) => return Verdict::Refused(Refusal::Unpredictable),
             mapped => mapped.flatten().or(prediction),
         };
+        let placed = &self.trusted.sources.last().expect("it has the rows").dataset;
+        let prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
         if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
             return Verdict::Refused(Refusal::Input(
@@ -277,8 +279,9 @@ impl Evaluation {
         if !gradient.is_finite() {
             return Verdict::Refused(Refusal::Input("the gradient overflows; rescale the data".into()));
         }
-        // What REML takes off the trace does not cancel the errors of an inverse by tiles, which follow the budget.
-        let is_by_tiles = request.restricted && self.attempt.method == Method::Cholesky && self.budget > 0.0;
+        // What REML or random effects take off the trace does not cancel the errors of an inverse by tiles, which follow the budget.
+        let subtracts = request.restricted || setup.effects.levels > 0;
+        let is_by_tiles = subtracts && self.attempt.method == Method::Cholesky && self.budget > 0.0;
         let was_sharpened = self.attempt.retries.iter().any(|retry| retry.reason == Reason::Gradient);
         if is_by_tiles
             && !was_sharpened
@@ -396,6 +399,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
         doublings: setup.doublings(),
         log_volume: setup.design.log_volume(),
         restricted: attempt.request.restricted,
+        effects: setup.effects,
         predicts: attempt.sweeps_new_sites(),
         spares_loglik: false,
         may_be_rough: false,

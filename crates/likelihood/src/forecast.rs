@@ -181,7 +181,7 @@ impl<'a> Forecast<'a> {
     fn cost(&self, nodes: usize) -> Cost {
         let (request, denser) = (&self.attempt.request, self.attempt.memory_factor);
         let vectors =
-            1 + request.mean.terms() + self.difficulty.probes.unwrap_or(self.attempt.probes().count);
+            1 + self.attempt.terms() + self.difficulty.probes.unwrap_or(self.attempt.probes().count);
         let layout = self.attempt.layout(self.n, nodes);
         let targets = request.targets(self.rows);
         let swept = if self.attempt.maps() { 0 } else { targets };
@@ -204,7 +204,7 @@ impl<'a> Forecast<'a> {
                     self.n,
                     targets,
                     vectors,
-                    request.mean.terms(),
+                    self.attempt.terms(),
                     request.draws.count,
                     request.model.fields().count(),
                 ],
@@ -224,7 +224,7 @@ impl<'a> Forecast<'a> {
             }
         };
         // The information comes last, when a node's open tiles and workspace are free.
-        let last = information_bytes(self.n, request.mean.terms(), vectors, request.gradient.len());
+        let last = information_bytes(self.n, self.attempt.terms(), vectors, request.gradient.len());
         Cost { bytes_per_node: cost.bytes_per_node.max(last), ..cost }
     }
 }

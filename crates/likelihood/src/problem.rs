@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use covariance::{Design, Extension, Mean, MeanError, Model};
 use farfield::Frame;
 use geometry::stored::Fetched;
-use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Paged, Sites};
+use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Numbering, Paged, Sites};
 use tile::Intact;
 
 use crate::stations::Stations;
@@ -87,7 +87,7 @@ pub struct Problem {
 
 /// What all else in a problem is worked out from.
 pub(crate) struct Source {
-    dataset: Dataset,
+    pub dataset: Dataset,
     /// Only if it was [loaded](Problem::load) from its stored form.
     stored: OnceLock<Stored>,
     is_damaged: AtomicBool,
@@ -120,6 +120,19 @@ struct Merging {
     marks: Marks,
     has_time: bool,
     found: Result<Option<Unplaced>, DataError>,
+}
+
+/// A design with the indicators of random effects, and what it was made from.
+struct WithLevels {
+    plain: Arc<Design>,
+    marks: Marks,
+    design: Result<Arc<Design>, MeanError>,
+}
+
+impl Cached for WithLevels {
+    fn heap_bytes(&self) -> usize {
+        self.design.iter().flat_map(|design| design.vectors()).map(Paged::heap_bytes).sum()
+    }
 }
 
 /// A problem that is yet to be placed, with the marked sites to place it by.
@@ -280,6 +293,26 @@ impl Problem {
         designs.push_front((marks.noise.clone(), design.clone()));
         designs.truncate(DESIGNS);
         Ok(design)
+    }
+
+    /// The levels of the rows' random effects under these marks.
+    pub(crate) fn levels(&self, marks: &Marks) -> Result<Numbering, DataError> {
+        Ok(MarkedSites::read(self.dataset(), &Marks { noise: None, ..marks.clone() }, false)?.levels())
+    }
+
+    /// A `plain` design with an indicator for each of those levels.
+    pub(crate) fn with_levels(&self, plain: Arc<Design>, marks: &Marks) -> Result<Arc<Design>, MeanError> {
+        let make = || {
+            let design = Design::clone(&plain).with_levels(&self.levels(marks)?)?;
+            // The copy has a new seal, which would hide damage to the original. So that takes its place, to be found out.
+            Ok(if plain.is_intact() { Arc::new(design) } else { plain.clone() })
+        };
+        let will_do = |kept: &WithLevels| {
+            Arc::ptr_eq(&kept.plain, &plain) && kept.marks == *marks && kept.design.is_ok()
+        };
+        self.cached(will_do, || WithLevels { plain: plain.clone(), marks: marks.clone(), design: make() })
+            .design
+            .clone()
     }
 
     /// About how much memory it holds now, without the dataset's file. That grows as evaluations work on it. This never

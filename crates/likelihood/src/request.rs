@@ -67,6 +67,8 @@ pub struct Request {
     pub model: Model,
     /// The columns with known noise and with replicates, and the centre.
     pub marks: Marks,
+    /// Whether the user has said that the model is to have no random effects.
+    pub forgoes_effects: bool,
     /// Which precisions may be used.
     pub precision: Mode,
     /// What to try first; chosen automatically if not given. All double is always by Cholesky.
@@ -98,6 +100,7 @@ impl Request {
         Self {
             model,
             marks: Marks::default(),
+            forgoes_effects: false,
             precision,
             method: None,
             product: None,
@@ -120,6 +123,7 @@ impl Request {
         const FAINT: f64 = 1e-8;
         let is_faint = self.model.variance() < FAINT * self.model.nugget();
         self.gradient.iter().copied().filter(move |&index| match self.model.role(index) {
+            Role::Effect => false,
             Role::Nugget => self.marks.noise.is_some(),
             Role::Variance => self.model.has(Extension::Nested) || self.marks.noise.is_some() || is_faint,
             _ => true,

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use tile::{Cast, Dense, Intact, PANEL};
 
-use crate::check::{DataRounding, DerivativeSums, Grams, Probes, Term, Within};
+use crate::check::{DataRounding, DerivativeSums, Effects, Grams, Probes, Term, Within};
 use crate::landmarks::Landmarks;
 use crate::policy::Guess;
 use crate::policy::budget::Aims;
@@ -37,6 +37,7 @@ pub(crate) struct Setup {
     pub diagonal: f64,
     /// On the dataset's rows, even if those are merged.
     pub design: Arc<Design>,
+    pub effects: Effects,
     /// If the sites are stations.
     pub merged: Option<Merged>,
     /// What the rows' deviations from those stations' means add to the log-likelihood.
@@ -106,6 +107,10 @@ impl Setup {
             diagonal,
             within: merged.as_ref().map(|merged| Arc::new(merged.within())),
             merged,
+            effects: Effects {
+                levels: design.levels(),
+                variance: model.effect_variance().unwrap_or(0.0) * scale * scale,
+            },
             design,
             gradient,
             by_parameter,
@@ -177,7 +182,8 @@ impl Setup {
         let Some(&last) = request.gradient.iter().max() else { return self };
         let mut generated = Vec::from_iter(request.generated());
         // Between stations the nugget's derivative is not the identity, and the variance's may be worked out from it.
-        let is_implied = |index: &usize| !generated.contains(index);
+        let is_implied =
+            |index: &usize| !generated.contains(index) && request.model.role(*index) != Role::Effect;
         if self.merged.is_some() && request.gradient.iter().any(is_implied) {
             generated.push(self.nugget_index());
         }
@@ -262,7 +268,9 @@ impl Setup {
 
     /// Whether the derivative by the variance is asked for, and is worked out from the covariance itself.
     pub fn implies_a_derivative(&self) -> bool {
-        self.gradient.iter().any(|&index| !self.is_generated(index) && index != self.nugget_index())
+        self.gradient
+            .iter()
+            .any(|&index| !self.is_generated(index) && self.covariance.model().role(index) == Role::Variance)
     }
 
     /// The derivatives whose entries must be [generated](Request::generated).
@@ -280,7 +288,7 @@ impl Setup {
         f64::from(self.doublings()) * LN_2
     }
 
-    /// The values, and one more for each term of the mean.
+    /// The values, and one more for each level of the effects and each term of the mean.
     pub fn data_vectors(&self) -> usize {
         self.design.vectors().len()
     }

@@ -43,7 +43,7 @@ pub enum NotStored {
 impl Attempt {
     /// Whether the attempt runs on the stored form of a dataset of `n` sites. It does not if its model places the sites,
     /// which gives them another order. Nor does it for the whole factor, the product by every entry or draws, which read
-    /// all the sites on every node.
+    /// all the sites on every node, or for random effects.
     pub fn suits_stored_form(&self, n: usize) -> bool {
         let request = &self.request;
         n >= FEWEST_SITES
@@ -53,6 +53,7 @@ impl Attempt {
             && request.product != Some(Product::EveryEntry)
             && request.marks == Marks::default()
             && request.model.metric().is_euclidean()
+            && request.model.effect_variance().is_none()
             && request.draws.count == 0
     }
 

@@ -8,7 +8,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{Code, GradientBy, Mean, NewEvaluation, Optimize, Parameters};
+use api::{Code, GradientBy, NewEvaluation, Optimize, Parameters};
 use covariance::Model;
 use futures_util::FutureExt;
 use ledger::{Drive, EvaluationState};
@@ -104,8 +104,7 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
     let (owner, threads) =
         (&drive.caller.owner, sizes::search_threads(node.machine.threads, node.account.budget.work));
     let (rows, thinning) = (drive.dataset.n, sizes::thinning(drive.dataset.n));
-    let bytes =
-        sizes::search(rows / thinning, Mean::model(spec.mean.as_ref()).terms(), &spec.marks(), threads);
+    let bytes = sizes::search(rows / thinning, spec, threads);
     let (began, what) = (Instant::now(), "the search for a starting point");
     if let Err(too_large) = node.account.check_size(bytes, what) {
         return Err(tokio::select! {

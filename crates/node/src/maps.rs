@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use geometry::{Census, Columns};
+use geometry::{Census, Columns, Source, Table};
 use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
 use likelihood::{Answer, Prediction, Problem, Request};
 
@@ -23,8 +23,14 @@ pub(super) async fn new_sites(
     // The analyst's right to read was checked when the evaluation was submitted.
     let reader = Caller { owner: run.analyst.clone(), role: Role::Operator };
     let file = node.datasets.obtain(&node.ledger.dataset(&reader, id).await?, &[]).await?.verified;
-    let (source, names) = (file.clone(), request.columns_of_new_sites(problem.dataset()));
-    match node.datasets.scan_within(allotment, move || Columns::read(&source, &names)).await? {
+    let (source, mut names) = (file.clone(), request.columns_of_new_sites(problem.dataset()));
+    let effects = request.marks.effects.clone();
+    let read = move || {
+        let header = Table::open(source.open())?.header().to_vec();
+        names.extend(effects.filter(|name| header.contains(name)));
+        Columns::read(&source, &names)
+    };
+    match node.datasets.scan_within(allotment, read).await? {
         Ok(columns) => Ok(Arc::new(columns)),
         Err(error) => {
             let field = if request.predict.is_some() { "predict" } else { "predict_at" };

@@ -219,7 +219,7 @@ pub fn submission(
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
     mean.validate(n).map_err(api::invalid)?;
     let mut marks = request.marks();
-    marks.checks_labels = census.checks_labels && marks.replicate.is_some();
+    marks.checks_labels = census.checks_labels && (marks.replicate.is_some() || marks.effects.is_some());
     let predict = predict.map(|columns| check_new_sites(columns, &mean, &marks)).transpose()?;
     let places = match (&predict, predict_at, request.leave_one_out) {
         (_, None, false) => Places::Listed,
@@ -239,6 +239,7 @@ pub fn submission(
         Request {
             model,
             marks,
+            forgoes_effects: request.effects == Some(api::Effects::None),
             precision,
             method,
             product,
@@ -349,7 +350,7 @@ fn check_new_sites(
 ) -> Result<Arc<Columns>, api::Error> {
     let is_used = |name: &String| {
         ["x", "y", "z", "lon", "lat", TIME].contains(&&**name)
-            || marks.replicate.as_ref() == Some(name)
+            || marks.replicate.iter().chain(&marks.effects).any(|labels| labels == name)
             || mean.covariates.contains(name)
     };
     let mut columns = Columns(columns);
@@ -452,6 +453,7 @@ fn saved(answer: &likelihood::Answer, Apart { trace, map, predictors }: &Apart) 
         mean_error_bound: it.mean_error_bound,
         variance_error_bound: it.variance_error_bound,
         warnings: it.warnings.clone(),
+        withholds_period_errors: it.withholds_period_errors,
     });
     Saved {
         loglik,

@@ -222,7 +222,9 @@ impl Hypothesis {
                     (edges, null.is_conservative) = (edges + 1, true)
                 }
                 Role::Ratio(_) if isotropy.is_some() => {}
-                Role::Nugget | Role::Shape(_) | Role::Ratio(_) => edges += usize::from(is_on_bound),
+                Role::Nugget | Role::Effect | Role::Shape(_) | Role::Ratio(_) => {
+                    edges += usize::from(is_on_bound)
+                }
                 // Zero and infinity are edges too, but the likelihood has no slope there, so no mixture is claimed.
                 Role::Range | Role::TimeRange => null.is_conservative |= is_on_bound,
                 Role::Variance | Role::Angle(_) => {}
@@ -268,5 +270,5 @@ pub fn describing(model: &Model, index: usize) -> impl Iterator<Item = &'static 
         move |other| !model.has(Extension::Nested) || model.field_of(other).0 == model.field_of(index).0;
     let others =
         model.parameters().enumerate().filter(move |&(other, _)| other != index && is_of_field(other));
-    others.filter(|(_, it)| it.role != Role::Nugget).map(|(_, it)| it.name)
+    others.filter(|(_, it)| !matches!(it.role, Role::Nugget | Role::Effect)).map(|(_, it)| it.name)
 }

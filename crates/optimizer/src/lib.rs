@@ -3,6 +3,7 @@
 //! | file          | subject                                                                    |
 //! |---------------|----------------------------------------------------------------------------|
 //! | `space`       | the coordinates and their bounds, from the `scales` of the data            |
+//! | `effects`     | whether a fit has random effects, and the axis of their variance           |
 //! | `start`       | the warm start: a survey of the peaks, on Vecchia's approximation          |
 //! | `peaks`       | the exact climbs to those that may be the highest                          |
 //! | `scoring`     | Fisher scoring, with steps from a `quadratic` model                        |
@@ -21,6 +22,7 @@
 pub mod chi_squared;
 mod closer;
 mod correction;
+mod effects;
 mod ending;
 mod hypothesis;
 mod intervals;
@@ -40,7 +42,7 @@ mod value;
 use std::collections::VecDeque;
 
 use api::{Code, Error, Inference, Information, Mean, Optimize, Parameters, invalid, model_named};
-use covariance::{Extension, Model};
+use covariance::{Extension, MAX_LEVELS, MeanError, Model};
 use geometry::MarkedSites;
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +155,8 @@ pub struct Search {
     scales: Scales,
     /// Why the likelihood has no maximum, if the data show that.
     unbounded: Option<String>,
+    /// Why the model has no effects, if the data need them.
+    lacks_effects: Option<String>,
     peaks: Peaks,
     leads: Leads,
     resumptions: u32,
@@ -199,7 +203,13 @@ impl Search {
         );
         let marked = marked(dataset, options)?;
         let unbounded = unbounded(dataset, options);
+        let (options, lacks_effects) = &effects::decided(options, &marked)?;
+        let levels = options.model()?.effect_variance().map_or(0, |_| marked.levels().count);
+        if levels > MAX_LEVELS {
+            return Err(invalid(MeanError::TooManyLevels(levels)));
+        }
         let scales = Scales::of(&marked, &design.map_err(invalid)?, unbounded.is_some());
+        let scales = Scales { levels_a_row: levels as f64 / dataset.len() as f64, ..scales };
         let space = Space::new(&scales, options)?;
         ending::check(options, &scales, &space)?;
         let start = space.nearest(&space.guess);
@@ -213,6 +223,7 @@ impl Search {
             options: Optimize { centre, ..options.clone() },
             scales,
             unbounded,
+            lacks_effects: lacks_effects.clone(),
             peaks: Peaks::new(if goes_on { climb } else { climb.skipping_last_gradient() }),
             leads: Leads::default(),
             resumptions: 0,
@@ -304,6 +315,7 @@ impl Search {
                     (_, None) => {
                         let mut estimate = ending.estimate(options);
                         estimate.warnings.extend(scales.warning().into_iter().chain(self.unbounded.clone()));
+                        estimate.warnings.extend(self.lacks_effects.clone());
                         return Step::Done(Box::new(estimate));
                     }
                 }

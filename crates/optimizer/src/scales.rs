@@ -33,6 +33,8 @@ pub struct Scales {
     pub mean_square: f64,
     /// Whether the likelihood is [`unbounded`].
     pub is_unbounded: bool,
+    /// The levels of any random effects, over the rows.
+    pub levels_a_row: f64,
 }
 
 /// Of the distances from a site to the nearest other one.
@@ -74,6 +76,7 @@ impl Scales {
             mean: if design.mean().intercept { 0.0 } else { sum(1) / sum(0) },
             mean_square: (sum(2) / sum(0)).max(least_square),
             is_unbounded,
+            levels_a_row: 0.0,
         }
     }
 

@@ -467,7 +467,7 @@ impl Climb {
         let (model, known, free) = (value.model, &value.gradient, self.space.parameters());
         let is_variance = |&nth: &usize| {
             let index = known.parameters[nth];
-            free.contains(&index) && matches!(model.role(index), Role::Variance | Role::Nugget)
+            free.contains(&index) && matches!(model.role(index), Role::Variance | Role::Nugget | Role::Effect)
         };
         let among: Vec<_> = (0..known.parameters.len()).filter(is_variance).collect();
         // In standard errors, so that the units of the values leave no trace.

@@ -10,12 +10,13 @@
 //!
 //! `libm` gives the same bits on every machine, which the platform's functions do not.
 
-use api::{Error, Optimize, invalid, model_named};
-use covariance::{Extension, Model, Parameter, Role, Search, Transform};
+use api::{Error, Optimize, invalid};
+use covariance::{EFFECT_VARIANCE, Extension, Model, Parameter, Role, Search, Transform};
 use geometry::Anisotropy;
 use itertools::{Itertools, izip};
 use libm::{exp, log, pow};
 
+use super::effects;
 use super::quadratic::{Quadratic, Room};
 use super::scales::Scales;
 use super::value::{Scale, Value};
@@ -97,6 +98,7 @@ pub struct Point {
 /// What a transformed shape is multiplied by, to give its coordinate.
 fn weight(search: Search) -> f64 {
     match search.transform {
+        Transform::Offset(_) => 1.0,
         Transform::Log => LOG_SHAPE_WEIGHT,
         Transform::Identity => PLAIN_SHAPE_LENGTH / (search.most - search.least),
     }
@@ -126,6 +128,9 @@ fn first_guess(model: Model, scales: &Scales) -> Model {
         let step = scales.time_step.median;
         guess = guess.with("time_range", (scales.duration / 15.0 * step).sqrt().max(step));
     }
+    if model.effect_variance().is_some() {
+        guess = guess.with(EFFECT_VARIANCE.name, effects::search(scales).start);
+    }
     guess
 }
 
@@ -145,7 +150,7 @@ impl Space {
                 "all rows are at one site, which shows no range; fix the range, or add sites",
             ));
         }
-        let guess = model_named(options.covariance.as_deref())?;
+        let guess = options.model()?;
         if guess.has(Extension::Spacetime) && scales.duration == 0.0 && fixed.get("time_range").is_none() {
             return Err(invalid("all rows are at one time, which shows no time_range; drop `spacetime`"));
         }
@@ -201,6 +206,7 @@ impl Space {
                     (its.role, ends.map(log))
                 }
                 Role::Shape(it) | Role::Ratio(it) | Role::Angle(it) => as_shape(it),
+                Role::Effect => as_shape(effects::search(scales)),
                 Role::Nugget => (its.role, [log(nugget / 5.0), f64::INFINITY]),
             };
             space.axes.push(Axis { parameter, role, lower, upper });
@@ -389,7 +395,7 @@ impl Space {
     pub fn widened(&self, mut room: Room, radius: f64) -> Room {
         for (axis, room) in self.axes.iter().zip(&mut room).filter(|(_, room)| room.0 < room.1) {
             match self.guess.role(axis.parameter) {
-                Role::Range | Role::TimeRange | Role::Variance => room.1 = radius,
+                Role::Range | Role::TimeRange | Role::Variance | Role::Effect => room.1 = radius,
                 Role::Ratio(_) if self.polar.is_none() => room.0 = -radius,
                 Role::Ratio(_) | Role::Angle(_) => *room = (-radius, radius),
                 Role::Shape(_) | Role::Nugget => {}
@@ -495,6 +501,9 @@ impl Space {
                     ": the search could try no smaller one beside so large a variance"
                 }
                 Role::Nugget => ": the data show no measurement error, or repeat rows",
+                _ if is_low && self.guess.role(axis.parameter) == Role::Effect => {
+                    ": the data show no effects"
+                }
                 _ => "",
             };
             let (name, end) =

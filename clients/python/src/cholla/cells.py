@@ -140,6 +140,14 @@ def matched(column: Column, data: Column, uses: Set[Use]) -> Column:
     raise InvalidInput(f"{where}: {label!r} is not among the levels of {data.name!r} in the data, {list(levels)[:101]}")
 
 
+def numbered(column: Column, data: Column) -> Column:
+    """The place of each label among the `data`'s. One that the data lacks gets a number after those."""
+    levels = data.drop_duplicates().tolist()
+    (codes, labels), find = pd.factorize(_exact(column)), _finder(levels)
+    places = np.array([find(label) for label in labels.tolist()], int)
+    return pd.Series(np.where(places < 0, len(levels) + np.arange(len(places)), places)[codes], column.index)
+
+
 def _like(column: Column, data: Column) -> Column:
     """An expression may spell its numbers, and `7` is spelt otherwise than `7.0`."""
     if is_float_dtype(data) and is_integer_dtype(column):

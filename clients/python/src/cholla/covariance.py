@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from operator import length_hint
 from typing import Any, Self, TypeAlias
 
 import pandas as pd
@@ -57,7 +58,12 @@ class Covariance:
         bounds: The least and the greatest valid value of each, as `scipy.optimize.minimize` takes them.
     """
 
+    # The same with random effects, unless it has those, or an earlier version saved it.
+    with_effects: "Covariance | None" = None
+
     def __init__(self, json: Any) -> None:
+        if json.get("with_effects"):
+            self.with_effects = Covariance(json | {"parameters": json["with_effects"], "with_effects": None})
         self.name: str = json["name"]
         self.description: str = json["description"]
         self.names: tuple[str, ...] = tuple(parameter["name"] for parameter in json["parameters"])
@@ -67,9 +73,11 @@ class Covariance:
         return f"Covariance({self.name!r}: {', '.join(self.names)})"
 
     def parameters(self, point: Point) -> Parameters:
-        """Reads a value for every parameter, by name or in order."""
+        """Reads a value for every parameter, by name or in order. A further `effect_variance` gives the sites effects."""
         given: Any = point._asdict() if isinstance(point, Parameters) else point
         named = isinstance(given, Mapping) or (isinstance(given, pd.Series) and given.index.inferred_type == "string")
+        if self.with_effects and ("effect_variance" in given if named else length_hint(given) == len(self.names) + 1 and "time_range" in self.names):
+            return self.with_effects.parameters(point)
         try:
             values = dict(given) if named else dict(zip(self.names, given, strict=True))
             parameters = Parameters(**{name: float(values.pop(name)) for name in self.names})
@@ -84,6 +92,8 @@ class Covariance:
 
     def allows(self, parameters: Parameters) -> bool:
         """Whether every value is in its parameter's domain."""
+        if self.with_effects and len(parameters) > len(self.names):
+            return self.with_effects.allows(parameters)
         return all(least <= value <= most for value, (least, most) in zip(parameters, self.bounds, strict=True))
 
 

@@ -74,7 +74,10 @@ class Data:
         sites = self.axes.locate(source)
         if sites.empty:
             raise InvalidInput("give at least one site to predict at")
-        uses = _by_column([*self.terms.uses(of_new_sites=True), *self.marks.uses(of_new_sites=True)])
+        # New sites may lack the labels of the effects, or have ones that the data lacks.
+        needed = replace(self.marks, effects=None)
+        marks = self.marks if self.marks.effects in source.frame.columns else needed
+        known, uses = (_by_column([*self.terms.uses(of_new_sites=True), *it.uses(of_new_sites=True)]) for it in (needed, marks))
         # A trend in the coordinates is a trend in the model's own coordinates.
         own = {name for name in sites.columns if name in uses and self._is_coordinate(name)}
         # Any other `x` or `y` of the data may be in any system, so the new geometry cannot stand in for it.
@@ -88,13 +91,13 @@ class Data:
             frame[name] = cells.of_new_sites(column, self.frame[name], use, is_raw).array
         complete = complete_rows([sites, frame], "are predicted as NaN")
         rows = self.marks.zoned_alike(frame[complete], self.frame, in_utc=source.is_file).copy()
-        for name, use in uses.items():
+        for name, use in known.items():
             rows[name] = cells.matched(rows[name], self.frame[name], use).array
         if isinstance(self.terms, Formula):
             self.terms.check_arithmetic(rows, of_new_sites=True)
         self._check_terms_are_by_row(rows)
         columns = self._columns(numeric(sites[complete]), rows, of_new_sites=True)
-        return NewSites(sites, frame.filter([*self.marks.columns(of_new_sites=True).values()]), columns, complete)
+        return NewSites(sites, frame.filter([*needed.columns(of_new_sites=True).values()]), columns, complete)
 
     def _is_coordinate(self, name: str) -> bool:
         column = self.frame[name]
@@ -127,7 +130,8 @@ class Data:
         return whole
 
     def _columns(self, sites: pd.DataFrame, frame: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:
-        marks = self.marks.sent(frame, self.frame, of_new_sites=of_new_sites)
+        given = self.marks if self.marks.effects in frame.columns else replace(self.marks, effects=None)
+        marks = given.sent(frame, self.frame, of_new_sites=of_new_sites)
         numbers = np.column_stack([sites, marks, self.terms.design(frame)])
         return pd.DataFrame(numbers, columns=[*self.axes.sent, *marks.columns, *self.sent_covariates])
 

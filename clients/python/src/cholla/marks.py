@@ -5,18 +5,18 @@ from dataclasses import dataclass
 import pandas as pd
 from pandas.api.types import is_datetime64_any_dtype as _has_dates
 
-from .cells import Use
+from .cells import Use, numbered
 from .errors import InvalidInput
 from .table import numeric
 
 # The cluster's names for the columns.
-SENT = {"time": "time", "replicate": "(replicate)", "noise": "(noise)"}
-USES = {"time": Use.TIME, "replicate": Use.REPLICATE, "noise": Use.NUMBER}
+SENT = {"time": "time", "replicate": "(replicate)", "effects": "(effects)", "noise": "(noise)"}
+USES = {"time": Use.TIME, "replicate": Use.REPLICATE, "effects": Use.REPLICATE, "noise": Use.NUMBER}
 
 
 @dataclass(frozen=True)
 class Marks:
-    """The user's names for the columns with times, replicates and known error variances, if the model has them.
+    """The user's names for the columns with times, replicates, known error variances and levels of effects, if any.
 
     Attributes:
         in_utc: Whether the data's moments are in UTC even without a time zone, as those of a file are.
@@ -26,6 +26,7 @@ class Marks:
     replicate: str | None = None
     noise: str | None = None
     in_utc: bool = False
+    effects: str | None = None
 
     def columns(self, *, of_new_sites: bool = False) -> dict[str, str]:
         """By role. New sites have no known noise, as what is predicted is the field."""
@@ -59,6 +60,8 @@ class Marks:
             column = rows[name]
             if role == "replicate":
                 column = pd.Series(pd.Index(data[name].unique()).get_indexer(pd.Index(column)), rows.index)
+            elif role == "effects":
+                column = numbered(column, data[name])
             elif role == "time" and _has_dates(column) != _has_dates(data[name]):
                 kind = "dates" if _has_dates(data[name]) else "numbers"
                 raise InvalidInput(f"the data has {kind} in {name!r}, so the new sites need {kind} too")

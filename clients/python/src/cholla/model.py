@@ -19,6 +19,7 @@ from . import cells, errors, extras, sources
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Parameters, Point
 from .data import Data, choose_terms, prepare
+from .effects import RESERVED, split
 from .fit import Fit
 from .kriging import krige
 from .marks import Marks
@@ -53,6 +54,7 @@ class Spec:
     dropped: int
     product: Product | None = None
     centre: Sequence[float] | None = None
+    effects: str | None = None
 
 
 class Model:
@@ -72,6 +74,9 @@ class Model:
         covariance: The field's, by a name that `cholla covariances` lists, or several as in "nested,anisotropic".
         noise: A column with a known error variance for each row, which is added to the nugget.
         replicate: A column of labels. Rows that differ in it are independent, and share the parameters.
+        effects: A column of labels. Rows that agree in it share a random level, of variance `effect_variance`, as
+            `(1|station)` in a formula also says. Unless it is given, or is "none", `fit` gives each site an effect
+            where sites repeat in time.
         time: The column that a "spacetime" covariance reads, by default `time`. Dates are counted in days.
         centre: For "anisotropic" on the sphere, the longitude and latitude at which east and north are taken; by
             default the mean direction of the sites.
@@ -105,6 +110,7 @@ class Model:
         covariance: str = "matern",
         noise: str | None = None,
         replicate: str | None = None,
+        effects: str | None = None,
         time: str | None = None,
         centre: Sequence[float] | None = None,
         covariates: Sequence[str] = (),
@@ -119,10 +125,13 @@ class Model:
         cluster: Cluster | None = None,
     ) -> None:
         source = sources.read(data)
+        if isinstance(value, str) and "~" in value and value not in source.frame:
+            value, effects = split(value, effects)
         terms = choose_terms(source, value, covariates, intercept)
         if time is not None and "spacetime" not in covariance:
             raise errors.InvalidInput('only covariance="spacetime" reads times; add that, or drop `time`')
         marks = Marks((time or "time") if "spacetime" in covariance else None, replicate, noise, source.is_file)
+        marks = replace(marks, effects=None if effects in RESERVED else effects)
         prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
         self._is_indexed = isinstance(data, pd.DataFrame)
@@ -131,7 +140,7 @@ class Model:
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
         value, dropped = terms.response[0] if value is None else value, len(source.frame) - len(prepared.frame)
         centre = None if centre is None else [float(degrees) for degrees in centre]
-        spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre)
+        spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects)
         self._set_up(prepared, spec, cluster)
         self._resolve_centre()
 
@@ -150,7 +159,8 @@ class Model:
             data.axes.crs,
         )
         self.reml, self.precision, self.method, self.product = spec.reml, spec.precision, spec.method, spec.product
-        self.covariance = Covariance(spec.covariance)
+        plain = Covariance(spec.covariance)
+        self.covariance = plain if spec.effects in (None, "none") else plain.with_effects or plain
         self.coefficient_names = ["intercept"] * data.terms.intercept + data.covariates
         mean = {"intercept": data.terms.intercept, "covariates": data.sent_covariates, "reml": spec.reml}
         self._mean = {"mean": mean} if self.coefficient_names else {}
@@ -194,7 +204,8 @@ class Model:
     @property
     def _marks(self) -> dict[str, Any]:
         """What every request says about the rows, so that a fit, its folds and its maps are of one model."""
-        return self._data.marks.fields | ({} if self.centre is None else {"centre": list(self.centre)})
+        reserved = {"effects": self._spec.effects} if self._spec.effects in RESERVED else {}
+        return self._data.marks.fields | reserved | ({} if self.centre is None else {"centre": list(self.centre)})
 
     @property
     def unit(self) -> str:
@@ -234,7 +245,7 @@ class Model:
         axes = [name for name in frame.columns if name in GEOGRAPHIC + EUCLIDEAN]
         names = _own_names(covariates, list(frame.columns[len(axes) :]), r"x\d+")
         axes = _own_names(sites, axes, "|".join(GEOGRAPHIC if geographic else EUCLIDEAN))
-        marks = [options.get(role) for role in ("time", "replicate", "noise")]
+        marks = [options.get(role) for role in ("time", "replicate", "noise", "effects")]
         if isinstance(sites, pd.DataFrame) and east_first(sites) != list(sites) and options.get("coordinates") is None:
             axes = [name if name in marks else str(own) for name, own in zip(axes, sites, strict=True)]
         table = dict(frame.set_axis(axes + names, axis=1).assign(value=floats(values)).items())
@@ -254,7 +265,7 @@ class Model:
         request = self._request(parameters, self.precision) | {"gradient": gradient}
         [json] = self._with_data(lambda it: it.series.run([request], 1, progress))
         _raise_if_failed(json)
-        names = list(self.covariance.names)
+        names = list(self.covariance.parameters(parameters)._fields)
         return Evaluation(
             parameters=Parameters(**json["parameters"]),
             **{name: json[name] for name in ("loglik", "logdet", "quadratic", "error_bound")},
@@ -395,7 +406,7 @@ class Model:
         # A fit from an earlier version has no centre of its own.
         is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
         expected = "done", self._placement.dataset, self.covariance.name, self._mean.get("mean")
-        if found != expected or not is_centred_alike:
+        if found != expected or not is_centred_alike or json.get("effects") != self._marks.get("effects"):
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
         result = Fit(self, json, self.cluster.identity)
         for warning in result.warnings:

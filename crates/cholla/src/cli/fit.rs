@@ -99,6 +99,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         test: settings(&options.test)?,
         noise: data.marks.noise.clone(),
         replicate: data.marks.replicate.clone(),
+        effects: data.effects(),
         centre: data.marks.centre,
         data: Some(api::Opaque::of(&Reading {
             columns: data.columns.clone(),
@@ -108,7 +109,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     };
     // A mistyped name should not wait for a cluster to start.
     let named = optimize.start.iter().chain(optimize.fixed.iter()).chain(optimize.test.iter());
-    model.with_some(named).map_err(invalid)?;
+    // Whether the sites have effects is for the cluster to decide.
+    model.with_some(named.filter(|(name, _)| *name != covariance::EFFECT_VARIANCE.name)).map_err(invalid)?;
     // The fit would say this too, but only at its end.
     if let Some(warning) = optimizer::unbounded(&data.dataset, &optimize) {
         output::note(format_args!("warning: {warning}"));

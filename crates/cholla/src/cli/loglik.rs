@@ -49,6 +49,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         product,
         tile,
         nodes: options.gang.or(options.cluster.nodes.map(usize::from)),
+        effects: data.effects(),
         trace: options.trace.is_some(),
         gradient: options.gradient.then_some(api::GradientBy::All(true)),
         ..api::NewEvaluation::new(&model, data.marks.clone(), mean, precision)

@@ -58,6 +58,8 @@ impl ParameterOptions {
     pub fn or(&self, defaults: Model) -> Result<Model, Error> {
         let model = api::model_named(self.covariance.covariance.as_deref())?;
         let (defaults, given) = (Parameters::from(&defaults), self.given()?);
+        let model =
+            api::Effects::added_to(None, model, given.get(covariance::EFFECT_VARIANCE.name).is_some())?;
         let shared = defaults.iter().filter(|(name, _)| model.index(name).is_ok());
         let model = model.with_some(shared.chain(given.iter())).map_err(invalid)?;
         model.validate().map(|()| model).map_err(invalid)

@@ -159,8 +159,12 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
         return Err(invalid("to plan for a point, give the dataset and all the parameters"));
     };
     let _spinner = progress::spinner("trying a few regressions");
-    Ok(match Difficulty::measure(&Problem::new(dataset), &first).map_err(invalid)? {
+    let problem = Problem::new(dataset);
+    let counted =
+        |attempt: Attempt| attempt.counted(&problem).map(|it| it.unwrap_or(attempt)).map_err(invalid);
+    let first = counted(first)?;
+    Ok(match Difficulty::measure(&problem, &first).map_err(invalid)? {
         Some(difficulty) => (sites, [first.clone(), first], difficulty),
-        None => (sites, [first, by(Some(likelihood::Method::Cholesky))], Difficulty::USUAL),
+        None => (sites, [first, counted(by(Some(likelihood::Method::Cholesky)))?], Difficulty::USUAL),
     })
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use api::{Error, Parameters};
-use covariance::simulate::{Case, Layout, Simulation, draws_at};
+use covariance::simulate::{Case, Layout, Simulation, add_effects, draws_at};
 use serde_json::json;
 
 use super::data::{ColumnOptions, Data, Terms};
@@ -68,9 +68,17 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     if let Some(path) = &options.like {
         let data = Data::read(path, &options.columns, &Terms::default(), &model)?;
         let sites = data.marked.place(&model.metric()).map_err(invalid)?;
-        let draws = draws_at(&sites, model, options.draws.into(), seed).map_err(invalid)?;
+        let mut draws = draws_at(&sites, model, options.draws.into(), seed).map_err(invalid)?;
+        model
+            .effect_variance()
+            .inspect(|&variance| add_effects(&mut draws, &data.marked.levels(), variance, seed));
         drop(spinner);
         return print_columns(&draws).map_err(cannot("write the draws"));
+    }
+    if model.effect_variance().is_some() {
+        return Err(invalid(
+            "random effects need rows that share a level; give a file of such rows with --like",
+        ));
     }
     let sample = Simulation { layout, model, sites, seed }.draw().map_err(invalid)?;
     drop(spinner);

@@ -40,10 +40,20 @@ pub fn joint_draws(
     Ok(())
 }
 
-/// Some `rows` of `count` standard normals, which are independent of the [`joint_draws`] from the same seed.
-pub fn spare_normals(rows: usize, (count, seed): (usize, u64)) -> Vec<Vec<f64>> {
+/// Endless rows of `count` standard normals, which are independent of the [`joint_draws`] from the same seed.
+pub fn spare_normals((count, seed): (usize, u64)) -> impl Iterator<Item = Vec<f64>> {
     let mut streams = Vec::from_iter((0..count as u64).map(|draw| Stream::new(seed, !draw)));
-    (0..rows).map(|_| streams.iter_mut().map(Stream::normal).collect()).collect()
+    std::iter::repeat_with(move || streams.iter_mut().map(Stream::normal).collect())
+}
+
+/// Adds random effects of this `variance` to the [draws](draws_at) from the same seed.
+pub fn add_effects(draws: &mut [Vec<f64>], levels: &geometry::Numbering, variance: f64, seed: u64) {
+    let normals = Vec::from_iter(spare_normals((draws.len(), seed)).take(levels.count));
+    for (nth, draw) in draws.iter_mut().enumerate() {
+        draw.iter_mut()
+            .zip(&levels.of_row)
+            .for_each(|(sum, &level)| *sum += variance.sqrt() * normals[level as usize][nth]);
+    }
 }
 
 /// `count` draws of a valid model's field plus noise, at sites that were placed for it.

@@ -18,7 +18,7 @@ use std::io::{self, BufWriter, Write};
 
 pub use conditional::{JITTER, Room, TooSmooth};
 use geometry::{DataError, MAX_ROWS, MarkedSites, Sites, TIME};
-pub use joint::{draws_at, joint_draws, spare_normals};
+pub use joint::{add_effects, draws_at, joint_draws, spare_normals};
 pub use layout::{Case, Layout, UnknownName};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

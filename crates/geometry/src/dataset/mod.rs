@@ -182,16 +182,32 @@ impl Dataset {
 
     /// New sites, from columns with the same coordinates as the dataset's. They are placed as its own are.
     pub fn locate(&self, columns: &Columns) -> Result<Sites, DataError> {
+        let sites = self.unplaced(columns)?;
+        match &self.placement {
+            Some((marked, metric)) => marked.locate(sites, columns)?.place(metric),
+            None => Ok(sites),
+        }
+    }
+
+    /// The [level](MarkedSites::levels) of each of those new sites. One that the data lacks is numbered after the data's.
+    pub fn levels_of(&self, columns: &Columns) -> Result<Vec<u32>, DataError> {
+        let marked = self.marked();
+        Ok(marked.levels_of(&marked.locate(self.unplaced(columns)?, columns)?))
+    }
+
+    /// Its rows as they were before any placement.
+    pub fn marked(&self) -> Arc<MarkedSites> {
+        let plain = || Arc::new(MarkedSites::at_times(self.sites.clone(), None));
+        self.placement.as_ref().map_or_else(plain, |(marked, _)| marked.clone())
+    }
+
+    fn unplaced(&self, columns: &Columns) -> Result<Sites, DataError> {
         let mut points = vec![[0.0; 3]; columns.rows()];
         for (axis, &(name, domain)) in self.axes.iter().enumerate() {
             let column = columns.column_within(name, domain)?;
             points.iter_mut().zip(column).for_each(|(point, &number)| point[axis] = number);
         }
-        let sites = sites(self.is_geographic(), points);
-        match &self.placement {
-            Some((marked, metric)) => marked.locate(sites, columns)?.place(metric),
-            None => Ok(sites),
-        }
+        Ok(sites(self.is_geographic(), points))
     }
 
     /// Parses any columns of the file, such as covariates, in one pass.

@@ -1,4 +1,4 @@
-//! What a row may have besides its site and its value: a time, a replicate, and a known error variance.
+//! What a row may have besides its site and its value: a time, a replicate, a group, and a known error variance.
 //!
 //! The numerics know only a covariance that falls with Euclidean distance. So a richer model [places](MarkedSites::place)
 //! the rows in a space where that is true of it. See `journal/models.md`, and `journal/schema.md` for how the data and
@@ -6,6 +6,7 @@
 
 mod centre;
 mod labels;
+mod levels;
 mod metric;
 mod repeats;
 mod separation;
@@ -14,6 +15,7 @@ mod stack;
 use std::sync::Arc;
 
 pub use centre::Centre;
+pub use levels::Numbering;
 pub use metric::{Anisotropy, Metric};
 use serde::{Deserialize, Serialize};
 use tile::Intact;
@@ -36,6 +38,8 @@ pub struct Marks {
     pub noise: Option<String>,
     /// Rows that differ in this column are independent.
     pub replicate: Option<String>,
+    /// Rows that agree in this column share a random effect. Without it, any effects of the model are by site.
+    pub effects: Option<String>,
     /// Whether new sites may be of replicates that the data lacks.
     pub new_replicates: bool,
     /// For anisotropy on the sphere; that [of the dataset](Centre::of) unless given.
@@ -54,6 +58,8 @@ struct Schema {
     /// Sets the step between replicates.
     extent: Extent,
     labels: Labels,
+    /// Those in the column of effects.
+    groups: Labels,
 }
 
 /// Sites with what their rows say besides.
@@ -64,6 +70,8 @@ pub struct MarkedSites {
     times: Option<Paged<f64>>,
     /// As the schema's labels number them.
     replicates: Option<Paged<u32>>,
+    /// Likewise the labels in the column of effects.
+    groups: Option<Paged<u32>>,
     schema: Arc<Schema>,
     /// For new sites: of them together with the dataset. It only bounds their rounding errors.
     joint_extent: Option<Extent>,
@@ -77,42 +85,50 @@ impl MarkedSites {
         }
         let noise = marks.noise.as_ref().map(|name| dataset.column(name, variance)).transpose()?;
         let times = has_time.then(|| dataset.column(TIME, coordinate)).transpose()?;
-        let replicates = marks
-            .replicate
-            .as_ref()
-            .map(|name| replicates(dataset, name, marks.checks_labels))
-            .transpose()?;
-        Ok(Self::new(dataset.sites().clone().with_noise(noise), times, replicates, marks.clone()))
+        let [replicates, groups] = [&marks.replicate, &marks.effects]
+            .map(|name| name.as_ref().map(|name| labelled(dataset, name, marks.checks_labels)).transpose());
+        Ok(Self::new(dataset.sites().clone().with_noise(noise), times, [replicates?, groups?], marks.clone()))
     }
 
     /// Sites of one replicate, with a time for each or for none.
     pub fn at_times(sites: Sites, times: Option<Vec<f64>>) -> Self {
-        Self::new(sites, times, None, Marks::default())
+        Self::new(sites, times, [None, None], Marks::default())
     }
 
     fn new(
         sites: Sites,
         times: Option<Vec<f64>>,
-        replicates: Option<(Vec<u32>, Labels)>,
+        labelled: [Option<(Vec<u32>, Labels)>; 2],
         marks: Marks,
     ) -> Self {
-        let (replicates, labels) = replicates.unzip();
+        let [(replicates, labels), (groups, of_groups)] = labelled.map(Option::unzip);
         let schema = Schema {
             centre: marks.centre.or_else(|| Centre::of(&sites)),
             extent: Extent::of(&[&sites], &[times.as_deref()]),
             labels: labels.unwrap_or_default(),
+            groups: of_groups.unwrap_or_default(),
             marks,
         };
         let (times, replicates) = (times.map(Paged::from), replicates.map(Paged::from));
-        Self { sites, times, replicates, schema: Arc::new(schema), joint_extent: None }
+        Self {
+            sites,
+            times,
+            replicates,
+            groups: groups.map(Paged::from),
+            schema: Arc::new(schema),
+            joint_extent: None,
+        }
     }
 
     /// New sites for the dataset that these were read from. They have no known noise.
     pub(crate) fn locate(&self, sites: Sites, columns: &Columns) -> Result<Self, DataError> {
-        let Schema { marks, labels, .. } = &*self.schema;
+        let Schema { marks, labels, groups, .. } = &*self.schema;
         let times = self.times.as_ref().map(|_| columns.column_within(TIME, coordinate)).transpose()?;
         let numbered = |name: &String| labels.of_new_sites(name, columns.column(name)?, marks.new_replicates);
+        let effects = marks.effects.as_ref().filter(|name| columns.0.contains_key(*name));
+        let groups = effects.map(|name| groups.of_new_sites(name, columns.column(name)?, true));
         Ok(Self {
+            groups: groups.transpose()?.map(Paged::from),
             replicates: marks.replicate.as_ref().map(numbered).transpose()?.map(Paged::from),
             joint_extent: Some(Extent::of(&[&self.sites, &sites], &[self.times(), times])),
             times: times.map(|times| times.to_vec().into()),
@@ -155,6 +171,7 @@ impl MarkedSites {
             sites: self.sites.select(indices),
             times: self.times.as_ref().map(|all| selected(all, indices).into()),
             replicates: self.replicates.as_ref().map(|all| selected(all, indices).into()),
+            groups: self.groups.as_ref().map(|all| selected(all, indices).into()),
             schema: self.schema.clone(),
             joint_extent: self.joint_extent,
         }
@@ -163,12 +180,15 @@ impl MarkedSites {
 
 impl Intact for MarkedSites {
     fn is_intact(&self) -> bool {
-        self.sites.is_intact() && self.times.is_intact() && self.replicates.is_intact()
+        self.sites.is_intact()
+            && self.times.is_intact()
+            && self.replicates.is_intact()
+            && self.groups.is_intact()
     }
 }
 
-/// The replicate of each row, and of each label.
-fn replicates(dataset: &Dataset, name: &str, is_checked: bool) -> Result<(Vec<u32>, Labels), DataError> {
+/// The number of each row's label in a column, and of each label.
+fn labelled(dataset: &Dataset, name: &str, is_checked: bool) -> Result<(Vec<u32>, Labels), DataError> {
     let mut table = dataset.table()?;
     let (column, mut numbers, mut labels) = (table.find(name)?, Vec::new(), Labels::default());
     let mut spellings = Spellings::default();

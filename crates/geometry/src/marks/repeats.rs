@@ -1,4 +1,5 @@
-//! Finding the rows that were measured at one place. A *station* is all the rows with one site, time and replicate.
+//! Finding the rows that were measured at one place. A *station* is all the rows with one site, time and replicate,
+//! and with one label if they have random effects by label.
 
 use std::collections::HashSet;
 
@@ -38,7 +39,7 @@ impl Sites {
         distinct.estimate()
     }
 
-    fn coordinates(&self, site: usize) -> impl Iterator<Item = f64> {
+    pub(super) fn coordinates(&self, site: usize) -> impl Iterator<Item = f64> {
         self.parts().into_iter().take(self.parts_used()).map(move |part| part[site])
     }
 }
@@ -48,8 +49,9 @@ impl MarkedSites {
     pub fn first_repeats(&self) -> Vec<u32> {
         let key = |row: u32| {
             let time = self.times.iter().map(move |times| bits(times[row as usize]));
-            let replicate = self.replicates.iter().map(move |all| u64::from(all[row as usize]));
-            self.sites.coordinates(row as usize).map(bits).chain(time).chain(replicate)
+            let labels =
+                self.replicates.iter().chain(&self.groups).map(move |all| u64::from(all[row as usize]));
+            self.sites.coordinates(row as usize).map(bits).chain(time).chain(labels)
         };
         let mut rows: Vec<_> = (0..self.sites.len() as u32).map(|row| (hash(key(row)), row)).collect();
         rows.sort_unstable();
@@ -70,7 +72,7 @@ impl MarkedSites {
 }
 
 /// The bits of a number. Adding zero turns -0 into +0, so that the two compare equal.
-fn bits(number: f64) -> u64 {
+pub(super) fn bits(number: f64) -> u64 {
     (number + 0.0).to_bits()
 }
 

@@ -168,6 +168,11 @@ impl Checked {
         (unseen.worst_trace + entry_error * forms) / 2.0
     }
 
+    /// The part of the [inverse's error](Self::inverse_error) that `U U'` itself has.
+    pub fn factors_inverse_error(&self) -> f64 {
+        self.defects.size / (1.0 - self.defects.norm).powi(2)
+    }
+
     /// A bound on `|inv(U) (Q - inv(Sigma)) inv(U)'|`, for the `Q` behind the traces (Lemma 22).
     pub fn inverse_error(&self, sums: &DerivativeSums) -> f64 {
         let vectors = sums.inverse_defect.len().isqrt();

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
 
-use super::{NORM_MARGIN, PROBES, ROUNDOFF, Within, accumulate};
+use super::{Effects, NORM_MARGIN, PROBES, ROUNDOFF, Within, accumulate};
 
 /// Matrices with a row and a column for each vector `v`. With `w = inv(L) v`, `x = inv(L)' w` and
 /// `z = inv(L) (Sigma x - v)`:
@@ -132,10 +132,21 @@ impl Grams {
         Some((self.direction(weights, sum_error), basis))
     }
 
+    /// The forms with the approximate inverse, and with what any merged rows add `within` their stations.
+    pub fn approximate_on_rows(&self, within: Option<&Within>) -> Vec<Twofold> {
+        let mut forms = self.approximate.clone();
+        within.iter().for_each(|within| accumulate(&mut forms, &within.gram));
+        forms
+    }
+
     /// The same regression under the approximate inverse. Only the directions' weights mean anything.
-    pub fn regress_approximately(&self, within: Option<&Within>) -> Option<(Direction, Vec<Direction>)> {
-        let mut quadratic = self.approximate.clone();
-        within.iter().for_each(|within| accumulate(&mut quadratic, &within.gram));
+    pub fn regress_approximately(
+        &self,
+        within: Option<&Within>,
+        effects: Effects,
+    ) -> Option<(Direction, Vec<Direction>)> {
+        let mut quadratic = self.approximate_on_rows(within);
+        effects.add_ridge(&mut quadratic);
         Self { quadratic, ..Self::zeros(self.absolute.len()) }.regress(0.0)
     }
 

@@ -10,6 +10,7 @@ mod coarse;
 mod data;
 mod deflation;
 mod derivatives;
+mod effects;
 mod far_field;
 mod grams;
 mod groups;
@@ -37,6 +38,7 @@ pub(crate) use self::coarse::{CoarseError, weigh_by_inverse};
 pub(crate) use self::data::DataRounding;
 use self::deflation::Deflation;
 pub(crate) use self::derivatives::{DerivativeSums, Term, form};
+pub(crate) use self::effects::Effects;
 use self::far_field::FarFieldBounds;
 pub(crate) use self::far_field::{FarFieldSums, INVERSE_MARGIN};
 pub(crate) use self::grams::{Direction, Grams};
@@ -199,6 +201,7 @@ pub(crate) struct Setting {
     /// The [log-determinant](covariance::Design::log_volume) of the Gram matrix of the mean's terms.
     pub log_volume: f64,
     pub restricted: bool,
+    pub effects: Effects,
     pub predicts: bool,
     /// Whether it is a prediction's last attempt. That can do without a log-likelihood which is too near zero to be vouched for.
     pub spares_loglik: bool,
@@ -513,7 +516,7 @@ pub(crate) struct Checked {
     pub logdet_information: f64,
     /// The direction of the values less their fitted mean.
     pub residual: Direction,
-    /// A basis of the mean's terms, orthonormal under `inv(Sigma)`.
+    /// A basis of any [effects](Effects) and then of the mean's terms, orthonormal under `inv(Sigma)` and the effects' ridge.
     pub basis: Vec<Direction>,
     /// The error that a better factor would remove. Infinite if the factor is no good at all.
     pub factor_error: f64,
@@ -531,15 +534,23 @@ pub(crate) struct Checked {
 impl Checked {
     /// The paper's Theorem: the bounds on the log-determinant and on the quadratic form, joined by Lemma 18.
     pub fn new(sums: &Sums, setting: &Setting) -> Self {
-        let (mut grams, &Setting { log_volume, restricted, .. }) = (sums.grams.clone(), setting);
+        let (mut grams, &Setting { log_volume, restricted, effects, .. }) = (sums.grams.clone(), setting);
         let log_scale = setting.log_scale().hi;
-        let (defects, logdet) = Defects::measure(sums, &mut grams, setting);
+        let (defects, mut logdet) = Defects::measure(sums, &mut grams, setting);
+        let precision = effects.precision(&grams.quadratic);
+        effects.add_ridge(&mut grams.quadratic);
         let regression = grams.regress(defects.gram_error);
         let is_usable = regression.is_some() && defects.norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(defects.gram_error), Vec::new()));
         let basis_error = defects.block_error(&basis, &basis);
         let is_usable = is_usable && basis_error < 0.5;
         let coupling = defects.block_error(std::slice::from_ref(&residual), &basis);
+        let (of_effects, of_mean) = basis.split_at(effects.levels.min(basis.len()));
+        if !of_effects.is_empty() {
+            let (added, rounding) = effects.logdet(of_effects, precision, residual.quadratic.hi);
+            logdet.value += added;
+            logdet.terms.sums += rounding;
+        }
 
         let rows = setting.sites + setting.within.as_ref().map_or(0, |within| within.rows);
         let mut deviance = Twofold::LN_TAU * rows as f64 + logdet.value + residual.quadratic;
@@ -548,16 +559,22 @@ impl Checked {
         terms.mean += coupling * coupling / (1.0 - basis_error);
 
         // The basis is a triangular combination of the mean's terms, so its diagonal gives the determinant that REML needs.
-        let pivots = basis.iter().zip(1..).map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);
+        let pivots = of_mean
+            .iter()
+            .zip(1 + effects.levels..)
+            .map(|(along, term)| -2.0 * along.weights[term].ln() - log_scale);
         let logdet_information = pivots.clone().sum::<Twofold>().hi - log_volume;
         if restricted {
-            deviance += -Twofold::LN_TAU * basis.len() as f64 + logdet_information;
+            deviance += -Twofold::LN_TAU * of_mean.len() as f64 + logdet_information;
             // The logarithms were taken in double, and the basis was scaled in double.
             let sizes: f64 = pivots.map(|pivot| pivot.abs() + log_scale.abs()).sum();
-            let scaled: f64 = basis.iter().map(|along| (along.quadratic - 1.0).hi.abs()).sum();
+            let scaled: f64 = of_mean.iter().map(|along| (along.quadratic - 1.0).hi.abs()).sum();
             terms.sums += 4.0 * ROUNDOFF * sizes + scaled;
+        }
+        let integrated = if restricted { &basis } else { of_effects };
+        if !integrated.is_empty() {
             terms.mean += basis_error * basis_error / 2.0 / (1.0 - basis_error);
-            basis.iter().for_each(|along| terms += defects.error(along, along));
+            integrated.iter().for_each(|along| terms += defects.error(along, along));
         }
         terms.sums += ROUNDOFF * deviance.hi.abs();
         Self {
@@ -647,6 +664,7 @@ pub(crate) mod tests {
         doublings: 0,
         log_volume: 0.0,
         restricted: false,
+        effects: Effects { levels: 0, variance: 0.0 },
         predicts: false,
         spares_loglik: false,
         may_be_rough: false,

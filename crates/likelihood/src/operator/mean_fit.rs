@@ -14,7 +14,7 @@ use ptg::{Form, Home};
 use tile::{Precision, Strided, Twofold, add_matrix_product};
 
 use super::{Spans, add, numbers};
-use crate::check::Grams;
+use crate::check::{Effects, Grams};
 use crate::graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use crate::graph::{Class, LikelihoodGraph, Stage, Summary, Tile};
 use crate::problem::Ordered;
@@ -28,7 +28,7 @@ pub(super) fn tile(setup: &Setup) -> Option<Tile> {
 pub(super) fn add_to(graph: &mut LikelihoodGraph, setup: &Arc<Setup>, order: &Arc<Ordered>, spans: Spans) {
     if tile(setup).is_some() {
         graph.add(MeanSums { setup: setup.clone(), order: order.clone(), spans });
-        graph.add(MeanFit(spans));
+        graph.add(MeanFit(spans, setup.effects));
     }
 }
 
@@ -87,7 +87,7 @@ impl TaskClass<1> for MeanSums {
     }
 }
 
-struct MeanFit(Spans);
+struct MeanFit(Spans, Effects);
 
 impl TaskClass<0> for MeanFit {
     type Task = Arc<[f64]>;
@@ -128,7 +128,8 @@ impl TaskClass<0> for MeanFit {
             sums.resize(step.task.len(), 0.0);
             add(sums, step.task);
             if step.index + 1 == self.0.count() {
-                let quadratic = sums.iter().copied().map(Twofold::from).collect();
+                let mut quadratic = Vec::from_iter(sums.iter().copied().map(Twofold::from));
+                self.1.add_ridge(&mut quadratic);
                 let grams = Grams { quadratic, ..Grams::zeros(sums.len().isqrt()) };
                 let residual = grams.regress(0.0).map_or_else(|| grams.values(0.0), |(residual, _)| residual);
                 return announce(Summary::Numbers(residual.weights.into()));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use covariance::{Extension, MeanError};
+use covariance::{Extension, MAX_LEVELS, MeanError};
 use geometry::{Census, Columns};
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,9 @@ pub struct Attempt {
     pub(crate) stations: Option<usize>,
     /// The fewest that they may make, if that depends on their times or replicates and is not known.
     pub(crate) fewest_stations: Option<usize>,
-    /// Whether it is priced by those, and so may only [count](Self::counted) its stations.
+    /// How many levels its random effects have, once they are counted.
+    pub(crate) levels: usize,
+    /// Whether it is priced by the fewest stations, or without its levels, and so may only [count](Self::counted) them.
     pub(crate) only_counts: bool,
     /// Whether all double may supply the gradient and leave the value to double-double, which has no gradient.
     pub(crate) may_borrow_gradient: bool,
@@ -130,6 +132,7 @@ impl Attempt {
             lesson: None,
             stations: None,
             fewest_stations: None,
+            levels: 0,
             only_counts: false,
             may_borrow_gradient: false,
             borrowed_gradient: None,
@@ -144,10 +147,12 @@ impl Attempt {
     pub fn first_on(request: Request, Census { rows, repeats, .. }: Census) -> Self {
         // This allows for the error of the estimate.
         let sites = ((rows - repeats) as f64 * 1.05) as usize;
-        let goes_by_site = request.marks.replicate.is_none() && !request.model.has(Extension::Spacetime);
+        let has_labels = request.marks.replicate.is_some() || request.marks.effects.is_some();
+        let goes_by_site = !has_labels && !request.model.has(Extension::Spacetime);
         let few = Some(sites).filter(|&sites| Stations::are_few(sites, rows));
         let (stations, fewest_stations) = if goes_by_site { (few, None) } else { (None, few) };
-        Self { stations, fewest_stations, ..Self::first(request, stations.unwrap_or(rows)) }
+        let only_counts = request.model.effect_variance().is_some();
+        Self { stations, fewest_stations, only_counts, ..Self::first(request, stations.unwrap_or(rows)) }
     }
 
     /// For a first try whose rows would be refused for their number: one that finds out whether they merge. Nothing if
@@ -156,7 +161,7 @@ impl Attempt {
         Some(Self { stations: Some(self.fewest_stations?), fewest_stations: None, only_counts: true, ..self })
     }
 
-    /// Whether it came from [`counting_stations`](Self::counting_stations).
+    /// Whether it came from [`counting_stations`](Self::counting_stations), or has random effects whose levels are not yet counted.
     pub fn only_counts(&self) -> bool {
         self.only_counts
     }
@@ -172,7 +177,12 @@ impl Attempt {
         if stations.is_none() && self.request.model.nugget() == 0.0 {
             super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem))?;
         }
-        let mut next = Self { stations, only_counts: false, ..self.clone() };
+        let levels = self.request.model.effect_variance().map(|_| problem.levels(&self.request.marks));
+        let levels = levels.transpose().map_err(MeanError::Data)?.map_or(0, |it| it.count);
+        if levels > MAX_LEVELS {
+            return Err(MeanError::TooManyLevels(levels).into());
+        }
+        let mut next = Self { stations, levels, only_counts: false, ..self.clone() };
         next.request.predict.take_if(|_| self.request.places != Places::Listed);
         Ok(Some(next))
     }
@@ -186,6 +196,11 @@ impl Attempt {
     /// About how many stations it is expected to merge the rows into, if that is known.
     pub fn stations(&self) -> Option<usize> {
         self.stations
+    }
+
+    /// How many vectors it solves for beside the values: the terms of the mean, and the levels that it has counted.
+    pub fn terms(&self) -> usize {
+        self.request.mean.terms() + self.levels
     }
 
     /// With the rows of the dataset that the request [names](crate::Places::Stored).
@@ -271,13 +286,11 @@ impl Attempt {
 
     /// Its scaled matrix, data and probes, on the `problem` that was placed from the `rows`.
     pub(crate) fn setup(&self, rows: &Problem, problem: &Problem) -> Result<Setup, MeanError> {
-        let mut setup = Setup::new(
-            self.request.model,
-            rows.design(&self.request.mean, &self.request.marks)?,
-            problem,
-            self.method,
-            self.nth,
-        );
+        let mut design = rows.design(&self.request.mean, &self.request.marks)?;
+        if self.request.model.effect_variance().is_some() {
+            design = rows.with_levels(design, &self.request.marks)?;
+        }
+        let mut setup = Setup::new(self.request.model, design, problem, self.method, self.nth);
         setup.has_unlike_kernels = self.has_unlike_kernels;
         self.dropped_tuning().inspect(|tuning| tuning.reseed(&mut setup));
         Ok(setup.with_gradient(problem, &self.request))

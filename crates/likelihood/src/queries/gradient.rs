@@ -10,6 +10,7 @@ use covariance::{Role, SmallFactor};
 use serde::{Deserialize, Serialize};
 
 use super::deviations::Deviations;
+use super::effects;
 use super::information::Probed;
 use crate::check::{Checked, DerivativeSums, Direction, Sums, Term, form};
 use crate::problem::Ordered;
@@ -122,7 +123,15 @@ impl Gradient {
             Role::Variance => vec![(Term::Covariance, 1.0), (Term::Identity, -model.nugget())],
             _ => vec![(Term::Identity, model.variance())],
         };
+        let by_effects = parameters
+            .iter()
+            .any(|&index| roles[index] == Role::Effect)
+            .then(|| effects::derivative(setup, all));
+        let by_effects = |index: usize| by_effects.as_ref().filter(|_| roles[index] == Role::Effect);
         let form_of = |&index: &usize| {
+            if let Some((_, form)) = by_effects(index) {
+                return form.clone();
+            }
             let mut sum = vec![0.0; sums.vectors().pow(2)];
             for (term, weight) in terms(index) {
                 sum.iter_mut().zip(sums.form(term)).for_each(|(sum, entry)| *sum += weight * entry);
@@ -139,15 +148,19 @@ impl Gradient {
             let weights = padded(&direction.weights, sums.vectors());
             forms.iter().map(|matrix| form(matrix, &weights, &weights)).collect()
         };
-        let trace =
-            |&index: &usize| terms(index).iter().map(|&(term, weight)| weight * sums.trace(term)).sum();
+        let trace = |&index: &usize| match by_effects(index) {
+            Some(&(trace, _)) => trace,
+            None => terms(index).iter().map(|&(term, weight)| weight * sums.trace(term)).sum(),
+        };
         let mut of_logdet: Vec<f64> = parameters.iter().map(trace).collect();
         within.iter().for_each(|within| within.add_trace(&mut of_logdet));
-        let removed = if restricted { &checked.basis[..] } else { &[] };
+        let removed = &checked.basis[..if restricted { checked.basis.len() } else { setup.effects.levels }];
         // A derivative can lie almost wholly in the span of the mean, which REML takes out. That part cancels only if the
-        // mean is fitted with the very inverse that gave the trace, and not with a better one.
-        let alike = restricted.then(|| grams.regress_approximately(setup.within.as_deref())).flatten();
-        let (residual, basis) = alike.as_ref().map_or((&checked.residual, removed), |it| (&it.0, &it.1));
+        // mean is fitted with the very inverse that gave the trace, and not with a better one. The same goes for effects.
+        let regress = || grams.regress_approximately(setup.within.as_deref(), setup.effects);
+        let alike = (restricted || !removed.is_empty()).then(regress).flatten();
+        let (residual, basis) =
+            alike.as_ref().map_or((&checked.residual, removed), |it| (&it.0, &it.1[..removed.len()]));
         for part in basis.iter().map(along) {
             of_logdet.iter_mut().zip(part).for_each(|(sum, part)| *sum -= part);
         }
@@ -166,6 +179,12 @@ impl Gradient {
             _ => 0.0,
         });
         let entry_errors: Vec<_> = entry_errors.collect();
+        let place = parameters.iter().position(|&index| roles[index] == Role::Effect);
+        let removed = Removed {
+            effects: &basis[..setup.effects.levels],
+            mean: &removed[setup.effects.levels..],
+            place,
+        };
         let error_bound = error_bound(checked, sums, &probed, removed, &information, &entry_errors);
         let mut roundings: Vec<_> =
             entry_errors.iter().map(|error| error * checked.effect_on_fitting_values(sums)).collect();
@@ -206,34 +225,54 @@ pub(super) fn padded(weights: &[f64], vectors: usize) -> Vec<f64> {
     weights.iter().copied().chain(std::iter::repeat(0.0)).take(vectors).collect()
 }
 
+/// The directions that the likelihood integrates out.
+struct Removed<'a> {
+    effects: &'a [Direction],
+    /// None but under REML.
+    mean: &'a [Direction],
+    /// That of the effects' variance among the gradient's parameters.
+    place: Option<usize>,
+}
+
 /// Adds up the errors along combinations of the parameters that are each one standard error long. `entry_errors` has
 /// the error of each derivative's entries, as a multiple of the covariance's.
 fn error_bound(
     checked: &Checked,
     sums: &DerivativeSums,
     probed: &Probed,
-    removed: &[Direction],
+    Removed { effects, mean: removed, place }: Removed,
     information: &[Vec<f64>],
     entry_errors: &[f64],
 ) -> Option<f64> {
     let count = information.len();
     let factor = SmallFactor::new(count, count, |r, c| information[r][c])?;
-    let unrestricted = if removed.is_empty() { information.to_vec() } else { probed.information(&[]).0 };
-    let (mut excess, mut squares) = (0.0, 0.0);
+    let unrestricted = if removed.is_empty() { information.to_vec() } else { probed.information(effects).0 };
+    // The effects take their span out of the error of `U U'`, but not out of that of an inverse by tiles (Lemma 30).
+    let without_effects = (!effects.is_empty()).then(|| probed.information(&[]).0.concat());
+    let (mut excess, mut squares, mut unprojected) = (0.0, 0.0, 0.0);
     for nth in 0..count {
         let combination = factor.backward((0..count).map(|row| f64::from(row == nth)).collect());
         // `|B|^2 / 2`, which is 1 but for what REML takes off the information.
         let half_square = form(&unrestricted.concat(), &combination, &combination).max(1.0);
         excess += half_square - 1.0;
+        if let Some(information) = &without_effects {
+            let mut traced = combination.clone();
+            place.inspect(|&place| traced[place] = 0.0);
+            unprojected += form(information, &traced, &traced).max(1.0) - 1.0;
+        }
         // `x` is off by `U inv(I + F) z`, so `x'Dx / 2` is off by `z'Bw` and a square.
         let of_direction = |along: &Direction| {
             let z = checked.solution_error(along);
-            z * PROBE_MARGIN * probed.image(&combination, along)
+            z * PROBE_MARGIN * probed.image(&combination, along, effects)
                 + z * z * (half_square / 2.0).sqrt()
                 + probed.coefficients_effect(checked, &combination, along)
         };
-        let interpolated: f64 =
-            removed.iter().chain([&checked.residual]).map(|along| sums.interpolation_error(along)).sum();
+        let interpolated: f64 = effects
+            .iter()
+            .chain(removed)
+            .chain([&checked.residual])
+            .map(|along| sums.interpolation_error(along))
+            .sum();
         let of_parameter = |(weight, error): (&f64, &f64)| {
             weight.abs() * (error * checked.effect_of_entries() + interpolated)
         };
@@ -243,5 +282,7 @@ fn error_bound(
             (removed.iter().chain([&checked.residual]).map(of_direction).sum::<f64>() + rounding).powi(2);
     }
     let traces = checked.inverse_error(sums) * ((1.0 + excess) / 2.0).sqrt();
-    Some(traces + squares.sqrt()).filter(|bound| bound.is_finite())
+    let by_tiles =
+        (checked.inverse_error(sums) - checked.factors_inverse_error()) * (unprojected / 2.0).sqrt();
+    Some(traces + by_tiles + squares.sqrt()).filter(|bound| bound.is_finite())
 }

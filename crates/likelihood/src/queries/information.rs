@@ -7,11 +7,12 @@
 //!
 //! If there are fewer sites than probes, combinations of the probes make up a whole basis, and nothing is left to chance.
 
-use covariance::SmallFactor;
+use covariance::{Role, SmallFactor};
 use itertools::Itertools;
 use tile::{Dense, Original, dot};
 
 use super::deviations::Deviations;
+use super::effects::prior_rows;
 use super::gradient::padded;
 use crate::check::{Checked, DerivativeSums, Direction, Sums, Term, form};
 use crate::landmarks::Pools;
@@ -22,6 +23,8 @@ use crate::setup::Setup;
 const UNSEEN: f64 = 1e-10;
 /// A basis is made of the probes only if they outnumber the sites by this many, so that it does not magnify their rounding.
 const SPARE_PROBES: usize = 2;
+/// Up to this many levels of random effects, the pools tell them apart. With more, the probes see enough of their variance.
+const FEW_LEVELS: usize = 32;
 /// Beside two for each parameter, so many square matrices are held while one is made or projected.
 const PASSING_MATRICES: usize = 6;
 /// So many copies of the vectors at the landmarks, and of their forms, are held in partial sums and on the way here.
@@ -66,9 +69,14 @@ impl<'a> Probed<'a> {
         forms: &'a [Vec<f64>],
         within: Option<Deviations<'a>>,
     ) -> Self {
+        let prior = prior_rows(setup, sums.vectors());
         let landmarks = Whitened::new(setup, order, &sums.landmarks, sums.vectors());
+        let landmarks = landmarks.map(|it| it.with_effects(setup, &prior));
         let mut gram = sums.form(Term::Covariance);
         moments.take_defect_from(&mut gram);
+        gram.iter_mut()
+            .zip(prior.iter().cartesian_product(&prior))
+            .for_each(|(sum, (a, b))| *sum += dot(a, b));
         let (data, is_all) = (setup.data_vectors(), sums.landmarks.len() == order.rows.len());
         let basis = landmarks.as_ref().filter(|_| is_all).and_then(|it| it.basis(data));
         Self { gram, forms, vectors: sums.vectors(), data, landmarks, basis, within, sums }
@@ -76,16 +84,8 @@ impl<'a> Probed<'a> {
 
     /// Of the contrasts that some directions of the mean do not enter. With it comes its [scatter](super::Gradient::scatter).
     pub fn information(&self, removed: &[Direction]) -> (Vec<Vec<f64>>, f64) {
-        let contrast = |probe: usize| {
-            let mut weights = padded(&[], self.vectors);
-            weights[probe] = 1.0;
-            for along in removed {
-                let overlap = self.with_probe(&self.gram, along, probe);
-                weights.iter_mut().zip(&along.weights).for_each(|(weight, its)| *weight -= overlap * its);
-            }
-            weights
-        };
-        let mut probes: Vec<_> = (self.data..self.vectors).map(contrast).collect();
+        let mut probes: Vec<_> =
+            (self.data..self.vectors).map(|probe| self.contrast(probe, removed)).collect();
         let mut pairs: Vec<_> = (0..probes.len()).tuple_combinations().collect();
         if let Some(basis) = &self.basis {
             let combined = |weights: &Vec<f64>| {
@@ -118,6 +118,17 @@ impl<'a> Probed<'a> {
         (information, scatter.flatten().unwrap_or(0.0))
     }
 
+    /// The weights of a probe less its parts along some directions.
+    fn contrast(&self, probe: usize, removed: &[Direction]) -> Vec<f64> {
+        let mut weights = padded(&[], self.vectors);
+        weights[probe] = 1.0;
+        for along in removed {
+            let overlap = self.with_probe(&self.gram, along, probe);
+            weights.iter_mut().zip(&along.weights).for_each(|(weight, its)| *weight -= overlap * its);
+        }
+        weights
+    }
+
     /// What the errors of the mean's coefficients do to a direction's `x'Dx / 2` within stations, where no probe is.
     pub fn coefficients_effect(&self, checked: &Checked, combination: &[f64], along: &Direction) -> f64 {
         self.within
@@ -125,12 +136,15 @@ impl<'a> Probed<'a> {
             .map_or(0.0, |within| within.coefficients_effect(checked, self.forms, combination, along))
     }
 
-    /// An estimate of `|Bw|`, for a combination of the derivatives and a direction of the data.
-    pub fn image(&self, combination: &[f64], along: &Direction) -> f64 {
-        let product = |probe: usize| -> f64 {
-            let each = self.forms.iter().map(|matrix| self.with_probe(matrix, along, probe));
+    /// An estimate of `|Bw|`, for a combination of the derivatives and a direction of the data. What lies along the directions
+    /// of the `effects` does not count.
+    pub fn image(&self, combination: &[f64], along: &Direction, effects: &[Direction]) -> f64 {
+        let product = |vector: usize| -> f64 {
+            let each = self.forms.iter().map(|matrix| self.with_probe(matrix, along, vector));
             each.zip(combination).map(|(product, weight)| product * weight).sum()
         };
+        let products = Vec::from_iter((0..self.vectors).map(product));
+        let product = |probe: usize| dot(&self.contrast(probe, effects), &products);
         let probes = self.data..self.vectors;
         (probes.clone().map(|probe| product(probe).powi(2)).sum::<f64>() / probes.len() as f64).sqrt()
     }
@@ -174,7 +188,8 @@ impl Whitened {
     /// Nothing if their matrix cannot be factored.
     fn new(setup: &Setup, order: &Ordered, rows: &[(u32, Vec<f64>)], vectors: usize) -> Option<Self> {
         let sites = setup.landmarks_at(order, rows.iter().map(|row| row.0))?;
-        let terms = (1..setup.data_vectors()).map(|term| rows.iter().map(|row| row.1[term]).collect());
+        let first = if setup.effects.levels > FEW_LEVELS { 1 + setup.effects.levels } else { 1 };
+        let terms = (first..setup.data_vectors()).map(|term| rows.iter().map(|row| row.1[term]).collect());
         let pools = Pools::new(&sites, &setup.covariance, terms);
         let mut factor = pools.matrix(&setup.covariance, &sites);
         let count = factor.rows();
@@ -191,6 +206,33 @@ impl Whitened {
         let vectors = Dense::from_fn(vectors, rows.len(), |vector, c| rows[c].1[vector]);
         let vectors = Original::from(solved(pools.of_columns(&vectors)));
         Some(Self { vectors, derivatives: setup.gradient.iter().map(whitened).collect() })
+    }
+
+    /// With the `prior` rows of any effects as further landmarks, on which no derivative acts, and with `Z Z'` as the derivative by
+    /// their variance.
+    fn with_effects(self, setup: &Setup, prior: &[Vec<f64>]) -> Self {
+        let (model, levels, own) = (setup.covariance.model(), setup.effects.levels, self.vectors.whole());
+        if levels == 0 {
+            return self;
+        }
+        let count = own.cols();
+        let vectors = Dense::from_fn(own.rows(), count + levels, |r, c| {
+            if c < count { own.get(r, c) } else { prior[r][c - count] }
+        });
+        let indicators = Original::from(Dense::from_fn(count, levels, |r, level| own.get(1 + level, r)));
+        let outer = Dense::product_transposed(indicators.whole(), indicators.whole());
+        let widened = |(&index, derivative): (&usize, &Original)| {
+            let is_effect = model.role(index) == Role::Effect;
+            Original::from(Dense::from_fn(count + levels, count + levels, |r, c| match is_effect {
+                _ if r.max(c) >= count => 0.0,
+                true => model.variance() * outer.get(r, c),
+                false => derivative.whole().get(r, c),
+            }))
+        };
+        Self {
+            derivatives: setup.gradient.iter().zip(&self.derivatives).map(widened).collect(),
+            vectors: vectors.into(),
+        }
     }
 
     /// Weights of the probes, which follow the `data`'s vectors, for combinations that are orthogonal at the landmarks and as

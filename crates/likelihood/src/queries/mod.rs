@@ -2,6 +2,7 @@
 
 mod coefficients;
 mod deviations;
+mod effects;
 mod gradient;
 pub(crate) mod information;
 mod kriging;

@@ -3,9 +3,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use api::{DeletedFit, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
+use api::{DeletedFit, Effects, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
 use axum::Json;
 use axum::response::Response;
+use covariance::Extension;
 use futures_util::{Stream, TryStreamExt};
 use ledger::{Caller, DatasetId, FitId};
 use optimizer::{Estimate, Scale, Search, Value};
@@ -61,7 +62,7 @@ pub async fn open_fit(
 }
 
 /// Whether a fit was opened with these options. Its record may have been written by an earlier release, and may have a
-/// centre that a node filled in.
+/// centre and automatic effects that a node filled in.
 async fn is_search_of(
     app: &App,
     caller: &Caller,
@@ -69,11 +70,18 @@ async fn is_search_of(
     asked: &Optimize,
 ) -> Result<bool, Error> {
     let Some(spec) = &fit.spec else { return Ok(false) };
-    let agrees = |options: &Optimize| records::agree::<Optimize>(spec, &records::encode(options));
+    let saved = records::decode::<Optimize>(spec)?;
+    let effects = asked.effects.clone().or(saved.effects.filter(|it| *it == Effects::Automatic));
+    let agrees = |options: &Optimize| {
+        records::agree::<Optimize>(
+            spec,
+            &records::encode(&Optimize { effects: effects.clone(), ..options.clone() }),
+        )
+    };
     if agrees(asked) {
         return Ok(true);
     }
-    if !agrees(&Optimize { centre: records::decode::<Optimize>(spec)?.centre, ..asked.clone() }) {
+    if !agrees(&Optimize { centre: saved.centre, ..asked.clone() }) {
         return Ok(false);
     }
     match resolve_search(app, caller, fit.dataset, asked.clone()).await {
@@ -90,8 +98,11 @@ async fn resolve_search(
     app: &App,
     caller: &Caller,
     dataset: DatasetId,
-    optimize: Optimize,
+    mut optimize: Optimize,
 ) -> Result<Optimize, Error> {
+    if optimize.model().is_ok_and(|model| model.has(Extension::Spacetime)) {
+        optimize.effects.get_or_insert(Effects::Automatic);
+    }
     let dataset = app.ledger.dataset(caller, dataset).await?;
     records::check_tile(optimize.tile, dataset.n)?;
     let _turn = app.checks.take(caller, 1).await?;
@@ -100,7 +111,7 @@ async fn resolve_search(
     let thinning = sizes::thinning(dataset.n);
     let rows = dataset.n / thinning;
     let threads = sizes::search_threads(app.node.machine.threads, app.node.account.budget.work);
-    let bytes = sizes::search(rows, terms, &marks, threads);
+    let bytes = sizes::search(rows, &optimize, threads);
     let is_anisotropic = optimize.covariance.as_ref().is_some_and(|name| name.contains("anisotropic"));
     let asked = optimize.clone();
     let unchecked = || async {
@@ -123,8 +134,9 @@ async fn resolve_search(
             Err(too_large)
         };
     }
-    let resolve =
-        move |dataset: &geometry::Dataset, _: &_| Ok(Search::new(dataset, &optimize)?.options().clone());
+    let resolve = move |dataset: &geometry::Dataset, _: &_| {
+        Ok(Optimize { centre: Search::new(dataset, &optimize)?.options().centre, ..optimize.clone() })
+    };
     app.node
         .datasets
         .examine(caller, (&dataset, thinning), (sizes::check(rows, terms, &marks), what), unchecked, resolve)
@@ -260,6 +272,7 @@ fn outline(fit: &ledger::Fit) -> Fit {
         covariance: None,
         noise: None,
         replicate: None,
+        effects: None,
         centre: None,
         data: None,
         parameters: None,
@@ -275,8 +288,9 @@ fn outline(fit: &ledger::Fit) -> Fit {
 
 fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
     let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-    let Optimize { noise, replicate, centre, data, .. } = spec.unwrap_or_default();
-    let open = Fit { noise, replicate, centre, data, ..outline(fit) };
+    let Optimize { noise, replicate, effects, centre, data, .. } = spec.unwrap_or_default();
+    let effects = effects.filter(|it| *it != Effects::Automatic);
+    let open = Fit { noise, replicate, effects, centre, data, ..outline(fit) };
     Ok(match &fit.state {
         ledger::FitState::Open if fit.spec.is_none() => open,
         ledger::FitState::Open => {

@@ -37,7 +37,7 @@ pub async fn history(app: App, Bearer(caller): Bearer, Path(id): Path<FitId>) ->
         end = page.last().map_or(end, |(seq, _)| seq + 1);
     }
     if names.is_empty() {
-        let default = api::model_named(spec.as_ref().and_then(|spec| spec.covariance.as_deref()))?;
+        let default = spec.clone().unwrap_or_default().model()?;
         names = default.names().map(String::from).collect();
     }
     let header = ["seq", "state"].into_iter().chain(names.iter().map(String::as_str)).chain(OUTCOME.concat());

@@ -1,6 +1,7 @@
 //! The most that reading and preparing a dataset take on one node. The forecasts of `likelihood` have the rest of an
 //! evaluation. These are counted from the arrays that are made, for sites on the sphere, which take most.
 
+use covariance::MAX_LEVELS;
 use geometry::Marks;
 use likelihood::{Attempt, Method, Places, Request};
 
@@ -37,6 +38,8 @@ const VECCHIA_ROWS: u64 = 32 * 32_768;
 const MOST_SEARCHED: usize = 1 << 21;
 /// The sums of the warm start's terms that are held at once.
 const VECCHIA_SUMS: u64 = 9 << 20;
+/// The same with the most levels of random effects: their total, and the matrices that integrate them out.
+const VECCHIA_EFFECTS: u64 = 40 << 20;
 /// What one thread of the warm start has in hand, and the allocator's pages for it. In huge pages we measured 4.7 MiB.
 const VECCHIA_THREAD: u64 = 6 << 20;
 /// A search's threads take at most this fraction of the memory for work.
@@ -57,7 +60,7 @@ fn design(n: usize, terms: usize) -> u64 {
 }
 
 fn labels(n: usize, marks: &Marks) -> u64 {
-    marks.replicate.as_ref().map_or(0, |_| LABEL * n as u64)
+    marks.replicate.iter().chain(&marks.effects).map(|_| LABEL * n as u64).sum()
 }
 
 /// Making the stored form of a dataset, on one node.
@@ -88,7 +91,7 @@ pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
         let surrounding = (SURROUNDING * n.isqrt()).min(MOST_SURROUNDING).min(n / 2);
         return [held(n), OUTLINED * n as u64 + held(surrounding) + besides];
     }
-    let whole = dataset(n) + design(n, request.mean.terms()) + ordered + placed;
+    let whole = dataset(n) + design(n, attempt.terms()) + ordered + placed;
     [0, whole + besides]
 }
 
@@ -119,13 +122,18 @@ pub fn search_threads(threads: usize, work: u64) -> usize {
 }
 
 /// A [`check`], and the search for a starting point, which also orders and places the sites.
-pub fn search(n: usize, terms: usize, marks: &Marks, threads: usize) -> u64 {
+pub fn search(n: usize, options: &api::Optimize, threads: usize) -> u64 {
+    let (terms, marks) = (api::Mean::model(options.mean.as_ref()).terms(), &options.marks());
+    let may_have_effects = options.effects == Some(api::Effects::Automatic)
+        || options.model().is_ok_and(|model| model.effect_variance().is_some());
+    let share_of_levels = if may_have_effects { n.min(MAX_LEVELS) as f64 / MAX_LEVELS as f64 } else { 0.0 };
     let (rows, threads) = (n as u64, threads.min(n.div_ceil(32)) as u64);
     let sums = VECCHIA_SUMS.min(rows * 8 * (terms as u64 + 1).pow(2));
     check(n, terms, marks)
         + 2 * SITE * rows
         + VECCHIA_ROW * rows.min(VECCHIA_ROWS)
         + sums
+        + (VECCHIA_EFFECTS as f64 * share_of_levels.powi(2)) as u64
         + VECCHIA_THREAD * threads
 }
 

@@ -2,6 +2,7 @@
 //! which shows about where the peaks are. See `journal/scoring.md` and `journal/bug-lesser-peaks.md`.
 
 mod alignments;
+mod effects;
 mod seeds;
 mod survey;
 pub(super) mod vecchia;

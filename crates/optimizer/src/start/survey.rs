@@ -58,7 +58,9 @@ impl Ground<'_> {
             }
             let without = peak.with(own, self.scales.least_variance());
             let is_held = |(index, name): (usize, &str)| {
-                name == own || !is_free(name) || !matches!(peak.role(index), Role::Variance | Role::Nugget)
+                name == own
+                    || !is_free(name)
+                    || !matches!(peak.role(index), Role::Variance | Role::Nugget | Role::Effect)
             };
             let all = without.names().zip(without.values().iter().copied()).enumerate();
             let fixed = all.filter(|&(index, (name, _))| is_held((index, name))).map(|it| it.1).collect();

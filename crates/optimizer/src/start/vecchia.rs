@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use api::{Code, Error};
 use covariance::{Covariance, Design, Extension, Model, Role, SmallFactor};
-use geometry::{Bounds, DataError, MarkedSites, Metric};
+use geometry::{Bounds, DataError, MarkedSites, Metric, Numbering};
 use itertools::{Itertools, iproduct};
 use likelihood::Gradient;
 use rayon::prelude::*;
@@ -59,6 +59,8 @@ pub struct Blocks {
     points: Vec<Points>,
     bounds: Vec<Bounds>,
     group_bounds: Vec<Bounds>,
+    /// The level of each site, or none if the model has no random effects.
+    levels: Arc<Numbering>,
     design: Arc<Design>,
 }
 
@@ -69,6 +71,7 @@ pub struct Vecchia {
     marked: Arc<MarkedSites>,
     rows: Arc<[u32]>,
     design: Arc<Design>,
+    levels: Arc<Numbering>,
     /// Those that the gradient is by.
     parameters: Vec<usize>,
     restricted: bool,
@@ -117,7 +120,8 @@ impl Blocks {
             std::array::from_fn(|axis| placed.map(|point| point[axis].hi))
         };
         let points = (0..rows.len()).step_by(BLOCK).map(of_block).collect();
-        Ok(Self { rows: rows.into(), marked, points, bounds, group_bounds, design: design.clone() })
+        let levels = Arc::new(model.effect_variance().map(|_| marked.levels()).unwrap_or_default());
+        Ok(Self { rows: rows.into(), marked, points, bounds, group_bounds, levels, design: design.clone() })
     }
 
     pub fn count(&self) -> usize {
@@ -155,6 +159,7 @@ impl Blocks {
             marked: self.marked.clone(),
             rows: self.rows.clone(),
             design: self.design.clone(),
+            levels: self.levels.clone(),
             parameters,
             restricted,
             observations: (self.rows.len() - coefficients) as f64,
@@ -245,27 +250,46 @@ fn least(count: usize, keyed: impl Iterator<Item = (f64, usize)>) -> impl Iterat
 }
 
 /// What the terms add up to.
-struct Sums {
-    logdet: f64,
+pub(super) struct Sums {
+    pub logdet: f64,
+    /// The place of each of its vectors among all. One term has the indicators only of the levels that it meets.
+    pub vectors: Vec<usize>,
     /// The products of the whitened vectors, row by row.
-    gram: Vec<f64>,
+    pub gram: Vec<f64>,
     /// For each parameter, the derivative of `logdet`, and minus that of `gram`.
-    derivatives: Vec<(f64, Vec<f64>)>,
+    pub derivatives: Vec<(f64, Vec<f64>)>,
     /// Row by row.
-    information: Vec<f64>,
+    pub information: Vec<f64>,
 }
 
 impl Sums {
+    fn zeros(vectors: usize, derivatives: usize) -> Self {
+        let gram = vec![0.0; vectors * vectors];
+        Self {
+            logdet: 0.0,
+            vectors: Vec::from_iter(0..vectors),
+            derivatives: vec![(0.0, gram.clone()); derivatives],
+            information: vec![0.0; derivatives * derivatives],
+            gram,
+        }
+    }
+
     fn add(&mut self, weight: f64, other: &Self) {
         let add = |sums: &mut [f64], more: &[f64]| {
             sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += weight * more)
         };
+        let add_form = |sums: &mut [f64], more: &[f64]| {
+            for (&a, more) in other.vectors.iter().zip(more.chunks(other.vectors.len())) {
+                let sums = &mut sums[a * self.vectors.len()..];
+                other.vectors.iter().zip(more).for_each(|(&b, more)| sums[b] += weight * more);
+            }
+        };
         self.logdet += weight * other.logdet;
-        add(&mut self.gram, &other.gram);
+        add_form(&mut self.gram, &other.gram);
         add(&mut self.information, &other.information);
         for (sums, more) in self.derivatives.iter_mut().zip(&other.derivatives) {
             sums.0 += weight * more.0;
-            add(&mut sums.1, &more.1);
+            add_form(&mut sums.1, &more.1);
         }
     }
 }
@@ -275,7 +299,7 @@ impl Term {
     /// derivative `D`, that leaves the block's rows of `B`, in which the neighbours' columns count twice.
     fn sums(
         &self,
-        Vecchia { marked, rows, design, .. }: &Vecchia,
+        Vecchia { marked, rows, design, levels, .. }: &Vecchia,
         metric: &Metric,
         (covariance, scale): (&Covariance, f64),
         derivatives: &[(Role, Covariance)],
@@ -291,9 +315,20 @@ impl Term {
         factor.cholesky().ok()?;
         let logdet = (given..size).map(|d| 2.0 * (factor.get(d, d) / scale).ln()).sum();
         let (factor, all) = (Original::from(factor), design.vectors());
-        // A vector to a row: the mean's basis, and then the residual.
+        // A vector to a row: the levels' indicators, the mean's basis, and then the residual.
         let rows: Vec<_> = self.sites.iter().map(|&site| rows[site as usize] as usize).collect();
-        let mut whitened = Dense::from_fn(all.len(), size, |r, c| scale * all[(r + 1) % all.len()][rows[c]]);
+        let of_site = self
+            .sites
+            .iter()
+            .filter_map(|&site| Some(*levels.of_row.get(site as usize)? as usize))
+            .collect_vec();
+        let met = of_site.iter().copied().sorted_unstable().dedup().collect_vec();
+        let mut whitened =
+            Dense::from_fn(met.len() + all.len(), size, |r, c| match r.checked_sub(met.len()) {
+                Some(r) => scale * all[(r + 1) % all.len()][rows[c]],
+                None => f64::from(of_site[c] == met[r]),
+            });
+        let vectors = met.into_iter().chain(levels.count..levels.count + all.len()).collect();
         whitened.solve_transposed(factor.whole());
         let width = whitened.rows();
         let columns = |of: &Dense, first: usize| {
@@ -306,7 +341,7 @@ impl Term {
         };
         let gram = with_block(&whitened, given);
         if derivatives.is_empty() {
-            return Some(Sums { logdet, gram, derivatives: Vec::new(), information: Vec::new() });
+            return Some(Sums { logdet, vectors, gram, derivatives: Vec::new(), information: Vec::new() });
         }
         let mut identity = Dense::zeros(size - given, size);
         (given..size).for_each(|c| identity.set(c - given, c, 1.0));
@@ -348,6 +383,7 @@ impl Term {
         }
         Some(Sums {
             logdet,
+            vectors,
             gram,
             derivatives: all
                 .iter()
@@ -407,7 +443,7 @@ impl Vecchia {
     pub fn evaluate(&self, model: Model) -> Result<Value, Error> {
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
         let scale = scale_for(&model);
-        let Sums { mut logdet, gram, derivatives, information } =
+        let Sums { mut logdet, gram, derivatives, information, .. } =
             self.sums(model, scale).ok_or_else(singular)?;
         // The residual comes last, so what is orthogonal to the others is what generalized least squares leaves of it.
         let width = gram.len().isqrt();
@@ -455,18 +491,19 @@ impl Vecchia {
                 term.sums(self, &metric, (&covariance, scale), &derivatives)
             }
         };
-        let numbers = self.design.vectors().len().pow(2) * (1 + derivatives.len());
-        let mut total: Option<Sums> = None;
+        let (levels, width) = (self.levels.count, self.design.vectors().len());
+        let most_met = self.terms.iter().map(|term| term.sites.len()).max()?.min(levels);
+        let numbers = (most_met + width).pow(2) * (1 + derivatives.len());
+        let mut total = Sums::zeros(levels + width, derivatives.len());
+        // The first term stands only for itself.
+        let mut weights = [1.0].into_iter().chain(self.terms[1..].iter().map(|term| term.weight));
         for terms in self.terms.chunks((NUMBERS_AT_ONCE / numbers).clamp(1, TERMS_AT_ONCE)) {
             let each: Vec<_> = terms.par_iter().map(of_term).collect::<Option<_>>()?;
-            // In the terms' order, so that the threads leave no trace in the rounding. The first stands only for itself.
-            for (term, sums) in terms.iter().zip(each) {
-                match &mut total {
-                    Some(total) => total.add(term.weight, &sums),
-                    None => total = Some(sums),
-                }
-            }
+            // In the terms' order, so that the threads leave no trace in the rounding.
+            each.iter().zip(&mut weights).for_each(|(sums, weight)| total.add(weight, sums));
         }
-        total
+        let Some(variance) = model.effect_variance() else { return Some(total) };
+        let place = derivatives.iter().position(|(role, _)| *role == Role::Effect);
+        super::effects::integrated(total, levels, variance * scale * scale, place)
     }
 }

@@ -9,7 +9,7 @@ mod parquet;
 
 use std::path::Path;
 
-use api::{Error, Fit};
+use api::{Effects, Error, Fit};
 use bytes::Bytes;
 use covariance::{Extension, Model};
 use geometry::{Centre, Columns, Dataset, MarkedSites, Marks, TIME, Table};
@@ -58,6 +58,12 @@ pub struct ColumnOptions {
     #[arg(long, value_name = "COLUMN")]
     #[serde(skip_serializing_if = "Option::is_none")]
     replicate: Option<String>,
+
+    /// Rows that agree in this column share a random level, of variance effect_variance; or `none` [default: the rows of
+    /// one site, where `fit` finds sites that repeat in time, or if effect_variance is given]
+    #[arg(long, value_name = "COLUMN")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub effects: Option<Effects>,
 
     /// Where anisotropy on the sphere takes east and north [default: the mean direction of the sites]
     #[arg(long, alias = "center", value_name = "LON,LAT", value_parser = centre, allow_hyphen_values = true)]
@@ -163,6 +169,7 @@ impl Data {
         let marks = Marks {
             noise: has_noise.then(|| name(beside.end)),
             replicate: has_replicate.then(|| name(beside.end - 1)),
+            effects: None,
             new_replicates: false,
             centre: options.centre,
             checks_labels: false,
@@ -193,6 +200,11 @@ impl Data {
     /// The mean's covariates as the cluster names them, with a column for each level of a factor but its reference.
     pub fn covariates(&self) -> Vec<String> {
         self.terms.iter().flat_map(Column::names).collect()
+    }
+
+    /// What a request says of random effects, with the cluster's name for any column.
+    pub fn effects(&self) -> Option<Effects> {
+        self.marks.effects.clone().map(Effects::Column).or_else(|| self.columns.effects.clone())
     }
 
     /// The user's names for the coordinates.
@@ -243,6 +255,7 @@ impl ColumnOptions {
         Self {
             noise: fit.noise.clone(),
             replicate: fit.replicate.clone(),
+            effects: fit.effects.clone(),
             centre: fit.centre,
             ..Self::default()
         }
@@ -259,6 +272,7 @@ impl ColumnOptions {
             noise: errors.noise.clone(),
             noise_sd: errors.noise_sd.clone(),
             replicate: self.replicate.clone().or_else(|| earlier.replicate.clone()),
+            effects: self.effects.clone().or_else(|| earlier.effects.clone()),
             centre: self.centre.or(earlier.centre),
             drop_missing: self.drop_missing || earlier.drop_missing,
             ..sites.clone()

@@ -29,6 +29,7 @@ impl Options {
     pub fn request(&self, model: &Model, data: &Data, mean: Option<api::Mean>) -> NewEvaluation {
         NewEvaluation {
             method: self.method,
+            effects: data.effects(),
             ..NewEvaluation::new(model, data.marks.clone(), mean, self.precision)
         }
     }

@@ -268,7 +268,7 @@ impl Batch<'_> {
             }
             let trend = self.mapping.trend(target);
             let estimate = match &trend {
-                Some(trend) => Some(self.judge.new_site(&site, trend, self.mapping.sill())),
+                Some(trend) => Some(self.judge.new_site(&site, trend, self.mapping.sill_at(target))),
                 None => self.judge.left_out(&site),
             };
             rows.extend(self.mapping.row_of(estimate));

@@ -2,7 +2,7 @@
 //! `journal/draws.md`.
 
 use covariance::simulate::spare_normals;
-use itertools::izip;
+use itertools::{Itertools, izip};
 
 use super::ties::{TIES, Tie};
 use super::{ESTIMATES, Mapping};
@@ -54,7 +54,9 @@ pub(super) fn assemble(mapping: &Mapping, rows: &[f64], sources: &[usize]) -> (V
         }
         all[site * count..][..count].copy_from_slice(&errors);
     }
-    let normals = spare_normals(setup.data_vectors() - 1, (count, draws.seed));
+    let mut spare = spare_normals((count, draws.seed));
+    let normals = Vec::from_iter(spare.by_ref().take(setup.data_vectors() - 1));
+    add_unseen_effects(mapping, spare, &mut all);
     for (site, errors) in all.chunks_mut(count).enumerate() {
         let (_, (_, doubts)) = parts(site);
         for (doubt, normals) in izip!(doubts, &normals) {
@@ -68,6 +70,19 @@ pub(super) fn assemble(mapping: &Mapping, rows: &[f64], sources: &[usize]) -> (V
         all.copy_within(source * count..(source + 1) * count, site * count);
     }
     (all, warnings)
+}
+
+/// Adds to the draws at the sites of each level that the data lacks one list of `normals`, scaled to be its effect.
+fn add_unseen_effects(mapping: &Mapping, normals: impl Iterator<Item = Vec<f64>>, all: &mut [f64]) {
+    let (Mapping { setup, new, .. }, count) = (mapping, mapping.draws.count);
+    let with_level = |site| Some((new.as_ref()?.unseen_level(setup, site)?, site));
+    let unseen = (0..all.len() / count).filter_map(with_level).sorted_unstable().collect_vec();
+    let deviation = setup.effects.variance.sqrt();
+    for (sites, normals) in unseen.chunk_by(|a, b| a.0 == b.0).zip(normals) {
+        for &(_, site) in sites {
+            izip!(&mut all[site * count..], &normals).for_each(|(sum, normal)| *sum += deviation * normal);
+        }
+    }
 }
 
 /// Tests each site's draws against its variance, which was found without the simulation.

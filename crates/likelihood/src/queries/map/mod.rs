@@ -281,7 +281,11 @@ impl Mapping {
     pub fn prediction(&self, rows: &[f64], checked: &Checked) -> Option<Prediction> {
         // The node with the verdict holds only a part of a stored problem's design.
         let has_design = self.new.is_none() && !self.has_parcels();
-        let candidates = if has_design { lone::candidates(self, rows) } else { Vec::new() };
+        let candidates = if has_design && self.setup.effects.levels == 0 {
+            lone::candidates(self, rows)
+        } else {
+            Vec::new()
+        };
         let lone = lone::estimates(self, &candidates, checked.residual.quadratic.hi);
         let (mut all, mut loose) =
             (Prediction::default(), Loose::new(self.sill() * self.setup.unit().powi(2)));
@@ -362,6 +366,11 @@ impl Mapping {
     /// See [`Targets::trend`].
     fn trend(&self, target: usize) -> Option<Vec<f64>> {
         Some(self.new.as_ref()?.trend(&self.setup, self.targets.rows[target] as usize))
+    }
+
+    /// See [`Targets::sill`].
+    fn sill_at(&self, target: usize) -> f64 {
+        self.new.as_ref().map_or(self.sill(), |new| new.sill(&self.setup, self.targets.rows[target] as usize))
     }
 
     fn sill(&self) -> f64 {

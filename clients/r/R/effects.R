@@ -1,0 +1,59 @@
+# Random effects, as the argument `effects` or a formula's `(1 | station)` asks for them.
+
+# The values of `effects` that name no column.
+RESERVED_EFFECTS <- c("none", "(site)")
+
+is_call_to <- function(expression, names) is.call(expression) && deparse1(expression[[1]]) %in% names
+
+# The `formula` without its random term. With it comes the `mark` that labels the levels, or else the `reserved` value.
+split_effects <- function(formula, effects) {
+  formula <- stats::as.formula(formula)
+  sides <- split_terms(formula[[length(formula)]])
+  for (bar in sides$random) {
+    if (!identical(bar[[2]], 1) || is_call_to(bar[[3]], c("/", "+", "*"))) {
+      invalid("(", deparse1(bar), ") cannot be fitted; the only random term is a level, as in (1 | station)")
+    }
+    if (!is.null(effects)) invalid("a model has one set of effects; keep one random term, or `effects`")
+    effects <- stats::as.formula(call("~", bar[[3]]), environment(formula))
+    formula[[length(formula)]] <- if (is.null(sides$fixed)) 1 else sides$fixed
+  }
+  is_reserved <- is.character(effects) && isTRUE(effects %in% RESERVED_EFFECTS)
+  list(
+    formula = formula, had_term = length(sides$random) > 0,
+    mark = if (!is_reserved) effects, reserved = if (is_reserved) effects
+  )
+}
+
+# The `fixed` terms of a formula's right side, or NULL if it has none, and a list of the `random` ones.
+split_terms <- function(side) {
+  if (is_call_to(side, "(") && is_call_to(side[[2]], c("|", "||"))) return(list(random = list(side[[2]])))
+  if (!is_call_to(side, c("+", "-")) || length(side) != 3) return(list(fixed = side))
+  left <- split_terms(side[[2]])
+  right <- if (is_call_to(side, "+")) split_terms(side[[3]]) else list(fixed = side[[3]])
+  kept <- c(left$fixed, right$fixed)
+  needs_sign <- length(kept) == 2 || is_call_to(side, "-")
+  fixed <- if (needs_sign) as.call(c(side[[1]], kept)) else if (length(kept)) kept[[1]]
+  list(fixed = fixed, random = c(left$random, right$random))
+}
+
+# `update()` makes its formula from the fit's terms, which lack the random one. So the saved call has that as `effects`.
+with_effects_apart <- function(called, split) {
+  if (split$had_term) called[c("formula", "effects")] <- list(split$formula, split$mark)
+  called
+}
+
+# A covariance from `describe_covariance()`, with the parameter `effect_variance` if that `is_wanted`.
+with_effects <- function(covariance, is_wanted) {
+  if (!is_wanted) return(covariance)
+  parameters <- covariance$with_effects
+  replace(covariance, c("names", "parameters"), list(vapply(parameters, `[[`, "", "name"), parameters))
+}
+
+has_effects <- function(model) "effects" %in% names(model[["marks"]]) || identical(model[["effects"]], "(site)")
+
+# New sites may lack the labels of the effects. Each site is then a level of its own.
+for_new_sites <- function(model, columns) {
+  needed <- setdiff(all.vars(model[["marks"]][["effects"]]), names(model[["constants"]]))
+  if (!all(needed %in% columns)) model$marks$effects <- NULL
+  model
+}
