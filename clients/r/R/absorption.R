@@ -134,6 +134,8 @@ share_between <- function(cell, basis, weights) {
 by_reml <- function(fit) once(fit, "by_reml", {
   mean <- utils::modifyList(fit$spatial[["mean"]], list(reml = TRUE))
   of_mean <- function(answer) estimates(answer$coefficients, fit$spatial$labels)$covariance
+  # Another shift would put the coefficients on another scale.
+  fit$fixed <- fit$parameters[names(fit$parameters) %in% c(names(fit$fixed), "shift")]
   again <- run_again(fit, mean = mean, standard_errors = TRUE)
   fit$vcov$mean <- of_mean(again)
   fit[c("reml", "parameters", "loglik")] <- list(TRUE, unlist(again$parameters) + 0, c(again$loglik, NA)[1])

@@ -183,6 +183,7 @@ is_special_case <- function(small, large, held) {
   offset <- offset_of(small$spatial$frame) - offset_of(large$spatial$frame)
   beyond <- qr.resid(qr(cbind(0, stats::model.matrix(large))), cbind(mean, offset))
   all(names(small$parameters) %in% names(large$parameters)) && identical(marks(small), marks(large)) &&
+    identical(small$spatial[["transform"]], large$spatial[["transform"]]) &&
     small$spatial$geographic == large$spatial$geographic && isTRUE(all(held[names(binding)] == binding)) &&
     all(colSums(beyond^2) <= 1e-14 * colSums(cbind(mean, offset)^2))
 }

@@ -1,7 +1,8 @@
 # The cluster says which covariances exist, so a new one needs no change here.
-describe_covariance <- function(cluster, name) {
+describe_covariance <- function(cluster, name, transform = NULL) {
   if (!is.character(name) || !length(name) || anyNA(name)) invalid("give the covariance by name, as in \"matern\"")
-  json <- request(cluster, "GET", paste0("/v1/covariances/", curl::curl_escape(paste(name, collapse = ","))))
+  besides <- if (!is.null(transform)) paste0("?transform=", transform)
+  json <- request(cluster, "GET", paste0("/v1/covariances/", curl::curl_escape(paste(name, collapse = ",")), besides))
   list(name = json$name, names = vapply(json$parameters, `[[`, "", "name"), parameters = json$parameters, with_effects = json$with_effects)
 }
 
@@ -9,6 +10,7 @@ describe_covariance <- function(cluster, name) {
 as_points <- function(parameters, covariance) {
   names <- covariance$names
   points <- if (is.null(dim(parameters))) t(unlist(parameters)) else as.matrix(parameters)
+  if (identical(setdiff(names, colnames(points)), "shift")) points <- cbind(points, shift = 0)
   if (ncol(points) != length(names) || !all(is.finite(points))) {
     invalid("give ", length(names), " finite numbers: ", toString(names))
   }

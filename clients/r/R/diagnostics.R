@@ -3,6 +3,7 @@ VARIOGRAM_SITES <- 2000
 #' Fitted values, residuals, plots and simulations of a spatial model
 #'
 #' As for `nlme::gls()`, the fitted values are by default the mean alone, so the residuals hold the field and the noise.
+#' Under a `transform` they are in the value's units, and the linear mean becomes the median.
 #'
 #' `simulate()` draws new responses from the fitted model, at the data's sites. It runs on this machine, and needs the
 #' `cholla` program. Up to 1,000 sites a draw is exact. Each further site is drawn given its 47 nearest among those before
@@ -11,7 +12,7 @@ VARIOGRAM_SITES <- 2000
 #' @param object,x A fit from [cholla()].
 #' @param type `"mean"` for the linear mean alone, or `"kriged"` for the mean and the field, which asks the cluster.
 #' @param which Any of: 1, a map of the data; 2, a map of the residuals; 3, their semivariogram on up to 2,000 sites, with the
-#'   model's if its covariance is the Matern.
+#'   model's if its covariance is the Matern. Under a `transform`, these residuals are on its scale.
 #' @param nsim How many draws.
 #' @param seed For [set.seed()]; R's generator is then left as it was.
 #' @param ... For `plot()`, passed to [plot()]. Otherwise not used, and a warning says so.
@@ -34,10 +35,11 @@ residuals.cholla <- function(object, type = c("mean", "kriged"), ...) {
 response_of <- function(fit) c(stats::model.response(fit$spatial$frame))
 
 fitted_rows <- function(fit, type = "mean") {
-  frame <- fit$spatial$frame
-  values <- if (type == "kriged") stats::predict(fit)$mean else stats::model.matrix(fit) %*% fit$coefficients + offset_of(frame)
-  stats::setNames(c(values), rownames(frame))
+  values <- if (type == "kriged") stats::predict(fit)$mean else to_value(fit, linear_mean(fit))
+  stats::setNames(values, rownames(fit$spatial$frame))
 }
+
+linear_mean <- function(fit) c(stats::model.matrix(fit) %*% fit$coefficients + offset_of(fit$spatial$frame))
 
 #' @rdname fitted.cholla
 #' @importFrom stats simulate
@@ -58,7 +60,8 @@ simulate.cholla <- function(object, nsim = 1, seed = NULL, ...) {
     with = paste0(names(object$parameters), "=", exact(object$parameters), collapse = ","),
     vapply(mark_fields(object$spatial), paste, "", collapse = ",")
   )
-  draws <- with_output(c("simulate", paste0("--", names(flags), "=", flags)), utils::read.csv) + fitted_rows(object)
+  draws <- with_output(c("simulate", paste0("--", names(flags), "=", flags)), utils::read.csv)
+  draws <- as.data.frame(to_value(object, to_gaussian(object, as.matrix(draws)) + linear_mean(object)))
   dimnames(draws) <- list(rownames(object$spatial$frame), paste0("sim_", seq_len(nsim)))
   structure(draws, seed = if (is.null(seed)) state else structure(seed, kind = as.list(RNGkind())))
 }
@@ -72,7 +75,7 @@ plot.cholla <- function(x, which = 1:3, ...) {
     on.exit(graphics::par(before))
   }
   model <- x$spatial
-  residuals <- response_of(x) - fitted_rows(x)
+  residuals <- to_gaussian(x, response_of(x)) - linear_mean(x)
   if (1 %in% which) draw_map(model$sites, response_of(x), names(model$frame)[1], model$geographic, hcl.colors(64), ...)
   if (2 %in% which) draw_map(model$sites, residuals, "residual", model$geographic, hcl.colors(64, "Blue-Red"), ...)
   if (3 %in% which) draw_variogram(x, residuals, ...)

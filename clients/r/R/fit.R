@@ -39,6 +39,8 @@
 #' @param time What a `"spacetime"` covariance takes lags in; by default `~ time`. Dates are counted in days.
 #' @param centre For `"anisotropic"` on the sphere, the longitude and latitude at which east and north are taken; by
 #'   default the mean direction of the sites.
+#' @param transform `"log"` models `log(value + shift)`, and still predicts in the value's own units. A fit estimates the
+#'   `shift` unless it is `fixed`. The variances, any `noise` and the coefficients are then on the log scale.
 #' @param cluster See [cholla_connect()].
 #' @param progress Show how the work advances.
 #' @return An object of class `cholla`, with [methods][summary.cholla] and a [predict()][predict.cholla] method. It
@@ -52,16 +54,17 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
                    information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
-                   product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL, effects = NULL) {
+                   product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL, effects = NULL, transform = NULL) {
   # `reml` removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
   # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a trend or
   # many terms. See journal/bug-absorbed-field.md.
   split <- split_effects(formula, effects)
   model <- new_model(split$formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise, split$mark), centre)
   model$effects <- split$reserved
+  model <- with_transform(model, transform)
   if (is.null(cluster)) cluster <- default_cluster()
   # Whether the sites have effects is for the cluster to decide.
-  covariance <- with_effects(describe_covariance(cluster, covariance), TRUE)
+  covariance <- with_effects(describe_covariance(cluster, covariance, transform), TRUE)
   optimize <- list(
     covariance = covariance$name, mean = model[["mean"]],
     fixed = some_parameters(fixed, covariance), start = some_parameters(start, covariance),

@@ -22,7 +22,7 @@ EVALUATIONS_IN_FLIGHT <- 32
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
                               covariance = "matern", crs = NULL, product = NULL, noise = NULL, replicate = NULL,
-                              time = NULL, centre = NULL, effects = NULL) {
+                              time = NULL, centre = NULL, effects = NULL, transform = NULL) {
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
@@ -30,8 +30,9 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   split <- split_effects(formula, effects)
   model <- new_model(split$formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise, split$mark), centre)
   model$effects <- split$reserved
+  model <- with_transform(model, transform)
   if (is.null(cluster)) cluster <- default_cluster()
-  covariance <- describe_covariance(cluster, covariance)
+  covariance <- describe_covariance(cluster, covariance, transform)
   series <- lend_series(cluster, model)
   # `strict` tells why a point has no likelihood. Off, since an error would end an optimizer's run; turn it on
   # to debug. Nothing was measured. See journal/clients.md. `gradient` saves finite differences. Off, since it

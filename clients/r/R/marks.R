@@ -77,5 +77,6 @@ mark_fields <- function(model) {
   fields <- as.list(MARKS[setdiff(names(model[["marks"]]), "time")])
   if (!is.null(model[["effects"]])) fields$effects <- model$effects
   if (!is.null(model[["centre"]])) fields$centre <- I(model$centre)
+  fields$transform <- model[["transform"]]
   fields
 }

@@ -1,6 +1,8 @@
 # A request may list this many sites, and this many numbers.
 LISTED_SITES <- 4096
 LISTED_NUMBERS <- 27 * 4096
+# What a prediction has of the normal distribution of log(value + shift), under a transform.
+LOG_COLUMNS <- c("log_mean", "log_variance")
 
 #' Kriging and maps
 #'
@@ -19,6 +21,7 @@ LISTED_NUMBERS <- 27 * 4096
 #' @param progress Show a progress bar.
 #' @param nsim Adds the columns `draw1`, `draw2` and so on: joint draws of the field, given the data. They follow [set.seed()].
 #' @param limit Adds the column `exceedance`, the chance that the field is above this.
+#' @param scale After a formula such as `log(value) ~ 1`, a `limit` must be on that scale, and `"formula"` must say so.
 #' @param size The number of grid lines, or one number for each of the first two coordinates.
 #' @param bounds `c(x0, x1, y0, y1)`; by default, those of the data.
 #' @param x A prediction.
@@ -28,35 +31,42 @@ LISTED_NUMBERS <- 27 * 4096
 #' @return `predict()` returns a data frame of the coordinates, any `time` and `replicate`, `mean` and `variance`, whose attribute `error_bound`
 #'   bounds their absolute numerical errors. The variance includes the coefficients' uncertainty; add the nugget for
 #'   that of a new measurement. For points it returns points, and for a raster a raster. [cholla_write()] writes GeoTIFF and NetCDF.
+#'   Under `transform = "log"` all is in the value's own units, but for the further columns `log_mean` and `log_variance`. The
+#'   nugget then adds to the latter.
 #' @importFrom stats predict
 #' @importFrom grDevices hcl.colors
 #' @export
 predict.cholla <- function(object, newdata, interval = c("none", "confidence", "prediction"), level = 0.95,
                            se.fit = FALSE, precision = c("mixed", "double"), cluster = NULL,
-                           progress = interactive(), nsim = 0, limit = NULL, ...) {
+                           progress = interactive(), nsim = 0, limit = NULL, scale = NULL, ...) {
   chkDots(...)
   interval <- match.arg(interval)
   if (interval == "none" && !missing(level)) warning("`level` has no effect without `interval`", call. = FALSE)
-  quantiles <- tail_quantiles(level)
+  tail_quantiles(level)
   model <- object$spatial
+  response <- transformed_response(model$terms)
+  if (!is.null(limit)) check_scale(response, scale, "a limit in the value's units would give a wrong chance")
   source <- if (!missing(newdata)) as_source(newdata)
   new <- if (is.null(source)) fitted_sites(model) else new_sites(model, source)
   draws <- if (nsim > 0) list(draws = nsim, seed = sample.int(.Machine$integer.max, 1))
-  found <- krige(object, new$columns, c(list(precision = match.arg(precision)), draws), cluster, progress)
+  ends <- if (interval != "none") list(interval = c(confidence = "field", prediction = "measurement")[[interval]], level = level)
+  found <- krige(object, new$columns, c(list(precision = match.arg(precision)), draws, ends), cluster, progress)
   columns <- data.frame(mean = found$mean + new$offset, variance = found$variance)
   if (se.fit) columns$se.fit <- sqrt(columns$variance)
-  if (interval != "none") {
-    spread <- sqrt(columns$variance + (interval == "prediction") * object$parameters[["nugget"]])
-    columns[c("lwr", "upr")] <- columns$mean + outer(spread, quantiles)
-  }
-  if (!is.null(limit)) columns$exceedance <- stats::pnorm(limit, columns$mean, sqrt(columns$variance), lower.tail = FALSE)
-  if (nsim > 0) columns <- cbind(columns, found[-(1:2)] + new$offset)
+  if (interval != "none") columns[c("lwr", "upr")] <- found[c("lower", "upper")] + new$offset
+  logs <- found[names(found) %in% LOG_COLUMNS]
+  # The cluster knows of no offset, so it cannot be given the limit.
+  normal <- if (length(logs)) logs else columns
+  if (!is.null(limit)) columns$exceedance <- stats::pnorm(to_gaussian(object, limit), normal[[1]], sqrt(normal[[2]]), lower.tail = FALSE)
+  columns[names(logs)] <- logs
+  if (nsim > 0) columns <- cbind(columns, found[startsWith(names(found), "draw")] + new$offset)
   prediction <- if (is.null(source[["sites"]])) {
     table <- data.frame(with_marks(new$sites, new[["marks"]]), columns, check.names = FALSE)
     structure(table, geographic = model$geographic, crs = model[["crs"]], class = c("cholla_prediction", "data.frame"))
   } else {
     like_source(source, columns, new[["marks"]], object$spatial)
   }
+  attr(prediction, "transformed_response") <- response
   `attr<-`(prediction, "error_bound", attr(found, "error_bound"))
 }
 
@@ -64,7 +74,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
 #' @export
 `[.cholla_prediction` <- function(x, ...) {
   part <- NextMethod()
-  if (is.data.frame(part)) for (name in c("geographic", "crs", "error_bound")) attr(part, name) <- attr(x, name)
+  if (is.data.frame(part)) for (name in c("geographic", "crs", "error_bound", "transformed_response")) attr(part, name) <- attr(x, name)
   part
 }
 
@@ -238,7 +248,7 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   found <- stop_if_failed(evaluation)$prediction
   for (message in found[["warnings"]]) warning(warningCondition(message, class = "cholla_warning"))
   rows <- if (is.null(found[["file"]])) {
-    data.frame(found[c("mean", "variance")])
+    data.frame(found[names(found) %in% c("mean", "variance", "lower", "upper", LOG_COLUMNS)])
   } else {
     utils::read.csv(text = rawToChar(download(cluster, found$file)), colClasses = "numeric")
   }

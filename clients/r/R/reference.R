@@ -118,7 +118,7 @@ ratio_tail <- function(large, others, statistic, df) {
 
 # A weak field hides in the terms of the mean: its estimate shrinks, and with it their standard errors.
 has_plain_field <- function(fit) {
-  model <- fit$spatial
+  values <- to_gaussian(fit, fit$spatial$columns$value)
   design <- stats::model.matrix(fit)
   known <- known_noise(fit)
   plain <- qr(design)
@@ -126,10 +126,10 @@ has_plain_field <- function(fit) {
     deviations <- sqrt(exp(log_nugget) + known)
     white <- qr(design / deviations)
     restriction <- fit$reml * (sum(log(abs(diag(white$qr) / diag(plain$qr)))) - ncol(design) * log(2 * pi) / 2)
-    sum(stats::dnorm(qr.resid(white, model$columns$value / deviations), log = TRUE) - log(deviations)) - restriction
+    sum(stats::dnorm(qr.resid(white, values / deviations), log = TRUE) - log(deviations)) - restriction
   }
-  whole <- log(mean(qr.resid(plain, model$columns$value)^2))
-  fit$loglik - stats::optimize(noise_alone, whole + c(-20, 2), maximum = TRUE)$objective > PLAIN_FIELD
+  whole <- log(mean(qr.resid(plain, values)^2))
+  fit$loglik - log_jacobian(fit) - stats::optimize(noise_alone, whole + c(-20, 2), maximum = TRUE)$objective > PLAIN_FIELD
 }
 
 # How much of an orthonormal basis of weighted contrasts a quadratic in the coordinates and the time explains, beyond what

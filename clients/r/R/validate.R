@@ -23,11 +23,14 @@ APART <- 1e-9
 #'   matrix that is laid out as the map is.
 #' @param weights A weight for each site: its population, say.
 #' @param limit Adds the column `exceedance`, the chance that a region's mean is above this.
+#' @param scale After a formula such as `log(value) ~ 1`, the means and any `limit` are on that scale, and `"formula"` must
+#'   say that this is meant.
 #' @param x A validation. `plot()` maps its standardized residuals.
 #' @param ... Passed to [plot()].
 #' @return `cholla_validate()` returns a list. Its `scores` are the RMSE, MAE, CRPS, interval score and coverage. Its `rows` have the
 #'   coordinates, `value`, `mean`, the `variance` of the measurement and the standardized residual `z`. A row that alone, or with
 #'   its fold, determines a coefficient of the mean has no prediction, and is not scored.
+#'   Under a `transform` all are in the value's own units, but `z` is that of its logarithm, whose `log_mean` and `log_variance` follow.
 #'   `cholla_regions()` returns a data frame with a row for each region.
 #' @export
 cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, level = 0.95, cluster = NULL,
@@ -36,12 +39,15 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
   model <- fit$spatial
   fold <- deal_folds(model$sites, folds, groups, blocks)
   if (is.null(cluster)) cluster <- recall(fit$cluster)
-  found <- if (is.null(fold)) run_kriging(fit, model, NULL, list(), cluster, progress) else hold_out(fit, fold, cluster, progress)
+  found <- if (is.null(fold)) gaussian_part(run_kriging(fit, model, NULL, list(), cluster, progress)) else hold_out(fit, fold, cluster, progress)
   # A row that alone determines a coefficient cannot be predicted.
-  residual <- ifelse(is.finite(found$variance), model$columns$value - found$mean, NA)
+  residual <- ifelse(is.finite(found$variance), to_gaussian(fit, model$columns$value) - found$mean, NA)
   deviation <- sqrt(found$variance)
   z <- residual / deviation
   rows <- data.frame(value = response_of(fit), mean = response_of(fit) - residual, variance = found$variance, z)
+  is_log <- !is.null(model[["transform"]])
+  if (is_log) rows[c("mean", "variance", LOG_COLUMNS)] <- lognormal_rows(fit, found)
+  if (is_log) rows$z <- z <- replace(z, is.na(rows$mean), NA)
   rows$fold <- fold
   # A third coordinate is usually called z too.
   axes <- colnames(model$sites)
@@ -54,6 +60,7 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
     coverage = abs(z) <= half, mean_squared_z = z^2
   ))
   scores[["rmse"]] <- sqrt(scores[["rmse"]])
+  if (is_log) scores[1:4] <- lognormal_scores(rows, half, level)
   structure(list(scores = scores, rows = rows), geographic = model$geographic, class = "cholla_validation")
 }
 
@@ -100,7 +107,7 @@ hold_out <- function(fit, fold, cluster, progress) {
   for (held in split(seq_along(fold), fold)) {
     rest <- list(columns = lapply(columns, `[`, -held))
     narrow <- narrowed(fit, held)
-    found[held, ] <- found[held, ] + run_kriging(narrow$fit, rest, lapply(columns, `[`, held), options, cluster, progress)
+    found[held, ] <- found[held, ] + gaussian_part(run_kriging(narrow$fit, rest, lapply(columns, `[`, held), options, cluster, progress))
     found$variance[narrow$unknown] <- Inf
   }
   unscored <- sum(is.infinite(found$variance))
@@ -148,7 +155,8 @@ by_site <- function(given, prediction) {
 
 #' @rdname cholla_validate
 #' @export
-cholla_regions <- function(prediction, regions, weights = 1, limit = NULL) {
+cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale = NULL) {
+  check_scale(attr(prediction, "transformed_response"), scale, "a region's mean of it cannot be turned into the mean value")
   table <- as.data.frame(prediction, na.rm = FALSE)
   errors <- as.matrix(table[grep("^draw[0-9]+$", names(table))]) - table$mean
   if (!ncol(errors)) invalid("a region's standard error needs joint draws; predict with `nsim = 200`")
@@ -165,6 +173,12 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL) {
   if (any(totals == 0)) invalid("region ", names(totals)[totals == 0][1], " is empty: it has no predicted site with a weight")
   means <- rowsum((weights * cbind(table$mean, errors))[inside, , drop = FALSE], regions[inside]) / totals
   found <- data.frame(mean = means[, 1], standard_error = sqrt(rowMeans(means[, -1, drop = FALSE]^2)), row.names = names(totals))
-  if (!is.null(limit)) found$exceedance <- stats::pnorm(limit, found$mean, found$standard_error, lower.tail = FALSE)
+  if (is.null(limit)) return(found)
+  # A mean of lognormal values has no distribution in closed form.
+  found$exceedance <- if (all(LOG_COLUMNS %in% names(table))) {
+    unname(rowMeans(found$mean + means[, -1, drop = FALSE] > limit))
+  } else {
+    stats::pnorm(limit, found$mean, found$standard_error, lower.tail = FALSE)
+  }
   found
 }

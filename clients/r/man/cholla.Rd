@@ -28,7 +28,8 @@ cholla(
   noise = NULL,
   replicate = NULL,
   time = NULL,
-  centre = NULL
+  centre = NULL,
+  transform = NULL
 )
 }
 \arguments{
@@ -85,6 +86,9 @@ fit's \code{intervals} has a row for each, with \code{NA} for an end that was no
 
 \item{centre}{For \code{"anisotropic"} on the sphere, the longitude and latitude at which east and north are taken; by
 default the mean direction of the sites.}
+
+\item{transform}{\code{"log"} models \code{log(value + shift)}, and still predicts in the value's own units. A fit estimates the
+\code{shift} unless it is \code{fixed}. The variances, any \code{noise} and the coefficients are then on the log scale.}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It

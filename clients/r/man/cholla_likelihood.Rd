@@ -19,7 +19,8 @@ cholla_likelihood(
   noise = NULL,
   replicate = NULL,
   time = NULL,
-  centre = NULL
+  centre = NULL,
+  transform = NULL
 )
 }
 \arguments{
@@ -60,6 +61,9 @@ another are projected into it. Points and rasters bring their own.}
 
 \item{centre}{For \code{"anisotropic"} on the sphere, the longitude and latitude at which east and north are taken; by
 default the mean direction of the sites.}
+
+\item{transform}{\code{"log"} models \code{log(value + shift)}, and still predicts in the value's own units. A fit estimates the
+\code{shift} unless it is \code{fixed}. The variances, any \code{noise} and the coefficients are then on the log scale.}
 }
 \value{
 A function of the parameters, by name or in order (\code{c(variance, range, smoothness, nugget)} for the Matern

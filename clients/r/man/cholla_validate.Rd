@@ -18,7 +18,7 @@ cholla_validate(
 
 \method{plot}{cholla_validation}(x, ...)
 
-cholla_regions(prediction, regions, weights = 1, limit = NULL)
+cholla_regions(prediction, regions, weights = 1, limit = NULL, scale = NULL)
 }
 \arguments{
 \item{fit}{A fit from \code{\link[=cholla]{cholla()}}.}
@@ -47,6 +47,9 @@ matrix that is laid out as the map is.}
 \item{weights}{A weight for each site: its population, say.}
 
 \item{limit}{Adds the column \code{exceedance}, the chance that a region's mean is above this.}
+
+\item{scale}{After a formula such as \code{log(value) ~ 1}, the means and any \code{limit} are on that scale, and \code{"formula"} must
+say that this is meant.}
 }
 \value{
 \code{cholla_validate()} returns a list. Its \code{scores} are the RMSE, MAE, CRPS, interval score and coverage. Its \code{rows} have the

@@ -27,13 +27,14 @@
 \item{seed}{For \code{\link[=set.seed]{set.seed()}}; R's generator is then left as it was.}
 
 \item{which}{Any of: 1, a map of the data; 2, a map of the residuals; 3, their semivariogram on up to 2,000 sites, with the
-model's if its covariance is the Matern.}
+model's if its covariance is the Matern. Under a \code{transform}, these residuals are on its scale.}
 }
 \value{
 A vector with a number for each row of the data. \code{simulate()} returns a data frame with a column for each draw.
 }
 \description{
 As for \code{nlme::gls()}, the fitted values are by default the mean alone, so the residuals hold the field and the noise.
+Under a \code{transform} they are in the value's units, and the linear mean becomes the median.
 }
 \details{
 \code{simulate()} draws new responses from the fitted model, at the data's sites. It runs on this machine, and needs the

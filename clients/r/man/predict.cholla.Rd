@@ -17,6 +17,7 @@
   progress = interactive(),
   nsim = 0,
   limit = NULL,
+  scale = NULL,
   ...
 )
 
@@ -47,6 +48,8 @@ nugget too (\code{"prediction"}). The covariance's parameters are taken as known
 
 \item{limit}{Adds the column \code{exceedance}, the chance that the field is above this.}
 
+\item{scale}{After a formula such as \code{log(value) ~ 1}, a \code{limit} must be on that scale, and \code{"formula"} must say so.}
+
 \item{...}{For \code{plot()}, passed to \code{\link[=image]{image()}} or \code{\link[=plot]{plot()}}. Otherwise not used, and a warning says so.}
 
 \item{size}{The number of grid lines, or one number for each of the first two coordinates.}
@@ -63,6 +66,8 @@ nugget too (\code{"prediction"}). The covariance's parameters are taken as known
 \code{predict()} returns a data frame of the coordinates, any \code{time} and \code{replicate}, \code{mean} and \code{variance}, whose attribute \code{error_bound}
 bounds their absolute numerical errors. The variance includes the coefficients' uncertainty; add the nugget for
 that of a new measurement. For points it returns points, and for a raster a raster. \code{\link[=cholla_write]{cholla_write()}} writes GeoTIFF and NetCDF.
+Under \code{transform = "log"} all is in the value's own units, but for the further columns \code{log_mean} and \code{log_variance}. The
+nugget then adds to the latter.
 }
 \description{
 \code{predict()} gives the mean and variance of the field at new sites, \code{cholla_grid()} makes such sites, and \code{plot()}

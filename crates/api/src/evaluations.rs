@@ -7,8 +7,8 @@ use utoipa::ToSchema;
 
 use super::statistics::distinct_columns;
 use super::{
-    Derivatives, Effects, Error, Estimates, GradientBy, Mean, NewSites, Parameters, Prediction, Report,
-    covariance_of, invalid,
+    Derivatives, Effects, Error, Estimates, GradientBy, IntervalOf, Mean, NewSites, Parameters, Prediction,
+    Report, Transform, covariance_of, invalid,
 };
 
 /// The arithmetic that an evaluation may use. Both keep the 1e-8 promise.
@@ -57,6 +57,11 @@ pub struct NewEvaluation {
     /// A name from `GET /v1/covariances`, or several with commas between; `matern` unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub covariance: Option<String>,
+    // Suits values that are skewed to the right: on PM10 in Germany it gains about 7,000 in log-likelihood. Off, since
+    // it is another model. Turn it on for concentrations. See journal/logs.md.
+    /// Makes the model one for `log(value + shift)`. That adds the parameter `shift`, which is 0 unless given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transform: Option<Transform>,
     /// Where to evaluate: a value for every parameter of the covariance.
     pub parameters: Parameters,
     /// Mixed unless told otherwise.
@@ -103,13 +108,22 @@ pub struct NewEvaluation {
     /// The same seed gives the same draws; 0 unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seed: Option<u64>,
+    /// Add the columns `lower` and `upper` to the prediction: a central interval for this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub interval: Option<IntervalOf>,
+    /// The probability of that interval; 0.95 unless given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub level: Option<f64>,
+    /// Add the column `exceedance` to the prediction: the chance of being above this, which is in the value's own units.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<f64>,
     // Saves an optimizer its finite differences. Off for its cost: 65% more at 100,000 sites, measured before
     // the far field, and about 130% by the whole factor at 9,000. Turn it on for an optimizer of your own; the
     // cluster's search does so itself. See journal/gradient.md.
     /// Also find the gradient and Fisher's information.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gradient: Option<GradientBy>,
-    /// A column with a known error variance for each row, which is added to the nugget.
+    /// A column with a known error variance for each row, which is added to the nugget. Under a `transform`, both are on its scale.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub noise: Option<String>,
     /// A column of labels. Rows that differ in it are independent, and share the parameters.
@@ -142,6 +156,7 @@ impl NewEvaluation {
     ) -> Self {
         Self {
             covariance: covariance_of(model),
+            transform: Transform::of(model),
             parameters: model.into(),
             precision,
             method: None,
@@ -155,6 +170,9 @@ impl NewEvaluation {
             leave_one_out: false,
             draws: None,
             seed: None,
+            interval: None,
+            level: None,
+            limit: None,
             gradient: None,
             noise,
             replicate,
@@ -178,9 +196,9 @@ impl NewEvaluation {
 
     /// Its covariance and parameters, if they are valid.
     pub fn model(&self) -> Result<Model, Error> {
-        let model = self.parameters.model(self.covariance.as_deref())?;
-        let model = Effects::added_to(self.effects.as_ref(), model, model.effect_variance().is_some())?;
-        model.with_all(self.parameters.iter()).map_err(invalid)
+        let given = self.parameters.model(self.covariance.as_deref(), self.transform)?;
+        let model = Effects::added_to(self.effects.as_ref(), given, given.effect_variance().is_some())?;
+        model.with_all(Parameters::from(&given).iter()).map_err(invalid)
     }
 }
 
@@ -215,6 +233,9 @@ pub struct Evaluation {
     /// Its covariance, unless that is `matern`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub covariance: Option<String>,
+    /// Its transform, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transform: Option<Transform>,
     /// Where it is evaluated.
     pub parameters: Parameters,
     /// Its mean, unless that is zero.
@@ -229,6 +250,9 @@ pub struct Evaluation {
     /// `v' inv(Sigma) v`, of the values less their fitted mean.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quadratic: Option<f64>,
+    /// With a transform: the part of `loglik` that is its Jacobian's, `-sum log(value + shift)`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_jacobian: Option<f64>,
     /// Relative to `|loglik|`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error_bound: Option<f64>,

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    Effects, Error, Inference, Information, Mean, Method, Opaque, Parameters, Precision, Product, model_named,
+    Effects, Error, Inference, Information, Mean, Method, Opaque, Parameters, Precision, Product, Transform,
+    model_named,
 };
 
 /// A request to open a fit.
@@ -27,6 +28,9 @@ pub struct Optimize {
     /// A name from `GET /v1/covariances`, or several with commas between; `matern` unless given.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub covariance: Option<String>,
+    /// Makes the model one for `log(value + shift)`. The `shift` is estimated, unless it is `fixed`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transform: Option<Transform>,
     /// Where to start; the rest is guessed from the data. The first steps are taken on a quick approximation.
     pub start: Parameters,
     /// Parameters to hold at these values.
@@ -63,7 +67,7 @@ pub struct Optimize {
     /// Test by the likelihood ratio whether these parameters have these values. That takes a second search.
     #[serde(skip_serializing_if = "Parameters::is_empty")]
     pub test: Parameters,
-    /// A column with a known error variance for each row, which is added to the nugget.
+    /// A column with a known error variance for each row, which is added to the nugget. Under a `transform`, both are on its scale.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub noise: Option<String>,
     /// A column of labels. Rows that differ in it are independent, and share the parameters.
@@ -90,7 +94,11 @@ impl Optimize {
     /// The model that is searched, with [placeholders](Model::of) for values. It lacks effects that only the data can decide on.
     pub fn model(&self) -> Result<Model, Error> {
         let is_named = [&self.start, &self.fixed].iter().any(|it| it.get(EFFECT_VARIANCE.name).is_some());
-        Effects::added_to(self.effects.as_ref(), model_named(self.covariance.as_deref())?, is_named)
+        Effects::added_to(
+            self.effects.as_ref(),
+            model_named(self.covariance.as_deref(), self.transform)?,
+            is_named,
+        )
     }
 
     /// What it says about the rows.
@@ -142,6 +150,9 @@ pub struct Fit {
     /// The covariance that `parameters` belong to, unless that is `matern`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub covariance: Option<String>,
+    /// Their transform, if they have one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transform: Option<Transform>,
     /// The column with known error variances, if the search has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub noise: Option<String>,

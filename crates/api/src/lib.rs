@@ -16,6 +16,7 @@ mod ratios;
 mod report;
 mod statistics;
 mod tokens;
+mod transform;
 
 pub use cluster::*;
 pub use datasets::*;
@@ -31,3 +32,4 @@ pub use ratios::*;
 pub use report::*;
 pub use statistics::*;
 pub use tokens::*;
+pub use transform::*;

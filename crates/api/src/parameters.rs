@@ -8,7 +8,7 @@ use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use super::{Error, invalid};
+use super::{Error, Transform, invalid};
 
 /// Values of parameters, by name. `GET /v1/covariances` lists the names; those of the Matérn covariance are
 /// `variance`, `range`, `smoothness` and `nugget`.
@@ -32,15 +32,19 @@ impl Parameters {
         self.iter().find(|pair| pair.0 == name).map(|pair| pair.1)
     }
 
-    /// The valid model that has just these parameters, of the covariance of this name.
-    pub fn model(&self, covariance: Option<&str>) -> Result<Model, Error> {
-        model_named(covariance)?.with_all(self.iter()).map_err(invalid)
+    /// The valid model that has just these parameters, of the covariance of this name. A shift is 0 unless it is given.
+    pub fn model(&self, covariance: Option<&str>, transform: Option<Transform>) -> Result<Model, Error> {
+        let unshifted = transform.map(|Transform::Log| ("shift", 0.0));
+        model_named(covariance, transform)?
+            .with_all(unshifted.into_iter().chain(self.iter()))
+            .map_err(invalid)
     }
 }
 
 /// A model of the covariance of this name, or of the default one. Its values are [placeholders](Model::of).
-pub fn model_named(covariance: Option<&str>) -> Result<Model, Error> {
-    covariance.map_or(Ok(Model::of(FAMILIES[0])), Model::named).map_err(invalid)
+pub fn model_named(covariance: Option<&str>, transform: Option<Transform>) -> Result<Model, Error> {
+    let model = covariance.map_or(Ok(Model::of(FAMILIES[0])), Model::named).map_err(invalid)?;
+    Ok(model.transformed(transform.map(Into::into)))
 }
 
 /// What a `covariance` field says of this model: nothing, if that is the default.

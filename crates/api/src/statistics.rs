@@ -145,17 +145,42 @@ impl<'de> Visitor<'de> for DistinctColumns {
     }
 }
 
-/// Kriging at new sites, in their order.
+/// What a prediction's interval is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum IntervalOf {
+    /// For the field itself.
+    Field,
+    /// For a new measurement, which has the nugget too.
+    Measurement,
+}
+
+/// Kriging at new sites, in their order. It is in the value's own units, also under a transform.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Prediction {
-    /// The best linear unbiased predictor.
+    /// The expected value of the field, given the data. Without a transform, that is the best linear unbiased predictor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mean: Vec<f64>,
-    /// Its mean squared error for the field. Add the nugget for a new measurement. With `leave_one_out` it is
+    /// Its mean squared error for the field. Without a transform, add the nugget for a new measurement. With `leave_one_out` it is
     /// that of the measurement already.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub variance: Vec<f64>,
-    /// With `predict_at`, `leave_one_out` or `draws`, those two are columns of a CSV file instead. This is its id among
+    /// The lower end of the `interval`, if one was asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lower: Vec<f64>,
+    /// Its upper end.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upper: Vec<f64>,
+    /// The chance of being above the `limit`, if one was given.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exceedance: Vec<f64>,
+    /// Under a transform: the mean of `log(value + shift)`, which is normal.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub log_mean: Vec<f64>,
+    /// Its variance. The nugget and any known noise are on this scale.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub log_variance: Vec<f64>,
+    /// With `predict_at`, `leave_one_out` or `draws`, all those are columns of a CSV file instead. This is its id among
     /// your datasets, for `GET /v1/datasets/{id}/content`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<String>,
@@ -172,4 +197,27 @@ pub struct Prediction {
     /// True if the draws must not be used for the error of a mean over several times. A warning says why.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub withholds_period_errors: bool,
+}
+
+impl Prediction {
+    /// The fields that have a number for each site or are empty, by name, in the order of a file's columns.
+    pub fn columns_mut(&mut self) -> [(&'static str, &mut Vec<f64>); 7] {
+        [
+            ("mean", &mut self.mean),
+            ("variance", &mut self.variance),
+            ("lower", &mut self.lower),
+            ("upper", &mut self.upper),
+            ("exceedance", &mut self.exceedance),
+            ("log_mean", &mut self.log_mean),
+            ("log_variance", &mut self.log_variance),
+        ]
+    }
+
+    /// One of those, or else the draws.
+    pub fn column_mut(&mut self, name: &str) -> &mut Vec<f64> {
+        match self.columns_mut().iter().position(|column| column.0 == name) {
+            Some(nth) => self.columns_mut().into_iter().nth(nth).expect("it was just found").1,
+            None => &mut self.draws,
+        }
+    }
 }

@@ -12,6 +12,7 @@ mod model;
 mod parameter;
 pub mod simulate;
 mod small_factor;
+mod transformation;
 
 pub use effects::{EFFECT_VARIANCE, MAX_LEVELS, too_many_sites};
 pub use extension::Extension;
@@ -23,3 +24,4 @@ pub use mean::{Design, MAX_COVARIATES, Mean, MeanError, SHOW_SPREAD, trust};
 pub use model::{Model, ModelError};
 pub use parameter::{Domain, Parameter, Role, Search, Transform};
 pub use small_factor::SmallFactor;
+pub use transformation::{Jacobian, Logs, Marginal, Transformation, Untransformed, Vector};

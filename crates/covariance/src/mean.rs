@@ -4,12 +4,14 @@
 //! depends only on the span of the covariates and on the values modulo that span, so both are replaced:
 //! by an orthonormal basis, and by the residual of ordinary least squares. See `journal/mean-model.md`.
 
+use std::sync::Arc;
+
 use geometry::stored::{Reader, Writer};
 use geometry::{Columns, DataError, Dataset, Numbering, Paged};
 use serde::{Deserialize, Serialize};
 use tile::{CompensatedSum, Intact, checksum_of};
 
-use crate::{MAX_LEVELS, SmallFactor};
+use crate::{Logs, MAX_LEVELS, SmallFactor, Vector};
 
 /// The most covariates that a mean may have.
 pub const MAX_COVARIATES: usize = 100;
@@ -91,10 +93,16 @@ pub enum MeanError {
          group the rows more coarsely, fit one region at a time, or set `effects` to `none`"
     )]
     TooManyLevels(usize),
+    #[error(
+        "row {row}: the value {least:?} has no logarithm at a shift of {shift:?}. It is the least value, so the shift \
+         must be above {:?}; give such a shift, let a fit estimate it, or drop the row",
+        0.0 - least
+    )]
+    NoLogarithm { row: usize, least: f64, shift: f64 },
 }
 
 /// The vectors that an evaluation solves for: the residual, an indicator for each level of any random effects, and then
-/// the basis.
+/// the basis. For the gradient by a shift, the [slopes](Vector::Slope) come last.
 #[derive(Clone, Debug)]
 pub struct Design {
     mean: Mean,
@@ -106,6 +114,8 @@ pub struct Design {
     levels: usize,
     /// See [`far_out`]. They are not stored.
     far_out: Vec<usize>,
+    /// What the residual is of, unless that is the values themselves.
+    logs: Option<Arc<Logs>>,
     /// Of the weights, the volume and the levels.
     seal: u64,
 }
@@ -126,6 +136,15 @@ impl Design {
         Ok(design.sealed())
     }
 
+    /// See [`Logs::design`].
+    pub(crate) fn of_logs(logs: Arc<Logs>, vectors: Vec<Paged<f64>>) -> Self {
+        let plain = logs.given().design().clone();
+        let (mean, far_out, mut weights) = (plain.mean.clone(), plain.far_out.clone(), plain.weights.clone());
+        weights[0] = less_fit(&logs, &weights[1..], mean.terms());
+        weights.resize(vectors.len(), vec![0.0; mean.terms()]);
+        Self { mean, vectors, weights, far_out, logs: Some(logs), ..*plain }.sealed()
+    }
+
     /// One that has no residual yet.
     fn basis(mean: &Mean, terms: &[Vec<f64>], skips_collinear: bool) -> Result<Self, MeanError> {
         let lengths: Vec<f64> = terms.iter().map(|term| precise_dot(term, term).sqrt()).collect();
@@ -136,6 +155,7 @@ impl Design {
             log_volume: 0.0,
             levels: 0,
             far_out: Vec::new(),
+            logs: None,
             seal: 0,
         };
         for (index, name) in mean.names().into_iter().enumerate() {
@@ -213,8 +233,7 @@ impl Design {
 
     /// How many of these `rows` are such that the other rows determine every coefficient.
     pub fn count_dispensable(&self, rows: &[usize]) -> usize {
-        let basis = &self.vectors[1 + self.levels..];
-        let count = basis.len();
+        let (basis, count) = (self.basis_vectors(), self.terms());
         let Some(factor) = SmallFactor::new(count, count, |r, c| precise_dot(&basis[r], &basis[c])) else {
             return rows.len();
         };
@@ -272,7 +291,10 @@ impl Design {
     pub fn load(from: &mut Reader) -> Option<Self> {
         let (mean, weights, log_volume): (_, Vec<_>, _) = from.value()?;
         let vectors = weights.iter().map(|_| from.list()).collect::<Option<_>>()?;
-        Some(Self { mean, vectors, weights, log_volume, levels: 0, far_out: Vec::new(), seal: 0 }.sealed())
+        Some(
+            Self { mean, vectors, weights, log_volume, levels: 0, far_out: Vec::new(), logs: None, seal: 0 }
+                .sealed(),
+        )
     }
 
     fn checksum(&self) -> u64 {
@@ -308,9 +330,45 @@ impl Design {
         &self.mean
     }
 
-    /// The residual, any indicators, and the basis; in the order of the file, and each entry good to one rounding.
+    /// All its vectors, in the order of the file. Each entry is good to one rounding of its [size](Self::size).
     pub fn vectors(&self) -> &[Paged<f64>] {
         &self.vectors
+    }
+
+    /// How many vectors the basis has.
+    pub fn terms(&self) -> usize {
+        let plain = self.logs.as_ref().map_or(self, |logs| logs.given().design());
+        plain.vectors.len() - 1 - plain.levels
+    }
+
+    /// How many vectors the residual is regressed on: the indicators and the basis.
+    pub fn regressors(&self) -> usize {
+        self.levels + self.terms()
+    }
+
+    /// The basis alone.
+    pub fn basis_vectors(&self) -> &[Paged<f64>] {
+        &self.vectors[1 + self.levels..][..self.terms()]
+    }
+
+    /// What the residual is of, unless that is the values themselves.
+    pub fn logs(&self) -> Option<&Logs> {
+        self.logs.as_deref()
+    }
+
+    /// Whether its one vector is the values as they were given, which no rounding has touched.
+    pub fn is_exact(&self) -> bool {
+        self.vectors.len() == 1 && self.logs.is_none()
+    }
+
+    /// A bound on the error of an entry, in roundoffs.
+    pub fn size(&self, vector: usize, row: usize) -> f64 {
+        match &self.logs {
+            Some(logs) if vector == 0 => logs.residual(Vector::Log, logs.given().row(row)).1,
+            Some(logs) if vector > self.regressors() => logs.residual(Vector::Slope, logs.given().row(row)).1,
+            None if self.is_exact() => 0.0,
+            _ => self.vectors[vector][row].abs(),
+        }
     }
 
     /// The coefficients of the mean's terms in this combination of the vectors.
@@ -328,13 +386,17 @@ impl Design {
         let covariates = self.mean.covariates.iter().map(|name| sites.column(name).map(<[f64]>::to_vec));
         let terms = self.mean.columns(sites.rows(), covariates.collect::<Result<_, _>>()?);
         let weights = self.weights[..1].iter().chain(&self.weights[1 + self.levels..]);
-        Ok(weights.map(|weights| combine(&terms, weights, None, sites.rows())).collect())
+        let mut vectors = Vec::from_iter(weights.map(|it| combine(&terms, it, None, sites.rows())));
+        if let Some(logs) = &self.logs {
+            vectors[0] = less_fit(logs, &vectors[1..], sites.rows());
+        }
+        Ok(vectors)
     }
 }
 
 impl Intact for Design {
     fn is_intact(&self) -> bool {
-        self.vectors.is_intact() && self.checksum() == self.seal
+        self.vectors.is_intact() && self.logs.is_intact() && self.checksum() == self.seal
     }
 }
 
@@ -391,6 +453,11 @@ fn combine(columns: &[Vec<f64>], weights: &[f64], plus: Option<&[f64]>, rows: us
         CompensatedSum::of_products(products.chain(plus.map(|plus| (plus[row], 1.0)))).value()
     };
     (0..rows).map(entry).collect()
+}
+
+/// Zero less the fit to the logarithms, from some numbers that stand for each vector of the `basis`.
+fn less_fit(logs: &Logs, basis: &[Vec<f64>], rows: usize) -> Vec<f64> {
+    combine(basis, &Vec::from_iter(logs.fit(Vector::Log).iter().map(|it| -it)), None, rows)
 }
 
 fn precise_dot(a: &[f64], b: &[f64]) -> f64 {

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::family::matern::Matern;
-use crate::{Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role};
+use crate::{Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation};
 
 /// The generator's tables end at a tenth of this distance, in ranges.
 const LEAST_IN_RANGES: f64 = 1e-149;
@@ -17,13 +17,15 @@ const USUAL_RANGE: f64 = 1e19;
 /// `variance * correlation(distance / range)`, plus `nugget` on the diagonal.
 ///
 /// The parameters have one order, which values, gradients and tables all follow: `variance`, `range`, the
-/// family's shape, `nugget`, those of any [extensions](Extension), and any `effect_variance`. Values are not checked until [`validate`](Self::validate).
+/// family's shape, `nugget`, those of any [extensions](Extension), any `effect_variance`, and that of any [`Transformation`].
+/// Values are not checked until [`validate`](Self::validate).
 #[derive(Clone, Copy)]
 pub struct Model {
     family: &'static dyn Family,
     /// Which of [`Extension::ALL`] it has.
     extensions: [bool; Extension::ALL.len()],
     has_effects: bool,
+    transformation: Option<Transformation>,
     values: [f64; Model::MOST_PARAMETERS],
 }
 
@@ -45,6 +47,9 @@ pub enum ModelError {
         /// A model of the family that was asked for.
         model: Box<Model>,
     },
+    /// A shift was given to a model of the values themselves.
+    #[error("parameter `shift` belongs to the transform `log`; ask for that transform, or drop the shift")]
+    Untransformed,
     /// A parameter was given no value.
     #[error("parameter `{name}` is missing; the covariance `{}` needs {}", model.name(), model.names().join(", "))]
     Missing {
@@ -80,8 +85,13 @@ impl Model {
     }
 
     fn extended(family: &'static dyn Family, extensions: [bool; Extension::ALL.len()]) -> Self {
-        let mut model =
-            Self { family, extensions, has_effects: false, values: [0.0; Model::MOST_PARAMETERS] };
+        let mut model = Self {
+            family,
+            extensions,
+            has_effects: false,
+            transformation: None,
+            values: [0.0; Model::MOST_PARAMETERS],
+        };
         for (index, parameter) in model.parameters().enumerate() {
             model.values[index] = match parameter.role {
                 Role::Nugget => 0.0,
@@ -102,6 +112,19 @@ impl Model {
             extensions[known.ok_or_else(|| ModelError::UnknownFamily(part.into()))?] = true;
         }
         Ok(Self::extended(&Matern, extensions))
+    }
+
+    /// The same covariance as a model for another function of the values, with a shift of zero.
+    pub fn transformed(mut self, transformation: Option<Transformation>) -> Self {
+        self.transformation = None;
+        let kept = self.values().len();
+        self.values[kept..].fill(0.0);
+        Self { transformation, ..self }
+    }
+
+    /// The function of the values that it is a model for, unless it is for the values themselves.
+    pub fn transformation(&self) -> Option<Transformation> {
+        self.transformation
     }
 
     /// What users call its covariance.
@@ -190,6 +213,7 @@ impl Model {
             .chain([&Parameter::NUGGET])
             .chain(self.extensions().flat_map(Extension::parameters))
             .chain(self.has_effects.then_some(&EFFECT_VARIANCE))
+            .chain(self.transformation.into_iter().flat_map(Transformation::parameters))
     }
 
     /// The role of the parameter at `index`.
@@ -238,13 +262,16 @@ impl Model {
             Role::Nugget | Role::Effect => self.variance(),
             Role::Variance | Role::Range | Role::Ratio(_) | Role::TimeRange => self.values[index],
             Role::Angle(_) => self.metric().anisotropy.map_or(1.0, |it| it.ratio).to_degrees(),
-            Role::Shape(_) => 1.0,
+            Role::Shape(_) | Role::Shift => 1.0,
         }
     }
 
     /// The place of a parameter in the order.
     pub fn index(&self, name: &str) -> Result<usize, ModelError> {
-        let unknown = || ModelError::UnknownParameter { name: name.into(), model: Box::new(*self) };
+        let unknown = || match name {
+            "shift" => ModelError::Untransformed,
+            _ => ModelError::UnknownParameter { name: name.into(), model: Box::new(*self) },
+        };
         self.names().position(|known| known == name).ok_or_else(unknown)
     }
 
@@ -325,6 +352,7 @@ impl PartialEq for Model {
     fn eq(&self, other: &Self) -> bool {
         (self.family.name(), self.extensions) == (other.family.name(), other.extensions)
             && self.has_effects == other.has_effects
+            && self.transformation == other.transformation
             && self.values() == other.values()
     }
 }
@@ -346,15 +374,18 @@ impl Debug for Model {
 /// Between nodes a model travels by its names, so that nodes with different lists of families cannot mistake it.
 impl Serialize for Model {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.name(), self.names().zip(self.values()).collect_vec()).serialize(serializer)
+        (self.name(), self.transformation, self.names().zip(self.values()).collect_vec())
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Model {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (name, pairs) = <(String, Vec<(String, f64)>)>::deserialize(deserializer)?;
+        let (name, transformation, pairs) = <(String, _, Vec<(String, f64)>)>::deserialize(deserializer)?;
         let pairs = pairs.iter().map(|(name, value)| (name.as_str(), *value));
-        Self::named(&name).and_then(|model| model.with_all(pairs)).map_err(serde::de::Error::custom)
+        Self::named(&name)
+            .and_then(|model| model.transformed(transformation).with_all(pairs))
+            .map_err(serde::de::Error::custom)
     }
 }
 

@@ -44,6 +44,8 @@ pub enum Role {
     TimeRange,
     /// The variance of random effects, in the squared units of the values.
     Effect,
+    /// What is added to the values before they are [transformed](crate::Transformation). The covariance does not depend on it.
+    Shift,
 }
 
 impl Role {
@@ -51,7 +53,9 @@ impl Role {
     pub fn search(self) -> Option<Search> {
         match self {
             Self::Shape(search) | Self::Ratio(search) | Self::Angle(search) => Some(search),
-            Self::Variance | Self::Range | Self::Nugget | Self::TimeRange | Self::Effect => None,
+            Self::Variance | Self::Range | Self::Nugget | Self::TimeRange | Self::Effect | Self::Shift => {
+                None
+            }
         }
     }
 }

@@ -269,6 +269,14 @@ impl Evaluation {
         };
         let placed = &self.trusted.sources.last().expect("it has the rows").dataset;
         let prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
+        let prediction = prediction.map(|it| it.summarized(&request.model, request.summaries));
+        let at_new_sites = prediction.as_ref().filter(|_| request.places != Places::LeftOut);
+        if let Some(site) = at_new_sites.and_then(|it| it.first_overflow()) {
+            return Verdict::Refused(Refusal::Input(format!(
+                "the prediction at new site {site} overflows in the value's own units; check its covariates, and that \
+                 the variances are on the scale of the transform"
+            )));
+        }
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
         if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
             return Verdict::Refused(Refusal::Input(
@@ -303,6 +311,7 @@ impl Evaluation {
             loglik: checked.loglik,
             logdet: checked.logdet,
             quadratic: checked.residual.quadratic.hi,
+            log_jacobian: checked.jacobian.map(|jacobian| -jacobian.logs.hi),
             error_bound: (checked.error() / checked.loglik.abs()).min(f64::MAX),
             is_rough: checked.is_rough(&self.setting),
             coefficients,
@@ -398,6 +407,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
         longest_sum: order.sites.len(),
         doublings: setup.doublings(),
         log_volume: setup.design.log_volume(),
+        regressors: setup.design.regressors(),
         restricted: attempt.request.restricted,
         effects: setup.effects,
         predicts: attempt.sweeps_new_sites(),

@@ -180,8 +180,10 @@ impl<'a> Forecast<'a> {
 
     fn cost(&self, nodes: usize) -> Cost {
         let (request, denser) = (&self.attempt.request, self.attempt.memory_factor);
-        let vectors =
-            1 + self.attempt.terms() + self.difficulty.probes.unwrap_or(self.attempt.probes().count);
+        let vectors = 1
+            + self.attempt.terms()
+            + usize::from(request.needs_slopes())
+            + self.difficulty.probes.unwrap_or(self.attempt.probes().count);
         let layout = self.attempt.layout(self.n, nodes);
         let targets = request.targets(self.rows);
         let swept = if self.attempt.maps() { 0 } else { targets };

@@ -12,6 +12,7 @@
 //! | [`graph`]    | what a task class is, and how classes make a graph                      |
 //! | `stations`   | merging the rows that were measured at one place                        |
 //! | `problem`    | a dataset and what is cached with it; `request` and `setup` add a model |
+//! | `transformed` | a problem's data for a model of logarithms                             |
 //! | `predictors` | the regressions' predictors, as a fit keeps them between evaluations    |
 //! | `tiled`      | the tile Cholesky and its triangular solves, for any matrix             |
 //! | `operator`   | the covariance matrix times vectors                                     |
@@ -48,6 +49,7 @@ mod setup;
 mod stations;
 mod stored;
 mod tiled;
+mod transformed;
 mod trusted;
 
 pub use evaluation::{Evaluation, Gang};
@@ -61,7 +63,7 @@ pub use pace::Pace;
 pub use policy::{Answer, Attempt, Experience, Refusal, Verdict, Wanted};
 pub use predictors::Predictors;
 pub use problem::Problem;
-pub use queries::{Coefficients, Gradient, MAX_NEW_SITES, Prediction};
+pub use queries::{CentralInterval, Coefficients, Gradient, MAX_NEW_SITES, Prediction, ShiftSums, Summaries};
 pub use report::{Reason, Report, Retry, Updates};
 pub use request::{Draws, Method, Mode, Places, Product, Request};
 pub use stored::NotStored;

@@ -173,8 +173,8 @@ impl Problem {
     }
 
     /// The same, once all that is stored with the dataset has been put in its cache.
-    pub(crate) fn of_stored(self, design: Design, stored: Stored) -> Self {
-        lock(&self.designs).push_front((None, Arc::new(design)));
+    pub(crate) fn of_stored(self, design: Arc<Design>, stored: Stored) -> Self {
+        lock(&self.designs).push_front((None, design));
         self.source.stored.get_or_init(|| stored);
         self
     }

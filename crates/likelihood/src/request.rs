@@ -6,6 +6,8 @@ use covariance::{Extension, Mean, Model, Role};
 use geometry::{Columns, Dataset, Marks, TIME};
 use serde::{Deserialize, Serialize};
 
+use crate::queries::Summaries;
+
 /// Which precisions an evaluation may use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mode {
@@ -89,6 +91,8 @@ pub struct Request {
     pub places: Places,
     /// What to draw at the new sites.
     pub draws: Draws,
+    /// What else to say of each prediction.
+    pub summaries: Summaries,
     /// The parameters to differentiate by, as places in the model.
     pub gradient: Vec<usize>,
 }
@@ -111,6 +115,7 @@ impl Request {
             predict: None,
             places: Places::Listed,
             draws: Draws::default(),
+            summaries: Summaries::default(),
             gradient: Vec::new(),
         }
     }
@@ -126,8 +131,14 @@ impl Request {
             Role::Effect => false,
             Role::Nugget => self.marks.noise.is_some(),
             Role::Variance => self.model.has(Extension::Nested) || self.marks.noise.is_some() || is_faint,
+            Role::Shift => false,
             _ => true,
         })
+    }
+
+    /// Whether the gradient is by a shift, so that the [slopes](covariance::Vector::Slope) are among the data's vectors.
+    pub(crate) fn needs_slopes(&self) -> bool {
+        self.gradient.iter().any(|&index| self.model.role(index) == Role::Shift)
     }
 
     /// The columns that new sites must have, to go with this dataset.

@@ -4,7 +4,7 @@ use std::f64::consts::LN_2;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use covariance::{Covariance, Design, Model, NoiseLevels, Precise, Role, Sampler, Sampling};
+use covariance::{Covariance, Design, Jacobian, Model, NoiseLevels, Precise, Role, Sampler, Sampling};
 use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -182,14 +182,18 @@ impl Setup {
         let Some(&last) = request.gradient.iter().max() else { return self };
         let mut generated = Vec::from_iter(request.generated());
         // Between stations the nugget's derivative is not the identity, and the variance's may be worked out from it.
-        let is_implied =
-            |index: &usize| !generated.contains(index) && request.model.role(*index) != Role::Effect;
+        let is_implied = |index: &usize| {
+            !generated.contains(index) && !matches!(request.model.role(*index), Role::Effect | Role::Shift)
+        };
         if self.merged.is_some() && request.gradient.iter().any(is_implied) {
             generated.push(self.nugget_index());
         }
         let last = generated.iter().copied().fold(last, usize::max);
-        let by_parameter =
-            (0..=last).map(|index| Arc::new(self.covariance.relative_derivative(index))).collect();
+        let derivative = |index: usize| match self.is_shift(index) {
+            true => self.covariance.clone(),
+            false => Arc::new(self.covariance.relative_derivative(index)),
+        };
+        let by_parameter = (0..=last).map(derivative).collect();
         Self {
             gradient: request.gradient.clone(),
             generated,
@@ -224,14 +228,14 @@ impl Setup {
 
     /// Nothing if the sites have no noise of their own, or if the data's vectors are exact.
     pub fn data_rounding(&self, order: &Ordered) -> Option<DataRounding> {
-        if self.merged.is_some() || !order.sites.has_own_noise() || self.data_vectors() == 1 {
+        if self.merged.is_some() || !order.sites.has_own_noise() || self.design.is_exact() {
             return self.merged.as_ref().map(Merged::rounding);
         }
         let mut rounding = DataRounding::new(self.data_vectors(), self.diagonal);
         for (vector, site) in itertools::iproduct!(0..self.data_vectors(), 0..order.rows.len()) {
             rounding.add(
                 vector,
-                self.value(order, vector, site),
+                self.size(order, vector, site),
                 self.covariance.noise(&order.sites, site).hi,
             );
         }
@@ -248,6 +252,12 @@ impl Setup {
     pub fn nugget_index(&self) -> usize {
         let mut roles = self.covariance.model().parameters().map(|parameter| parameter.role);
         roles.position(|role| role == Role::Nugget).expect("every model has one")
+    }
+
+    /// Whether the parameter at this place is a shift. The matrix does not depend on that, but its information is
+    /// [worked out](crate::queries::ShiftSums) from that on the scale of the whole matrix. So the matrix stands in for its derivative.
+    pub fn is_shift(&self, index: usize) -> bool {
+        self.covariance.model().role(index) == Role::Shift
     }
 
     /// How many of the vectors the generated derivatives are multiplied by. More probes would cost more than the
@@ -288,7 +298,7 @@ impl Setup {
         f64::from(self.doublings()) * LN_2
     }
 
-    /// The values, and one more for each level of the effects and each term of the mean.
+    /// The values, one more for each level of the effects and each term of the mean, and one for the gradient by a shift.
     pub fn data_vectors(&self) -> usize {
         self.design.vectors().len()
     }
@@ -322,9 +332,28 @@ impl Setup {
         if vector == 0 { entry / self.unit() } else { entry }
     }
 
+    /// A bound on the error of a [value](Self::value), in roundoffs. Merged rows have [their own](Merged::rounding).
+    fn size(&self, order: &Ordered, vector: usize, site: usize) -> f64 {
+        let row = order.rows.get(site).filter(|_| self.merged.is_none());
+        let size = row.map_or(0.0, |&row| self.design.size(vector, row as usize));
+        if vector == 0 { size / self.unit() } else { size }
+    }
+
+    /// The sums for the Jacobian over these rows, or over the rows of these stations. Nothing unless the values are transformed.
+    pub fn jacobian<'a>(&'a self, rows: impl Iterator<Item = &'a u32>) -> Option<Jacobian> {
+        let members = |row: &'a u32| match &self.merged {
+            Some(merged) => merged.stations.rows(*row as usize),
+            None => std::slice::from_ref(row),
+        };
+        Some(self.design.logs()?.jacobian(rows.flat_map(members).map(|&row| row as usize)))
+    }
+
     /// Those of the check's sums that take only the data and `X`, over some sites.
     pub fn measure(&self, order: &Ordered, sites: Range<usize>, x: &Cast) -> Grams {
-        Grams::of_solution(self.data_vectors(), x, |vector, c| self.value(order, vector, sites.start + c))
+        let value = |vector, c| self.value(order, vector, sites.start + c);
+        let size = |vector, c| self.size(order, vector, sites.start + c);
+        let jacobian = self.jacobian(sites.clone().filter_map(|site| order.rows.get(site)));
+        Grams { jacobian, ..Grams::of_solution(self.data_vectors(), x, value, size) }
     }
 
     /// Draws one stream of the probes' entries: the same on every node, and new for every point and attempt.

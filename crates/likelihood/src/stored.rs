@@ -7,6 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
+use covariance::{Design, Untransformed};
 use farfield::Outline;
 use geometry::stored::{Body, CHUNK, Reader, Writer};
 use geometry::{Dataset, Marks, Paged, Sites};
@@ -20,6 +21,7 @@ use crate::policy::repeats::Repeat;
 use crate::policy::{Attempt, Layout};
 use crate::problem::{Cached, Ordered, Problem, Stored};
 use crate::request::{Method, Product};
+use crate::transformed::Given;
 
 /// With fewer sites, reading and ordering them all takes a node a fraction of a second and a few megabytes.
 const FEWEST_SITES: usize = 80_000;
@@ -79,6 +81,7 @@ impl Problem {
         if repeat.count as f64 > MOST_REPEATS * n as f64 {
             return Err(NotStored::Repeats);
         }
+        let untransformed = attempt.request.model.transformation().map(|_| self.untransformed(&design));
         let (landmarks, samples) = (Landmarks::of(self), Samples::of(self));
         let kept = Kept::of(self, shape.levels);
         let (Ordered { rows, sites }, span) = (&*kept.order, shape.spans.size);
@@ -90,11 +93,15 @@ impl Problem {
         to.apart(n, CHUNK, |site| self.dataset().values()[rows[site] as usize]);
         sites.store(&mut to);
         design.store(rows, &mut to);
-        samples.store(self.dataset(), &design, &mut to);
+        to.value(&untransformed.is_some());
+        untransformed.iter().for_each(|it| it.store(&mut to));
+        let given = untransformed.as_deref().map_or(Given::Residuals(&design), Given::Untransformed);
+        samples.store(self.dataset(), given, &mut to);
         kept.store(&mut to);
         let head = to.finish(append)?;
         let is_intact = self.source().is_intact()
             && design.is_intact()
+            && untransformed.is_intact()
             && kept.order.is_intact()
             && landmarks.is_intact();
         if is_intact { Ok(head) } else { Err(NotStored::Damaged) }
@@ -106,13 +113,17 @@ impl Problem {
     pub fn load(head: &[u8], body: Arc<dyn Body>) -> Option<Self> {
         let mut from = Reader::new(head, body)?;
         let (n, repeat, landmarks, span, outline): (usize, Repeat, Landmarks, _, _) = from.value()?;
-        let (axes, in_file, values): (Vec<String>, _, _) = (from.value()?, from.list()?, from.list()?);
-        let (sites, design) = (Sites::load(&mut from)?, covariance::Design::load(&mut from)?);
+        let (axes, in_file, values): (Vec<String>, _, Paged<f64>) =
+            (from.value()?, from.list()?, from.list()?);
+        let (sites, design) = (Sites::load(&mut from)?, Arc::new(Design::load(&mut from)?));
         let problem = Self::new(Dataset::of_stored(sites.unpadded(n), &axes)?);
         let rows = Paged::lazy(n, CHUNK / 16, |sites| sites.map(|site| site as u32).collect());
         let order = Arc::new(Ordered { rows, sites });
         problem.keep(repeat);
         problem.keep(landmarks);
+        if from.value()? {
+            problem.keep(Untransformed::load(&mut from, values.clone(), design.clone())?);
+        }
         problem.keep(Samples::load(&mut from)?);
         problem.keep(Kept::load(order.clone(), &mut from)?);
         let regions = Regions::new(order, span, outline);

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use common::{Trial, assert_well_formed, far_field, multiscale, problem, reshaped};
 use covariance::simulate::Case;
-use covariance::{Mean, Model};
+use covariance::{Mean, Model, Transformation};
 use geometry::Columns;
 use itertools::izip;
-use likelihood::{Attempt, Places, Problem, Reason, Request, Verdict};
+use likelihood::{Attempt, Evaluation, Gang, Places, Problem, Reason, Request, Verdict};
 use ptg::sim::Faults;
 
 fn stored(problem: &Problem, attempt: &Attempt) -> (Vec<u8>, Vec<u8>) {
@@ -83,4 +83,38 @@ fn maps_by_parcels_agree_with_those_on_all_sites_and_have_the_same_bits_whatever
         let allowed = a.variance_error_bound.max(c.variance_error_bound);
         assert!(izip!(&a.variance, &c.variance).all(|(x, y)| (x - y).abs() <= allowed.min(0.01 * y)));
     }
+}
+
+#[test]
+fn one_stored_form_serves_every_shift_and_no_site_is_read_to_set_one_up() {
+    let model = Case::Medium.model().transformed(Some(Transformation::Log));
+    let whole = reshaped(model, 9_000, |[x, y]| format!("{x},{y}"), "x,y");
+    let mean = Mean { intercept: true, covariates: vec!["y".into()] };
+    let at = |shift, gradient, places| {
+        let request =
+            Request { mean: mean.clone(), gradient, places, ..far_field(model.with("shift", shift)) };
+        multiscale(request, 3, 64)
+    };
+    let (head, body) = stored(&whole, &at(7.0, Vec::new(), Places::Listed));
+    let loaded = Problem::load(&head, Arc::new(body)).unwrap();
+    let set_up =
+        |attempt| Evaluation::new(&loaded, attempt, Gang { nodes: 2, fast_bf16: false, shares: &[] });
+    let sloped = at(0.1, vec![0, 3, 4], Places::Listed);
+    assert!(set_up(sloped.clone()).is_ok());
+    assert!(
+        set_up(at(-1.0, Vec::new(), Places::Listed))
+            .is_err_and(|why| why.to_string().contains("no logarithm"))
+    );
+    assert_eq!(loaded.sites_held(), 0);
+
+    let [a, b] = [&whole, &loaded].map(|problem| Trial::on(2).answer(problem, sloped.clone()));
+    assert_eq!((a.loglik, a.error_bound, &a.gradient), (b.loglik, b.error_bound, &b.gradient));
+    let logs: f64 = whole.dataset().values().iter().map(|value| (value + 0.1).ln()).sum();
+    assert!((b.log_jacobian.unwrap() + logs).abs() < 1e-9);
+
+    let [a, b] = [&whole, &loaded].map(|problem| {
+        Trial::on(2).answer(problem, at(0.2, Vec::new(), Places::LeftOut)).prediction.unwrap()
+    });
+    let allowed = a.mean_error_bound + b.mean_error_bound;
+    assert!(allowed < 0.1 && izip!(&a.mean, &b.mean).all(|(x, y)| (x - y).abs() <= allowed));
 }

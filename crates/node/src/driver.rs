@@ -172,10 +172,11 @@ impl Driver<'_> {
     async fn vouch_for(&mut self, mut estimate: Estimate) -> Result<Estimate, Halt> {
         let Estimate { covariance, parameters, loglik, withholds_loglik, warnings, inference, .. } =
             &mut estimate;
+        let transform = self.spec.transform;
         let model_of = |parameters: &Parameters| {
             let out_of_range =
                 |why| api::invalid(format!("the estimate is out of range ({why}); rescale the values"));
-            let model = parameters.model(covariance.as_deref())?;
+            let model = parameters.model(covariance.as_deref(), transform)?;
             model.validate().map(|()| model).map_err(out_of_range)
         };
         let model = model_of(parameters)?;

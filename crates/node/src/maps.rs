@@ -75,10 +75,12 @@ pub(super) async fn store(node: &Node, run: &Run, answer: Arc<Answer>) -> Result
     // The quotas were checked when the evaluation was submitted.
     let (owner, rows) = (Caller { owner: run.analyst.clone(), role: Role::Operator }, prediction.mean.len());
     let (mut header, count) = (String::from("mean,variance"), prediction.draws.len() / rows);
+    header.extend(prediction.further.iter().map(|(name, _)| format!(",{name}")));
     header.extend((1..=count).map(|nth| format!(",draw{nth}")));
     let write = move |row: usize, text: &mut String| {
         let prediction = prediction_of(&answer);
         _ = write!(text, "{:?},{:?}", prediction.mean[row], prediction.variance[row]);
+        prediction.further.iter().for_each(|(_, column)| _ = write!(text, ",{:?}", column[row]));
         prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
     };
     let incoming = table(node.datasets.receive(&owner, None), header, rows, write).await?;

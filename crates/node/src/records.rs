@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use api::{Code, Estimates, Mean, NewEvaluation};
 use bytes::Bytes;
+use covariance::Model;
 use geometry::{Census, Columns, Marks, TIME};
 use ledger::{DatasetId, Demand, FitId, Ledger, Submission};
 use likelihood::{
-    Attempt, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places, Product, Request,
+    Attempt, CentralInterval, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places,
+    Product, Request, Summaries,
 };
-use optimizer::{Correction, Leads};
+use optimizer::{Correction, DEFAULT_LEVEL, Leads, chi_squared};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tile::{Intact, checksum_of};
@@ -74,6 +76,8 @@ pub struct Saved {
     pub loglik: f64,
     pub logdet: f64,
     pub quadratic: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_jacobian: Option<f64>,
     pub error_bound: f64,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rough: bool,
@@ -232,8 +236,9 @@ pub fn submission(
     let product = request.product.map(Product::from);
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
     let rows = predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())).unwrap_or(n);
-    let result_bytes =
-        (places != Places::Listed || draws.count > 0).then(|| sizes::map_file(rows, draws.count));
+    let summaries = summaries(request, &model, predict.is_some() || places != Places::Listed)?;
+    let result_bytes = (places != Places::Listed || draws.count > 0)
+        .then(|| sizes::map_file(rows, summaries.count(&model) + draws.count));
     let apart = predict.clone().filter(|columns| is_too_long(columns));
     let first = Attempt::first_on(
         Request {
@@ -250,6 +255,7 @@ pub fn submission(
             predict,
             places,
             draws,
+            summaries,
             gradient,
         },
         census,
@@ -330,6 +336,30 @@ fn digest(columns: &api::NewSites) -> String {
 
 fn is_too_long(columns: &Columns) -> bool {
     columns.0.values().map(Vec::len).sum::<usize>() > MOST_LISTED_NUMBERS
+}
+
+/// What a request wants to know of each prediction, if it `predicts` at all.
+fn summaries(request: &NewEvaluation, model: &Model, predicts: bool) -> Result<Summaries, api::Error> {
+    let &NewEvaluation { interval, level, limit, leave_one_out, .. } = request;
+    let refusal = match level {
+        _ if !predicts && (interval.is_some() || limit.is_some()) => {
+            Some("`interval` and `limit` need a prediction; give `predict`, `predict_at` or `leave_one_out`")
+        }
+        _ if leave_one_out && interval == Some(api::IntervalOf::Field) => {
+            Some("`leave_one_out` predicts measurements, so its `interval` must be `measurement`")
+        }
+        Some(_) if interval.is_none() => Some("`level` is that of an `interval`; give one, or drop it"),
+        Some(level) if !(0.0 < level && level < 1.0) => Some("`level` must lie between 0 and 1, like 0.95"),
+        _ => None,
+    };
+    let interval = |of| CentralInterval {
+        half_width: chi_squared::quantile(level.unwrap_or(DEFAULT_LEVEL)).sqrt(),
+        noise: if of == api::IntervalOf::Measurement && !leave_one_out { model.nugget() } else { 0.0 },
+    };
+    refusal.map_or_else(
+        || Ok(Summaries { interval: request.interval.map(interval), limit }),
+        |why| Err(api::invalid(why)),
+    )
 }
 
 fn check_draws(Draws { count, .. }: Draws, new_sites: Option<usize>) -> Result<(), api::Error> {
@@ -442,23 +472,29 @@ pub fn refusal(error: &api::Error) -> ledger::Verdict {
 }
 
 fn saved(answer: &likelihood::Answer, Apart { trace, map, predictors }: &Apart) -> Saved {
-    let &likelihood::Answer { loglik, logdet, quadratic, error_bound, is_rough, .. } = answer;
+    let &likelihood::Answer { loglik, logdet, quadratic, log_jacobian, error_bound, is_rough, .. } = answer;
     let coefficients = answer.coefficients.clone();
     let listed = |numbers: &[f64]| if map.is_some() { Vec::new() } else { numbers.to_vec() };
-    let prediction = answer.prediction.as_ref().map(|it| api::Prediction {
-        mean: listed(&it.mean),
-        variance: listed(&it.variance),
-        draws: listed(&it.draws),
-        file: map.map(|id| id.to_string()),
-        mean_error_bound: it.mean_error_bound,
-        variance_error_bound: it.variance_error_bound,
-        warnings: it.warnings.clone(),
-        withholds_period_errors: it.withholds_period_errors,
+    let prediction = answer.prediction.as_ref().map(|it| {
+        let mut shown = api::Prediction {
+            mean: listed(&it.mean),
+            variance: listed(&it.variance),
+            draws: listed(&it.draws),
+            file: map.map(|id| id.to_string()),
+            mean_error_bound: it.mean_error_bound,
+            variance_error_bound: it.variance_error_bound,
+            warnings: it.warnings.clone(),
+            withholds_period_errors: it.withholds_period_errors,
+            ..Default::default()
+        };
+        it.further.iter().for_each(|(name, column)| *shown.column_mut(name) = listed(column));
+        shown
     });
     Saved {
         loglik,
         logdet,
         quadratic,
+        log_jacobian,
         error_bound,
         is_rough,
         logdet_information: coefficients.as_ref().and_then(|it| it.logdet_information),

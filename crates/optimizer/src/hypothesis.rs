@@ -159,7 +159,7 @@ impl Hypothesis {
         let plain = tail(statistic);
         let by_score = score.filter(|it| it.error > POORLY_KNOWN);
         let by_score = by_score.map_or(0.0, |it| tail(it.statistic).min(CHANCE_PEAKS * plain));
-        let bias = whole.scale.bias(&peak.value, under);
+        let bias = whole.scale.bias(&peak.value, under, |model| whole.stretch(model));
         let restricted = tail((statistic - 2.0 * bias).max(0.0));
         let doubt = Some(if by_score > restricted { (by_score, BY_CHANCE) } else { (restricted, ABSORBED) });
         // Above a statistic of about 1,500, both p-values underflow.
@@ -227,7 +227,7 @@ impl Hypothesis {
                 }
                 // Zero and infinity are edges too, but the likelihood has no slope there, so no mixture is claimed.
                 Role::Range | Role::TimeRange => null.is_conservative |= is_on_bound,
-                Role::Variance | Role::Angle(_) => {}
+                Role::Variance | Role::Angle(_) | Role::Shift => {}
             }
         }
         // On one edge, half of all estimates fall on it (Self and Liang, 1987). On several, the same mixture bounds
@@ -270,5 +270,7 @@ pub fn describing(model: &Model, index: usize) -> impl Iterator<Item = &'static 
         move |other| !model.has(Extension::Nested) || model.field_of(other).0 == model.field_of(index).0;
     let others =
         model.parameters().enumerate().filter(move |&(other, _)| other != index && is_of_field(other));
-    others.filter(|(_, it)| !matches!(it.role, Role::Nugget | Role::Effect)).map(|(_, it)| it.name)
+    others
+        .filter(|(_, it)| !matches!(it.role, Role::Nugget | Role::Effect | Role::Shift))
+        .map(|(_, it)| it.name)
 }

@@ -20,6 +20,7 @@ use super::space::{Point, Space, moved};
 use super::value::Value;
 use super::{Doubtful, chi_squared};
 
+/// The probability of an interval, unless another is given.
 pub const DEFAULT_LEVEL: f64 = 0.95;
 const MOST_EVALUATIONS: usize = 40;
 /// The longest step along an axis.
@@ -251,7 +252,8 @@ impl End {
 
     /// Lowers the floor by the bias that is to be expected there. That grows about as the root of the drop from the peak.
     fn allow_for_bias(&mut self, near: &Value) {
-        let (bias, top) = (self.space.scale.bias(&self.peak, near), self.peak.loglik);
+        let bias = self.space.scale.bias(&self.peak, near, |model| self.space.stretch(model));
+        let top = self.peak.loglik;
         let (drop, slope) =
             (top - self.floor - self.sunk, bias / (2.0 * (top - near.loglik)).max(1.0).sqrt());
         let further = (slope * (slope + (slope * slope + 2.0 * drop).sqrt()) - self.sunk).max(0.0);

@@ -4,6 +4,7 @@
 //! |---------------|----------------------------------------------------------------------------|
 //! | `space`       | the coordinates and their bounds, from the `scales` of the data            |
 //! | `effects`     | whether a fit has random effects, and the axis of their variance           |
+//! | `shift`       | the start, the bounds and the axis of the shift of a model of logarithms   |
 //! | `start`       | the warm start: a survey of the peaks, on Vecchia's approximation          |
 //! | `peaks`       | the exact climbs to those that may be the highest                          |
 //! | `scoring`     | Fisher scoring, with steps from a `quadratic` model                        |
@@ -31,6 +32,7 @@ mod peaks;
 mod quadratic;
 mod scales;
 mod scoring;
+mod shift;
 mod space;
 mod start;
 #[cfg(test)]
@@ -41,7 +43,7 @@ mod value;
 
 use std::collections::VecDeque;
 
-use api::{Code, Error, Inference, Information, Mean, Optimize, Parameters, invalid, model_named};
+use api::{Code, Error, Inference, Information, Optimize, Parameters, invalid};
 use covariance::{Extension, MAX_LEVELS, MeanError, Model};
 use geometry::MarkedSites;
 use serde::{Deserialize, Serialize};
@@ -49,6 +51,7 @@ use serde::{Deserialize, Serialize};
 use self::closer::Closer;
 pub use self::correction::Correction;
 use self::ending::{Ending, Errand};
+pub use self::intervals::DEFAULT_LEVEL;
 use self::peaks::Peaks;
 use self::scales::Scales;
 pub use self::scales::unbounded;
@@ -196,11 +199,6 @@ impl Search {
             let message = format!("max_evaluations is {budget}; it must be from 2 to {MOST_EVALUATIONS}");
             return Err(invalid(message));
         }
-        let design = covariance::Design::with_noise(
-            dataset,
-            &Mean::model(options.mean.as_ref()),
-            options.noise.as_ref(),
-        );
         let marked = marked(dataset, options)?;
         let unbounded = unbounded(dataset, options);
         let (options, lacks_effects) = &effects::decided(options, &marked)?;
@@ -208,8 +206,9 @@ impl Search {
         if levels > MAX_LEVELS {
             return Err(invalid(MeanError::TooManyLevels(levels)));
         }
-        let scales = Scales::of(&marked, &design.map_err(invalid)?, unbounded.is_some());
-        let scales = Scales { levels_a_row: levels as f64 / dataset.len() as f64, ..scales };
+        let (design, shifts) = shift::design(dataset, options)?;
+        let scales = Scales::of(&marked, &design, unbounded.is_some());
+        let scales = Scales { levels_a_row: levels as f64 / dataset.len() as f64, shifts, ..scales };
         let space = Space::new(&scales, options)?;
         ending::check(options, &scales, &space)?;
         let start = space.nearest(&space.guess);
@@ -395,6 +394,6 @@ impl Search {
 
 /// The dataset's sites, with the further columns that a search with these options reads.
 fn marked(dataset: &geometry::Dataset, options: &Optimize) -> Result<MarkedSites, Error> {
-    let has_time = model_named(options.covariance.as_deref())?.has(Extension::Spacetime);
+    let has_time = options.model()?.has(Extension::Spacetime);
     MarkedSites::read(dataset, &options.marks(), has_time).map_err(invalid)
 }

@@ -6,6 +6,8 @@ use api::Optimize;
 use covariance::{Design, SHOW_SPREAD};
 use geometry::{Dataset, MarkedSites, Sites};
 
+use super::shift::Shifts;
+
 /// The sites are halved at least so many times. Those that divide them have their nearest neighbour sought.
 const HALVINGS: u32 = 7;
 /// They are halved more often, up to all of them, while that compares no more pairs than this.
@@ -35,6 +37,8 @@ pub struct Scales {
     pub is_unbounded: bool,
     /// The levels of any random effects, over the rows.
     pub levels_a_row: f64,
+    /// Only for a model of logarithms.
+    pub shifts: Option<Shifts>,
 }
 
 /// Of the distances from a site to the nearest other one.
@@ -77,6 +81,7 @@ impl Scales {
             mean_square: (sum(2) / sum(0)).max(least_square),
             is_unbounded,
             levels_a_row: 0.0,
+            shifts: None,
         }
     }
 

@@ -19,6 +19,7 @@ use libm::{exp, log, pow};
 use super::effects;
 use super::quadratic::{Quadratic, Room};
 use super::scales::Scales;
+use super::shift::Shifts;
 use super::value::{Scale, Value};
 
 /// In diameters. Values that were not centred have their maximum far out, or at no finite range.
@@ -58,6 +59,8 @@ pub struct Space {
     pub scale: Scale,
     axes: Vec<Axis>,
     spacing: f64,
+    /// Only for a model of logarithms.
+    shifts: Option<Shifts>,
     /// The square of the frequency at which the density is taken, in units of one over two spacings. At most 1.
     pivot: f64,
     /// The least nugget over the sill. A climb lowers it where the data ask for less, and raises it above refused points.
@@ -78,7 +81,7 @@ pub struct Space {
 struct Axis {
     /// The parameter's place in the model.
     parameter: usize,
-    /// Only the four roles of a plain model occur: a parameter with any other is searched as a shape is. A shape's
+    /// Only a shift's and the four roles of a plain model occur: a parameter with any other is searched as a shape is. A shape's
     /// interval is stretched to hold the start.
     role: Role,
     /// For the nugget, this is the logarithm of the offset.
@@ -154,7 +157,13 @@ impl Space {
         if guess.has(Extension::Spacetime) && scales.duration == 0.0 && fixed.get("time_range").is_none() {
             return Err(invalid("all rows are at one time, which shows no time_range; drop `spacetime`"));
         }
-        let guess = first_guess(guess, scales);
+        let mut guess = first_guess(guess, scales);
+        if let Some(shifts) = &scales.shifts {
+            let shift = fixed.get("shift").unwrap_or(shifts.start);
+            shifts.check(shift)?;
+            guess = guess.with("shift", shift);
+            guess = guess.scaled(shifts.stretch(&guess));
+        }
         let guess = guess.with_some(start.iter().chain(fixed.iter())).map_err(invalid)?;
         guess.validate().map_err(invalid)?;
 
@@ -166,6 +175,7 @@ impl Space {
             scale,
             axes: Vec::new(),
             spacing: scales.spacing.median,
+            shifts: scales.shifts.clone(),
             pivot: 1.0,
             floor: LEAST_RATIO,
             is_unbounded: scales.is_unbounded,
@@ -208,6 +218,7 @@ impl Space {
                 Role::Shape(it) | Role::Ratio(it) | Role::Angle(it) => as_shape(it),
                 Role::Effect => as_shape(effects::search(scales)),
                 Role::Nugget => (its.role, [log(nugget / 5.0), f64::INFINITY]),
+                Role::Shift => (its.role, space.shifts().bounds(value)),
             };
             space.axes.push(Axis { parameter, role, lower, upper });
         }
@@ -232,12 +243,12 @@ impl Space {
     /// The finest scale is that of the sites' spacing, or where the nugget drowns the field. The nugget plus its offset
     /// is `tr Q / tr Q^2`, for the inverse matrix `Q`: the variance of those contrasts that tell about the nugget.
     pub fn centre_on(&mut self, Value { model, gradient, .. }: &Value) {
-        let excess = self.excess(model);
+        let (excess, stretch) = (self.excess(model), self.unit_of_variances(model));
         if let Some(axis) = self.axes.iter_mut().find(|axis| axis.role == Role::Nugget) {
             let at = gradient.parameters.iter().position(|&it| it == axis.parameter).expect("it is free");
             let offset = gradient.of_logdet[at] / (2.0 * gradient.information[at][at]) - excess;
             let offset = offset.max(LEAST_OFFSET * model.nugget()).min(model.sill() + model.nugget());
-            axis.lower = log(offset);
+            axis.lower = log(offset / stretch);
         }
         let (smoothness, square) = self.spectrum(model);
         let at_zero = DROWNING_NOISE * smoothness * square * model.variance() / model.nugget();
@@ -272,17 +283,41 @@ impl Space {
                 Role::Variance => (exp(x) / self.density(&model)).clamp(VARIANCES.0, VARIANCES.1),
                 Role::Range => exp(x) / typical(&model),
                 Role::Shape(it) => it.transform.inverse(x / weight(it)).clamp(it.least, it.most),
+                Role::Shift => self.shifts().at(x),
                 _ => {
                     let excess = exp(axis.lower) * libm::expm1(x - axis.lower).max(0.0);
                     (self.floor * model.sill() + excess).min(VARIANCES.1)
                 }
             };
         }
-        self.guess.with_values(&values)
+        let model = self.guess.with_values(&values);
+        self.with_variances_times(&model, self.unit_of_variances(&model))
+    }
+
+    /// See [`Shifts::stretch`]. It is 1 for a model of the values themselves.
+    pub fn stretch(&self, model: &Model) -> f64 {
+        self.shifts.as_ref().map_or(1.0, |shifts| shifts.stretch(model))
+    }
+
+    /// What a free variance is divided by to give its coordinate.
+    fn unit_of_variances(&self, model: &Model) -> f64 {
+        if self.axes.iter().any(|axis| axis.role == Role::Shift) { self.stretch(model) } else { 1.0 }
+    }
+
+    /// The model with its free variances multiplied by `factor`.
+    fn with_variances_times(&self, model: &Model, factor: f64) -> Model {
+        let (mut values, scaled) = (model.values().to_vec(), model.scaled(factor));
+        self.axes.iter().for_each(|axis| values[axis.parameter] = scaled.values()[axis.parameter]);
+        model.with_values(&values)
+    }
+
+    fn shifts(&self) -> &Shifts {
+        self.shifts.as_ref().expect("only a model of logarithms has a shift")
     }
 
     /// The coordinates of a model, brought within the bounds.
     pub fn coordinates(&self, model: &Model) -> Vec<f64> {
+        let model = &self.with_variances_times(model, self.unit_of_variances(model).recip());
         let coordinate = |(nth, axis): (usize, &Axis)| {
             let value = model.values()[axis.parameter];
             let x = match axis.role {
@@ -295,6 +330,7 @@ impl Space {
                 Role::Variance => log(value * self.density(model)),
                 Role::Range => log(value * typical(model)),
                 Role::Shape(it) => weight(it) * it.transform.forward(value),
+                Role::Shift => self.shifts().coordinate(value),
                 _ => axis.lower + libm::log1p(self.excess(model).max(0.0) / exp(axis.lower)),
             };
             x.max(axis.lower).min(axis.upper)
@@ -395,7 +431,9 @@ impl Space {
     pub fn widened(&self, mut room: Room, radius: f64) -> Room {
         for (axis, room) in self.axes.iter().zip(&mut room).filter(|(_, room)| room.0 < room.1) {
             match self.guess.role(axis.parameter) {
-                Role::Range | Role::TimeRange | Role::Variance | Role::Effect => room.1 = radius,
+                Role::Range | Role::TimeRange | Role::Variance | Role::Effect | Role::Shift => {
+                    room.1 = radius
+                }
                 Role::Ratio(_) if self.polar.is_none() => room.0 = -radius,
                 Role::Ratio(_) | Role::Angle(_) => *room = (-radius, radius),
                 Role::Shape(_) | Role::Nugget => {}
@@ -426,6 +464,8 @@ impl Space {
                 room[axis] = (room[axis].0.max(-most), room[axis].1.min(most));
             }
         }
+        // Along the shift's axis, its effect and that of the variances all but cancel. A one-sided difference is too rough for that.
+        self.axis("shift").inspect(|&axis| room[axis] = (-DIFFERENCE, DIFFERENCE));
         room.into_iter().enumerate().map(along).collect()
     }
 
@@ -504,6 +544,7 @@ impl Space {
                 _ if is_low && self.guess.role(axis.parameter) == Role::Effect => {
                     ": the data show no effects"
                 }
+                Role::Shift => self.shifts().meaning_of_bound(is_low),
                 _ => "",
             };
             let (name, end) =

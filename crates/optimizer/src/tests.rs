@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use api::Information;
+use api::Mean;
 use covariance::Design;
 use covariance::simulate::{Case, Simulation};
 use geometry::Dataset;
@@ -84,7 +85,7 @@ fn run(
 }
 
 fn top(estimate: &Estimate) -> Model {
-    estimate.parameters.model(estimate.covariance.as_deref()).unwrap()
+    estimate.parameters.model(estimate.covariance.as_deref(), None).unwrap()
 }
 
 #[test]

@@ -59,12 +59,15 @@ impl Scale {
 
     /// How much less the restricted likelihood prefers the `peak` to an `other` model than the plain one does. Zero if that is
     /// harmless, or if the likelihood is restricted already. See `journal/bug-absorbed-field.md`.
-    pub(super) fn bias(&self, peak: &Value, other: &Value) -> f64 {
+    ///
+    /// A shift changes the coefficients' units, by a [stretch](super::Space::stretch), and that is no bias.
+    pub(super) fn bias(&self, peak: &Value, other: &Value, stretch: impl Fn(&Model) -> f64) -> f64 {
         // The two differ by half the log-determinant of the coefficients' covariance.
         let restriction = |value: &Value| {
             let covariance = &value.coefficients.as_ref().filter(|_| !self.is_restricted)?.covariance;
             let factor = SmallFactor::new(covariance.len(), covariance.len(), |a, b| covariance[a][b])?;
-            Some((0..covariance.len()).map(|row| libm::log(factor.row(row)[row])).sum::<f64>())
+            let unit = stretch(&value.model).sqrt();
+            Some((0..covariance.len()).map(|row| libm::log(factor.row(row)[row] / unit)).sum::<f64>())
         };
         let bias = restriction(other).zip(restriction(peak)).map(|(other, peak)| other - peak);
         bias.filter(|&bias| bias > HARMLESS_BIAS).unwrap_or(0.0)

@@ -73,13 +73,18 @@ class Covariance:
         return f"Covariance({self.name!r}: {', '.join(self.names)})"
 
     def parameters(self, point: Point) -> Parameters:
-        """Reads a value for every parameter, by name or in order. A further `effect_variance` gives the sites effects."""
+        """Reads a value for every parameter, by name or in order. A further `effect_variance` gives the sites effects.
+
+        By name, a shift is 0 unless given.
+        """
         given: Any = point._asdict() if isinstance(point, Parameters) else point
         named = isinstance(given, Mapping) or (isinstance(given, pd.Series) and given.index.inferred_type == "string")
         if self.with_effects and ("effect_variance" in given if named else length_hint(given) == len(self.names) + 1 and "time_range" in self.names):
             return self.with_effects.parameters(point)
         try:
             values = dict(given) if named else dict(zip(self.names, given, strict=True))
+            if "shift" in self.names:
+                values.setdefault("shift", 0)
             parameters = Parameters(**{name: float(values.pop(name)) for name in self.names})
             if values:
                 raise KeyError(values)

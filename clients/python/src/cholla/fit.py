@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike
 from .cluster import Cluster
 from .errors import NotFound
 from .prediction import Prediction
-from .records import Estimates, Precision, RatioTest
+from .records import Estimates, Interval, Precision, RatioTest
 from .sources import Table
 from .validation import Validation
 
@@ -80,6 +80,7 @@ class Fit:
         name = self.model.covariance.name.capitalize().replace("Matern", "Matérn")
         lines = [f"{name} model of {self.model.n:,} sites, fitted by {'REML' if self.model.reml else 'ML'}"]
         lines += [f"({self.model.dropped:,} rows were dropped for missing values)"] * bool(self.model.dropped)
+        lines += ["The covariance and the mean are those of log(value + shift)."] * bool(self.model.transform)
         for title, table in tables.items():
             lines += ["", title, table.to_string(float_format="{:.5g}".format, na_rep="-")]
         outcome = "converged" if self.converged else "NOT converged"
@@ -95,6 +96,8 @@ class Fit:
         sites: Table | ArrayLike,
         covariates: ArrayLike | None = None,
         *,
+        interval: Interval | None = None,
+        level: float = 0.95,
         draws: int = 0,
         seed: int | None = None,
         precision: Precision = "mixed",
@@ -102,7 +105,15 @@ class Fit:
     ) -> Prediction:
         """Kriging at the estimates; see `Model.predict`."""
         return self.model.predict(
-            self.parameters, sites, covariates, draws=draws, seed=seed, precision=precision, progress=progress
+            self.parameters,
+            sites,
+            covariates,
+            interval=interval,
+            level=level,
+            draws=draws,
+            seed=seed,
+            precision=precision,
+            progress=progress,
         )
 
     def validate(self, folds: int | None = None, **options: Any) -> Validation:

@@ -15,15 +15,24 @@ from .series import Series
 # A request may list this many sites, and this many numbers.
 LISTED_SITES = 4096
 LISTED_NUMBERS = 27 * 4096
+# The columns that a prediction may have between its variance and its draws, in order.
+FURTHER = ("lower", "upper", "log_mean", "log_variance")
 
 
 @dataclass(frozen=True)
 class Kriged:
-    """`rows` has the mean, the variance and then any draws of each site."""
+    """`rows` has the mean, the variance and then any draws of each site. `further` has any other columns, by name."""
 
     rows: NDArray[np.float64]
     mean_error_bound: float
     variance_error_bound: float
+    further: dict[str, NDArray[np.float64]]
+
+    def gaussian(self) -> NDArray[np.float64]:
+        """The mean and the variance of each site, on the scale where the model is Gaussian."""
+        if "log_mean" not in self.further:
+            return self.rows
+        return np.column_stack([self.further["log_mean"], self.further["log_variance"]])
 
 
 def krige(placement: Placement, request: dict[str, Any], sites: pd.DataFrame | None, progress: bool | None) -> Kriged:
@@ -38,7 +47,8 @@ def krige(placement: Placement, request: dict[str, Any], sites: pd.DataFrame | N
     most = _most_listed(sites)
     parts = [krige(placement, request, sites[first : first + most], progress) for first in range(0, len(sites), most)]
     bounds = max(part.mean_error_bound for part in parts), max(part.variance_error_bound for part in parts)
-    return Kriged(np.vstack([part.rows for part in parts]), *bounds)
+    further = {name: np.concatenate([part.further[name] for part in parts]) for name in parts[0].further}
+    return Kriged(np.vstack([part.rows for part in parts]), *bounds, further)
 
 
 def _most_listed(sites: pd.DataFrame) -> int:
@@ -63,7 +73,11 @@ def _krige(
     for warning in found.get("warnings", []):
         errors.warn(warning, errors.PredictionWarning)
     if "file" in found:
-        rows = np.loadtxt(io.BytesIO(placement.cluster.download(found["file"])), delimiter=",", skiprows=1, ndmin=2)
+        file = io.BytesIO(placement.cluster.download(found["file"]))
+        names, rows = file.readline().decode().strip().split(","), np.loadtxt(file, delimiter=",", ndmin=2)
+        further = {name: rows[:, names.index(name)].copy() for name in FURTHER if name in names}
+        rows = np.delete(rows, slice(2, 2 + len(further)), axis=1) if further else rows
     else:
         rows = np.column_stack([found["mean"], found["variance"]])
-    return Kriged(rows, found["mean_error_bound"], found["variance_error_bound"])
+        further = {name: np.array(found[name]) for name in FURTHER if name in found}
+    return Kriged(rows, found["mean_error_bound"], found["variance_error_bound"], further)

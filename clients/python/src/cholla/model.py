@@ -25,7 +25,7 @@ from .kriging import krige
 from .marks import Marks
 from .placement import Placement, Ticket
 from .prediction import Prediction
-from .records import Estimates, Evaluation, Information, Method, Precision, Product
+from .records import Estimates, Evaluation, Information, Interval, Method, Precision, Product, Transform
 from .series import progress_bar
 from .sites import EUCLIDEAN, GEOGRAPHIC, cells_at, east_first, is_geographic, refuse_latitude_first
 from .sources import Source, Table
@@ -55,6 +55,7 @@ class Spec:
     product: Product | None = None
     centre: Sequence[float] | None = None
     effects: str | None = None
+    transform: Transform | None = None
 
 
 class Model:
@@ -72,6 +73,8 @@ class Model:
         drop_missing: Leave out the rows with gaps, with a warning that counts them, instead of refusing them.
         geographic: Whether they are longitude and latitude in degrees; by default, if they are so named.
         covariance: The field's, by a name that `cholla covariances` lists, or several as in "nested,anisotropic".
+        transform: "log" models log(value + shift), and still predicts in the value's own units. A fit estimates the
+            `shift` unless it is fixed. The variances, any `noise` and the coefficients are then on the log scale.
         noise: A column with a known error variance for each row, which is added to the nugget.
         replicate: A column of labels. Rows that differ in it are independent, and share the parameters.
         effects: A column of labels. Rows that agree in it share a random level, of variance `effect_variance`, as
@@ -108,6 +111,7 @@ class Model:
         # the gaps are understood. Nothing was measured. See journal/clients.md.
         drop_missing: bool = False,
         covariance: str = "matern",
+        transform: Transform | None = None,
         noise: str | None = None,
         replicate: str | None = None,
         effects: str | None = None,
@@ -136,11 +140,12 @@ class Model:
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
         self._is_indexed = isinstance(data, pd.DataFrame)
         cluster = cluster or default_cluster()
-        described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}")
+        besides = "" if transform is None else f"?transform={quote(transform)}"
+        described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}{besides}")
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
         value, dropped = terms.response[0] if value is None else value, len(source.frame) - len(prepared.frame)
         centre = None if centre is None else [float(degrees) for degrees in centre]
-        spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects)
+        spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects, transform)
         self._set_up(prepared, spec, cluster)
         self._resolve_centre()
 
@@ -190,6 +195,11 @@ class Model:
         return self._placement.dataset
 
     @property
+    def transform(self) -> Transform | None:
+        """The function of the values that is modelled, if any."""
+        return self._spec.transform
+
+    @property
     def centre(self) -> tuple[float, ...] | None:
         """The longitude and latitude at which `angle` is measured, if the model is anisotropic and on the sphere."""
         self._resolve_centre()
@@ -205,7 +215,8 @@ class Model:
     def _marks(self) -> dict[str, Any]:
         """What every request says about the rows, so that a fit, its folds and its maps are of one model."""
         reserved = {"effects": self._spec.effects} if self._spec.effects in RESERVED else {}
-        return self._data.marks.fields | reserved | ({} if self.centre is None else {"centre": list(self.centre)})
+        fields = self._data.marks.fields | reserved | ({} if self.centre is None else {"centre": list(self.centre)})
+        return fields | ({} if self.transform is None else {"transform": self.transform})
 
     @property
     def unit(self) -> str:
@@ -275,6 +286,7 @@ class Model:
             information=pd.DataFrame(json["information"], names, names, dtype=float) if "information" in json else None,
             gradient_error_bound=json.get("gradient_error_bound"),
             information_withheld=json.get("information_withheld"),
+            log_jacobian=json.get("log_jacobian", 0.0),
         )
 
     def loglik(self, parameters: Point) -> float:
@@ -406,7 +418,8 @@ class Model:
         # A fit from an earlier version has no centre of its own.
         is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
         expected = "done", self._placement.dataset, self.covariance.name, self._mean.get("mean")
-        if found != expected or not is_centred_alike or json.get("effects") != self._marks.get("effects"):
+        is_alike = all(json.get(field) == self._marks.get(field) for field in ("effects", "transform"))
+        if found != expected or not is_centred_alike or not is_alike:
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
         result = Fit(self, json, self.cluster.identity)
         for warning in result.warnings:
@@ -419,6 +432,8 @@ class Model:
         sites: Table | ArrayLike,
         covariates: ArrayLike | None = None,
         *,
+        interval: Interval | None = None,
+        level: float = 0.95,
         draws: int = 0,
         seed: int | None = None,
         precision: Precision = "mixed",
@@ -429,6 +444,7 @@ class Model:
         The columns of `covariates` are in the order in which the formula, or the list of covariates, names them.
 
         Any number of sites take one evaluation. It can add joint `draws` of the field, which a `seed` makes repeatable.
+        An `interval` for the "field", or for a new "measurement", adds `lower` and `upper` with the probability `level`.
         """
         if not sources.is_table(sites):
             source = Source(_frame_of_arrays(sites, self._data.axes.names, covariates, self._data.terms.predictors))
@@ -437,11 +453,16 @@ class Model:
         else:
             raise errors.InvalidInput("a table of new sites holds its own covariates; put them in it, or give two arrays")
         (located, marks, columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
+        if interval is not None:
+            request |= {"interval": interval, "level": level}
         if draws:
             request |= {"draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
         kriged = self._with_data(lambda it: krige(it, request, columns, progress))
         rows = np.full((len(complete), 2 + draws), np.nan)
         rows[complete] = kriged.rows
+        further: dict[str, Any] = {name: np.full(len(complete), np.nan) for name in kriged.further}
+        for name, column in kriged.further.items():
+            further[name][complete] = column
         if source.sites is not None:
             located = source.sites if source.raster else pd.concat([source.sites, located[east_first(located)[2:]]], axis=1)
         # The map keeps the raster's axes, which are in no known system if they did not place its cells.
@@ -459,6 +480,9 @@ class Model:
             variance_error_bound=kriged.variance_error_bound,
             _is_indexed=isinstance(sites, pd.DataFrame),
             _is_transposed=source.is_transposed,
+            _shift=request["parameters"].get("shift", 0.0),
+            _transformed_response=self._data.terms.transformed_response,
+            **further,
         )
 
     def validate(

@@ -10,8 +10,9 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import extras, rasters, sources
+from . import extras, rasters, scales, sources
 from .errors import InvalidInput
+from .kriging import FURTHER
 from .sites import as_geometry, cells_at
 from .table import by_row
 
@@ -27,6 +28,10 @@ class Prediction:
     The `sites` and their `crs` are as they were given, and a site with a missing value is predicted as NaN.
     Any `draws` have a row for each site, and each column is one joint draw of the field.
     The `marks` are the sites' times and replicates, as they were given, if the model has any.
+    `lower` and `upper` are the ends of the `interval`, if one was asked for.
+
+    Under `transform="log"` all these are in the value's own units. `log_mean` and `log_variance` are then those of
+    `log(value + shift)`, and the nugget adds to the latter.
     """
 
     sites: pd.DataFrame = field(repr=False)
@@ -41,6 +46,12 @@ class Prediction:
     marks: pd.DataFrame = field(default_factory=pd.DataFrame, repr=False)
     _is_indexed: bool = field(default=False, repr=False)
     _is_transposed: bool = field(default=False, repr=False)
+    lower: NDArray[np.float64] | None = field(default=None, repr=False)
+    upper: NDArray[np.float64] | None = field(default=None, repr=False)
+    log_mean: NDArray[np.float64] | None = field(default=None, repr=False)
+    log_variance: NDArray[np.float64] | None = field(default=None, repr=False)
+    _shift: float = field(default=0.0, repr=False)
+    _transformed_response: str | None = field(default=None, repr=False)
 
     def places(self) -> pd.DataFrame:
         """What tells the rows apart: the sites, with any times and replicates."""
@@ -48,22 +59,35 @@ class Prediction:
         return pd.concat([self.sites, marks.set_axis(self.sites.index)], axis=1) if marks.shape[1] else self.sites
 
     def to_frame(self) -> pd.DataFrame:
-        frame = self.places().assign(mean=self.mean, variance=self.variance)
+        frame = self.places().assign(mean=self.mean, variance=self.variance, **self._further())
         if self.draws is None:
             return frame
         names = [f"draw{nth + 1}" for nth in range(self.draws.shape[1])]
         return pd.concat([frame, pd.DataFrame(self.draws, frame.index, names)], axis=1)
 
-    def exceedance(self, limit: float) -> NDArray[np.float64]:
-        """The chance that the field is above a limit, at each site."""
-        return exceedance(self.mean, self.variance, limit)
+    def _further(self) -> dict[str, NDArray[np.float64]]:
+        return {name: column for name in FURTHER if (column := getattr(self, name)) is not None}
 
-    def regions(self, labels: ArrayLike, weights: ArrayLike = 1, limit: float | None = None) -> pd.DataFrame:
+    def exceedance(self, limit: float, *, scale: scales.Scale | None = None) -> NDArray[np.float64]:
+        """The chance that the field is above a limit, at each site.
+
+        After a formula such as "log(value) ~ 1" the limit must be on that scale, and `scale="formula"` must say so.
+        """
+        scales.check(self._transformed_response, scale, "a limit in the value's units would give a wrong chance")
+        if self.log_mean is None or self.log_variance is None:
+            return exceedance(self.mean, self.variance, limit)
+        with np.errstate(divide="ignore"):
+            return exceedance(self.log_mean, self.log_variance, np.log(np.maximum(limit + self._shift, 0)))
+
+    def regions(
+        self, labels: ArrayLike, weights: ArrayLike = 1, limit: float | None = None, *, scale: scales.Scale | None = None
+    ) -> pd.DataFrame:
         """The weighted mean of the field over the sites with each label, and the chance that it is above a `limit`.
 
         Labels and weights in a raster are matched with the sites by their coordinates, and in a series by its index.
-        Standard errors come from the K draws, and so are good to one part in sqrt(2K).
+        Standard errors come from the K draws, and so are good to one part in sqrt(2K). `scale` is as for `exceedance`.
         """
+        scales.check(self._transformed_response, scale, "a region's mean of it cannot be turned into the mean value")
         if self.draws is None:
             raise InvalidInput("a region's standard error needs joint draws; predict with `draws=200`")
         names, shares = self._by_site(labels), self._by_site(weights).to_numpy(float, na_value=np.nan)
@@ -80,7 +104,12 @@ class Prediction:
         means = sums.to_numpy()[:, 1:] / sums.to_numpy()[:, :1]
         mean, variance = means[:, 0], np.mean(means[:, 1:] ** 2, axis=1)
         found = pd.DataFrame({"mean": mean, "standard_error": np.sqrt(variance)}, sums.index)
-        return found if limit is None else found.assign(exceedance=exceedance(mean, variance, limit))
+        if limit is None:
+            return found
+        if self.log_mean is None:
+            return found.assign(exceedance=exceedance(mean, variance, limit))
+        # A mean of lognormal values has no distribution in closed form.
+        return found.assign(exceedance=np.mean(mean + means[:, 1:].T > limit, axis=0))
 
     def _by_site(self, given: ArrayLike) -> "pd.Series[Any]":
         if extras.belongs_to(given, "xarray"):

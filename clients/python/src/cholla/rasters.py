@@ -49,6 +49,7 @@ def to_xarray(prediction: "Prediction") -> Any:
         "mean": (names, cube(prediction.mean), {"error_bound": prediction.mean_error_bound}),
         "variance": (names, cube(prediction.variance), {"error_bound": prediction.variance_error_bound}),
     }
+    variables |= {name: (names, cube(values), {}) for name, values in prediction._further().items()}
     if prediction.draws is not None:
         variables["draws"] = (["draw", *names], cube(prediction.draws), {})
         labels["draw"] = np.arange(1, prediction.draws.shape[1] + 1)

@@ -11,6 +11,8 @@ from .covariance import Parameters
 Method: TypeAlias = Literal["cholesky", "multiscale"]
 Product: TypeAlias = Literal["every_entry", "far_field"]
 Information: TypeAlias = Literal["expected", "observed"]
+Interval: TypeAlias = Literal["field", "measurement"]
+Transform: TypeAlias = Literal["log"]
 Precision: TypeAlias = Literal["mixed", "double"]
 
 
@@ -46,6 +48,7 @@ class Evaluation:
 
     If asked for, it has the `gradient`, Fisher's `information`, and a bound on the gradient's error in standard errors.
     If the last two are lost in rounding they are None, and `information_withheld` says so.
+    `log_jacobian` is the part of `loglik` that a transform adds.
     """
 
     parameters: Parameters
@@ -59,6 +62,7 @@ class Evaluation:
     information: pd.DataFrame | None = field(default=None, repr=False)
     gradient_error_bound: float | None = field(default=None, repr=False)
     information_withheld: str | None = field(default=None, repr=False)
+    log_jacobian: float = field(default=0.0, repr=False)
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,7 @@ from formulaic.materializers import PandasMaterializer  # type: ignore[import-un
 from formulaic.parser.algos.tokenize import tokenize  # type: ignore[import-untyped]
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
-from . import arithmetic, integers
+from . import arithmetic, integers, scales
 from .cells import LABELS, Use
 from .errors import InvalidInput
 from .table import numeric
@@ -31,7 +31,10 @@ class Columns:
     Attributes:
         response: The columns that the value is made of.
         predictors: Those that the mean is made of.
+        transformed_response: The text of the response, if that is a transform of those columns.
     """
+
+    transformed_response: str | None = None
 
     def __init__(self, value: str, covariates: Sequence[str], intercept: bool) -> None:
         self.response, self.predictors, self.intercept = [value], list(covariates), intercept
@@ -93,6 +96,11 @@ class Formula:
     def uses(self, *, of_new_sites: bool = False) -> list[tuple[str, Use]]:
         left = [] if of_new_sites else [(name, Use.NUMBER if use is Use.TERM else use) for name, use in _uses(self._left)]
         return [it for it in [*left, *_uses(self._right)] if it[0] in self.response + self.predictors]
+
+    @property
+    def transformed_response(self) -> str | None:
+        texts = [it.expr for term in self._left for it in term.factors if it.eval_method.value == "python"]
+        return next((text for text in texts if not scales.is_linear(_parsed(text))), None)
 
     def check_arithmetic(self, frame: pd.DataFrame, *, of_new_sites: bool = False) -> None:
         """Refuses what would be worked out otherwise than it reads."""

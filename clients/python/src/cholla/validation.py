@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
+from . import lognormal
 from .errors import DataWarning, InvalidInput, warn
 from .kriging import krige
 from .placement import Placement
@@ -29,7 +30,8 @@ class Validation:
     Attributes:
         rows: The coordinates, `value`, `mean`, the `variance` of the measurement, the standardized residual `z`, and
             perhaps the `fold`. A row that alone, or with its fold, determines a coefficient has no mean, and is not
-            scored. A coordinate with one of those names is put in brackets, as in `(z)`.
+            scored. A coordinate with one of those names is put in brackets, as in `(z)`. Under a transform all are in
+            the value's own units, but `z` is that of its logarithm, whose `log_mean` and `log_variance` follow.
     """
 
     rows: pd.DataFrame = field(repr=False)
@@ -49,6 +51,8 @@ class Validation:
             "coverage": np.mean(abs(z) <= half),
             "mean_squared_z": np.mean(z**2),
         }
+        if "log_variance" in self.rows:
+            return pd.Series(scores | lognormal.scores(self._scored, half, level))
         return pd.Series(scores)
 
     def outliers(self, count: int = 10) -> pd.DataFrame:
@@ -94,7 +98,7 @@ def hold_out(
 ) -> pd.DataFrame:
     """The columns of a validation but the coordinates. The `table` is the data as the cluster has it."""
     if folds is None:
-        rows = krige(placement, request, None, progress).rows
+        rows = krige(placement, request, None, progress).gaussian()
     else:
         rows, cluster = np.empty((len(table), 2)), placement.cluster
         # A fold may hold all the rows of a replicate.
@@ -103,7 +107,7 @@ def hold_out(
             narrowed, unknown = _narrowed(request, table, folds == fold)
             with cluster.loan() as loan:
                 rest = Placement(cluster, cluster.upload(table[folds != fold].to_csv(index=False).encode(), loan))
-                rows[folds == fold] = krige(rest, narrowed, table[folds == fold], progress).rows
+                rows[folds == fold] = krige(rest, narrowed, table[folds == fold], progress).gaussian()
             rows[unknown, 1] = np.inf
         if (unscored := np.isinf(rows[:, 1]).sum()) == len(rows):
             raise InvalidInput("no row can be predicted from the other folds; use other folds, or fewer covariates")
@@ -113,6 +117,8 @@ def hold_out(
         rows[:, 1] += request["parameters"]["nugget"] + known
     value, mean, variance = table["value"].to_numpy(), np.where(np.isinf(rows[:, 1]), np.nan, rows[:, 0]), rows[:, 1]
     found = pd.DataFrame({"value": value, "mean": mean, "variance": variance, "z": (value - mean) / np.sqrt(variance)})
+    if "transform" in request:
+        found = lognormal.rows(value, mean, variance, request["parameters"]["shift"])
     return found if folds is None else found.assign(fold=folds + 1)
 
 

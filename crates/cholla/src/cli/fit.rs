@@ -80,10 +80,11 @@ pub struct Options {
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let terms = options.mean.terms();
-    let model = api::model_named(options.covariance.covariance.as_deref())?;
+    let model = options.covariance.model()?;
     let data = Data::read(&options.data, &options.columns, &terms, &model)?;
     let optimize = api::Optimize {
         covariance: options.covariance.covariance,
+        transform: options.covariance.transform,
         start: settings(&options.start)?,
         fixed: settings(&options.fix)?,
         max_evaluations: options.max_evaluations,
@@ -111,6 +112,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let named = optimize.start.iter().chain(optimize.fixed.iter()).chain(optimize.test.iter());
     // Whether the sites have effects is for the cluster to decide.
     model.with_some(named.filter(|(name, _)| *name != covariance::EFFECT_VARIANCE.name)).map_err(invalid)?;
+    for given in [&optimize.start, &optimize.fixed, &optimize.test] {
+        model::check_shift(&data, given.get("shift"))?;
+    }
     // The fit would say this too, but only at its end.
     if let Some(warning) = optimizer::unbounded(&data.dataset, &optimize) {
         output::note(format_args!("warning: {warning}"));
@@ -226,8 +230,11 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
         let centre = fit.centre.map(<[f64; 2]>::from).map_or(String::new(), |[lon, lat]| {
             format!("\n\nThe angle is from east at the centre: longitude {lon}, latitude {lat}.")
         });
+        let scale = fit.transform.map_or("", |api::Transform::Log| {
+            "\n\nThe coefficients and the variances are those of log(value + shift). The log-likelihood is that of the values."
+        });
         format!(
-            "{verdict} {}:\n\n{estimates}{unit}{centre}{}",
+            "{verdict} {}:\n\n{estimates}{scale}{unit}{centre}{}",
             count(fit.evaluations, "evaluation"),
             remarks(&fit.inference)
         )

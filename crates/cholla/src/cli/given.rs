@@ -7,7 +7,7 @@ use covariance::Model;
 use serde::{Deserialize, Serialize};
 
 use super::data::{ColumnOptions, Data, Terms};
-use super::model::{MeanOptions, ParameterOptions};
+use super::model::{MeanOptions, ParameterOptions, check_shift};
 use super::{invalid, read};
 
 #[derive(clap::Args)]
@@ -67,6 +67,7 @@ impl GivenOptions {
         let Some(path) = &self.fit else {
             let model = self.parameters.all()?;
             let data = Data::read(&self.data, &self.columns, &self.mean.terms(), &model)?;
+            check_shift(&data, model.shift())?;
             return Ok(Given { mean: self.mean.mean(&data), model, data });
         };
         if self.mean.any() {
@@ -89,7 +90,7 @@ impl GivenOptions {
                 (ColumnOptions::of_fit(&fit), Terms { covariates: covariates.clone(), ..Terms::default() })
             }
         };
-        let model = parameters.model(fit.covariance.as_deref())?;
+        let model = parameters.model(fit.covariance.as_deref(), fit.transform)?;
         let data = Data::read(&self.data, &self.columns.or(columns), &terms, &model)?;
         if data.covariates() != covariates {
             let found = data.covariates();
@@ -97,6 +98,7 @@ impl GivenOptions {
                 "the fit has the covariates {covariates:?}, but this data gives {found:?}"
             )));
         }
+        check_shift(&data, model.shift())?;
         Ok(Given { data, model, mean: fit.inference.mean })
     }
 }

@@ -115,12 +115,17 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
         ("log-likelihood", format!("{loglik:.6}  (relative error at most {bound:.1e})")),
         ("log-determinant", format!("{logdet:.6}")),
         ("quadratic form", format!("{quadratic:.6}")),
+    ];
+    let jacobian = evaluation.log_jacobian.map(|term| ("log-Jacobian", format!("{term:.6}")));
+    let costs = [
         ("matrix", format!("{} in {method}", count(sites, "site"))),
         ("time", time),
         precisions(&report),
         ("bytes", format!("{moved} moved, at most {} in a node's memory", HumanBytes(report.peak_rss_bytes))),
     ];
-    let mut text = output::table(rows.map(|(name, value)| [name.into(), value]));
+    let mut text = output::table(
+        rows.into_iter().chain(jacobian).chain(costs).map(|(name, value)| [name.into(), value]),
+    );
     if let Some(coefficients) = &evaluation.coefficients {
         text += &format!("\n\nThe mean's coefficients:\n\n{}", output::table(model::rows(coefficients)));
     }

@@ -1,7 +1,8 @@
 //! The flags that describe a model, and tables of estimates.
 
 use api::{Error, Estimates, Mean, Parameters, invalid};
-use covariance::Model;
+use covariance::{MeanError, Model};
+use itertools::Itertools;
 
 use super::data::{Data, Terms};
 use super::output::{self, figure};
@@ -27,7 +28,7 @@ pub struct ParameterOptions {
     #[command(flatten)]
     covariance: CovarianceOption,
 
-    /// The covariance's further parameters
+    /// The covariance's further parameters, and the shift of a transform
     #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
     with: Vec<String>,
 }
@@ -37,12 +38,26 @@ pub struct CovarianceOption {
     /// One of those that `cholla covariances` lists, or several of nested, anisotropic and spacetime [default: matern]
     #[arg(long, value_name = "NAME[,NAME]")]
     pub covariance: Option<String>,
+
+    // Off by default: see `NewEvaluation::transform` for what it gains, and when to turn it on (journal/logs.md).
+    /// Model log(value + shift), and answer in the value's units. Variances and known noise are on the log scale.
+    /// `fit` estimates the shift; elsewhere it is 0 unless given
+    #[arg(long, value_enum)]
+    pub transform: Option<api::Transform>,
+}
+
+impl CovarianceOption {
+    /// A model of that kind, whose values are placeholders.
+    pub fn model(&self) -> Result<Model, Error> {
+        api::model_named(self.covariance.as_deref(), self.transform)
+    }
 }
 
 impl ParameterOptions {
     /// The parameters that have flags of their own.
     pub const NAMED: [&str; 4] = ["variance", "range", "smoothness", "nugget"];
-    pub const FLAGS: [&str; 6] = ["variance", "range", "smoothness", "nugget", "covariance", "with"];
+    pub const FLAGS: [&str; 7] =
+        ["variance", "range", "smoothness", "nugget", "covariance", "transform", "with"];
 
     /// Whether any value was given.
     pub fn any(&self) -> bool {
@@ -51,12 +66,12 @@ impl ParameterOptions {
 
     /// The model, if every parameter was given and is valid.
     pub fn all(&self) -> Result<Model, Error> {
-        self.given()?.model(self.covariance.covariance.as_deref())
+        self.given()?.model(self.covariance.covariance.as_deref(), self.covariance.transform)
     }
 
     /// The model, with what was not given taken from `defaults`, or else from the covariance itself.
     pub fn or(&self, defaults: Model) -> Result<Model, Error> {
-        let model = api::model_named(self.covariance.covariance.as_deref())?;
+        let model = self.covariance.model()?;
         let (defaults, given) = (Parameters::from(&defaults), self.given()?);
         let model =
             api::Effects::added_to(None, model, given.get(covariance::EFFECT_VARIANCE.name).is_some())?;
@@ -76,6 +91,17 @@ impl ParameterOptions {
             return Err(invalid(format!("`{name}` is given both as --{name} and in --with; drop one")));
         }
         Ok(self.flagged().map(|(name, value)| (name as &str, value)).chain(with.iter()).collect())
+    }
+}
+
+/// Refuses a shift that leaves a value without a logarithm. The cluster would too, but it does not count dropped rows.
+pub fn check_shift(data: &Data, shift: Option<f64>) -> Result<(), Error> {
+    let values = data.dataset.values();
+    match shift.and_then(|shift| Some((shift, values.iter().position_min_by(|a, b| a.total_cmp(b))?))) {
+        Some((shift, nth)) if values[nth] + shift <= 0.0 => {
+            Err(invalid(MeanError::NoLogarithm { row: data.rows.number(nth), least: values[nth], shift }))
+        }
+        _ => Ok(()),
     }
 }
 

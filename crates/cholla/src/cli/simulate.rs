@@ -72,6 +72,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
         model
             .effect_variance()
             .inspect(|&variance| add_effects(&mut draws, &data.marked.levels(), variance, seed));
+        draws.iter_mut().flatten().for_each(|draw| *draw = model.to_value(*draw));
         drop(spinner);
         return print_columns(&draws).map_err(cannot("write the draws"));
     }

@@ -74,6 +74,7 @@ impl Simulation {
             true => field::draw(&placed, &self.model, &mut random),
             false => draws_at(&placed, self.model, 1, random.random())?.remove(0),
         };
+        sample.values.iter_mut().for_each(|value| *value = self.model.to_value(*value));
         Ok(sample)
     }
 }

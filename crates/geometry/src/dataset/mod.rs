@@ -82,6 +82,15 @@ impl Dataset {
         })
     }
 
+    /// Gives `visit` the value of every row of its file in turn, even if it is only a [sample](Self::sample) of those.
+    pub fn each_value_of_file(&self, mut visit: impl FnMut(f64)) -> Result<(), DataError> {
+        if self.is_sample() {
+            return each_row(Table::open(self.source.open())?, |_, value| visit(value)).map(drop);
+        }
+        self.values().iter().copied().for_each(visit);
+        Ok(())
+    }
+
     /// Whether it is a [sample](Self::sample) that leaves some rows out.
     pub fn is_sample(&self) -> bool {
         self.thinning > 1

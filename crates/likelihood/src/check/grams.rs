@@ -3,6 +3,7 @@
 //! The solves are linear, so these matrices also give the sums for any linear combination of the vectors, which we call a
 //! *direction*. The mean is fitted that way, after the graph has run (Lemmas 17 and 18).
 
+use covariance::Jacobian;
 use serde::{Deserialize, Serialize};
 use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
 
@@ -22,8 +23,10 @@ pub(crate) struct Grams {
     pub solution: Vec<f64>,
     /// The 1-norm of `x`: one number for each vector.
     pub absolute: Vec<f64>,
-    /// `v'v`.
+    /// The squared length of the error in `v`, in roundoffs: one number for each vector.
     pub data: Vec<f64>,
+    /// Only if the values are transformed.
+    pub jacobian: Option<Jacobian>,
     /// `g'z - w'Fg`, a column for each probe. In exact arithmetic it is zero, as `F` is symmetric. So it measures
     /// the error in `z` (Lemma 5).
     pub asymmetry: Vec<f64>,
@@ -57,7 +60,7 @@ pub(crate) struct Reach {
     pub residual: f64,
     /// In the 1-norm.
     pub solution: f64,
-    /// Zero for a zero mean, whose values are exactly as given.
+    /// That of the error in `v`, in roundoffs. Zero if the values are exactly as given.
     pub data: f64,
 }
 
@@ -71,7 +74,7 @@ impl Direction {
 impl Grams {
     pub fn zeros(vectors: usize) -> Self {
         let square = vec![0.0; vectors * vectors];
-        let [residual, solution, data] = std::array::from_fn(|_| square.clone());
+        let [residual, solution] = std::array::from_fn(|_| square.clone());
         let quadratic = vec![Twofold::ZERO; square.len()];
         let (absolute, asymmetry) = (vec![0.0; vectors], vec![0.0; vectors * PROBES]);
         Self {
@@ -80,7 +83,8 @@ impl Grams {
             residual,
             solution,
             absolute,
-            data,
+            data: vec![0.0; vectors],
+            jacobian: None,
             asymmetry,
             probed: Vec::new(),
         }
@@ -89,6 +93,7 @@ impl Grams {
     pub fn add(&mut self, other: &Self) {
         accumulate(&mut self.quadratic, &other.quadratic);
         accumulate(&mut self.approximate, &other.approximate);
+        other.jacobian.inspect(|&more| *self.jacobian.get_or_insert_default() += more);
         let pairs = [
             (&mut self.absolute, &other.absolute),
             (&mut self.residual, &other.residual),
@@ -108,28 +113,37 @@ impl Grams {
         self.quadratic = forms.iter().zip(&self.residual).map(counted).collect();
     }
 
-    /// Generalized least squares (Lemma 18). Returns the residual of the values on the mean's terms, and a basis of those
+    /// Generalized least squares (Lemma 18). Returns the residual of the values on the mean's `terms`, and a basis of those
     /// terms that is orthonormal under `inv(Sigma)`. `None` if their Gram matrix is not positive definite.
-    pub fn regress(&self, sum_error: f64) -> Option<(Direction, Vec<Direction>)> {
+    pub fn regress(&self, terms: usize, sum_error: f64) -> Option<(Direction, Vec<Direction>)> {
         let vectors = self.quadratic.len().isqrt();
-        let unit = |index| (0..vectors).map(|other| f64::from(other == index)).collect::<Vec<_>>();
         let mut basis = Vec::new();
-        if vectors > 1 {
-            let terms = vectors - 1;
+        if terms > 0 {
             let entry = |r: usize, c: usize| self.quadratic[(r + 1) * vectors + c + 1].hi;
             let mut factor = Dense::from_fn(terms, terms, |r, c| entry(r, c).midpoint(entry(c, r)));
             factor.cholesky().ok()?;
             let mut inverse = Dense::from_fn(terms, terms, |r, c| f64::from(r == c));
             inverse.solve_transposed(Original::new(factor, Precision::F64).whole());
-            let weights = |c| [0.0].into_iter().chain((0..terms).map(|r| inverse.get(r, c))).collect();
+            let weight = |at: usize, c| if (1..=terms).contains(&at) { inverse.get(at - 1, c) } else { 0.0 };
+            let weights = |c| (0..vectors).map(|at| weight(at, c)).collect();
             basis.extend((0..terms).map(|c| self.direction(weights(c), sum_error)));
         }
-        let mut weights = unit(0);
-        for direction in &basis {
+        Some((self.residual_of(0, &basis, sum_error), basis))
+    }
+
+    /// What such a `basis` leaves of one vector.
+    pub fn residual_of(&self, vector: usize, basis: &[Direction], sum_error: f64) -> Direction {
+        let mut weights = Vec::from_iter((0..self.quadratic.len().isqrt()).map(|at| f64::from(at == vector)));
+        for direction in basis {
             let overlap = form(&self.quadratic, &weights, &direction.weights).hi;
             weights.iter_mut().zip(&direction.weights).for_each(|(weight, its)| *weight -= overlap * its);
         }
-        Some((self.direction(weights, sum_error), basis))
+        self.direction(weights, sum_error)
+    }
+
+    /// The computed `a' inv(Sigma) b`.
+    pub fn between(&self, a: &Direction, b: &Direction) -> f64 {
+        form(&self.quadratic, &a.weights, &b.weights).hi
     }
 
     /// The forms with the approximate inverse, and with what any merged rows add `within` their stations.
@@ -142,20 +156,18 @@ impl Grams {
     /// The same regression under the approximate inverse. Only the directions' weights mean anything.
     pub fn regress_approximately(
         &self,
+        terms: usize,
         within: Option<&Within>,
         effects: Effects,
     ) -> Option<(Direction, Vec<Direction>)> {
         let mut quadratic = self.approximate_on_rows(within);
         effects.add_ridge(&mut quadratic);
-        Self { quadratic, ..Self::zeros(self.absolute.len()) }.regress(0.0)
+        Self { quadratic, ..Self::zeros(self.absolute.len()) }.regress(terms, 0.0)
     }
 
     /// The values themselves, as a direction.
     pub fn values(&self, sum_error: f64) -> Direction {
-        self.direction(
-            (0..self.quadratic.len().isqrt()).map(|index| f64::from(index == 0)).collect(),
-            sum_error,
-        )
+        self.residual_of(0, &[], sum_error)
     }
 
     /// Lemma 17. An entry of a Gram matrix is off by at most `sum_error` times the lengths of its two vectors.
@@ -183,7 +195,11 @@ impl Grams {
                 whitened: reach(&self.quadratic.iter().map(|entry| entry.hi).collect::<Vec<_>>()),
                 residual: reach(&self.residual),
                 solution: weights.iter().zip(&self.absolute).map(|(weight, norm)| weight.abs() * norm).sum(),
-                data: if weights.len() > 1 { reach(&self.data) } else { 0.0 },
+                data: weights
+                    .iter()
+                    .zip(&self.data)
+                    .map(|(weight, square)| weight.abs() * square.sqrt())
+                    .sum(),
             },
             weights,
         }

@@ -7,13 +7,19 @@ use tile::{Cast, Dense, Twofold, vectorized};
 use super::{Grams, PROBES, Sensitivity, Sums};
 
 impl Grams {
-    /// The sums that need only `X` and the data: `v'x`, `x'x`, `v'v` and the 1-norm of `x`. `value(a, c)` is the entry of
-    /// data vector `a` at column `c`.
-    pub fn of_solution(data: usize, x: &Cast, value: impl Fn(usize, usize) -> f64) -> Self {
+    /// The sums that need only `X` and the data: `v'x`, `x'x`, the 1-norm of `x`, and the rounding of `v`. `value(a, c)` is
+    /// the entry of data vector `a` at column `c`, and `size(a, c)` bounds its error in roundoffs.
+    pub fn of_solution(
+        data: usize,
+        x: &Cast,
+        value: impl Fn(usize, usize) -> f64,
+        size: impl Fn(usize, usize) -> f64,
+    ) -> Self {
         let mut grams = Self::zeros(data);
         let (mut values, mut solution) = (vec![0.0; data], vec![0.0; data]);
         for c in 0..x.cols() {
             (0..data).for_each(|a| (values[a], solution[a]) = (value(a, c), x.get(a, c)));
+            (0..data).for_each(|a| grams.data[a] += size(a, c).powi(2));
             vectorized(
                 #[inline(always)]
                 || {
@@ -21,7 +27,6 @@ impl Grams {
                         for b in 0..data {
                             grams.quadratic[a * data + b] += Twofold::product_of(values[a], solution[b]);
                             grams.solution[a * data + b] += solution[a] * solution[b];
-                            grams.data[a * data + b] += values[a] * values[b];
                         }
                         grams.absolute[a] += solution[a].abs();
                     }

@@ -30,7 +30,7 @@ mod within;
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use covariance::{Precise, Sample, Sampling};
+use covariance::{Jacobian, Precise, Sample, Sampling};
 use serde::{Deserialize, Serialize};
 use tile::{Fingerprint, Twofold};
 
@@ -200,6 +200,8 @@ pub(crate) struct Setting {
     pub doublings: i32,
     /// The [log-determinant](covariance::Design::log_volume) of the Gram matrix of the mean's terms.
     pub log_volume: f64,
+    /// How many of the data's vectors, after the first, are regressed on.
+    pub regressors: usize,
     pub restricted: bool,
     pub effects: Effects,
     pub predicts: bool,
@@ -518,6 +520,11 @@ pub(crate) struct Checked {
     pub residual: Direction,
     /// A basis of any [effects](Effects) and then of the mean's terms, orthonormal under `inv(Sigma)` and the effects' ridge.
     pub basis: Vec<Direction>,
+    /// Only if the values are transformed.
+    pub jacobian: Option<Jacobian>,
+    /// For the gradient by a shift: the direction of the [slopes](covariance::Vector::Slope) less their fitted mean, and
+    /// its product with the residual under `inv(Sigma)`.
+    pub slopes: Option<(Direction, f64)>,
     /// The error that a better factor would remove. Infinite if the factor is no good at all.
     pub factor_error: f64,
     /// The error from rounding in the entries and in the check itself. Also infinite if the factor is no good.
@@ -539,7 +546,7 @@ impl Checked {
         let (defects, mut logdet) = Defects::measure(sums, &mut grams, setting);
         let precision = effects.precision(&grams.quadratic);
         effects.add_ridge(&mut grams.quadratic);
-        let regression = grams.regress(defects.gram_error);
+        let regression = grams.regress(setting.regressors, defects.gram_error);
         let is_usable = regression.is_some() && defects.norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(defects.gram_error), Vec::new()));
         let basis_error = defects.block_error(&basis, &basis);
@@ -576,6 +583,15 @@ impl Checked {
             terms.mean += basis_error * basis_error / 2.0 / (1.0 - basis_error);
             integrated.iter().for_each(|along| terms += defects.error(along, along));
         }
+        if let Some(jacobian) = grams.jacobian {
+            deviance += jacobian.logs * 2.0;
+            terms.jacobian = 2.0 * ROUNDOFF * jacobian.roundoffs;
+        }
+        let slopes = (1 + setting.regressors < residual.weights.len()).then(|| {
+            let along = grams.residual_of(1 + setting.regressors, &basis, defects.gram_error);
+            let product = grams.between(&along, &residual);
+            (along, product)
+        });
         terms.sums += ROUNDOFF * deviance.hi.abs();
         Self {
             loglik: -0.5 * deviance.hi,
@@ -583,6 +599,8 @@ impl Checked {
             logdet_information,
             residual,
             basis,
+            jacobian: grams.jacobian,
+            slopes,
             factor_error: if is_usable { terms.of_factor() / 2.0 } else { f64::INFINITY },
             rounding_error: if is_usable { terms.of_rounding() / 2.0 } else { f64::INFINITY },
             terms,
@@ -594,6 +612,14 @@ impl Checked {
 
     pub fn error(&self) -> f64 {
         self.factor_error + self.rounding_error
+    }
+
+    /// A bound on the error of the product in [`slopes`](Self::slopes), if there is one (Lemma 31).
+    pub fn error_of_slopes(&self) -> Option<f64> {
+        let along = &self.slopes.as_ref()?.0;
+        let terms = self.defects.error(along, &self.residual);
+        let coupling = self.defects.block_error(std::slice::from_ref(along), &self.basis);
+        Some(terms.of_factor() + terms.of_rounding() + coupling * self.coefficient_error)
     }
 
     /// An estimate of `|F|^2`, if the check is of second order.
@@ -663,6 +689,7 @@ pub(crate) mod tests {
         longest_sum: 100,
         doublings: 0,
         log_volume: 0.0,
+        regressors: 0,
         restricted: false,
         effects: Effects { levels: 0, variance: 0.0 },
         predicts: false,
@@ -709,15 +736,16 @@ pub(crate) mod tests {
     fn a_length_that_cancels_is_not_taken_for_zero() {
         let quadratic = twofold(&[101.0, 1.0, 1.0, 1.0]);
         let grams = Grams { quadratic, residual: vec![1e-12; 4], solution: vec![1e20; 4], ..Grams::zeros(2) };
-        let residual = Checked::new(&Sums { grams, ..Sums::default() }, &PLAIN).residual;
+        let residual =
+            Checked::new(&Sums { grams, ..Sums::default() }, &Setting { regressors: 1, ..PLAIN }).residual;
         assert_eq!(residual.weights, [1.0, -1.0]);
         assert!(residual.solution >= 1e10 * ROUNDOFF.sqrt() && residual.residual >= 1e-6 * ROUNDOFF.sqrt());
     }
 
     #[test]
     fn what_is_not_a_number_never_passes() {
-        let passes = |sums: &Sums| Checked::new(sums, &PLAIN).passes();
-        for quadratic in [vec![100.0], vec![100.0, 1.0, 1.0, 2.0]] {
+        for (regressors, quadratic) in [vec![100.0], vec![100.0, 1.0, 1.0, 2.0]].into_iter().enumerate() {
+            let passes = |sums: &Sums| Checked::new(sums, &Setting { regressors, ..PLAIN }).passes();
             let grams = Grams { quadratic: twofold(&quadratic), ..Grams::zeros(quadratic.len().isqrt()) };
             let good = Sums { grams: grams.clone(), ..Sums::default() };
             assert!(passes(&good));

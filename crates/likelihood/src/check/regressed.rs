@@ -107,7 +107,7 @@ impl<'a> Judge<'a> {
 
     /// The excess that the probes show, times their margin.
     fn measured_excess(&self, gaps: &[f64]) -> f64 {
-        let probes = &gaps[self.directions.len()..];
+        let probes = &gaps[self.checked.residual.weights.len()..];
         self.margin * dot(probes, probes) / probes.len() as f64
     }
 
@@ -129,7 +129,7 @@ impl<'a> Judge<'a> {
     /// Lemma 21 for a site that is left out. The estimate's mean is the prediction less the site's own value, and its variance
     /// includes the nugget. `None` if the other sites may not determine the mean's coefficients.
     pub fn left_out(&self, site: &Regressed) -> Option<Estimate> {
-        self.left_out_with(site, &vec![0.0; self.directions.len()], 0.0)
+        self.left_out_with(site, &vec![0.0; self.checked.residual.weights.len()], 0.0)
     }
 
     /// The same for one row of a `station`. Its unit vector is a share of the station's, plus a deviation, whose products

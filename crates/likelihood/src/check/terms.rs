@@ -76,6 +76,8 @@ terms! {
         slack,
         /// The sums over sites, the basis's determinant, and the subtraction of the mean (Lemmas 12, 17 and 18).
         sums,
+        /// The sum of the logarithms of transformed values (Lemma 31).
+        jacobian,
     }
 }
 

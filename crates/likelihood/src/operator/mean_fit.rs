@@ -28,7 +28,7 @@ pub(super) fn tile(setup: &Setup) -> Option<Tile> {
 pub(super) fn add_to(graph: &mut LikelihoodGraph, setup: &Arc<Setup>, order: &Arc<Ordered>, spans: Spans) {
     if tile(setup).is_some() {
         graph.add(MeanSums { setup: setup.clone(), order: order.clone(), spans });
-        graph.add(MeanFit(spans, setup.effects));
+        graph.add(MeanFit(spans, setup.effects, setup.design.regressors()));
     }
 }
 
@@ -87,7 +87,8 @@ impl TaskClass<1> for MeanSums {
     }
 }
 
-struct MeanFit(Spans, Effects);
+/// With the number of the vectors that are regressed on.
+struct MeanFit(Spans, Effects, usize);
 
 impl TaskClass<0> for MeanFit {
     type Task = Arc<[f64]>;
@@ -131,7 +132,8 @@ impl TaskClass<0> for MeanFit {
                 let mut quadratic = Vec::from_iter(sums.iter().copied().map(Twofold::from));
                 self.1.add_ridge(&mut quadratic);
                 let grams = Grams { quadratic, ..Grams::zeros(sums.len().isqrt()) };
-                let residual = grams.regress(0.0).map_or_else(|| grams.values(0.0), |(residual, _)| residual);
+                let residual =
+                    grams.regress(self.2, 0.0).map_or_else(|| grams.values(0.0), |(residual, _)| residual);
                 return announce(Summary::Numbers(residual.weights.into()));
             }
         }

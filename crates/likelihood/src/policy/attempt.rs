@@ -286,7 +286,7 @@ impl Attempt {
 
     /// Its scaled matrix, data and probes, on the `problem` that was placed from the `rows`.
     pub(crate) fn setup(&self, rows: &Problem, problem: &Problem) -> Result<Setup, MeanError> {
-        let mut design = rows.design(&self.request.mean, &self.request.marks)?;
+        let mut design = rows.design_for(&self.request)?;
         if self.request.model.effect_variance().is_some() {
             design = rows.with_levels(design, &self.request.marks)?;
         }

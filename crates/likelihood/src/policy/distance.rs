@@ -7,8 +7,8 @@ use covariance::{Model, Role};
 pub(super) fn distance(from: &Model, to: &Model) -> f64 {
     let change = |(index, (&a, &b)): (usize, (&f64, &f64))| match from.role(index) {
         _ if a == b => 0.0,
-        // The matrix that is factored does not depend on it.
-        Role::Effect => 0.0,
+        // The matrix that is factored does not depend on these.
+        Role::Effect | Role::Shift => 0.0,
         Role::Angle(_) => (a - b).abs() / from.unit(index),
         Role::Shape(_) => 2.0 * (a / b).abs().ln().abs(),
         _ => (a / b).ln().abs(),

@@ -7,7 +7,7 @@
 use std::f64::consts::TAU;
 use std::sync::Arc;
 
-use covariance::{Design, SmallFactor};
+use covariance::{SmallFactor, Vector};
 use geometry::stored::{Reader, Writer};
 use geometry::{Bounds, Dataset, Paged, Sites};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use tile::{Dense, Original, Precision};
 use crate::problem::{Cached, Curve, Problem};
 use crate::setup::Setup;
 use crate::tiled::kernels::{LEAST_PIVOT, factor};
+use crate::transformed::Given;
 
 /// Sites in a cell.
 const CELL: usize = 16;
@@ -40,6 +41,7 @@ pub(crate) struct Sample {
     /// In the uploaded file.
     rows: Vec<u32>,
     sites: Sites,
+    /// What is [given](Given::rows) of each row in turn.
     values: Vec<f64>,
 }
 
@@ -55,9 +57,11 @@ impl Cached for Samples {
     fn heap_bytes(&self) -> usize {
         match self {
             Self::Drawn(cells) => cells.heap_bytes(),
-            Self::Stored { samples, .. } => {
-                samples.held().flatten().map(|it| it.sites.heap_bytes() + 12 * it.rows.len()).sum()
-            }
+            Self::Stored { samples, .. } => samples
+                .held()
+                .flatten()
+                .map(|it| it.sites.heap_bytes() + 4 * it.rows.len() + 8 * it.values.len())
+                .sum(),
         }
     }
 }
@@ -67,9 +71,9 @@ impl Samples {
         problem.cached(|_| true, || Self::Drawn(Cells::new(problem.dataset(), Curve::of(problem))))
     }
 
-    pub fn store<'a>(&'a self, dataset: &'a Dataset, design: &'a Design, to: &mut Writer<'a>) {
+    pub fn store<'a>(&'a self, dataset: &'a Dataset, given: Given<'a>, to: &mut Writer<'a>) {
         to.value(&self.cells());
-        to.apart(self.cells().min(MOST_CELLS), SAMPLES_A_PAGE, |nth| self.get(dataset, design, nth));
+        to.apart(self.cells().min(MOST_CELLS), SAMPLES_A_PAGE, move |nth| self.get(dataset, given, nth));
     }
 
     pub fn load(from: &mut Reader) -> Option<Self> {
@@ -84,12 +88,12 @@ impl Samples {
         }
     }
 
-    fn get(&self, dataset: &Dataset, design: &Design, nth: usize) -> Sample {
+    fn get(&self, dataset: &Dataset, given: Given, nth: usize) -> Sample {
         match self {
             Self::Stored { samples, .. } => samples[nth].clone(),
             Self::Drawn(cells) => {
                 let rows = cells.with_neighbours(cells.spread[nth]);
-                let values = rows.iter().map(|&row| design.vectors()[0][row as usize]).collect();
+                let values = given.rows(&rows);
                 Sample { sites: dataset.sites().select(&rows), rows, values }
             }
         }
@@ -214,22 +218,34 @@ impl<'a> Pilot<'a> {
     }
 
     /// The means over a cell's sites of their conditional variances' logarithms, and of their whitened values' squares.
+    /// The first includes what any Jacobian adds to `-2 loglik`.
     fn whiten(&self, cell: usize) -> Result<[f64; 2], Singular> {
         let order = self.sample(cell);
+        let width = order.values.len() / order.rows.len();
+        let given = |site: usize| &order.values[site * width..][..width];
         // A sample has the values of rows, and not the means of stations.
-        let value = |site: usize| match &self.setup.merged {
-            Some(merged) => merged.mean(0, order.rows[site] as usize),
-            None => order.values[site] / self.setup.unit(),
+        let value = |site: usize| match (&self.setup.merged, self.setup.design.logs()) {
+            (Some(merged), _) => merged.mean(0, order.rows[site] as usize),
+            (None, Some(logs)) => {
+                logs.residual(Vector::Log, given(site).iter().copied()).0 / self.setup.unit()
+            }
+            (None, None) => order.values[site] / self.setup.unit(),
+        };
+        let logarithm = |site: usize| match self.setup.merged.is_none() && self.setup.design.logs().is_some()
+        {
+            true => self.setup.covariance.model().to_gaussian(given(site)[0]),
+            false => self.setup.jacobian(order.rows[site..=site].iter()).map_or(0.0, |sums| sums.logs.hi),
         };
         let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| value(site));
         let pivots = self.solve(&order, &mut whitened)?;
         let own = (order.rows.len() - 1) / CELL * CELL..order.rows.len();
         let mean = |term: &dyn Fn(usize) -> f64| own.clone().map(term).sum::<f64>() / own.len() as f64;
-        Ok([mean(&|site| 2.0 * libm::log(pivots[site])), mean(&|site| whitened.get(0, site).powi(2))])
+        let log_variance = mean(&|site| 2.0 * (libm::log(pivots[site]) + logarithm(site)));
+        Ok([log_variance, mean(&|site| whitened.get(0, site).powi(2))])
     }
 
     fn sample(&self, cell: usize) -> Sample {
-        self.samples.get(self.dataset, &self.setup.design, cell)
+        self.samples.get(self.dataset, Given::of(&self.setup.design), cell)
     }
 
     /// Multiplies `sides` by the inverse of the transpose of a sample's factor, and returns that factor's diagonal.

@@ -31,6 +31,8 @@ pub struct Answer {
     pub logdet: f64,
     /// `v' inv(Sigma) v`, of the values less their fitted mean.
     pub quadratic: f64,
+    /// What a transformation of the values adds to `loglik`.
+    pub log_jacobian: Option<f64>,
     /// A bound on the error of `loglik`, relative to its size. Only for a map can it be above 1e-8.
     pub error_bound: f64,
     /// Whether it is a map whose `logdet` and `quadratic` cannot be vouched for either.
@@ -71,7 +73,8 @@ impl Answer {
     }
 
     fn checksum_of_numbers(&self) -> u64 {
-        let value = (self.loglik, self.logdet, self.quadratic, self.error_bound, self.is_rough);
+        let value =
+            (self.loglik, self.logdet, self.quadratic, self.log_jacobian, self.error_bound, self.is_rough);
         checksum_of(&(value, &self.coefficients, &self.gradient, &self.prediction))
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::deviations::Deviations;
 use super::effects;
 use super::information::Probed;
+use super::shift::{self, ShiftSums};
 use crate::check::{Checked, DerivativeSums, Direction, Sums, Term, form};
 use crate::problem::Ordered;
 use crate::setup::Setup;
@@ -34,7 +35,7 @@ const LEAST_LEFT: f64 = 1e-9;
 pub struct Gradient {
     /// Their places in the model. The other fields are in this order.
     pub parameters: Vec<usize>,
-    /// Of the log-determinant, with what REML adds to it.
+    /// Of the log-determinant, with what REML and a transformation's Jacobian add to it.
     pub of_logdet: Vec<f64>,
     /// Of the quadratic form.
     pub of_quadratic: Vec<f64>,
@@ -121,6 +122,7 @@ impl Gradient {
                 vec![(Term::Covariance, 1.0), (Term::By(nugget), -model.nugget() / model.variance())]
             }
             Role::Variance => vec![(Term::Covariance, 1.0), (Term::Identity, -model.nugget())],
+            Role::Shift => vec![(Term::Covariance, 1.0)],
             _ => vec![(Term::Identity, model.variance())],
         };
         let by_effects = parameters
@@ -150,6 +152,7 @@ impl Gradient {
         };
         let trace = |&index: &usize| match by_effects(index) {
             Some(&(trace, _)) => trace,
+            None if roles[index] == Role::Shift => 0.0,
             None => terms(index).iter().map(|&(term, weight)| weight * sums.trace(term)).sum(),
         };
         let mut of_logdet: Vec<f64> = parameters.iter().map(trace).collect();
@@ -157,18 +160,25 @@ impl Gradient {
         let removed = &checked.basis[..if restricted { checked.basis.len() } else { setup.effects.levels }];
         // A derivative can lie almost wholly in the span of the mean, which REML takes out. That part cancels only if the
         // mean is fitted with the very inverse that gave the trace, and not with a better one. The same goes for effects.
-        let regress = || grams.regress_approximately(setup.within.as_deref(), setup.effects);
+        let regress =
+            || grams.regress_approximately(setup.design.regressors(), setup.within.as_deref(), setup.effects);
         let alike = (restricted || !removed.is_empty()).then(regress).flatten();
         let (residual, basis) =
             alike.as_ref().map_or((&checked.residual, removed), |it| (&it.0, &it.1[..removed.len()]));
         for part in basis.iter().map(along) {
             of_logdet.iter_mut().zip(part).for_each(|(sum, part)| *sum -= part);
         }
-        let of_quadratic = along(residual).iter().map(|form| -form).collect();
+        let mut of_quadratic = Vec::from_iter(along(residual).iter().map(|form| -form));
 
         let subtracted = within.as_ref().filter(|_| !basis.is_empty()).map(Deviations::whole_information);
         let probed = Probed::new(setup, order, all, &forms, within);
-        let (information, scatter) = probed.information(basis);
+        let (mut information, scatter) = probed.information(basis);
+        let by_shift =
+            ShiftSums::of(setup, checked, &forms, (order.rows.len(), removed.len() - setup.effects.levels));
+        if let Some(sums) = &by_shift {
+            shift::add_deviations(setup, removed, &mut information);
+            sums.complete(&mut of_logdet, &mut of_quadratic, &mut information);
+        }
         let (covariance, sites) = (&setup.covariance, &order.sites);
         let of_covariance = covariance.entry_error(sites) - covariance.placement_error(sites);
         let entry_errors = parameters.iter().map(|&index| match roles[index] {
@@ -185,7 +195,9 @@ impl Gradient {
             mean: &removed[setup.effects.levels..],
             place,
         };
-        let error_bound = error_bound(checked, sums, &probed, removed, &information, &entry_errors);
+        let shift_error = by_shift.map(|sums| sums.error(setup, checked));
+        let error_bound =
+            error_bound(checked, sums, &probed, removed, &information, (&entry_errors, shift_error));
         let mut roundings: Vec<_> =
             entry_errors.iter().map(|error| error * checked.effect_on_fitting_values(sums)).collect();
         if let Some((place, whole)) = subtracted {
@@ -235,14 +247,15 @@ struct Removed<'a> {
 }
 
 /// Adds up the errors along combinations of the parameters that are each one standard error long. `entry_errors` has
-/// the error of each derivative's entries, as a multiple of the covariance's.
+/// the error of each derivative's entries, as a multiple of the covariance's. If the last parameter is a shift, `shift_error`
+/// bounds the error of the derivative by it.
 fn error_bound(
     checked: &Checked,
     sums: &DerivativeSums,
     probed: &Probed,
     Removed { effects, mean: removed, place }: Removed,
     information: &[Vec<f64>],
-    entry_errors: &[f64],
+    (entry_errors, shift_error): (&[f64], Option<f64>),
 ) -> Option<f64> {
     let count = information.len();
     let factor = SmallFactor::new(count, count, |r, c| information[r][c])?;
@@ -251,7 +264,9 @@ fn error_bound(
     let without_effects = (!effects.is_empty()).then(|| probed.information(&[]).0.concat());
     let (mut excess, mut squares, mut unprojected) = (0.0, 0.0, 0.0);
     for nth in 0..count {
-        let combination = factor.backward((0..count).map(|row| f64::from(row == nth)).collect());
+        let mut combination = factor.backward((0..count).map(|row| f64::from(row == nth)).collect());
+        let of_shift =
+            shift_error.map_or(0.0, |error| error * std::mem::take(&mut combination[count - 1]).abs());
         // `|B|^2 / 2`, which is 1 but for what REML takes off the information.
         let half_square = form(&unrestricted.concat(), &combination, &combination).max(1.0);
         excess += half_square - 1.0;
@@ -279,7 +294,8 @@ fn error_bound(
         let rounding: f64 =
             combination.iter().zip(entry_errors).filter(|(_, error)| **error > 0.0).map(of_parameter).sum();
         squares +=
-            (removed.iter().chain([&checked.residual]).map(of_direction).sum::<f64>() + rounding).powi(2);
+            (removed.iter().chain([&checked.residual]).map(of_direction).sum::<f64>() + rounding + of_shift)
+                .powi(2);
     }
     let traces = checked.inverse_error(sums) * ((1.0 + excess) / 2.0).sqrt();
     let by_tiles =

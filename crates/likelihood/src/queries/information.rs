@@ -189,7 +189,8 @@ impl Whitened {
     fn new(setup: &Setup, order: &Ordered, rows: &[(u32, Vec<f64>)], vectors: usize) -> Option<Self> {
         let sites = setup.landmarks_at(order, rows.iter().map(|row| row.0))?;
         let first = if setup.effects.levels > FEW_LEVELS { 1 + setup.effects.levels } else { 1 };
-        let terms = (first..setup.data_vectors()).map(|term| rows.iter().map(|row| row.1[term]).collect());
+        let terms =
+            (first..=setup.design.regressors()).map(|term| rows.iter().map(|row| row.1[term]).collect());
         let pools = Pools::new(&sites, &setup.covariance, terms);
         let mut factor = pools.matrix(&setup.covariance, &sites);
         let count = factor.rows();

@@ -8,9 +8,13 @@ pub(crate) mod information;
 mod kriging;
 pub(crate) mod map;
 mod prediction;
+mod shift;
+mod summaries;
 
 pub use self::coefficients::Coefficients;
 pub use self::gradient::Gradient;
 pub(crate) use self::kriging::Kriging;
 pub(crate) use self::prediction::Targets;
 pub use self::prediction::{MAX_NEW_SITES, Prediction};
+pub use self::shift::ShiftSums;
+pub use self::summaries::{CentralInterval, Summaries};

@@ -21,6 +21,8 @@ pub struct Prediction {
     pub mean: Vec<f64>,
     /// Its mean squared error for the field, without the nugget. For a site that is left out, that of its measurement.
     pub variance: Vec<f64>,
+    /// The [summaries](super::Summaries) that were asked for, and those two on the scale of any transformation; by name.
+    pub further: Vec<(String, Vec<f64>)>,
     /// The draws at each site in turn, if any were asked for.
     pub draws: Vec<f64>,
     /// A bound on the absolute error of every mean.

@@ -102,9 +102,9 @@ impl Means {
             by_nugget.squared_norm += weights.squared_norm();
             for (vector, split) in splits.iter().enumerate() {
                 vectors[vector].push(split.mean());
-                // With a mean, the design's entries were rounded before they came here.
-                let [in_mean, apart] =
-                    if data > 1 { weights.sizes(|row| entry(vector, row)) } else { [0.0; 2] };
+                // With a mean or a transformation, the design's entries were rounded before they came here.
+                let size = |row: usize| design.size(vector, rows[row] as usize);
+                let [in_mean, apart] = if design.is_exact() { [0.0; 2] } else { weights.sizes(size) };
                 rounding.add(vector, split.mean().abs() + in_mean, noise[station][0]);
                 within.deviation_sizes[vector] += apart;
             }

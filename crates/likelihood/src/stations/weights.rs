@@ -85,14 +85,17 @@ impl Weights {
         Split { weights: self, first, offset: weighted * self.least, weighted_offset: weighted.hi }
     }
 
-    /// Suppose that each entry is off by at most one roundoff of itself. Returns bounds, in roundoffs, on the error of the
+    /// Suppose that each entry is off by at most one roundoff of its `size`. Returns bounds, in roundoffs, on the error of the
     /// mean, and on the squared length of the error of the deviations, in the norm of `Pi`.
-    pub fn sizes(&self, entry: impl Fn(usize) -> f64) -> [f64; 2] {
-        let apart = |(precision, row): (&f64, usize)| precision * (entry(row).abs() + entry(0).abs()).powi(2);
-        [
-            (0..=self.others.len()).map(|row| self.share(row) * entry(row).abs()).sum(),
-            self.others.iter().zip(1..).map(apart).sum(),
-        ]
+    pub fn sizes(&self, size: impl Fn(usize) -> f64) -> [f64; 2] {
+        let first = size(0);
+        self.others.iter().zip(1..).fold(
+            [self.share(0) * first, 0.0],
+            |[in_mean, apart], (precision, row)| {
+                let size = size(row);
+                [in_mean + self.share(row) * size, apart + precision * (size + first).powi(2)]
+            },
+        )
     }
 }
 

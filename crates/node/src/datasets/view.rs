@@ -1,6 +1,6 @@
 //! The parts of a request that decide how its dataset is read. Requests that agree on them can share what was read.
 
-use covariance::Mean;
+use covariance::{Mean, Transformation};
 use geometry::Marks;
 use likelihood::Request;
 
@@ -10,11 +10,17 @@ pub struct View {
     mean: Mean,
     marks: Marks,
     is_euclidean: bool,
+    transformation: Option<Transformation>,
 }
 
 impl View {
     pub fn of(request: &Request) -> Self {
         let is_euclidean = request.model.metric().is_euclidean();
-        Self { mean: request.mean.clone(), marks: request.marks.clone(), is_euclidean }
+        Self {
+            mean: request.mean.clone(),
+            marks: request.marks.clone(),
+            is_euclidean,
+            transformation: request.model.transformation(),
+        }
     }
 }

@@ -1,10 +1,11 @@
 //! `/v1/covariances`, from which clients learn the names and domains of parameters.
 
-use api::{Covariance, Covariances};
+use api::{Covariance, Covariances, Transform};
 use axum::Json;
+use serde::Deserialize;
 
 use super::errors::Reply;
-use super::extract::{Bearer, Path};
+use super::extract::{Bearer, Path, Query};
 
 /// List the covariances that this cluster can fit, with their parameters.
 #[utoipa::path(get, path = "/v1/covariances", tag = "fits", responses((status = OK, body = Covariances)))]
@@ -12,9 +13,21 @@ pub async fn list_covariances(_: Bearer) -> Json<Covariances> {
     Json(Covariances::all())
 }
 
+/// The other fields of a request that give its model a parameter.
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Besides {
+    /// Adds the parameters of this transform.
+    transform: Option<Transform>,
+}
+
 /// The parameters that go with one value of a `covariance` field.
-#[utoipa::path(get, path = "/v1/covariances/{name}", tag = "fits", params(("name" = String, Path)),
+#[utoipa::path(get, path = "/v1/covariances/{name}", tag = "fits", params(("name" = String, Path), Besides),
     responses((status = OK, body = Covariance)))]
-pub async fn describe_covariance(_: Bearer, Path(name): Path<String>) -> Reply<Covariance> {
-    Ok(Json(Covariance::from(&api::model_named(Some(&name))?)))
+pub async fn describe_covariance(
+    _: Bearer,
+    Path(name): Path<String>,
+    Query(besides): Query<Besides>,
+) -> Reply<Covariance> {
+    Ok(Json(Covariance::from(&api::model_named(Some(&name), besides.transform)?)))
 }

@@ -195,11 +195,13 @@ fn outline(seq: u64) -> Evaluation {
         seq,
         state: api::State::Queued,
         covariance: None,
+        transform: None,
         parameters: Default::default(),
         mean: None,
         loglik: None,
         logdet: None,
         quadratic: None,
+        log_jacobian: None,
         error_bound: None,
         logdet_information: None,
         coefficients: None,
@@ -215,9 +217,9 @@ fn outline(seq: u64) -> Evaluation {
 }
 
 fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
-    let NewEvaluation { covariance, parameters, mean, .. } =
+    let NewEvaluation { covariance, transform, parameters, mean, .. } =
         records::decode::<Asked>(&evaluation.request)?.request;
-    let queued = Evaluation { covariance, parameters, mean, ..outline(evaluation.seq) };
+    let queued = Evaluation { covariance, transform, parameters, mean, ..outline(evaluation.seq) };
     Ok(match &evaluation.state {
         EvaluationState::Queued => queued,
         EvaluationState::Running => Evaluation { state: api::State::Running, ..queued },
@@ -242,6 +244,7 @@ fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
                 loglik: is_vouched_for.then_some(saved.loglik),
                 logdet: (!saved.is_rough).then_some(saved.logdet),
                 quadratic: (!saved.is_rough).then_some(saved.quadratic),
+                log_jacobian: saved.log_jacobian,
                 error_bound: is_vouched_for.then_some(saved.error_bound),
                 logdet_information: saved.logdet_information.filter(|_| !saved.is_rough),
                 coefficients: saved.coefficients,

@@ -106,7 +106,7 @@ async fn resolve_search(
     let dataset = app.ledger.dataset(caller, dataset).await?;
     records::check_tile(optimize.tile, dataset.n)?;
     let _turn = app.checks.take(caller, 1).await?;
-    let (terms, marks) = (api::Mean::model(optimize.mean.as_ref()).terms(), optimize.marks());
+    let (terms, marks) = (sizes::searched_terms(&optimize), optimize.marks());
     let what = "the search for a starting point";
     let thinning = sizes::thinning(dataset.n);
     let rows = dataset.n / thinning;
@@ -201,6 +201,7 @@ pub async fn follow_fit(
         }
         if let Some(best) = best {
             shown.covariance = api::covariance_of(&best.model);
+            shown.transform = api::Transform::of(&best.model);
             shown.parameters = Some((&best.model).into());
             shown.loglik = best.vouched();
         }
@@ -219,7 +220,7 @@ pub async fn follow_fit(
 /// A saved evaluation's model and log-likelihood. The optimizer evaluates any multiple of the matrix that suits it, so
 /// for its evaluations these are of the best multiple.
 pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<Value> {
-    let (model, loglik) = (it.parameters.model(it.covariance.as_deref()).ok()?, it.loglik?);
+    let (model, loglik) = (it.parameters.model(it.covariance.as_deref(), it.transform).ok()?, it.loglik?);
     let (quadratic, error) = (it.quadratic?, it.error_bound? * loglik.abs());
     let value = Value { model, loglik, quadratic, error, gradient: Default::default(), coefficients: None };
     Some(match spec {
@@ -270,6 +271,7 @@ fn outline(fit: &ledger::Fit) -> Fit {
         evaluations: fit.submitted,
         ended: fit.settled,
         covariance: None,
+        transform: None,
         noise: None,
         replicate: None,
         effects: None,
@@ -288,9 +290,9 @@ fn outline(fit: &ledger::Fit) -> Fit {
 
 fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
     let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-    let Optimize { noise, replicate, effects, centre, data, .. } = spec.unwrap_or_default();
+    let Optimize { transform, noise, replicate, effects, centre, data, .. } = spec.unwrap_or_default();
     let effects = effects.filter(|it| *it != Effects::Automatic);
-    let open = Fit { noise, replicate, effects, centre, data, ..outline(fit) };
+    let open = Fit { transform, noise, replicate, effects, centre, data, ..outline(fit) };
     Ok(match &fit.state {
         ledger::FitState::Open if fit.spec.is_none() => open,
         ledger::FitState::Open => {

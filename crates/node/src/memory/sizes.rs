@@ -49,6 +49,20 @@ const TIMELINE: u64 = 16 << 20;
 /// Products with compensated sums, in a millisecond.
 const PRODUCTS_A_MILLISECOND: u64 = 500_000;
 
+/// A transform takes as much memory as so many further terms of the mean: for a copy of the values, and for the plain design
+/// that the one of the logarithms and their slopes is made from.
+const TERMS_OF_A_TRANSFORM: usize = 2;
+
+/// The terms that stand for a request's transform.
+fn of_transform(request: &Request) -> usize {
+    request.model.transformation().map_or(0, |_| TERMS_OF_A_TRANSFORM)
+}
+
+/// Those of a search's mean and of its transform.
+pub fn searched_terms(options: &api::Optimize) -> usize {
+    api::Mean::model(options.mean.as_ref()).terms() + options.transform.map_or(0, |_| TERMS_OF_A_TRANSFORM)
+}
+
 /// Parsing `n` rows, or copying them from the cache.
 pub fn dataset(n: usize) -> u64 {
     PARSER + ROW * n as u64
@@ -65,7 +79,7 @@ fn labels(n: usize, marks: &Marks) -> u64 {
 
 /// Making the stored form of a dataset, on one node.
 pub fn ordering(n: usize, request: &Request) -> u64 {
-    let (rows, terms) = (n as u64, request.mean.terms());
+    let (rows, terms) = (n as u64, request.mean.terms() + of_transform(request));
     (dataset(n) + design(n, terms)).max(PARSER + (ORDERING + 8 * terms as u64) * rows)
 }
 
@@ -80,18 +94,21 @@ pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
     };
     let is_placed = request.marks != Marks::default() || !request.model.metric().is_euclidean();
     let placed = if is_placed { 3 * SITE * n as u64 + labels(n, &request.marks) } else { 0 };
-    let new_sites = (NEW_SITE + 24 * request.mean.terms() as u64) * new_sites(request);
+    let targets = if request.places == Places::LeftOut { n as u64 } else { new_sites(request) };
+    let summaries = 8 * request.summaries.count(&request.model) as u64 * targets;
+    let new_sites = (NEW_SITE + 24 * request.mean.terms() as u64) * new_sites(request) + summaries;
     let regressions =
         REGRESSION.min((16 << 10) * self::new_sites(request) + (4 << 10) * request.draws.count as u64);
     // Beyond the tiles that the forecast counts, the node with the verdict gathers the draws, and then copies them out.
     let draws = 2 * 8 * request.draws.count as u64 * self::new_sites(request);
     let besides = new_sites + regressions + draws + timeline;
     if attempt.suits_stored_form(n) {
-        let held = |sites: usize| HELD * sites as u64 + design(sites, request.mean.terms());
+        let held =
+            |sites: usize| HELD * sites as u64 + design(sites, request.mean.terms() + of_transform(request));
         let surrounding = (SURROUNDING * n.isqrt()).min(MOST_SURROUNDING).min(n / 2);
         return [held(n), OUTLINED * n as u64 + held(surrounding) + besides];
     }
-    let whole = dataset(n) + design(n, attempt.terms()) + ordered + placed;
+    let whole = dataset(n) + design(n, attempt.terms() + of_transform(request)) + ordered + placed;
     [0, whole + besides]
 }
 
@@ -110,10 +127,10 @@ pub fn check(n: usize, terms: usize, marks: &Marks) -> u64 {
     dataset(n) + design(n, terms) + labels(n, marks) + 2 * SITE * n as u64
 }
 
-/// The most that the file of a map with so many `rows` and `draws` takes.
-pub fn map_file(rows: usize, draws: usize) -> u64 {
+/// The most that the file of a map with so many `rows` takes, if it has so many `further` columns than mean and variance.
+pub fn map_file(rows: usize, further: usize) -> u64 {
     let longest_cell = "-1.2345678901234567e-308,".len() as u64;
-    (rows as u64 + 1) * (draws as u64 + 2) * longest_cell
+    (rows as u64 + 1) * (further as u64 + 2) * longest_cell
 }
 
 /// How many of a node's `threads` a search uses, if the node has this much memory for `work`. Its outcome is the same.
@@ -123,7 +140,7 @@ pub fn search_threads(threads: usize, work: u64) -> usize {
 
 /// A [`check`], and the search for a starting point, which also orders and places the sites.
 pub fn search(n: usize, options: &api::Optimize, threads: usize) -> u64 {
-    let (terms, marks) = (api::Mean::model(options.mean.as_ref()).terms(), &options.marks());
+    let (terms, marks) = (searched_terms(options), &options.marks());
     let may_have_effects = options.effects == Some(api::Effects::Automatic)
         || options.model().is_ok_and(|model| model.effect_variance().is_some());
     let share_of_levels = if may_have_effects { n.min(MAX_LEVELS) as f64 / MAX_LEVELS as f64 } else { 0.0 };

@@ -55,6 +55,7 @@ pub(super) fn integrated(sums: Sums, levels: usize, variance: f64, place: Option
         gram: among_rest(&sums.gram),
         derivatives,
         information,
+        jacobian: sums.jacobian,
         vectors: Vec::from_iter(0..width - levels),
     })
 }

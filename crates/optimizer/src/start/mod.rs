@@ -9,7 +9,7 @@ pub(super) mod vecchia;
 
 use std::sync::Arc;
 
-use api::{Mean, Optimize};
+use api::Optimize;
 use covariance::{Design, Model};
 use geometry::{Dataset, MarkedSites};
 use itertools::Itertools;
@@ -21,7 +21,7 @@ use self::vecchia::{Blocks, Vecchia};
 use super::hypothesis::Hypothesis;
 use super::scoring::{Climb, Next};
 use super::space::Space;
-use super::{Correction, Leads, Search, Start, ending, marked};
+use super::{Correction, Leads, Search, Start, ending, marked, shift};
 
 /// One climb on the approximation.
 struct Round {
@@ -79,7 +79,7 @@ impl Search {
     pub fn warm_start(&self, dataset: &Dataset, threads: usize, stop: &CancellationToken) -> Start {
         let (space, mean) = (self.space(), self.options.mean.as_ref());
         let explore = || {
-            let design = Design::with_noise(dataset, &Mean::model(mean), self.options.noise.as_ref());
+            let design = shift::design_at_start(dataset, &self.options, self.scales.shifts.as_ref());
             let (design, marked) = (Arc::new(design.ok()?), marked(dataset, &self.options).ok()?);
             let approximation = Approximation {
                 blocks: Blocks::new(&marked, &space.guess, &design).ok()?,

@@ -70,7 +70,7 @@ pub fn smoothest(base: Model, space: &Space) -> Option<Model> {
 
 /// For each field and each of a few shapes, a ladder of its ranges with a choice of variances.
 pub fn fields(base: Model, space: &Space, scales: &Scales) -> Vec<Ladder> {
-    let (total, nugget) = (scales.mean_square, base.nugget());
+    let (total, nugget) = (scales.mean_square * space.stretch(&base), base.nugget());
     let (suffixes, splits) = if base.has(Extension::Nested) {
         let taken = SECOND_SPLITS.0.map(|share| (share * nugget, (1.0 - share) * nugget));
         let added = SECOND_SPLITS.1.map(|share| (share * total, nugget));

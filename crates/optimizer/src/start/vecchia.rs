@@ -9,10 +9,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use api::{Code, Error};
-use covariance::{Covariance, Design, Extension, Model, Role, SmallFactor};
+use covariance::{Covariance, Design, Extension, Jacobian, Logs, Model, Role, SmallFactor, Vector};
 use geometry::{Bounds, DataError, MarkedSites, Metric, Numbering};
 use itertools::{Itertools, iproduct};
-use likelihood::Gradient;
+use likelihood::{Gradient, ShiftSums};
 use rayon::prelude::*;
 use tile::{Dense, Original, PANEL};
 use tokio_util::sync::CancellationToken;
@@ -260,6 +260,8 @@ pub(super) struct Sums {
     pub derivatives: Vec<(f64, Vec<f64>)>,
     /// Row by row.
     pub information: Vec<f64>,
+    /// Zero unless the values are transformed.
+    pub jacobian: Jacobian,
 }
 
 impl Sums {
@@ -267,6 +269,7 @@ impl Sums {
         let gram = vec![0.0; vectors * vectors];
         Self {
             logdet: 0.0,
+            jacobian: Jacobian::default(),
             vectors: Vec::from_iter(0..vectors),
             derivatives: vec![(0.0, gram.clone()); derivatives],
             information: vec![0.0; derivatives * derivatives],
@@ -285,6 +288,7 @@ impl Sums {
             }
         };
         self.logdet += weight * other.logdet;
+        self.jacobian += other.jacobian.times(weight);
         add_form(&mut self.gram, &other.gram);
         add(&mut self.information, &other.information);
         for (sums, more) in self.derivatives.iter_mut().zip(&other.derivatives) {
@@ -300,7 +304,7 @@ impl Term {
     fn sums(
         &self,
         Vecchia { marked, rows, design, levels, .. }: &Vecchia,
-        metric: &Metric,
+        (metric, logs): (&Metric, Option<&Logs>),
         (covariance, scale): (&Covariance, f64),
         derivatives: &[(Role, Covariance)],
     ) -> Option<Sums> {
@@ -315,7 +319,7 @@ impl Term {
         factor.cholesky().ok()?;
         let logdet = (given..size).map(|d| 2.0 * (factor.get(d, d) / scale).ln()).sum();
         let (factor, all) = (Original::from(factor), design.vectors());
-        // A vector to a row: the levels' indicators, the mean's basis, and then the residual.
+        // A vector to a row: the levels' indicators, the mean's basis, the residual, and for the gradient by a shift the slopes.
         let rows: Vec<_> = self.sites.iter().map(|&site| rows[site as usize] as usize).collect();
         let of_site = self
             .sites
@@ -323,12 +327,18 @@ impl Term {
             .filter_map(|&site| Some(*levels.of_row.get(site as usize)? as usize))
             .collect_vec();
         let met = of_site.iter().copied().sorted_unstable().dedup().collect_vec();
-        let mut whitened =
-            Dense::from_fn(met.len() + all.len(), size, |r, c| match r.checked_sub(met.len()) {
-                Some(r) => scale * all[(r + 1) % all.len()][rows[c]],
-                None => f64::from(of_site[c] == met[r]),
-            });
-        let vectors = met.into_iter().chain(levels.count..levels.count + all.len()).collect();
+        let entry = |r: usize, row: usize| match logs {
+            Some(logs) if r == all.len() - 1 => logs.residual(Vector::Log, logs.given().row(row)).0,
+            Some(logs) if r == all.len() => logs.residual(Vector::Slope, logs.given().row(row)).0,
+            _ => all[(r + 1) % all.len()][row],
+        };
+        let count = all.len() + derivatives.iter().filter(|(role, _)| *role == Role::Shift).count();
+        let jacobian = logs.map(|logs| logs.jacobian(rows[given..].iter().copied())).unwrap_or_default();
+        let mut whitened = Dense::from_fn(met.len() + count, size, |r, c| match r.checked_sub(met.len()) {
+            Some(r) => scale * entry(r, rows[c]),
+            None => f64::from(of_site[c] == met[r]),
+        });
+        let vectors = met.into_iter().chain(levels.count..levels.count + count).collect();
         whitened.solve_transposed(factor.whole());
         let width = whitened.rows();
         let columns = |of: &Dense, first: usize| {
@@ -341,7 +351,14 @@ impl Term {
         };
         let gram = with_block(&whitened, given);
         if derivatives.is_empty() {
-            return Some(Sums { logdet, vectors, gram, derivatives: Vec::new(), information: Vec::new() });
+            return Some(Sums {
+                logdet,
+                vectors,
+                gram,
+                derivatives: Vec::new(),
+                information: Vec::new(),
+                jacobian,
+            });
         }
         let mut identity = Dense::zeros(size - given, size);
         (given..size).for_each(|c| identity.set(c - given, c, 1.0));
@@ -353,6 +370,7 @@ impl Term {
         let rows_of_b = |(role, derivative): &(Role, Covariance)| {
             self.doubled(match role {
                 Role::Nugget => by_nugget.clone(),
+                Role::Shift => identity.clone(),
                 // The difference cancels if the field is faint.
                 Role::Variance if !has_more_terms && model.variance() > 1e-3 * model.nugget() => {
                     let (mut rows, nugget, scale) =
@@ -392,6 +410,7 @@ impl Term {
                 })
                 .collect(),
             information,
+            jacobian,
         })
     }
 
@@ -443,39 +462,62 @@ impl Vecchia {
     pub fn evaluate(&self, model: Model) -> Result<Value, Error> {
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
         let scale = scale_for(&model);
-        let Sums { mut logdet, gram, derivatives, information, .. } =
-            self.sums(model, scale).ok_or_else(singular)?;
+        let given = self.design.logs().map(|at_start| at_start.given().clone());
+        let logs = given.zip(model.shift()).map(|(given, shift)| Logs::new(given, shift));
+        let logs = logs.transpose().map_err(api::invalid)?;
+        let Sums { mut logdet, gram: products, derivatives, information, jacobian, .. } =
+            self.sums(model, logs.as_ref(), scale).ok_or_else(singular)?;
         // The residual comes last, so what is orthogonal to the others is what generalized least squares leaves of it.
-        let width = gram.len().isqrt();
-        let gram = SmallFactor::new(width, width, |a, b| gram[a * width + b]).ok_or_else(singular)?;
+        let (width, vectors) = (self.design.vectors().len(), products.len().isqrt());
+        let gram = SmallFactor::new(width, width, |a, b| products[a * vectors + b]).ok_or_else(singular)?;
         let pivot = |r: usize| gram.row(r)[r] * gram.row(r)[r];
+        let direction = |r: usize| gram.backward((0..width).map(|other| f64::from(other == r)).collect());
+        let between = |a: &[f64], form: &[f64], b: &[f64]| -> f64 {
+            form.chunks(vectors).zip(a).map(|(row, weight)| weight * tile::dot(&row[..b.len()], b)).sum()
+        };
         let along = |r: usize, form: &[f64]| {
-            let weights = gram.backward((0..width).map(|other| f64::from(other == r)).collect());
-            form.chunks(width)
-                .zip(&weights)
-                .map(|(row, weight)| weight * tile::dot(row, &weights))
-                .sum::<f64>()
+            let weights = direction(r);
+            between(&weights, form, &weights)
         };
         let (removed, quadratic) = (0..if self.restricted { width - 1 } else { 0 }, pivot(width - 1));
         logdet += removed.clone().map(|r| pivot(r).ln()).sum::<f64>();
         let of_logdet =
             |(trace, form): &(f64, Vec<f64>)| trace - removed.clone().map(|r| along(r, form)).sum::<f64>();
-        let gradient = Gradient {
+        let mut gradient = Gradient {
             parameters: self.parameters.clone(),
             of_logdet: derivatives.iter().map(of_logdet).collect(),
             of_quadratic: derivatives.iter().map(|(_, form)| -quadratic * along(width - 1, form)).collect(),
             information: information.chunks(derivatives.len().max(1)).map(<[f64]>::to_vec).collect(),
             ..Gradient::default()
         };
+        if let Some(logs) = logs.filter(|_| vectors > width) {
+            let mut in_mean = gram.forward(products[width * vectors..][..width].to_vec());
+            in_mean[width - 1] = 0.0;
+            let t = Vec::from_iter(gram.backward(in_mean).into_iter().map(|weight| -weight).chain([1.0]));
+            let z = Vec::from_iter(direction(width - 1).into_iter().map(|weight| weight * quadratic.sqrt()));
+            let both =
+                |form: &[f64]| [between(&z, form, &z), between(&t, form, &z).midpoint(between(&z, form, &t))];
+            let effects = self.parameters.iter().position(|&index| model.role(index) == Role::Effect);
+            let sums = ShiftSums {
+                effects: effects.zip(model.scaled(scale * scale).effect_variance()),
+                gap: logs.gap(),
+                jacobian,
+                rows: self.rows.len() as f64,
+                observations: self.observations,
+                products: [quadratic, both(&products)[1], between(&t, &products, &t)],
+                forms: derivatives.iter().map(|(_, form)| both(form)).collect(),
+            };
+            sums.complete(&mut gradient.of_logdet, &mut gradient.of_quadratic, &mut gradient.information);
+        }
         let gradient = gradient.divided(|index| model.unit(index) / model.scaled(scale * scale).unit(index));
-        let loglik = -0.5 * (self.observations * TAU.ln() + logdet + quadratic);
+        let loglik = -0.5 * (self.observations * TAU.ln() + logdet + quadratic) - jacobian.logs.hi;
         let value = Value { model, loglik, quadratic, error: 0.0, gradient, coefficients: None };
         (loglik.is_finite() && value.gradient.is_finite()).then_some(value).ok_or_else(singular)
     }
 
     /// Nothing if a block is singular, or if the fit has been cancelled. The derivatives are by the parameters of the model
     /// for values that are multiplied by `scale`.
-    fn sums(&self, model: Model, scale: f64) -> Option<Sums> {
+    fn sums(&self, model: Model, logs: Option<&Logs>, scale: f64) -> Option<Sums> {
         if self.stop.is_cancelled() {
             return None;
         }
@@ -488,10 +530,11 @@ impl Vecchia {
             if self.stop.is_cancelled() {
                 None
             } else {
-                term.sums(self, &metric, (&covariance, scale), &derivatives)
+                term.sums(self, (&metric, logs), (&covariance, scale), &derivatives)
             }
         };
-        let (levels, width) = (self.levels.count, self.design.vectors().len());
+        let slopes = derivatives.iter().filter(|(role, _)| *role == Role::Shift).count();
+        let (levels, width) = (self.levels.count, self.design.vectors().len() + slopes);
         let most_met = self.terms.iter().map(|term| term.sites.len()).max()?.min(levels);
         let numbers = (most_met + width).pow(2) * (1 + derivatives.len());
         let mut total = Sums::zeros(levels + width, derivatives.len());

@@ -43,14 +43,14 @@ pub struct Options {
 
     /// Add the columns lower and upper
     #[arg(long, value_enum, value_name = "FOR")]
-    interval: Option<Interval>,
+    interval: Option<api::IntervalOf>,
 
     /// The probability of that interval
     #[arg(long, default_value_t = 0.95, value_parser = normal::level, requires = "interval")]
     level: f64,
 
-    /// Add the column exceedance: the chance that the field is above this
-    #[arg(long, value_name = "VALUE")]
+    /// Add the column exceedance: the chance that the field is above this, which is in the value's units
+    #[arg(long, value_name = "VALUE", value_parser = finite)]
     limit: Option<f64>,
 
     /// Add the columns draw1 to drawK: joint draws of the field, given the data
@@ -80,12 +80,8 @@ pub struct Options {
     cluster: ClusterOptions,
 }
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Interval {
-    /// For the field itself
-    Field,
-    /// For a new measurement, which has the nugget too
-    Measurement,
+fn finite(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|number: &f64| number.is_finite()).ok_or("it must be a finite number")
 }
 
 /// What `--json` prints.
@@ -93,6 +89,8 @@ enum Interval {
 struct Summary {
     #[serde(skip_serializing_if = "Option::is_none")]
     covariance: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transform: Option<api::Transform>,
     parameters: Parameters,
     sites: usize,
     mean_error_bound: f64,
@@ -135,21 +133,25 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data, Keeping::Nothing)).await?;
-    let request = NewEvaluation { draws, seed, ..options.how.request(&model, &data, mean) };
+    let Options { interval, limit, .. } = options;
+    let level = interval.map(|_| options.level);
+    let request =
+        NewEvaluation { draws, seed, interval, level, limit, ..options.how.request(&model, &data, mean) };
     let mut predictor = Predictor::new(request, session.dataset.id.clone());
     let outcome =
         session.attend(&mut interrupts, async |client| predictor.at(client, &places.columns).await).await;
     predictor.finish();
     session.tidy(&outcome).await;
-    let (all, _) = outcome?;
+    let (mut all, _) = outcome?;
 
-    let columns = options.columns(&all, model.nugget());
+    let columns = columns(&mut all, options.draws.map_or(0, usize::from));
     let write = |file: &mut dyn Write| write_csv(file, &places, &columns, (&options.keep, &kept));
     let written = out.map_or(Ok(()), |out| out.write(write));
     let written = written.and(map.map_or(Ok(()), |map| map.write(|file| draw(file, &places, &all))));
     let Prediction { mean_error_bound, variance_error_bound, .. } = all;
     let mut summary = Summary {
         covariance: api::covariance_of(&model),
+        transform: api::Transform::of(&model),
         parameters: (&model).into(),
         sites: all.mean.len(),
         mean_error_bound,
@@ -181,38 +183,13 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     Ok(())
 }
 
-impl Options {
-    fn columns(&self, all: &Prediction, nugget: f64) -> Vec<Column> {
-        let column = |name: &str, of: &dyn Fn(f64, f64) -> f64| {
-            (
-                name.into(),
-                all.mean.iter().zip(&all.variance).map(|(&mean, &variance)| of(mean, variance)).collect(),
-            )
-        };
-        let mut columns = vec![column("mean", &|mean, _| mean), column("variance", &|_, variance| variance)];
-        if let Some(interval) = self.interval {
-            let (noise, half) =
-                (if interval == Interval::Field { 0.0 } else { nugget }, normal::half_width(self.level));
-            let ends = [("lower", -half), ("upper", half)];
-            columns.extend(
-                ends.map(|(name, z)| column(name, &|mean, variance| mean + z * (variance + noise).sqrt())),
-            );
-        }
-        columns.extend(
-            self.limit.map(|limit| column("exceedance", &|mean, variance| exceedance(mean, variance, limit))),
-        );
-        let count = self.draws.map_or(0, usize::from);
-        let draw = |nth: usize| {
-            (format!("draw{}", nth + 1), all.draws[nth..].iter().step_by(count).copied().collect())
-        };
-        columns.extend((0..count).map(draw));
-        columns
-    }
-}
-
-/// The chance that a normal variable is above a limit.
-fn exceedance(mean: f64, variance: f64, limit: f64) -> f64 {
-    if variance > 0.0 { normal::below((mean - limit) / variance.sqrt()) } else { f64::from(mean > limit) }
+/// Those that the cluster has filled in, and then so many of the `draws`.
+fn columns(all: &mut Prediction, draws: usize) -> Vec<Column> {
+    let filled = all.columns_mut().into_iter().filter(|(_, numbers)| !numbers.is_empty());
+    let named = Vec::from_iter(filled.map(|(name, numbers)| (name.into(), numbers.clone())));
+    let draw =
+        |nth: usize| (format!("draw{}", nth + 1), all.draws[nth..].iter().step_by(draws).copied().collect());
+    named.into_iter().chain((0..draws).map(draw)).collect()
 }
 
 fn readable(summary: &Summary, all: &Prediction) -> String {

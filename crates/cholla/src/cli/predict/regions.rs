@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use api::{Error, Prediction};
+use covariance::Marginal;
 use serde::Serialize;
 
 use crate::cli::data::Rows;
@@ -20,7 +21,7 @@ pub struct Region {
     pub mean: f64,
     /// From `K` draws, so itself uncertain by one part in `sqrt(2K)`.
     pub standard_error: f64,
-    /// The chance that the mean is above the limit.
+    /// The chance that the mean is above the limit. Under a transform, it is the share of the draws in which it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub exceedance: Option<f64>,
 }
@@ -67,7 +68,11 @@ impl Regions {
                 draws.for_each(|(error, draw)| *error += weight * (draw - all.mean[site]));
             }
             let variance = errors.iter().map(|error| error * error).sum::<f64>() / count as f64;
-            let exceedance = limit.map(|limit| super::exceedance(mean, variance, limit));
+            // A mean of lognormal values has no distribution in closed form.
+            let exceedance = limit.map(|limit| match all.log_mean.is_empty() {
+                true => Marginal { location: mean, spread: variance, shift: None }.exceedance(limit),
+                false => errors.iter().filter(|&error| mean + error > limit).count() as f64 / count as f64,
+            });
             Region {
                 name: name.clone(),
                 sites: sites.len(),

@@ -83,12 +83,11 @@ impl Predictor {
         for first in (0..sites.rows()).step_by(most) {
             let rows = first..sites.rows().min(first + most);
             let chunk = sites.0.iter().map(|(name, column)| (name.clone(), column[rows.clone()].to_vec()));
-            let part;
+            let mut part;
             (part, coefficients) = self
                 .run(client, NewEvaluation { predict: Some(chunk.collect()), ..self.request.clone() })
                 .await?;
-            all.mean.extend(part.mean);
-            all.variance.extend(part.variance);
+            part.columns_mut().into_iter().for_each(|(name, more)| all.column_mut(name).append(more));
             all.draws.extend(part.draws);
             all.mean_error_bound = all.mean_error_bound.max(part.mean_error_bound);
             all.variance_error_bound = all.variance_error_bound.max(part.variance_error_bound);
@@ -142,11 +141,13 @@ async fn upload(client: &mut Client, columns: &Columns) -> Result<String, Error>
 }
 
 fn read(csv: &[u8], prediction: &mut Prediction) -> csv::Result<()> {
-    for row in csv::Reader::from_reader(csv).deserialize() {
+    let mut reader = csv::Reader::from_reader(csv);
+    let header = reader.headers()?.clone();
+    let names = Vec::from_iter(header.iter().take_while(|name| !name.starts_with("draw")));
+    for row in reader.deserialize() {
         let row: Vec<f64> = row?;
-        prediction.mean.extend(row.first());
-        prediction.variance.extend(row.get(1));
-        prediction.draws.extend(row.iter().skip(2));
+        names.iter().zip(&row).for_each(|(name, &number)| prediction.column_mut(name).push(number));
+        prediction.draws.extend(&row[names.len()..]);
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use api::client::Client;
 use api::{Error, Estimates, Parameters};
-use covariance::{Covariance, Model};
+use covariance::{Covariance, Marginal, Model};
 use geometry::Columns;
 use itertools::Itertools;
 use serde::Serialize;
@@ -63,6 +63,8 @@ pub struct Options {
 struct Summary {
     #[serde(skip_serializing_if = "Option::is_none")]
     covariance: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transform: Option<api::Transform>,
     parameters: Parameters,
     scheme: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -112,7 +114,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let request = api::NewEvaluation { new_replicates, ..options.how.request(&model, &data, mean) };
     let mut predictor = Predictor::new(request, session.dataset.id.clone());
     let work = async |client: &mut _| match &folds {
-        None => leave_one_out(client, &mut predictor, &data).await,
+        None => leave_one_out(client, &mut predictor, (&data, &model)).await,
         Some(folds) => hold_out(client, &mut predictor, (&data, &table, &model), folds).await,
     };
     let outcome = session.attend(&mut interrupts, work).await;
@@ -131,7 +133,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
             Ground::new([coordinates[0], coordinates[1]], &data.dataset.axes(), &data.axis_names(), None);
         let sites = data.marked.place(&model.metric()).map_err(invalid)?;
         let (anomalies, longest) =
-            (anomalies(&table, outcome.coefficients.as_ref()), data.dataset.sites().diameter() / 2.0);
+            (anomalies(&table, &model, outcome.coefficients.as_ref()), data.dataset.sites().diameter() / 2.0);
         let variogram = sheet::variogram(&Covariance::new(&model), &sites, &anomalies, longest);
         written = written.and(sheet.write(|file| sheet::draw(file, &ground, &outcome.rows, &variogram)));
     }
@@ -142,12 +144,11 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 async fn leave_one_out(
     client: &mut Client,
     predictor: &mut Predictor,
-    data: &Data,
+    (data, model): (&Data, &Model),
 ) -> Result<Outcome, Error> {
     let (found, coefficients) = predictor.leave_one_out(client).await?;
-    let rows = itertools::izip!(data.dataset.values(), found.mean, found.variance);
     Ok(Outcome {
-        rows: rows.map(|(&value, mean, variance)| Held { value, mean, variance }).collect(),
+        rows: Held::all(data.dataset.values().iter().copied(), &found, model),
         bounds: [found.mean_error_bound, found.variance_error_bound],
         warnings: found.warnings,
         coefficients,
@@ -162,12 +163,9 @@ async fn hold_out(
     folds: &Folds,
 ) -> Result<Outcome, Error> {
     let known = data.marks.noise.as_ref().map(|name| &table.0[name]);
-    let unseen = |(row, &value): (usize, &f64)| Held {
-        value,
-        mean: 0.0,
-        variance: model.nugget() + known.map_or(0.0, |known| known[row]),
-    };
-    let rows = data.dataset.values().iter().enumerate().map(unseen).collect();
+    let (values, unknown) =
+        (data.dataset.values(), Marginal { location: 0.0, spread: f64::INFINITY, shift: None });
+    let rows = values.iter().map(|&value| Held { value, predicted: unknown }).collect();
     let mut outcome = Outcome { rows, bounds: [0.0; 2], warnings: Vec::new(), coefficients: None };
     let whole = predictor.mean().clone();
     for fold in 0..folds.count {
@@ -185,9 +183,9 @@ async fn hold_out(
         predictor.part = (fold, folds.count);
         predictor.replace_data(client, &select(&kept)).await.map_err(in_fold)?;
         let (found, coefficients) = predictor.at(client, &select(&held)).await.map_err(in_fold)?;
-        for (row, mean, variance) in itertools::izip!(held, found.mean, found.variance) {
-            outcome.rows[row].mean = mean;
-            outcome.rows[row].variance += variance;
+        for (&row, field) in held.iter().zip(Held::all(held.iter().map(|&row| values[row]), &found, model)) {
+            outcome.rows[row].predicted =
+                field.predicted.with_noise(model.nugget() + known.map_or(0.0, |known| known[row]));
         }
         let [of_mean, of_variance] = outcome.bounds;
         outcome.bounds = [of_mean.max(found.mean_error_bound), of_variance.max(found.variance_error_bound)];
@@ -195,14 +193,14 @@ async fn hold_out(
         if unknown.is_empty() || outcome.coefficients.is_none() {
             outcome.coefficients = coefficients;
         }
-        unknown.into_iter().for_each(|row| outcome.rows[row].variance = f64::INFINITY);
+        unknown.into_iter().for_each(|row| outcome.rows[row].predicted.spread = f64::INFINITY);
     }
     Ok(outcome)
 }
 
-/// The values less the terms of their fitted mean. An intercept changes no difference, so it stays.
-fn anomalies(table: &Columns, coefficients: Option<&Estimates>) -> Vec<f64> {
-    let mut anomalies = table.0["value"].clone();
+/// The values, on the model's scale, less the terms of their fitted mean. An intercept changes no difference, so it stays.
+fn anomalies(table: &Columns, model: &Model, coefficients: Option<&Estimates>) -> Vec<f64> {
+    let mut anomalies = Vec::from_iter(table.0["value"].iter().map(|&value| model.to_gaussian(value)));
     for (name, estimate) in coefficients.iter().flat_map(|it| it.names.iter().zip(&it.estimates)) {
         let terms = table.0.get(name).into_iter().flatten();
         anomalies.iter_mut().zip(terms).for_each(|(anomaly, term)| *anomaly -= estimate * term);
@@ -224,12 +222,13 @@ fn summarize(
         row: data.rows.number(index),
         site: data.axis_names().into_iter().zip(coordinates.iter().map(|axis| axis[index])).collect(),
         value: held.value,
-        mean: held.mean,
+        mean: held.predicted.mean(),
         z: held.z(),
     };
     let scored = rows.iter().enumerate().filter(|(_, held)| held.is_scored());
     Ok(Summary {
         covariance: api::covariance_of(model),
+        transform: api::Transform::of(model),
         parameters: model.into(),
         scheme: folds.map_or("leave_one_out", |folds| folds.scheme),
         folds: folds.map(|folds| folds.count),
@@ -286,9 +285,17 @@ fn write_csv(
     file.write_record(["row"].into_iter().chain(axes.iter().map(String::as_str)).chain(results))?;
     for (index, held) in rows.iter().enumerate() {
         let site = Vec::from_iter(coordinates.iter().map(|axis| axis[index]));
-        let (mean, z) = (held.is_scored().then_some(held.mean), held.is_scored().then(|| held.z()));
+        let (mean, z) = (held.is_scored().then(|| held.predicted.mean()), held.is_scored().then(|| held.z()));
         let fold = Vec::from_iter(folds.map(|folds| folds.of_row[index] + 1));
-        file.serialize((data.rows.number(index), site, held.value, mean, held.variance, z, fold))?;
+        file.serialize((
+            data.rows.number(index),
+            site,
+            held.value,
+            mean,
+            held.predicted.variance(),
+            z,
+            fold,
+        ))?;
     }
     file.flush()
 }

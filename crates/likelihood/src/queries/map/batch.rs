@@ -127,7 +127,9 @@ impl Batches {
                 };
                 let mut rows = self.predict(memory, index, checked, collected, inspect)?;
                 for (row, site) in rows.chunks_mut(mapping.columns()).zip(mapping.batch(index).range()) {
-                    row[0] += if mapping.new.is_none() { mapping.values[site] } else { 0.0 };
+                    let [value, rounding] =
+                        if mapping.new.is_none() { mapping.value(site) } else { [0.0; 2] };
+                    (row[0], row[2]) = (row[0] + value, row[2] + rounding);
                 }
                 Ok(rows)
             }

@@ -55,7 +55,7 @@ pub(super) fn assemble(mapping: &Mapping, rows: &[f64], sources: &[usize]) -> (V
         all[site * count..][..count].copy_from_slice(&errors);
     }
     let mut spare = spare_normals((count, draws.seed));
-    let normals = Vec::from_iter(spare.by_ref().take(setup.data_vectors() - 1));
+    let normals = Vec::from_iter(spare.by_ref().take(setup.design.regressors()));
     add_unseen_effects(mapping, spare, &mut all);
     for (site, errors) in all.chunks_mut(count).enumerate() {
         let (_, (_, doubts)) = parts(site);

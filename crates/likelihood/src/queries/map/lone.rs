@@ -24,13 +24,14 @@ pub(super) fn candidates(mapping: &Mapping, results: &[f64]) -> Vec<usize> {
     let rows =
         all().positions(|row| row == UNDETERMINED).chain(all().positions(|row| is_loose(row[1], row[3])));
     // The leverages add up to the number of terms, so no more rows than that are lone.
-    rows.take(mapping.setup.design.vectors().len() - 1).collect()
+    rows.take(mapping.setup.design.terms()).collect()
 }
 
 /// Estimates for those of some `rows` for which that range is within the tolerance. Each mean is less the row's own value.
 /// The `quadratic` form is that of all the rows.
 pub(super) fn estimates(mapping: &Mapping, rows: &[usize], quadratic: f64) -> Vec<(usize, Estimate)> {
-    let (vectors, unit) = (mapping.setup.design.vectors(), mapping.setup.unit());
+    let (vectors, unit) =
+        (&mapping.setup.design.vectors()[..=mapping.setup.design.terms()], mapping.setup.unit());
     let (count, terms) = (mapping.results(), vectors.len() - 1);
     if rows.is_empty() || count * terms * terms > MOST_WORK {
         return Vec::new();

@@ -300,8 +300,8 @@ impl Mapping {
                 return None;
             }
             // A parcel's batch has added the values itself.
-            let mean =
-                if self.new.is_some() || self.has_parcels() { mean } else { self.values[index] + mean };
+            let [value, rounding] = if has_design { self.value(index) } else { [-0.0; 2] };
+            let (mean, mean_error) = (value + mean, mean_error + rounding);
             all.push(mean, variance, [mean_error + f64::EPSILON * mean.abs(), variance_error]);
             loose.add(variance, variance_error);
         }
@@ -313,6 +313,13 @@ impl Mapping {
             all.warnings.extend(loose::unresolved(has_design.then_some(&*self.setup.design), &all.variance));
         }
         Some(all)
+    }
+
+    /// The value of a site that is left out, on the scale where the model is Gaussian; and a bound on its rounding.
+    fn value(&self, site: usize) -> [f64; 2] {
+        let model = self.setup.covariance.model();
+        let value = model.to_gaussian(self.values[site]);
+        [value, model.transformation().map_or(0.0, |_| f64::EPSILON * (1.0 + value.abs()))]
     }
 
     /// In the data's units.
@@ -391,7 +398,7 @@ impl Mapping {
 
     /// The numbers in a target's row.
     fn columns(&self) -> usize {
-        ESTIMATES + Drawn::numbers(self.draws.count, self.setup.data_vectors() - 1)
+        ESTIMATES + Drawn::numbers(self.draws.count, self.setup.design.regressors())
     }
 
     fn batches(&self) -> usize {
