@@ -2,7 +2,7 @@
 
 Four analysts walk along paths of points, and a fifth has the cluster fit. Each uploads its numbers in a new file every
 time, so that they are ordered again. The sites lie on rings, so every answer is held against its exact value. It must also
-have the bits of its fault-free twin, unless its fit lost three nodes, or an evaluation of it lost two.
+have the bits of its fault-free twin, unless its fit lost three nodes.
 
     python tests/fit_losses.py --seed 1 --minutes 5 --out FOLDER
 """
@@ -86,12 +86,12 @@ class Scene(large_losses.Scene):
         self.answers += [(case, f"{path}/evaluations/{step['seq']}", step) for step in saved]
         self.require([step["seq"] for step in steps] == list(range(len(steps))), f"{path} is out of order")
         harmed, errors = self.harmed_since(start), [step["error"] for step in steps if step["state"] == "failed"]
-        self.require(all(error["code"] == "nodes_lost" and len(harmed) > 1 for error in errors), f"{name} at {path}: {errors}")
+        self.require(not errors, f"{name} at {path}: {errors}")
         reports = [step["report"] for step in saved]
         lineage = [(report["learned_from"], report["predictors_from"]) for report in reports]
         twin_lineage, twin_saved, twin_result = self.twins.setdefault(name, (lineage, saved, result))
         is_same = result == twin_result and len(saved) == len(twin_saved) and all(map(are_twins, saved, twin_saved))
-        is_excused = lineage != twin_lineage and (errors or len(harmed) > 2)
+        is_excused = lineage != twin_lineage and len(harmed) > 2
         self.require(is_same or is_excused, f"{name} at {path} differs from its twin; harmed: {harmed}")
         self.ended += [{"name": name, "path": f"{path}/evaluations/{step['seq']}", "answer": step} for step in steps]
         facts = [(r["nodes"], r["nodes_lost"], r["attempts"], r["predictors_from"]) for r in reports]

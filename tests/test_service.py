@@ -184,7 +184,7 @@ def test_all_that_was_acknowledged_outlives_every_process(tmp_path):
         assert cluster.submit(fit, point(9), key="step 9", **SLOW) == 9
         assert cluster.result(fit, 9)["state"] == "saved"
         for evaluation in history(cluster, fit):
-            assert evaluation["state"] == "saved" or evaluation["error"]["code"] == "nodes_lost"
+            assert evaluation["state"] == "saved"
 
 
 def test_lost_and_damaged_copies_of_a_dataset_are_replaced(tmp_path):

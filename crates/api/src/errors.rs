@@ -45,7 +45,7 @@ pub enum Code {
     TooLarge,
     /// Its owner cancelled it.
     Cancelled,
-    /// More than one of the evaluation's nodes was lost.
+    /// An earlier release ended the evaluation at its second loss, or a node that the command line started has died.
     NodesLost,
     /// There is no quorum, or a queue is full.
     Unavailable,

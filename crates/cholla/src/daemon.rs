@@ -10,8 +10,10 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-/// How long a node drains its runs after SIGTERM. Service managers kill at 30 s or later.
+/// How long a node tries to leave after SIGTERM. Service managers kill at 30 s or later.
 const TERMINATION_GRACE: Duration = Duration::from_secs(20);
+/// After this long it hands over the runs that have not ended, which leaves it time to retire.
+const DRAINING: Duration = Duration::from_secs(15);
 
 /// Runs a node on a runtime of its own. SIGINT stops it at once, and SIGTERM after it has left the cluster.
 /// A node that has been told to leave succeeds only if it has, and so its folder can be destroyed.
@@ -80,8 +82,13 @@ async fn live(options: &Options, threads: usize, for_clients: &Handle) -> Result
             terminate.recv().await;
             node.ask_to_leave();
             let mut hindrance = node.ledger.hindrance();
+            let hand_over = async {
+                tokio::time::sleep(DRAINING).await;
+                node.ledger.give_up_runs().await;
+                std::future::pending::<()>().await
+            };
             tokio::select! {
-                () = tokio::time::sleep(TERMINATION_GRACE) => {}
+                _ = tokio::time::timeout(TERMINATION_GRACE, hand_over) => {}
                 _ = terminate.recv() => {}
                 // The whole cluster is being stopped, so there is nobody to wait for.
                 _ = hindrance.wait_for(|why| *why == Some(Hindrance::TooFewStay(0))) => {}

@@ -136,13 +136,13 @@ async fn node() -> Result<(), Malformed> {
         }
     });
     for line in std::io::stdin().lines() {
-        let (gang, lost) = serde_json::from_str(&line?)?;
+        let (gang, handovers) = serde_json::from_str(&line?)?;
         executor.reconcile(vec![Duty {
             run: 1,
             owner: 0,
             job: 0,
             gang,
-            lost,
+            handovers,
             prepare: Arc::new(|_| Ok(Rod)),
         }]);
     }
@@ -162,10 +162,11 @@ fn main() -> Result<(), Malformed> {
         gang.push(serde_json::from_str(&lines.next().ok_or("no address")??)?);
         nodes.push((child.stdin.take().ok_or("no pipe")?, lines, child));
     }
-    for lost in [None, Some(1)] {
+    let heirs = (0..NODES).filter(|&node| node != 1).collect();
+    for handovers in [vec![], vec![ptg::Handover { from: 1, heirs }]] {
         for (input, ..) in &mut nodes {
             // A dead node's pipe is closed.
-            _ = writeln!(input, "{}", serde_json::to_string(&(&gang, lost))?);
+            _ = writeln!(input, "{}", serde_json::to_string(&(&gang, &handovers))?);
         }
         assert!(!nodes[1].2.wait()?.success());
     }

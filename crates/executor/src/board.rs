@@ -94,16 +94,17 @@ impl<P: Program> Board<P> {
         let mut before = std::mem::take(&mut self.entries);
         for duty in duties {
             let place = duty.gang.iter().position(|peer| peer.id == me.id);
-            let Some(me) = place.filter(|&me| duty.lost != Some(me)) else { continue };
-            let (stage, served, was_lost) = match before.remove(&duty.run) {
-                Some(entry) => (entry.stage, entry.served, entry.duty.lost),
-                None => (Stage::Waiting, self.clock, None),
+            let Some(me) = place.filter(|&me| duty.handovers.iter().all(|it| it.from != me)) else {
+                continue;
             };
-            let duty = Arc::new(Duty { lost: was_lost.or(duty.lost), ..duty });
-            let mut entry = Entry { duty, me, stage, served };
-            if let (None, Some(lost)) = (was_lost, entry.duty.lost) {
-                entry.run().into_iter().for_each(|run| run.engine.lose(lost));
+            let (mut stage, served) = match before.remove(&duty.run) {
+                Some(entry) => (entry.stage, entry.served),
+                None => (Stage::Waiting, self.clock),
+            };
+            if let Stage::Running(run) = &mut stage {
+                run.catch_up(&duty);
             }
+            let entry = Entry { duty: Arc::new(duty), me, stage, served };
             self.entries.insert(entry.duty.run, entry);
         }
         for entry in before.into_values() {
@@ -117,7 +118,7 @@ impl<P: Program> Board<P> {
     /// Starts a run that a worker has prepared, unless its duty was withdrawn meanwhile.
     pub fn start(&mut self, id: u64, mut run: Box<Run<P>>) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        entry.duty.lost.into_iter().for_each(|lost| run.engine.lose(lost));
+        run.catch_up(&entry.duty);
         for early in self.early.iter().filter(|early| early.run == id) {
             run.take_in(early.from, Message::Notes(vec![early.note.clone()]));
         }

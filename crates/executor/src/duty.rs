@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ptg::Handover;
 use transport::Peer;
 
 use crate::program::{Place, Program};
@@ -26,10 +27,10 @@ pub struct Duty<P: Program> {
     pub owner: u64,
     /// An owner's share is divided equally between their jobs.
     pub job: u64,
-    /// All who started the run, this node included.
+    /// All who started the run, and then those who have joined it. This node is among them.
     pub gang: Vec<Peer>,
-    /// The one of them that has been lost.
-    pub lost: Option<usize>,
+    /// Those of them that have gone, in order. The list of a run only grows.
+    pub handovers: Vec<Handover>,
     /// Makes the program, on a worker's thread. If it cannot, the run ends with that output.
     pub prepare: Arc<Prepare<P>>,
 }

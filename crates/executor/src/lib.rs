@@ -8,7 +8,7 @@
 //! 1. Describe the tiles and their tasks as a [`ptg::Graph`], and the arithmetic as a [`ptg::Kernel`].
 //! 2. Implement [`Program`], which says how a tile becomes bytes and which tile ends the run.
 //! 3. On every node, [start](Executor::start) an executor and give it the same [`Duty`].
-//! 4. If a node dies, give the others that duty again with its `lost` set. They make the lost tiles again.
+//! 4. If a node dies, give the others that duty again with one more [`ptg::Handover`]. Its heirs make the lost tiles again.
 //!
 //! This is `examples/heat.rs`, which the tests run:
 //!
@@ -77,7 +77,7 @@ impl<P: Program> Executor<P> {
         (this, receiver)
     }
 
-    /// Makes these the node's duties: starts those that are new, applies losses, and drops the rest.
+    /// Makes these the node's duties: starts those that are new, applies handovers, and drops the rest.
     pub fn reconcile(&self, duties: Vec<Duty<P>>) {
         self.0.inbox.reconcile(duties);
     }

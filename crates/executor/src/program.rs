@@ -74,8 +74,6 @@ pub trait Program: Send + Sync + Sized + 'static {
 pub struct Place {
     /// This node's number in the gang.
     pub me: usize,
-    /// How many nodes the gang has.
-    pub nodes: usize,
     /// The most bytes of other nodes' tiles that the run could be given room for.
     pub receive_budget: u64,
     /// The time that the node's workers spend in tasks of any run.

@@ -8,6 +8,7 @@ use ptg::{Action, Engine, Limits, Note, Stall};
 use transport::Peer;
 
 use crate::clerk::TICK;
+use crate::duty::Duty;
 use crate::program::{Observation, Program};
 use crate::traffic::{Backlogs, Link, Load};
 use crate::wire::{self, Batch, Message};
@@ -39,7 +40,7 @@ pub(crate) struct Run<P: Program> {
     pub has_ended: bool,
     gang: Arc<[Peer]>,
     places: HashMap<u64, usize>,
-    links: Arc<[Link]>,
+    links: Arc<[Arc<Link>]>,
     backlogs: Backlogs,
     /// Ticks since a link was backed up.
     clear_ticks: u32,
@@ -49,8 +50,8 @@ pub(crate) struct Run<P: Program> {
 }
 
 impl<P: Program> Run<P> {
-    /// The run has no receive budget until the board gives it one.
-    pub fn new(program: P, gang: &[Peer], me: usize, workers: usize) -> Self {
+    /// The run has no gang until it has [caught up](Self::catch_up), and no receive budget until the board gives it one.
+    pub fn new(program: P, me: usize, workers: usize) -> Self {
         let limits = Limits {
             receive_bytes: 0,
             pull_bytes: PULL_BYTES,
@@ -63,14 +64,27 @@ impl<P: Program> Run<P> {
             engine: Engine::new(program.graph(), me, limits),
             program: Arc::new(program),
             receive_bytes: 0,
-            gang: gang.into(),
-            places: gang.iter().enumerate().map(|(place, peer)| (peer.id, place)).collect(),
+            gang: Arc::default(),
+            places: HashMap::new(),
             has_ended: false,
-            links: gang.iter().map(|_| Link::default()).collect(),
-            backlogs: Backlogs(vec![0; gang.len()]),
+            links: Arc::default(),
+            backlogs: Backlogs(Vec::new()),
             clear_ticks: 0,
             repeats: Vec::new(),
             memory_seen: Instant::now(),
+        }
+    }
+
+    /// Takes in the members and the handovers of the duty that are new to this run.
+    pub fn catch_up(&mut self, Duty { gang, handovers, .. }: &Duty<P>) {
+        if gang.len() > self.gang.len() {
+            self.gang = gang[..].into();
+            self.places = gang.iter().enumerate().map(|(place, peer)| (peer.id, place)).collect();
+            self.links = (0..gang.len()).map(|to| self.links.get(to).cloned().unwrap_or_default()).collect();
+            self.backlogs.0.resize(gang.len(), 0);
+        }
+        for handover in handovers.iter().skip(self.engine.ownership().version()) {
+            self.engine.hand_over(handover);
         }
     }
 

@@ -153,7 +153,7 @@ impl Gang {
                 owner: 0,
                 job: 0,
                 gang: gang.clone(),
-                lost: None,
+                handovers: Vec::new(),
                 prepare,
             }]);
         }

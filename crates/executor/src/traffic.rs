@@ -1,5 +1,7 @@
 //! What one run still has on its way to each peer. On a slow link that tells a late answer from a lost one.
 
+use std::sync::Arc;
+
 use transport::Receipt;
 
 /// A link is backed up once it has had something of the run's on its way for this many ticks.
@@ -35,7 +37,7 @@ pub(crate) struct Backlogs(pub Vec<u32>);
 
 impl Backlogs {
     /// Lets time pass, and returns whether any link is backed up.
-    pub fn tick(&mut self, links: &[Link]) -> bool {
+    pub fn tick(&mut self, links: &[Arc<Link>]) -> bool {
         for (ticks, link) in self.0.iter_mut().zip(links) {
             *ticks = if link.receipts.iter().any(Receipt::is_awaited) { *ticks + 1 } else { 0 };
         }

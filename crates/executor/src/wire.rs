@@ -57,7 +57,7 @@ pub(crate) fn decode<P: Program>(
 pub(crate) struct Batch<P: Program> {
     pub run: u64,
     pub gang: Arc<[Peer]>,
-    pub links: Arc<[Link]>,
+    pub links: Arc<[Arc<Link>]>,
     pub program: Arc<P>,
     pub actions: Vec<Action<P::Kernel>>,
     pub repeats: Vec<(usize, Note<P>)>,
@@ -195,7 +195,7 @@ mod tests {
         Batch {
             run: 1,
             gang: [reader.me()].into(),
-            links: [Link::default()].into(),
+            links: [Arc::default()].into(),
             program: Arc::new(Empty),
             repeats: Vec::new(),
             _receipts: Vec::new(),

@@ -52,13 +52,8 @@ fn next_work<P: Program>(shared: &Shared<P>) -> Option<Work<P>> {
 
 fn prepare<P: Program>(shared: &Shared<P>, id: u64, me: usize, duty: &Duty<P>) -> Ended<P> {
     let started = Instant::now();
-    let place = Place {
-        me,
-        nodes: duty.gang.len(),
-        receive_budget: shared.config.receive_budget,
-        busy: shared.busy.clone(),
-    };
-    let start = |program| Run::new(program, &duty.gang, me, shared.config.threads);
+    let place = Place { me, receive_budget: shared.config.receive_budget, busy: shared.busy.clone() };
+    let start = |program| Run::new(program, me, shared.config.threads);
     let run = contain(|| (duty.prepare)(place).map(start)).map_err(P::panicked)??;
     shared.busy.add(started.elapsed());
     let mut board = shared.board.lock();

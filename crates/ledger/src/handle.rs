@@ -427,7 +427,7 @@ impl Ledger {
     /// that. The next runs on that dataset are divided accordingly.
     pub async fn report_rates(&self, run: &Run, rates: &[f64]) {
         let rates = Vec::from_iter(run.gang.iter().map(|peer| peer.id).zip(rates.iter().copied()));
-        if rates.len() > 1 && run.lost.is_none() {
+        if rates.len() > 1 && run.handovers.is_empty() {
             drop(self.router.ask(Request::Timing(Timing { dataset: run.dataset.id, rates })).await);
         }
     }
@@ -570,6 +570,14 @@ impl Ledger {
             sleep(self.context.config.tick()).await;
         }
         Err(Error::Unavailable)
+    }
+
+    /// Has others take over this node's part in its runs. That is not counted as a loss.
+    pub async fn give_up_runs(&self) {
+        let runs = Vec::from_iter(self.presence.assignments.borrow().runs.iter().map(|run| run.run));
+        for run in runs {
+            drop(self.write(Command::Exclude { run, member: self.me() }).await);
+        }
     }
 
     /// Why this node has not left yet. It is nothing until [`leave`](Self::leave) is called.

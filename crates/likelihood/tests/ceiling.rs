@@ -57,7 +57,7 @@ fn may_be_stopped_anywhere(problem: &Problem, attempt: &Attempt, schedules: u64)
             match run(&trial, problem, attempt, full_at).unwrap_or_else(|why| panic!("seed {seed}: {why}")).0
             {
                 // A lost node's failure is forgotten with it, and nobody may need a tile that is made again.
-                Verdict::Answer(answer) if trial.faults.loss.is_some() => {
+                Verdict::Answer(answer) if !trial.faults.losses.is_empty() => {
                     assert_eq!(figures(&answer), figures(&calm), "seed {seed} on {nodes} nodes");
                 }
                 Verdict::Again(_) => stopped += 1,

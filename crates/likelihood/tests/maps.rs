@@ -9,7 +9,7 @@ use covariance::Mean;
 use covariance::simulate::Case;
 use geometry::Columns;
 use likelihood::graph::Class;
-use likelihood::{Answer, Attempt, Places, Request, Verdict};
+use likelihood::{Answer, Attempt, Draws, Places, Request, Verdict};
 use ptg::sim::Faults;
 use ptg::{Graph, ROUTINE};
 
@@ -65,6 +65,30 @@ fn faults_change_no_bit_in_the_least_receive_budget() {
             };
             trial.faults = Faults::draw(seed, nodes, measures.elapsed);
             assert!(rows(calm) == rows(trial.answer(&problem, attempt.clone())), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn nor_do_many_losses_change_a_map_or_its_draws() {
+    let problem = problem(Case::Medium, SITES);
+    let map = attempts().next().unwrap().request().clone();
+    let drawn = Request { draws: Draws { count: 2, seed: 5 }, ..map };
+    let attempts = attempts().chain([Attempt::first(drawn.clone(), SITES), multiscale(drawn, 1, 32)]);
+    for (attempt, first_seed) in attempts.zip((0..).step_by(2)) {
+        for (seed, nodes) in (first_seed..).zip([3, 7]) {
+            let mut trial = Trial::on(nodes);
+            let (Verdict::Answer(calm), measures) = trial.run(&problem, attempt.clone(), ()).unwrap() else {
+                panic!("no answer on {nodes} nodes")
+            };
+            trial.faults = Faults::with_many_losses(seed, nodes, measures.elapsed);
+            let harmed = trial.answer(&problem, attempt.clone());
+            let [calm, harmed] = [calm, harmed].map(|answer| answer.prediction.unwrap());
+            assert_eq!(calm.draws.is_empty(), attempt.request().draws.count == 0);
+            assert!(
+                (calm.mean, calm.variance, calm.draws) == (harmed.mean, harmed.variance, harmed.draws),
+                "seed {seed}"
+            );
         }
     }
 }

@@ -15,7 +15,7 @@ use covariance::simulate::Case;
 use itertools::Itertools;
 use likelihood::graph::Tile;
 use likelihood::{Answer, Attempt, Kernels, Method, Mode, Problem, Request, Verdict};
-use ptg::sim::{Faults, Measures};
+use ptg::sim::{Faults, Measures, Time};
 use ptg::{Graph, Node, Outcome, Stint};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -63,8 +63,11 @@ type Subject = (Problem, Box<dyn Fn(usize) -> Attempt + Sync>);
 /// Shares of the work, of which some come to nothing.
 const UNEVEN: [u16; 16] = [1, 90, 30, 1, 100, 50, 250, 10, 80, 100, 100, 3, 60, 200, 40, 100];
 
+/// Draws a schedule from a seed, the size of the gang, and the length of a calm run.
+type Draw = fn(u64, usize, Time) -> Faults;
+
 /// Returns whether a lost node's tiles were made again.
-fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
+fn survives(seed: u64, draw: Draw, subjects: &[Subject]) -> Result<bool, String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
     let (problem, attempt) = subjects.choose(rng).unwrap();
     let (nodes, tile) = (*[2, 3, 4, 5, 7, 9, 12, 16].choose(rng).unwrap(), rng.random_range(20..=32));
@@ -85,9 +88,9 @@ fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
     let expected_lives: BTreeMap<_, _> =
         lives.into_iter().map(|((tile, node), life)| (tile, (node, life))).collect();
 
-    trial.faults = Faults::draw(seed, nodes, calm.elapsed);
+    trial.faults = draw(seed, nodes, calm.elapsed);
     let (answer, measures, lives) = record(&trial, problem, &attempt)?;
-    let lost = trial.faults.loss.map(|loss| loss.node);
+    let lost = Vec::from_iter(trial.faults.losses.iter().map(|loss| loss.handover.from));
     let mut makers = BTreeMap::<Tile, Vec<Node>>::new();
     for ((tile, node), life) in lives {
         let (home, expected) = &expected_lives[&tile];
@@ -99,14 +102,17 @@ fn survives(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
                 life.steps, expected.steps
             ));
         }
-        if node != *home && lost != Some(*home) {
+        if node != *home && !lost.contains(home) {
             return Err(format!("{tile} was redone by node {node}, though its owner was not lost"));
         }
         makers.entry(tile).or_default().extend((node != *home).then_some(node));
     }
     let bits = |answer: &Answer| (answer.checksum, answer.loglik.to_bits(), answer.error_bound.to_bits());
-    if makers.values().any(|heirs| heirs.len() > 1) {
-        Err("a tile was rebuilt twice".into())
+    let are_too_many = |heirs: &Vec<Node>| {
+        heirs.len() > lost.len() || heirs.iter().filter(|heir| !lost.contains(heir)).count() > 1
+    };
+    if makers.values().any(are_too_many) {
+        Err("a tile was rebuilt twice, though its heir was not lost".into())
     } else if bits(&answer) != bits(&expected) || answer.gradient != expected.gradient {
         Err(format!("the answer was {answer:?}, not {expected:?}"))
     } else if measures.peak_receive_bytes > trial.cluster.limits.receive_bytes {
@@ -200,7 +206,7 @@ fn nor_do_they_change_the_gradient() {
 }
 
 /// As [`survives`], while idle nodes borrow tiles. Returns whether any was made by a borrower.
-fn survives_loans(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
+fn survives_loans(seed: u64, draw: Draw, subjects: &[Subject]) -> Result<bool, String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
     let (problem, attempt) = subjects.choose(rng).unwrap();
     let (nodes, attempt) = (rng.random_range(2..=9), attempt(rng.random_range(20..=32)));
@@ -217,10 +223,9 @@ fn survives_loans(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
 
     // Tasks are then long beside a message, as they are on real machines.
     (trial.cluster.limits.borrowing_reach, trial.cluster.latency) = (rng.random_range(1..=4), 100);
-    trial.faults = Faults::draw(seed, nodes, calm.elapsed);
+    trial.faults = draw(seed, nodes, calm.elapsed);
     let (answer, measures, lives) = record(&trial, problem, &attempt)?;
-    let (graph, lost) =
-        (evaluation(problem, &attempt, nodes).graph(), trial.faults.loss.map(|loss| loss.node));
+    let (graph, ownership) = (evaluation(problem, &attempt, nodes).graph(), trial.faults.ownership(nodes));
     let mut has_lent = false;
     for ((tile, node), life) in lives {
         let (home, expected) = &expected_lives[&tile];
@@ -233,7 +238,7 @@ fn survives_loans(seed: u64, subjects: &[Subject]) -> Result<bool, String> {
             Some(bytes) => Life { steps, bytes: Some(bytes) } == *expected,
             None => expected.steps.starts_with(&steps),
         };
-        let is_abroad = node != *home && lost != Some(*home);
+        let is_abroad = node != *home && ownership.is_member(*home);
         if !is_right || is_abroad && !graph.may_lend(tile) {
             return Err(format!(
                 "{tile} took other steps on node {node}, has other bits, or is not to be lent"
@@ -261,15 +266,16 @@ fn nor_does_work_that_changes_hands() {
         ),
         (road(3_000), Box::new(move |tile| multiscale(far_field(Case::Medium.model()), 2, tile))),
     ];
-    all_pass(seeds("0..24"), "lent a tile", |seed| survives_loans(seed, &subjects));
+    all_pass(seeds("0..24"), "lent a tile", |seed, draw| survives_loans(seed, draw, &subjects));
 }
 
 fn all_survive(seeds: Range<u64>, subjects: &[Subject]) {
-    all_pass(seeds, "rebuilt a lost node's tiles", |seed| survives(seed, subjects));
+    all_pass(seeds, "rebuilt a lost node's tiles", |seed, draw| survives(seed, draw, subjects));
 }
 
-/// The `test` returns whether its schedule has `done` what it is there for. Some must have.
-fn all_pass(seeds: Range<u64>, done: &str, test: impl Fn(u64) -> Result<bool, String> + Sync) {
+/// The `test` returns whether its schedule has `done` what it is there for. Some must have. Each seed is tried with
+/// at most one loss, and two in five with many too.
+fn all_pass(seeds: Range<u64>, done: &str, test: impl Fn(u64, Draw) -> Result<bool, String> + Sync) {
     let count = AtomicU64::new(0);
     let next = AtomicU64::new(seeds.start);
     std::thread::scope(|scope| {
@@ -278,7 +284,12 @@ fn all_pass(seeds: Range<u64>, done: &str, test: impl Fn(u64) -> Result<bool, St
                 for seed in
                     std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end)
                 {
-                    let has_done = test(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+                    let has_done =
+                        test(seed, Faults::draw).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+                    if seed % 5 < 2 {
+                        test(seed, Faults::with_many_losses)
+                            .unwrap_or_else(|why| panic!("seed {seed}, many losses: {why}"));
+                    }
                     count.fetch_add(has_done.into(), Relaxed);
                 }
             });

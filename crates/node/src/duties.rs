@@ -25,8 +25,8 @@ const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
 const LACKS_AT_ONCE: usize = 16;
-/// After a loss one member may do its own part, the lost one's, and again whatever that one had been sent.
-const PARTS_OF_AN_HEIR: f64 = 3.0;
+/// For each loss, one member may do the lost one's part besides its own, and again whatever that one had been sent.
+const PARTS_FOR_A_LOSS: f64 = 2.0;
 
 /// Follows the ledger's assignments for as long as the node runs.
 pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
@@ -138,9 +138,10 @@ async fn start_afresh(node: &Node, run: &Run) {
 }
 
 fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {
-    let &Run { run: id, owner, fit, lost, .. } = run;
+    let &Run { run: id, owner, fit, .. } = run;
+    let (gang, handovers) = (run.gang.to_vec(), run.handovers.to_vec());
     let prepare = move |place| Evaluating::new(handover.lock().take().expect("a run starts once"), place);
-    Duty { run: id, owner, job: fit, gang: run.gang.to_vec(), lost, prepare: Arc::new(prepare) }
+    Duty { run: id, owner, job: fit, gang, handovers, prepare: Arc::new(prepare) }
 }
 
 /// Prepares a run, and stops it if it is stuck or takes far longer than its owner may spend. Lasts until the run is withdrawn.
@@ -164,8 +165,8 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     start.await;
     let stop_if_dear = async {
         let Some(most) = run.most_seconds else { return };
-        let limit = OVERRUN * most as f64 * node.machine.threads as f64 / run.gang.len() as f64;
-        overruns(&stopwatch, limit, || assigned(&node, run.run).is_some_and(|now| now.lost.is_some())).await;
+        let limit = OVERRUN * most as f64 * node.machine.threads as f64 / run.width as f64;
+        overruns(&stopwatch, limit, || assigned(&node, run.run).map_or(0, |now| now.handovers.len())).await;
         refuse(&node, run.run, &overrun("this evaluation", most));
     };
     let stop_if_stuck = async {
@@ -177,16 +178,20 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
             sleep(STUCK_PAUSE).await;
         }
     };
-    tokio::join!(stop_if_dear, stop_if_stuck);
+    let replace_keepers =
+        async { node.datasets.replace_keepers(&run, &records::attempt(&run.attempt)?).await };
+    tokio::join!(stop_if_dear, stop_if_stuck, Box::pin(replace_keepers));
     std::future::pending().await
 }
 
-/// Returns once a run has spent more than its `limit` of seconds on this node, and what a loss may add to that.
-async fn overruns(stopwatch: &Stopwatch, limit: f64, has_lost_a_member: impl Fn() -> bool) {
+/// Returns once a run has spent more than its `limit` of seconds on this node, and what its `losses` may add to that.
+async fn overruns(stopwatch: &Stopwatch, limit: f64, losses: impl Fn() -> usize) {
     let passes = |limit| stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX));
-    passes(limit).await;
-    if has_lost_a_member() {
-        passes(PARTS_OF_AN_HEIR * limit).await;
+    let mut allowed_for = None;
+    while let count = losses()
+        && allowed_for.replace(count) < Some(count)
+    {
+        passes((1.0 + PARTS_FOR_A_LOSS * count as f64) * limit).await;
     }
 }
 
@@ -309,14 +314,14 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             _ => tracing::info!(run, ?method, %reason, "trying again"),
         }
     }
-    if let Some(repaired) = assigned.lost.and_then(|_| records::attempt(&assigned.attempt)) {
+    if let Some(repaired) = assigned.handovers.first().and_then(|_| records::attempt(&assigned.attempt)) {
         verdict = verdict.after_repair(&repaired);
     }
     if let Verdict::Again(next) = &mut verdict
         && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
     {
         let memories = node.ledger.memories(assigned.fit).await;
-        let (n, was_repaired) = (assigned.dataset.n, assigned.lost.is_some());
+        let (n, was_repaired) = (assigned.dataset.n, !assigned.handovers.is_empty());
         match memories.map(|it| records::within(next.clone(), &before, n, node.machine, &it, was_repaired)) {
             Ok(Ok(less)) => *next = less,
             Ok(Err(error)) => return refuse(&node, run, &error),
@@ -393,14 +398,13 @@ mod tests {
 
     #[tokio::test]
     async fn an_heir_has_time_for_the_lost_members_part_too() {
-        let is_stopped = async |seconds, has_lost_a_member| {
+        let is_stopped = async |seconds, losses| {
             let stopwatch = Stopwatch::default();
             stopwatch.add(Duration::from_secs(seconds));
-            tokio::time::timeout(Duration::ZERO, overruns(&stopwatch, 10.0, || has_lost_a_member))
-                .await
-                .is_ok()
+            tokio::time::timeout(Duration::ZERO, overruns(&stopwatch, 10.0, || losses)).await.is_ok()
         };
-        assert!(!is_stopped(9, false).await && is_stopped(11, false).await);
-        assert!(!is_stopped(21, true).await && is_stopped(31, true).await);
+        assert!(!is_stopped(9, 0).await && is_stopped(11, 0).await);
+        assert!(!is_stopped(21, 1).await && is_stopped(31, 1).await);
+        assert!(!is_stopped(69, 3).await && is_stopped(71, 3).await);
     }
 }

@@ -165,7 +165,7 @@ impl Node {
         let notice = mine.as_ref().and_then(|run| {
             let attempt = records::attempt(&run.attempt)?;
             let forecast = Forecast::new(run.dataset.n, &attempt, self.machine);
-            forecast.notice(run.gang.len(), progress.as_ref()).map(|notice| notice.to_string())
+            forecast.notice(run.width, progress.as_ref()).map(|notice| notice.to_string())
         });
         if let Some(RunStatus { waiting_for, still_for }) = self.executor.status(run).await {
             return Progress { done: progress.map(|it| it.share), waiting_for, notice, still_for };

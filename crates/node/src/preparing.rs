@@ -57,11 +57,11 @@ pub async fn prepare(
     if !node.anchors.supply(&node.ledger, run, &mut attempt).await? {
         return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
     }
-    if run.gang.len() > 1 && !run.is_alike {
+    if run.width > 1 && !run.is_alike {
         attempt = attempt.on_unlike_kernels();
     }
     let holdings = Holdings { lease, _subscription: subscription, _reservation: reservation };
-    let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.gang.len());
+    let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.width);
     let (fast_bf16, may_borrow, shares) = (run.bf16, run.is_alike, run.shares.clone());
     let build = move || {
         let gang = Gang { nodes, fast_bf16, shares: &shares };

@@ -8,6 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ptg::Handover;
 use serde::{Deserialize, Serialize};
 use transport::Peer;
 
@@ -413,7 +414,7 @@ pub enum Failure {
     /// Its owner cancelled it.
     #[error("cancelled by its owner")]
     Cancelled,
-    /// A second node was lost from it.
+    /// A second node was lost from it, under an earlier release.
     #[error("more than one of its nodes was lost; submit it again")]
     NodesLost,
     /// Its gangs were split by the network too many times.
@@ -517,10 +518,12 @@ pub struct Run {
     pub seq: u64,
     /// The data.
     pub dataset: Dataset,
-    /// The gang, which never changes.
+    /// All who have had a place in the gang: those that it began with, and then any that joined as heirs.
     pub gang: Arc<[Peer]>,
-    /// The index in the gang of the member that was lost, whose tiles the rest rebuild.
-    pub lost: Option<usize>,
+    /// How many it began with. The work is laid out for these.
+    pub width: usize,
+    /// The places whose members have gone, in order, and the heirs that rebuild their tiles.
+    pub handovers: Arc<[Handover]>,
     /// Bytes admitted on each member.
     pub memory: u64,
     /// What was asked, from which an attempt that another release stored can be made again.
@@ -536,9 +539,13 @@ pub struct Run {
 }
 
 impl Run {
-    /// The gang, without any member that was lost.
+    /// The gang, without the members that have gone.
     pub fn survivors(&self) -> Vec<Peer> {
-        let members = self.gang.iter().enumerate().filter(|&(place, _)| Some(place) != self.lost);
+        let members = self
+            .gang
+            .iter()
+            .enumerate()
+            .filter(|&(place, _)| self.handovers.iter().all(|it| it.from != place));
         members.map(|(_, &peer)| peer).collect()
     }
 }

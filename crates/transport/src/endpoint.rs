@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, broadcast};
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -25,6 +25,8 @@ const BACKLOG: u32 = 4096;
 const LEAST_PROGRESS: u64 = 16 << 10;
 const MOST_RENEWALS: usize = 64;
 const MOST_LOSSES: usize = 3;
+/// A listener that falls further behind misses some.
+const HANGUPS_KEPT: usize = 1024;
 
 type Service = Arc<dyn Fn(u64, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
 type ParcelHandler = Arc<dyn Fn(u64, Bytes, Bytes) + Send + Sync>;
@@ -43,6 +45,7 @@ pub(crate) struct Shared {
     pub counters: Mutex<Counters>,
     pub open: CancellationToken,
     pub searches: Searches,
+    pub hangups: broadcast::Sender<u64>,
     /// Places for the connections that this node relays.
     pub carried: Semaphore,
     /// Where others are told to dial.
@@ -82,6 +85,7 @@ impl Endpoint {
             incarnation: Mutex::new(Incarnation::new(&open)),
             open: open.clone(),
             searches: Searches::default(),
+            hangups: broadcast::Sender::new(HANGUPS_KEPT),
             carried: Semaphore::new(relay::MOST_CARRIED),
         });
         tokio::spawn(shared.clone().run(listener));
@@ -178,6 +182,11 @@ impl Endpoint {
     pub fn silence(&self, peer: &Peer) -> Duration {
         let incarnation = self.shared.incarnation.lock();
         incarnation.links.get(&Route::Parcels(*peer)).map_or(Duration::ZERO, |(link, _)| link.silence())
+    }
+
+    /// The id of the node that dialled, whenever an incoming connection ends. That is the first sign of a process's death.
+    pub fn hangups(&self) -> broadcast::Receiver<u64> {
+        self.shared.hangups.subscribe()
     }
 
     /// Totals since the endpoint was bound.

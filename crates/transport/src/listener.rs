@@ -67,6 +67,7 @@ async fn attend(socket: TcpStream, shared: Arc<Shared>, me: u64, evicted: onesho
     if let Err(error) = tokio::try_join!(connection.read(reader), connection.write(writer, outgoing)) {
         connection.shared.broken(&error);
     }
+    _ = connection.shared.hangups.send(from);
 }
 
 struct Connection {

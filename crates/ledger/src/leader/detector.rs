@@ -8,6 +8,8 @@ use record::admission::Health;
 
 /// When many fall silent at once the fault is more likely the leader's, and it waits this much longer.
 const MASS_SILENCE_FACTOR: u32 = 3;
+/// A silence is held against a member for this many failure timeouts.
+const SILENCE_KEPT_FOR: u32 = 4;
 
 /// What one leader has heard since it took office. Nobody is silent from before that, unless missed.
 pub struct Detector {
@@ -16,6 +18,17 @@ pub struct Detector {
     last_mass_silence: Option<Instant>,
     heard: HashMap<MemberId, Heard>,
     missed: Option<(MemberId, Instant)>,
+    /// The members that have failed a probe, and have not been heard from since.
+    suspects: HashMap<MemberId, Finding>,
+    /// When each member's last silence was confirmed, and the one before that.
+    silences: HashMap<MemberId, [Option<Instant>; 2]>,
+}
+
+#[derive(PartialEq)]
+enum Finding {
+    Unconfirmed,
+    Silent,
+    Refuses,
 }
 
 #[derive(Clone, Copy)]
@@ -27,12 +40,14 @@ struct Heard {
 
 impl Detector {
     pub fn new(timeout: Duration, now: Instant) -> Self {
-        Self { timeout, began: now, last_mass_silence: None, heard: HashMap::new(), missed: None }
+        let (heard, suspects, silences) = Default::default();
+        Self { timeout, began: now, last_mass_silence: None, heard, missed: None, suspects, silences }
     }
 
     pub fn hear(&mut self, member: MemberId, can_vote: bool, now: Instant) {
         self.heard.insert(member, Heard { at: now, can_vote, health: self.health(member) });
         self.missed.take_if(|(missed, _)| *missed == member);
+        self.acquit(member);
     }
 
     /// Keeps what a member that was just heard says of its health.
@@ -49,9 +64,63 @@ impl Detector {
         self.missed = Some((member, since)).filter(|_| !self.heard.contains_key(&member));
     }
 
-    /// Whether it has missed no more than one heartbeat.
+    /// Whether it has missed no more than one heartbeat, and is not a suspect.
     pub fn is_answering(&self, member: MemberId, now: Instant) -> bool {
         self.heard.get(&member).is_some_and(|heard| now - heard.at < self.timeout / 2)
+            && !self.suspects.contains_key(&member)
+    }
+
+    /// Whether its next heartbeat is overdue by a quarter of their interval.
+    pub fn is_late(&self, member: MemberId, now: Instant) -> bool {
+        self.silence(member, now) > self.timeout * 5 / 16
+    }
+
+    /// Then the likely cause is an overloaded machine or network, which moving work would only load further.
+    pub fn are_many_late(&self, members: &[MemberId], now: Instant) -> bool {
+        let late = members.iter().filter(|&&id| self.is_late(id, now) && !self.refuses(id));
+        late.count() > members.len().div_ceil(3)
+    }
+
+    pub fn has_heard_since(&self, member: MemberId, since: Instant) -> bool {
+        self.heard.get(&member).is_some_and(|heard| heard.at > since)
+    }
+
+    /// Notes that a probe which was sent `at` that time has had no answer.
+    pub fn suspect(&mut self, member: MemberId, at: Instant) {
+        if !self.has_heard_since(member, at) {
+            self.suspects.entry(member).or_insert(Finding::Unconfirmed);
+        }
+    }
+
+    pub fn acquit(&mut self, member: MemberId) {
+        self.suspects.remove(&member);
+    }
+
+    /// Notes that nothing listens at the member's address.
+    pub fn note_refusal(&mut self, member: MemberId) {
+        self.suspects.insert(member, Finding::Refuses);
+    }
+
+    pub fn refuses(&self, member: MemberId) -> bool {
+        self.suspects.get(&member) == Some(&Finding::Refuses)
+    }
+
+    /// Notes that other voters have had no answer either. A silence counts once, however long it lasts.
+    pub fn note_silence(&mut self, member: MemberId, now: Instant) {
+        if self.suspects.insert(member, Finding::Silent) != Some(Finding::Silent) {
+            let silences = self.silences.entry(member).or_default();
+            *silences = [Some(now), silences[0]];
+        }
+    }
+
+    /// Whether it has lately fallen silent twice.
+    pub fn stutters(&self, member: MemberId, now: Instant) -> bool {
+        let earlier = self.silences.get(&member).and_then(|[_, earlier]| *earlier);
+        earlier.is_some_and(|at| now - at < self.timeout * SILENCE_KEPT_FOR)
+    }
+
+    fn silence(&self, member: MemberId, now: Instant) -> Duration {
+        now - self.heard.get(&member).map_or(self.began, |heard| heard.at)
     }
 
     pub fn disk_has_failed(&self, member: MemberId) -> bool {
@@ -62,8 +131,9 @@ impl Detector {
     pub fn overdue(&mut self, members: &[MemberId], now: Instant) -> Vec<MemberId> {
         let longest = self.timeout * MASS_SILENCE_FACTOR;
         self.heard.retain(|_, heard| now - heard.at < longest * 2);
-        let silence = |id: &MemberId| now - self.heard.get(id).map_or(self.began, |heard| heard.at);
-        let quiet = members.iter().filter(|id| silence(id) > self.timeout / 2).count();
+        self.suspects.retain(|id, _| members.contains(id));
+        self.silences.retain(|id, _| members.contains(id));
+        let quiet = members.iter().filter(|&&id| self.silence(id, now) > self.timeout / 2).count();
         if quiet > (members.len() / 3).max(3) {
             self.last_mass_silence = Some(now);
         }
@@ -71,6 +141,6 @@ impl Detector {
         let in_doubt = self.last_mass_silence.is_some_and(|at| now - at < self.timeout);
         let limit = if in_doubt { longest } else { self.timeout };
         let missed = self.missed.filter(|&(_, since)| now - since > self.timeout).map(|(member, _)| member);
-        members.iter().filter(|&&id| silence(&id) > limit || missed == Some(id)).copied().collect()
+        members.iter().filter(|&&id| self.silence(id, now) > limit || missed == Some(id)).copied().collect()
     }
 }

@@ -7,6 +7,7 @@
 mod complaints;
 mod detector;
 pub(crate) mod forgetting;
+mod probing;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, ServerState};
 use parking_lot::Mutex;
 use record::DEFAULT_QUOTAS;
-use record::admission::{History, Node, Rates, admit, grade, have_bad_links};
+use record::admission::{History, Node, Rates, admit, appoint_heirs, grade, have_bad_links};
 use record::state::{Command, Decision, Outcome, Ticket};
 use record::{FitId, MemberId, Stamp};
 use tokio::sync::Semaphore;
@@ -41,6 +42,8 @@ use crate::seat::{Proposal, Voter, is_within_reach, knock};
 const KNOCKS: usize = 8;
 /// A leader moves a fit's search at most so often. Each move begins it again, with the shortest grace.
 const MOST_MOVES: u8 = 4;
+/// A member that falls silent again and again counts as having this share of the usual speed.
+const STUTTERING_SPEED: f64 = 0.05;
 /// Calls that may have pages of old results in memory at once.
 const PAGE_READERS: usize = 2;
 
@@ -120,6 +123,9 @@ impl Office {
         if !self.voter.record.state().keeps_spare() {
             drop(self.propose(Command::KeepSpare).await?);
         }
+        if !self.voter.record.state().repairs_any_losses() {
+            drop(self.propose(Command::RepairAnyLosses).await?);
+        }
         Some(())
     }
 
@@ -136,6 +142,7 @@ impl Office {
             () = self.watch_self() => {}
             () = self.watch_members() => {}
             () = self.inquire_after(predecessor.zip(last_beat)).then(|()| pending()) => {}
+            () = self.keep_probing(predecessor) => {}
             () = self.keep_admitting() => {}
             () = self.keep_voters() => {}
             () = self.make_way_if_hung() => {}
@@ -348,7 +355,8 @@ impl Office {
         let (stamp, state) = (self.stamp(), self.voter.record.state());
         let mut queues = state.queues(stamp);
         history.complete(&mut queues, |fit| state.is_open(fit), now);
-        if queues.iter().all(|queue| queue.jobs.is_empty()) {
+        let damaged = state.damaged_runs();
+        if damaged.is_empty() && queues.iter().all(|queue| queue.jobs.is_empty()) {
             return Vec::new();
         }
         let (mut nodes, absent) = (state.nodes(), state.absent(stamp));
@@ -356,13 +364,20 @@ impl Office {
         let detector = self.detector.lock();
         nodes.iter_mut().for_each(|node| node.answering = detector.is_answering(node.peer.id, now));
         let healths = Vec::from_iter(nodes.iter().map(|node| detector.health(node.peer.id)));
-        drop(detector);
         grade(&mut nodes, &healths);
+        let stutterers = nodes.iter_mut().filter(|node| detector.stutters(node.peer.id, now));
+        stutterers.for_each(|node| node.speed = node.speed.min(STUTTERING_SPEED));
+        let awaits_some = nodes.iter().any(|node| !node.answering && !detector.refuses(node.peer.id));
+        drop(detector);
         self.rates.lock().fill_in(&mut nodes, now);
         history.warm(&mut nodes);
         // Or the first few to find a new leader would get all the work.
-        if now - self.began < self.context.config.beat() && nodes.iter().any(|node| !node.answering) {
+        if now - self.began < self.context.config.beat() && awaits_some {
             return Vec::new();
+        }
+        let repairs = appoint_heirs(damaged, &mut nodes);
+        if !repairs.is_empty() {
+            return repairs;
         }
         let cuts = self.complaints.lock().cuts();
         admit(nodes, &absent, queues, &cuts)

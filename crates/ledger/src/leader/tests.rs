@@ -60,6 +60,28 @@ fn the_last_leader_gets_no_new_grace_while_a_crowd_finds_the_next() {
     assert_eq!(detector.overdue(&members, at(7)), []);
 }
 
+#[test]
+fn one_long_silence_is_no_stutter_and_two_are_forgiven_in_time() {
+    let at = clock();
+    let mut detector = Detector::new(TIMEOUT, at(0));
+    (2..=3).for_each(|second| detector.note_silence(1, at(second)));
+    detector.hear(1, true, at(3));
+    assert!(detector.is_answering(1, at(4)) && !detector.stutters(1, at(4)));
+    detector.note_silence(1, at(4));
+    assert!(!detector.is_answering(1, at(4)) && detector.stutters(1, at(4)));
+    assert!(!detector.stutters(1, at(30)));
+}
+
+#[test]
+fn silence_moves_no_work_while_many_are_late_that_are_not_known_to_be_dead() {
+    let at = clock();
+    let (mut detector, members) = (Detector::new(TIMEOUT, at(0)), Vec::from_iter(0..12));
+    (0..6).for_each(|member| detector.hear(member, true, at(2)));
+    assert!(detector.are_many_late(&members, at(2)));
+    (6..8).for_each(|member| detector.note_refusal(member));
+    assert!(!detector.are_many_late(&members, at(2)));
+}
+
 /// Who is blamed when these complaints are repeated once a second for `seconds`.
 fn blamed(pairs: &[(u64, u64)], seconds: u64, silent: u64) -> Option<u64> {
     let (at, mut complaints) = (clock(), Complaints::new(TIMEOUT));

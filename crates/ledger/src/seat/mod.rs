@@ -46,7 +46,7 @@ pub use self::raft::{LogId, Proposal, Raft, Vote};
 pub use self::store::Store;
 use self::store::Write;
 use self::survey::Survey;
-pub use self::survey::{is_within_reach, knock};
+pub use self::survey::{is_within_reach, knock, reached_by};
 use crate::context::Context;
 use crate::directory::{Directory, Lineage};
 use crate::leader;

@@ -62,17 +62,20 @@ pub async fn knock(context: &Context, doors: &[SocketAddr]) {
 
 /// Whether `node` answers this one, or any of the `voters` that this one reaches.
 pub async fn is_within_reach(context: &Context, node: SocketAddr, voters: &[SocketAddr]) -> bool {
+    reached_by(context, node, voters).await.contains(&true)
+}
+
+/// For each of the `voters` that replies, whether `node` answers it.
+pub async fn reached_by(context: &Context, node: SocketAddr, voters: &[SocketAddr]) -> Vec<bool> {
     let (question, limit) = (Question::Reach(node), context.config.beat() + context.config.tick());
     let reaches = async |&voter: &SocketAddr| match voter == context.address {
-        true => context.ping(node).await.is_ok(),
-        false => {
-            matches!(
-                context.call(voter, Service::Surveys, &question, limit).await,
-                Ok(Statement::Reach(true))
-            )
-        }
+        true => Some(context.ping(node).await.is_ok()),
+        false => match context.call(voter, Service::Surveys, &question, limit).await {
+            Ok(Statement::Reach(reaches)) => Some(reaches),
+            _ => None,
+        },
     };
-    join_all(voters.iter().filter(|&&voter| voter != node).map(reaches)).await.contains(&true)
+    join_all(voters.iter().filter(|&&voter| voter != node).map(reaches)).await.into_iter().flatten().collect()
 }
 
 pub async fn answer(context: Arc<Context>, question: Question) -> Option<Statement> {

@@ -15,7 +15,9 @@ fn an_evaluation_survives_the_leader_and_a_spare_takes_its_vote() {
     let leader = cluster.leader();
     cluster.kill(&[leader]);
     assert!(!cluster.settle().voters.contains(&cluster.address(leader)));
-    let lost = eventually("the gang hears of it", || cluster.run_after(fit, 15, run.run - 1).lost);
+    let lost = eventually("the gang hears of it", || {
+        cluster.run_after(fit, 15, run.run - 1).handovers.first().map(|it| it.from)
+    });
     assert_eq!(run.gang[lost].address, cluster.address(leader));
     assert_eq!(cluster.finish(fit, 15).state, EvaluationState::Saved("wide".into()));
 
@@ -25,13 +27,18 @@ fn an_evaluation_survives_the_leader_and_a_spare_takes_its_vote() {
 }
 
 #[test]
-fn two_losses_refuse_an_evaluation() {
+fn an_evaluation_keeps_its_run_through_two_losses() {
     let mut cluster = Cluster::new(5);
     let fit = cluster.fit(None);
-    cluster.run(fit, "wide", 5);
+    let run = cluster.run(fit, "wide", 5).run;
     cluster.kill(&[3, 4]);
     cluster.settle();
-    assert_eq!(cluster.evaluation(fit, 0).state, EvaluationState::Failed(Failure::NodesLost));
+    let repaired = eventually("the gang hears of both", || {
+        Some(cluster.run_after(fit, 0, run - 1)).filter(|it| it.survivors().len() == 3)
+    });
+    assert_eq!(repaired.run, run);
+    let ended = cluster.finish(fit, 0);
+    assert_eq!((ended.state, ended.nodes_lost), (EvaluationState::Saved("wide".into()), 2));
 }
 
 #[test]
@@ -64,7 +71,7 @@ fn a_cut_inside_a_gang_costs_one_member_and_is_avoided_afterwards() {
             let about = peer(about);
             cluster.on(from, async |ledger| ledger.complain(run.run, about));
         }
-        cluster.assignments(0).runs.first()?.lost
+        cluster.assignments(0).runs.first()?.handovers.first().map(|it| it.from)
     });
     assert_eq!(run.gang[lost], peer(3));
     // Of another fit, since this one still holds all the nodes that it may have.

@@ -203,8 +203,11 @@ impl Trial {
             let kernels = Kernels::new(graph.clone(), memory, Tally::default);
             (graph, Watched { node, kernels, spy: spy.clone(), stints: stints.clone() })
         };
-        let simulation =
-            Simulation::new((0..self.gang.nodes).map(machine), self.cluster, self.faults.clone());
+        let simulation = Simulation::new(
+            (0..self.faults.machines(self.gang.nodes)).map(machine),
+            self.cluster,
+            self.faults.clone(),
+        );
         // With little look-ahead, about a ninth of all stints wait out a message's jitter one after another.
         let allowed = || 100_000_000_000 + stints.get() * self.faults.jitter / 4;
         let (summary, measures) = simulation.run(Class::Ending.at([]), 20_000_000_000, allowed)?;

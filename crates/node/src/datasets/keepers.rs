@@ -53,6 +53,40 @@ impl Datasets {
         if stored.has_failed() || attempt.follows_damage() {
             stored = self.replace(&stored);
         }
+        self.subscribe_to(stored, run, attempt).await
+    }
+
+    /// For a run that has started: subscribes again whenever it has lost a keeper. So the next member copies the body, or
+    /// makes it again if both keepers have gone, and the others read from that member. Lasts as long as the run.
+    pub async fn replace_keepers(&self, run: &Run, attempt: &Attempt) -> Option<()> {
+        let stored = self.stored(run.dataset.hash, &View::of(attempt.request()));
+        stored.head.get().filter(|_| attempt.suits_stored_form(run.dataset.n))?;
+        let keepers = |run: &Run| Vec::from_iter(survivors(run).into_iter().take(KEEPERS));
+        let (mut assignments, mut run, mut subscriptions) =
+            (self.ledger.assignments(), run.clone(), Vec::new());
+        loop {
+            let is_news = |now: &&Run| now.run == run.run && keepers(now) != keepers(&run);
+            let news = assignments.borrow_and_update().runs.iter().find(is_news).cloned();
+            let Some(latest) = news else {
+                assignments.changed().await.ok()?;
+                continue;
+            };
+            match self.subscribe_to(stored.clone(), &latest, attempt).await {
+                Ok(subscription) => {
+                    subscriptions.push(subscription);
+                    run = latest;
+                }
+                Err(_) => sleep(TIMEOUT).await,
+            }
+        }
+    }
+
+    async fn subscribe_to(
+        &self,
+        mut stored: Arc<Stored>,
+        run: &Run,
+        attempt: &Attempt,
+    ) -> Result<Option<Subscription>, api::Error> {
         let (me, mut heard) = (self.endpoint.me(), Instant::now());
         let keepers = loop {
             let latest = self.ledger.assignments().borrow().runs.iter().find(|it| it.run == run.run).cloned();

@@ -11,7 +11,7 @@ use executor::{Malformed, Observation, Place, Program};
 use likelihood::graph::{LikelihoodGraph, Progress, Summary, Tile};
 use likelihood::{Evaluation, Held, Kernels, Refusal, Verdict};
 use parking_lot::Mutex;
-use ptg::{Engine, Form};
+use ptg::{Engine, Form, Graph};
 use tile::{Cast, Original, Precision};
 
 use self::meter::Meter;
@@ -42,7 +42,7 @@ impl Evaluating {
         let Prepared { evaluation, graph, is_traced, may_borrow, allowance, stopwatch, stop, holdings } =
             prepared;
         let meter = Arc::new(Meter::new(place.busy, place.me, is_traced));
-        if place.nodes > 1 && place.receive_budget < evaluation.least_receive_bytes() {
+        if graph.nodes() > 1 && place.receive_budget < evaluation.least_receive_bytes() {
             return Err(evaluation.short_of_room(place.receive_budget).into());
         }
         let may_borrow = may_borrow && place.receive_budget >= LEAST_BUDGET_TO_BORROW;

@@ -147,7 +147,7 @@ fn gangs(status: &ledger::Status) -> HashMap<u64, u64> {
     status
         .runs
         .iter()
-        .flat_map(|run| run.gang.iter())
+        .flat_map(|run| run.survivors())
         .for_each(|peer| *gangs.entry(peer.id).or_default() += 1);
     gangs
 }

@@ -22,8 +22,8 @@ pub async fn list_runs(app: App, Bearer(caller): Bearer) -> Reply<Runs> {
         seq: run.seq,
         n: run.dataset.n as u64,
         method: records::attempt(&run.attempt).map(|attempt| attempt.method().into()),
-        nodes: run.gang.len() as u64,
-        recovering: run.lost.is_some(),
+        nodes: run.width as u64,
+        recovering: !run.handovers.is_empty(),
     });
     Ok(Json(Runs {
         runs: runs.collect(),

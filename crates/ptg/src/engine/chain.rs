@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::{Graph, Kernel, Read, Reads};
 
-/// One node's tiles, opened in order. A survivor has a second lane for its share of a lost node's, so that
+/// One node's tiles, opened in order. An heir has a further lane for what each handover gives it, so that
 /// tiles which wait for those cannot keep them from being opened.
 pub(super) struct Lane<G: Graph> {
     tiles: std::iter::Fuse<Box<dyn Iterator<Item = G::Tile> + Send>>,

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::chain::Chain;
 use super::{Engine, Summary, Tile};
-use crate::{Action, Graph, Kernel, Node, Note};
+use crate::{Action, Graph, Handover, Kernel, Node, Note};
 
 pub(super) struct Loans<T> {
     /// The ready tiles that [may be lent](Graph::may_lend), by priority.
@@ -19,7 +19,7 @@ pub(super) struct Loans<T> {
     /// Who has each tile that is on loan.
     lent: BTreeMap<T, Node>,
     /// The neighbours that this node is to ask, when it is next idle.
-    unasked: Vec<Node>,
+    unasked: BTreeSet<Node>,
     borrowed: Option<T>,
 }
 
@@ -59,9 +59,7 @@ impl<K: Kernel> Engine<K> {
         if self.owner(tile) != lender || self.chains.contains_key(&tile) {
             return;
         }
-        if !self.loans.unasked.contains(&lender) {
-            self.loans.unasked.push(lender);
-        }
+        self.loans.unasked.insert(lender);
         if !self.is_idle() {
             return self.tell(lender, Note::Decline(tile));
         }
@@ -96,9 +94,17 @@ impl<K: Kernel> Engine<K> {
         self.queue_to_run(tile);
     }
 
-    /// Ends every loan, and lends nothing more until it is asked again.
+    /// Ends every loan, and offers this node's idle time to the heir with the most to do, however far away that is.
+    pub(super) fn redirect_loans(&mut self, handover: &Handover) {
+        self.recall_loans();
+        self.loans.idle.remove(&handover.from);
+        if self.limits.borrowing_reach > 0 {
+            self.loans.unasked.insert(handover.heirs[0]);
+        }
+    }
+
+    /// Ends every loan.
     pub(super) fn recall_loans(&mut self) {
-        self.loans.idle.clear();
         std::mem::take(&mut self.loans.lent).into_keys().for_each(|tile| self.take_back(tile));
     }
 

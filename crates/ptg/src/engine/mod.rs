@@ -28,9 +28,10 @@ use self::chain::{Chain, Lane};
 use self::copies::Copies;
 use self::loans::Loans;
 use self::store::Store;
-use crate::placement::Placement;
 use crate::protocol::{NoteOf, OrderOf};
-use crate::{Action, Form, Graph, Kernel, Node, Note, Outcome, ROUTINE, Read, Step, Stint};
+use crate::{
+    Action, Form, Graph, Handover, Kernel, Node, Note, Outcome, Ownership, ROUTINE, Read, Step, Stint,
+};
 
 type Tile<K> = <<K as Kernel>::Graph as Graph>::Tile;
 type Summary<K> = <<K as Kernel>::Graph as Graph>::Summary;
@@ -46,7 +47,7 @@ pub struct Limits {
     pub receive_bytes: u64,
     /// Bytes of copies that are asked for at a time, besides critical ones.
     pub pull_bytes: u64,
-    /// Tiles being worked on at once: the look-ahead. Twice this while a lost node's tiles are rebuilt.
+    /// Tiles being worked on at once: the look-ahead. As many again for each handover whose tiles are being rebuilt.
     pub open_tiles: usize,
     /// Steps of one chain planned ahead, and so the longest that a worker is kept from more urgent work.
     pub stint_length: usize,
@@ -69,7 +70,7 @@ pub enum Stall<T> {
 pub struct Engine<K: Kernel> {
     graph: Arc<K::Graph>,
     me: Node,
-    placement: Placement,
+    ownership: Ownership,
     limits: Limits,
     lanes: Vec<Lane<K::Graph>>,
     chains: FxHashMap<Tile<K>, Chain<K>>,
@@ -89,15 +90,15 @@ pub struct Engine<K: Kernel> {
 }
 
 impl<K: Kernel> Engine<K> {
-    /// Starts node `me`'s part of a graph.
+    /// Starts node `me`'s part of a graph. A node that the graph is not laid out for has none until it inherits one.
     pub fn new(graph: Arc<K::Graph>, me: Node, limits: Limits) -> Self {
         let mut engine = Self {
             me,
-            placement: Placement { nodes: graph.nodes(), lost: None },
+            ownership: Ownership::new(graph.nodes(), []),
             limits,
             loans: Loans::new(me, graph.nodes(), limits.borrowing_reach),
             running: 0,
-            lanes: vec![Lane::new(graph.tiles(me))],
+            lanes: Vec::from_iter((me < graph.nodes()).then(|| Lane::new(graph.tiles(me)))),
             graph,
             chains: FxHashMap::default(),
             open_ranks: BTreeSet::new(),
@@ -171,7 +172,7 @@ impl<K: Kernel> Engine<K> {
 
     /// Takes in a note. Nothing that a lost node says is heard.
     pub fn hear(&mut self, from: Node, note: NoteOf<K::Graph>) {
-        if !self.placement.is_member(from) {
+        if !self.ownership.is_member(from) {
             return;
         }
         match note {
@@ -184,7 +185,7 @@ impl<K: Kernel> Engine<K> {
             Note::Finished(tile, summary) => self.take_loaned(from, tile, summary, None),
             Note::Pull(order) if order.priority < ROUTINE => self.deliver(order),
             Note::Pull(order) => match self.store.relay_for(&order, self.limits.fan_out) {
-                Some(relay) if self.placement.is_member(relay) => self.tell(relay, Note::Deliver(order)),
+                Some(relay) if self.ownership.is_member(relay) => self.tell(relay, Note::Deliver(order)),
                 _ => self.deliver(order),
             },
             Note::Deliver(order) => self.deliver(order),
@@ -206,7 +207,7 @@ impl<K: Kernel> Engine<K> {
 
     /// Takes in a copy. One that has no room reserved, such as a duplicate, is dropped.
     pub fn receive(&mut self, from: Node, read: Read<K::Graph>, data: K::Data) {
-        if !self.placement.is_member(from) {
+        if !self.ownership.is_member(from) {
             return;
         }
         let Some(waiting) = self.copies.arrive(read, &data) else { return };
@@ -220,7 +221,7 @@ impl<K: Kernel> Engine<K> {
     /// Takes in a tile that its owner has offered: the news that it is finished, and the copy if there is room.
     /// A borrower returns a tile in the same way.
     pub fn accept(&mut self, from: Node, tile: Tile<K>, summary: Summary<K>, data: K::Data) {
-        if !self.placement.is_member(from) {
+        if !self.ownership.is_member(from) {
             return;
         } else if self.owner(tile) != from {
             return self.take_loaned(from, tile, summary, Some(data));
@@ -231,17 +232,34 @@ impl<K: Kernel> Engine<K> {
         self.hear(from, Note::Finished(tile, summary));
     }
 
-    /// Carries on without a node: its tiles are dealt out among the rest and made again.
+    /// Who owns what, by the handovers that this engine has been told of.
+    pub fn ownership(&self) -> &Ownership {
+        &self.ownership
+    }
+
+    /// Carries on without a node. Its heirs make its tiles again, including any that it had inherited.
+    ///
+    /// A member never gives up a tile, so what it has finished stays true whatever the others have heard. A node that has
+    /// yet to hear of a handover asks the wrong owner at worst, and asks again when it has heard.
     ///
     /// # Panics
-    /// On a second loss, or the loss of this node. Those end the run, and are not the engine's to handle.
-    pub fn lose(&mut self, node: Node) {
-        assert!(self.placement.lost.is_none() && node != self.me && node < self.placement.nodes);
-        self.placement.lost = Some(node);
-        self.lanes.push(Lane::new(self.graph.tiles(node)));
+    /// If the handover is from this node, which then has no more use for its engine.
+    pub fn hand_over(&mut self, handover: &Handover) {
+        assert_ne!(handover.from, self.me);
+        let (graph, before) = (self.graph.clone(), self.ownership.clone());
+        let has_moved = |tile| before.owner(graph.home(tile)) == handover.from;
+        self.ownership.apply(handover);
+        if handover.heirs.contains(&self.me) {
+            let homes =
+                before.with_predecessors(handover.from).into_iter().filter(|&node| node < graph.nodes());
+            let is_inherited = |&tile: &Tile<K>| has_moved(tile) && self.owner(tile) == self.me;
+            let mut tiles = Vec::from_iter(homes.flat_map(|node| graph.tiles(node)).filter(is_inherited));
+            tiles.sort_by_cached_key(|&tile| graph.rank(tile));
+            self.lanes.push(Lane::new(Box::new(tiles.into_iter())));
+        }
         // Room held for a lost tile would never come back, so all planning starts over.
-        self.catalog.forget(|tile| self.graph.home(tile).node == node);
-        self.recall_loans();
+        self.catalog.forget(has_moved);
+        self.redirect_loans(handover);
         self.loans.ready.clear();
         self.to_run.drain().for_each(|Reverse((_, tile))| {
             self.chains.get_mut(&tile).expect("only open tiles are queued").busy = false;
@@ -264,6 +282,7 @@ impl<K: Kernel> Engine<K> {
         let quiet = self.quiet_ticks;
         self.quiet_ticks += 1;
         if quiet > 0 && self.waits_for_loans() {
+            self.loans.idle.clear();
             self.recall_loans();
         }
         if quiet == 0 || !(quiet.is_power_of_two() || quiet.is_multiple_of(LONGEST_BACKOFF)) {
@@ -340,11 +359,11 @@ impl<K: Kernel> Engine<K> {
     }
 
     fn owner(&self, tile: Tile<K>) -> Node {
-        self.placement.owner(self.graph.home(tile))
+        self.ownership.owner(self.graph.home(tile))
     }
 
     fn tell(&mut self, to: Node, note: NoteOf<K::Graph>) {
-        if to != self.me && self.placement.is_member(to) {
+        if to != self.me && self.ownership.is_member(to) {
             self.actions.push(Action::Tell(to, note));
         }
     }
@@ -362,7 +381,7 @@ impl<K: Kernel> Engine<K> {
             self.store.free_after(tile, self.graph.last_reader(tile));
         }
         for (watcher, awaits) in self.store.finish(tile, data.clone()) {
-            match data.as_ref().filter(|_| awaits && self.placement.is_member(watcher)) {
+            match data.as_ref().filter(|_| awaits && self.ownership.is_member(watcher)) {
                 Some(data) => self.actions.push(Action::Offer(watcher, tile, summary.clone(), data.clone())),
                 None => self.tell(watcher, Note::Finished(tile, summary.clone())),
             }
@@ -393,7 +412,7 @@ impl<K: Kernel> Engine<K> {
     }
 
     fn deliver(&mut self, order: OrderOf<K::Graph>) {
-        if order.reader == self.me || !self.placement.is_member(order.reader) {
+        if order.reader == self.me || !self.ownership.is_member(order.reader) {
             return;
         }
         let read = order.read();

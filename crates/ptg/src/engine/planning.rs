@@ -14,9 +14,7 @@ impl<K: Kernel> Engine<K> {
     pub(super) fn advance(&mut self) {
         for lane in 0..self.lanes.len() {
             while let Some(tile) = self.lanes[lane].next(self.limits.open_tiles) {
-                if self.owner(tile) == self.me {
-                    self.open(tile, lane);
-                }
+                self.open(tile, lane);
             }
         }
         let frontier = self.open_ranks.first().copied().unwrap_or(u64::MAX);
@@ -62,7 +60,7 @@ impl<K: Kernel> Engine<K> {
     /// Asks about all of a chain's inputs at once, so that planning does not pay a round trip a step.
     /// A first step with inputs may conclude the chain, so until it is planned only they are asked about.
     pub(super) fn watch_inputs(&mut self, tile: Tile<K>) {
-        if self.placement.nodes == 1 {
+        if self.graph.nodes() == 1 {
             return;
         }
         let chain = &self.chains[&tile];

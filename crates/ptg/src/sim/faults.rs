@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Time;
-use crate::Node;
+use crate::{Handover, Node, Ownership};
 
 /// A schedule of faults. The default has none.
 #[derive(Clone, Debug, Default)]
@@ -24,8 +25,8 @@ pub struct Faults {
     pub pauses: Vec<Pause>,
     /// Links that carry nothing for a while.
     pub cuts: Vec<Cut>,
-    /// The node that the others are told to do without.
-    pub loss: Option<Loss>,
+    /// The nodes that the others are told to do without, in order.
+    pub losses: Vec<Loss>,
     /// When every node is [short of memory](crate::Engine::set_frugal).
     pub shortage: Range<Time>,
 }
@@ -51,13 +52,13 @@ pub struct Cut {
 }
 
 /// A node that is declared lost.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Loss {
-    /// Which.
-    pub node: Node,
+    /// Which, and who takes over.
+    pub handover: Handover,
     /// When.
     pub at: Time,
-    /// Each survivor hears of it at its own time, up to this much later.
+    /// Each survivor hears of it at its own time, up to this much later, and then of all earlier losses too.
     pub noticed_within: Time,
     /// If it has not really crashed, it goes on computing and sending as if nothing had happened.
     pub crashed: bool,
@@ -91,17 +92,50 @@ impl Faults {
             // Other faults stretch the run, so late losses must be drawn well past `length`.
             let at = rng.random_range(0..length) << rng.random_range(0..4);
             let noticed_within = rng.random_range(0..length);
-            faults.loss = Some(Loss { node: node(rng), at, noticed_within, crashed: rng.random() });
+            let from = node(rng);
+            let handover = Handover { from, heirs: (1..nodes).map(|nth| (from + nth) % nodes).collect() };
+            faults.losses.push(Loss { handover, at, noticed_within, crashed: rng.random() });
         }
         faults
     }
 
-    pub(super) fn is_lost(&self, node: Node, now: Time) -> bool {
-        self.loss.is_some_and(|loss| loss.node == node && loss.at <= now)
+    /// The same schedule with further losses: at once, during a repair or after it, and often of the latest heir. Some
+    /// heirs are nodes that join, so that all who began may be gone in the end.
+    pub fn with_many_losses(seed: u64, nodes: usize, length: Time) -> Self {
+        let (mut faults, rng) = (Self::draw(seed, nodes, length), &mut ChaCha8Rng::seed_from_u64(seed));
+        rng.set_stream(1);
+        let mut joiner = nodes;
+        for _ in 0..rng.random_range(2..=nodes + 1) {
+            let mut heirs = Vec::from_iter(faults.ownership(nodes).members());
+            heirs.shuffle(rng);
+            let last = faults.losses.last();
+            let from = last.filter(|_| rng.random()).map_or(heirs[0], |last| last.handover.heirs[0]);
+            heirs.retain(|&heir| heir != from);
+            heirs.truncate(rng.random_range(1..=nodes));
+            if heirs.is_empty() || rng.random_bool(0.25) {
+                heirs.insert(0, joiner);
+                joiner += 1;
+            }
+            let at = last.map_or(0, |last| last.at) + (rng.random_range(0..length) >> rng.random_range(0..6));
+            let noticed_within = rng.random_range(0..length) >> rng.random_range(0..6);
+            let handover = Handover { from, heirs };
+            faults.losses.push(Loss { handover, at, noticed_within, crashed: rng.random() });
+        }
+        faults
     }
 
-    pub(super) fn has_crashed(&self, node: Node, now: Time) -> bool {
-        self.is_lost(node, now) && self.loss.is_some_and(|loss| loss.crashed)
+    /// Who owns what after all the losses, in a gang that began with so many `nodes`.
+    pub fn ownership(&self, nodes: usize) -> Ownership {
+        Ownership::new(nodes, self.losses.iter().map(|loss| &loss.handover))
+    }
+
+    /// How many machines such a gang takes, with those that join it.
+    pub fn machines(&self, nodes: usize) -> usize {
+        self.ownership(nodes).members().count() + self.losses.len()
+    }
+
+    pub(super) fn loss_of(&self, node: Node, now: Time) -> Option<&Loss> {
+        self.losses.iter().find(|loss| loss.handover.from == node && loss.at <= now)
     }
 
     pub(super) fn paused_until(&self, node: Node, now: Time) -> Option<Time> {

@@ -63,7 +63,8 @@ enum Event<K: Kernel> {
     Ran(Tile<K>, Outcome<K>),
     LinkFree,
     Tick,
-    Lose(Node),
+    /// The news of the first so many.
+    Losses(usize),
 }
 
 /// A copy that waits for its sender's link: its reader, what it is, and its summary if it is an offer.
@@ -94,7 +95,7 @@ pub struct Simulation<K: Costs> {
 }
 
 impl<K: Costs> Simulation<K> {
-    /// Sets up one machine for each node, from that node's own graph and kernel.
+    /// Sets up each of the [machines](Faults::machines), from its own graph and kernel.
     pub fn new(nodes: impl Iterator<Item = (Arc<K::Graph>, K)>, cluster: Cluster, faults: Faults) -> Self {
         let machine = |(node, (graph, kernel))| Machine {
             engine: Engine::new(graph, node, cluster.limits),
@@ -118,9 +119,10 @@ impl<K: Costs> Simulation<K> {
         };
         for node in 0..simulation.machines.len() {
             simulation.schedule(0, node, Event::Tick);
-            if let Some(loss) = simulation.faults.loss.filter(|loss| loss.node != node) {
+            let losses = simulation.faults.losses.clone();
+            for (loss, version) in losses.iter().take_while(|loss| loss.handover.from != node).zip(1..) {
                 let heard = loss.at + simulation.rng.random_range(0..=loss.noticed_within);
-                simulation.schedule(heard, node, Event::Lose(loss.node));
+                simulation.schedule(heard, node, Event::Losses(version));
             }
         }
         simulation
@@ -144,7 +146,7 @@ impl<K: Costs> Simulation<K> {
             self.now = at;
             let (node, event) = self.events[place].take().expect("each event is on the agenda once");
             self.free_places.push(place);
-            if self.faults.has_crashed(node, at) {
+            if self.faults.loss_of(node, at).is_some_and(|loss| loss.crashed) {
                 continue;
             }
             if let Some(wakes) = self.faults.paused_until(node, at) {
@@ -156,7 +158,7 @@ impl<K: Costs> Simulation<K> {
             }
             let finished = matches!(event, Event::Ran(tile, Outcome::Finished(..)) if tile == goal);
             self.handle(node, event);
-            if finished && !self.faults.is_lost(node, at) {
+            if finished && self.faults.loss_of(node, at).is_none() {
                 let summary = self.machines[node].engine.summary(goal).expect("just finished").clone();
                 let capacity = (at * (self.machines.len() * self.cluster.workers) as u64).max(1);
                 let idle_fraction = 1.0 - self.busy as f64 / capacity as f64;
@@ -182,7 +184,11 @@ impl<K: Costs> Simulation<K> {
                 machine.engine.complete(tile, outcome);
             }
             Event::LinkFree => machine.sending = false,
-            Event::Lose(lost) => machine.engine.lose(lost),
+            Event::Losses(count) => {
+                for loss in self.faults.losses[..count].iter().skip(machine.engine.ownership().version()) {
+                    machine.engine.hand_over(&loss.handover);
+                }
+            }
             Event::Tick => {
                 machine.engine.tick();
                 self.schedule(self.now + self.cluster.tick, node, Event::Tick);

@@ -13,11 +13,13 @@
 //! | this one | whose turn it is, how wide its gang should be, and which young runs give nodes back |
 //! | `gang` | which nodes |
 //! | `shares` | how much of the work each of them gets |
+//! | `heirs` | who takes over from a member that has gone |
 //! | `history`, `health`, `rates` | what the leader has seen of the fits and of the nodes, beyond the record |
 
 mod division;
 mod gang;
 mod health;
+mod heirs;
 mod history;
 mod rates;
 mod roster;
@@ -35,6 +37,7 @@ pub use self::division::Want;
 use self::gang::{Access, Cluster};
 pub use self::gang::{MOST_RUNS_PER_NODE, footprint};
 pub use self::health::{BAD_LINK, Health, grade, have_bad_links};
+pub use self::heirs::{Damaged, MOST_HEIRS, appoint_heirs};
 pub use self::history::History;
 pub use self::rates::{Rate, Rates, Timing};
 use self::roster::Roster;

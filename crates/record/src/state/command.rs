@@ -1,6 +1,7 @@
 //! Everything that can change the record, and what comes back.
 
 use bytes::Bytes;
+use ptg::Handover;
 use serde::{Deserialize, Serialize};
 
 use super::keys::{KeyPages, Lookup};
@@ -41,7 +42,7 @@ pub enum Command {
     Admit(Vec<Decision>),
     /// From the leader: these members have gone silent.
     Evict(Vec<MemberId>),
-    /// From the leader: the rest of the gang cannot reach this member, or its disk has failed it. It is alive.
+    /// From the leader: this member is cut off from the gang, sick or silent. Or from the member: it is about to stop.
     Exclude { run: RunId, member: MemberId },
     /// From the leader: the quorum was away, so the runs under way are not to blame for their losses.
     Pardon,
@@ -104,6 +105,11 @@ pub enum Command {
     ShelveKeys,
     /// From the first leader of a release that keeps a spare: the fits so far were opened without one, and go on so.
     KeepSpare,
+    /// From the first leader of a release that repairs any number of losses. Before this in a log, an evaluation fails at
+    /// its second loss.
+    RepairAnyLosses,
+    /// From the leader: this member's port refuses connections, so its runs go on without it. It is evicted in due course.
+    Lose(MemberId),
 }
 
 impl Command {
@@ -213,6 +219,12 @@ pub enum Decision {
     Refuse {
         place: Place,
         failure: Failure,
+    },
+    /// Gives the work of a vacant place in a gang to heirs. The `joiner` is one of them, and gets a new place at the end.
+    HandOver {
+        run: RunId,
+        handover: Handover,
+        joiner: Option<MemberId>,
     },
 }
 

@@ -9,7 +9,8 @@ use twox_hash::XxHash3_64;
 
 use super::accounts::dataset_cost;
 use super::keys::Subject;
-use super::runs::{Loss, Task};
+use super::repairs::Loss;
+use super::runs::Task;
 use super::{Command, Outcome, PageId, Place, Reply, State, Topic};
 use crate::record::*;
 use crate::{Error, Kind, Resource, share_of};

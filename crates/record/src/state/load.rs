@@ -72,14 +72,16 @@ impl State {
         let running = |(seq, &run): (&u64, &RunId)| {
             let underway = &self.runs[&run];
             let age = self.step(underway.place).started.map_or(0, |started| now.abs_diff(started));
-            Running { job: job((seq, &underway.task)), run, width: underway.gang.len(), age }
+            Running { job: job((seq, &underway.task)), run, width: underway.width(), age }
         };
         let jobs = Vec::from_iter(backlog.waiting.range(..=last).take(LOOK_AHEAD).map(job));
         let running = Vec::from_iter(backlog.running.iter().map(running));
         let want = Want::total(jobs.iter().chain(running.iter().map(|it| &it.job)).map(Job::want));
         let harmed = jobs.iter().map(|job| (job.place.1, &self.step(job.place).losses));
+        // After a long time among machines that come and go, it may have lost nearly all of them once.
+        let most_shunned = self.members.len().div_ceil(2);
         let lost_before = harmed
-            .flat_map(|(seq, losses)| losses.iter().map(move |loss| (seq, loss)))
+            .flat_map(|(seq, losses)| losses.iter().rev().take(most_shunned).map(move |loss| (seq, loss)))
             .flat_map(|(seq, loss)| {
                 self.members().filter(|member| loss.is(member)).map(move |member| (seq, member.peer.id))
             });

@@ -123,7 +123,7 @@ impl State {
         }
         self.missing.insert(enrolled.member.peer.address);
         self.losses += 1;
-        enrolled.runs.clone().into_iter().for_each(|run| self.lose_from(run, id));
+        self.lose_from_runs(id);
         self.strike_off(id);
     }
 

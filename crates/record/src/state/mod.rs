@@ -19,6 +19,7 @@ mod members;
 mod numbering;
 mod provisional;
 mod query;
+mod repairs;
 mod runs;
 mod sealed;
 mod shelf;
@@ -118,6 +119,8 @@ pub struct State {
     last_fit_without_spare: Option<FitId>,
     #[serde(default)]
     tickets: tickets::Tickets,
+    #[serde(default)]
+    repairs_any_losses: bool,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -180,6 +183,8 @@ impl State {
             Command::Admit(decisions) => decisions.into_iter().for_each(|decision| self.admit(decision)),
             Command::Evict(members) => self.evict(&members),
             Command::Exclude { run, member } => self.exclude(run, member),
+            Command::Lose(member) => self.lose_from_runs(member),
+            Command::RepairAnyLosses => self.repairs_any_losses = true,
             Command::Pardon => self.pardon(false),
             Command::HandOver { fit, from, to } => self.hand_over(fit, from, to),
             Command::PardonOpenly => {

@@ -1,19 +1,16 @@
-//! Runs: how an evaluation gets a gang, loses members of it, and ends.
+//! Runs: how an evaluation gets a gang, and ends.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ptg::Handover;
 use serde::{Deserialize, Serialize};
 use transport::Peer;
 
 use super::{Decision, Place, State};
 use crate::Error;
 use crate::record::*;
-
-/// Times that an attempt starts again because of cuts, before it is refused.
-const MOST_SPLITS: u8 = 8;
 
 /// An attempt to be run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -56,31 +53,30 @@ impl Backlog {
 pub struct Underway {
     pub place: Place,
     pub task: Task,
+    /// See [`Run::gang`]. A place is vacant if its member takes no part, and no handover is from it.
     pub gang: Arc<[Peer]>,
-    lost: Option<usize>,
+    /// How many of the gang have joined as heirs.
+    #[serde(default)]
+    pub joined: usize,
+    #[serde(default)]
+    pub handovers: Arc<[Handover]>,
     pub memory: u64,
     bf16: bool,
     /// Whether the others would rebuild a member's tiles bit for bit.
-    repairable: bool,
+    pub repairable: bool,
     /// It was under way when the quorum went away, so its losses are not counted.
-    pardoned: bool,
+    pub pardoned: bool,
     #[serde(default)]
     shares: Arc<[u16]>,
     /// Its pardoned losses show in its evaluation's report. Those in older logs do not.
     #[serde(default)]
-    shows_pardoned: bool,
+    pub shows_pardoned: bool,
 }
 
-/// A lost node. It is the same node if it comes back with either the same address or the same disk.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Loss {
-    address: SocketAddr,
-    disk: DiskId,
-}
-
-impl Loss {
-    pub(super) fn is(&self, member: &Member) -> bool {
-        self.address == member.peer.address || self.disk == member.disk
+impl Underway {
+    /// How many members it began with.
+    pub fn width(&self) -> usize {
+        self.gang.len() - self.joined
     }
 }
 
@@ -140,6 +136,7 @@ impl State {
             }
             Decision::Refuse { place, failure } if waits(place) => self.end(place, Err(failure)),
             Decision::Recall(run) if self.runs.contains_key(&run) => self.requeue(run),
+            Decision::HandOver { run, handover, joiner } => _ = self.fill_vacancy(run, handover, joiner),
             _ => {}
         }
     }
@@ -168,7 +165,8 @@ impl State {
             place,
             task,
             gang: peers,
-            lost: None,
+            joined: 0,
+            handovers: Arc::default(),
             memory,
             bf16,
             repairable,
@@ -196,15 +194,10 @@ impl State {
         self.members.get(&member).into_iter().flat_map(|enrolled| enrolled.runs.iter().copied())
     }
 
-    /// The member's runs that would be repaired without it, and did not ask for a gang of their size.
-    pub fn runs_that_can_spare(&self, member: MemberId) -> Vec<RunId> {
-        let can_spare = |run: &Underway| run.repairable && run.lost.is_none() && run.task.nodes.is_none();
-        self.runs_of(member).filter(|run| self.runs.get(run).is_some_and(can_spare)).collect()
-    }
-
-    /// Whether the member, in any incarnation, is the one that the run's evaluation has already lost.
-    pub fn lost_before(&self, member: &Member, run: RunId) -> bool {
-        self.runs.get(&run).is_some_and(|run| self.step(run.place).losses.iter().any(|loss| loss.is(member)))
+    /// The members that the run counts on.
+    pub(super) fn members_of(&self, run: RunId) -> impl Iterator<Item = &Member> {
+        let gang = self.runs[&run].gang.iter().filter_map(|peer| self.members.get(&peer.id));
+        gang.filter(move |enrolled| enrolled.runs.contains(&run)).map(|enrolled| &enrolled.member)
     }
 
     pub(super) fn report(&mut self, member: MemberId, run: RunId, verdict: Verdict) -> Result<(), Error> {
@@ -224,72 +217,18 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn lose_from(&mut self, run: RunId, id: MemberId) {
-        if !self.takes_part(id, run) {
-            return;
-        }
-        let member = &self.members[&id].member;
-        let Underway { place, pardoned, shows_pardoned, repairable, lost, .. } = self.runs[&run];
-        if !pardoned && !self.lost_before(member, run) {
-            let loss = Loss { address: member.peer.address, disk: member.disk };
-            self.step_mut(place).losses.push(loss);
-        }
-        self.step_mut(place).has_pardoned_loss |= shows_pardoned;
-        if self.step(place).losses.len() > 1 {
-            self.end(place, Err(Failure::NodesLost));
-        } else if repairable && lost.is_none() {
-            self.repair(run, id);
-        } else {
-            self.step_mut(place).pardoned_restarts += u32::from(shows_pardoned);
-            self.runs.entry(run).and_modify(|it| it.task.restarts = it.task.restarts.saturating_add(1));
-            self.requeue(run);
-        }
-    }
-
-    /// Goes on without a member that is alive but cut off, or sick. That costs time, and is not counted as a loss.
-    pub(super) fn exclude(&mut self, run: RunId, id: MemberId) {
-        let takes_part = self.takes_part(id, run);
-        let Some(underway) = self.runs.get_mut(&run).filter(|_| takes_part) else { return };
-        if underway.repairable && underway.lost.is_none() {
-            self.repair(run, id);
-        } else if underway.task.splits < MOST_SPLITS {
-            underway.task.splits += 1;
-            self.requeue(run);
-        } else {
-            let place = underway.place;
-            self.end(place, Err(Failure::CutOff));
-        }
-    }
-
-    fn repair(&mut self, run: RunId, lost: MemberId) {
-        let Some(underway) = self.runs.get_mut(&run) else { return };
-        underway.lost = underway.gang.iter().position(|peer| peer.id == lost);
-        for peer in underway.gang.clone().iter() {
-            self.touch(peer.id);
-        }
-        self.touch(lost).map(|enrolled| enrolled.runs.remove(&run));
-    }
-
-    pub(super) fn pardon(&mut self, is_open: bool) {
-        for underway in self.runs.values_mut() {
-            underway.pardoned = true;
-            underway.shows_pardoned |= is_open;
-        }
-    }
-
     pub(super) fn run_of(&self, (fit, seq): Place) -> Option<RunId> {
         self.active.get(&fit)?.running.get(&seq).copied()
     }
 
     pub(super) fn at_work(&self, place: Place) -> Vec<Member> {
-        let Some(run) = self.run_of(place) else { return Vec::new() };
-        let gang = self.runs[&run].gang.iter().filter(|peer| self.takes_part(peer.id, run));
-        gang.filter_map(|peer| self.member(peer.id)).cloned().collect()
+        self.run_of(place).into_iter().flat_map(|run| self.members_of(run)).cloned().collect()
     }
 
     pub(super) fn show_run(&self, run: RunId) -> Run {
-        let Underway { place: (fit, seq), ref task, ref gang, lost, memory, bf16, ref shares, .. } =
-            self.runs[&run];
+        let Underway {
+            place: (fit, seq), ref task, ref gang, ref handovers, memory, bf16, ref shares, ..
+        } = self.runs[&run];
         let dataset = self.show_dataset(self.series(fit).dataset);
         let (request, attempt) = (self.step((fit, seq)).request.clone(), task.attempt.clone());
         let owner = self.series(fit).owner_id();
@@ -304,7 +243,8 @@ impl State {
             seq,
             dataset,
             gang: gang.clone(),
-            lost,
+            width: self.runs[&run].width(),
+            handovers: handovers.clone(),
             memory,
             request,
             attempt,

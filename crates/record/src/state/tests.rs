@@ -1,8 +1,10 @@
+mod repairs;
+
 use proptest::prelude::*;
 use transport::Peer;
 
 use super::*;
-use crate::admission::{Cuts, admit};
+use crate::admission::{Cuts, admit, appoint_heirs};
 use crate::quota::DEFAULT_QUOTAS;
 use crate::wire::{decode, encode};
 use crate::{Kind, Resource};
@@ -41,6 +43,13 @@ fn member(id: MemberId) -> Member {
 impl State {
     /// Nodes 1 to `nodes`, and Ann's fits 1 and 2 on a dataset that nodes 1 and 2 hold.
     fn sample(nodes: u64) -> Self {
+        let mut state = Self::of_an_old_log(nodes);
+        state.take(Command::RepairAnyLosses).unwrap();
+        state
+    }
+
+    /// The same, under the rule that a second loss ends an evaluation.
+    fn of_an_old_log(nodes: u64) -> Self {
         let mut state = Self::default();
         state.set_voters((1..=3).map(|id| member(id).peer.address).collect());
         (1..=nodes).for_each(|id| drop(state.take(Command::Join(member(id)))));
@@ -249,24 +258,24 @@ fn only_a_present_member_of_the_current_run_is_believed() {
 }
 
 #[test]
-fn one_node_that_drops_out_twice_is_one_loss_and_another_is_a_refusal() {
-    let mut state = State::sample(3);
+fn in_an_old_log_one_node_that_drops_out_twice_is_one_loss_and_another_is_a_refusal() {
+    let mut state = State::of_an_old_log(3);
     state.launch(&[1]);
     state.take(Command::Join(member(11))).unwrap();
     let run = state.place(0, &[2, 11, 3]);
     state.take(Command::Evict(vec![11])).unwrap();
-    assert_eq!((state.show_run(run).lost, state.shown(0)), (Some(1), (EvaluationState::Running, 1)));
+    assert_eq!((state.repair(run), state.shown(0)), (vec![1], (EvaluationState::Running, 1)));
     state.take(Command::Evict(vec![3])).unwrap();
     assert_eq!(state.shown(0), (EvaluationState::Failed(Failure::NodesLost), 2));
 }
 
 #[test]
-fn cuts_are_not_losses_and_restart_an_evaluation_only_so_often() {
-    let mut state = State::sample(4);
+fn in_an_old_log_cuts_are_not_losses_and_restart_an_evaluation_only_so_often() {
+    let mut state = State::of_an_old_log(4);
     let mut run = state.launch(&[1, 2, 3, 4]);
     for _ in 0..8 {
         state.take(Command::Exclude { run, member: 1 }).unwrap();
-        assert_eq!(state.show_run(run).lost, Some(0));
+        assert_eq!(state.repair(run), [0]);
         state.take(Command::Exclude { run, member: 2 }).unwrap();
         assert_eq!((state.run_of((1, 0)), state.shown(0).1), (None, 0));
         run = state.place(0, &[1, 2, 3, 4]);
@@ -276,8 +285,8 @@ fn cuts_are_not_losses_and_restart_an_evaluation_only_so_often() {
 }
 
 #[test]
-fn after_a_cut_one_loss_is_still_survived_and_two_are_refused() {
-    let mut state = State::sample(4);
+fn in_an_old_log_one_loss_after_a_cut_is_survived_and_two_are_refused() {
+    let mut state = State::of_an_old_log(4);
     let run = state.launch(&[1, 2, 3, 4]);
     state.take(Command::Exclude { run, member: 1 }).unwrap();
     state.take(Command::Evict(vec![2])).unwrap();
@@ -755,6 +764,8 @@ fn disturb(state: &mut State, (what, a, b): (u8, u64, u64)) -> Outcome {
         17 => state.take(Command::Finish { member: some_member, fit: b % 6, result: "r".into() }),
         18 if b < 10 => state.order(Order::CancelFit(a % 5)),
         18 => state.take(Command::Pardon),
+        22 => state.take(Command::Lose(some_member)),
+        23..=24 => state.take(Command::Admit(appoint_heirs(state.damaged_runs(), &mut state.nodes()))),
         20 => state.take(Command::Shelve),
         21 => state.order(Order::DeleteFit(3 + a % 3)),
         _ => {
@@ -1027,7 +1038,7 @@ fn an_analysts_fits_have_a_limit_in_bytes() {
 proptest! {
     #[test]
     fn the_record_keeps_its_promises_through_anything(
-        steps in prop::collection::vec((0..22u8, 0..60u64, 0..60u64), 0..150),
+        steps in prop::collection::vec((0..25u8, 0..60u64, 0..60u64), 0..150),
     ) {
         let (mut state, mut pages) = (State::sample(4), Vec::new());
         for step in steps {
@@ -1047,9 +1058,13 @@ proptest! {
                 let told = before.assignments_version(id) != state.assignments_version(id);
                 prop_assert!(told || before.assignments(id) == state.assignments(id));
             }
-            for &run in state.runs.keys() {
-                let Run { gang, lost, .. } = state.show_run(run);
-                prop_assert!((0..gang.len()).all(|i| state.takes_part(gang[i].id, run) == (lost != Some(i))));
+            let mut repaired = state.clone();
+            repaired.take(Command::Admit(appoint_heirs(state.damaged_runs(), &mut state.nodes()))).unwrap();
+            for &run in repaired.runs.keys() {
+                let shown = repaired.show_run(run);
+                prop_assert!(shown.survivors().iter().eq(repaired.members_of(run).map(|member| &member.peer)));
+                let ownership = ptg::Ownership::new(shown.width, &shown.handovers[..]);
+                prop_assert!(ownership.members().map(|place| shown.gang[place]).eq(shown.survivors()));
             }
             drop(disturb(&mut before, step));
             prop_assert_eq!(before.take_pages(), made);

@@ -1,0 +1,210 @@
+#!/usr/bin/env python3
+"""Times evaluations that lose nodes against their calm twins, on a local cluster. Every answer must keep its bits.
+
+    bench/losses.py --nodes 28 --sites 800000 kill leader zone pause term churn
+
+| Fault | Half way through an evaluation on all the nodes |
+|---|---|
+| `kill` | a member that does not lead is killed |
+| `leader` | the leader is killed |
+| `zone` | one zone of four is killed, and one more node a second later |
+| `pause` | a member is stopped until the evaluation has ended |
+| `term` | a member gets SIGTERM |
+
+`churn` is a load of several analysts, first calm, and then with a node replaced on an empty disk every few seconds.
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import harness
+
+Json = dict[str, Any]
+SIGNALS = {"pause": signal.SIGSTOP, "term": signal.SIGTERM}
+FAULTS = ["kill", "leader", "zone", "pause", "term", "churn"]
+
+
+class Nodes:
+    """The processes of a local cluster, by their URLs."""
+
+    def __init__(self, described: Json) -> None:
+        self.nodes = {node["url"]: node for node in described["nodes"]}
+        self.cluster = harness.Cluster(list(self.nodes), described["token"])
+        self.replacements: list[subprocess.Popen[bytes]] = []
+
+    def status(self) -> Json:
+        status: Json = self.cluster.client().call("GET", "/v1/status?usage=false")
+        return status
+
+    def signal(self, url: str, number: int = signal.SIGKILL) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(self.nodes[url]["pid"], number)
+
+    def replace(self, url: str, wipe: bool = False) -> None:
+        node = self.nodes[url]
+        self.signal(url)
+        time.sleep(0.5)
+        if wipe:
+            shutil.rmtree(node["data"])
+        with open(node["data"] + ".log", "ab") as log:
+            self.replacements.append(subprocess.Popen(node["command"], stdout=log, stderr=log))
+        node["pid"] = self.replacements[-1].pid
+
+
+@contextlib.contextmanager
+def started(options: argparse.Namespace) -> Iterator[Nodes]:
+    with tempfile.TemporaryDirectory(prefix="cholla-bench-") as scratch:
+        folder = Path(options.dir or scratch)
+        folder.mkdir(exist_ok=True)
+        flags = [f"--dir={folder}", f"--nodes={options.nodes}", "--threads=1", "--zones=4", *options.up_flag]
+        with (folder / "up.log").open("w") as log:
+            up = subprocess.Popen([options.binary, "up", *flags], stdout=log, stderr=log)
+        nodes = None
+        try:
+            nodes = Nodes(harness._await_description(up, folder / "cluster.json", folder / "up.log"))
+            yield nodes
+        finally:
+            for process in nodes.replacements if nodes else []:
+                process.kill()
+                process.wait()
+            up.terminate()
+            up.wait()
+
+
+def victims(fault: str, nodes: Nodes, rng: random.Random) -> list[list[str]]:
+    """Those that are harmed at once, and any a second later. A majority of the voters is spared."""
+    status = nodes.status()
+    leader = next(node["url"] for node in status["nodes"] if node["id"] == status["leader"])
+    if fault != "zone":
+        return [[leader if fault == "leader" else rng.choice([url for url in nodes.nodes if url != leader])]]
+    zone = rng.choice([node["zone"] for node in nodes.nodes.values()])
+    rack = [url for url, node in nodes.nodes.items() if node["zone"] == zone]
+    voteless = [node["url"] for node in status["nodes"] if node["id"] not in status["voters"]]
+    return [rack, [rng.choice([url for url in voteless if url not in rack])]]
+
+
+def bits(answer: Json) -> list[Any]:
+    if answer["state"] != "saved":
+        sys.exit(f"REFUSED: {answer['error']}")
+    return [answer["loglik"], answer["error_bound"], answer["report"]["checksum"], answer.get("prediction")]
+
+
+def time_fault(fault: str, nodes: Nodes, dataset: int, options: argparse.Namespace, rng: random.Random) -> None:
+    def evaluate(waves: list[list[str]], after: float) -> tuple[Json, float]:
+        spared = [url for url in nodes.nodes if not any(url in wave for wave in waves)]
+        client = harness.Client(spared, nodes.cluster.token)
+        fit, began = client.open_fit(dataset), time.monotonic()
+        seq = client.submit(fit, harness.CASES[options.case], nodes=options.gang or options.nodes, **options.request)
+        for wave, pause in zip(waves, [after, 1.0], strict=False):
+            time.sleep(pause)
+            for url in wave:
+                nodes.signal(url, SIGNALS.get(fault, signal.SIGKILL))
+        return client.outcome(fit, seq), time.monotonic() - began
+
+    # A node that has been replaced is cold, and the others' places in the gang have moved.
+    evaluate([], 0)
+    (calm, calm_seconds), waves = evaluate([], 0), victims(fault, nodes, rng)
+    harmed, seconds = evaluate(waves, options.at * calm_seconds)
+    if bits(harmed) != bits(calm):
+        sys.exit(f"WRONG: {harmed} differs from {calm}")
+    report = harmed["report"]
+    print(
+        f"{fault}: {calm_seconds:.1f} s calm, {seconds:.1f} s harmed ({seconds - calm_seconds:+.1f});"
+        f" {calm['report']['task_seconds']:.0f} task seconds calm; {report['nodes_lost']} lost,"
+        f" {report['attempts']} attempts, ended on a gang of {report['nodes']}",
+        flush=True,
+    )
+    for url in itertools.chain(*waves):
+        nodes.replace(url)
+    time.sleep(5)
+    nodes.cluster.await_nodes(options.nodes)
+
+
+def time_churn(nodes: Nodes, options: argparse.Namespace, rng: random.Random) -> None:
+    analysts = [nodes.cluster.for_new_analyst().client() for _ in range(options.analysts)]
+    datasets = [
+        client.upload(harness.simulate(options.binary, options.case, options.sites, options.seed + 1 + nth))
+        for nth, client in enumerate(analysts)
+    ]
+    twins: dict[int, list[Any]] = {}
+
+    def analyse(nth: int, seconds: float) -> tuple[float, int]:
+        """Evaluations a second, and the nodes that they lost. One that is under way when the time is up is finished."""
+        client, began, lost = analysts[nth], time.monotonic(), []
+        while not lost or time.monotonic() - began < seconds:
+            answer = client.evaluate(client.open_fit(datasets[nth]), harness.CASES[options.case], **options.request)
+            if bits(answer) != twins.setdefault(nth, bits(answer)):
+                sys.exit(f"WRONG: {answer} differs from {twins[nth]}")
+            lost.append(answer["report"]["nodes_lost"])
+        return len(lost) / (time.monotonic() - began), sum(lost)
+
+    def load(seconds: float) -> tuple[float, int]:
+        with ThreadPoolExecutor(len(analysts)) as pool:
+            ends = list(pool.map(analyse, range(len(analysts)), itertools.repeat(seconds)))
+        return 3600 * sum(rate for rate, _ in ends), sum(lost for _, lost in ends)
+
+    def replace_nodes() -> None:
+        while not is_over.wait(options.every - 0.5):
+            nodes.replace(rng.choice(list(nodes.nodes)), wipe=True)
+
+    load(0)
+    (calm, _), is_over, before = load(options.seconds), threading.Event(), len(nodes.replacements)
+    replacer = threading.Thread(target=replace_nodes)
+    replacer.start()
+    try:
+        rate, lost = load(options.seconds)
+    finally:
+        is_over.set()
+        replacer.join()
+    print(
+        f"churn: {calm:.0f} evaluations an hour calm, {rate:.0f} harmed ({rate / calm:.0%});"
+        f" {len(nodes.replacements) - before} nodes replaced, {lost} lost from evaluations, none refused"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("faults", nargs="+", choices=FAULTS)
+    parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument("--sites", type=int, default=200_000)
+    parser.add_argument("--case", choices=harness.CASES, default="medium")
+    parser.add_argument("--request", type=json.loads, default={}, help='further fields, as in {"method": "cholesky"}')
+    parser.add_argument("--gang", type=int, help="fewer nodes than all, so that idle ones can inherit")
+    parser.add_argument("--at", type=float, default=0.5, help="when the fault comes, as a share of the calm time")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--analysts", type=int, default=12)
+    parser.add_argument("--every", type=float, default=5, help="seconds between replacements")
+    parser.add_argument("--seconds", type=float, default=120, help="of the calm load, and then of the harmed one")
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 24))
+    parser.add_argument("--binary", default=harness.BINARY)
+    parser.add_argument("--up-flag", action="append", default=[], help="as in --up-flag=--memory=4GiB")
+    parser.add_argument("--dir", help="keep the nodes' folders and logs here")
+    options = parser.parse_args()
+    print(f"seed {options.seed}, {options.nodes} nodes, {options.sites} sites of {options.case}", flush=True)
+    rng = random.Random(options.seed)
+    with started(options) as nodes:
+        csv = harness.simulate(options.binary, options.case, options.sites, options.seed)
+        dataset = nodes.cluster.client().upload(csv)
+        for fault in [fault for fault in options.faults if fault != "churn"] * options.repeats:
+            time_fault(fault, nodes, dataset, options, rng)
+        if "churn" in options.faults:
+            time_churn(nodes, options, rng)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,95 @@
+//! Moving a member's work to others long before the member is evicted.
+//!
+//! An eviction moves votes and copies too, and ends the member's identity, so it waits for a whole failure timeout. If
+//! work is moved by mistake it is only done twice. So the leader probes any member whose connection ends or whose heartbeat
+//! is late, and moves its work if the port refuses, or if the other voters get no answer either.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use transport::Peer;
+
+use super::Office;
+use crate::seat::reached_by;
+use crate::state::Command;
+
+/// Members that are probed at once.
+const MOST_PROBES: usize = 64;
+
+impl Office {
+    /// The `predecessor` is the last leader, whose death is the likeliest cause of this one's election.
+    pub(super) async fn keep_probing(&self, predecessor: Option<SocketAddr>) {
+        let (mut hangups, mut ticks) =
+            (self.context.endpoint.hangups(), interval(self.context.config.tick() / 2));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut probes, mut probed) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut suspects = self.other_members(|peer| Some(peer.address) == predecessor);
+        loop {
+            while probed.len() < MOST_PROBES
+                && let Some(peer) = suspects.pop_first()
+            {
+                if probed.insert(peer) {
+                    probes.push(async move {
+                        self.probe(peer).await;
+                        peer
+                    });
+                }
+            }
+            tokio::select! {
+                Ok(id) = hangups.recv() => suspects.extend(self.other_members(|peer| peer.id == id)),
+                _ = ticks.tick() => {
+                    suspects.extend(self.other_members(|peer| self.detector.lock().is_late(peer.id, Instant::now())));
+                }
+                Some(peer) = probes.next() => drop(probed.remove(&peer)),
+            }
+        }
+    }
+
+    fn other_members(&self, is_wanted: impl Fn(&Peer) -> bool) -> BTreeSet<Peer> {
+        let state = self.voter.record.state();
+        let peers = state.members().map(|member| member.peer);
+        peers.filter(|peer| peer.address != self.context.address && is_wanted(peer)).collect()
+    }
+
+    async fn probe(&self, peer @ Peer { id, address }: Peer) {
+        let (context, began) = (&self.context, Instant::now());
+        // Most suspects are well, and answer before anyone else is troubled.
+        if let Ok(Ok(())) = timeout(context.config.tick() / 2, context.ping(address)).await {
+            return self.detector.lock().acquit(id);
+        }
+        self.detector.lock().suspect(id, began);
+        let mut witnesses = context.directory.borrow().voters.clone();
+        witnesses.retain(|&voter| voter != context.address);
+        let (own, theirs) = tokio::join!(context.ping(address), reached_by(context, address, &witnesses));
+        if own.is_ok() || theirs.contains(&true) {
+            return self.detector.lock().acquit(id);
+        }
+        let commands = {
+            let (state, mut detector, now) =
+                (self.voter.record.state(), self.detector.lock(), Instant::now());
+            let members = Vec::from_iter(state.members().map(|member| member.peer.id));
+            if detector.has_heard_since(id, began) {
+                Vec::new()
+            } else if own == Err(transport::Error::Unreachable(ErrorKind::ConnectionRefused)) {
+                detector.note_refusal(id);
+                Vec::from_iter(state.runs_of(id).next().map(|_| Command::Lose(id)))
+            } else if theirs.is_empty() || detector.are_many_late(&members, now) {
+                Vec::new()
+            } else {
+                detector.note_silence(id, now);
+                let runs = state.runs_that_need_not_await(id, detector.stutters(id, now));
+                runs.into_iter().map(|run| Command::Exclude { run, member: id }).collect()
+            }
+        };
+        if let (Err(why), false) = (own, commands.is_empty()) {
+            tracing::warn!(%peer, %why, "moving the work of a member that does not answer");
+            join_all(commands.into_iter().map(|command| self.propose(command))).await;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Who takes over the work of a member that has gone from a run. A pure function.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use ptg::Handover;
+
+use super::{Node, Tenant};
+use crate::record::{DatasetId, MemberId};
+use crate::state::Decision;
+
+/// More heirs than these would each have too little to matter, and every member is told of all of them.
+pub const MOST_HEIRS: usize = 32;
+/// A node that has yet to load the dataset joins a run only for a share of at least this many milliseconds.
+const WORTH_A_COLD_START: u64 = 5_000;
+
+/// A run that goes on without some members, whose work nobody has been given yet.
+#[derive(Debug, Clone)]
+pub struct Damaged {
+    /// The run, and what it has on each of its nodes.
+    pub tenant: Tenant,
+    pub dataset: DatasetId,
+    /// The member in each place of the gang, if it still takes part.
+    pub gang: Vec<Option<MemberId>>,
+    /// How many of the places it began with.
+    pub width: usize,
+    pub handovers: Vec<Handover>,
+    /// Milliseconds of work in one place's share.
+    pub share: u64,
+    /// The members that may join it. They have never been in it, and compute the same bits.
+    pub eligible: Vec<MemberId>,
+}
+
+/// Names heirs for every vacant place. Only nodes that answer inherit, so the loss of a rack is repaired once, and not
+/// handed from one of its dead machines to the next.
+pub fn appoint_heirs(runs: Vec<Damaged>, nodes: &mut [Node]) -> Vec<Decision> {
+    let mut nodes = BTreeMap::from_iter(nodes.iter_mut().map(|node| (node.peer.id, node)));
+    let mut decisions = Vec::new();
+    for mut damaged in runs {
+        let run = damaged.tenant.run;
+        // All that remain are leaving the cluster, and take no more work.
+        if !damaged.gang.iter().flatten().any(|member| nodes.contains_key(member)) {
+            decisions.push(Decision::Recall(run));
+        }
+        while let Some(handover) = damaged.next_handover(&mut nodes) {
+            damaged.handovers.push(handover.clone());
+            let joiner = damaged.gang[handover.heirs[0]].filter(|member| damaged.eligible.contains(member));
+            damaged.eligible.retain(|&member| Some(member) != joiner);
+            decisions.push(Decision::HandOver { run, handover, joiner });
+        }
+    }
+    decisions
+}
+
+impl Damaged {
+    fn next_handover(&mut self, nodes: &mut BTreeMap<MemberId, &mut Node>) -> Option<Handover> {
+        let is_vacant =
+            |&place: &usize| self.gang[place].is_none() && self.handovers.iter().all(|it| it.from != place);
+        let from = (0..self.gang.len()).find(is_vacant)?;
+        let answers =
+            |&place: &usize| self.gang[place].and_then(|id| nodes.get(&id)).is_some_and(|it| it.answering);
+        let mut heirs = Vec::from_iter((0..self.gang.len()).filter(answers));
+        heirs.first()?;
+        // Neighbours in the gang have neighbouring sites, and so already hold much of what the work reads.
+        heirs.sort_by_cached_key(|&place| (self.shares_of(place), place.abs_diff(from)));
+        if let Some(joiner) = self.joiner(nodes) {
+            nodes.get_mut(&joiner)?.runs.push(self.tenant);
+            heirs.insert(0, self.gang.len());
+            self.gang.push(Some(joiner));
+        }
+        heirs.truncate(MOST_HEIRS);
+        Some(Handover { from, heirs })
+    }
+
+    /// About how many shares of the work a place has. A graph that cannot divide a share gives it all to the first heir.
+    fn shares_of(&self, place: usize) -> usize {
+        let inherited = self.handovers.iter().filter(|it| it.heirs[0] == place);
+        usize::from(place < self.width) + inherited.map(|it| self.shares_of(it.from)).sum::<usize>()
+    }
+
+    /// An idle node that would do a share sooner than a member that has one already.
+    fn joiner(&self, nodes: &BTreeMap<MemberId, &mut Node>) -> Option<MemberId> {
+        let is_warm = |node: &Node| node.datasets.contains(&self.dataset);
+        let suits = |node: &Node| {
+            let is_sound = node.answering && !node.is_sick && !node.is_distant && node.speed == 1.0;
+            let has_room = node.occupied.saturating_add(self.tenant.memory) <= node.memory;
+            is_sound
+                && has_room
+                && node.runs.is_empty()
+                && (is_warm(node) || self.share >= WORTH_A_COLD_START)
+        };
+        let suited = self.eligible.iter().filter_map(|id| nodes.get(id)).filter(|node| suits(node));
+        suited.min_by_key(|node| Reverse((is_warm(node), node.threads))).map(|node| node.peer.id)
+    }
+}

@@ -1,0 +1,107 @@
+//! Runs that lose many members.
+
+use super::*;
+
+impl State {
+    /// Has the leader name heirs. Returns the places that the run has lost.
+    pub(super) fn repair(&mut self, run: RunId) -> Vec<usize> {
+        self.repair_among(run, self.nodes())
+    }
+
+    fn repair_among(&mut self, run: RunId, mut nodes: Vec<crate::admission::Node>) -> Vec<usize> {
+        self.take(Command::Admit(appoint_heirs(self.damaged_runs(), &mut nodes))).unwrap();
+        self.show_run(run).handovers.iter().map(|it| it.from).collect()
+    }
+
+    fn first_heir(&self, run: RunId) -> MemberId {
+        let Run { gang, handovers, .. } = self.show_run(run);
+        gang[handovers.last().map_or(0, |it| it.heirs[0])].id
+    }
+}
+
+#[test]
+fn a_run_goes_on_until_its_last_member_is_lost_and_is_then_queued_again() {
+    let mut state = State::sample(6);
+    let run = state.launch(&[1, 2, 3, 4, 5]);
+    state.take(Command::Evict(vec![2, 3])).unwrap();
+    assert_eq!(state.repair(run), [1, 2]);
+    let firsts = Vec::from_iter(state.show_run(run).handovers.iter().map(|it| it.heirs[0]));
+    assert_eq!(firsts, [0, 3], "each has an heir of its own");
+    state.take(Command::Exclude { run, member: 1 }).unwrap();
+    state.take(Command::Lose(4)).unwrap();
+    assert_eq!((state.repair(run), state.shown(0).1), (vec![1, 2, 0, 3], 3));
+    assert_eq!(state.succeed(4, run), Err(Error::Superseded));
+    state.take(Command::Evict(vec![1, 4, 5])).unwrap();
+    assert_eq!((state.run_of((1, 0)), state.shown(0).1), (None, 5));
+    let run = state.place(0, &[6]);
+    state.succeed(6, run).unwrap();
+}
+
+#[test]
+fn an_idle_node_that_has_the_data_inherits_first_and_a_silent_one_never() {
+    let mut state = State::sample(5);
+    let run = state.launch(&[1, 2, 3]);
+    state.take(Command::Lose(1)).unwrap();
+    let mut nodes = state.nodes();
+    (nodes[0].answering, nodes[1].answering, nodes[4].datasets) = (false, false, vec![1]);
+    let decisions = appoint_heirs(state.damaged_runs(), &mut nodes);
+    (0..2).for_each(|_| drop(state.take(Command::Admit(decisions.clone()))));
+    let shown = state.assignments(5).unwrap().runs.remove(0);
+    assert_eq!((shown.width, &shown.handovers[..]), (3, &[ptg::Handover { from: 0, heirs: vec![3, 2] }][..]));
+    state.succeed(5, run).unwrap();
+}
+
+#[test]
+fn heirs_that_have_gone_since_they_were_named_get_nothing() {
+    let mut state = State::sample(3);
+    let run = state.launch(&[1, 2, 3]);
+    state.take(Command::Evict(vec![1])).unwrap();
+    let stale = state.nodes();
+    let decisions = appoint_heirs(state.damaged_runs(), &mut stale.clone());
+    state.take(Command::Evict(vec![2])).unwrap();
+    state.take(Command::Admit(decisions)).unwrap();
+    assert!(state.show_run(run).handovers.is_empty());
+    assert_eq!(state.repair_among(run, stale), [0, 1]);
+}
+
+#[test]
+fn a_task_that_kills_each_of_its_owners_is_refused_after_sixteen_at_most() {
+    for width in 1..=9 {
+        let mut state = State::sample(9);
+        state.send(1).unwrap();
+        let mut deaths = 0;
+        while !state.shown(0).0.is_final() {
+            let gang = Vec::from_iter(state.members.keys().copied().take(width));
+            let run = state.run_of((1, 0)).unwrap_or_else(|| state.place(0, &gang));
+            state.repair(run);
+            state.take(Command::Join(member(state.first_heir(run) + 10))).unwrap();
+            deaths += 1;
+            assert!(deaths <= 16, "on {width} nodes");
+        }
+        assert!(deaths >= 8 && state.shown(0).0 == EvaluationState::Failed(Failure::KeptDying));
+    }
+}
+
+#[test]
+fn cuts_restart_a_run_that_cannot_be_repaired_only_so_often() {
+    let mut state = State::sample(3);
+    state.send(1).unwrap();
+    for _ in 0..9 {
+        let run = state.place(0, &[1]);
+        assert_eq!(state.run_of((1, 0)), Some(run));
+        state.take(Command::Exclude { run, member: 1 }).unwrap();
+    }
+    assert_eq!(state.shown(0), (EvaluationState::Failed(Failure::CutOff), 0));
+}
+
+#[test]
+fn a_silent_member_is_awaited_if_an_heir_would_lack_room_or_half_the_gang_has_gone() {
+    let mut state = State::sample(4);
+    let [roomy, lone] = [&[1, 2, 3, 4][..], &[1]].map(|gang| state.launch(gang));
+    state.send_for(1, 3);
+    state.place(2, &[1, 2, 3, 4]);
+    assert_eq!(state.runs_that_need_not_await(1, false), [roomy]);
+    assert_eq!(state.runs_that_need_not_await(1, true), [roomy, lone]);
+    [2, 3].into_iter().for_each(|member| drop(state.take(Command::Exclude { run: roomy, member })));
+    assert_eq!(state.runs_that_need_not_await(1, false), [0; 0]);
+}
