@@ -7,30 +7,45 @@ mod common;
 use std::cell::Cell;
 use std::sync::Arc;
 
-use common::{Trial, attempt, multiscale, problem};
+use common::{Spy, Trial, attempt, multiscale, problem};
 use covariance::simulate::Case;
 use geometry::Columns;
-use likelihood::{Answer, Attempt, Ceiling, Mode, Problem, Request, Verdict};
+use likelihood::graph::Tile;
+use likelihood::{Answer, Attempt, Ceiling, Kernels, Mode, Problem, Request, Verdict};
 use ptg::sim::Faults;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 thread_local! {
     static LOOKS: Cell<u64> = const { Cell::new(0) };
-    /// The look that finds a node full, as does the next, which follows the release.
+    /// The first look that finds a node full.
     static FULL_AT: Cell<u64> = const { Cell::new(u64::MAX) };
+    /// For how many looks it stays so, within that task. A second follows the release, and a third an eviction.
+    static FULL_FOR: Cell<u64> = const { Cell::new(u64::MAX) };
 }
 
 fn resident() -> u64 {
     let look = LOOKS.replace(LOOKS.get() + 1);
-    u64::from(matches!(look.checked_sub(FULL_AT.get()), Some(0 | 1)))
+    u64::from(look.checked_sub(FULL_AT.get()).is_some_and(|since| since < FULL_FOR.get()))
+}
+
+/// Ends the shortage with the task that met it.
+#[derive(Clone)]
+struct Relief;
+
+impl Spy for Relief {
+    fn after(&self, _: ptg::Node, _: Tile, _: &mut ptg::Outcome<Kernels>) {
+        if LOOKS.get() > FULL_AT.get() {
+            FULL_AT.set(u64::MAX);
+        }
+    }
 }
 
 /// The verdict, and how many tasks looked at the ceiling.
 fn run(trial: &Trial, problem: &Problem, attempt: &Attempt, full_at: u64) -> Result<(Verdict, u64), String> {
     LOOKS.set(0);
     FULL_AT.set(full_at);
-    Ok((trial.run(problem, attempt.clone(), ())?.0, LOOKS.get()))
+    Ok((trial.run(problem, attempt.clone(), Relief)?.0, LOOKS.get()))
 }
 
 fn figures(answer: &Answer) -> impl PartialEq + std::fmt::Debug + use<> {
@@ -86,6 +101,26 @@ fn a_sparse_factor() {
 fn the_multiscale_method() {
     let attempt = multiscale(Request::at(Case::Cities.model()), 2, 24);
     may_be_stopped_anywhere(&problem(Case::Cities, 1_530), &attempt, 4);
+}
+
+#[test]
+fn a_full_node_that_can_evict_pairs_goes_on_and_gives_the_same_answer() {
+    let request = Request { gradient: vec![0, 1, 2, 3], ..Request::at(Case::Cities.model()) };
+    let (problem, attempt) = (problem(Case::Cities, 1_530), multiscale(request, 2, 24));
+    let trial =
+        Trial { ceiling: Ceiling { bytes: 0, resident, release: || (), least_blamed: 0 }, ..Trial::on(3) };
+    let (Verdict::Answer(calm), looks) = run(&trial, &problem, &attempt, u64::MAX).unwrap() else {
+        panic!("no answer")
+    };
+    FULL_FOR.set(2);
+    let mut answers = 0;
+    for nth in 1..10 {
+        if let Verdict::Answer(answer) = run(&trial, &problem, &attempt, looks * nth / 10).unwrap().0 {
+            assert_eq!((figures(&answer), &answer.gradient), (figures(&calm), &calm.gradient));
+            answers += 1;
+        }
+    }
+    assert!(answers >= 3, "only {answers} attempts had pairs to evict");
 }
 
 #[test]

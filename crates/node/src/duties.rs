@@ -320,12 +320,13 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     if let Verdict::Again(next) = &mut verdict
         && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
     {
-        let memories = node.ledger.memories(assigned.fit).await;
-        let (n, was_repaired) = (assigned.dataset.n, !assigned.handovers.is_empty());
-        match memories.map(|it| records::within(next.clone(), &before, n, node.machine, &it, was_repaired)) {
-            Ok(Ok(less)) => *next = less,
-            Ok(Err(error)) => return refuse(&node, run, &error),
-            Err(error) => tracing::debug!(run, %error, "a retry asks for all that it wants"),
+        let ledger = &node.ledger;
+        let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
+        let Some(memories) = persevere(&node, run, memories).await else { return };
+        let gang = (assigned.survivors().len(), !assigned.handovers.is_empty());
+        match records::within(next.clone(), &before, assigned.dataset.n, node.machine, &memories, gang) {
+            Ok(less) => *next = less,
+            Err(error) => return refuse(&node, run, &error),
         }
     }
     if let Verdict::Again(next) = &verdict

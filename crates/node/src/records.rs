@@ -436,14 +436,25 @@ pub fn within(
     n: usize,
     machine: Machine,
     [present, all]: &[Vec<u64>; 2],
-    was_repaired: bool,
+    (survivors, was_repaired): (usize, bool),
 ) -> Result<Attempt, api::Error> {
-    let fits = |attempt: &Attempt, memories| {
+    let fits = |attempt: &Attempt, memories: &[u64]| {
         ledger::could_hold(memories, &demand(attempt, n, &Forecast::new(n, attempt, machine)))
     };
     let next = next.within(before, |it| fits(it, present)).within(before, |it| fits(it, all));
-    // A gang that lacked a member has not shown that the cluster is too small.
-    if was_repaired && !fits(&next, all) {
+    if fits(&next, all) {
+        return Ok(next);
+    }
+    // A gang that lacked a member has not shown that the cluster is too small. So the evaluation asks for all that a
+    // wider gang could give it, and admission has it wait for the members that are away.
+    let mut as_many = all.clone();
+    as_many.sort_unstable_by(|a, b| b.cmp(a));
+    as_many.truncate(survivors);
+    if let Some(utmost) = next.clone().at_the_utmost(before, |it| fits(it, all))
+        && (was_repaired || !fits(&utmost, &as_many))
+    {
+        return Ok(utmost);
+    } else if was_repaired {
         let message = "it ran out of memory again and again after losing a node; mend that node or add one, and submit it again";
         return Err(api::Error::new(api::Code::Unavailable, message));
     }
@@ -567,9 +578,32 @@ mod tests {
         let machine = Machine { threads: 1, flops: Machine::USUAL_FLOPS, network: 1e9 };
         let attempt = Attempt::first(Request::at(Case::Medium.model()), 50_000);
         let retry = |all: u64, was_repaired| {
-            within(attempt.clone(), &attempt, 50_000, machine, &[vec![1], vec![1, all]], was_repaired)
+            within(attempt.clone(), &attempt, 50_000, machine, &[vec![1], vec![1, all]], (1, was_repaired))
         };
         assert!(retry(1, false).is_ok() && retry(1 << 40, true).is_ok());
         assert!(retry(1, true).is_err_and(|error| error.retryable));
+    }
+
+    #[test]
+    fn what_outgrows_the_survivors_waits_for_the_missing_member_however_little_that_adds() {
+        let (n, machine) = (2_000_000, Machine { threads: 1, flops: Machine::USUAL_FLOPS, network: 1e9 });
+        for members in [11, 40, 300] {
+            let memories @ [present, all] = &[vec![8 << 30; members - 1], vec![8 << 30; members]];
+            let fits =
+                |it: &Attempt, memories| ledger::could_hold(memories, &price(it.clone(), n, machine).1);
+            let after_shortage = |before: Attempt, gang| {
+                let mut next = serde_json::to_value(&before).unwrap();
+                next["memory_factor"] = (2.0 * next["memory_factor"].as_f64().unwrap()).into();
+                within(serde_json::from_value(next).unwrap(), &before, n, machine, memories, gang).unwrap()
+            };
+            let mut attempt = Attempt::first(Request::at(Case::Medium.model()), n);
+            while fits(&attempt, present) {
+                attempt = after_shortage(attempt, (members - 1, false));
+            }
+            assert!(fits(&attempt, all), "it waits for all {members}");
+            attempt = after_shortage(attempt, (members - 1, true));
+            assert!(fits(&attempt, all), "and again if that gang loses one");
+            assert!(!fits(&after_shortage(attempt, (members, false)), all));
+        }
     }
 }

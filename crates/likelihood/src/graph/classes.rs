@@ -51,6 +51,7 @@ pub struct LikelihoodGraph {
     pub(crate) choices: Vec<Tile>,
     /// Whether it has a gradient or predictions.
     pub(crate) has_queries: bool,
+    pub(crate) cache: Option<Arc<dyn super::Cache>>,
 }
 
 impl LikelihoodGraph {
@@ -69,6 +70,7 @@ impl LikelihoodGraph {
             for_gradient,
             choices: Vec::new(),
             has_queries: false,
+            cache: None,
         }
     }
 
@@ -214,6 +216,7 @@ impl Kernels {
         memory: Arc<Allowance>,
         take_tally: impl Fn() -> Tally + Send + Sync + 'static,
     ) -> Self {
+        graph.cache.iter().for_each(|cache| memory.set_cache(Arc::downgrade(cache)));
         Self { graph, node: Node::new(memory, Box::new(take_tally)), stop: Arc::default() }
     }
 

@@ -93,6 +93,12 @@ fn further_workspaces(memory: u64, threads: usize) -> u64 {
     (memory / 3 / WORKSPACE_BYTES).min(threads.saturating_sub(1) as u64)
 }
 
+/// What an attempt keeps only to save time. It can make all of that again, with the same bits.
+pub(crate) trait Cache: Send + Sync {
+    /// Frees a good part of it. Returns whether there was any.
+    fn evict(&self) -> bool;
+}
+
 /// One attempt's use of a pool. It may take more than it was admitted with for as long as the pool lasts.
 pub struct Allowance {
     pool: Arc<Pool>,
@@ -102,18 +108,24 @@ pub struct Allowance {
     /// By what its tasks keep besides, as far as they have [noted](note_kept) it.
     kept: AtomicI64,
     stopped: OnceLock<Failure>,
+    cache: OnceLock<Weak<dyn Cache>>,
 }
 
 impl Allowance {
     /// For an attempt that was promised `admitted` bytes on this node.
     pub fn new(pool: Arc<Pool>, admitted: u64) -> Arc<Self> {
-        let (used, kept, stopped) = Default::default();
-        let it = Arc::new(Self { pool, admitted, used, kept, stopped });
+        let (used, kept, stopped, cache) = Default::default();
+        let it = Arc::new(Self { pool, admitted, used, kept, stopped, cache });
         let mut attempts = it.pool.attempts.lock().unwrap_or_else(PoisonError::into_inner);
         attempts.retain(|attempt| attempt.strong_count() > 0);
         attempts.push(Arc::downgrade(&it));
         drop(attempts);
         it
+    }
+
+    /// At the ceiling the attempt empties this, and is stopped only if that is not enough.
+    pub(crate) fn set_cache(&self, cache: Weak<dyn Cache>) {
+        _ = self.cache.set(cache);
     }
 
     pub(crate) fn workspaces(&self) -> &Workspaces {
@@ -145,7 +157,7 @@ impl Allowance {
         let (held, Ceiling { bytes: ceiling, least_blamed, .. }) = (self.held() + bytes, self.pool.ceiling);
         let is_watched = self.stopped.get().is_none() && self.admitted.max(held) >= least_blamed;
         if is_watched
-            && self.pool.is_above(ceiling.saturating_sub(bytes.saturating_sub(self.pool.leeway())))
+            && self.stays_above(ceiling.saturating_sub(bytes.saturating_sub(self.pool.leeway())))
             && let Some(failure) = self.blame(held, bytes)
         {
             _ = self.stopped.set(failure);
@@ -155,12 +167,23 @@ impl Allowance {
 
     /// Runs a task, which is stopped if the node reaches its ceiling while the task keeps more. Then all of the attempt is.
     pub fn watching<T>(self: &Arc<Self>, task: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
-        self.check()?;
         WATCHED.set(Some(self.clone()));
-        let outcome = catch_unwind(AssertUnwindSafe(task));
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.check().and_then(|()| task())));
         WATCHED.set(None);
         self.kept.fetch_add(UNNOTED.take(), Relaxed);
         outcome.unwrap_or_else(|cause| Err(*cause.downcast().unwrap_or_else(|panic| resume_unwind(panic))))
+    }
+
+    /// Evicts from the cache until no more than this is resident. True if more still is.
+    fn stays_above(&self, bytes: u64) -> bool {
+        while self.pool.is_above(bytes) {
+            let has_evicted = self.cache.get().and_then(Weak::upgrade).is_some_and(|cache| cache.evict());
+            self.kept.fetch_add(UNNOTED.take(), Relaxed);
+            if !has_evicted {
+                return true;
+            }
+        }
+        false
     }
 
     fn held(&self) -> u64 {

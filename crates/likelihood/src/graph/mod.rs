@@ -24,7 +24,7 @@ pub use self::classes::{Kernels, LikelihoodGraph, Task, Work};
 pub use self::failure::Failure;
 pub use self::held::Held;
 pub use self::memory::{Allowance, Ceiling, Pool};
-pub(crate) use self::memory::{note_freed, note_kept, note_scratch};
+pub(crate) use self::memory::{Cache, note_freed, note_kept, note_scratch};
 pub(crate) use self::order::Stage;
 pub use self::progress::{Detour, Progress};
 pub(crate) use self::records::Records;

@@ -52,6 +52,8 @@ const SQUEEZED_GROWTH: f64 = 1.1;
 const GROWTH_STEP: f64 = 1.03;
 /// So often an attempt that others squeezed out is tried again, even if the cluster has no more to give it.
 const MOST_SQUEEZES: usize = 8;
+/// An evaluation that loses a node from one gang after another stops waiting for a whole one after this many shortages.
+const MOST_SHORTAGES: usize = 16;
 
 /// An attempt in all double gives no gradient if its log-likelihood may be off by more than this.
 const MOST_ERROR_FOR_GRADIENT: f64 = 0.1;
@@ -318,6 +320,20 @@ impl Attempt {
             .map(|memory_factor| Self { memory_factor, ..self.clone() })
             .find(fits)
             .unwrap_or(self)
+    }
+
+    /// The same with the very most memory that `fits`, however little more that is than the attempt `before` it had. Nothing
+    /// if the evaluation has run out of memory too often.
+    pub fn at_the_utmost(self, before: &Self, fits: impl Fn(&Self) -> bool) -> Option<Self> {
+        let with = |memory_factor| Self { memory_factor, ..self.clone() };
+        let (mut fitting, mut excessive) = (before.memory_factor, self.memory_factor);
+        while excessive > fitting * (1.0 + 1e-6) {
+            let middle = fitting.midpoint(excessive);
+            *(if fits(&with(middle)) { &mut fitting } else { &mut excessive }) = middle;
+        }
+        let shortages =
+            self.retries.iter().filter(|it| matches!(it.reason, Reason::Memory | Reason::Squeezed));
+        (shortages.count() < MOST_SHORTAGES).then(|| with(fitting)).filter(fits)
     }
 
     /// Whether it follows an attempt by the same method that ran out of memory, and wants more.

@@ -11,7 +11,7 @@ use super::matrix::Matrix;
 use super::reach::{Chosen, Reach};
 use super::shape::Shape;
 use crate::check::Term;
-use crate::graph::Failure;
+use crate::graph::{Cache, Failure};
 use crate::operator::Entries;
 use crate::policy::budget::Aims;
 use crate::setup::{DERIVATIVE_SLACK, Setup};
@@ -114,5 +114,12 @@ impl Context {
     /// Fails if a patch has given up.
     pub fn is_worth_going_on(&self) -> Result<(), Failure> {
         if self.has_given_up.load(Relaxed) { Err(Failure::Crowded) } else { Ok(()) }
+    }
+}
+
+impl Cache for Context {
+    fn evict(&self) -> bool {
+        let matrices = (0..self.matrices()).map(|nth| self.nth_matrix(nth)).chain(self.exact_matrix.get());
+        matrices.map(Matrix::evict).sum::<usize>() > 0
     }
 }

@@ -61,6 +61,7 @@ pub(super) fn add_to(
 ) -> Vec<Tile> {
     let (shape, tiling) = (context.shape, context.shape.tiling);
     let (matrix, all_double) = (coarse::Coarse(context.clone()), Rule::new(tiling.tile, 0.0, false));
+    graph.cache = Some(context.clone());
     graph.add(branch::Branches(context.clone()));
     graph.add(branch::Halos(context.clone()));
     graph.add(patch::Patches(context.clone()));

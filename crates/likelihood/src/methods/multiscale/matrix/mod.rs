@@ -164,6 +164,11 @@ impl Matrix {
         self.unrotated.forget(level);
     }
 
+    /// Frees some of the pairs that are cheapest to make again, and returns how many.
+    pub(crate) fn evict(&self) -> usize {
+        self.store.halve_window()
+    }
+
     /// Whether it has been sent the smooth quad of a pair, and not the rest.
     pub(crate) fn has_only_smooth(&self, level: usize, cells: [usize; 2]) -> bool {
         level >= FIRST_SHARED && self.store.has_only_smooth(level, cells)

@@ -131,8 +131,21 @@ impl Store {
             window.push_back(cells.map(|cell| cell as u32));
             let is_full = window.len() > WINDOW_BYTES / size_of::<Pair>();
             if let Some(oldest) = window.pop_front_if(|_| is_full) {
-                self.levels[0].with(oldest.map(|cell| cell as usize), |kept| kept.whole = None);
+                self.keep_only_smooth(oldest);
             }
         }
+    }
+
+    /// Drops the older half of the whole pairs of level 1, and returns how many. They are made straight from the sites,
+    /// whereas a pair above them stands on all the near pairs below it.
+    pub fn halve_window(&self) -> usize {
+        let mut window = self.window.lock().unwrap_or_else(PoisonError::into_inner);
+        let half = window.len().div_ceil(2);
+        window.drain(..half).for_each(|cells| self.keep_only_smooth(cells));
+        half
+    }
+
+    fn keep_only_smooth(&self, cells: [u32; 2]) {
+        self.levels[0].with(cells.map(|cell| cell as usize), |kept| kept.whole = None);
     }
 }
