@@ -10,7 +10,7 @@ use crate::record::{DatasetId, MemberId};
 use crate::state::Decision;
 
 /// More heirs than these would each have too little to matter, and every member is told of all of them.
-pub const MOST_HEIRS: usize = 32;
+const MOST_HEIRS: usize = 32;
 /// A node that has yet to load the dataset joins a run only for a share of at least this many milliseconds.
 const WORTH_A_COLD_START: u64 = 5_000;
 

@@ -37,11 +37,11 @@ pub use self::division::Want;
 use self::gang::{Access, Cluster};
 pub use self::gang::{MOST_RUNS_PER_NODE, footprint};
 pub use self::health::{BAD_LINK, Health, grade, have_bad_links};
-pub use self::heirs::{Damaged, MOST_HEIRS, appoint_heirs};
+pub use self::heirs::{Damaged, appoint_heirs};
 pub use self::history::History;
 pub use self::rates::{Rate, Rates, Timing};
 use self::roster::Roster;
-pub use self::roster::{Absent, Gone, accepts, could_hold, refusal};
+pub use self::roster::{Absent, Gone, MOST_RESTARTS, accepts, could_hold, refusal};
 use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId, Stamp};
 use crate::state::{Decision, Place};
 

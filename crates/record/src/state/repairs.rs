@@ -10,13 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::runs::Underway;
-use crate::admission::{Damaged, MOST_HEIRS, Tenant, footprint};
+use crate::admission::{Damaged, MOST_RESTARTS, Tenant, footprint};
 use crate::record::*;
 
 /// Times that an attempt starts again because of cuts, before it is refused.
 const MOST_SPLITS: u8 = 8;
 /// A run starts again once the same tiles have outlived this many owners. They may be what kills them.
 const MOST_OWNERS: usize = 8;
+/// So many of those deaths weigh as much as one restart.
+const OWNERS_A_RESTART: usize = 2;
+/// The record does not know how many strands a graph has. Few have more than these on a node.
+const STRANDS_FOLLOWED: usize = 256;
 
 /// A lost node. It is the same node if it comes back with either the same address or the same disk.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -36,7 +40,7 @@ impl Underway {
     fn most_owners(&self, id: MemberId) -> usize {
         let ownership = Ownership::new(self.width(), &self.handovers[..]);
         let gone = self.handovers.iter().map(|it| it.from).filter(|&node| node < self.width());
-        let homes = gone.flat_map(|node| (0..MOST_HEIRS).map(move |strand| Home { node, strand }));
+        let homes = gone.flat_map(|node| (0..STRANDS_FOLLOWED).map(move |strand| Home { node, strand }));
         let inherited = homes.filter(|&home| self.gang[ownership.owner(home)].id == id);
         inherited.map(|home| ownership.owners(home).count()).max().unwrap_or(1)
     }
@@ -185,7 +189,8 @@ impl State {
     }
 
     fn vacate(&mut self, run: RunId, id: MemberId) {
-        if self.runs[&run].most_owners(id) < MOST_OWNERS {
+        let restarts_left = MOST_RESTARTS.saturating_sub(self.runs[&run].task.restarts).max(1);
+        if self.runs[&run].most_owners(id) < MOST_OWNERS.min(OWNERS_A_RESTART * usize::from(restarts_left)) {
             self.touch(id).map(|enrolled| enrolled.runs.remove(&run));
         } else {
             self.restart_after(run, id);
@@ -196,7 +201,7 @@ impl State {
     /// an evaluation that kills whoever runs it does no more harm on a wide gang than on a narrow one.
     fn restart_after(&mut self, run: RunId, dead: MemberId) {
         let Some(underway) = self.runs.get_mut(&run) else { return };
-        let weight = underway.most_owners(dead).div_ceil(2) as u8;
+        let weight = underway.most_owners(dead).div_ceil(OWNERS_A_RESTART) as u8;
         underway.task.restarts = underway.task.restarts.saturating_add(weight);
         let Underway { place, shows_pardoned, .. } = *underway;
         self.step_mut(place).pardoned_restarts += u32::from(shows_pardoned);

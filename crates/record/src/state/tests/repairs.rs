@@ -76,6 +76,10 @@ fn a_task_that_kills_each_of_its_owners_is_refused_after_sixteen_at_most() {
             state.repair(run);
             state.take(Command::Join(member(state.first_heir(run) + 10))).unwrap();
             deaths += 1;
+            let mut refusals =
+                admit(state.nodes(), &state.absent(state.now), state.queues(state.now), &Cuts::new());
+            refusals.retain(|decision| matches!(decision, Decision::Refuse { .. }));
+            state.take(Command::Admit(refusals)).unwrap();
             assert!(deaths <= 16, "on {width} nodes");
         }
         assert!(deaths >= 8 && state.shown(0).0 == EvaluationState::Failed(Failure::KeptDying));
