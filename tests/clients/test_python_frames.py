@@ -114,15 +114,17 @@ def raster():
 
 
 @pytest.mark.filterwarnings("ignore::cholla.DataWarning")
-def test_a_packed_raster_is_the_same_however_it_is_opened(raster, model, tmp_path):
+def test_a_packed_raster_is_unpacked_when_it_is_opened_or_is_refused(raster, model, tmp_path):
     raster.rio.write_nodata(3).rio.to_raster(tmp_path / "packed.tif")
     with rasterio.open(tmp_path / "packed.tif", "r+") as file:
         file.scales, file.offsets = [0.5], [10]
     right = model(raster.where(raster != 3) * 0.5 + 10, intercept=False).loglik(POINT)
     assert model(tmp_path / "packed.tif", intercept=False).loglik(POINT) == right
-    for options in {}, {"masked": True}, {"mask_and_scale": True}, {"band_as_variable": True}:
-        with rioxarray.open_rasterio(tmp_path / "packed.tif", **options) as opened:
-            assert model(opened, intercept=False).loglik(POINT) == right
+    for opened in cholla.read(tmp_path / "packed.tif"), rioxarray.open_rasterio(tmp_path / "packed.tif", mask_and_scale=True):
+        assert model(opened, intercept=False).loglik(POINT) == right
+    for options in {}, {"masked": True}, {"band_as_variable": True}:
+        with pytest.raises(cholla.InvalidInput, match="cholla.read"):
+            model(rioxarray.open_rasterio(tmp_path / "packed.tif", **options))
 
 
 def test_masked_cells_are_gaps(table, model):
@@ -135,7 +137,9 @@ def test_masked_cells_are_gaps(table, model):
 def test_regions_are_matched_with_the_cells(table, raster, model):
     prediction = model(table).predict(POINT, raster, draws=2, seed=1)
     right = prediction.regions(raster.where(raster != 3).values.ravel(), np.tile(raster.x, 6))
-    flagged = raster.rio.write_nodata(3)
+    with pytest.raises(cholla.InvalidInput, match="cholla.as_is"):
+        prediction.regions(raster.rio.write_nodata(3))
+    flagged = cholla.as_is(raster.rio.write_nodata(3).where(raster != 3))
     for labels in flagged.T, flagged.sortby("y"), flagged.expand_dims(band=[1]), np.ma.masked_equal(raster.values, 3):
         assert prediction.regions(labels, raster.x).to_numpy() == pytest.approx(right.to_numpy())
     with pytest.raises(cholla.InvalidInput, match="other cells"):
@@ -201,35 +205,34 @@ def test_a_covariate_named_x_is_not_taken_from_the_new_geometry(table, model):
 def test_a_valid_range_is_in_stored_or_in_true_units(raster, model, tmp_path, about):
     raster.assign_attrs(about, scale_factor=0.5, add_offset=10.0).to_dataset(name="value").to_netcdf(path := tmp_path / "a.nc")
     right = model(raster.where(raster != 3) * 0.5 + 10).loglik(POINT)
-    for data in path, xarray.load_dataset(path), xarray.load_dataset(path, mask_and_scale=False):
+    for data in path, cholla.read(path):
         assert model(data).loglik(POINT) == right
     # Arithmetic keeps the attributes, and leaves the invalid cells in.
-    layer = xarray.load_dataset(path).value
-    with pytest.raises(cholla.InvalidInput, match="invalid in its file"):
-        model(layer + 273)
-    assert model((layer + 273).drop_attrs(deep=False)).n == raster.size
-    assert model(layer.where(raster != 3) + 273).n == model(layer).n
-    if "valid_max" in about:
-        # Without the file, packed limits look the same after `.where`, which leaves the invalid cells in.
-        path.unlink()
-        with pytest.raises(cholla.InvalidInput, match="lost the scale"):
-            model(layer + 273)
+    opened = xarray.load_dataset(path)
+    for data in opened, xarray.load_dataset(path, mask_and_scale=False), opened.value + 273:
+        with pytest.raises(cholla.InvalidInput, match="cholla.read"):
+            model(data)
+    assert model((opened.value + 273).drop_attrs(deep=False)).n == raster.size
+    assert model(cholla.as_is(opened.value.where(raster != 3) + 273)).n == model(path).n
+    path.unlink()
+    with pytest.raises(cholla.InvalidInput, match="cholla.read"):
+        model(opened.value + 273)
 
 
-@pytest.mark.parametrize("step, days, is_read", [("packed", 13_888, True), ("packed", 13_889, False), ("mean", 13_889, False)])
-def test_at_most_fifty_million_cells_of_a_file_are_read_to_check_a_layer(model, tmp_path, step, days, is_read):
+@pytest.mark.parametrize("step", ["packed", "mean"])
+def test_only_the_selected_days_of_a_long_file_are_read(model, tmp_path, step):
+    days = 13_889
     axes = {"time": np.arange(days), "y": np.arange(60.0), "x": np.arange(60.0)}
     day = np.random.default_rng(0).integers(100, size=(60, 60), dtype="int8")
     about = {"scale_factor": 0.5} if step == "packed" else {"valid_max": np.int8(100)}
     xarray.Dataset({"value": (tuple(axes), np.broadcast_to(day, (days, 60, 60)), about)}, axes).to_netcdf(path := tmp_path / "a.nc")
-    with xarray.open_dataset(path, mask_and_scale=False) as file:
-        layer = file.value.isel(time=0, drop=True).load() if step == "packed" else file.value[:2].mean("time", keep_attrs=True)
     tracemalloc.start()
     try:
+        layer = cholla.read(path, select={"time": slice(0, 1)}).mean("time")
         count, (_, most_bytes) = model(layer).n, tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
-    assert count == day.size and (most_bytes >= days * day.size) == is_read
+    assert count == day.size and most_bytes < days * day.size
 
 
 def test_cells_that_know_their_longitude_and_latitude_are_placed_by_them(table, model):

@@ -1,5 +1,6 @@
 """Points and rasters, which say where their rows are and in what coordinate system."""
 
+import cholla
 import geopandas
 import netCDF4
 import numpy as np
@@ -66,6 +67,17 @@ def _kind(part, layers):
     return kind, part.dice.pick([-9999, np.nan, np.finfo("float32").min] if kind.startswith("float") else [-9999, -32768])
 
 
+def _as_advised(raster, path):
+    """A raster as the user opened it, unless its refusal says to use the reader."""
+    try:
+        source = cholla.sources.read(raster)
+        source.columns(source.frame.columns)
+    except cholla.InvalidInput as refusal:
+        if "`cholla.read`" in str(refusal):
+            return cholla.read(path)
+    return raster
+
+
 def geotiff(part):
     dice, layers, path = part.dice, _layers(part), part.path(part.dice.pick(["tif", "tiff"]))
     (rows, columns), (kind, empty) = part.shape, _kind(part, layers.values())
@@ -95,7 +107,7 @@ def geotiff(part):
     part.ways = {"python": path, "r": {"path": str(path), "by": by}}
     if opening is not None:
         with rioxarray.open_rasterio(path, band_as_variable=True, **opening) as opened:
-            part.ways["python"] = opened.load().rename(dict(zip(opened.data_vars, layers)))
+            part.ways["python"] = _as_advised(opened.load().rename(dict(zip(opened.data_vars, layers))), path)
 
 
 def netcdf(part):
@@ -147,4 +159,4 @@ def netcdf(part):
             stored.setncatts({"grid_mapping": "crs"} if is_named else {})
     opening, by = dice.pick([None, None, {}, {"mask_and_scale": False}, {"decode_coords": "all"}]), dice.pick(["path", "cholla_read"])
     part.note(f"NetCDF of {order}, {steps}, time {has_time}, unit {unit}, {marking}, in {part.system}, said {says_system}, opened with {opening} and by {by}")
-    part.ways = {"python": path if opening is None else xarray.load_dataset(path, **opening), "r": {"path": str(path), "by": by}}
+    part.ways = {"python": path if opening is None else _as_advised(xarray.load_dataset(path, **opening), path), "r": {"path": str(path), "by": by}}

@@ -13,6 +13,7 @@
 #'   another are projected into it. Points and rasters bring their own.
 #' @param coords A one-sided formula of two or three coordinates. By default the geometry, `~ lon + lat`, `~ x + y`, or
 #'   `~ x + y + z` if `data` is the path of a file that has a column `z` with no other role.
+#'   To meet points or rasters under other names, give their roles: `c(east = "Rechts", north = "Hoch")`, and any `up`.
 #' @param geographic Whether the coordinates are longitude and latitude in degrees, in which case distances are chords
 #'   in km. By default, they are if the second is named `lat` or `latitude`.
 #' @param reml Use the restricted likelihood.

@@ -1,7 +1,5 @@
 # A covariate under one of these names would be read as something else.
 RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
-# On how many evenly spread rows, beside the extreme ones, a formula's variables are tried alone.
-ROWS_TRIED <- 8
 # A column repeats the points' Z if it is nowhere further from that than this share of its range.
 SAME_HEIGHT <- 0.01
 
@@ -11,6 +9,8 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   source <- as_source(data)
   located <- locate(source, coords, geographic, crs, formula, marks)
   uses <- c(uses_of_terms(formula, located$data, "term"), uses_of_marks(marks))
+  check_layers(source, names(uses))
+  refuse_unused_dimensions(source, c(names(uses), all.vars(located$coords)))
   if (source$is_file) located$data <- with_dates_as_labels(located$data, uses)
   located$data <- with_spelt_integers(read_data(located$data, uses), located$data, formula)
   sites <- located$sites
@@ -34,8 +34,9 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     marks = marks, replicates = replicates, groups = groups, dated = dated, centre = if (!is.null(centre)) as.double(centre)
   )
   evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), marks[names(marks) != "noise"])
-  model$tied <- unlist(lapply(evaluated_again, tied_variables, located$data), use.names = FALSE)
   columns <- with_outside(located$data, evaluated_again)
+  model$tied <- unlist(lapply(evaluated_again, tied_variables, columns), use.names = FALSE)
+  model$is_east_first <- located$is_east_first
   model$learnt <- learn_columns(columns, uses_at_new_sites(model))
   model$site_units <- learn_columns(Filter(function(it) inherits(it, c("units", "difftime")), as.list(located$data)), uses_of_terms(located$coords, located$data, "number"))
   model$constants <- constants_of(evaluated_again, columns)
@@ -102,50 +103,17 @@ constants_of <- function(formulas, columns) {
 
 with_constants <- function(formula, constants) `environment<-`(formula, list2env(as.list(constants), parent = environment(formula)))
 
-rows_of <- function(column, rows) if (length(dim(column)) == 2) column[rows, , drop = FALSE] else column[rows]
-
 are_equal <- function(one, other) {
   plain <- function(column) if (is.factor(column)) as.character(column) else as.vector(unclass(column))
   isTRUE(all.equal(plain(one), plain(other), tolerance = 1e-10))
-}
-
-# The variables of a formula whose value in one row depends on the other rows, as that of `I(x - mean(x))` does. They
-# would mean something else at new sites. That shows when the extreme rows of the data, and a few others, stand alone.
-tied_variables <- function(formula, data) {
-  # Of a mark there is one expression, which need not be valid as the terms of a model.
-  variables <- list(formula[[2]])
-  if (inherits(formula, "terms")) {
-    variables <- as.list(attr(formula, if (is.null(attr(formula, "predvars"))) "variables" else "predvars"))[-1]
-  }
-  is_tied <- function(variable) {
-    evaluate <- function(expression, columns) suppressWarnings(eval(expression, columns, environment(formula)))
-    inputs <- lapply(stats::setNames(nm = all.vars(variable)), function(name) tryCatch(evaluate(as.name(name), data), error = function(...) NULL))
-    # A whole table, as in `mean(survey$height)`, is the same for new sites.
-    is_column <- function(name) name %in% names(data) || is.atomic(inputs[[name]]) && NROW(inputs[[name]]) == nrow(data)
-    inputs <- inputs[Filter(is_column, names(inputs))]
-    whole <- evaluate(variable, inputs)
-    differs <- function(rows) {
-      # What fails on a few rows cannot be judged here, and will say so itself if it fails at new sites.
-      part <- tryCatch(evaluate(variable, lapply(inputs, rows_of, rows)), error = function(...) NULL)
-      !is.null(part) && !are_equal(part, rows_of(whole, rows))
-    }
-    extremes <- function(column) {
-      if (!is.atomic(column)) return(NULL)
-      numbers <- as.matrix(if (is.numeric(column)) unclass(column) else xtfrm(column))
-      unlist(c(apply(numbers, 2, which.min), apply(numbers, 2, which.max)))
-    }
-    rows <- c(round(seq(1, nrow(data), length.out = ROWS_TRIED)), unlist(lapply(c(inputs, list(whole)), extremes)))
-    # A row is taken twice, as poly() would read a lone number as its degree.
-    any(vapply(unique(rows), function(row) differs(c(row, row)), NA)) ||
-      differs(rev(seq_len(nrow(data)))) || differs(seq_len(ceiling(nrow(data) / 2)))
-  }
-  vapply(Filter(is_tied, Filter(is.call, variables)), deparse1, "")
 }
 
 # Finds the sites and their coordinate system. Their `origin` is the data's "geometry", columns that were chosen "instead"
 # of that, or else the "table". A geometry's coordinates are added to the data, for a trend in them, and `added` names
 # every column that is a coordinate.
 locate <- function(source, coords, geographic, crs, formula, marks) {
+  is_east_first <- !is.null(coords) && !inherits(coords, "formula") && !is.null(names(coords))
+  if (is_east_first) coords <- declared_coords(coords)
   # The user's own `z` counts as a column, so that the points' Z does not take its place.
   for (user in c(coords, formula, marks)) if (!is.null(source[["heights"]]) && "z" %in% setdiff(all.vars(user), names(source$frame))) {
     found <- get0("z", environment(user))
@@ -168,12 +136,13 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
       coords <- stats::reformulate(used, env = environment(coords))
     }
     sites <- site_matrix(coords, data)
-    places <- if (are_in_doubt(colnames(sites))) 1:2 else east_first(colnames(sites))[1:2]
-    if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, places], source$sites)) {
+    if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
+      if (list(tolower(colnames(sites)[2:1])) %in% EAST_AND_NORTH) {
+        invalid("the columns ", toString(colnames(sites)[1:2]), " hold the geometry's x and y, but are named otherwise; drop `coords`, or rename them")
+      }
       origin <- "table"
+      is_east_first <- TRUE
       if (is.null(crs) && !is.null(source[["crs"]]) && !isTRUE(geographic != is_in_degrees(source$crs))) crs <- source$crs
-    } else if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
-      invalid("the columns ", toString(colnames(sites)[1:2]), " hold the geometry's x and y, but are named otherwise; drop `coords`, or rename them")
     }
   }
   if (!is.null(crs)) {
@@ -198,7 +167,8 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
   added <- Filter(is_coordinate, intersect(colnames(sites), names(data)))
   geographic <- is_geographic(colnames(sites), geographic)
   if (geographic && is.null(crs)) crs <- "EPSG:4326"
-  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin, metres = if (is.null(crs)) metres)
+  list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin, metres = if (is.null(crs)) metres,
+       is_east_first = is_east_first)
 }
 
 # Columns that are lengths need one unit, and the system's. None is converted, since `x / 1000` keeps the unit of `x`.
@@ -277,36 +247,8 @@ is_geographic <- function(names, geographic) {
   if (!length(names) %in% if (geographic) 2 else 2:3) {
     invalid("sites need a longitude and a latitude, or two or three Euclidean coordinates")
   }
-  if (geographic && (tolower(names[1]) %in% c("lat", "latitude") || is.unsorted(east_first(names)))) invalid("give longitude before latitude")
+  if (geographic && (tolower(names[1]) %in% c("lat", "latitude") || hint_north_first(names))) invalid("give longitude before latitude")
   geographic
-}
-
-# The names of an easting and of its northing, a line each: `easting` and `northing`, `utm_e` and `utm_n`, and the like.
-EAST_AND_NORTH <- c("(.*)east(.*)\n\\1north\\2", "(|.*[_. ]|utm)e\n\\1n", "(.*)lon(?:g|gitude)?(.*)\n\\1lat(?:itude)?\\2")
-# Names that only hint at those: `x` and `y`, which surveyors use the other way round, `E_m` and `N_m`, `East` and `Northing`.
-HINTS <- c("(.*)x(.*)\n\\1y\\2", "(.*)e(.*)\n\\1n\\2", ".*east.*\n.*north.*")
-
-# The places of coordinates, in the order of x, y and z that their names suggest, or else in their own.
-east_first <- function(names, pairs = c(EAST_AND_NORTH, HINTS)) {
-  places <- seq_along(names)
-  for (east in places) for (north in places[-east]) {
-    is_pair <- vapply(paste0("(?i)^", pairs, "$"), grepl, NA, paste0(names[east], "\n", names[north]), perl = TRUE)
-    if (any(is_pair)) return(union(c(east, north), places))
-  }
-  places
-}
-
-are_in_doubt <- function(names) any(east_first(names) != east_first(names, EAST_AND_NORTH))
-
-# Their places in the order of a geometry's x, y and z. A mere hint at another order than their own is refused.
-as_geometry <- function(names) {
-  if (are_in_doubt(names)) {
-    invalid(
-      "the coordinates ", toString(names), " do not say which is the x of points or of a raster, since surveyors call the easting y; ",
-      "keep to tables, for the new sites and the map, or fit with these columns named east and north"
-    )
-  }
-  east_first(names)
 }
 
 offset_of <- function(frame) {

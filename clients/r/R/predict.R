@@ -62,7 +62,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   if (nsim > 0) columns <- cbind(columns, found[startsWith(names(found), "draw")] + new$offset)
   prediction <- if (is.null(source[["sites"]])) {
     table <- data.frame(with_marks(new$sites, new[["marks"]]), columns, check.names = FALSE)
-    structure(table, geographic = model$geographic, crs = model[["crs"]], class = c("cholla_prediction", "data.frame"))
+    structure(table, geographic = model$geographic, crs = model[["crs"]], east_and_north = east_and_north(model), class = c("cholla_prediction", "data.frame"))
   } else {
     like_source(source, columns, new[["marks"]], object$spatial)
   }
@@ -74,7 +74,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
 #' @export
 `[.cholla_prediction` <- function(x, ...) {
   part <- NextMethod()
-  if (is.data.frame(part)) for (name in c("geographic", "crs", "error_bound", "transformed_response")) attr(part, name) <- attr(x, name)
+  if (is.data.frame(part)) for (name in c("geographic", "crs", "east_and_north", "error_bound", "transformed_response")) attr(part, name) <- attr(x, name)
   part
 }
 
@@ -87,6 +87,7 @@ fitted_sites <- function(model) {
 new_sites <- function(model, source) {
   if (length(model[["tied"]])) refuse_tied(model$tied[1])
   model <- for_new_sites(model, names(source$frame))
+  check_layers(source, names(uses_at_new_sites(model)))
   constants <- model[["constants"]]
   model[c("terms", "coords")] <- lapply(model[c("terms", "coords")], with_constants, constants)
   model$marks <- lapply(model[["marks"]], with_constants, constants)
@@ -99,14 +100,18 @@ new_sites <- function(model, source) {
   # A trend in the coordinates is a trend in the model's own coordinates. Any other `x` or `y` of the data may be in any system.
   others <- if (!model$geographic) names(model[["learnt"]])
   for (name in union(model$added, setdiff(colnames(sites), c(names(data), others)))) data[[name]] <- sites[, name]
-  if (model$geographic && !is.null(source[["sites"]]) && colnames(sites)[1] %in% model$added) {
-    # A geometry has longitudes from -180 or from 0, whatever the data's are.
-    data[[colnames(sites)[1]]] <- sites[, 1] - 360 * round((sites[, 1] - mean(range(model$sites[, 1]))) / 360)
+  if (model$geographic && colnames(sites)[1] %in% model$added) {
+    # New sites may have longitudes from -180 or from 0, whatever the data's are.
+    data[[colnames(sites)[1]]] <- nearest_longitudes(sites[, 1], mean(range(model$sites[, 1])))
   }
   learnt <- if (is.null(model[["learnt"]])) learnt_by_earlier_version(model) else model$learnt
   data <- read_new_sites(data, uses_at_new_sites(model), learnt)
   for (name in setdiff(names(uses_at_new_sites(model)), names(learnt))) data[[name]] <- as_evident(data[[name]])
   terms <- stats::delete.response(model$terms)
+  # An earlier version may have judged the terms otherwise, and a function may have been masked since.
+  evaluated_again <- c(terms, stats::terms(model$coords, data = data), model$marks[names(model$marks) != "noise"])
+  placeholders <- sapply(setdiff(all.vars(model$coords), names(constants)), function(name) NA, simplify = FALSE)
+  for (variable in unlist(lapply(evaluated_again, tied_variables, c(data, placeholders)))) refuse_tied(variable)
   if (is.null(model[["learnt"]])) check_earlier_terms(terms, data, learnt)
   frame <- refusing(frame_of_new_sites(terms, data, model[["inputs"]], model$xlevels))
   refusing(stats::.checkMFClasses(attr(terms, "dataClasses"), frame))
@@ -120,28 +125,13 @@ new_sites <- function(model, source) {
   list(sites = sites, marks = marks[names(marks) != "effects"], columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
 }
 
-refuse_tied <- function(variable) {
-  invalid("`", variable, "` depends on the other rows, so it would mean something else at new sites; make it a column of the data")
-}
-
-# The data is repeated to at least so many rows, to stand beside the extreme new sites.
-MAJORITY <- 1000
-
 # Expressions are worked out together with the data's `inputs`, so that one such as `factor(code, labels = names)` meets the
-# same levels again. Neither the data nor the new sites may change by that.
+# same levels again.
 frame_of_new_sites <- function(terms, data, inputs, levels) {
   evaluate <- function(rows, ...) do.call(stats::model.frame, list(terms, rows, na.action = stats::na.pass, ...))
   if (is.null(inputs)) return(evaluate(data, xlev = levels))
   joined <- rbind(inputs, data[names(inputs)], make.row.names = FALSE)
   is_new <- seq_len(nrow(joined)) > nrow(inputs)
-  together <- suppressWarnings(evaluate(joined))
-  # Many new sites would set a median themselves. So the extreme ones must also hold where the data outnumbers them.
-  numbers <- lapply(Filter(is.numeric, lapply(c(joined, together), unclass)), function(it) as.data.frame(unname(as.matrix(it))[is_new, , drop = FALSE]))
-  extremes <- nrow(inputs) + unique(unlist(lapply(numbers, lapply, function(column) c(which.min(column), which.max(column)))))
-  for (part in list(!is_new, is_new, c(rep_len(seq_len(nrow(inputs)), max(nrow(inputs), MAJORITY, 10 * length(extremes))), extremes))) {
-    alone <- tryCatch(suppressWarnings(evaluate(joined[part, , drop = FALSE])), error = function(...) NULL)
-    for (name in names(alone)) if (!are_equal(alone[[name]], rows_of(together[[name]], part))) refuse_tied(name)
-  }
   suppressWarnings(evaluate(joined, subset = is_new, xlev = levels))
 }
 
@@ -153,9 +143,8 @@ learnt_by_earlier_version <- function(model) {
   learnt
 }
 
-# Nor does it know the columns within its expressions. So these are tried on the new sites, and must not need a factor's codes.
+# Nor does it know the columns within its expressions. So these must not need a factor's codes.
 check_earlier_terms <- function(terms, data, learnt) {
-  for (variable in refusing(tied_variables(terms, data))) refuse_tied(variable)
   for (name in setdiff(intersect(all.vars(terms), names(Filter(is.factor, data))), names(learnt))) {
     column <- data[[name]]
     recoded <- factor(column, c("(another level)", rev(levels(column))), exclude = if (!anyNA(levels(column))) NA)
@@ -177,32 +166,31 @@ locate_new_sites <- function(model, source) {
   # Axes that have no system may merely count the cells.
   if (model$geographic && origin != "instead" && !is.null(degrees <- degrees_beside(source))) return(`colnames<-`(degrees, colnames(model$sites)))
   can_project <- !is.null(model[["crs"]]) && !is.null(source[["crs"]])
-  places <- east_first(colnames(model$sites))
   is_geometry <- !is.null(source[["sites"]]) && switch(origin,
-    geometry = TRUE, table = can_project || any(names[places[1:2]] %in% missing), instead = can_project && length(missing) > 0
+    geometry = TRUE, table = can_project || any(names[1:2] %in% missing), instead = can_project && length(missing) > 0
   )
   if (!is_geometry) {
     if (length(missing)) invalid("the model's sites are the columns ", toString(names), ", so the new sites need them too")
     refuse_mixed_units(source$frame, colnames(model$sites), model[["crs"]])
     return(site_matrix(model$coords, source$frame))
   }
+  require_roles(colnames(model$sites), east_and_north(model))
   sites <- project(source, model)
-  if (length(places) == 3) sites <- cbind(sites, third_coordinate(model, source, places[3], origin == "geometry" || "z" %in% missing))
-  sites[, order(places), drop = FALSE]
+  if (ncol(model$sites) == 3) cbind(sites, third_coordinate(model, source, origin == "geometry" || "z" %in% missing)) else sites
 }
 
-third_coordinate <- function(model, source, place, may_be_height) {
+third_coordinate <- function(model, source, may_be_height) {
   # The points' Z stands only for a coordinate that is called z.
-  if (!is.null(source[["heights"]]) && colnames(model$sites)[place] == "z" && may_be_height) {
+  if (!is.null(source[["heights"]]) && colnames(model$sites)[3] == "z" && may_be_height) {
     if (!is.null(model[["crs"]]) && !is.null(source[["crs"]]) && as_crs(source$crs) != as_crs(model$crs)) {
       lengths <- c(axis_lengths(source$crs), axis_lengths(model$crs))
       if (length(lengths) > 4 || varies(lengths)) invalid("the new points' Z may have another unit or origin; give them in the model's coordinate system")
     }
     return(cbind(z = source$heights))
   }
-  third <- stats::reformulate(labels(stats::terms(model$coords))[place], env = environment(model$coords))
-  if (!all(all.vars(third) %in% names(source$frame))) invalid("the new sites need the column ", colnames(model$sites)[place])
-  refuse_mixed_units(source$frame, colnames(model$sites)[place], model[["crs"]])
+  third <- stats::reformulate(labels(stats::terms(model$coords))[3], env = environment(model$coords))
+  if (!all(all.vars(third) %in% names(source$frame))) invalid("the new sites need the column ", colnames(model$sites)[3])
+  refuse_mixed_units(source$frame, colnames(model$sites)[3], model[["crs"]])
   site_matrix(third, source$frame)
 }
 
@@ -259,7 +247,9 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
 #' @export
 cholla_grid <- function(fit, size = 100, bounds = NULL) {
   sites <- fit$spatial$sites
+  if (fit$spatial$geographic) sites[, 1] <- contiguous_longitudes(sites)
   if (is.null(bounds)) bounds <- c(range(sites[, 1]), range(sites[, 2]))
+  if (fit$spatial$geographic) bounds[1:2] <- eastwards(bounds[1], bounds[2])
   size <- rep_len(size, 2)
   axes <- list(seq(bounds[1], bounds[2], length.out = size[1]), seq(bounds[3], bounds[4], length.out = size[2]))
   expand.grid(stats::setNames(axes, colnames(sites)[1:2]), KEEP.OUT.ATTRS = FALSE)
@@ -278,6 +268,7 @@ plot.cholla_prediction <- function(x, what = c("mean", "sd"), col = hcl.colors(6
 }
 
 draw_map <- function(sites, values, title, geographic, colours, ...) {
+  if (geographic) sites[, 1] <- contiguous_longitudes(sites)
   east <- sort(unique(sites[, 1]))
   north <- sort(unique(sites[, 2]))
   aspect <- if (geographic) 1 / max(cospi(mean(range(north)) / 180), 0.1) else 1

@@ -10,24 +10,31 @@
 #' demands, or names the cell that it cannot read. Parquet is read by the `cholla` program. Points and coordinate systems
 #' need the package sf, rasters terra, and NetCDF ncdf4.
 #'
+#' A raster comes with its true numbers, and with `NA` in its empty cells. One that terra has opened means the numbers that
+#' it shows, and is refused if its file has marks that terra may misread. `cholla_as_is()` vouches for it all the same.
+#'
+#' @param layers Of a raster, read only these. In NetCDF, `no2` is a whole variable, and `no2_3` its third time or level.
+#' @param limits `"stored"` or `"true"`: the unit of a packed layer's valid range, where the type of that does not tell.
 #' @param path To read: `.csv`, `.csv.gz` or `.parquet`; points in `.gpkg`, `.shp`, `.geojson` or `.fgb`; a raster in `.tif`
 #'   or `.nc`. To write: `.tif` (GeoTIFF) or `.nc` (NetCDF).
 #' @param prediction What [predict()][predict.cholla] returned for a grid or a raster.
 #' @return `cholla_read()` returns a data frame, an `sf` object or a `SpatRaster`, and `cholla_raster()` a `SpatRaster`.
 #'   `cholla_write()` returns that raster, invisibly.
 #' @export
-cholla_read <- function(path) {
-  data <- read_file(path)
+cholla_read <- function(path, layers = NULL, limits = NULL) {
+  if (!all(limits %in% c("stored", "true"))) invalid('`limits` is "stored" or "true"')
+  data <- read_file(path, layers, limits)
+  for (doubt in attr(data, "undecided")) if (endsWith(doubt, SAY_LIMITS)) invalid(doubt)
   if (identical(class(data), "data.frame")) for (place in seq_along(data)) data[[place]] <- as_evident(data[[place]])
   data
 }
 
-read_file <- function(path) {
+read_file <- function(path, layers = NULL, limits = NULL) {
   if (!utils::file_test("-f", path)) invalid("there is no file ", path)
   switch(ending(path),
     gpkg = , shp = , geojson = , fgb = read_points(path),
-    tif = , tiff = read_geotiff(path),
-    nc = , nc4 = read_netcdf(path),
+    tif = , tiff = , asc = , img = , jp2 = , vrt = read_image(path, layers),
+    nc = , nc4 = , cdf = read_netcdf(path, layers, limits),
     read_table(path)
   )
 }
@@ -72,174 +79,6 @@ with_dates_as_labels <- function(data, uses) {
   data
 }
 
-# If a file names no coordinate system and its coordinates are small, terra guesses that they are degrees.
-read_geotiff <- function(path) {
-  need("terra")
-  raster <- terra::rast(path)
-  about <- terra::describe(path)
-  # It also has no place for a rotated raster's cells.
-  if (!any(startsWith(about, "Origin ="))) invalid(path, " is rotated or has no coordinates; warp it so that its rows run from west to east")
-  raster <- as_its_files_mean(raster, alpha = TRUE)
-  if (!any(startsWith(about, "Coordinate System is"))) terra::crs(raster) <- ""
-  raster
-}
-
-# terra overlooks a file's mask, the sign of its bytes, and some of NetCDF's empty cells. They are made good in the layers
-# that it still reads from a file. One that was computed on no longer says where it came from.
-# The fourth of four bands of bytes is often called `alpha` by default, so it is no mask in a raster that the user has seen whole.
-as_its_files_mean <- function(raster, alpha = FALSE) {
-  if (!terra::hasValues(raster)) return(raster)
-  files <- terra::sources(raster, bands = TRUE)$source
-  for (file in unique(files[nzchar(files)])) {
-    about <- trimws(terra::describe(file))
-    is_south_up <- any(grepl("^Pixel Size = .*,[0-9]", about))
-    if (is_south_up && any(startsWith(about, "Driver: GTiff")) && any(terra::window(raster)[files == file])) {
-      invalid("the rows of ", file, " run from south to north, and terra reads a window on such a file upside down; use terra::crop() on cholla_read()")
-    }
-    is_masked <- any(c("Mask Flags: PER_DATASET", if (alpha) "Mask Flags: PER_DATASET ALPHA") %in% about)
-    is_signed <- "PIXELTYPE=SIGNEDBYTE" %in% about && any(grepl("^Band 1 .*Type=Byte", about))
-    has_marks <- any(startsWith(about, "Driver: netCDF")) && any(grepl("^(valid_m..|valid_range|missing_value)=", about))
-    if (!is_masked && !is_signed && !has_marks) next
-    stated <- function(key) substring(about[startsWith(about, key)][1], nchar(key) + 1)
-    places <- which(files == file)
-    layers <- raster[[places]]
-    packing <- function(part) rep(terra::scoff(layers)[, part], each = terra::ncell(layers))
-    cells <- terra::values(layers, mat = FALSE)
-    stored <- (cells - packing(2)) / packing(1)
-    is_negative <- is_signed & !is.na(stored) & stored > 127.5
-    if (is_signed) stored <- round(stored) - 256 * is_negative
-    is_empty <- is_signed & stored %in% as.double(stated("NoData Value="))
-    if (is_masked) is_empty <- is_empty | is_under_mask(layers, file, is_south_up)
-    if (has_marks) is_empty <- is_empty | is_empty_in_netcdf(stored, file, stated("NETCDF_VARNAME="))
-    if (!any(is_negative | is_empty & !is.na(stored))) next
-    if (is_signed) cells <- stored * packing(1) + packing(2)
-    mended <- terra::rast(layers, vals = replace(cells, is_empty, NA))
-    for (nth in which(terra::is.factor(layers))) {
-      mended <- terra::categories(mended, nth, terra::cats(layers)[[nth]], active = terra::activeCat(layers, nth))
-    }
-    chosen <- replace(seq_along(files), places, length(files) + seq_along(places))
-    raster <- stats::setNames(c(raster, mended)[[chosen]], names(raster))
-  }
-  raster
-}
-
-# The layers may be a window on the file, and may have been moved. So the mask is laid on the whole that they are part of.
-is_under_mask <- function(layers, file, is_south_up) {
-  whole <- if (any(terra::window(layers))) terra::`window<-`(layers[[1]], value = NULL) else layers
-  path <- tempfile(fileext = ".vrt")
-  on.exit(unlink(path))
-  writeLines(sprintf(MASK_AS_BAND, ncol(whole), nrow(whole), if (is_south_up) 1L else -1L, gsub("<", "&lt;", gsub("&", "&amp;", file))), path)
-  mask <- terra::rast(whole, nlyrs = 1, vals = terra::values(terra::rast(path), mat = FALSE))
-  if (any(terra::window(layers))) mask <- terra::crop(mask, terra::ext(layers))
-  terra::values(mask, mat = FALSE) == 0
-}
-
-# GDAL's shorter `vrt://path?bands=mask` cannot hold a path with a question mark.
-MASK_AS_BAND <- '<VRTDataset rasterXSize="%d" rasterYSize="%d"><GeoTransform>0, 1, 0, 0, 0, %d</GeoTransform>
-  <VRTRasterBand dataType="Byte" band="1"><SimpleSource><SourceFilename>%s</SourceFilename><SourceBand>mask,1</SourceBand></SimpleSource></VRTRasterBand>
-</VRTDataset>'
-
-# GDAL names one variable of several as in `NETCDF:"path":name`. What ncdf4 cannot open, as within an archive, stays as terra read it.
-is_empty_in_netcdf <- function(stored, source, name) {
-  need("ncdf4")
-  parts <- regmatches(source, regexec('^NETCDF:"?(.*?)"?(?::/?([^:"]*))?$', source, perl = TRUE))[[1]]
-  path <- if (length(parts)) parts[2] else source
-  file <- if (!startsWith(path, "/vsi")) tryCatch(ncdf4::nc_open(path), error = function(...) NULL)
-  if (is.null(file)) return(FALSE)
-  on.exit(ncdf4::nc_close(file))
-  variable <- Find(function(it) if (length(parts) && nzchar(parts[3])) it$name == parts[3] else basename(it$name) == name, file$var)
-  if (is.null(variable)) return(FALSE)
-  # Undoing terra's unpacking has rounded them.
-  stored <- switch(variable$prec, double = stored, float = in_single(stored), round(stored))
-  is.na(read_cells(file, variable, stored))
-}
-
-in_single <- function(numbers) readBin(writeBin(numbers, raw(), size = 4), "double", length(numbers), size = 4)
-
-# An axis that has four decimals, or was worked out in single precision, is off by up to this much.
-AXIS_SLACK <- 2e-4
-
-# terra guesses which way the axes of a NetCDF file run, and may mirror it. So its cells are placed by its own coordinates.
-read_netcdf <- function(path) {
-  for (package in c("terra", "ncdf4")) need(package)
-  file <- ncdf4::nc_open(path)
-  on.exit(ncdf4::nc_close(file))
-  find_axis <- function(names, units) Find(function(it) it$create_dimvar && (tolower(it$name) %in% names || it$units == units), file$dim)
-  x <- find_axis(c("x", "lon", "longitude", "easting"), "degrees_east")
-  y <- find_axis(c("y", "lat", "latitude", "northing"), "degrees_north")
-  plane <- function(variable) match(c(x$name, y$name), vapply(variable$dim, `[[`, "", "name"))
-  variables <- Filter(function(it) !anyNA(plane(it)) && !it$prec %in% c("char", "string"), file$var)
-  if (is.null(x) || is.null(y) || !length(variables)) {
-    invalid("a raster needs the coordinates x and y, or lon and lat; ", path, " has ", toString(names(file$dim)))
-  }
-  # ncdf4 does not unpack an axis.
-  unpacked <- function(axis) {
-    about <- ncdf4::ncatt_get(file, axis$name)
-    `[[<-`(axis, "vals", as.double(axis$vals) * c(about[["scale_factor"]], 1)[1] + c(about[["add_offset"]], 0)[1])
-  }
-  x <- unpacked(x)
-  y <- unpacked(y)
-  edges <- function(axis) {
-    centres <- sort(axis$vals)
-    side <- diff(range(centres)) / (axis$len - 1)
-    # They may have been rounded to single precision, or to a few decimals.
-    rounding <- 2^-22 * max(abs(centres))
-    decimals <- Find(function(digits) isTRUE(all(abs(round(centres, digits) - centres) <= rounding)), 0:3)
-    slack <- min(side / 100, max(side / 1000, rounding, 1.5 * 10^-as.double(decimals), AXIS_SLACK))
-    if (!isTRUE(all(abs(centres - seq(centres[1], by = side, length.out = axis$len)) < slack))) {
-      invalid("the cells of ", path, " are not evenly spaced; give them as a table")
-    }
-    range(centres) + c(-0.5, 0.5) * side
-  }
-  extent <- c(edges(x), edges(y))
-  layers <- do.call(cbind, lapply(unname(variables), function(variable) {
-    cells <- aperm(array(read_cells(file, variable), variable$varsize), union(plane(variable), seq_len(variable$ndims)))
-    cells <- matrix(array(cells, c(x$len, y$len, length(cells) / x$len / y$len))[order(x$vals), order(-y$vals), ], x$len * y$len)
-    `colnames<-`(cells, if (ncol(cells) == 1) variable$name else paste0(variable$name, "_", seq_len(ncol(cells))))
-  }))
-  crs <- netcdf_system(path, file, variables, x, y)
-  raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = ncol(layers), crs = c(crs))
-  raster <- stats::setNames(terra::setValues(raster, layers), colnames(layers))
-  attr(raster, "lost_system") <- attr(crs, "lost")
-  attr(raster, "axis_extent") <- extent
-  attr(raster, "axis_sides") <- terra::res(raster)
-  `attr<-`(raster, "axis_metres", attr(crs, "metres"))
-}
-
-# What NetCDF leaves in a cell that was never written, by its type as ncdf4 spells that.
-UNWRITTEN <- c(
-  short = -32767, `unsigned short` = 65535, int = -2147483647, `unsigned int` = 4294967295,
-  `8 byte int` = -2^63, `unsinged 8 byte int` = 2^64, float = 15 * 2^119, double = 15 * 2^119
-)
-
-# In their true units, and NA where they are empty.
-read_cells <- function(file, variable, stored = as.double(ncdf4::ncvar_get(file, variable, raw_datavals = TRUE))) {
-  # ncdf4 gives whole numbers of 64 bits as doubles, and only prints that it did.
-  said <- utils::capture.output(about <- ncdf4::ncatt_get(file, variable))
-  marks <- as.double(c(about[["missing_value"]], c(about[["_FillValue"]], UNWRITTEN[variable$prec])[1]))
-  if (variable$prec == "float") marks <- in_single(marks)
-  stored[stored %in% marks] <- NA
-  is_unsigned <- identical(tolower(about[["_Unsigned"]]), "true") && variable$prec %in% c("byte", "short", "int")
-  unsigned <- function(numbers) if (is_unsigned) numbers %% c(byte = 2^8, short = 2^16, int = 2^32)[[variable$prec]] else numbers
-  stored <- unsigned(stored)
-  packing <- c(c(about[["scale_factor"]], 1)[1], c(about[["add_offset"]], 0)[1])
-  cells <- stored * packing[1] + packing[2]
-  limits <- if (length(about[["valid_range"]]) == 2) as.list(about$valid_range) else list(about[["valid_min"]], about[["valid_max"]])
-  for (side in which(vapply(limits, is.numeric, NA))) {
-    limit <- limits[[side]]
-    name <- if (length(about[["valid_range"]]) == 2) "valid_range" else c("valid_min", "valid_max")[side]
-    is_whole <- is.integer(limit) || any(grepl(paste("attribute", name, "is an 8-byte"), said, fixed = TRUE))
-    # Limits of another kind than the stored cells are in the true units.
-    is_true <- !is_whole && variable$prec %in% c("byte", "unsigned byte", "short", "unsigned short", "int")
-    compared <- if (is_true) cells else stored
-    # Packing has moved a cell by up to half a step.
-    slack <- max(1e-6 * abs(limit) * (!is_whole), if (is_true && any(packing != c(1, 0))) abs(packing[1]) / 2)
-    bound <- if (is_whole && limit < 0) unsigned(limit) else limit
-    cells[which(c(-1, 1)[side] * (compared - bound) > slack)] <- NA
-  }
-  cells
-}
-
 #' @rdname cholla_read
 #' @export
 cholla_raster <- function(prediction) {
@@ -248,7 +87,7 @@ cholla_raster <- function(prediction) {
   if (!inherits(prediction, "cholla_prediction")) invalid("give what predict() returned for a grid or a raster")
   table <- as.data.frame(prediction)
   variables <- names(table)[match("mean", names(table)):ncol(table)]
-  table <- table[union(as_geometry(utils::head(setdiff(names(table), variables), 3)), seq_along(table))]
+  require_roles(names(table), attr(prediction, "east_and_north"))
   sites <- as.matrix(table[1:2])
   x <- grid_lines(sites[, 1])
   y <- grid_lines(sites[, 2])
@@ -326,13 +165,11 @@ off_grid <- function() invalid("the sites are not on a regular grid; predict on 
 as_source <- function(data) {
   is_file <- is.character(data) && length(data) == 1
   if (is_file) data <- read_file(data)
-  if (inherits(data, "sfc")) data <- sf::st_sf(geometry = data)
+  data <- as_known_class(data)
   source <- if (inherits(data, "SpatRaster")) {
-    sites <- terra::xyFromCell(data, seq_len(terra::ncell(data)))
-    refuse_unconverted(data, sites)
-    unreadable <- function(error) invalid("the raster cannot be read: ", conditionMessage(error))
-    frame <- if (terra::hasValues(data)) tryCatch(terra::values(as_its_files_mean(data), dataframe = TRUE), error = unreadable) else as.data.frame(sites)[0]
-    list(frame = frame, sites = sites, crs = if (nzchar(terra::crs(data))) terra::crs(data))
+    raster_source(data)
+  } else if (inherits(data, "stars")) {
+    stars_source(data)
   } else if (inherits(data, c("sf", "SpatVector"))) {
     need("sf")
     points <- sf::st_as_sf(data)
@@ -393,19 +230,6 @@ refuse_other_unit <- function(metres, own) {
   }
 }
 
-# Giving a raster a system converts nothing. Cells that are still of the size, or in the place, that its file gave them are still in that file's unit.
-# Degrees may be in that place by chance.
-refuse_unconverted <- function(raster, sites) {
-  metres <- attr(raster, "axis_metres")
-  extent <- attr(raster, "axis_extent")
-  if (!isTRUE(metres != 1) || is.null(extent) || !nzchar(terra::crs(raster))) return()
-  is_unmoved <- all(findInterval(range(sites[, 1]), extent[1:2]) == 1, findInterval(range(sites[, 2]), extent[3:4]) == 1)
-  is_unmoved <- is_unmoved && !is_in_degrees(terra::crs(raster)) || isTRUE(all.equal(terra::res(raster), attr(raster, "axis_sides")))
-  if (is_unmoved && abs(metres / unit_of(terra::crs(raster)) - 1) > SAME_UNIT) {
-    invalid("the raster's axes are in units of ", metres, " m, and its system is not; give it a system in that unit, or multiply its terra::ext() to fit")
-  }
-}
-
 # The layers that have the longitudes and latitudes of a raster that has no system.
 degrees_beside <- function(source) {
   if (!inherits(source$given, "SpatRaster") || !is.null(source[["crs"]])) return(NULL)
@@ -429,7 +253,7 @@ varies <- function(numbers) length(unique(stats::na.omit(numbers))) > 1
 
 # The x and y of points or cells, in the model's coordinate system.
 project <- function(source, model) {
-  sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[as_geometry(colnames(model$sites))[1:2]])
+  sites <- `colnames<-`(source[["sites"]], colnames(model$sites)[1:2])
   if (!is.null(lost <- attr(source$given, "lost_system")) && is.null(source[["crs"]]) && !is.null(model[["crs"]])) {
     invalid("the raster's file lacks the variable `", lost, "` that has its coordinate system, or it cannot be read; use cholla_read(), and set terra::crs()")
   }
@@ -457,6 +281,7 @@ like_source <- function(source, columns, marks, model) {
     if (is.null(source[["crs"]]) && !is.null(model[["crs"]]) && !is_placed_otherwise) terra::crs(raster) <- model$crs
     return(stats::setNames(raster, names(columns)))
   }
+  if (inherits(given, "stars")) return(like_stars(given, columns))
   points <- sf::st_sf(with_marks(columns, marks), geometry = sf::st_geometry(sf::st_as_sf(given)))
   if (inherits(given, "SpatVector")) terra::vect(points) else points
 }

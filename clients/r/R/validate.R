@@ -146,6 +146,7 @@ by_site <- function(given, prediction) {
     if (!is_raster || terra::nlyr(given) != 1 || !terra::compareGeom(given, prediction, crs = nzchar(terra::crs(given)), stopOnError = FALSE)) {
       invalid("a raster of regions or weights needs one layer, with the cells of the prediction")
     }
+    refuse_undecoded(given)
     return(terra::values(given, dataframe = TRUE)[[1]])
   }
   if (!is_raster || !is.array(given) || all(dim(given)[-1] == 1)) return(given)

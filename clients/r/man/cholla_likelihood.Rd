@@ -30,7 +30,8 @@ cholla_likelihood(
 treated as \code{getOption("na.action")} says, and a message counts them.}
 
 \item{coords}{A one-sided formula of two or three coordinates. By default the geometry, \code{~ lon + lat}, \code{~ x + y}, or
-\code{~ x + y + z} if \code{data} is the path of a file that has a column \code{z} with no other role.}
+\code{~ x + y + z} if \code{data} is the path of a file that has a column \code{z} with no other role.
+To meet points or rasters under other names, give their roles: \code{c(east = "Rechts", north = "Hoch")}, and any \code{up}.}
 
 \item{geographic}{Whether the coordinates are longitude and latitude in degrees, in which case distances are chords
 in km. By default, they are if the second is named \code{lat} or \code{latitude}.}

@@ -20,5 +20,6 @@ with node() as folder:
         table.to_csv(folder / f"{name}.csv", index=False)
     for tied, sound in CASES.items():
         found, right = (r(folder, f"{READ}; predict(cholla(value ~ {it}, d, fixed = p), n)$mean") for it in (tied, sound))
+        assert right is not None, "the refusal advises writing out the data's own number"
         findings.means(tied, found, right)
 verdict(findings.is_bug, findings.seen)

@@ -11,7 +11,7 @@ import numpy as np
 import pandas as pd
 import pyproj
 import xarray
-from _maps_common import PARAMETERS, UTM, Dense, Findings, node, r, survey, unless_refused
+from _maps_common import PARAMETERS, UTM, Dense, Findings, advised, node, r, survey, unless_refused
 from verdict import verdict
 
 HEIGHT, FOOT, EUROPE = 35785831, 1200 / 3937, "EPSG:3035"
@@ -86,9 +86,11 @@ with node() as folder:
         }})''').reshape(-1, 12)
     for nth, what in enumerate(cases):
         path = folder / f"{nth}.nc"
+        opened, read = (lambda how=how: model.predict(PARAMETERS, how(path)).mean for how in (xarray.load_dataset, cholla.read))
         found = {
             "Python": unless_refused(lambda: model.predict(PARAMETERS, path).mean),
-            "xarray": unless_refused(lambda: model.predict(PARAMETERS, xarray.load_dataset(path)).mean),
+            "xarray": advised(opened, "cholla.read", read) if what in SOUND else unless_refused(opened),
+            "read": unless_refused(read),
             "R": None if np.isnan(in_r[nth]).all() else in_r[nth],
         }
         if what in SOUND and found["Python"] is not None and found["R"] is not None:

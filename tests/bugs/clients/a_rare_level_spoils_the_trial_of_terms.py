@@ -1,6 +1,6 @@
 """R tries terms on a sample of the data. If that lacks a rare level, a tied term passes, or a sound one is refused. A cap on dates passes too.
 
-A right client refuses the caps or keeps the data's median, and answers the sound formula.
+A right client refuses the caps or keeps the data's median, and its advice leads to the right means.
 """
 
 import numpy as np
@@ -30,6 +30,10 @@ with node() as folder:
         asked.to_csv(folder / "new.csv", index=False)
         designs = [np.column_stack([np.ones(len(it)), *columns(it)]) for it in (data, asked)]
         right = Dense(data, design=designs[0]).predict(asked, designs[1])[0]
-        found = r(folder, f'predict(cholla(value ~ {terms}, read.csv("data.csv"), fixed = p), read.csv("new.csv"))$mean')
+        for name, design in zip(("own.csv", "theirs.csv"), designs, strict=True):
+            np.savetxt(folder / name, design[:, 1:])
+        found = r(folder, f"""d <- read.csv("data.csv"); n <- read.csv("new.csv"); means <- function(f) predict(cholla(f, d, fixed = p), n)$mean
+            d$made <- as.matrix(read.table("own.csv")); n$made <- as.matrix(read.table("theirs.csv"))
+            advised(means(value ~ {terms}), "make it a column", means(value ~ made))""")
         findings.means(terms, found, right)
 verdict(findings.is_bug, findings.seen)

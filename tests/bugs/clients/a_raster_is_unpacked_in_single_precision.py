@@ -6,7 +6,7 @@ import pandas as pd
 import rasterio
 import rioxarray
 import xarray
-from _maps_common import PARAMETERS, UTM, Dense, Findings, measured, node, r
+from _maps_common import PARAMETERS, UTM, Dense, Findings, advised, measured, node, r
 from verdict import verdict
 
 findings, x, y = Findings(is_sound=True), 500e3 + np.arange(10) * 5e3, 5535e3 - np.arange(8) * 5e3
@@ -20,6 +20,7 @@ with node() as folder:
         file.set_band_description(1, "value")
         file.scales, file.offsets = [0.001], [273.15]
     findings.loglik("control, R", r(folder, 'logLik(cholla(value ~ 1, "t.tif", fixed = p))'), right)
-    findings.loglik("control, opened as stored", cholla.Model(rioxarray.open_rasterio(folder / "t.tif")).loglik(PARAMETERS), right)
+    model = advised(lambda: cholla.Model(rioxarray.open_rasterio(folder / "t.tif")), "cholla.read", lambda: cholla.Model(cholla.read(folder / "t.tif")))
+    findings.loglik("control, opened as stored", model.loglik(PARAMETERS), right)
     findings.loglik("by its path", cholla.Model(folder / "t.tif").loglik(PARAMETERS), right)
 verdict(findings.is_bug, findings.seen)

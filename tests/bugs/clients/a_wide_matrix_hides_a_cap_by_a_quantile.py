@@ -19,5 +19,6 @@ with node() as folder:
         found, right = (
             r(folder, f"{read}; predict(cholla(value ~ rowMeans(W) + pmin(h, 3 * quantile({it}, 0.95)), d, fixed = p), n)$mean") for it in ("h", "d$h")
         )
+        assert right is not None, "the refusal advises writing out the data's own number"
         findings.means(f"{width} columns", found, right)
 verdict(findings.is_bug, findings.seen)

@@ -1,5 +1,5 @@
 """A model whose coordinates are named `y, x` or `northing, easting` takes a new raster's x, or a point's, for its northing. The map is mirrored
-in the diagonal, in silence. So is the map of a table that it saves. A right client goes by names that say north and east (P83, P84).
+in the diagonal, in silence. So is the map of a table that it saves. A right client asks for their roles, and then goes by those (P83, P84).
 A surveyor's `Y, X` has the easting first, and a first fix mirrored that. Such names are refused where the order matters, and only there."""
 
 import cholla
@@ -26,7 +26,10 @@ def as_points(table, crs=None):
 with node() as folder:
     for y, x, crs in ("northing", "easting", None), ("UTM_N", "UTM_E", UTM):
         what, names = f"{y}, {x} in {crs}", {"x": x, "y": y}
-        model = cholla.Model(data.rename(columns=names), coordinates=[y, x], crs=crs)
+        findings.refusal(what, unless_refused(lambda: cholla.Model(data.rename(columns=names), coordinates=[y, x], crs=crs).predict(PARAMETERS, raster)))
+        model = cholla.Model(data.rename(columns=names), coordinates={"north": y, "east": x}, crs=crs)
+        model.fit(fixed=PARAMETERS).save(folder / "fit")
+        findings.means(f"{what}, loaded", cholla.load(folder / "fit").predict(raster).mean, right)
         for new in raster, points.set_crs(UTM).to_crs(4326) if crs else points:
             findings.means(f"{what}, a {type(new).__name__}", model.predict(PARAMETERS, new).mean, right)
         table = model.predict(PARAMETERS, cells.rename(columns=names))
@@ -34,13 +37,17 @@ with node() as folder:
         with rioxarray.open_rasterio(folder / "map.tif") as image:
             findings.means(f"{what}, saved", image[0].sel(x=raster.x, y=raster.y, method="nearest").values.ravel(), right)
         findings.means(f"{what}, the x of its points", table.to_geopandas().geometry.x, cells.x)
-    model = cholla.Model.from_arrays(data[["y", "x"]].set_axis(["north", "east"], axis=1), data.value)
-    findings.means("from_arrays", model.predict(PARAMETERS, raster).mean, right)
+    for y, x in ("north", "east"), ("Hoch", "Rechts"):
+        arrays = data[["y", "x"]].set_axis([y, x], axis=1), data.value
+        findings.refusal("from_arrays", unless_refused(lambda: cholla.Model.from_arrays(*arrays).predict(PARAMETERS, raster)))
+        findings.means("with roles", cholla.Model.from_arrays(*arrays, coordinates={"east": x, "north": y}).predict(PARAMETERS, raster).mean, right)
     model = cholla.Model.from_arrays(data[["y", "x"]].set_axis(["north", "east"], axis=1), data.value, coordinates=["x", "y"])
     findings.means("from_arrays, by the names that it gives", model.predict(PARAMETERS, cells[["y", "x"]].values).mean, right)
-    model = cholla.Model(as_points(data.assign(north=data.y, east=data.x), UTM), coordinates=["north", "east"])
+    repeating = as_points(data.assign(north=data.y, east=data.x), UTM)
+    findings.refusal("north, east beside a geometry", unless_refused(lambda: cholla.Model(repeating, coordinates=["north", "east"]).predict(PARAMETERS, raster)))
+    model = cholla.Model(repeating, coordinates={"north": "north", "east": "east"})
     findings.means("columns that repeat a geometry", model.predict(PARAMETERS, raster).mean, right)
-    model = cholla.Model(solid.rename(columns={"x": "east", "y": "north"}), coordinates=["z", "north", "east"])
+    model = cholla.Model(solid.rename(columns={"x": "east", "y": "north"}), coordinates={"up": "z", "north": "north", "east": "east"})
     found = model.predict(PARAMETERS, geopandas.GeoSeries.from_xy(level.x, level.y, level.z))
     findings.means("z, north, east", found.mean, right_solid)
     findings.means("z, north, east, its points", found.to_geopandas().get_coordinates(include_z=True), level[["x", "y", "z"]].values)
@@ -57,9 +64,12 @@ with node() as folder:
             table = model.predict(PARAMETERS, new, draws=2)
             findings.means(f"{pair}, a table", table.mean, right)
             calls = (lambda: model.predict(PARAMETERS, raster), lambda: model.predict(PARAMETERS, points), table.to_xarray, table.to_geopandas)
-            findings.note(any(unless_refused(it) is not None for it in calls), f"{pair} against a geometry")
-        if pair != ["y", "x"]:
-            findings.refusal(f"{pair}, a raster of labels", unless_refused(lambda: table.regions(labels)))
+            # Columns that hold a geometry's own x and y have their roles from it.
+            findings.note(any((unless_refused(it) is None) != (rows is own) for it in calls), f"{pair} against a geometry")
+            declared = cholla.Model(rows, coordinates=dict(zip(("east", "north"), pair, strict=True)), crs=crs) if rows is own else model
+            findings.means(f"{pair}, with roles", declared.predict(PARAMETERS, raster).mean, right)
+            if rows is own and pair != ["y", "x"]:
+                findings.refusal(f"{pair}, a raster of labels", unless_refused(lambda: table.regions(labels)))
     table = cholla.Model(data, coordinates=["y", "x"]).predict(PARAMETERS, cells, draws=2)
     findings.means("labels whose axes have the same names", table.regions(labels)["mean"], table.regions(labels.values.ravel())["mean"])
     found = cholla.Model(as_points(data, UTM), coordinates=["y", "x"]).predict(PARAMETERS, as_points(cells, UTM))
@@ -86,10 +96,11 @@ with node() as folder:
           table <- predict(it, setNames(cells[c("x", "y")], pair))
           c(table$mean, is_refused(predict(it, raster)), is_refused(predict(it, points)), is_refused(cholla_raster(table)))
         }}
-        c(maps(fit(~ northing + easting)), maps(fit(~ northing + easting, "{UTM}")), predict(fit(~ z + northing + easting), points)$mean,
+        roles <- c(north = "northing", east = "easting")
+        c(maps(fit(roles)), maps(fit(roles, "{UTM}")), predict(fit(c(up = "z", roles)), points)$mean,
           is_refused(predict(fit(~ z + y + x), points)),
           is_refused(fit(~ northing + easting, NULL, sf::st_as_sf(data, coords = c("northing", "easting"), remove = FALSE))),
           is_refused(fit(~ y + x, "EPSG:4326", data / 1e5)), doubted(c("Y", "X"), TRUE),
-          sapply(list(c("y", "x"), c("N_UTM", "E_UTM"), c("Northing", "East"), c("coordN", "coordE")), doubted))"""
-    findings.means("R", r(folder, code), np.r_[np.tile(right, 6), right_solid, 1, 1, 1, np.tile(np.r_[right, 1, 1, 1], 5)])
+          sapply(list(c("northing", "easting"), c("Hoch", "Rechts"), c("X", "Y"), c("y", "x"), c("N_UTM", "E_UTM"), c("Northing", "East"), c("coordN", "coordE")), doubted))"""
+    findings.means("R", r(folder, code), np.r_[np.tile(right, 6), right_solid, 1, 1, 1, right, 0, 0, 0, np.tile(np.r_[right, 1, 1, 1], 7)])
 verdict(findings.is_bug, findings.seen)

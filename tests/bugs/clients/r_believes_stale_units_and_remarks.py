@@ -26,16 +26,18 @@ table <- g[1:3, 1:2] + 1000; remark <- nc("m", 1, list(crs = "ETRS89 / UTM 32N")
 h <- transform(g, day = as.Date("2021-03-04") + 0:1); st_write(st_as_sf(h, coords = 1:2, crs = 25832), dated <- tempfile(fileext = ".gpkg"), quiet = TRUE)
 points$day <- h$day[1]
 by_day <- function(d, f, ...) means(d, f = f, replicate = ~ format(day, "%d"), ...)
+vouched <- function(d) advised(means(d), "cholla_as_is", means(cholla_as_is(d)))
+in_km <- function(coords) means(with_units("m", 1), fixed = pk, coords = coords, crs = KM)
 refused <- function(found, advice) tryCatch({ found; 1 }, cholla_invalid_input = function(e) 1 - grepl(advice, conditionMessage(e), fixed = TRUE))
 c(
   off(means(km, fixed = pk)),
-  off(means(project(km, "EPSG:25832", method = "near"))),
+  off(vouched(project(km, "EPSG:25832", method = "near"))),
   off(means(project(m, KM, method = "near"), fixed = pk)),
-  off(means(moved)),
+  off(vouched(moved)),
   refused(means(nc("km", 1000), crs = "EPSG:25832"), "terra::crs"),
   off(map(with_units("km", 1000), crs = KM, fixed = pk), map(g, fixed = p)),
   refused(map(with_units("km", 1000), crs = "EPSG:25832", fixed = p), "set_units"),
-  off(means(with_units("m", 1), fixed = pk, coords = ~ I(x / 1000) + I(y / 1000), crs = KM)),
+  off(advised(in_km(~ I(x / 1000) + I(y / 1000)), "east =", in_km(c(east = ~ I(x / 1000), north = ~ I(y / 1000))))),
   off(means(remark, table), means(g, table)),
   refused(means(g, remark, crs = "EPSG:25832"), "terra::crs"),
   off(means(nc("m", 1, list(proj4 = "")), crs = "EPSG:25832")),

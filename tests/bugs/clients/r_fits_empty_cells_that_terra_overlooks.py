@@ -42,6 +42,14 @@ cases = {
     'terra::rast(file.path(getwd(), "what?&.tif"))': right,
     'terra::rast("/vsizip/all.zip/sound.nc")': cells[0],
 }
+
+
+def as_advised(steps):
+    is_sound = "four.tif" in steps or "vsizip" in steps
+    remedy = f"cholla_as_is({steps})" if is_sound else steps.replace("terra::rast", "cholla_read")
+    return f'advised(fitted_cells({steps}), "{"cholla_as_is" if is_sound else "cholla_read"}", fitted_cells({remedy}))'
+
+
 with node() as folder:
     tiff(folder / "signed.tif", cells, -128, 1, "int8")
     tiff(folder / "scaled.tif", cells, -128, 0.5, "int8")
@@ -65,8 +73,8 @@ with node() as folder:
         }}
         opened <- 0
         capture.output(trace("nc_open", quote(opened <<- opened + 1), print = FALSE, where = asNamespace("ncdf4")))
-        days <- fitted_cells(terra::rast("days.nc"))
-        c(days[1], opened, sapply(list({", ".join(cases)}), fitted_cells))"""
+        days <- advised(fitted_cells(terra::rast("days.nc")), "cholla_read", fitted_cells(cholla_read("days.nc")))
+        c(days[1], opened, {", ".join(map(as_advised, cases))})"""
     count, opened, *sums = r(folder, code)
     findings.note(count != 175 or not 1 <= opened <= 5, f"400 days: {count} cells, and the file was opened {opened} times")
     for (what, truth), found in zip(cases.items(), np.reshape(sums, (-1, 3)), strict=True):

@@ -16,7 +16,9 @@ with node() as folder:
         for first in 0, 6:
             south, north = sorted([55e5 + step * first, 55e5 + step * (first + 6)])
             seen = r(folder, f"""it <- terra::rast("image.tif"); terra::window(it) <- terra::ext(5e5, 515e3, {south}, {north})
-                values <- model.frame(cholla(image ~ 1, it, fixed = p))[[1]]; c(length(values), mean(values), mean(terra::values(it)))""")
+                cells <- function(it) model.frame(cholla(image ~ 1, it, fixed = p))[[1]]
+                values <- advised(cells(it), "cholla_read", cells(terra::`window<-`(cholla_read("image.tif"), value = terra::ext(it))))
+                c(length(values), mean(values), mean(terra::values(it)))""")
             right = stored[0][first : first + 6][is_full[first : first + 6]]
-            findings.note(seen is not None and not np.allclose(seen[:2], [right.size, right.mean()]), f"{what}, rows from {first}: count, mean and terra's own mean {seen}, right {right.size} of {right.mean():.1f}")
+            findings.note(not np.allclose(seen[:2], [right.size, right.mean()]), f"{what}, rows from {first}: count, mean and terra's own mean {seen}, right {right.size} of {right.mean():.1f}")
 verdict(findings.is_bug, findings.seen)

@@ -13,7 +13,7 @@ findings = Findings()
 with node() as folder:
     xarray.Dataset({"v": (("y", "x"), np.ones((11, 11)))}, {it: (it, np.linspace(-100, 100, 11), {"units": "km"}) for it in "xy"}).to_netcdf(folder / "km.nc")
     for what, target in ("control, projected to metres", "laea"), ("a. projected to degrees", '"EPSG:4326"'):
-        found = r(folder, FIT + IN_KM + f"means(terra::project(new, {target}))")
+        found = r(folder, FIT + IN_KM + f'new <- terra::project(new, {target}); advised(means(new), "cholla_as_is", means(cholla_as_is(new)))')
         findings.note(found is None, f"{what}: {'refused' if found is None else 'answered'}")
     right = r(folder, FIT + IN_KM + "means(terra::extend(new, 1))")
     findings.means("b. extended, with a system in metres", r(folder, FIT + "terra::crs(new) <- laea; means(terra::extend(new, 1))"), right)

@@ -24,7 +24,9 @@ with node() as folder:
     code = f"""raster <- terra::rast(terra::ext(5e5, 515e3, 55e5, 5512e3), nrows = 12, ncols = 15, crs = "{UTM}", vals = -90:89)
         terra::writeCDF(raster, "bytes.nc", "v", prec = "byte", missval = -128)
         seen <- function(data) {{ values <- model.frame(cholla(reformulate("1", names(data)[1]), data, fixed = p))[[1]]; c(length(values), mean(values)) }}
-        mapply(function(path, source) c(seen(terra::rast(source)), seen(cholla_read(path))), c{tuple(opened)}, c{tuple(opened.values())})"""
-    for name, (count, mean, right_count, right) in zip(opened.values(), r(folder, code).reshape(-1, 4), strict=True):
+        mapply(function(path, source) c(advised(seen(terra::rast(source)), "cholla_read", seen(cholla_read(path))), seen(cholla_read(path))), c{tuple(opened)}, c{tuple(opened.values())})"""
+    truths = np.arange(-90, 90), cells, cells[cells >= -20], stored[0][cells > -20]
+    for name, truth, (count, mean, right_count, right) in zip(opened.values(), truths, r(folder, code).reshape(-1, 4), strict=True):
+        assert right_count == truth.size and abs(right - truth.mean()) < 1e-4, name
         findings.note(count != right_count or abs(mean - right) > 1e-4, f"{name}: {count:.0f} cells of mean {mean:.2f}, by path {right_count:.0f} of {right:.2f}")
 verdict(findings.is_bug, findings.seen)

@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import rioxarray  # noqa: F401
 import xarray
-from _maps_common import PARAMETERS, UTM, Dense, Findings, node, r, survey
+from _maps_common import PARAMETERS, UTM, Dense, Findings, advised, node, r, survey
 from verdict import verdict
 
 findings, table, x, y = Findings(), survey(120), 500e3 + np.arange(10) * 5e3, 5535e3 - np.arange(8) * 5e3
@@ -18,11 +18,13 @@ with node() as folder:
     for unit, size in ("m", 1), ("km", 1000):
         raster = xarray.Dataset({"mask": (("y", "x"), np.ones((8, 10)))}, {"x": ("x", x / size, {"units": unit}), "y": ("y", y / size, {"units": unit})})
         raster.to_netcdf(folder / f"{unit}.nc")
-        findings.means(f"{unit}, Python", model.predict(PARAMETERS, raster.rio.write_crs(UTM)).mean, right)
+        placed = raster.rio.write_crs(UTM)
+        found = advised(lambda: model.predict(PARAMETERS, placed), "in the system's unit", lambda: model.predict(PARAMETERS, placed.assign_coords(x=x, y=y)))
+        findings.means(f"{unit}, Python", found.mean, right)
         code = f'new <- cholla_read("{unit}.nc"); terra::crs(new) <- "{UTM}"; map <- predict(fit, new); terra::values(map$mean)'
         findings.means(f"{unit}, R", r(folder, FIT + code), right)
     findings.is_sound = True
-    converted = code.replace("map <-", "terra::ext(new) <- as.vector(terra::ext(new)) * 1000; map <-")
+    converted = code.replace("map <-", "terra::ext(new) <- as.vector(terra::ext(new)) * 1000; new <- cholla_as_is(new); map <-")
     findings.means("km, R, as the refusal advises", r(folder, FIT + converted), right)
     has_system = model.predict(PARAMETERS, folder / "m.nc").crs is not None
     is_written = r(folder, FIT + 'cholla_write(predict(fit, "m.nc"), "map.tif"); nzchar(terra::crs(cholla_read("map.tif")))')[0] == 1

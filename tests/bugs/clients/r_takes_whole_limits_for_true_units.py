@@ -5,7 +5,7 @@ import cholla
 import numpy as np
 import xarray
 from _bands import stored
-from _maps_common import Findings, node, r
+from _maps_common import Findings, advised, node, r
 from verdict import verdict
 
 axes = {"y": ("y", 55e5 - 1e3 * np.arange(12), {"axis": "Y"}), "x": ("x", 5e5 + 1e3 * np.arange(15), {"axis": "X"})}
@@ -19,7 +19,10 @@ LIMITS = {
 with node() as folder:
     for what, limits in LIMITS.items():
         xarray.Dataset({"v": (("y", "x"), celsius, limits)}, axes).to_netcdf(folder / "air.nc", encoding={"v": packed})
-        by_terra, by_path = r(folder, 'capture.output(counts <- sapply(list(terra::rast("air.nc"), "air.nc"), function(it) nobs(cholla(v ~ 1, it, fixed = p)))); counts')
-        python = cholla.Model(folder / "air.nc", "v ~ 1").n
+        by_terra, by_path = r(folder, """count <- function(it) nobs(cholla(v ~ 1, it, fixed = p))
+            read <- function(it) advised(count(it), 'limits = "stored"', count(cholla_read("air.nc", limits = "stored")))
+            capture.output(counts <- c(advised(count(terra::rast("air.nc")), "cholla_read", read(cholla_read("air.nc"))), read("air.nc"))); counts""")
+        settled = lambda: cholla.Model(cholla.read(folder / "air.nc", limits="stored"))
+        python = advised(lambda: cholla.Model(folder / "air.nc"), 'limits="stored"', settled).n
         findings.note({by_terra, by_path, python} != {celsius.size}, f"{what}: of {celsius.size} cells Python has {python}, R by terra {by_terra:.0f}, by path {by_path:.0f}")
 verdict(findings.is_bug, findings.seen)

@@ -4,7 +4,7 @@ import cholla
 import numpy as np
 import rioxarray
 import xarray
-from _maps_common import PARAMETERS, UTM, Findings, node, survey, unless_refused
+from _maps_common import PARAMETERS, UTM, Findings, advised, node, survey, unless_refused
 from verdict import verdict
 
 findings, rows = Findings(), np.arange(80)
@@ -19,6 +19,6 @@ with node() as folder:
     xarray.DataArray(cells, {"band": [1, 2], "y": -np.arange(8.0), "x": np.arange(10.0)}).rio.write_crs(UTM).rio.write_nodata(-9999).rio.to_raster(folder / "t.tif")
     bands = rioxarray.open_rasterio(folder / "t.tif")
     for what, raster in ("control", bands.sel(band=1)), ("b. to_dataset", bands.to_dataset("band").rename({1: "value", 2: "height"})):
-        count = unless_refused(lambda: cholla.Model(raster).n)
-        findings.note(count not in (None, 77), f"{what}: {count} cells, right 77")
+        count = advised(lambda: cholla.Model(raster), "cholla.read", lambda: cholla.Model(cholla.read(folder / "t.tif").band_1)).n
+        findings.note(count != 77, f"{what}: {count} cells, right 77")
 verdict(findings.is_bug, findings.seen)

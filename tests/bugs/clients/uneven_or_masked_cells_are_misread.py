@@ -6,7 +6,7 @@ import pandas as pd
 import rasterio
 import rioxarray
 import xarray
-from _maps_common import PARAMETERS, UTM, Findings, measured, node, r
+from _maps_common import PARAMETERS, UTM, Findings, advised, measured, node, r
 from verdict import verdict
 
 findings, x, y, IN_KM = Findings(), 500e3 + np.arange(10) * 5e3, 5535e3 - np.arange(8) * 5e3, PARAMETERS | {"range": 300}
@@ -24,6 +24,6 @@ with node() as folder:
             file.write(np.vstack([cells[:7], np.full(10, empty)]).astype("f4"), 1)
             if nodata is None:
                 file.write_mask(np.arange(80).reshape(8, 10) < 70)
-        counts = cholla.Model(path).n, cholla.Model(rioxarray.open_rasterio(path)).n
+        counts = cholla.Model(path).n, advised(lambda: cholla.Model(rioxarray.open_rasterio(path)), "cholla.read", lambda: cholla.Model(cholla.read(path))).n
         findings.note(counts != (70, 70), f"{what}: {counts[0]} cells by its path and {counts[1]} opened, right 70")
 verdict(findings.is_bug, findings.seen)

@@ -13,7 +13,9 @@ with node() as folder:
     km = right.assign_coords({name: (name, right[name].values / 1e3, {"units": "km"}) for name in "xy"})
     stale = km.assign_coords(x=km.x * 1000, y=km.y * 1000)
     findings.refusal("a. km * 1000", unless_refused(lambda: model.predict(PARAMETERS, stale)))
-    for what, grid in [("control, km", km), ("a. km * 1000, without a system", stale.drop_vars("spatial_ref").drop_encoding())]:
+    findings.refusal("km beside a system in metres", unless_refused(lambda: model.predict(PARAMETERS, km)))
+    corrected = stale.assign_coords({name: stale[name].assign_attrs(units="m") for name in "xy"})
+    for what, grid in [("as those refusals advise", corrected), ("a. km * 1000, without a system", stale.drop_vars("spatial_ref").drop_encoding())]:
         findings.means(what, unless_refused(lambda: model.predict(PARAMETERS, grid).mean), right["mean"].values.ravel())
     table.to_csv(folder / "d.csv", index=False)
     head = 'd <- read.csv("d.csv"); m <- function(it) units::set_units(it, "m"); km <- function(it) units::set_units(m(it), "km");'

@@ -5,7 +5,7 @@ import cholla
 import numpy as np
 import xarray
 from _bands import stored
-from _maps_common import Findings, node, r, unless_refused
+from _maps_common import Findings, advised, node, r
 from verdict import verdict
 
 axes = {"y": ("y", 55e5 - 1e3 * np.arange(12), {"axis": "Y"}), "x": ("x", 5e5 + 1e3 * np.arange(15), {"axis": "X"})}
@@ -14,6 +14,7 @@ packed = {"dtype": "i2", "scale_factor": 0.1, "_FillValue": -9999}
 cases = {
     "control, floats": {"valid_range": [0.0, 100.0]},
     "a. whole numbers": {"valid_range": [0, 100]},
+    "a. whole numbers of 32 bits": {"valid_range": np.int32([0, 100])},
     "b. a float beside a whole `raw_valid_max`": {"valid_max": 100.0, "raw_valid_max": 1000},
     "c. stored units, unsigned 32 bits": {"valid_range": np.uint32([1000, 3000])},
 }
@@ -21,7 +22,10 @@ with node() as folder:
     for what, about in cases.items():
         encoding = packed | ({"add_offset": -100.0} if "unsigned" in what else {})
         xarray.Dataset({"v": (("y", "x"), humidity, about)}, axes).to_netcdf(folder / "air.nc", encoding={"v": encoding})
-        in_r = r(folder, 'capture.output(count <- nobs(cholla(v ~ 1, "air.nc", fixed = p))); count')
-        counts = [None if in_r is None else int(in_r[0]), unless_refused(lambda: cholla.Model(folder / "air.nc", "v ~ 1").n)]
-        findings.note(set(counts) - {None, humidity.size}, f"{what}: of {humidity.size} cells R and Python have {counts}")
+        unit = "stored" if "stored" in what else "true"
+        in_r = r(folder, f"""count <- function(it) nobs(cholla(v ~ 1, it, fixed = p))
+            capture.output(found <- advised(count("air.nc"), "limits =", count(cholla_read("air.nc", limits = "{unit}")))); found""")
+        settled = lambda: cholla.Model(cholla.read(folder / "air.nc", limits=unit))
+        counts = [int(in_r[0]), advised(lambda: cholla.Model(folder / "air.nc"), "limits=", settled).n]
+        findings.note(set(counts) - {humidity.size}, f"{what}: of {humidity.size} cells R and Python have {counts}")
 verdict(findings.is_bug, findings.seen)

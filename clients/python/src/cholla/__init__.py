@@ -5,6 +5,7 @@ The computing is done by a Cholla cluster: the one in $CHOLLA_SERVER, or else on
 
 from .cluster import Cluster
 from .covariance import Covariance, Parameters
+from .decoding import read
 from .errors import (
     Cancelled,
     ChollaError,
@@ -22,6 +23,7 @@ from .errors import (
     Unavailable,
 )
 from .fit import Fit
+from .layers import as_is
 from .model import Model
 from .prediction import Prediction
 from .records import Estimates, Evaluation, RatioTest
@@ -53,5 +55,7 @@ __all__ = [
     "Unauthorized",
     "Unavailable",
     "Validation",
+    "as_is",
     "load",
+    "read",
 ]

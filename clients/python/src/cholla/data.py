@@ -2,14 +2,13 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from . import cells
+from . import cells, longitudes
 from .cells import Use
 from .errors import InvalidInput
 from .marks import SENT, Marks
@@ -20,10 +19,6 @@ from .terms import Columns, Formula
 
 # A covariate under one of these names would be read as something else.
 RESERVED = {*GEOGRAPHIC, *EUCLIDEAN, "value", "intercept"}
-# On how many evenly spread rows, beside the extreme ones, a formula's terms are tried alone.
-ROWS_TRIED = 8
-# So many rows of the data stand beside the extreme new sites.
-MAJORITY = 1000
 
 
 class NewSites(NamedTuple):
@@ -85,17 +80,20 @@ class Data:
         given, frame = table.columns([name for name in uses if name not in own]), sites[[]].copy()
         for name, use in uses.items():
             column, is_raw = (sites[name], False) if name in own else (given[name], name in source.raw)
-            if name in own and name == sites.columns[0] and self.axes.geographic and source.sites is not None:
-                # A geometry has longitudes from -180 or from 0, whatever the data's are.
-                column = column - 360 * np.round((column - (self.sites[name].min() + self.sites[name].max()) / 2) / 360)
+            if name in own and name == sites.columns[0] and self.axes.geographic:
+                # New sites may have longitudes from -180 or from 0, whatever the data's are.
+                column = longitudes.nearest(column, (self.sites[name].min() + self.sites[name].max()) / 2)
             frame[name] = cells.of_new_sites(column, self.frame[name], use, is_raw).array
         complete = complete_rows([sites, frame], "are predicted as NaN")
         rows = self.marks.zoned_alike(frame[complete], self.frame, in_utc=source.is_file).copy()
         for name, use in known.items():
             rows[name] = cells.matched(rows[name], self.frame[name], use).array
         if isinstance(self.terms, Formula):
+            self.terms.check_is_by_row()
+            # Where the data had numbers, truth values would be computed with in half precision.
+            truths = [name for name in rows.select_dtypes(bool) if self.frame[name].dtype.kind in "iuf"]
+            rows = rows.astype({name: self.frame[name].dtype for name in truths})
             self.terms.check_arithmetic(rows, of_new_sites=True)
-        self._check_terms_are_by_row(rows)
         columns = self._columns(numeric(sites[complete]), rows, of_new_sites=True)
         return NewSites(sites, frame.filter([*needed.columns(of_new_sites=True).values()]), columns, complete)
 
@@ -103,46 +101,11 @@ class Data:
         column = self.frame[name]
         return pd.api.types.is_numeric_dtype(column) and bool((column.to_numpy(float) == self.sites[name]).all())
 
-    def _check_terms_are_by_row(self, new: pd.DataFrame) -> None:
-        """A term such as `I(x - x.mean())` would be centred anew on the new sites. Then a row's number changes with
-        the rows beside it: when rows of the data stand alone, or when the new sites join them, be it all or a few."""
-        if not any(use is Use.OPERAND for _, use in self.terms.uses(of_new_sites=True)):
-            return
-        whole = self._design_by_row
-        joined = pd.concat([self.frame[new.columns], new], ignore_index=True)
-        apart = np.vstack([whole, self.terms.design(new)])
-        _refuse_tied(self.terms.design(joined), apart, whole)
-        if len(new):
-            # Many new sites would set a median themselves. So the extreme ones must also hold where the data outnumbers them.
-            numbers = np.column_stack([apart, joined.select_dtypes("number", exclude="timedelta").astype(float)])[len(whole) :]
-            extremes = len(whole) + np.unique([*numbers.argmin(axis=0), *numbers.argmax(axis=0)])
-            rows = np.append(np.linspace(0, len(whole) - 1, MAJORITY).astype(int), extremes)
-            _refuse_tied(self.terms.design(joined.iloc[rows]), apart[rows], whole)
-
-    @cached_property
-    def _design_by_row(self) -> pd.DataFrame:
-        """The data's design, once its extreme rows and a few others have given the same numbers alone."""
-        whole = self.terms.design(self.frame)
-        numbers = np.column_stack([whole, self.frame[self.terms.predictors].select_dtypes("number", exclude="timedelta").astype(float)])
-        spread = np.linspace(0, len(whole) - 1, ROWS_TRIED).astype(int)
-        for row in np.unique([*numbers.argmin(axis=0), *numbers.argmax(axis=0), *spread]):
-            _refuse_tied(self.terms.design(self.frame.iloc[[row, row]]), whole.to_numpy()[[row, row]], whole)
-        return whole
-
     def _columns(self, sites: pd.DataFrame, frame: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:
         given = self.marks if self.marks.effects in frame.columns else replace(self.marks, effects=None)
         marks = given.sent(frame, self.frame, of_new_sites=of_new_sites)
         numbers = np.column_stack([sites, marks, self.terms.design(frame)])
         return pd.DataFrame(numbers, columns=[*self.axes.sent, *marks.columns, *self.sent_covariates])
-
-
-def _refuse_tied(design: pd.DataFrame, expected: NDArray[np.float64], whole: pd.DataFrame) -> None:
-    is_tied = (abs(design - expected) > 1e-10 * np.maximum(whole.abs().max().to_numpy(), abs(expected))).any()
-    if is_tied.any():
-        raise InvalidInput(
-            f"the term {is_tied.idxmax()!r} depends on the other rows, so it would mean something else at new sites; "
-            "make it a column of the data, or use center() or scale()"
-        )
 
 
 def _by_column(uses: Sequence[tuple[str, Use]]) -> dict[str, set[Use]]:

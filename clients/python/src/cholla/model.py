@@ -15,7 +15,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import cells, errors, extras, sources
+from . import cells, errors, extras, layers, longitudes, sources
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Parameters, Point
 from .data import Data, choose_terms, prepare
@@ -27,7 +27,7 @@ from .placement import Placement, Ticket
 from .prediction import Prediction
 from .records import Estimates, Evaluation, Information, Interval, Method, Precision, Product, Transform
 from .series import progress_bar
-from .sites import EUCLIDEAN, GEOGRAPHIC, cells_at, east_first, is_geographic, refuse_latitude_first
+from .sites import EUCLIDEAN, GEOGRAPHIC, are_east_and_north, cells_at, hint_north_first, is_geographic, refuse_latitude_first
 from .sources import Source, Table
 from .table import by_row, floats
 from .validation import Validation, deal, hold_out
@@ -67,7 +67,8 @@ class Model:
         data: A pandas, Polars or Arrow table, a mapping of columns, a GeoDataFrame of points or an xarray raster. Or
             the path of a CSV, Parquet, GeoPackage, GeoTIFF or NetCDF file.
         value: The column to model, by default `value`. Or a formula, such as "log(zinc) ~ soil + poly(height, 2)".
-        coordinates: The columns that hold the sites; by default the geometry, `lon, lat` or `x, y[, z]`.
+        coordinates: The columns that hold the sites; by default the geometry, `lon, lat` or `x, y[, z]`. To meet
+            points or rasters under other names, give their roles: {"east": "Rechts", "north": "Hoch"}, and any "up".
         crs: Their coordinate system, such as "EPSG:25832", unless the data has one. Maps are written with it, and new
             sites in another are projected into it.
         drop_missing: Leave out the rows with gaps, with a warning that counts them, instead of refusing them.
@@ -104,7 +105,7 @@ class Model:
         data: Table,
         value: str | None = None,
         *,
-        coordinates: Sequence[str] | None = None,
+        coordinates: Sequence[str] | Mapping[str, str] | None = None,
         geographic: bool | None = None,
         crs: Any = None,
         # Lets a table with gaps be used as it is. Off, since dropping rows changes the answer. Turn it on once
@@ -137,6 +138,7 @@ class Model:
         marks = Marks((time or "time") if "spacetime" in covariance else None, replicate, noise, source.is_file)
         marks = replace(marks, effects=None if effects in RESERVED else effects)
         prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
+        source.print_ranges(prepared.frame.columns)
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
         self._is_indexed = isinstance(data, pd.DataFrame)
         cluster = cluster or default_cluster()
@@ -257,14 +259,21 @@ class Model:
         names = _own_names(covariates, list(frame.columns[len(axes) :]), r"x\d+")
         axes = _own_names(sites, axes, "|".join(GEOGRAPHIC if geographic else EUCLIDEAN))
         marks = [options.get(role) for role in ("time", "replicate", "noise", "effects")]
-        if isinstance(sites, pd.DataFrame) and east_first(sites) != list(sites) and options.get("coordinates") is None:
+        given, own_names = options.get("coordinates"), list(getattr(sites, "columns", ()))
+        is_declared = isinstance(given, Mapping) and all(name in own_names for name in given.values())
+        if isinstance(sites, pd.DataFrame) and (is_declared or (hint_north_first(list(sites)) and given is None)):
             axes = [name if name in marks else str(own) for name, own in zip(axes, sites, strict=True)]
         table = dict(frame.set_axis(axes + names, axis=1).assign(value=floats(values)).items())
         if len(table) <= frame.shape[1]:
             raise errors.InvalidInput(f"the names {[*axes, *names, 'value']} clash; give arrays, or one table to `Model`")
+        # The names x and y that a frame's columns get here say nothing of which way those point.
+        lacks_roles = given is None and any(isinstance(it, str) for it in own_names) and not are_east_and_north(own_names)
         options.setdefault("coordinates", axes[:2] + [name for name in axes[2:] if name not in marks])
         # Unlike a frame, a mapping does not say that the index is the user's.
-        return cls(table, geographic=geographic, covariates=names, **options)
+        model = cls(table, geographic=geographic, covariates=names, **options)
+        if lacks_roles:
+            model._data.axes = replace(model._data.axes, is_east_first=False)
+        return model
 
     def __repr__(self) -> str:
         return f"Model({self._spec.value!r} at {self.n} sites, mean={self.coefficient_names})"
@@ -455,6 +464,7 @@ class Model:
         (located, marks, columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
         if interval is not None:
             request |= {"interval": interval, "level": level}
+        source.print_ranges(self._data.terms.predictors)
         if draws:
             request |= {"draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
         kriged = self._with_data(lambda it: krige(it, request, columns, progress))
@@ -464,7 +474,7 @@ class Model:
         for name, column in kriged.further.items():
             further[name][complete] = column
         if source.sites is not None:
-            located = source.sites if source.raster else pd.concat([source.sites, located[east_first(located)[2:]]], axis=1)
+            located = source.sites if source.raster else pd.concat([source.sites, located.iloc[:, 2:]], axis=1)
         # The map keeps the raster's axes, which are in no known system if they did not place its cells.
         crs = None if self._data.axes.placing_degrees(source) else source.crs or self.crs
         return Prediction(
@@ -482,6 +492,7 @@ class Model:
             _is_transposed=source.is_transposed,
             _shift=request["parameters"].get("shift", 0.0),
             _transformed_response=self._data.terms.transformed_response,
+            _is_east_first=source.sites is not None or self._data.axes.has_roles,
             **further,
         )
 
@@ -516,8 +527,8 @@ class Model:
             if not is_raster and sum(size > 1 for size in np.shape(groups)) > 1:
                 if self._table is None or not self._table[0].raster:
                     raise errors.InvalidInput("give the groups as a list with a label for each row, or as a DataArray")
-                sources.check_layout(groups, self._table[0].raster, self._table[0].is_transposed)
-            labels = cells_at(groups, self._data.sites) if is_raster else groups
+                layers.check_layout(groups, self._table[0].raster, self._table[0].is_transposed)
+            labels = cells_at(groups, self._data.sites, self._data.axes.has_roles) if is_raster else groups
             return by_row(labels, self._data.sites.index, self._is_indexed, self.dropped)
         if self._table is None:
             if groups not in self._data.frame:
@@ -533,8 +544,11 @@ class Model:
         """
         (x, y), sites = self._data.axes.names[:2], self._data.sites
         if bounds is None:
-            bounds = sites[x].min(), sites[x].max(), sites[y].min(), sites[y].max()
+            xs = sites[x].to_numpy()
+            xs = longitudes.contiguous(xs, sites[y].to_numpy()) if self.geographic else xs
+            bounds = xs.min(), xs.max(), sites[y].min(), sites[y].max()
         (x0, x1, y0, y1), (across, up) = bounds, np.broadcast_to(size, 2)
+        x0, x1 = longitudes.eastwards(x0, x1) if self.geographic else (x0, x1)
         xs, ys = np.meshgrid(np.linspace(x0, x1, across), np.linspace(y0, y1, up))
         return pd.DataFrame({x: xs.ravel(), y: ys.ravel()})
 

@@ -9,6 +9,7 @@ from matplotlib.axes import Axes
 from matplotlib.collections import Collection
 from numpy.typing import NDArray
 
+from . import longitudes
 from .errors import InvalidInput
 
 
@@ -23,6 +24,7 @@ def surface(
         raise InvalidInput("a map shows one level; predict at a single value of the third coordinate")
     ax = _axes(ax)
     x, y = sites.iloc[:, 0].to_numpy(), sites.iloc[:, 1].to_numpy()
+    x = longitudes.contiguous(x.astype(float), y.astype(float)) if geographic else x
     (xs, column), (ys, row) = np.unique(x, return_inverse=True), np.unique(y, return_inverse=True)
     drawn: Collection
     if min(len(xs), len(ys)) > 1 and len(xs) * len(ys) == len(values):

@@ -1,19 +1,19 @@
 """Predictions, as tables, points, rasters and files."""
 
 import math
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Literal
 
 import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import extras, rasters, scales, sources
+from . import extras, layers, rasters, scales
 from .errors import InvalidInput
 from .kriging import FURTHER
-from .sites import as_geometry, cells_at
+from .sites import are_east_and_north, cells_at, without_roles
 from .table import by_row
 
 if TYPE_CHECKING:
@@ -52,6 +52,7 @@ class Prediction:
     log_variance: NDArray[np.float64] | None = field(default=None, repr=False)
     _shift: float = field(default=0.0, repr=False)
     _transformed_response: str | None = field(default=None, repr=False)
+    _is_east_first: bool | None = field(default=None, repr=False)
 
     def places(self) -> pd.DataFrame:
         """What tells the rows apart: the sites, with any times and replicates."""
@@ -113,18 +114,26 @@ class Prediction:
 
     def _by_site(self, given: ArrayLike) -> "pd.Series[Any]":
         if extras.belongs_to(given, "xarray"):
-            given = cells_at(given, self.sites)
+            given = cells_at(given, self.sites, self._has_roles)
         elif self.raster and np.ndim(given) > 1:
-            sources.check_layout(given, self.raster, self._is_transposed)
+            layers.check_layout(given, self.raster, self._is_transposed)
         return by_row(given if np.size(given) == len(self.sites) else np.ravel(given), self.sites.index, self._is_indexed)
 
-    def _east_first(self) -> Self:
-        return replace(self, sites=self.sites[as_geometry(self.sites)])
+    @property
+    def _has_roles(self) -> bool:
+        if self._is_east_first is None:
+            return self.geographic or are_east_and_north(list(self.sites.columns))
+        return self._is_east_first
+
+    def _require_roles(self) -> None:
+        if not self._has_roles:
+            raise without_roles(list(self.sites.columns))
 
     def to_geopandas(self) -> Any:
         """A GeoDataFrame of points, with the other columns of `to_frame`. A third coordinate is their Z, and unless it is
         called z, a column too."""
-        geopandas, sites = extras.geographic("geopandas"), self._east_first().sites
+        self._require_roles()
+        geopandas, sites = extras.geographic("geopandas"), self.sites
         points = geopandas.points_from_xy(*sites.to_numpy().T, crs=self.crs)
         spent = [name for nth, name in enumerate(sites.columns) if nth < 2 or name == "z"]
         return geopandas.GeoDataFrame(self.to_frame().drop(columns=spent), geometry=points)
@@ -134,7 +143,8 @@ class Prediction:
 
         A time, a replicate or a third coordinate that varies is a further dimension.
         """
-        return rasters.to_xarray(self._east_first())
+        self._require_roles()
+        return rasters.to_xarray(self)
 
     def save(self, path: str | PathLike[str]) -> None:
         """Writes a file of the kind that its ending names: .tif (GeoTIFF), .nc (NetCDF), .gpkg, .parquet or .csv.

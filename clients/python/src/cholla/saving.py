@@ -26,10 +26,11 @@ def save(fit: Fit, path: str | PathLike[str]) -> None:
     data = fit.model._data
     described = {"format": FORMAT, "fit": fit._json, "model": asdict(fit.model._spec), "axes": asdict(data.axes)}
     # Earlier versions can read a file without these.
-    if data.axes.metres is None:
-        del described["axes"]["metres"]
     if fit.model.transform is None:
         del described["model"]["transform"]
+    for key in "metres", "is_east_first":
+        if described["axes"][key] is None:
+            del described["axes"][key]
     described["marks"] = asdict(data.marks)
     # Parquet wants text for the names of columns, and pandas does not.
     described["columns"] = list(data.frame.columns)

@@ -2,9 +2,8 @@
 
 import math
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
-from itertools import permutations
 from typing import Any, Literal, Self
 
 import numpy as np
@@ -13,7 +12,8 @@ import pandas as pd
 from . import extras
 from .cells import Use, of_data
 from .errors import InvalidInput
-from .sources import DEGREES, RASTER_AXES, Source, at_sites
+from .layers import RASTER_AXES, at_sites
+from .sources import DEGREES, Source
 from .systems import SAME_UNIT, WGS84
 
 GEOGRAPHIC = ("lon", "lat")
@@ -22,10 +22,9 @@ EUCLIDEAN = ("x", "y", "z")
 SAME_HEIGHT = 0.01
 # A cell's longitude and latitude may put it this far from where its axes do, for want of a datum or of digits.
 SAME_CELL_METRES = 1000
-# The names of an easting and of its northing, a line each: `easting` and `northing`, `utm_e` and `utm_n`, and the like.
-EAST_AND_NORTH = (r"(.*)east(.*)\n\1north\2", r"(|.*[_. ]|utm)e\n\1n", r"(.*)lon(?:g|gitude)?(.*)\n\1lat(?:itude)?\2")
-# Names that only hint at those: `x` and `y`, which surveyors use the other way round, `E_m` and `N_m`, `East` and `Northing`.
-HINTS = (r"(.*)x(.*)\n\1y\2", r"(.*)e(.*)\n\1n\2", r".*east.*\n.*north.*")
+# Names that say which way their axes point, in any case. `x, y` do so only in lower case: a surveyor's X points north.
+EAST_AND_NORTH = [("lon", "lat"), ("longitude", "latitude"), ("east", "north"), ("easting", "northing")]
+ROLES = ("east", "north", "up")
 
 
 @dataclass(frozen=True)
@@ -36,6 +35,7 @@ class Axes:
         origin: "geometry" if the sites are the data's points or cells, "instead" if they are columns that were chosen
             over those, and "table" if the data had only columns.
         metres: Their unit, if the data was a raster that stated that but no system.
+        is_east_first: Whether the first two are known to be a geometry's x and y. None leaves that to their names.
     """
 
     names: tuple[str, ...]
@@ -43,13 +43,19 @@ class Axes:
     crs: str | None
     origin: Literal["geometry", "instead", "table"] = "table"
     metres: float | None = None
+    is_east_first: bool | None = None
 
     @classmethod
     def find(
-        cls, source: Source, names: Sequence[str] | None, geographic: bool | None, crs: Any, others: pd.DataFrame
+        cls, source: Source, names: Sequence[str] | Mapping[str, str] | None, geographic: bool | None, crs: Any, others: pd.DataFrame
     ) -> Self:
         """`others` are the columns that have another role, and so are no third coordinate. The value's is the first."""
         origin: Literal["geometry", "instead", "table"] = "table" if source.sites is None else "instead"
+        is_east_first = None
+        if isinstance(names, Mapping):
+            if set(names) not in (set(ROLES[:2]), set(ROLES)):
+                raise InvalidInput(f"the roles of coordinates are 'east', 'north' and perhaps 'up', not {list(names)}")
+            names, is_east_first = [names[role] for role in ROLES if role in names], True
         if names is None and source.sites is not None:
             origin = "geometry"
             if crs is not None and source.crs is not None:
@@ -64,12 +70,12 @@ class Axes:
                 columns = list(source.frame.columns)
                 raise InvalidInput(f"say which of {columns} hold the sites, as in coordinates=['east', 'north']")
             names = EUCLIDEAN if found[0] != GEOGRAPHIC and "z" in source.frame and "z" not in others else found[0]
-        elif source.sites is not None and _are_alike(columns_of(source, (names if _are_in_doubt(names) else east_first(names))[:2]), source.sites):
-            origin = "table"
+        elif source.sites is not None and _are_alike(columns_of(source, names[:2]), source.sites):
+            if (str(names[1]).lower(), str(names[0]).lower()) in EAST_AND_NORTH:
+                raise InvalidInput(f"the columns {list(names[:2])} hold the geometry's x and y, but are named otherwise; drop `coordinates`, or rename them")
+            origin, is_east_first = "table", True
             if crs is None and source.crs is not None and geographic in (None, is_geographic(source.crs)):
                 crs = source.crs
-        elif source.sites is not None and _are_alike(columns_of(source, names[:2]), source.sites):
-            raise InvalidInput(f"the columns {list(names[:2])} hold the geometry's x and y, but are named otherwise; drop `coordinates`, or rename them")
         metres = None if origin == "instead" else source.metres
         if crs is not None:
             # Many programs call any unit metres, so that says less than the user's `crs` does.
@@ -87,7 +93,13 @@ class Axes:
             raise InvalidInput("sites need a longitude and a latitude, or two or three Euclidean coordinates")
         if geographic:
             refuse_latitude_first(names)
-        return cls(tuple(names), geographic, crs or (WGS84 if geographic else None), origin, None if crs or geographic else metres)
+        return cls(tuple(names), geographic, crs or (WGS84 if geographic else None), origin, None if crs or geographic else metres, is_east_first)
+
+    @property
+    def has_roles(self) -> bool:
+        """Whether the model can meet points and rasters. A system cannot say so, as programs order its axes as they like."""
+        is_known = are_east_and_north(self.names) if self.is_east_first is None else self.is_east_first
+        return is_known or self.geographic or self.origin == "geometry"
 
     @property
     def sent(self) -> tuple[str, ...]:
@@ -114,7 +126,7 @@ class Axes:
         if source.sites is None or source.crs is not None or self.geographic:
             return source
         names = tuple(source.sites.columns)
-        return source if names[0] not in DEGREES or list(names) == east_first(self.names)[:2] else replace(source, crs=WGS84)
+        return source if names[0] not in DEGREES or set(names) == set(self.names[:2]) else replace(source, crs=WGS84)
 
     def locate(self, source: Source) -> pd.DataFrame:
         """The sites of new data, in the model's coordinate system."""
@@ -122,18 +134,20 @@ class Axes:
             return columns_of(source, self.names)
         if degrees := self.placing_degrees(source):
             return columns_of(source, degrees).set_axis(list(self.names), axis=1)
-        names = east_first(self.names)
+        names = list(self.names)
         has_columns = all(name in source.frame and name not in source.added for name in names[:2])
         can_project = self.crs is not None and source.crs is not None
         if has_columns and (self.origin == "instead" or (self.origin == "table" and not can_project)):
             return columns_of(source, self.names)
+        if not self.has_roles:
+            raise without_roles(names)
         if self.origin == "instead" and not can_project:
             raise InvalidInput(f"the model's sites are the columns {list(self.names)}, so the new sites need them too")
-        flat = self._projected(source.sites.set_axis(as_geometry(self.names)[:2], axis=1), source.crs)
+        flat = self._projected(source.sites.set_axis(names[:2], axis=1), source.crs)
         if not can_project:
             _refuse_other_unit(source.metres or _unit_of(source.crs), math.inf if self.geographic else self.metres or _unit_of(self.crs))
             self._refuse_other_place(source)
-        return (flat if len(names) == 2 else pd.concat([flat, self._third(source, names[2])], axis=1))[list(self.names)]
+        return flat if len(names) == 2 else pd.concat([flat, self._third(source, names[2])], axis=1)
 
     def placing_degrees(self, source: Source) -> Sequence[str] | None:
         """For a model in degrees, the columns that place cells whose axes have no system, and may merely count them."""
@@ -247,39 +261,32 @@ def are_named_as_degrees(names: Sequence[Any]) -> bool:
 
 
 def refuse_latitude_first(names: Sequence[Any]) -> None:
-    if str(names[0]).lower() in ("lat", "latitude") or east_first(names[:2]) != list(names[:2]):
+    if str(names[0]).lower() in ("lat", "latitude") or hint_north_first(names):
         raise InvalidInput("give longitude before latitude")
 
 
-def east_first(names: Iterable[Any], pairs: Sequence[str] = EAST_AND_NORTH + HINTS) -> list[Any]:
-    """Coordinates in the order of x, y and z that their names suggest, or else in their own."""
-    names = list(names)
-    for east, north in permutations(names, 2):
-        if any(re.fullmatch(it, f"{east}\n{north}".lower()) for it in pairs):
-            return [east, north, *(name for name in names if name not in (east, north))]
-    return names
+def hint_north_first(names: Sequence[Any]) -> bool:
+    """As `POINT_Y, POINT_X` do. That is a reason to refuse them, and never to swap them."""
+    pairs, both = [*EAST_AND_NORTH, ("long", "lat"), ("lng", "lat"), ("x", "y"), ("e", "n")], f"{names[0]}\n{names[1]}".lower()
+    return any(re.fullmatch(rf"(.*){north}(.*)\n\1{east}\2", both) for east, north in pairs)
 
 
-def _are_in_doubt(names: Sequence[Any]) -> bool:
-    return east_first(names) != east_first(names, EAST_AND_NORTH)
+def are_east_and_north(names: Sequence[Any]) -> bool:
+    return tuple(names[:2]) == EUCLIDEAN[:2] or tuple(str(name).lower() for name in names[:2]) in EAST_AND_NORTH
 
 
-def as_geometry(names: Iterable[Any]) -> list[Any]:
-    """Coordinates in the order of a geometry's x, y and z. A mere hint at another order than their own is refused."""
-    names = list(names)
-    if _are_in_doubt(names):
-        raise InvalidInput(
-            f"the coordinates {names} do not say which is the x of points or of a raster, since surveyors call the easting y; "
-            "keep to tables, for the new sites and the map, or make the model with these columns named east and north"
-        )
-    return east_first(names)
+def without_roles(names: Sequence[Any]) -> InvalidInput:
+    return InvalidInput(
+        f"points and rasters have the east first, and the coordinates {list(names)} are not known to; make the model "
+        "with coordinates={'east': ..., 'north': ...}, or keep to tables for the new sites and the map"
+    )
 
 
-def cells_at(layer: Any, sites: pd.DataFrame) -> Any:
+def cells_at(layer: Any, sites: pd.DataFrame, has_roles: bool) -> Any:
     """A raster's cell at each site. Axes that are named as the coordinates are go by name."""
-    names = east_first(sites)
-    has_other_axes = any(it in pair and it not in names[:2] for it in layer.dims for pair in RASTER_AXES)
-    return at_sites(layer, sites[as_geometry(sites) if has_other_axes else names])
+    if not has_roles and any(it in pair and it not in sites.columns[:2] for it in layer.dims for pair in RASTER_AXES):
+        raise without_roles(list(sites.columns))
+    return at_sites(layer, sites)
 
 
 def _are_alike(columns: pd.DataFrame, sites: pd.DataFrame) -> bool:

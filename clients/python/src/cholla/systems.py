@@ -28,14 +28,15 @@ RADIANS = {"rad|radians?": 1, "urad|microrad(ians?)?": 1e-6}
 SAME_UNIT = 1e-5
 # No projected coordinate is this many metres, even with a zone's number in front.
 BEYOND_THE_EARTH = 1e8
-# Cells of so many km may as well be of so many metres.
-COARSE_KM = 50
 # Two statements of a system may put a place this many degrees apart for want of a datum, or of the Earth's shape.
 SAME_PLACE = 0.5
 
 
-def of_raster(raster: Any, x: str, y: str) -> tuple[Any, str | None]:
-    """The system of a dataset's axes, if it says. Or else the name of a variable that would say, but is missing or cannot be read."""
+def of_raster(raster: Any, x: str, y: str, *, is_file: bool = False) -> tuple[Any, str | None]:
+    """The system of a dataset's axes, if it says. Or else the name of a variable that would say, but is missing or cannot be read.
+
+    Only a file's axes may be in another unit than their system. Axes that were converted in memory keep their `units`.
+    """
     beside = {name: it.attrs for name, it in raster.variables.items() if not {x, y} <= set(it.dims)}
     for about in beside.values():
         if any(float(number) for number in str(about.get("GeoTransform", "")).split()[2:5:2]):
@@ -51,7 +52,7 @@ def of_raster(raster: Any, x: str, y: str) -> tuple[Any, str | None]:
     telling = set(STATEMENTS[:2] if is_longitude else STATEMENTS)
     is_named = bool(mappings)
     mappings = mappings or {name for name, about in beside.items() if telling & set(about)}
-    systems = [_system(name, beside[name], raster[x], raster[y], is_longitude) for name in sorted(mappings)]
+    systems = [_system(name, beside[name], raster[x], raster[y], is_longitude, is_file) for name in sorted(mappings)]
     # Beside lengths, a system in degrees that no layer names for them is that of the cells' longitudes and latitudes.
     if systems := [it for it in systems if it is not None and (is_named or not it.is_geographic or not _size(units, METRES))]:
         if not all(systems[0].equals(it, ignore_axis_order=True) for it in systems):
@@ -65,7 +66,7 @@ def of_raster(raster: Any, x: str, y: str) -> tuple[Any, str | None]:
                 if str(about[key]).strip().lower() not in NO_SYSTEM:
                     missing.add(key)
                 continue
-            system = _system(key, {"crs_wkt": about[key]}, raster[x], raster[y], is_longitude)
+            system = _system(key, {"crs_wkt": about[key]}, raster[x], raster[y], is_longitude, is_file)
             if system is not None and not (is_longitude if system.is_projected else _size(units, METRES)):
                 return system, None
     if units.startswith("degree") and x == "x":
@@ -89,7 +90,7 @@ def _mapping_of(stated: str, axis: str) -> str:
     return next((name for name, axes in zip(parts[1::2], parts[2::2], strict=True) if axis in axes.split()), parts[0].strip())
 
 
-def _system(name: str, about: Mapping[str, Any], x: Any, y: Any, is_longitude: bool) -> Any:
+def _system(name: str, about: Mapping[str, Any], x: Any, y: Any, is_longitude: bool, is_file: bool) -> Any:
     """What one variable's attributes state, in the unit of the axes."""
     # For a raster with no system, rioxarray and GDAL keep a variable that has only the cells' places and a title.
     if set(about) <= {"GeoTransform", "long_name"} and about.get("long_name", "CRS definition") == "CRS definition":
@@ -122,28 +123,12 @@ def _system(name: str, about: Mapping[str, Any], x: Any, y: Any, is_longitude: b
         if "geotransform" in map(str.lower, about):
             return system
         raise InvalidInput("the raster's axes say that they are in metres, and its system has another unit; correct one of them")
-    # Axes that were converted by hand keep their `units`, and lose their encoding.
-    is_doubtful = any("dtype" not in axis.encoding and _size(str(axis.attrs.get("units", "")), METRES) for axis in (x, y))
-    if is_doubtful and not _is_plausible(system, size, middle, max(abs(axis.diff(axis.dims[0]).values).max(initial=0) for axis in (x, y))):
+    if not is_file:
         raise InvalidInput(
-            "the raster's axes state another unit than its system, and are not as a file has them, so that unit may no longer hold; "
-            "give them in the system's unit, and correct their `units`"
+            "the raster's axes state another unit than its system; give the file's path, or open it with `cholla.read`. "
+            "Or give the axes in the system's unit, and correct their `units`"
         )
     return _in_unit(_read(about, size), size)
-
-
-def _is_plausible(system: Any, size: float, middle: list[float], step: float) -> bool:
-    """Whether axes are in the unit that they state, and not in their system's. Its area of use may tell, or else the size of a cell."""
-    as_stated, as_converted = (_is_in_area(system, [at / unit for at in middle]) for unit in (system.axis_info[0].unit_conversion_factor, size))
-    return as_stated if as_stated != as_converted else size == 1000 and 0 < step < COARSE_KM
-
-
-def _is_in_area(system: Any, place: list[float]) -> bool:
-    """Whether a place is where the system is meant to be used, if that is known."""
-    pyproj, code = extras.geographic("pyproj"), system.to_authority()
-    area = system.area_of_use or (code and pyproj.CRS(":".join(code)).area_of_use)
-    lon, lat = pyproj.Transformer.from_crs(system, WGS84, always_xy=True).transform(*place)
-    return bool(area and area.south <= lat <= area.north and (lon - area.west) % 360 <= ((area.east - area.west) % 360 or 360))
 
 
 def _refuse_contradiction(name: str, about: Mapping[str, Any], metres: float, middle: list[float]) -> None:

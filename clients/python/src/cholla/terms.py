@@ -15,7 +15,7 @@ from formulaic.materializers import PandasMaterializer  # type: ignore[import-un
 from formulaic.parser.algos.tokenize import tokenize  # type: ignore[import-untyped]
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
-from . import arithmetic, integers, scales
+from . import arithmetic, integers, rowwise, scales
 from .cells import LABELS, Use
 from .errors import InvalidInput
 from .table import numeric
@@ -101,6 +101,10 @@ class Formula:
     def transformed_response(self) -> str | None:
         texts = [it.expr for term in self._left for it in term.factors if it.eval_method.value == "python"]
         return next((text for text in texts if not scales.is_linear(_parsed(text))), None)
+    def check_is_by_row(self) -> None:
+        """Refuses a term that may mean something else at new sites."""
+        for factor in (it for term in self._right for it in term.factors if it.eval_method.value == "python"):
+            rowwise.check(_parsed(factor.expr), factor.expr, self.predictors)
 
     def check_arithmetic(self, frame: pd.DataFrame, *, of_new_sites: bool = False) -> None:
         """Refuses what would be worked out otherwise than it reads."""
