@@ -4,6 +4,7 @@
 
 mod dataset;
 mod interrupt;
+pub mod longitudes;
 mod marks;
 mod order;
 mod sites;

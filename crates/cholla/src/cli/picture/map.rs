@@ -3,6 +3,7 @@
 use colorous::Gradient;
 use embedded_graphics::prelude::*;
 use embedded_graphics::text::Alignment;
+use geometry::longitudes;
 
 use super::{Canvas, Frame, Panel, limits, ticks};
 
@@ -37,6 +38,8 @@ impl Ground {
         labels: &[String],
         spacing: Option<[f64; 2]>,
     ) -> Self {
+        let joined = (axes[0] == "lon").then(|| longitudes::contiguous(coordinates[0], coordinates[1]));
+        let coordinates = [joined.as_deref().unwrap_or(coordinates[0]), coordinates[1]];
         let edges = coordinates.map(limits);
         let size = shape(axes, edges).map(|side| (side * LONGER_SIDE).max(LEAST_SIDE) as i32);
         let scale = [0, 1].map(|axis| f64::from(size[axis]) / (edges[axis].1 - edges[axis].0));

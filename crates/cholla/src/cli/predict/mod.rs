@@ -114,7 +114,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (out, map) =
         (Destination::of(&options.out, Format::Csv)?, Destination::of(&options.map, Format::Png)?);
     let Given { data, model, mean } = options.given.load()?;
-    let places = Places::new(&options.places, &data)?;
+    let places = Places::new(&options.places, &data, mean.as_ref())?;
     if options.map.is_some() && places.axes.len() > 2 {
         return Err(invalid("a map needs sites in a plane or on the sphere; drop --map").into());
     }

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use api::Error;
-use geometry::{Columns, MAX_ROWS};
+use api::{Error, Mean};
+use geometry::{Columns, MAX_ROWS, longitudes};
 
 use crate::cli::data::{Data, Rows};
 use crate::cli::invalid;
@@ -46,9 +46,9 @@ pub struct Places {
 }
 
 impl Places {
-    pub fn new(options: &Options, data: &Data) -> Result<Self, Error> {
+    pub fn new(options: &Options, data: &Data, mean: Option<&Mean>) -> Result<Self, Error> {
         let Some(path) = &options.at else {
-            return Self::grid(options.grid.as_deref().unwrap_or(""), &options.bounds, data);
+            return Self::grid(options.grid.as_deref().unwrap_or(""), &options.bounds, data, mean);
         };
         let (columns, rows) =
             data.new_sites(path).map_err(|error| invalid(format!("in {}: {error}", path.display())))?;
@@ -62,13 +62,13 @@ impl Places {
     }
 
     /// Row by row from the bottom left, with the edges included.
-    fn grid(size: &str, bounds: &[f64], data: &Data) -> Result<Self, Error> {
+    fn grid(size: &str, bounds: &[f64], data: &Data, mean: Option<&Mean>) -> Result<Self, Error> {
         let (dataset, axes) = (&data.dataset, data.dataset.axes());
+        let (own, is_on_sphere) = (dataset.columns(&axes).map_err(invalid)?, axes[0] == "lon");
         let edges = match *bounds {
-            [] => {
-                let coordinates = dataset.columns(&axes).map_err(invalid)?;
-                [extent(&coordinates[0]), extent(&coordinates[1])]
-            }
+            [] if is_on_sphere => [extent(&longitudes::contiguous(&own[0], &own[1])), extent(&own[1])],
+            [] => [extent(&own[0]), extent(&own[1])],
+            [x0, x1, y0, y1] if is_on_sphere => [longitudes::eastwards(x0, x1), (y0, y1)],
             [x0, x1, y0, y1] => [(x0, x1), (y0, y1)],
             _ => [(0.0, 0.0); 2],
         };
@@ -86,7 +86,13 @@ impl Places {
             let coordinate = |site| (edges[axis].0 + index(site) as f64 * spacing[axis]).min(edges[axis].1);
             (0..counts[0] * counts[1]).map(coordinate).collect()
         };
-        let columns = data.sites_at(&[column(0), column(1)]).map_err(|name| {
+        let mut coordinates: [Vec<f64>; 2] = [column(0), column(1)];
+        // A trend in the longitude was fitted to the data's own numbers for it.
+        if is_on_sphere && mean.is_some_and(|mean| mean.covariates.contains(&axes[0])) {
+            let (least, most) = extent(&own[0]);
+            coordinates[0].iter_mut().for_each(|lon| *lon = longitudes::nearest(*lon, least.midpoint(most)));
+        }
+        let columns = data.sites_at(&coordinates).map_err(|name| {
             invalid(format!("a grid has no values of `{name}`; list the sites in a file, for --at"))
         })?;
         dataset.locate(&columns).map_err(|error| invalid(format!("in the new sites: {error}")))?;
