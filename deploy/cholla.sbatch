@@ -22,13 +22,16 @@ export dir=$PWD/cholla-$SLURM_JOB_ID port=${CHOLLA_PORT:-7400}
 
 # Runs on each machine. It prints the machine's name if its node lives until it is told to stop.
 node() {
-    local me
+    local me zone=
     me=$(awk -v name="$SLURMD_NODENAME" '$1 == name {print $2}' "$dir/addresses")
+    # The machines under one leaf switch, or in one block, may be lost together. Slurm names that, and then the machine.
+    if [[ ${SLURM_TOPOLOGY_ADDR_PATTERN:-} == *.node ]]; then zone=${SLURM_TOPOLOGY_ADDR%".$SLURMD_NODENAME"}; fi
+    zone=${zone//[^[:alnum:]._-]/-}
     trap : INT
     # shellcheck disable=SC2086
     cholla node --data "$dir/$SLURMD_NODENAME" --listen "$me:$port" --http "$me:$((port + 1))" --seeds "$seeds" \
-        --secret-file "$dir/secret" --token-file "$dir/token" ${CHOLLA_NODE_FLAGS:-} &>"$dir/$SLURMD_NODENAME.log" &&
-        echo "$SLURMD_NODENAME"
+        ${key:+--secret-file "$key"} --token-file "$dir/token" ${zone:+--zone="${zone: ${#zone} > 100 ? -100 : 0}"} \
+        ${CHOLLA_NODE_FLAGS:-} &>"$dir/$SLURMD_NODENAME.log" && echo "$SLURMD_NODENAME"
 }
 
 first_three() { head -3 "$dir/addresses" | awk -v form="$1" '{printf (NR > 1 ? "," : "") form, $2}'; }
@@ -37,12 +40,14 @@ first_three() { head -3 "$dir/addresses" | awk -v form="$1" '{printf (NR > 1 ? "
 form() {
     if [[ -e $dir ]]; then mv --no-target-directory --backup=numbered "$dir" "$dir.earlier"; fi
     mkdir -m 700 "$dir"
-    for name in secret token; do od -An -N32 -tx1 /dev/urandom | tr -d ' \n' >"$dir/$name"; done
-    sinfo --noheader --Node --nodes "$1" --Format NodeList:255,NodeAddr:255 | sort -u >"$dir/addresses"
+    sinfo --all --noheader --Node --nodes "$1" --Format NodeList:255,NodeAddr:255 | sort -u >"$dir/addresses"
     machines=$(wc -l <"$dir/addresses")
     seeds=$(first_three "%s:$port")
-    export seeds
-    head -3 "$dir/addresses" | while read -r name _; do mkdir "$dir/$name" && touch "$dir/$name/found"; done
+    # A cluster of one has no key.
+    export seeds key=
+    if ((machines > 1)); then key=$dir/secret; fi
+    cholla init --data "$dir/$(awk 'NR == 1 {print $1}' "$dir/addresses")" --token-file "$dir/token" \
+        ${key:+--voters "$seeds" --secret-file "$key"} >/dev/null
     printf 'export CHOLLA_SERVER=%q CHOLLA_TOKEN=%q\n' "$(first_three "http://%s:$((port + 1))")" "$(<"$dir/token")" >"$dir/env"
     # shellcheck source=/dev/null
     source "$dir/env"
@@ -67,7 +72,7 @@ trap stop EXIT
 
 form "$SLURM_JOB_NODELIST" 30
 if [[ ! $step ]]; then
-    # A cluster is founded only once all its seeds are up, and one of them is not.
+    # A new cluster works only once all its first voters are up, and one of them is not.
     stop
     living=$(paste -s -d , "$dir/stopped")
     echo "No cluster has formed yet; trying again with ${living:-all machines}." >&2

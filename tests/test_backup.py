@@ -47,7 +47,9 @@ def assert_has_everything(cluster, backed_up):
         assert cluster.evaluate(fit, POINT)["loglik"] == pytest.approx(before[-1]["loglik"], rel=2e-8)
     cluster.result(backed_up["busy"], 7)
     assert [it["state"] for it in history(cluster, backed_up["busy"])] == ["saved"] * 8
-    datasets = cluster.request("GET", "/v1/datasets", token=backed_up["ann"]["token"])["datasets"]
+    assert refusal(cluster.request, "GET", "/v1/datasets", token=backed_up["ann"]["token"]).status == 401
+    ann = cluster.request("POST", "/v1/tokens", {"name": "ann", "inherit": True})
+    datasets = cluster.request("GET", "/v1/datasets", token=ann["token"])["datasets"]
     assert [dataset["id"] for dataset in datasets] == [backed_up["own"]]
     assert refusal(cluster.request, "GET", "/v1/datasets", token=backed_up["bob"]["token"]).status == 401
 
@@ -66,10 +68,11 @@ def test_a_restored_cluster_has_everything_and_outlives_its_first_node(backed_up
 
 
 def test_one_node_at_another_address_is_enough(backed_up, tmp_path):
-    restore = ["restore", backed_up["backup"], "--data", tmp_path / "node-0", "--address", "127.74.1.1:7400"]
+    restore = ["restore", backed_up["backup"], "--data", tmp_path / "node-0", "--token-file", tmp_path / "new-token"]
     printed(*restore)
     assert "already holds a ledger" in cholla(*restore).stderr
     with FixedCluster(1, tmp_path) as cluster:
+        cluster.token = (tmp_path / "new-token").replace(tmp_path / "token").read_text().strip()
         cluster.start_all()
         assert_has_everything(cluster, backed_up)
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -35,19 +36,27 @@ SlurmdSpoolDir={folder}/%n
 SlurmctldPidFile={folder}/controller.pid
 SlurmdPidFile={folder}/%n.pid
 NodeName=m[2-4] NodeAddr=127.0.0.[2-4] Port=[6002-6004] CPUs=1 RealMemory=1000
-PartitionName=all Nodes=ALL Default=YES
+PartitionName=all Nodes=ALL Default=YES Hidden=YES
+"""
+TOPOLOGY = """
+SwitchName=left Nodes=m[2-3]
+SwitchName=right Nodes=m4
+SwitchName=top Switches=left,right
 """
 
 
 @pytest.fixture
-def slurm(tmp_path):
+def slurm(tmp_path, request):
     """Runs commands beside a private Slurm. That trusts everyone, so it has a network namespace to itself."""
     if not shutil.which("slurmctld") or subprocess.run(["unshare", "--net", "true"]).returncode:
         pytest.skip("needs Slurm, and the right to make a network namespace")
     folder, host = tmp_path / "s", socket.gethostname().split(".")[0]
     for machine in MACHINES:
         (folder / machine).mkdir(parents=True)
-    (folder / "conf").write_text(SLURM_CONF.format(host=host, folder=folder))
+    topology = getattr(request, "param", "")
+    (folder / "topology.conf").write_text(topology)
+    plugin = "TopologyPlugin=topology/tree\n" if topology else ""
+    (folder / "conf").write_text(SLURM_CONF.format(host=host, folder=folder) + plugin)
     env = os.environ | {"SLURM_CONF": str(folder / "conf"), "PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}"}
     with contextlib.ExitStack() as stack:
 
@@ -68,9 +77,9 @@ def slurm(tmp_path):
         for machine in MACHINES:
             start(*enter, "slurmd", "-D", "-N", machine)
         # A job outlives the daemons, so it must be gone before they are.
-        stack.callback(wait_until, lambda: not run("squeue", "--noheader"), "the job to be cancelled")
+        stack.callback(wait_until, lambda: not run("squeue", "--all", "--noheader"), "the job to be cancelled")
         stack.callback(run, "scancel", "--name=cholla")
-        wait_until(lambda: run("sinfo", "--noheader", "--format=%D %t").split() == ["3", "idle"], "idle machines")
+        wait_until(lambda: run("sinfo", "--all", "--noheader", "--format=%D %t").split() == ["3", "idle"], "idle machines")
         yield run
 
 
@@ -93,7 +102,7 @@ def test_a_slurm_job_computes_and_outlives_a_node(slurm, tmp_path):
     os.kill(node_with_data(tmp_path / "cholla-1/m4"), signal.SIGKILL)
     (tmp_path / "go").write_text("\n")
 
-    wait_until(lambda: not slurm("squeue", "--noheader"), "the job to end", 90)
+    wait_until(lambda: not slurm("squeue", "--all", "--noheader"), "the job to end", 90)
     assert "JobState=COMPLETED" in slurm("scontrol", "show", "job", "1")
     assert json.loads((tmp_path / "answer.json").read_text())["state"] == "saved"
     assert "stopped" in (tmp_path / "cholla-1/m2.log").read_text()
@@ -103,15 +112,28 @@ def test_a_requeued_slurm_job_starts_and_keeps_the_earlier_folder(slurm, tmp_pat
     (tmp_path / "cholla-1/m2").mkdir(parents=True)
     (tmp_path / "cholla-1/m2/ledger").write_text("results")
     slurm("sbatch", "--nodes=3", "--export=ALL,CHOLLA_NODE_FLAGS=--threads=1", DEPLOY / "cholla.sbatch", "cholla", "status")
-    wait_until(lambda: not slurm("squeue", "--noheader"), "the job to end", 90)
+    wait_until(lambda: not slurm("squeue", "--all", "--noheader"), "the job to end", 90)
     assert "JobState=COMPLETED" in slurm("scontrol", "show", "job", "1")
     assert (tmp_path / "cholla-1.earlier/m2/ledger").read_text() == "results"
 
 
 def test_a_slurm_job_that_exports_only_some_variables_starts(slurm):
     slurm("sbatch", "--nodes=3", "--export=PATH,SLURM_CONF,CHOLLA_NODE_FLAGS=--threads=1", DEPLOY / "cholla.sbatch", "cholla", "status")
-    wait_until(lambda: not slurm("squeue", "--noheader"), "the job to end", 90)
+    wait_until(lambda: not slurm("squeue", "--all", "--noheader"), "the job to end", 90)
     assert "JobState=COMPLETED" in slurm("scontrol", "show", "job", "1")
+
+
+@pytest.mark.parametrize(
+    "slurm, zones", [(TOPOLOGY, ["top.left", "top.left", "top.right"]), ("", [])], ids=["tree", "one"], indirect=["slurm"]
+)
+def test_a_slurm_job_takes_its_zones_from_the_topology_if_it_has_one(slurm, tmp_path, zones):
+    """With no topology the job has one machine, and so is a cluster of one."""
+    work = f"pgrep -af '^cholla node --data {tmp_path}/|/cholla node --data {tmp_path}/' >nodes"
+    script = [DEPLOY / "cholla.sbatch", "bash", "-c", work]
+    slurm("sbatch", f"--nodes={len(zones) or 1}", "--export=ALL,CHOLLA_NODE_FLAGS=--threads=1", *script)
+    wait_until(lambda: not slurm("squeue", "--all", "--noheader"), "the job to end", 90)
+    assert "JobState=COMPLETED" in slurm("scontrol", "show", "job", "1")
+    assert sorted(re.findall(r"--zone=(\S+)", (tmp_path / "nodes").read_text())) == zones
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")

@@ -56,7 +56,7 @@ def test_a_way_through_what_another_user_has_put_in_a_shared_folder_is_refused(t
     assert "belongs to another user" in refusal_to_start(shared / path)
     keys = {"CHOLLA_SECRET": TOKEN, "CHOLLA_TOKEN": TOKEN}
     node = ["node", "--listen", free_address(), "--http", free_address()]
-    for command in (node, ["restore", tmp_path, "--address", free_address()]):
+    for command in (node, ["restore", tmp_path, "--token-file", tmp_path / "token"]):
         assert "belongs to another user" in cholla(*command, "--data", shared / path, env=keys, timeout=60).stderr
 
 

@@ -1,14 +1,13 @@
-"""Real seeds that all come back with empty disks, while no other node can be reached."""
+"""How a cluster begins, and that no empty or stray folder begins a second one in its place."""
 
 import contextlib
 import shutil
 import time
-from pathlib import Path
 from urllib.error import HTTPError
 
 import pytest
-from cluster import DIRECT, Cluster, Refused, history, printed, refusal, wait_until
-from lone_node import lone_node
+from cluster import DIRECT, Cluster, Refused, cholla, free_address, history, printed, refusal, wait_until
+from lone_node import KEYS, lone_node
 from samples import point, sites
 
 QUICK = ["--", "--failure-timeout=2"]
@@ -55,14 +54,30 @@ def save_and_cut_off(cluster):
     return fit, saved
 
 
+def address(cluster, node):
+    command = cluster.nodes[node]["command"]
+    return command[command.index("--listen") + 1]
+
+
+def stop(cluster, nodes):
+    for node in nodes:
+        cluster.kill(node)
+    wait_until(lambda: not any(is_listening(cluster, node) for node in nodes), "their deaths")
+
+
 def found_again(cluster):
-    """An operator takes the wiped seeds for a new cluster."""
-    wipe(cluster, SEEDS)
-    await_refusal(cluster, SEEDS, "folder is empty")
+    """An operator takes the wiped seeds for a new cluster. Returns the flags that give a node its key and token."""
+    stop(cluster, SEEDS)
+    files = [f"--{name}-file={cluster.directory}/second-{name}" for name in ("secret", "token")]
     for seed in SEEDS:
-        Path(cluster.nodes[seed]["data"], "found").touch()
-    for seed in SEEDS:
-        cluster.await_ready(seed)
+        shutil.rmtree(cluster.nodes[seed]["data"])
+        cluster.nodes[seed]["command"] += files
+    voters = ",".join(address(cluster, seed) for seed in SEEDS)
+    printed("init", "--data", cluster.nodes[0]["data"], "--voters", voters, *files)
+    for step in cluster.start, cluster.await_ready:
+        for seed in SEEDS:
+            step(seed)
+    return files
 
 
 def await_record(cluster, fit, saved):
@@ -77,9 +92,8 @@ def recover(cluster):
     assert refusal(history, cluster, 1, node).code == "unavailable"
     cluster.kill(node)
     wait_until(lambda: not is_listening(cluster, node), "its death")
-    command = cluster.nodes[node]["command"]
-    address = command[command.index("--listen") + 1]
-    printed("recover", "--data", cluster.nodes[node]["data"], "--address", address, "--accept-loss")
+    voters = ",".join(address(cluster, voter) for voter in OTHERS)
+    printed("recover", "--data", cluster.nodes[node]["data"], "--voters", voters, "--accept-loss")
     cluster.start(node)
 
 
@@ -97,58 +111,58 @@ def test_wiped_seeds_found_nothing_and_catch_up(tmp_path):
         await_record(cluster, fit, saved)
 
 
-def test_an_operator_can_found_a_new_cluster_once(tmp_path):
+def test_a_node_that_is_brought_back_on_an_empty_folder_founds_nothing(tmp_path):
     with Cluster(1, tmp_path, flags=QUICK) as cluster:
-        permit = Path(cluster.nodes[0]["data"], "found")
-        wipe(cluster, [0])
-        await_refusal(cluster, [0], "folder is empty")
-        permit.touch()
-        cluster.await_ready(0)
-        assert not permit.exists()
+        stop(cluster, [0])
+        shutil.rmtree(cluster.nodes[0]["data"])
+        for _ in range(2):
+            done = cholla(*cluster.nodes[0]["command"][1:], timeout=60)
+            assert done.returncode == 1 and "`cholla init`" in done.stderr
+        (tmp_path / "token").unlink()
+        printed("init", "--data", cluster.nodes[0]["data"], "--token-file", tmp_path / "token")
+        cluster.restart(0)
+        assert refusal(cluster.request, "GET", "/v1/fits").code == "unauthorized"
 
 
-def test_a_second_cluster_halts_when_the_first_calls(tmp_path):
+def test_a_second_cluster_denies_nothing_to_the_clients_of_the_first(tmp_path):
     with Cluster(5, tmp_path, flags=QUICK) as cluster:
         fit, saved = save_and_cut_off(cluster)
-        found_again(cluster)
+        files = found_again(cluster)
         for node in OTHERS:
             cluster.resume(node)
-        await_refusal(cluster, SEEDS, "has halted")
-
-        for node in OTHERS:
-            cluster.pause(node)
+        await_refusal(cluster, OTHERS, "the key of another cluster")
         for seed in SEEDS:
-            cluster.kill(seed)
-            cluster.start(seed)
-        await_refusal(cluster, SEEDS, "has halted")
+            assert refusal(history, cluster, fit, seed).code == "unauthorized"
+            del cluster.nodes[seed]["command"][-len(files) :]
 
-        for node in OTHERS:
-            cluster.resume(node)
         wipe(cluster, SEEDS)
         recover(cluster)
         await_record(cluster, fit, saved)
 
 
-def test_a_node_that_once_ran_alone_does_not_halt_the_cluster_it_is_pointed_at(tmp_path):
+def test_a_node_that_once_ran_alone_does_not_disturb_the_cluster_it_is_pointed_at(tmp_path):
     with Cluster(3, tmp_path / "cluster", flags=QUICK) as cluster:
         fit = cluster.new_fit(cluster.upload(sites(300)))
         saved = [cluster.evaluate(fit, point(0))]
         command, log = cluster.nodes[0]["command"], tmp_path / "node.log"
-        secret, seeds = ([flag, command[command.index(flag) + 1]] for flag in ("--secret-file", "--seeds"))
-        with lone_node(tmp_path, *secret):
+        key, seeds = ([flag, command[command.index(flag) + 1]] for flag in ("--secret-file", "--seeds"))
+        with lone_node(tmp_path):
             wait_until(lambda: "founded a new cluster" in log.read_text(), "a cluster of its own")
-        with lone_node(tmp_path, *secret, *seeds):
-            wait_until(lambda: "another cluster" in log.read_text(), "a seed's answer")
-            for node in SEEDS:
-                assert history(cluster, fit, node) == saved
+        for flags in key, seeds, key + seeds:
+            node = ["node", "--data", tmp_path / "data", "--listen", free_address(), "--http", free_address()]
+            done = cholla(*node, *flags, env=KEYS, timeout=60)
+            assert done.returncode == 1 and "holds a cluster of one" in done.stderr
+        for node in SEEDS:
+            assert history(cluster, fit, node) == saved
 
 
-def test_a_node_without_seeds_admits_no_other(tmp_path):
+def test_a_node_without_a_key_admits_no_other(tmp_path):
     """On an empty disk it would found a cluster again."""
-    first, second = tmp_path / "first", tmp_path / "second"
+    first, second, key = tmp_path / "first", tmp_path / "second", tmp_path / "key"
     first.mkdir()
     second.mkdir()
-    with lone_node(first) as node, lone_node(second, "--seeds", node["address"]) as joiner:
+    key.write_text(f"cholla-key-{1:016x}-{KEYS['CHOLLA_SECRET']}")
+    with lone_node(first) as node, lone_node(second, "--seeds", node["address"], "--secret-file", key) as joiner:
         wait_until(lambda: "admits no other" in (second / "node.log").read_text(), "the reason")
         with pytest.raises(HTTPError) as refused:
             DIRECT.open(joiner["url"] + "/v1/ready")
@@ -156,48 +170,86 @@ def test_a_node_without_seeds_admits_no_other(tmp_path):
             assert b"admits no other" in answer.read()
 
 
-def test_founding_waits_for_every_seed(tmp_path):
+def test_founding_waits_for_every_voter(tmp_path):
     with Cluster(3, tmp_path, flags=QUICK) as cluster:
-        permits = [Path(node["data"], "found") for node in cluster.nodes]
-        wipe(cluster, SEEDS)
-        await_refusal(cluster, SEEDS, "folder is empty")
-        cluster.kill(2)
-        wait_until(lambda: not is_listening(cluster, 2), "its death")
-        for permit in permits:
-            permit.touch()
-        assert refusal(cluster.request, "GET", "/v1/fits").code == "unavailable"
-        # A cluster that was founded too soon would refuse as well, at the gate. But its files would be gone.
-        assert all(permit.exists() for permit in permits)
+        stop(cluster, SEEDS)
+        for seed in SEEDS:
+            shutil.rmtree(cluster.nodes[seed]["data"])
+        init = ["init", "--data", cluster.nodes[0]["data"], "--voters", ",".join(address(cluster, it) for it in SEEDS)]
+        for name in "secret", "token":
+            (tmp_path / name).unlink()
+        printed(*init, "--secret-file", tmp_path / "secret", "--token-file", tmp_path / "token")
+        cluster.token = (tmp_path / "token").read_text().strip()
+        cluster.start(0)
+        cluster.start(1)
+        await_refusal(cluster, (0, 1), address(cluster, 2))
+        refused = refusal(cluster.request, "GET", "/v1/fits")
+        assert refused.code == "unavailable" and "must be started once" in refused.message
         cluster.start(2)
         for seed in SEEDS:
             cluster.await_ready(seed)
-        wait_until(lambda: not any(permit.exists() for permit in permits), "the files to go")
+
+
+@pytest.mark.parametrize(
+    "voters, complaint",
+    [
+        ("127.0.0.1:1", "2 to 5"),
+        (",".join(f"127.0.0.1:{port}" for port in range(1, 7)), "2 to 5"),
+        ("127.0.0.1:1,127.0.0.1:1", "twice"),
+        ("127.0.0.1:1,127.0.0.1", "HOST:PORT"),
+        ("0.0.0.0:1,127.0.0.1:2", "no node can dial"),
+        ("127.0.1.1:1,192.0.2.1:1", "/etc/hosts"),
+    ],
+)
+def test_voters_that_could_never_meet_are_refused(tmp_path, voters, complaint):
+    done = cholla("init", "--voters", voters, *(f"--{it}={tmp_path / it}" for it in ("data", "secret-file", "token-file")))
+    assert done.returncode == 1 and complaint in done.stderr and not list(tmp_path.iterdir())
+
+
+def test_no_key_token_or_log_is_used_for_a_second_cluster(tmp_path):
+    def init(**names):
+        paths = [f"--{flag.replace('_', '-')}={tmp_path / name}" for flag, name in names.items()]
+        return cholla("init", "--voters=127.0.0.1:1,127.0.0.1:2", *paths)
+
+    def files():
+        return {path: path.read_bytes() for path in tmp_path.iterdir() if path.is_file()}
+
+    first = {"data": "data", "secret_file": "key", "token_file": "token"}
+    second = {flag: f"second-{name}" for flag, name in first.items()}
+    assert init(**first).returncode == 0
+    before = files()
+    assert {path.stat().st_mode & 0o077 for path in tmp_path.rglob("*")} == {0}
+    for flag, name in first.items():
+        done = init(**second | {flag: name})
+        assert done.returncode == 1 and str(tmp_path / name) in done.stderr
+        assert files() == before and not list(tmp_path.glob("second-data/*"))
+
+    assert init(**second).returncode == 0
+    key = ["key", "--data", tmp_path / "data", "--secret-file"]
+    assert "the key of another cluster" in cholla(*key, tmp_path / "second-key").stderr
+    printed(*key, tmp_path / "new-key")
+    (cluster, secret), (same, other) = ((tmp_path / name).read_text().rsplit("-", 1) for name in ("key", "new-key"))
+    assert cluster == same and secret != other
 
 
 def test_an_operator_can_keep_the_second_cluster(tmp_path):
     with Cluster(5, tmp_path, flags=QUICK) as cluster:
         save_and_cut_off(cluster)
-        found_again(cluster)
+        files = found_again(cluster)
+        cluster.token = (tmp_path / "second-token").read_text().strip()
         fit = cluster.new_fit(cluster.upload(sites(200)))
         saved = [cluster.evaluate(fit, point(9))]
         for node in OTHERS:
             cluster.resume(node)
-        await_refusal(cluster, SEEDS, "has halted")
-        assert refusal(history, cluster, fit).code == "unavailable"
+            cluster.nodes[node]["command"] += files
+        await_refusal(cluster, OTHERS, "the key of another cluster")
+        assert history(cluster, fit) == saved
 
-        for node in range(5):
-            cluster.kill(node)
-        wait_until(lambda: not any(is_listening(cluster, node) for node in range(5)), "their deaths")
-        for node in OTHERS:
-            shutil.rmtree(cluster.nodes[node]["data"])
-        for seed in SEEDS:
-            Path(cluster.nodes[seed]["data"], "second-cluster").unlink()
-        for node in range(5):
-            cluster.start(node)
+        wipe(cluster, OTHERS)
         await_record(cluster, fit, saved)
 
 
-def test_a_disk_from_before_cholla_up_was_given_more_nodes_waits_for_them(tmp_path):
+def test_a_disk_from_before_cholla_up_was_given_more_nodes_is_refused(tmp_path):
     home, old_disk = tmp_path / "cluster", tmp_path / "old-disk"
     with Cluster(1, home, flags=QUICK) as cluster:
         fit = cluster.new_fit(cluster.upload(sites(300)))
@@ -209,9 +261,8 @@ def test_a_disk_from_before_cholla_up_was_given_more_nodes_waits_for_them(tmp_pa
         wait_until(lambda: not any(is_listening(cluster, node) for node in SEEDS), "their deaths")
         shutil.rmtree(cluster.nodes[0]["data"])
         old_disk.rename(cluster.nodes[0]["data"])
-        cluster.start(0)
-        await_refusal(cluster, [0], "is waiting for the voters")
-        cluster.start(1)
-        cluster.start(2)
-        cluster.await_ready(0)
+    done = cholla("up", "--nodes", 3, "--dir", home, timeout=60)
+    assert done.returncode == 1 and "holds a cluster of one" in done.stderr
+    shutil.rmtree(cluster.nodes[0]["data"])
+    with Cluster(3, home, flags=QUICK) as cluster:
         assert history(cluster, fit) == saved

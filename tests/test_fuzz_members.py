@@ -82,7 +82,8 @@ class Greeted:
     """A connection on which the node has spoken, and waits for a proof."""
 
     def __init__(self, cluster, address):
-        self.secret = (cluster.directory / "secret").read_bytes().strip()
+        *_, cluster_id, self.secret = (cluster.directory / "secret").read_bytes().strip().split(b"-")
+        self.cluster = struct.pack("<Q", int(cluster_id, 16))
         self.version = re.search(rb"build\W+([0-9a-f]{64})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
         host, port = address.split(":")
         self.socket, self.binding = dial(host, int(port))
@@ -91,7 +92,7 @@ class Greeted:
 
     def proof(self, answer, role=b"dialler", **changes):
         it = vars(self) | changes
-        return hmac.digest(it["secret"], it["version"] + it["binding"] + role + it["greeting"] + answer, "sha256")
+        return hmac.digest(it["secret"], it["cluster"] + it["version"] + it["binding"] + role + it["greeting"] + answer, "sha256")
 
     def __enter__(self):
         return self
@@ -144,6 +145,7 @@ def test_only_the_proof_for_this_session_and_this_node_is_taken(cluster, draw):
             lambda peer: answer + peer.proof(answer, greeting=earlier.greeting),
             lambda peer: answer + peer.proof(answer, b"listener"),
             lambda peer: answer + peer.proof(answer, secret=b""),
+            lambda peer: answer + peer.proof(answer, cluster=bytes(8)),
             lambda peer: for_another + peer.proof(for_another),
             lambda peer: introduction(door, PARCELS - 1) + peer.proof(answer),
             lambda peer: peer.greeting * 2,

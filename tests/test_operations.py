@@ -47,7 +47,8 @@ def test_an_exported_history_has_every_bit(cluster):
 
 def test_a_node_with_the_wrong_secret_says_so(cluster, tmp_path):
     seed = cluster.request("GET", "/v1/status")["nodes"][0]["address"]
-    with lone_node(tmp_path, "--seeds", seed):
+    (key := tmp_path / "key").write_text((cluster.directory / "secret").read_text().strip() + "0")
+    with lone_node(tmp_path, "--seeds", seed, "--secret-file", key):
         wait_until(lambda: "another cluster secret" in (tmp_path / "node.log").read_text(), "the reason")
 
 
@@ -147,7 +148,7 @@ def test_nodes_under_tls_give_the_same_bits_and_take_a_node_back(cluster, tmp_pa
     def checksum(on):
         return on.evaluate(on.new_fit(on.upload(sites(3000))), POINT, nodes=3)["report"]["checksum"]
 
-    with Cluster(3, tmp_path, flags=["--", "--tls-between-nodes"]) as encrypted:
+    with Cluster(3, tmp_path) as encrypted:
         encrypted.kill(0)
         encrypted.restart(0)
         assert checksum(encrypted) == checksum(cluster)

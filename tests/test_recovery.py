@@ -79,7 +79,7 @@ def test_two_of_three_refuse_until_the_third_returns_or_is_given_up(tmp_path, re
         assert re.search(f"{re.escape(address(cluster, absent))}.*cholla recover", log)
 
         if remedy == "recover":
-            recover = ["recover", "--data", cluster.nodes[heir]["data"], "--address", address(cluster, heir)]
+            recover = ["recover", "--data", cluster.nodes[heir]["data"], "--voters", f"{address(cluster, heir)},{address(cluster, other)}"]
             assert "another node is using" in cholla(*recover, "--accept-loss").stderr
             cluster.kill(heir)
             cluster.restarted[0].wait()

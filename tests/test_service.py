@@ -96,7 +96,7 @@ def test_an_analyst_reaches_only_their_own(cluster):
     listed = json.dumps(cluster.request("GET", "/v1/tokens"))
     assert "bob" in listed and "ada.l" not in listed and bob["token"] not in listed
 
-    secrets = [cluster.token, bob["token"], (cluster.directory / "secret").read_text().strip()]
+    secrets = [cluster.token, bob["token"], (cluster.directory / "secret").read_text().strip().split("-")[-1]]
     public = [log.read_text() for log in cluster.directory.glob("*.log")] + [str(cluster.nodes)]
     assert not any(secret in text for secret in secrets for text in public)
 

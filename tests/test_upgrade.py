@@ -83,6 +83,12 @@ def test_old_backups_are_restored_and_their_work_goes_on(archive, tmp_path):
     with Cluster(3, tmp_path / "new") as cluster:
         copies = lambda: {dataset["copies"] for dataset in cluster.request("GET", "/v1/datasets")["datasets"]}
         wait_until(lambda: copies() == {3}, "three copies of each dataset")
+        assert cluster.request("GET", "/v1/tokens")["tokens"] == []
+        del answers["got"]["/v1/tokens"]
+        for name, analyst in zip(("ann", "bob"), answers["analysts"]):
+            assert refusal(cluster.request, "GET", "/v1/datasets", token=analyst["token"]).code == "unauthorized"
+            token = cluster.request("POST", "/v1/tokens", {"name": name, "inherit": True})["token"]
+            assert [it["id"] for it in cluster.request("GET", "/v1/datasets", token=token)["datasets"]] == [analyst["dataset"]]
         for path, answer in answers["got"].items():
             assert_still_says(cluster.request("GET", path), answer, path)
         cluster.result(answers["backed_up_busy"], 23)
@@ -90,6 +96,21 @@ def test_old_backups_are_restored_and_their_work_goes_on(archive, tmp_path):
         for fit in answers["open"]:
             before = history(cluster, fit)[9]
             assert cluster.evaluate(fit, before["parameters"])["loglik"] == pytest.approx(before["loglik"], rel=2e-8)
+
+
+def test_the_upgrade_step_lets_a_node_join_on_an_empty_folder(tmp_path):
+    answers = unpack(next(path for path in ARCHIVES if "format-13-cluster" in path.name), tmp_path)
+    with cluster_on(tmp_path) as cluster:
+        shutil.rmtree(cluster.nodes[2]["data"])
+        keyless = subprocess.run(cluster.nodes[2]["command"], capture_output=True, text=True, timeout=60)
+        assert keyless.returncode == 1 and "`cholla key`" in keyless.stderr
+        # A node that still has the bare secret works with those that have the key.
+        cluster.nodes[1]["command"] += ["--secret-file", shutil.copy(tmp_path / "secret", tmp_path / "bare")]
+        printed("key", "--data", cluster.nodes[0]["data"], "--secret-file", tmp_path / "secret")
+        cluster.start_all()
+        for fit in answers["open"]:
+            path = f"/v1/fits/{fit}/evaluations/9"
+            assert_still_says(cluster.request("GET", path, node=2), answers["got"][path], path)
 
 
 def log_until_killed(cluster, call, count):

@@ -4,11 +4,12 @@ import contextlib
 import http.client
 import json
 import os
-import secrets
 import signal
 import subprocess
 import time
 from pathlib import Path
+
+import founding
 
 from .disk import Disk
 
@@ -22,7 +23,6 @@ class Lab:
         """If `is_alone`, only the first node is started, as its own seed."""
         self.flags = flags
         self.binary, self.folder, self.network = binary, Path(folder), network
-        self.token, self.secret = secrets.token_hex(16), secrets.token_hex(16)
         self.urls = [f"http://{address}" for address in network.http]
         self.nodes = list(range(len(self.urls)))
         self.founders = self.nodes[:1] if is_alone else self.nodes
@@ -33,9 +33,9 @@ class Lab:
         for node in self.nodes:
             if self.network.is_private:
                 self.disks[node].mount()
+        self.keys = founding.found(self.binary, self.disks[0].data, self.addresses(self.seeds))
+        self.token = self.keys["CHOLLA_TOKEN"]
         for node in self.founders:
-            self.disks[node].data.mkdir(parents=True, exist_ok=True)
-            (self.disks[node].data / "found").touch()
             self.start(node)
         if not all(self.await_ready(node, members=len(self.founders)) for node in self.founders):
             self.__exit__()
@@ -46,15 +46,18 @@ class Lab:
         for node in list(self.processes):
             self.kill(node)
 
+    def addresses(self, nodes):
+        return [self.network.peers[node] for node in nodes]
+
     def log(self, node):
         return self.folder / f"node-{node}.log"
 
     def start(self, node):
         command = [*self.network.enter(node), self.binary, "node", "--data", self.disks[node].data]
         command += ["--listen", self.network.peers[node], "--http", self.network.http[node]]
-        command += ["--seeds", ",".join(self.network.peers[seed] for seed in self.seeds), "--threads", "1", "--memory", "2GiB"]
+        command += ["--seeds", ",".join(self.addresses(self.seeds)), "--threads", "1", "--memory", "2GiB"]
         command += self.flags
-        environment = {**os.environ, "CHOLLA_TOKEN": self.token, "CHOLLA_SECRET": self.secret}
+        environment = os.environ | self.keys
         with self.log(node).open("a") as log:
             self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 

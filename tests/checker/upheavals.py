@@ -1,9 +1,12 @@
 """Faults that change who is in the cluster, and troubles that last. `Nemesis` has them as methods."""
 
+import contextlib
 import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+
+import founding
 
 from . import record
 from .disk import Disk
@@ -20,23 +23,40 @@ HEAD_START_SECONDS = 8
 
 class Upheavals:
     def grow(self):
-        """The first node has worked alone, and now the others join it."""
+        """The first node has worked alone, and now it is stopped, given a key, and joined by the others."""
         newcomers = self.living[1:]
         with self.fault("grow", self.living):
             time.sleep(5)
             self.first_copy = self.copy_disk(0, Disk.archive)
-            for node in newcomers:
+            self.stop([0])
+            self.lab.seeds = self.living[:3]
+            self.lab.keys |= founding.grow(self.lab.binary, self.lab.disks[0].data, self.lab.addresses(self.lab.seeds))
+            for node in self.living:
                 self.lab.start(node)
                 time.sleep(self.rng.uniform(0, 1))
-            self.await_newcomers(newcomers)
+            self.await_newcomers(self.living)
             for node in newcomers:
                 self.copy_disk(node, Disk.back_up)
             self.copy_disk(0, Disk.back_up)
-        self.lab.seeds = self.living[:3]
 
     def first_disk(self):
-        """After `grow`: all stop, and the first node is back first, on its disk from when it was alone."""
-        self.return_early(0, self.first_copy, [])
+        """After `grow`: all stop, and the first node is back first, on its disk from when it was alone.
+
+        It must refuse that disk, which is then emptied as it advises.
+        """
+        with self.fault("amnesia", self.living, note=self.first_copy.name):
+            self.stop(self.living)
+            self.lab.disks[0].go_back(self.first_copy)
+            self.lab.start(0)
+            refusing = self.lab.processes.pop(0)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                refusing.wait(HAND_OVER_SECONDS)
+            if refusing.poll() != 1:
+                self.complain(0, "did not refuse the disk of a cluster of one")
+            refusing.kill()
+            self.lab.disks[0].wipe()
+            self.start_in_turn([0])
+        self.await_return(self.living)
 
     def any_old_disk(self):
         """All stop. One returns on a disk of any earlier membership, and some are up well before the rest."""
@@ -177,24 +197,24 @@ class Upheavals:
             time.sleep(1.5)
             self.stop([node for node in self.living if node != chosen])
             self.lab.seeds = sorted((kept + lost)[:3])
-            self.force_recovery(chosen)
+            self.force_recovery(chosen, kept)
             for node in set(self.living) - {chosen, *lost}:
                 self.lab.start(node)
             time.sleep(head_start)
             self.lab.start(chosen)
-            self.follow_advice(chosen)
+            self.follow_advice(chosen, kept)
             time.sleep(3)
             self.lab.disks[lost[0]].wipe()
             for node in lost:
                 self.lab.start(node)
         self.await_return(self.living)
 
-    def force_recovery(self, node):
+    def force_recovery(self, node, voters):
         command = [self.lab.binary, "recover", "--data", self.lab.disks[node].data, "--accept-loss"]
-        done = subprocess.run([*command, "--address", self.lab.network.peers[node]], capture_output=True, text=True)
+        done = subprocess.run([*command, "--voters", ",".join(self.lab.addresses({node, *voters}))], capture_output=True, text=True)
         self.log.write(kind="recovery", nodes=[node], start=record.now(), end=record.now(), note=done.stdout + done.stderr)
 
-    def follow_advice(self, node):
+    def follow_advice(self, node, voters):
         """Recovers again from any survivor that a refusal names, until work goes on."""
         deadline = time.monotonic() + HAND_OVER_SECONDS
         while (self.lab.ask(node, "/v1/ready") or {}).get("nodes", 0) < 2 or not self.lab.ask(node, "/v1/quotas"):
@@ -204,7 +224,7 @@ class Upheavals:
             if named := re.search(r"the node at (\S+) has saved results", str(answer)):
                 node = self.lab.network.peers.index(named[1])
                 self.stop([node])
-                self.force_recovery(node)
+                self.force_recovery(node, voters)
                 self.lab.start(node)
             time.sleep(0.5)
 

@@ -6,6 +6,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import founding
 from cluster import BINARY, Cluster
 
 BACKUPS = sorted(Path(__file__).parent.glob("*-backup.tar.xz"))
@@ -26,11 +27,12 @@ class FixedCluster(Cluster):
         self.directory, self.restarted, self.token = Path(directory), [], "the-token-of-the-old-folders"
         hosts = [f"127.74.{nodes}.{node + 1}" for node in range(nodes)]
         self.urls = [f"http://{host}:7401" for host in hosts]
+        self.addresses = [f"{host}:7400" for host in hosts]
         self.nodes = [{"data": self.directory / f"node-{node}"} for node in range(nodes)]
         for node, host in zip(self.nodes, hosts):
             node["command"] = [BINARY, "node", "--data", node["data"], "--threads=1", "--memory=1GiB"]
             node["command"] += [f"--listen={host}:7400", f"--http={host}:7401"]
-            node["command"] += ["--seeds", ",".join(f"{seed}:7400" for seed in hosts)]
+            node["command"] += ["--seeds", ",".join(self.addresses)]
             node["command"] += ["--secret-file", self.directory / "secret", "--token-file", self.directory / "token"]
 
     def __enter__(self):
@@ -45,10 +47,11 @@ class FixedCluster(Cluster):
         self.kill_all()
         self.lock.close()
 
-    def permit_founding(self):
-        for node in self.nodes:
-            node["data"].mkdir(exist_ok=True)
-            (node["data"] / "found").touch()
+    def found(self):
+        keys = founding.found(BINARY, self.nodes[0]["data"], self.addresses)
+        for name in "secret", "token":
+            if text := keys.get(f"CHOLLA_{name.upper()}"):
+                (self.directory / name).write_text(text)
 
     def start_all(self):
         for step in self.start, self.await_ready:

@@ -109,7 +109,7 @@ def pack(kind, directory, names):
 
 for nodes, kind in (1, "node"), (3, "cluster"):
     with tempfile.TemporaryDirectory() as directory, FixedCluster(nodes, directory) as cluster:
-        cluster.permit_founding()
+        cluster.found()
         cluster.start_all()
         Path(directory, "answers.json").write_text(json.dumps(make(cluster)))
         pack(kind, directory, [f"node-{node}" for node in range(nodes)])

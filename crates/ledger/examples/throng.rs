@@ -85,8 +85,9 @@ async fn start(nodes: usize, folder: &std::path::Path) -> Result<Vec<Ledger>> {
         endpoints.push(Endpoint::bind(anywhere, None, Secret::new(b"a secret for loopback only")?).await?);
     }
     let seeds: Vec<_> = endpoints.iter().take(3).map(|endpoint| endpoint.me().address).collect();
-    (0..seeds.len()).try_for_each(|seed| ledger::permit_founding(&folder.join(seed.to_string())))?;
-    let starting = endpoints.into_iter().enumerate().map(|(node, endpoint)| {
+    let cluster = ledger::ClusterId::draw();
+    ledger::found(&folder.join("0"), cluster, &seeds)?;
+    let starting = endpoints.into_iter().enumerate().map(async |(node, endpoint)| {
         let profile = Profile {
             url: String::new(),
             threads: 1,
@@ -96,7 +97,10 @@ async fn start(nodes: usize, folder: &std::path::Path) -> Result<Vec<Ledger>> {
             bf16: false,
             zone: None,
         };
-        Ledger::start(Config::new(folder.join(node.to_string()), seeds.clone(), profile), endpoint)
+        let (credential, address) = (ledger::Credential::Key(cluster), endpoint.me().address);
+        let launch = ledger::Launch { credential, seeds: ledger::Seeds::Others, address };
+        let folder = ledger::Folder::open(&folder.join(node.to_string()), launch).await?;
+        Ledger::start(Config::new(seeds.clone(), profile), endpoint, folder).await
     });
     let ledgers = try_join_all(starting).await?;
     ledgers.iter().for_each(|ledger| drop(tokio::spawn(answer_at_once(ledger.clone()))));

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use crate::context::Context;
 use crate::presence::Presence;
 use crate::route::{Router, answer_call};
 use crate::wire::{self, Request, Service};
-use crate::{Config, Error, seat};
+use crate::{Config, Error, Folder, seat};
 
 /// The longest command. The record is kept in memory, so anything bulky belongs in a file.
 const LONGEST_COMMAND: usize = 1 << 20;
@@ -66,11 +67,13 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// Opens the data folder and begins to look for the cluster. Uses transport services 0 to 7.
-    pub async fn start(config: Config, endpoint: Endpoint) -> io::Result<Self> {
-        let (store, disk) = seat::open(&config.dir, endpoint.me().address).await?;
-        let context = Arc::new(Context::new(config, endpoint, disk));
-        let seat = seat::start(&context, store);
+    /// Begins to look for the folder's cluster. Uses transport services 0 to 7.
+    ///
+    /// The endpoint must admit only the nodes of [that cluster](Folder::cluster).
+    pub async fn start(config: Config, endpoint: Endpoint, folder: Folder) -> io::Result<Self> {
+        folder.seat_if_alone(endpoint.me().address).await?;
+        let context = Arc::new(Context::new(config, endpoint, &folder));
+        let seat = seat::start(&context, folder);
         context.serve(Service::Beats, answer_call);
         context.serve(Service::Calls, answer_call);
         let (router, presence) = (Arc::new(Router::new(context.clone())), Arc::new(Presence::default()));
@@ -79,9 +82,9 @@ impl Ledger {
         Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), room: None, _running })
     }
 
-    /// Takes in the address of a seed whose name did not resolve at the start.
-    pub fn add_seed(&self, seed: std::net::SocketAddr) {
-        self.context.seeds.add(seed);
+    /// Replaces the addresses at which the node looks for its cluster.
+    pub fn set_seeds(&self, seeds: Vec<std::net::SocketAddr>) {
+        *self.context.seeds.lock() = seeds;
     }
 
     /// A handle that has `room` made for each long answer. Its orders and reads fail with [`Error::Revoked`] from the
@@ -222,9 +225,12 @@ impl Ledger {
 
     /// Which of these files may be erased, provided that they have not been saved again since this call began.
     pub async fn condemned(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
+        // A folder that has not been read may hold a longer log than a recovery kept, and that log's files.
+        let or_unknown = self.context.has_read_folder.load(Ordering::Acquire);
         let mut condemned = Vec::new();
         for some in among.chunks(MOST_DIGESTS) {
-            condemned.extend(expect!(self.read(Query::Condemned(some.to_vec())).await, Condemned)?);
+            let query = Query::Condemned { among: some.to_vec(), or_unknown };
+            condemned.extend(expect!(self.read(query).await, Condemned)?);
         }
         Ok(condemned)
     }
@@ -532,7 +538,7 @@ impl Ledger {
             sleep(self.context.config.tick()).await;
         }
         let directory = self.context.directory.borrow().clone();
-        let copied = voter.back_up(&self.context.config.dir, directory).await;
+        let copied = voter.back_up(&self.context.dir, directory).await;
         copied.map_err(|error| Error::NoBackup(error.to_string()))
     }
 

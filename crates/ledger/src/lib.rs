@@ -6,9 +6,9 @@
 //!
 //! | Module | Subject |
 //! |---|---|
+//! | `identity` | which cluster a node is of, from its key and its folder |
 //! | `seat` | a voter's disk, its Raft, and the gate that keeps a stale disk from voting |
 //! | `directory` | the lineage and the voters, and which of two histories is the cluster's |
-//! | `second` | halting a cluster that was founded over an older one |
 //! | `leader` | answering calls, detecting failures, replacing voters |
 //! | `route`, `presence` | finding the leader, and staying a member |
 
@@ -17,20 +17,20 @@ mod config;
 mod context;
 mod directory;
 mod handle;
+mod identity;
 mod leader;
 mod presence;
 mod route;
 mod seat;
-mod second;
-mod seeds;
 #[expect(hidden_glob_reexports, reason = "the encoding in `record::wire` is not for users of the ledger")]
 mod wire;
 
 pub use arrival::Arrival;
 pub use config::Config;
 pub use handle::{LONGEST_PAGE, Ledger, Room};
+pub use identity::{ClusterId, Credential, Holding, Launch, Seeds};
 pub use record::*;
 pub use seat::{
-    Inventory, LEDGER_FILE, Recovered, force_recovery, inspect_backup, is_to_found, permit_founding,
+    Folder, Inventory, LEDGER_FILE, Recovered, examine, force_recovery, found, grow, inspect_backup,
     restore_backup,
 };

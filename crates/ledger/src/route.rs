@@ -75,8 +75,8 @@ struct Guess {
     turn: usize,
     /// Nodes that did not answer. A leader among them is called through another voter.
     shunned: BTreeSet<SocketAddr>,
-    /// The voters that another node said it was waiting for, and when.
-    awaited: Option<(Vec<SocketAddr>, Instant)>,
+    /// Why another node said it was kept at the gate, and when.
+    held_up: Option<(Error, Instant)>,
 }
 
 impl Router {
@@ -173,22 +173,19 @@ impl Router {
 
     /// Why no leader answers, as far as this node knows.
     pub fn outage(&self) -> Error {
-        if self.context.halt.holds() {
-            return Error::SecondCluster;
-        }
         if let Some(dissent) = self.context.dissent.outage(self.context.address) {
             return dissent;
-        }
-        if self.context.config.explicit_founding && self.context.directory.borrow().lineage.is_none() {
-            return Error::Unfounded;
         }
         if let Some(refusal) = self.context.recent_refusal() {
             return refusal;
         }
-        let own = Some(self.context.awaited.lock().clone()).filter(|voters| !voters.is_empty());
-        let heard = self.guess.lock().awaited.clone();
+        if self.context.directory.borrow().lineage.is_none() {
+            return Error::Unfounded;
+        }
+        let own = self.context.held_up.lock().clone();
+        let heard = self.guess.lock().held_up.clone();
         let heard = heard.filter(|(_, when)| when.elapsed() < self.context.config.failure_timeout * 2);
-        own.or(heard.map(|(voters, _)| voters)).map_or(Error::Unavailable, Error::VotersAwaited)
+        own.or(heard.map(|(why, _)| why)).unwrap_or(Error::Unavailable)
     }
 
     async fn try_once(&self, request: &Request, limit: Duration) -> Option<Outcome> {
@@ -213,8 +210,8 @@ impl Router {
                 return Some(*outcome);
             }
             Ok(Answer::Elsewhere(hint)) => self.retarget(target, hint),
-            Ok(Answer::Awaiting(voters)) => {
-                self.guess.lock().awaited = Some((voters, Instant::now()));
+            Ok(Answer::HeldUp(why)) => {
+                self.guess.lock().held_up = Some((why, Instant::now()));
                 self.retarget(target, None);
             }
             Err(error) if is_silence(&error) => {
@@ -286,7 +283,7 @@ impl Router {
         if self.proven.send_if_modified(|proven| proven.replace(target) != Some(target)) {
             guess.target = Some(target).filter(|&target| target != self.context.address);
         }
-        guess.awaited = None;
+        guess.held_up = None;
         guess.shunned.remove(&target);
         guess.hearsay &= guess.target.is_some_and(|aimed| aimed != target);
     }
@@ -319,8 +316,7 @@ pub async fn answer_call(context: Arc<Context>, call: Call) -> Option<Answer> {
     let voter = voter.filter(|_| context.directory.borrow().voters.contains(&context.address));
     let leader = voter.as_ref().and_then(|voter| voter.leader()).filter(|&leader| leader != context.address);
     let Some((voter, leader)) = voter.zip(leader) else {
-        let awaited = context.awaited.lock().clone();
-        return Some(if awaited.is_empty() { Answer::Elsewhere(None) } else { Answer::Awaiting(awaited) });
+        return Some(context.held_up.lock().clone().map_or(Answer::Elsewhere(None), Answer::HeldUp));
     };
     if !call.relay_to.contains(&leader) {
         return Some(Answer::Elsewhere(Some(leader)));

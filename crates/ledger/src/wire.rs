@@ -73,6 +73,6 @@ pub enum Answer {
     Settled(Box<Outcome>),
     /// This node cannot answer, and here is who it believes to lead.
     Elsewhere(Option<SocketAddr>),
-    /// This node knows of no leader, and is kept at the gate until these voters answer.
-    Awaiting(Vec<SocketAddr>),
+    /// This node knows of no leader, and is kept at the gate for this reason.
+    HeldUp(crate::Error),
 }

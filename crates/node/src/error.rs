@@ -7,16 +7,17 @@ use super::tls::TlsError;
 /// Why a node cannot start or go on.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// A secret is missing or too short.
-    #[error("give {flag} or set {variable}, with at least {shortest} characters and the same on every node")]
-    NoSecret {
-        /// The flag that names its file.
-        flag: &'static str,
-        /// The environment variable that can hold it.
-        variable: &'static str,
-        /// The least length.
-        shortest: usize,
-    },
+    /// The operator's token is missing or too short.
+    #[error(
+        "give --token-file or set CHOLLA_TOKEN, with at least {} characters and the same on every node",
+        transport::SHORTEST_SECRET
+    )]
+    NoToken,
+    /// What was given as the key is none.
+    #[error(
+        "--secret-file or CHOLLA_SECRET does not hold a whole key; copy the file that `cholla init` wrote"
+    )]
+    BrokenKey,
     /// The node listens on every interface, and does not say which to dial.
     #[error("other nodes cannot dial {0}; give --advertise HOST:PORT")]
     Unadvertised(std::net::SocketAddr),

@@ -47,26 +47,12 @@ pub struct Options {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
 
-    // Gains nothing, and need never be turned on: it is accepted so that older scripts still run. See
-    // journal/bug-borrowed-proof.md.
-    /// Has no effect: the traffic between nodes is always encrypted
-    #[arg(long)]
-    pub tls_between_nodes: bool,
-
-    /// The nodes that found the cluster: the same few on every node. They do so only once a file named `found` is put
-    /// in their folders, so that seeds which have lost their disks never start a second one [default: a cluster of one,
-    /// which needs no file and admits no other node]
+    /// Where to look for the cluster: a few of its nodes, or a name with the addresses of many [default: with no key
+    /// either, a cluster of one, which admits no other node]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Vec<String>,
 
-    // Lets a node with no seeds admit others, and keeps its emptied disk from founding a second cluster. Off,
-    // so that a lone node starts with no further step; `--seeds` implies it. Turn it on for a lone node that is
-    // to grow. The gain is safety, and was not measured. See journal/bug-second-founding.md.
-    /// Wait for the file `found` even without --seeds, and admit other nodes
-    #[arg(long)]
-    pub explicit_founding: bool,
-
-    /// File with the secret that nodes prove to each other [default: $CHOLLA_SECRET]
+    /// File with the cluster's key, which `cholla init` writes [default: $CHOLLA_SECRET]
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
 

@@ -1,28 +1,47 @@
-//! The cluster's secret and the operator's token. Neither is ever printed.
+//! The cluster's key and the operator's token. Neither is ever printed.
 
 use std::path::Path;
 
-use ledger::Digest;
+use ledger::{ClusterId, Credential, Digest};
 use transport::SHORTEST_SECRET;
 
-use super::{Error, Options};
+use super::{Error, Key, Options, draw_secret};
 
 /// A hash of the code that nodes must agree on. It is no secret.
 pub const BUILD: &str = env!("CHOLLA_BUILD");
 
 pub struct Secrets {
+    key: Option<Key>,
     operator: blake3::Hash,
     token_key: [u8; 32],
 }
 
 impl Secrets {
-    pub fn read(options: &Options) -> Result<(Self, transport::Secret), Error> {
-        let secret = read(options.secret_file.as_deref(), "--secret-file", "CHOLLA_SECRET")?;
-        let token = read(options.token_file.as_deref(), "--token-file", "CHOLLA_TOKEN")?;
+    pub fn read(options: &Options) -> Result<Self, Error> {
+        let key = read(options.secret_file.as_deref(), "CHOLLA_SECRET")?;
+        let key = key.map(|text| Key::parse(&text).ok_or(Error::BrokenKey)).transpose()?;
+        let token = read(options.token_file.as_deref(), "CHOLLA_TOKEN")?;
+        let token = token.filter(|token| token.len() >= SHORTEST_SECRET).ok_or(Error::NoToken)?;
+        let secret = key.as_ref().map_or(&token, |key| &key.secret);
         let token_key = blake3::derive_key("cholla issued tokens", secret.as_bytes());
+        Ok(Self { key, operator: Self::hash(&token).into(), token_key })
+    }
+
+    pub fn credential(&self) -> Credential {
+        self.key
+            .as_ref()
+            .map_or(Credential::None, |key| key.cluster.map_or(Credential::Secret, Credential::Key))
+    }
+
+    /// What a node of this cluster proves in a handshake. A cluster of one proves what no other node knows.
+    pub fn for_handshakes(&self, cluster: Option<ClusterId>) -> transport::Secret {
+        let secret = |text: &str| transport::Secret::new(text).expect("its length was checked");
+        let secret = match self.key.as_ref().zip(cluster) {
+            Some((key, cluster)) => secret(&key.secret).for_cluster(cluster.0),
+            None => secret(&draw_secret()),
+        };
         // A gang of two versions would hang, each member in its own graph.
-        let secret = transport::Secret::new(secret).expect("its length was checked").for_version(BUILD);
-        Ok((Self { operator: Self::hash(&token).into(), token_key }, secret))
+        secret.for_version(BUILD)
     }
 
     /// All that the ledger knows of a token.
@@ -42,15 +61,12 @@ impl Secrets {
     }
 }
 
-fn read(file: Option<&Path>, flag: &'static str, variable: &'static str) -> Result<String, Error> {
+fn read(file: Option<&Path>, variable: &str) -> Result<Option<String>, Error> {
     let text = match file {
         Some(file) => {
-            std::fs::read_to_string(file).map_err(Error::doing(format!("read {}", file.display())))?
+            Some(std::fs::read_to_string(file).map_err(Error::doing(format!("read {}", file.display())))?)
         }
-        None => std::env::var(variable).unwrap_or_default(),
+        None => std::env::var(variable).ok().filter(|text| !text.is_empty()),
     };
-    match text.trim() {
-        text if text.len() >= SHORTEST_SECRET => Ok(text.to_owned()),
-        _ => Err(Error::NoSecret { flag, variable, shortest: SHORTEST_SECRET }),
-    }
+    Ok(text.map(|text| text.trim().to_owned()))
 }

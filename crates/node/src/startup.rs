@@ -3,22 +3,19 @@
 use std::fs::{self, Permissions};
 use std::future::ready;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Event, Executor};
-use futures_util::FutureExt;
-use futures_util::future::join_all;
-use ledger::{Ledger, Profile};
+use ledger::{Credential, Folder, Launch, Ledger, Profile};
 use likelihood::Machine;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
-use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
 
 use super::anchors::Anchors;
@@ -26,14 +23,11 @@ use super::datasets::Datasets;
 use super::memory::Account;
 use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
 use super::secrets::{BUILD, Secrets};
+use super::seeds::{Seeds, address_of};
 use super::shares::Shares;
 use super::traces::Traces;
 use super::{Error, Node, Options, duties, host, inquiries, speed, tile_maps};
 
-/// Machines that start together may not know each other's names at first. They are given this many failure timeouts.
-const SEEDS_AWAITED_FOR: u32 = 15;
-const LOOKUP_EVERY: Duration = Duration::from_secs(1);
-const LOOKUPS_PER_WARNING: u64 = 60;
 /// Freeing gigabytes of tiles takes a killed process a while.
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
 /// Searches for a starting point that run at once: two, and one more for every two threads up to this many.
@@ -45,15 +39,31 @@ pub async fn start(
     options: &Options,
     threads: usize,
 ) -> Result<(Arc<Node>, mpsc::Receiver<Event<super::evaluating::Evaluating>>, TcpListener), Error> {
-    let (secrets, secret) = Secrets::read(options)?;
+    let secrets = Secrets::read(options)?;
     let listen = resolve(&options.listen).await?;
     let advertise = match &options.advertise {
         Some(name) => Some(resolve(name).await?),
         None => None,
     };
-    if advertise.unwrap_or(listen).ip().is_unspecified() {
+    let (address, failure_timeout) = (advertise.unwrap_or(listen), options.failure_timeout);
+    if address.ip().is_unspecified() {
         return Err(Error::Unadvertised(listen));
     }
+    let budget = host::budget(options.memory, options.receive_budget)?;
+    // A silent name server takes longer to give up than a recovered node listens for survivors.
+    let seeds = Seeds::look_up(&options.seeds, failure_timeout / 4).await?;
+    let has_distant_seeds = seeds.addresses().iter().any(|seed| !seed.ip().is_loopback());
+    if listen.ip().is_unspecified() && address.ip().is_loopback() && has_distant_seeds {
+        return Err(Error::AdvertisesLoopback(address));
+    }
+
+    let using_data = || Error::doing(format!("use {}", options.data.display()));
+    super::make_private(&options.data).map_err(using_data())?;
+    close_to_others(&options.data);
+    let launch =
+        Launch { credential: secrets.credential(), seeds: seeds.relative_to(listen, address), address };
+    let folder = once_free(|| Folder::open(&options.data, launch)).await.map_err(using_data())?;
+    let secret = secrets.for_handshakes(folder.cluster());
     let endpoint = once_free(|| Endpoint::bind(listen, advertise, secret.clone())).await;
     let endpoint = endpoint.map_err(Error::doing(format!("listen on {listen}")))?;
     let mut http = resolve(&options.http).await?;
@@ -66,16 +76,18 @@ pub async fn start(
 
     let scheme = if options.tls_cert.is_some() { "https" } else { "http" };
     let url = format!("{scheme}://{}", options.advertise_http.clone().unwrap_or(http.to_string()));
-    let failure_timeout = options.failure_timeout;
-    let budget = host::budget(options.memory, options.receive_budget)?;
     let memory = budget.memory;
     let arithmetic = tile::arithmetic();
-    tracing::info!(address = %endpoint.me().address, url, threads, memory, arithmetic, build = BUILD, "starting");
+    let cluster = folder.cluster().map(tracing::field::display);
+    tracing::info!(address = %endpoint.me().address, url, cluster, threads, memory, arithmetic, build = BUILD, "starting");
+    if folder.cluster().is_some() && launch.credential == Credential::Secret {
+        tracing::warn!(
+            "the secret names no cluster, so no node can join on an empty folder; run `cholla key`"
+        );
+    }
     if options.memory > Some(memory) {
         tracing::warn!(memory, "--memory is more than the machine or the cgroup has; taking the default");
     }
-    super::make_private(&options.data).map_err(Error::doing(format!("use {}", options.data.display())))?;
-    close_to_others(&options.data);
     let capacity = budget.for_runs(threads);
     let profile = Profile {
         url,
@@ -86,35 +98,15 @@ pub async fn start(
         bf16: tile::has_fast_bf16(),
         zone: options.zone.clone(),
     };
-    let needs_all = ledger::is_to_found(&options.data);
-    let (mut seeds, unknown) = seeds(&options.seeds, needs_all, failure_timeout).await?;
-    if listen.ip().is_unspecified() && seeds.iter().any(|seed| !seed.ip().is_loopback()) {
-        let me = endpoint.me().address;
-        if me.ip().is_loopback() {
-            return Err(Error::AdvertisesLoopback(me));
-        }
-        // Debian puts a host's own name on loopback. The other nodes know that seed by the address that it advertises.
-        let own = seeds.iter_mut().filter(|seed| seed.ip().is_loopback() && seed.port() == listen.port());
-        own.for_each(|seed| *seed = me);
-    }
-    let mut config = ledger::Config::new(options.data.clone(), seeds, profile);
-    config.seed_names.clone_from(&options.seeds);
+    let mut config = ledger::Config::new(seeds.addresses(), profile);
     config.failure_timeout = failure_timeout;
-    config.explicit_founding |= options.explicit_founding;
-    if options.tethered {
-        // A scratch cluster has no earlier life to hear from.
-        config.founding_wait = Duration::ZERO;
-    }
     // These bound what a voter keeps in memory.
     (config.queue_bytes, config.fit_bytes) = ((memory / 128).clamp(2 << 20, config.queue_bytes), memory / 64);
     config.snapshot_bytes = config.snapshot_bytes.min(budget.memory / 64);
     config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
 
-    let ledger = once_free(|| Ledger::start(config.clone(), endpoint.clone())).await;
-    let ledger = ledger.map_err(Error::doing(format!("use {}", options.data.display())))?;
-    for name in unknown {
-        tokio::spawn(add_once_resolved(name, ledger.clone()));
-    }
+    let ledger = Ledger::start(config, endpoint.clone(), folder).await.map_err(using_data())?;
+    tokio::spawn(seeds.keep_looking_up(ledger.clone()));
     let account = Account::new(budget, threads);
     let pool = likelihood::Pool::new(budget.work, threads, host::ceiling(&budget, capacity));
     account.add_cache(&pool);
@@ -196,66 +188,8 @@ fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(1024)
 }
 
-/// The least address of a name, so that every node and every command resolves it alike. Blocks.
-pub fn address_of(name: &str) -> io::Result<SocketAddr> {
-    name.to_socket_addrs()?.min().ok_or(io::ErrorKind::NotFound.into())
-}
-
 async fn resolve(name: &str) -> Result<SocketAddr, Error> {
     let owned = name.to_owned();
     let found = super::blocking(move || address_of(&owned)).await;
     found.map_err(Error::doing(format!("resolve {name} as HOST:PORT")))
-}
-
-/// The seeds that resolve, and the names that do not. A lost machine's name may have gone with it, so one seed is enough
-/// to begin with, unless the node `needs_all`.
-async fn seeds(
-    names: &[String],
-    needs_all: bool,
-    failure_timeout: Duration,
-) -> Result<(Vec<SocketAddr>, Vec<String>), Error> {
-    let (began, patience) = (Instant::now(), failure_timeout * SEEDS_AWAITED_FOR);
-    let has_enough = CancellationToken::new();
-    // A silent name server takes longer to give up than a recovered node listens for survivors.
-    let look_up = async |name: &String| {
-        tokio::select! {
-            found = resolve(name) => found.inspect(|_| if !needs_all { has_enough.cancel() }),
-            () = has_enough.cancelled().then(|()| sleep(failure_timeout / 4)) => {
-                Err(Error::doing(format!("resolve {name} in time"))(io::ErrorKind::TimedOut.into()))
-            }
-        }
-    };
-    loop {
-        let (mut seeds, mut unknown, mut failure) = (Vec::new(), Vec::new(), None);
-        for (name, found) in names.iter().zip(join_all(names.iter().map(&look_up)).await) {
-            match found {
-                Ok(seed) => seeds.push(seed),
-                Err(error) if matches!(&error, Error::System { cause, .. } if cause.kind() != io::ErrorKind::InvalidInput) =>
-                {
-                    tracing::warn!(name, %error, "cannot resolve a seed yet");
-                    unknown.push(name.clone());
-                    failure = Some(error);
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        match failure.filter(|_| needs_all || seeds.is_empty()) {
-            None => return Ok((seeds, unknown)),
-            Some(_) if began.elapsed() < patience => sleep(LOOKUP_EVERY).await,
-            Some(error) => return Err(error),
-        }
-    }
-}
-
-async fn add_once_resolved(name: String, ledger: Ledger) {
-    for lookup in 1u64.. {
-        sleep(LOOKUP_EVERY).await;
-        match resolve(&name).await {
-            Ok(seed) => return ledger.add_seed(seed),
-            Err(error) if lookup % LOOKUPS_PER_WARNING == 0 => {
-                tracing::warn!(name, %error, "cannot resolve a seed yet; no cluster can be founded without it");
-            }
-            Err(_) => {}
-        }
-    }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::quota::Resource;
 
 /// The last resort when voters are lost for good, as messages word it.
-pub const RECOVER: &str = "give up what only they had with `cholla recover` (see docs/operations.md)";
+const RECOVER: &str = "give up what only they had with `cholla recover` (see docs/operations.md)";
 
 /// Why a call to the ledger was turned down. The record keeps recent refusals, so this is a stored type.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -74,18 +74,12 @@ pub enum Error {
     /// An upload was repeated after its dataset was deleted.
     #[error("the dataset uploaded with this idempotency key was deleted; upload it with a new key")]
     UploadDeleted,
-    /// As [`Self::Unavailable`]: this node remembers no cluster, has met none, and may not found one.
+    /// As [`Self::Unavailable`]: this node's folder is empty, and it has met no node that knows its cluster.
     #[error(
-        "this node's folder is empty and it has not met its cluster; start its seeds, or name living nodes in \
-         `--seeds` if those are gone for good; only if the cluster is new, create the file `found` in each seed's data folder"
+        "this node's folder is empty and it has not met its cluster; start its seeds and, if the cluster is new, the \
+         node whose folder `cholla init` or `cholla restore` wrote; or name living nodes in `--seeds`"
     )]
     Unfounded,
-    /// As [`Self::Unavailable`], until an operator acts.
-    #[error(
-        "this cluster has halted: it was founded on empty seeds, was restored or grew from an old disk, and an older \
-         one with the same seeds has appeared; an operator must choose between them (see docs/operations.md)"
-    )]
-    SecondCluster,
     /// This node cannot copy the ledger, for the reason given.
     #[error("this node cannot copy the ledger ({0}); ask a voter that `cholla status` names")]
     NoBackup(String),
@@ -157,16 +151,6 @@ pub enum Error {
          folder, or move the folder away to give them up (see docs/operations.md)"
     )]
     LongerLog(SocketAddr),
-    /// This node cannot join the one that it was pointed at.
-    #[error(
-        "the node at {0} has no `--seeds`, so it admits no other; restart it with the same seeds as this one"
-    )]
-    Seedless(SocketAddr),
-    /// As [`Self::Unavailable`], until all of these names resolve.
-    #[error(
-        "the only voter must hear every seed, and one of their names does not resolve ({0}); mend it, or take it out of `--seeds`"
-    )]
-    SeedUnresolved(String),
     /// A deletion that was refused has come again under its key.
     #[error(
         "this was still at work when its deletion was first sent with this idempotency key; wait for the work, or \
@@ -176,6 +160,18 @@ pub enum Error {
     /// A record has changed since it was [sealed](crate::seal), so the ledger did not take it.
     #[error("the request has changed in a node's memory; send it again, and test the nodes' hardware")]
     BrokenSeal,
+    /// As [`Self::Unavailable`], until all the first voters of a cluster or a recovery have answered.
+    #[error(
+        "the cluster is waiting for the voters at {0:?}; every node that was named in `--voters` must be started once, \
+         with the cluster's key, and must advertise that address"
+    )]
+    FirstVotersAwaited(Vec<SocketAddr>),
+    /// As [`Self::Unavailable`]: all the voters that a node knows of have answered, and their disks are not enough.
+    #[error(
+        "too few voters have a log with all that was saved, since their disks are empty or old; start the cluster's \
+         other nodes, or put the right disks back; if those are gone for good, {RECOVER}"
+    )]
+    TooFewLogs,
 }
 
 /// What was not found.
@@ -203,13 +199,13 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
-            Self::Unfounded | Self::SecondCluster | Self::NoBackup(_) | Self::Seedless(_) => "unavailable",
+            Self::Unfounded | Self::NoBackup(_) => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
                 "unavailable"
             }
-            Self::SeedUnresolved(_) => "unavailable",
             Self::BrokenSeal => "unavailable",
+            Self::FirstVotersAwaited(_) | Self::TooFewLogs => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
@@ -228,9 +224,9 @@ impl Error {
             Self::Unavailable
                 | Self::VotersAwaited(_)
                 | Self::Unfounded
-                | Self::SecondCluster
+                | Self::FirstVotersAwaited(_)
                 | Self::LongerLog(_)
-                | Self::SeedUnresolved(_)
+                | Self::TooFewLogs
                 | Self::Refused { .. }
         )
     }

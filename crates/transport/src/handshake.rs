@@ -34,7 +34,7 @@ pub(crate) const DEADLINE: Duration = Duration::from_secs(5);
 const MAGIC: &[u8; 8] = b"cholla/1";
 const NONCE: usize = 32;
 const PROOF: usize = 32;
-/// A listener that refuses a proof answers with this, the start of its version, and zeros.
+/// A listener that refuses a proof answers with this, the start of its version padded with zeros, and its cluster's id.
 const REFUSAL: &[u8; 8] = b"refused:";
 const VERSION: usize = 16;
 const GREETING: usize = MAGIC.len() + 8 + NONCE;
@@ -50,11 +50,13 @@ pub struct Secret {
     tls: Tls,
     /// Is no secret.
     version: String,
+    /// Is no secret either. Zero if none was given.
+    cluster: u64,
 }
 
 /// A secret was short enough to guess.
 #[derive(Debug, thiserror::Error)]
-#[error("the cluster secret needs at least {SHORTEST_SECRET} bytes; make one with `openssl rand -hex 32`")]
+#[error("the cluster secret needs at least {SHORTEST_SECRET} bytes")]
 pub struct ShortSecret;
 
 impl Secret {
@@ -66,7 +68,7 @@ impl Secret {
         }
         let tls = Tls::with_new_key().expect("the TLS library has Ed25519 and TLS 1.3");
         Hmac::new_from_slice(key)
-            .map(|key| Self { key, tls, version: String::new() })
+            .map(|key| Self { key, tls, version: String::new(), cluster: 0 })
             .map_err(|_| ShortSecret)
     }
 
@@ -77,6 +79,12 @@ impl Secret {
         Self { key: self.key.chain_update(version), version: shown, ..self }
     }
 
+    /// A secret that only the nodes of this `cluster` share, even if another cluster has the same bytes.
+    #[must_use]
+    pub fn for_cluster(self, cluster: u64) -> Self {
+        Self { key: self.key.chain_update(cluster.to_le_bytes()), cluster, ..self }
+    }
+
     /// Its proofs are good on that stream only.
     fn bound_to(&self, stream: &Stream) -> Self {
         Self { key: self.key.clone().chain_update(stream.binding()), ..self.clone() }
@@ -84,18 +92,25 @@ impl Secret {
 
     fn refusal(&self) -> Vec<u8> {
         let mut refusal = [REFUSAL, self.version.as_bytes()].concat();
-        refusal.resize(PROOF, 0);
+        refusal.resize(REFUSAL.len() + VERSION, 0);
+        refusal.put_u64_le(self.cluster);
         refusal
     }
 
     /// Why the listener has sent this instead of its proof.
-    fn explain(&self, refusal: &[u8]) -> Error {
-        let version = refusal.strip_prefix(REFUSAL).unwrap_or_default().iter().map(|&byte| char::from(byte));
+    fn explain(&self, refusal: &[u8; PROOF]) -> Error {
+        let Some(said) = refusal.strip_prefix(REFUSAL) else { return Error::Stranger };
+        let (version, mut cluster) = said.split_at(VERSION);
+        let version = version.iter().map(|&byte| char::from(byte));
         let theirs: String = version.take_while(char::is_ascii_alphanumeric).collect();
-        if theirs.is_empty() || theirs == self.version {
-            return Error::Stranger;
+        if !theirs.is_empty() && theirs != self.version {
+            return Error::OtherVersion { theirs, ours: self.version.clone() };
         }
-        Error::OtherVersion { theirs, ours: self.version.clone() }
+        match cluster.get_u64_le() {
+            theirs if theirs == self.cluster => Error::Stranger,
+            0 => Error::Alone,
+            theirs => Error::OtherCluster { theirs, ours: self.cluster },
+        }
     }
 
     fn proof(&self, role: &str, greeting: &[u8], answer: &[u8]) -> Hmac<Sha256> {

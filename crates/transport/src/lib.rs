@@ -93,6 +93,19 @@ pub enum Error {
         /// The start of ours.
         ours: String,
     },
+    /// The handshake failed, and the other node has said that it is of another cluster.
+    #[error(
+        "that node has the key of another cluster, {theirs:016x}, and this one is of {ours:016x}; give both the same key"
+    )]
+    OtherCluster {
+        /// Its cluster's id.
+        theirs: u64,
+        /// Ours.
+        ours: u64,
+    },
+    /// The handshake failed, and the other node has said that it has no cluster's key.
+    #[error("that node is a cluster of one, and admits no other; grow it with `cholla init --from`")]
+    Alone,
     /// The address now belongs to another incarnation.
     #[error("the node has restarted")]
     Restarted,
@@ -114,6 +127,13 @@ pub enum Error {
     /// This endpoint was closed.
     #[error("this node is shutting down")]
     Closed,
+}
+
+impl Error {
+    /// Whether the other node answered, and will not work with this one until an operator acts.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Stranger | Self::OtherVersion { .. } | Self::OtherCluster { .. } | Self::Alone)
+    }
 }
 
 /// What an endpoint has done since it was bound.

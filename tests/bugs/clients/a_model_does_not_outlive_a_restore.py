@@ -32,7 +32,9 @@ with tempfile.TemporaryDirectory() as folder:
     printed("restore", backup, "--dir", home, "--nodes", 1)
     with Cluster(1, home) as running:
         assert running.urls == urls, "the restored cluster is to have the former addresses"
+        token = running.request("POST", "/v1/tokens", {"name": "ann", "inherit": True})["token"]
         for model, (name, use) in zip(models, USES.items()):
+            model.cluster._token = token
             try:
                 use(model, Dense(survey(model.n)))
             except cholla.NotFound as error:

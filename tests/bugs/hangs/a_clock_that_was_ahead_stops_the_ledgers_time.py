@@ -35,7 +35,7 @@ def timed(nodes, dataset):
 with tempfile.TemporaryDirectory() as folder, Nodes(3, seeds=3) as nodes:
     ahead, shim = Path(folder, "ahead"), f"{folder}/shim.so"
     subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=(SHIM % ahead).encode(), check=True)
-    _storage_nodes.KEYS["LD_PRELOAD"] = shim
+    _storage_nodes.ENVIRONMENT["LD_PRELOAD"] = shim
     ahead.touch()
     nodes.found()
     dataset = nodes.upload(sites(2000))

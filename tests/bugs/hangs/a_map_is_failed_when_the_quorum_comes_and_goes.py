@@ -12,7 +12,7 @@ from samples import POINT, sites
 from verdict import verdict
 
 # A call to the ledger gives up after ten seconds, so each outage outlasts one call and ends during the next.
-FLAGS, OUTAGES, OUTAGE, GAP = ("--explicit-founding", "--failure-timeout=1"), 3, 14, 0.3
+FLAGS, OUTAGES, OUTAGE, GAP = ["--failure-timeout=1"], 3, 14, 0.3
 
 with Nodes(3, seeds=3, flags=FLAGS, memory="1GiB") as nodes:
     nodes.found()

@@ -14,7 +14,7 @@ from verdict import verdict
 # A call to the ledger gives up after ten seconds, so each outage outlasts one call and ends during the next.
 OUTAGES = [68] if sys.argv[1:] else [17] * 4
 
-with Nodes(3, seeds=3, flags=("--explicit-founding", "--failure-timeout=1"), memory="1GiB") as nodes:
+with Nodes(3, seeds=3, flags=["--failure-timeout=1"], memory="1GiB") as nodes:
     nodes.found()
     fit = nodes.new_fit(nodes.upload(sites(1500)))
     seq = nodes.submit(fit, POINT, nodes=1, leave_one_out=True)

@@ -12,7 +12,7 @@ from samples import POINT, sites
 from verdict import verdict
 
 # A run's patience is eight failure timeouts, but at least three tries, of ten seconds each.
-FLAGS, OUTAGE = ("--explicit-founding", "--failure-timeout=1"), 45
+FLAGS, OUTAGE = ["--failure-timeout=1"], 45
 
 with Nodes(3, seeds=3, flags=FLAGS, memory="1GiB") as nodes:
     nodes.found()

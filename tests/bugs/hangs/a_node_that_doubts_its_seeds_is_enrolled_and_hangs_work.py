@@ -11,7 +11,6 @@ import sys
 import time
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, point, sites
 from verdict import verdict
 
@@ -25,7 +24,7 @@ with Nodes(5, seeds=3) as nodes:
         nodes.kill(0, 1, 2, sent=signal.SIGINT)
         for node in range(3):
             shutil.rmtree(nodes.data(node))
-        assert cholla("restore", backup, "--data", nodes.data(0), "--address", nodes.addresses[0]).returncode == 0
+        nodes.give(nodes.restore(backup, 0, 1, 2))
         nodes.restart(0, 1, 2)
     nodes.await_voters(3)
     assert nodes.evaluate(nodes.new_fit(dataset), POINT)["state"] == "saved"

@@ -35,7 +35,7 @@ ssize_t pread64(int fd, void *to, size_t n, off_t at) {
 with tempfile.TemporaryDirectory() as folder, Nodes(3, seeds=3) as nodes:
     left = np.memmap(f"{folder}/left", "i4", "w+", shape=2)
     subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", f"{folder}/shim.so"], input=(SHIM % folder).encode(), check=True)
-    _storage_nodes.KEYS["LD_PRELOAD"] = f"{folder}/shim.so"
+    _storage_nodes.ENVIRONMENT["LD_PRELOAD"] = f"{folder}/shim.so"
     nodes.found()
     ends = {}
     for is_wrong, nth in np.ndindex(2, 9):

@@ -29,7 +29,7 @@ def timed_across(fault):
     with tempfile.TemporaryDirectory() as folder, Nodes(3, seeds=3, memory="1GiB") as nodes:
         ahead, shim = Path(folder, "ahead"), f"{folder}/shim.so"
         subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=(SHIM % ahead).encode(), check=True)
-        _storage_nodes.KEYS["LD_PRELOAD"] = shim
+        _storage_nodes.ENVIRONMENT["LD_PRELOAD"] = shim
         nodes.found()
         fit = nodes.new_fit(nodes.upload(sites(5000)))
         leader = {id: node for node, id in nodes.ids().items()}[nodes.status()["leader"]]

@@ -10,9 +10,8 @@ import shutil
 import signal
 
 import cholla
-from _storage_nodes import TOKEN, Nodes
+from _storage_nodes import Nodes
 from cholla.series import Series
-from cluster import printed
 from samples import point, sites
 from verdict import verdict
 
@@ -25,11 +24,11 @@ class Interrupted(cholla.Cluster):
     def request(self, method, path, *arguments, **keywords):
         if method == "GET" and "/evaluations/" in path and not self.has_gone_back:
             self.has_gone_back = True
-            nodes.kill(0)
-            shutil.rmtree(nodes.data(0))
+            nodes.kill(0, 1)
+            nodes.wipe(0, 1)
             self.old_disk.rename(nodes.data(0))
-            printed("recover", "--data", nodes.data(0), "--address", nodes.addresses[0], "--accept-loss")
-            nodes.restart(0)
+            assert nodes.recover(0, 1).returncode == 0
+            nodes.restart(0, 1)
         answer = super().request(method, path, *arguments, **keywords)
         if method == "POST" and path.endswith("/evaluations") and not self.old_disk:
             nodes.processes[0].send_signal(signal.SIGSTOP)
@@ -38,12 +37,12 @@ class Interrupted(cholla.Cluster):
         return answer
 
 
-with Nodes(1, seeds=1) as nodes:
+with Nodes(2, seeds=2) as nodes:
     nodes.found()
     dataset, requests = nodes.upload(sites(100)), [{"parameters": point(step)} for step in range(4)]
-    right = Series(cholla.Cluster(nodes.urls, TOKEN), dataset).run(requests, 2, False)
+    right = Series(cholla.Cluster(nodes.urls, nodes.token), dataset).run(requests, 2, False)
     try:
-        got = Series(Interrupted(nodes.urls, TOKEN), dataset).run(requests, 2, False)
+        got = Series(Interrupted(nodes.urls, nodes.token), dataset).run(requests, 2, False)
         wrong = sum(ours["loglik"] != theirs["loglik"] for ours, theirs in zip(got, right))
         seen = f"{wrong} of 4 numbers were those of other points"
     except cholla.ChollaError as error:

@@ -1,13 +1,12 @@
 """A seed is retired, and its machine becomes a seed of a restored copy with the same secret. The old cluster takes it back,
 or has the copy halt as a second cluster.
 
-That cluster calls at its seeds for ever, and here was even founded at this one. A right node joins the cluster of its own seeds.
+That cluster calls at its seeds for ever, and here was even founded at this one. A right node joins the cluster of its key.
 """
 
 import time
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
@@ -15,7 +14,7 @@ with Nodes(4, seeds=3) as real, Nodes(3, seeds=3) as copy:
     real.found()
     fit = real.new_fit(real.upload(sites(100)))
     assert real.command("backup", real.directory / "backup").returncode == 0
-    assert cholla("restore", real.directory / "backup", "--data", copy.data(0), "--address", copy.addresses[0]).returncode == 0
+    copy.give(copy.restore(real.directory / "backup", 0, 1))
     real.restart(3)
     assert real.command("leave", real.ids()[0], node=1).returncode == 0
     assert real.processes[0].wait(60) == 0

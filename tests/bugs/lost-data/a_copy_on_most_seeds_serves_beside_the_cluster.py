@@ -1,15 +1,13 @@
 """While the cluster is down, a backup is restored on two seeds that had lost their seats, with the same command line.
 The cluster comes back without them, and both serve for good.
 
-A right copy halts itself, and the cluster goes on.
+A right copy refuses the cluster's token, and the cluster goes on.
 """
 
 import shutil
 import signal
-import time
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
@@ -26,15 +24,10 @@ with Nodes(5, seeds=3) as nodes:
         shutil.rmtree(nodes.data(seed))
     nodes.kill(0, 3, 4)
 
-    assert cholla("restore", nodes.directory / "backup", "--data", nodes.data(1), "--address", nodes.addresses[1]).returncode == 0
+    nodes.give(nodes.restore(nodes.directory / "backup", 1, 2), 1, 2)
     nodes.restart(1, 2)
-    nodes.await_voters(2, node=1)
     nodes.start(0, 3, 4)
     read = patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0")["state"], 30)
-    deadline = time.monotonic() + 20
-    while (halted := [node for node in range(5) if (nodes.data(node) / "second-cluster").exists()]) != [1, 2]:
-        if time.monotonic() > deadline:
-            break
-        time.sleep(0.2)
+    copy = [nodes.state(fit, node, 20) for node in (1, 2)]
 
-verdict(read != "saved" or halted != [1, 2], f"the old seed says {read}; halted nodes: {halted}")
+verdict(read != "saved" or copy != ["unauthorized"] * 2, f"the old seed says {read}; the copy says {copy}")

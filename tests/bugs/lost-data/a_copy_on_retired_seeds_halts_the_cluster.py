@@ -7,8 +7,7 @@ A right cluster is never halted by its own copy.
 import signal
 import time
 
-from _storage_nodes import Nodes, patiently
-from cluster import cholla
+from _storage_nodes import Nodes
 from samples import POINT, sites
 from verdict import verdict
 
@@ -24,14 +23,13 @@ with Nodes(5, seeds=3) as real, Nodes(3, seeds=3) as copy:
         assert real.processes[seed].returncode == 0
 
     copy.addresses[1:3] = real.addresses[:2]
-    assert cholla("restore", real.directory / "backup", "--data", copy.data(0), "--address", copy.addresses[0]).returncode == 0
+    copy.give(copy.restore(real.directory / "backup", 0, 1, 2))
     copy.restart(0, 1, 2)
     copy.await_voters(3)
     copy.kill(0)
     copy.seed_addresses = real.addresses[:3]
     copy.restart(0)
     time.sleep(3)
-    read = patiently(lambda: real.request("GET", f"/v1/fits/{fit}/evaluations/0", node=2)["state"], 15)
-    halted = [node for node in range(2, 5) if (real.data(node) / "second-cluster").exists()]
+    read = [real.state(fit, node, 15) for node in range(2, 5)]
 
-verdict(read != "saved" or bool(halted), f"the third seed says {read}; halted nodes: {halted}")
+verdict(read != ["saved"] * 3, f"the cluster's nodes say {read}")

@@ -4,13 +4,12 @@ It joins the real cluster, though that is at none of its seeds' addresses. What 
 A right empty node joins the cluster of its seeds. It needs root.
 """
 
-import os
 import subprocess
 import time
 
-from _storage_nodes import KEYS, Nodes, patiently
+from _storage_nodes import Nodes, patiently
 from checker import network
-from cluster import BINARY, cholla
+from cluster import BINARY
 from samples import POINT, sites
 from verdict import needs, verdict
 
@@ -26,7 +25,7 @@ class Machines(Nodes):
                 hosts.write_text("".join(f"{address[:-5]} {name}\n" for address, name in zip(self.addresses, self.names)))
             command = ["unshare", "-m", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh", BINARY, "node", "--data", self.data(node), *self.flags]
             command += ["--listen", self.addresses[node], "--http", self.urls[node][7:], "--seeds", ",".join(f"{name}:7400" for name in self.names)]
-            self.processes[node] = subprocess.Popen(command, stderr=open(self.log(node), "ab"), env=os.environ | KEYS)
+            self.processes[node] = subprocess.Popen(command, stderr=open(self.log(node), "ab"), env=self.environment(node))
 
 
 with Machines(4, seeds=3) as real, Machines(3, seeds=3) as drill:
@@ -41,13 +40,11 @@ with Machines(4, seeds=3) as real, Machines(3, seeds=3) as drill:
     real.kill(3)
     time.sleep(6)
 
-    assert cholla("restore", real.directory / "backup", "--data", drill.data(0), "--address", drill.addresses[0]).returncode == 0
+    drill.give(drill.restore(real.directory / "backup", 0, 1))
     drill.start(2)
     time.sleep(1)
     drill.start(0, 1)
     deleted = patiently(lambda: drill.request("DELETE", f"/v1/fits/{fit}", node=2), 20)
     read = patiently(lambda: real.request("GET", f"/v1/fits/{fit}/evaluations/0")["state"], 10)
-    time.sleep(3)
-    halted = [node for node in range(3) if (drill.data(node) / "second-cluster").exists()]
 
-verdict(read != "saved", f"a node of the drill deleted {deleted}; of that fit's result the real cluster says {read}; halted in the drill: {halted}")
+verdict(read != "saved", f"a node of the drill deleted {deleted}; of that fit's result the real cluster says {read}")

@@ -8,7 +8,6 @@ import shutil
 import time
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
@@ -19,7 +18,7 @@ with Nodes(3, seeds=3) as real, Nodes(2, seeds=2) as copy:
     assert real.evaluate(fit, POINT)["state"] == "saved"
     real.kill(0, 1, 2)
 
-    assert cholla("restore", real.directory / "backup", "--data", copy.data(0), "--address", copy.addresses[0]).returncode == 0
+    copy.give(copy.restore(real.directory / "backup", 0, 1))
     copy.restart(0, 1)
     copy.await_voters(2)
     copy.new_fit(copy.upload(sites(60)))

@@ -26,7 +26,7 @@ with Nodes(3, seeds=1) as nodes:
     nodes.processes[0].send_signal(signal.SIGCONT)
 
     nodes.seeds = 3
-    nodes.restart(1, 2)
+    nodes.grow_to(0, 1, 2)
     nodes.await_voters(3)
     saved = [nodes.evaluate(fit, point(step)) for step in range(5)]
     assert [evaluation["state"] for evaluation in saved] == ["saved"] * 5
@@ -39,6 +39,9 @@ with Nodes(3, seeds=1) as nodes:
     answered = isinstance(early, list)
     added = patiently(lambda: nodes.evaluate(fit, point(9)), 0) if answered else None
 
+    if nodes.has_exited(0) and "move the folder away" in nodes.log(0).read_text():
+        nodes.wipe(0)
+        nodes.start(0)
     nodes.start(1, 2)
     late = patiently(lambda: history(nodes, fit, 1), 60)
 

@@ -1,13 +1,14 @@
 """A cluster's third seed loses its disk, and another cluster's backup is restored there, with the same command line. A new node joins that while the others
-are down. When they are back, the cluster in use halts, and the copy serves on. A right cluster goes on.
+are down. When they are back, the cluster in use halts, and the copy serves on.
+
+A right cluster waits for its third voter, and goes on once that is back, even empty. The copy refuses its token.
 """
 
 import shutil
 import signal
 import time
 
-from _storage_nodes import Nodes, patiently
-from cluster import cholla
+from _storage_nodes import Nodes
 from samples import POINT, sites
 from verdict import verdict
 
@@ -22,13 +23,20 @@ with Nodes(4, seeds=3) as nodes:
     time.sleep(1)
     nodes.kill(0, 1, 2, sent=signal.SIGINT)
     shutil.rmtree(nodes.data(2))
-    assert cholla("restore", backup, "--data", nodes.data(2), "--address", nodes.addresses[2]).returncode == 0
+    nodes.give(nodes.restore(backup, 2, 3), 2, 3)
     nodes.restart(2, 3)
-    nodes.await_voters(2, node=2)
     nodes.start(0, 1)
     time.sleep(10)
-    read = lambda node: str(patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0", node=node)["state"], 5))[:60]
-    in_use, copy = read(0), read(2)
-    halted = [node for node in range(4) if (nodes.data(node) / "second-cluster").exists()]
+    meanwhile = [nodes.state(fit, 0), nodes.state(fit, 2, 5)]
+    nodes.kill(2)
+    nodes.give(nodes.keys[0], 2)
+    refusal = nodes.refusal_to_start(2)
+    nodes.kill(2)
+    nodes.wipe(2)
+    nodes.start(2)
+    in_use = nodes.state(fit, 0, 30)
 
-verdict(in_use != "saved", f"halted: {halted}; the cluster in use says: {in_use}; the copy says: {copy}")
+verdict(
+    in_use != "saved" or meanwhile != ["unavailable", "unauthorized"] or "the key is of another" not in refusal,
+    f"the cluster and the copy say {meanwhile}; the copy's folder with the cluster's key: '{refusal}'; emptied: {in_use}",
+)

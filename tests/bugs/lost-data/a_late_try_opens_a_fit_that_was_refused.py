@@ -13,7 +13,7 @@ from cluster import refusal
 from samples import sites
 from verdict import verdict
 
-with Nodes(4, seeds=3, flags=["--explicit-founding", "--failure-timeout=30"]) as nodes:
+with Nodes(4, seeds=3, flags=["--failure-timeout=30"]) as nodes:
     nodes.found()
     nodes.await_voters(3)
     nodes.restart(3)

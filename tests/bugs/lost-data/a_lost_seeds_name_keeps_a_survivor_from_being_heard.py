@@ -10,7 +10,7 @@ import time
 
 from _storage_nodes import Nodes, patiently
 from checker import network
-from cluster import Refused, cholla
+from cluster import Refused
 from samples import POINT, sites
 from verdict import needs, verdict
 
@@ -32,7 +32,7 @@ with tempfile.NamedTemporaryFile("w") as hosts, Nodes(4, seeds=3) as nodes:
     nodes.kill(1, 2)
     names([0, 1])
 
-    assert cholla("recover", "--data", nodes.data(0), "--address", plain[0], "--accept-loss").returncode == 0
+    assert nodes.recover(0, 3).returncode == 0
     nodes.start(1)  # The survivor, first, by its usual command. The recovered node is among its seeds.
     time.sleep(5)
     nodes.addresses[2] = plain[3]  # The new machine takes the lost one's place among the seeds.
@@ -42,4 +42,4 @@ with tempfile.NamedTemporaryFile("w") as hosts, Nodes(4, seeds=3) as nodes:
     work = patiently(lambda: nodes.new_fit(dataset), 1)
     read = patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0")["state"], 1) if isinstance(work, str) else None
 
-verdict(not isinstance(work, Refused), f"asked for work, the recovered node said {str(work)[:150]}; of the saved result it says {read}")
+verdict(not isinstance(work, Refused) or "has saved results" not in work.message, f"asked for work, the recovered node said {str(work)[:150]}; of the saved result it says {read}")

@@ -3,18 +3,17 @@ are not its own: first two that name each other and the restored node, and then 
 """
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
-with Nodes(1, seeds=1) as old, Nodes(4, seeds=1) as new:
+with Nodes(1, seeds=1) as old, Nodes(5, seeds=1) as new:
     old.found()
     fit = old.new_fit(old.upload(sites(50)))
     assert old.evaluate(fit, POINT)["state"] == "saved"
     assert old.command("backup", old.directory / "backup").returncode == 0
 
-    assert cholla("restore", old.directory / "backup", "--data", new.data(0), "--address", new.addresses[0]).returncode == 0
-    new.restart(0)
+    new.give(new.restore(old.directory / "backup", 0, 4))
+    new.restart(0, 4)
     read = []
     for nodes, seeds in [((1, 2), new.addresses[:3]), ((3,), new.addresses[:2])]:
         new.seed_addresses = seeds

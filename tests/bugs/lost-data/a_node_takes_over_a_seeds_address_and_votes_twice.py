@@ -4,11 +4,10 @@ seed's address, as keepalived would. It then answers for that seed and for itsel
 A right node takes no vote from another node than it dialled, seed or not. It needs root.
 """
 
-import os
 import subprocess
 import time
 
-from _storage_nodes import KEYS, Nodes, patiently
+from _storage_nodes import Nodes, patiently
 from checker import network
 from cluster import BINARY
 from samples import POINT, sites
@@ -23,11 +22,12 @@ class Machines(Nodes):
         for node in nodes:
             command = [*net.enter(node), BINARY, "node", "--data", self.data(node), *self.flags, "--listen", "0.0.0.0:7400"]
             command += ["--advertise", net.peers[node], "--http", "0.0.0.0:7401", "--seeds", ",".join(net.peers[:3])]
-            self.processes[node] = subprocess.Popen(command, stderr=open(self.log(node), "ab"), env=os.environ | KEYS)
+            self.processes[node] = subprocess.Popen(command, stderr=open(self.log(node), "ab"), env=self.environment(node))
 
 
 with Machines(5, seeds=3, flags=[]) as nodes:
     nodes.urls = [f"http://{it}" for it in net.http]
+    nodes.addresses = net.peers
     nodes.found()
     nodes.restart(3, 4)
     nodes.await_voters(5)

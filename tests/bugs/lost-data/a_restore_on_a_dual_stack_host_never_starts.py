@@ -11,7 +11,7 @@ import sys
 import tempfile
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla, members
+from cluster import members
 from samples import POINT, sites
 from verdict import needs, verdict
 
@@ -37,9 +37,9 @@ with named(Nodes(3, seeds=3)) as old, named(Nodes(3, seeds=3)) as new:
     (leader,) = (old.urls.index(url) for url, member in members(old).items() if member["role"] == "leader")
     old.kill(0, 1, 2)
 
-    assert cholla("restore", old.directory / "backup", "--data", new.data(0), "--address", new.addresses[0]).returncode == 0
+    new.give(new.restore(old.directory / "backup", 0, 1, 2))
     new.start(0, 1, 2)
-    assert cholla("recover", "--data", old.data(leader), "--address", old.addresses[leader], "--accept-loss").returncode == 0
+    assert old.recover(leader, (leader + 1) % 3).returncode == 0
     old.start(0, 1, 2)
     read = lambda nodes: patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0")["state"], 40)
     seen = {"restored": read(new), "recovered": read(old)}

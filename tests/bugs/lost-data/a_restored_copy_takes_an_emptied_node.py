@@ -3,27 +3,26 @@
 The restored cluster calls at its former members' addresses, and a blank node believes the first caller. At its usual address
 and with its usual seeds, that node then denies saved results. Here the copy also names it as a seed, so it is sure to be called.
 
-A right node joins the cluster of its own seeds.
+A right node joins the cluster of its key.
 """
 
 import shutil
 import time
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
-with Nodes(3, seeds=3) as real, Nodes(1, seeds=1) as drill:
+with Nodes(3, seeds=3) as real, Nodes(2, seeds=2) as drill:
     real.found()
     fit = real.new_fit(real.upload(sites(100)))
     assert real.command("backup", real.directory / "backup").returncode == 0
     assert real.evaluate(fit, POINT)["state"] == "saved"
     real.kill(0, 1, 2)
 
-    assert cholla("restore", real.directory / "backup", "--data", drill.data(0), "--address", drill.addresses[0]).returncode == 0
-    drill.addresses, drill.seeds = [*drill.addresses, real.addresses[2]], 2
-    drill.restart(0)
+    drill.give(drill.restore(real.directory / "backup", 0, 1))
+    drill.addresses, drill.seeds = [*drill.addresses, real.addresses[2]], 3
+    drill.restart(0, 1)
     shutil.rmtree(real.data(2))
     real.start(2)
     time.sleep(3)

@@ -4,10 +4,9 @@
 Right seeds found one. It needs root.
 """
 
-import os
 import subprocess
 
-from _storage_nodes import KEYS, Nodes, patiently
+from _storage_nodes import Nodes, patiently
 from checker import network
 from cluster import BINARY
 from verdict import needs, verdict
@@ -24,14 +23,13 @@ class Machines(Nodes):
             command = [*net.enter(node), "unshare", "-m", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
             command += [BINARY, "node", "--data", self.data(node), *self.flags, "--listen", "0.0.0.0:7400", "--advertise", net.peers[node]]
             command += ["--http", "0.0.0.0:7401", "--seeds", "a:7400,b:7400,c:7400"]
-            self.processes[node] = subprocess.Popen(command, stderr=open(self.log(node), "ab"), env=os.environ | KEYS)
+            self.processes[node] = subprocess.Popen(command, stderr=open(self.log(node), "ab"), env=self.environment(node))
 
 
 with Machines(3, seeds=3, flags=[]) as nodes:
     nodes.urls = [f"http://{it}" for it in net.http]
-    for node in range(3):
-        nodes.data(node).mkdir()
-        (nodes.data(node) / "found").touch()
+    nodes.addresses = net.peers
+    nodes.give(nodes.init(0, 1, 2))
     nodes.start(0, 1, 2)
     voters = patiently(lambda: nodes.status()["voters"], 30)
 

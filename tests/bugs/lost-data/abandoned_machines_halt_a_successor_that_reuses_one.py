@@ -6,7 +6,6 @@ import signal
 import time
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
@@ -17,14 +16,15 @@ with Nodes(5, seeds=3) as nodes:
     assert nodes.command("backup", backup := nodes.directory / "backup").returncode == 0
     nodes.kill(0, 1, 2, sent=signal.SIGINT)
     shutil.rmtree(nodes.data(2))
-    assert cholla("restore", backup, "--data", nodes.data(3), "--address", nodes.addresses[3]).returncode == 0
+    former = nodes.keys[0]
+    nodes.give(nodes.restore(backup, *new))
     nodes.seed_addresses = [nodes.addresses[it] for it in new]
     nodes.restart(*new)
     nodes.await_voters(3, node=3)
     assert nodes.evaluate(fit, POINT, node=3)["state"] == "saved"
+    nodes.give(former, 0, 1)
     nodes.start(0, 1)
     time.sleep(10)
     in_use = str(patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0", node=3)["state"], 5))[:60]
-    halted = [node for node in range(5) if (nodes.data(node) / "second-cluster").exists()]
 
-verdict(in_use != "saved", f"halted: {halted}; the cluster in use says: {in_use}")
+verdict(in_use != "saved", f"the cluster in use says: {in_use}")

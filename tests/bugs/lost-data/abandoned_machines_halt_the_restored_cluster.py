@@ -8,7 +8,6 @@ import signal
 import time
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
@@ -19,15 +18,16 @@ with Nodes(6, seeds=3) as nodes:
     backup = nodes.directory / "backup"
     assert nodes.command("backup", backup).returncode == 0
     nodes.kill(0, 1, 2, sent=signal.SIGINT)
-    assert cholla("restore", backup, "--data", nodes.data(3), "--address", new[0]).returncode == 0
+    former = nodes.keys[0]
+    nodes.give(nodes.restore(backup, 3, 4, 5))
     nodes.seed_addresses = new
     nodes.restart(3, 4, 5)
     nodes.await_voters(3, node=3)
     assert nodes.evaluate(fit, POINT, node=3)["state"] == "saved"
+    nodes.give(former, 0, 1, 2)
     nodes.start(0, 1, 2)
     time.sleep(8)
     read = lambda node: str(patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0", node=node)["state"], 30))[:230]
     in_use = read(3)
-    halted = [node for node in range(6) if (nodes.data(node) / "second-cluster").exists()]
 
-verdict(in_use != "saved", f"halted: {halted}; the cluster in use says: {in_use}")
+verdict(in_use != "saved", f"the cluster in use says: {in_use}")

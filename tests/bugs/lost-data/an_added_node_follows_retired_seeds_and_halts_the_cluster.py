@@ -7,7 +7,6 @@ import signal
 import time
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
@@ -24,13 +23,12 @@ with Nodes(7, seeds=3) as real, Nodes(4, seeds=3) as copy:
         assert real.processes[seed].returncode == 0
 
     copy.addresses[1:3] = real.addresses[:2]
-    assert cholla("restore", real.directory / "backup", "--data", copy.data(0), "--address", copy.addresses[0]).returncode == 0
+    copy.give(copy.restore(real.directory / "backup", 0, 1, 2))
     copy.restart(0, 1, 2, 3)
     copy.await_voters(3)
 
     real.restart(6)
     time.sleep(5)
     read = [patiently(lambda: real.request("GET", f"/v1/fits/{fit}/evaluations/0", node=node)["state"], 15) for node in (3, 6)]
-    halted = [node for node in range(2, 7) if (real.data(node) / "second-cluster").exists()]
 
-verdict(read != ["saved"] * 2, f"an old node and the added one say {read}; halted nodes: {halted}")
+verdict(read != ["saved"] * 2, f"an old node and the added one say {read}")

@@ -11,7 +11,7 @@ from _storage_nodes import Nodes, patiently
 from samples import POINT, sites
 from verdict import verdict
 
-with Nodes(4, seeds=3) as real, Nodes(2, seeds=1) as other:
+with Nodes(4, seeds=3) as real, Nodes(3, seeds=2) as other:
     real.found()
     other.found()
     real.restart(3)
@@ -21,8 +21,8 @@ with Nodes(4, seeds=3) as real, Nodes(2, seeds=1) as other:
     real.kill(0, sent=signal.SIGTERM)
     assert real.processes[0].returncode == 0
 
-    other.addresses[1] = real.addresses[0]
-    other.restart(1)
+    other.addresses[2] = real.addresses[0]
+    other.restart(2)
 
     real.kill(1, 2, 3)
     shutil.rmtree(real.data(3))

@@ -7,7 +7,6 @@ import shutil
 import signal
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
@@ -23,7 +22,7 @@ with Nodes(5, seeds=3) as real, Nodes(3, seeds=3) as copy:
     assert real.processes[0].returncode == 0
 
     copy.addresses[2] = real.addresses[0]
-    assert cholla("restore", real.directory / "backup", "--data", copy.data(0), "--address", copy.addresses[0]).returncode == 0
+    copy.give(copy.restore(real.directory / "backup", 0, 1, 2))
     copy.restart(0, 1, 2)
     copy.await_voters(3)
 

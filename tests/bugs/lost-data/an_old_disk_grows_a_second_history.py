@@ -4,24 +4,17 @@ The first node is its cluster's only seed. It comes back on its old disk, togeth
 The two form a quorum. When the others return neither history gives way, so the two deny saved results for good, and
 acknowledge work that the cluster never has. Only their logs say so.
 
-It breaks promises 4 and 5. A right program answers nothing from the old disk once it has met the cluster, and goes on
+It breaks promises 4 and 5. A right program answers nothing from the old disk, and goes on
 serving from the sound nodes.
 """
 
-import contextlib
 import shutil
 import signal
 
 from _storage_nodes import Nodes, patiently
-from cluster import Refused, history, wait_until
+from cluster import history
 from samples import point, sites
 from verdict import verdict
-
-
-def is_halted(nodes, node):
-    answer = patiently(lambda: nodes.request("GET", "/v1/ready", node=node), 0)
-    return isinstance(answer, Refused) and "has halted" in answer.message
-
 
 with Nodes(4, seeds=1) as nodes:
     nodes.found()
@@ -29,7 +22,7 @@ with Nodes(4, seeds=1) as nodes:
     nodes.processes[0].send_signal(signal.SIGSTOP)
     old_disk = shutil.copytree(nodes.data(0), nodes.directory / "old-disk")
     nodes.processes[0].send_signal(signal.SIGCONT)
-    nodes.restart(1, 2)
+    nodes.grow_to(0, 1, 2)
     nodes.await_voters(3)
     saved = [nodes.evaluate(fit, point(step)) for step in range(3)]
     assert [evaluation["state"] for evaluation in saved] == ["saved"] * 3
@@ -37,16 +30,15 @@ with Nodes(4, seeds=1) as nodes:
     nodes.kill(0, 1, 2)
     shutil.rmtree(nodes.data(0))
     old_disk.rename(nodes.data(0))
-    nodes.restart(0, 3)
-    nodes.await_voters(2)
-    nodes.start(1, 2)
+    nodes.start(0, 3)
+    strays = [node for node in (0, 3) if isinstance(patiently(lambda: history(nodes, fit, node), 8), list)]
+    nodes.kill(0)
+    nodes.wipe(0)
+    nodes.start(0, 1, 2)
     sound = patiently(lambda: history(nodes, fit, 1), 60)
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: is_halted(nodes, 0) and is_halted(nodes, 3), "the two to halt", 20)
-    strays = [node for node in (0, 3) if not is_halted(nodes, node)]
 
 verdict(
     bool(strays) or sound != saved,
-    f"the sound nodes have {'the results' if sound == saved else sound}, and {len(strays)} of the other two have not halted; "
+    f"the sound nodes have {'the results' if sound == saved else sound}, and {len(strays)} of the other two answered without them; "
     "right is the results, and none",
 )

@@ -4,8 +4,7 @@ A cluster grows from one node to three, and the first stays the only seed, again
 back on a copy of its disk from when it was alone, some seconds before the others. Until one of them calls, it denies
 saved results, and what it acknowledges is then set aside with the disk.
 
-It breaks promises 4 and 5. Its disk, its flags and all that it hears are those of a sound cluster of one, which must
-answer: see journal/bug-old-sole-voter.md.
+It breaks promises 4 and 5. A right node, which has a key by then, refuses that disk.
 """
 
 import shutil
@@ -25,7 +24,7 @@ with Nodes(3, seeds=1) as nodes:
     old_disk = shutil.copytree(nodes.data(0), nodes.directory / "old-disk")
     nodes.processes[0].send_signal(signal.SIGCONT)
 
-    nodes.restart(1, 2)
+    nodes.grow_to(0, 1, 2)
     nodes.await_voters(3)
     saved = [nodes.evaluate(fit, point(step)) for step in range(5)]
     assert [evaluation["state"] for evaluation in saved] == ["saved"] * 5
@@ -38,6 +37,9 @@ with Nodes(3, seeds=1) as nodes:
     answered = isinstance(early, list)
     added = patiently(lambda: nodes.evaluate(fit, point(9)), 0) if answered else None
 
+    if nodes.has_exited(0) and "move the folder away" in nodes.log(0).read_text():
+        nodes.wipe(0)
+        nodes.start(0)
     nodes.start(1, 2)
     late = patiently(lambda: history(nodes, fit, 1), 60)
 

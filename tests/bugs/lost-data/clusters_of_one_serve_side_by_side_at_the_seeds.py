@@ -1,39 +1,37 @@
 """A backup is restored on each of the three seeds, and not on one alone. Each is then a cluster of one.
 
 The nodes meet, but none halts. All three are ready, acknowledge work, and deny what the others have saved.
-With `--once` the backup is restored on one seed only.
+
+Right nodes, each with the key that its own restore wrote, acknowledge nothing and say that the keys differ. With one folder
+and its key, all three serve the same results.
 """
 
-import shutil
 import signal
-import sys
 import time
 
-from _storage_nodes import Nodes, patiently
-from cluster import Refused, cholla
-from samples import POINT, sites
+from _forgotten_restore import scene
+from _storage_nodes import patiently
 from verdict import verdict
 
-with Nodes(3, seeds=3) as nodes:
-    nodes.found()
-    dataset, backup = nodes.upload(sites(40)), nodes.directory / "backup"
-    assert nodes.command("backup", backup).returncode == 0
+with scene() as nodes:
+    backup = nodes.back_up("backup")
     nodes.kill(0, 1, 2, sent=signal.SIGINT)
+    nodes.wipe(0, 1, 2)
     for node in range(3):
-        shutil.rmtree(nodes.data(node))
-    for node in [0] if "--once" in sys.argv else range(3):
-        assert cholla("restore", backup, "--data", nodes.data(node), "--address", nodes.addresses[node]).returncode == 0
+        nodes.give(nodes.restore(backup, node, (node + 1) % 3, (node + 2) % 3), node)
     nodes.start(0, 1, 2)
     # Three failure timeouts, for the nodes to meet.
     time.sleep(12)
-    answers = [patiently(lambda: nodes.request("GET", "/v1/ready", node=node), 5) for node in range(3)]
-    ready = [node for node in range(3) if isinstance(answers[node], dict)]
-    denials = []
-    for node in ready[:1]:
-        fit = nodes.new_fit(dataset, node)
-        assert nodes.evaluate(fit, POINT, node)["state"] == "saved"
-        for other in ready:
-            answer = patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0", node=other), 5)
-            if isinstance(answer, Refused) and answer.code == "not_found":
-                denials.append(other)
-verdict(bool(denials) or not ready, f"nodes {ready} are ready, and {denials} deny a result that the first has saved; none should deny it")
+    answers = [str(patiently(lambda: nodes.request("GET", "/v1/ready", node=node), 5)) for node in range(3)]
+
+    nodes.kill(1, 2)
+    nodes.wipe(1, 2)
+    nodes.give(nodes.keys[0])
+    nodes.restart(1, 2)
+    fit = nodes.work(0)
+    after = [nodes.state(fit, node, 5) for node in range(3)]
+
+verdict(
+    after != ["saved"] * 3 or not all("the key of another cluster" in it for it in answers),
+    f"with three keys the nodes say {answers}; with one, a result that the first has saved is {after}",
+)

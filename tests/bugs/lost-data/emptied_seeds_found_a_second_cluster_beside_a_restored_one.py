@@ -8,7 +8,7 @@ import shutil
 import signal
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla, wait_until
+from cluster import wait_until
 from samples import POINT, sites
 from verdict import verdict
 
@@ -16,9 +16,8 @@ with Nodes(1, seeds=1) as old, Nodes(7, seeds=1) as nodes:
     old.found()
     assert old.command("backup", old.directory / "backup").returncode == 0
     old.kill(0)
-    assert cholla("restore", old.directory / "backup", "--data", nodes.data(0), "--address", nodes.addresses[0]).returncode == 0
-    nodes.restart(0)
-    nodes.restart(*range(1, 7))
+    nodes.give(nodes.restore(old.directory / "backup", 0, 1))
+    nodes.restart(*range(7))
     fit = nodes.new_fit(nodes.upload(sites(50)))
     assert nodes.evaluate(fit, POINT)["state"] == "saved"
     nodes.await_voters(5)
@@ -35,8 +34,6 @@ with Nodes(1, seeds=1) as old, Nodes(7, seeds=1) as nodes:
         nodes.kill(seed)
         wait_until(lambda: has_lost_its_seat(seed), "a change of voters")
         shutil.rmtree(nodes.data(seed))
-        nodes.data(seed).mkdir()
-        (nodes.data(seed) / "found").touch()
     nodes.start(4, 5, 6)
     read = [str(patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0", node=node)["state"], 60))[:250] for node in (1, 4)]
 

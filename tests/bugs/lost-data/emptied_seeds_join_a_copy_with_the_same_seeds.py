@@ -1,13 +1,12 @@
 """Every seed has lost its disk, and the cluster's other nodes are down. A restored copy runs elsewhere, with the cluster's secret and
 seeds. The seeds join it, and deny a result that was saved after the backup.
 
-To them it is a restored cluster that was given new seeds, so they cannot know better.
+Right seeds wait for the cluster of their key.
 """
 
 import shutil
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla
 from samples import POINT, sites
 from verdict import verdict
 
@@ -20,7 +19,7 @@ with Nodes(5, seeds=3) as real, Nodes(2, seeds=2) as copy:
     assert real.evaluate(fit, POINT)["state"] == "saved"
     real.kill(*range(5))
 
-    assert cholla("restore", real.directory / "backup", "--data", copy.data(0), "--address", copy.addresses[0]).returncode == 0
+    copy.give(copy.restore(real.directory / "backup", 0, 1))
     copy.restart(0, 1)
     copy.await_voters(2)
     copy.new_fit(copy.upload(sites(60)))

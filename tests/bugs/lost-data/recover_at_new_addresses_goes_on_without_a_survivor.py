@@ -9,7 +9,7 @@ A right program takes no work, and names the survivor.
 import signal
 
 from _storage_nodes import Nodes, patiently
-from cluster import Refused, cholla, wait_until
+from cluster import Refused, wait_until
 from samples import POINT, sites
 from verdict import verdict
 
@@ -38,7 +38,7 @@ with Nodes(7, seeds=3) as nodes:
     nodes.kill(*lost, survivor, *bystanders, sent=signal.SIGINT)
 
     nodes.addresses = [address.replace("127.0.0.1", "127.0.0.9") for address in nodes.addresses]
-    assert cholla("recover", "--data", nodes.data(lagging), "--address", nodes.addresses[lagging], "--accept-loss").returncode == 0
+    assert nodes.recover(lagging, *bystanders).returncode == 0
     nodes.start(survivor, *bystanders)
     wait_until(lambda: isinstance(patiently(lambda: nodes.request("GET", "/v1/ready", node=survivor), 0), Refused), "its start")
     nodes.start(lagging)

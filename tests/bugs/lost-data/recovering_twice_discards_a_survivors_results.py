@@ -8,13 +8,13 @@ does the first, and has every result after a recovery from the survivor that it 
 """
 
 from _storage_nodes import Nodes, patiently
-from cluster import Refused, cholla, history, wait_until
+from cluster import Refused, history, wait_until
 from samples import point, sites
 from verdict import verdict
 
 
 def recover(nodes, node):
-    done = cholla("recover", "--data", nodes.data(node), "--address", nodes.addresses[node], "--accept-loss")
+    done = nodes.recover(node, behind if node == ahead else ahead)
     assert done.returncode == 0, done.stderr
 
 

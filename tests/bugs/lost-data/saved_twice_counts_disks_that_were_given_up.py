@@ -7,7 +7,7 @@ A right status says so only when they have been copied.
 import shutil
 
 from _storage_nodes import Nodes, patiently
-from cluster import cholla, metric, wait_until
+from cluster import metric, wait_until
 from samples import sites
 from verdict import verdict
 
@@ -21,7 +21,7 @@ with Nodes(3, seeds=3) as nodes:
     nodes.kill(0, 1, 2)
     for lost in (1, 2):
         shutil.rmtree(nodes.data(lost))
-    assert cholla("recover", "--data", nodes.data(0), "--address", nodes.addresses[0], "--accept-loss").returncode == 0
+    assert nodes.recover(0, 1, 2).returncode == 0
     nodes.start(0, 1, 2)
     wait_until(lambda: isinstance(it := patiently(nodes.status, 0), dict) and it["saved_twice"] and len(it["voters"]) == 3, "saved twice")
     nodes.kill(0, 1, 2)

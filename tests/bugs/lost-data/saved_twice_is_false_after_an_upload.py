@@ -8,7 +8,7 @@ from cluster import wait_until
 from samples import sites
 from verdict import verdict
 
-with Nodes(5, seeds=3, flags=["--explicit-founding", "--failure-timeout=30"]) as nodes:
+with Nodes(5, seeds=3, flags=["--failure-timeout=30"]) as nodes:
     nodes.found()
     nodes.restart(3, 4)
     nodes.await_voters(5)

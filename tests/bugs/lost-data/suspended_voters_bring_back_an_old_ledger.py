@@ -44,7 +44,7 @@ def wake(processes):
         process.send_signal(signal.SIGCONT)
 
 
-with Nodes(8, seeds=3, flags=("--explicit-founding", "--failure-timeout=2")) as nodes:
+with Nodes(8, seeds=3, flags=["--failure-timeout=2"]) as nodes:
     nodes.found()
     nodes.restart(*SLEEPERS)
     nodes.await_voters(5)

@@ -1,7 +1,6 @@
 """A token that was revoked after a backup was taken is valid again once that backup is restored.
 
-It breaks "a revoked token stops working". The backup is byte for byte that of a cluster in which the token was never revoked, and there it
-must stay valid: see journal/bug-token-revived-by-a-restore.md.
+It breaks "a revoked token stops working". A right restore revokes every token, since a backup cannot know which were revoked later.
 """
 
 import tempfile

@@ -26,9 +26,8 @@ def upload_and_delete(csv):
     return path
 
 
-with Nodes(2, seeds=2, flags=["--explicit-founding", "--failure-timeout=1"]) as nodes:
+with Nodes(2, seeds=2, flags=["--failure-timeout=1"]) as nodes:
     nodes.found()
-    # The files that a new leader finds at its first look are never forgotten.
     time.sleep(3)
     first, second = (f"/v1/datasets/{nodes.upload(csv)}" for csv in (FORGOTTEN, RECENT))
     nodes.processes[1].send_signal(signal.SIGSTOP)

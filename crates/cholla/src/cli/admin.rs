@@ -1,15 +1,12 @@
-//! Looking after a cluster: `status`, `fits`, `token`, `leave` and `recover`.
-
-use std::net::SocketAddr;
-use std::path::PathBuf;
+//! Looking after a cluster: `status`, `fits`, `token` and `leave`.
 
 use api::NodeRole;
 use indicatif::HumanBytes;
 use serde_json::json;
 
+use super::fit;
 use super::output::{Failure, Output, count, titled};
 use super::session::Server;
-use super::{cannot, fit};
 
 #[derive(clap::Args)]
 pub struct FitsOptions {
@@ -85,24 +82,6 @@ pub struct LeaveOptions {
     server: Server,
 }
 
-#[derive(clap::Args)]
-pub struct RecoverOptions {
-    /// The data folder of a surviving voter, which must be stopped
-    #[arg(long, value_name = "DIR")]
-    data: PathBuf,
-
-    /// Where other nodes will reach it: its --advertise, or else its --listen
-    #[arg(long, value_name = "HOST:PORT")]
-    address: String,
-
-    // Brings back a cluster whose quorum is gone. It must be given each time, since results that only the lost
-    // voters had are given up. Give it only when their disks will never return. Nothing was measured. See
-    // journal/stale-disks.md.
-    /// Accept that whatever only the lost voters had is lost
-    #[arg(long, required = true)]
-    accept_loss: bool,
-}
-
 pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
     output.result(&server.client()?.status().await?, |status| {
         let nodes = count(status.nodes.len() as u64, "node");
@@ -173,19 +152,6 @@ pub async fn leave(options: LeaveOptions, output: Output) -> Result<(), Failure>
         format!("The node {which} is leaving. Keep its folder until its process has ended with status 0")
     })?;
     Ok(())
-}
-
-pub fn recover(options: &RecoverOptions, output: Output) -> Result<(), Failure> {
-    let RecoverOptions { data, address, .. } = options;
-    let address = resolve(address)?;
-    let recovered =
-        ledger::force_recovery(data, address).map_err(cannot(format!("recover {}", data.display())))?;
-    output.result(&json!({ "message": recovered.to_string() }), |_| recovered.to_string())?;
-    Ok(())
-}
-
-pub fn resolve(address: &str) -> Result<SocketAddr, api::Error> {
-    node::address_of(address).map_err(cannot(format!("resolve {address}")))
 }
 
 fn node_table(status: &api::Status) -> String {

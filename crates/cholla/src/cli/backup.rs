@@ -1,6 +1,5 @@
 //! `cholla backup` and `cholla restore`. A backup is laid out as a data folder: the ledger's file, and `datasets/`.
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -10,10 +9,11 @@ use ledger::{Inventory, LEDGER_FILE};
 use node::datasets::{Disk, FOLDER, Verified};
 use serde_json::json;
 
+use super::founding::{NewCluster, NewClusterOptions, private_draft, sync};
 use super::output::{Failure, Output, count, note};
 use super::progress;
 use super::session::{Interrupts, Server};
-use super::{admin, cannot, invalid, local};
+use super::{cannot, invalid, local};
 
 const RELEASE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
@@ -32,14 +32,13 @@ pub struct RestoreOptions {
     backup: PathBuf,
 
     /// The empty data folder of the new cluster's first node
-    #[arg(long, value_name = "DIR", requires = "address")]
+    #[arg(long, value_name = "DIR", requires = "token_file")]
     data: Option<PathBuf>,
-    /// Where other nodes will reach that node: its --advertise, or else its --listen
-    #[arg(long, value_name = "HOST:PORT", conflicts_with = "dir")]
-    address: Option<String>,
+    #[command(flatten)]
+    cluster: NewClusterOptions,
 
-    /// Instead of --data: a new folder for `cholla up`
-    #[arg(long, value_name = "DIR")]
+    /// Instead of all those: a new folder for `cholla up`
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["voters", "secret_file", "token_file"])]
     dir: Option<PathBuf>,
     /// The number of nodes that `cholla up` will start
     #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "data")]
@@ -84,49 +83,44 @@ async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Invent
 }
 
 pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> {
-    let mut claim = None;
-    let (data, address, next) = match (&options.data, &options.address, &options.dir) {
-        (Some(data), Some(address), _) => {
-            let next =
-                "Start this node, then the others on empty folders, all with this one among their seeds.";
-            (data.clone(), admin::resolve(address)?, next.to_owned())
+    let restore = |cluster: &NewCluster, data: &Path| unpack(&options.backup, cluster, data);
+    let restoring =
+        |into: &Path| cannot(format!("restore {} into {}", options.backup.display(), into.display()));
+    let (inventory, next) = match (&options.data, &options.dir) {
+        (Some(data), _) => {
+            let cluster = options.cluster.resolve()?;
+            (restore(&cluster, data).map_err(restoring(data))?, cluster.next_steps())
         }
-        (_, _, Some(dir)) => {
-            let (claimed, data, address) = local::up::first_node(dir, options.nodes.into())?;
-            claim = Some(claimed);
-            (data, address, format!("Now run `cholla up --nodes {} --dir {}`.", options.nodes, dir.display()))
+        (_, Some(dir)) => {
+            let (mut claim, home) = local::up::prepare(dir, options.nodes.into())?;
+            let inventory = home.restore(restore).map_err(restoring(dir))?;
+            claim.keep();
+            (inventory, format!("Now run `cholla up --nodes {} --dir {}`.", options.nodes, dir.display()))
         }
-        _ => return Err(invalid("give --data and --address, or --dir").into()),
+        _ => return Err(invalid("give --data or --dir").into()),
     };
-    let restoring = format!("restore {} into {}", options.backup.display(), data.display());
-    let inventory = unpack(&options.backup, &data, address).map_err(cannot(restoring))?;
-    claim.iter_mut().for_each(|claim| claim.keep());
-    note("any token that was revoked after this backup is valid again; go through `cholla token list`");
+    note(
+        "every token is revoked; `cholla token issue NAME --inherit` gives each analyst a new one for the same work",
+    );
     report(output, &inventory, |held| format!("Restored {held}. {next}"))
 }
 
-/// The ledger's file takes its place last, so a restore that was cut short can be run again.
-fn unpack(backup: &Path, data: &Path, address: SocketAddr) -> io::Result<Inventory> {
-    if data.join(LEDGER_FILE).exists() {
-        return Err(io::Error::other("that folder already holds a ledger; move the folder away first"));
-    }
-    node::make_private(data)?;
-    local::withhold(data, local::OTHERS)?;
-    let draft = private_draft(data)?;
-    io::copy(
-        &mut fs::File::open(backup.join(LEDGER_FILE))?,
-        &mut fs::File::create(draft.path().join(LEDGER_FILE))?,
-    )?;
-    let inventory = ledger::inspect_backup(draft.path())?;
-    let (from, to) = (Disk::open(backup.join(FOLDER)), Disk::open(data.join(FOLDER)));
-    for (hash, id) in &inventory.files {
-        let file =
-            from.read(hash).ok_or_else(|| io::Error::other(format!("dataset {id} is missing or damaged")))?;
-        to.save(&file)?;
-    }
-    ledger::restore_backup(draft.path(), address)?;
-    fs::rename(draft.path().join(LEDGER_FILE), data.join(LEDGER_FILE))?;
-    sync(data).map(|()| inventory)
+fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Inventory> {
+    cluster.begin_in(data, |draft, id| {
+        io::copy(
+            &mut fs::File::open(backup.join(LEDGER_FILE))?,
+            &mut fs::File::create(draft.join(LEDGER_FILE))?,
+        )?;
+        let inventory = ledger::inspect_backup(draft)?;
+        let (from, to) = (Disk::open(backup.join(FOLDER)), Disk::open(data.join(FOLDER)));
+        for (hash, id) in &inventory.files {
+            let file = from
+                .read(hash)
+                .ok_or_else(|| io::Error::other(format!("dataset {id} is missing or damaged")))?;
+            to.save(&file)?;
+        }
+        ledger::restore_backup(draft, id, &cluster.voters).map(|()| inventory)
+    })
 }
 
 fn require_empty(folder: &Path) -> Result<(), Error> {
@@ -134,16 +128,6 @@ fn require_empty(folder: &Path) -> Result<(), Error> {
         true => Ok(()),
         false => Err(invalid(format!("{} is not an empty folder; name a new one", folder.display()))),
     }
-}
-
-/// A folder that is removed unless it is renamed. Only its owner can read it, because it holds everyone's data.
-fn private_draft(parent: &Path) -> io::Result<tempfile::TempDir> {
-    let owner_only = std::os::unix::fs::PermissionsExt::from_mode(0o700);
-    tempfile::Builder::new().prefix(".cholla-draft-").permissions(owner_only).tempdir_in(parent)
-}
-
-fn sync(folder: &Path) -> io::Result<()> {
-    fs::File::open(folder)?.sync_all()
 }
 
 fn report(

@@ -8,6 +8,7 @@ mod datasets;
 mod destination;
 mod evaluation;
 mod fit;
+mod founding;
 mod given;
 mod local;
 mod loglik;
@@ -76,6 +77,8 @@ enum Command {
     Covariances,
     /// Run a whole cluster on this machine until interrupted
     Up(local::up::Options),
+    /// Begin a cluster of several machines: write its key, its first folder and an operator's token
+    Init(founding::InitOptions),
     /// Run one node of a cluster
     Node(node::Options),
     /// Show a cluster's nodes, queue and fits
@@ -90,12 +93,14 @@ enum Command {
     Quota(quota::Options),
     /// Have a node hand over its work and leave the cluster (operators only)
     Leave(admin::LeaveOptions),
-    /// Copy every result, dataset and token of a running cluster into a folder (operators only)
+    /// Copy every result and dataset of a running cluster into a folder (operators only)
     Backup(backup::BackupOptions),
     /// Begin a new cluster from a backup
     Restore(backup::RestoreOptions),
     /// Restart a cluster's history from one stopped node, when its quorum is gone for good
-    Recover(admin::RecoverOptions),
+    Recover(founding::RecoverOptions),
+    /// Write the key of a cluster that exists: after an upgrade, or with a new secret
+    Key(founding::KeyOptions),
     /// Print a completion script for a shell
     Completions {
         /// The shell that will source it
@@ -155,6 +160,8 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Simulate(options) => Ok(simulate::run(&options, output)?),
         Command::Covariances => Ok(covariances::run(output)?),
         Command::Up(options) => block_on(local::up::run(options, output)),
+        Command::Init(options) => founding::init(&options, output),
+        Command::Key(options) => founding::key(&options, output),
         Command::Node(options) => {
             set_up_allocator(node::affords_huge_pages(&options));
             if options.tethered {
@@ -170,7 +177,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Leave(options) => block_on(admin::leave(options, output)),
         Command::Backup(options) => block_on(backup::backup(options, output)),
         Command::Restore(options) => backup::restore(&options, output),
-        Command::Recover(options) => admin::recover(&options, output),
+        Command::Recover(options) => founding::recover(&options, output),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "cholla", &mut script);

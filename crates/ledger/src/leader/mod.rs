@@ -383,16 +383,24 @@ impl Office {
         admit(nodes, &absent, queues, &cuts)
     }
 
-    /// Calls at members that are lost or late, a few at a time, lest one knows none of the present voters.
+    /// Calls at members that are lost or late, and at seeds that are no members, a few at a time. One may know none of the
+    /// present voters.
     async fn keep_knocking(&self) {
         for round in 0.. {
             let missing = Vec::from_iter(self.voter.record.state().missing().iter().copied());
             let some = |all: Vec<SocketAddr>| {
                 all.chunks(KNOCKS).nth(round % all.len().div_ceil(KNOCKS).max(1)).unwrap_or_default().to_vec()
             };
-            let doors = [some(missing), some(self.late_members())].concat();
+            let doors = [some(missing), some(self.late_members()), some(self.absent_seeds())].concat();
             knock(&self.context, &doors).await;
         }
+    }
+
+    fn absent_seeds(&self) -> Vec<SocketAddr> {
+        let mut seeds = self.context.seeds.lock().clone();
+        let state = self.voter.record.state();
+        seeds.retain(|&seed| state.members().all(|member| member.peer.address != seed));
+        seeds
     }
 
     /// Those whose heartbeat is overdue by half a beat, which leaves them time to call before they are evicted.

@@ -21,9 +21,6 @@ impl Office {
                 Request::Read { query, hold, most_bytes, token } => {
                     (self.read(query, token, hold.min(self.context.config.beat())).await?, most_bytes)
                 }
-                Request::Beat(beat) if !self.admits(&beat) => {
-                    return Some(Err(Error::Seedless(self.context.address)));
-                }
                 Request::Beat(beat) => return self.beat(beat).await.map(Ok),
                 Request::Timing(timing) => {
                     self.rates.lock().note(timing, Instant::now());
@@ -109,13 +106,6 @@ impl Office {
         let Some(topic) = query.awaits(&first).filter(|_| !hold.is_zero()) else { return Some(first) };
         drop(timeout(hold, self.until(topic, || query.awaits(&look()).is_none())).await);
         Some(look())
-    }
-
-    /// A node that would found a cluster again on an empty disk must stay alone.
-    fn admits(&self, beat: &Beat) -> bool {
-        self.context.config.explicit_founding
-            || beat.member.peer.address == self.context.address
-            || !self.context.directory.borrow().has_one_voter()
     }
 
     async fn beat(&self, beat: Beat) -> Option<Reply> {

@@ -9,10 +9,11 @@ use std::{fs, io};
 use record::{DatasetId, Digest};
 use tokio::task::spawn_blocking;
 
-use super::founding::{offline, replay, restart_history};
+use super::founding::{offline, replay, restart_history, skip_lost_ids};
 use super::store::{FILE, Store, Write};
 use super::{Voter, archive};
-use crate::directory::Directory;
+use crate::directory::{Directory, Lineage};
+use crate::identity::ClusterId;
 
 /// The name of the ledger's file, in a data folder and in a backup.
 pub const LEDGER_FILE: &str = FILE;
@@ -66,16 +67,16 @@ pub fn inspect_backup(dir: &Path) -> io::Result<Inventory> {
     })
 }
 
-/// Makes the copy of a backup in `dir` the first disk of a new cluster, whose only voter is at `address`. The
-/// caller puts the datasets' files beside it. Blocks.
+/// Makes the copy of a backup in `dir` the first log of a new cluster. The caller puts the datasets' files beside it. Blocks.
 ///
-/// The cluster is not the one that was backed up, so if that one still runs, its nodes keep their logs.
-pub fn restore_backup(dir: &Path, address: SocketAddr) -> io::Result<()> {
+/// The cluster is not the one that was backed up, and no token of that one opens it.
+pub fn restore_backup(dir: &Path, cluster: ClusterId, voters: &[SocketAddr]) -> io::Result<()> {
     offline(dir, async move |store| {
-        let ((mut applied, original), disk) = (replay(store)?, rand::random());
+        let ((mut applied, _), disk) = (replay(store)?, rand::random());
         applied.state.move_onto(disk);
-        applied.state.disown_members(address);
-        restart_history(store, applied, original.restored(address), address).await?;
+        applied.state.part_from_original(voters);
+        skip_lost_ids(&mut applied);
+        restart_history(store, applied, Lineage::new(cluster), voters).await?;
         store.write(vec![Write::Disk(disk)]).await
     })
 }

@@ -1,8 +1,8 @@
 //! Refusing a forced recovery that lacks saved results.
 //!
 //! `cholla recover` sees one disk, and another survivor may have more. That one keeps its log, and says so in every
-//! greeting. If the recovered node is still alone, it gives up its seat, so that the operator can recover from the
-//! longer log instead and lose nothing. See `journal/bug-recovery-from-a-lagging-disk.md`.
+//! greeting. If the recovery has had no leader yet, its node gives up its seat, so that the operator can recover from
+//! the longer log instead and lose nothing. See `journal/bug-recovery-from-a-lagging-disk.md`.
 
 use std::net::SocketAddr;
 
@@ -32,6 +32,15 @@ impl Dissent {
         self.refused.lock().as_ref().map(|(recovery, _)| *recovery)
     }
 
+    pub fn objector(&self) -> Option<SocketAddr> {
+        *self.objector.borrow()
+    }
+
+    /// Takes up an objection that was made before the node's start.
+    pub fn recall(&self, objector: Option<SocketAddr>) {
+        self.objector.send_replace(objector);
+    }
+
     /// Why no leader answers, if this is why.
     pub fn outage(&self, me: SocketAddr) -> Option<Error> {
         self.objector.borrow().or(self.refused().map(|_| me)).map(Error::LongerLog)
@@ -52,28 +61,25 @@ impl Dissent {
     }
 }
 
-/// Stands up for the log of a store that has just been opened, and is of the `remembered` cluster.
+/// Stands up for the log of a store that has just been opened, and is of the `remembered` lineage.
 ///
-/// A node that could not open it was blank meanwhile, and took any cluster's word. That is taken back, unless this log would
+/// A node that could not open it was blank meanwhile, and took any recovery's word. That is taken back, unless this log would
 /// have given way to it too.
 pub fn guard(context: &Context, store: &Store, remembered: &Directory) {
     *context.dissent.store.lock() = Some(store.clone());
     let heard = context.directory.borrow().clone();
-    let would_refuse = remembered.gives_way_to(&heard) && has_more(&store.contents(), remembered, &heard);
-    if would_refuse || remembered.is_at_odds_with(&heard) {
+    if remembered.gives_way_to(&heard) && has_more(&store.contents(), remembered, &heard) {
         context.directory.send_replace(remembered.clone());
     }
 }
 
 /// While no leader answers a node with a log, it calls at its seeds, where a recovered node may be, and at one that it refuses.
 /// Its heartbeats would get there too late, if they first try the voters at addresses that they no longer have.
-/// A blank node that doubts one seed calls at them too, to hear the rest.
 pub async fn keep_calling(context: &Context, store: &Store) {
     loop {
         let mut doors = Vec::new();
-        let is_in_doubt = context.seeds.is_one_doubted() && context.directory.borrow().lineage.is_none();
-        if is_in_doubt || (!context.is_led() && store.contents().last_log_id().is_some()) {
-            doors = context.seeds.known();
+        if !context.is_led() && store.contents().last_log_id().is_some() {
+            doors.clone_from(&context.seeds.lock());
             doors.extend(context.dissent.refused.lock().iter().flat_map(|(_, voters)| voters));
         }
         knock(context, &doors).await;
@@ -87,9 +93,9 @@ pub fn refuses(context: &Context, theirs: &Directory) -> bool {
     if !store.is_some_and(|store| has_more(&store.contents(), &ours, theirs)) {
         return false;
     }
-    let recovery = theirs.lineage.map(|lineage| (lineage.trunk(), theirs.voters.clone()));
+    let recovery = theirs.lineage.map(|lineage| (lineage, theirs.voters.clone()));
     let before = std::mem::replace(&mut *context.dissent.refused.lock(), recovery);
-    if before.map(|(recovery, _)| recovery) != theirs.lineage.map(Lineage::trunk) {
+    if before.map(|(recovery, _)| recovery) != theirs.lineage {
         tracing::error!(recovered_by = ?theirs.voters, "{}", Error::LongerLog(context.address));
     }
     true
@@ -98,16 +104,20 @@ pub fn refuses(context: &Context, theirs: &Directory) -> bool {
 /// Takes in what the node at `from` refuses. Its objection stands until it has joined, or has lost its log.
 pub fn hear(context: &Context, from: SocketAddr, theirs: Option<Lineage>, refused: Option<Lineage>) {
     let ours = context.directory.borrow().clone();
-    let is_alone = ours.voters == [context.address] && !has_worked_since(theirs, &ours);
-    let objects = refused.is_some() && refused == ours.lineage.map(Lineage::trunk);
+    let store = context.dissent.store.lock().clone();
+    // Until a recovery has had a leader, only the node that it was made on has a log, and only that one can be elected.
+    let has_log = || store.is_some_and(|store| store.contents().last_log_id().is_some());
+    let can_stop = ours.is_unused() && !has_worked_since(theirs, &ours) && has_log();
+    let objects = refused.is_some() && refused == ours.lineage;
     context.dissent.objector.send_if_modified(|objector| match *objector {
-        None if objects && is_alone => {
+        None if objects && can_stop => {
             tracing::error!("{}", Error::LongerLog(from));
             objector.replace(from).is_none()
         }
         Some(node) if node == from && (theirs.is_none() || theirs == ours.lineage) => {
             objector.take().is_some()
         }
+        Some(_) if !ours.is_unused() => objector.take().is_some(),
         _ => false,
     });
 }
@@ -117,17 +127,17 @@ fn has_worked_since(survivor: Option<Lineage>, recovery: &Directory) -> bool {
     survivor.zip(recovery.lineage).is_some_and(|(old, new)| new.recoveries() > old.recoveries() + 1)
 }
 
-/// While the recovered node is alone, a refusal costs nothing, so an entry that may have been acknowledged is reason enough.
-/// Once it has a cluster, only one that is known to be committed is. A sole voter's log may itself be an old one.
+/// Until the recovery has had a leader, a refusal costs nothing, so an entry that may have been acknowledged is reason enough.
+/// After that, only one that is known to be committed is.
 fn has_more(contents: &Contents, ours: &Directory, theirs: &Directory) -> bool {
-    let is_alone = theirs.has_one_voter() && !has_worked_since(ours.lineage, theirs);
-    let known = if is_alone { u64::MAX } else { ours.witnessed };
+    let is_unused = theirs.is_unused() && !has_worked_since(ours.lineage, theirs);
+    let known = if is_unused { u64::MAX } else { ours.witnessed };
     let acknowledges =
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.acknowledges());
     let logged = contents.log.range(..=known).rev().map(|(_, entry)| entry).find(acknowledges);
     let last = logged.map(|entry| entry.log_id).max(contents.purged);
     let is_lacking = |((ours, theirs), last): ((Lineage, _), _)| ours.is_cut_short_by(theirs, last);
-    !ours.has_one_voter()
+    !contents.is_unused()
         && contents.directory.lineage == ours.lineage
         && ours.lineage.zip(theirs.lineage).zip(last).is_some_and(is_lacking)
 }

@@ -30,7 +30,7 @@ pub struct Testimony {
     pub contenders: BTreeSet<SocketAddr>,
     /// Whether it leads, and has committed an entry that it wrote after the question came.
     pub leads: bool,
-    /// Whether its log has no command yet, as just after the founding.
+    /// Whether its log has no command since its cluster was founded, restored or recovered.
     pub is_unused: bool,
     /// The log index of its last change of voters.
     pub as_of: u64,
@@ -101,10 +101,10 @@ pub fn unheard(disks: &BTreeMap<SocketAddr, Testimony>) -> BTreeSet<SocketAddr> 
     contenders.filter(|node| disks.get(node).is_none_or(|disk| disk.last > floor)).copied().collect()
 }
 
-/// Whether every majority shares two disks with those heard, and one with those that are not empty.
+/// Whether every majority shares two disks with those heard, and those that are not empty are a majority.
 ///
-/// Empty disks may be those of voters that retired long ago, so even all the voters together are too few if most are
-/// empty. That the rest have kept running proves nothing: they may have been voted out while they were suspended or
+/// Empty disks may be those of voters that retired long ago, so even all the voters together are too few unless most
+/// are written. That the rest have kept running proves nothing: they may have been voted out while they were suspended or
 /// cut off. The exception is a log that is still unused.
 fn outvote_a_stale_disk(
     voters: &BTreeSet<SocketAddr>,
@@ -115,9 +115,9 @@ fn outvote_a_stale_disk(
     let written = heard.iter().filter(|disk| disk.last.is_some()).count();
     let minority = voters.len().saturating_sub(1) / 2;
     if heard.len() < voters.len() {
-        return heard.len() >= minority + 2 && written > minority;
+        return heard.len() >= minority + 2 && 2 * written > voters.len();
     }
-    written > minority || is_unused
+    2 * written > voters.len() || is_unused
 }
 
 #[cfg(test)]
@@ -149,7 +149,10 @@ mod tests {
                     };
                     let answered = (0..n).filter(|node| heard >> node & 1 == 1);
                     let finding = weigh(&answered.map(|node| (address(node), says(node))).collect(), 0);
+                    let written = (heard & !(u32::from(wiped) << stale)).count_ones() as usize;
                     match finding {
+                        // An empty disk completes no majority.
+                        _ if 2 * written <= n => assert_eq!(finding, Finding::TooFew),
                         Finding::Sure(floor) => assert_eq!(floor.log.index, 9),
                         _ => assert!((heard.count_ones() as usize) < [2, 3, 3, 4][n - 2]),
                     }
@@ -164,6 +167,8 @@ mod tests {
             let says = |node| (address(node), written.get(node).cloned().unwrap_or_default());
             weigh(&(0..voters).map(says).collect(), 0) != Finding::TooFew
         };
+        assert!(!among_empty(2, &[disk(2, 5)]));
+        assert!(!among_empty(4, &[disk(4, 5), disk(4, 5)]));
         assert!(!among_empty(3, &[disk(3, 5)]));
         assert!(!among_empty(5, &[disk(5, 5), disk(5, 5)]));
         assert!(among_empty(3, &[Testimony { is_unused: true, ..disk(3, 0) }]));

@@ -9,6 +9,7 @@ mod checked;
 mod compaction;
 pub mod dissent;
 mod fence;
+mod folder;
 mod founding;
 mod gate;
 mod log;
@@ -22,23 +23,20 @@ mod store;
 mod survey;
 
 use std::io;
-use std::io::ErrorKind::{PermissionDenied, ResourceBusy, Unsupported};
 use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use record::DiskId;
 use record::state::{Page, PageId};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 pub use self::backup::{Inventory, LEDGER_FILE, inspect_backup, restore_backup};
-pub use self::founding::{Recovered, force_recovery, is_to_found, permit_founding};
+pub use self::folder::{Folder, examine};
+pub use self::founding::{Recovered, force_recovery, found, grow};
 use self::gate::Floor;
 use self::machine::Machine;
 pub use self::machine::Record;
@@ -48,9 +46,12 @@ use self::store::Write;
 use self::survey::Survey;
 pub use self::survey::{is_within_reach, knock, reached_by};
 use crate::context::Context;
-use crate::directory::{Directory, Lineage};
+use crate::directory::Lineage;
 use crate::leader;
 use crate::wire::Service;
+
+/// The pause after the first survey that leaves the gate shut. It doubles up to a tick.
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
 
 /// A node that has passed the gate and runs Raft.
 pub struct Voter {
@@ -105,50 +106,8 @@ pub fn is_being_taken(context: &Context) -> bool {
     is_named && !is_seated && context.store.lock().is_some()
 }
 
-/// Opens the store. A node whose disk is full or failing starts without one.
-pub async fn open(dir: &Path, me: SocketAddr) -> io::Result<(Option<Store>, DiskId)> {
-    tokio::fs::create_dir_all(dir).await?;
-    let store = match reopen(dir, me).await {
-        Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | Unsupported) => {
-            return Err(error);
-        }
-        opened => opened.ok(),
-    };
-    store.iter().for_each(|store| founding::warn_if_misplaced(store, me));
-    let known = store.as_ref().and_then(|store| store.contents().disk);
-    Ok((store, known.unwrap_or_else(rand::random)))
-}
-
-async fn reopen(dir: &Path, me: SocketAddr) -> io::Result<Store> {
-    let dir = dir.to_owned();
-    let opening = async {
-        let store = spawn_blocking(move || Store::open(&dir)).await??;
-        branch_if_alone(&store, me).await.map(|()| store)
-    };
-    opening.await.inspect_err(|error| tracing::error!(%error, "cannot open the ledger's file"))
-}
-
-/// A sole voter cannot tell whether its disk is from before the cluster grew. So what it writes from now on is of a new
-/// lineage, which no other voter's log will be overwritten with. That is on disk before any node hears of it.
-async fn branch_if_alone(store: &Store, me: SocketAddr) -> io::Result<()> {
-    let branched = {
-        let contents = store.contents();
-        let kept = &contents.directory;
-        let latest = contents.memberships().next();
-        let alone =
-            latest.filter(|(since, membership)| membership.voter_ids().eq([me]) && kept.as_of <= *since);
-        alone.zip(kept.lineage).map(|((since, _), lineage)| Directory {
-            lineage: Some(lineage.branched(since)),
-            voters: vec![me],
-            as_of: since,
-            witnessed: kept.witnessed,
-        })
-    };
-    store.write(Vec::from_iter(branched.map(Write::Directory))).await
-}
-
 /// Keeps the seat until the node stops. The task ends when the store is closed.
-pub fn start(context: &Arc<Context>, store: Option<Store>) -> JoinHandle<()> {
+pub fn start(context: &Arc<Context>, Folder { store, .. }: Folder) -> JoinHandle<()> {
     // Before any question is answered, so that a node that remembers a cluster never says it is blank.
     store.iter().for_each(|store| publish(context, store));
     context.serve(Service::Raft, network::answer);
@@ -164,14 +123,17 @@ fn publish(context: &Context, store: &Store) {
     if let Some((as_of, committed)) = contents.memberships().nth(1).filter(|(at, _)| *at > remembered.as_of) {
         (remembered.voters, remembered.as_of) = (committed.voter_ids().collect(), as_of);
     }
+    let objector = contents.objector;
     drop(contents);
     dissent::guard(context, store, &remembered);
     context.learn(&remembered);
+    if !context.has_read_folder.swap(true, Ordering::AcqRel) && !is_superseded(context, store) {
+        context.dissent.recall(objector);
+    }
     *context.store.lock() = Some(store.clone());
 }
 
 async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
-    let is_first_start = opened.as_ref().is_some_and(founding::is_first_start);
     loop {
         let mut rest = context.config.failure_timeout;
         if let Some(store) = opened {
@@ -179,9 +141,8 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
             tokio::select! {
                 biased;
                 () = context.stop.cancelled() => {}
-                () = context.halt.imposed() => {}
                 () = store.closed() => {}
-                Err(error) = sit_unopposed(&context, &store, is_first_start) => tracing::error!(%error, "giving up the vote for now"),
+                Err(error) = sit_unopposed(&context, &store) => tracing::error!(%error, "giving up the vote for now"),
                 () = store.pulse.keep_watching() => {}
                 () = remember(&context, &store) => {}
                 () = dissent::keep_calling(&context, &store) => {}
@@ -194,21 +155,21 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 tracing::warn!(
                     "the cluster has gone on from another disk than this one; setting this log aside"
                 );
-                if Store::supersede(&context.config.dir).is_ok() {
+                if Store::supersede(&context.dir).is_ok() {
                     rest = Duration::ZERO;
                 }
             }
         }
-        if context.halt.holds() || context.stop.run_until_cancelled(sleep(rest)).await.is_none() {
+        if context.stop.run_until_cancelled(sleep(rest)).await.is_none() {
             return;
         }
-        opened = reopen(&context.config.dir, context.address).await.ok();
+        opened = folder::reopen(&context.dir, context.cluster, context.address).await.ok();
     }
 }
 
 async fn stand_up(context: &Context, store: &Store) {
     context.store.lock().take();
-    context.awaited.lock().clear();
+    context.held_up.lock().take();
     if let Some(voter) = context.voter.send_replace(None) {
         drop(timeout(context.config.failure_timeout, voter.raft.shutdown()).await);
     }
@@ -225,11 +186,14 @@ async fn remember(context: &Context, store: &Store) {
     let mut directory = context.directory.subscribe();
     while !is_superseded(context, store) {
         let current = directory.borrow_and_update().clone();
-        let mut writes = Vec::new();
+        let (mut writes, objector) = (Vec::new(), context.dissent.objector());
         {
             let kept = store.contents();
             if kept.disk != Some(context.disk) {
                 writes.push(Write::Disk(context.disk));
+            }
+            if kept.objector != objector {
+                writes.push(Write::Objector(objector));
             }
             let first = kept.directory.lineage.is_none() && current.lineage.is_some();
             let is_later = kept.directory.as_of < current.as_of
@@ -246,23 +210,26 @@ async fn remember(context: &Context, store: &Store) {
     }
 }
 
-async fn sit_unopposed(context: &Arc<Context>, store: &Store, is_first_start: bool) -> io::Result<()> {
+async fn sit_unopposed(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     context.dissent.until_unopposed().await;
     tokio::select! {
         biased;
-        () = context.dissent.until_opposed() => Err(io::Error::other("another node has a longer log")),
-        failed = sit(context, store, is_first_start) => failed,
+        () = context.dissent.until_opposed() => {
+            store.write(vec![Write::Objector(context.dissent.objector())]).await?;
+            Err(io::Error::other("another node has a longer log"))
+        }
+        failed = sit(context, store) => failed,
     }
 }
 
 /// Takes the seat when called to it, and returns only when Raft has failed.
-async fn sit(context: &Arc<Context>, store: &Store, is_first_start: bool) -> io::Result<()> {
+async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     let lineage = belong(context, store).await?;
-    if is_first_start && lineage.recoveries() > 0 {
-        // A survivor that was started at the same time must be able to object, before another node joins.
+    if lineage.recoveries() > 0 && context.directory.borrow().is_unused() {
+        // A survivor that was started at the same time must be able to object, before work goes on.
         sleep(context.config.failure_timeout).await;
     }
-    let mut survey = Survey::new(is_first_start);
+    let mut survey = Survey::default();
     let mut directory = context.directory.subscribe();
     if !survey::testify(store).voters.iter().any(|voters| voters.contains(&context.address)) {
         tokio::select! {
@@ -270,11 +237,14 @@ async fn sit(context: &Arc<Context>, store: &Store, is_first_start: bool) -> io:
             _ = directory.wait_for(|directory| directory.voters.contains(&context.address)) => {}
         }
     }
+    // Nodes that are started together come up within moments of each other.
+    let mut pause = FIRST_PAUSE;
     let floor = loop {
         match survey.fenced_floor(context, store).await? {
             Some(floor) => break floor,
-            None => sleep(context.config.tick()).await,
+            None => sleep(pause).await,
         }
+        pause = context.config.tick().min(pause * 2);
     };
     let voter = start_raft(context, store, lineage, floor).await?;
     catch_up(context, store, &voter, &mut survey).await?;
@@ -284,30 +254,19 @@ async fn sit(context: &Arc<Context>, store: &Store, is_first_start: bool) -> io:
     }
     tokio::select! {
         () = leader::lead_when_elected(context, &voter) => {}
-        () = founding::remind_seeds(context) => {}
         _ = compaction::keep_compacting(&context.config, &voter) => {}
     }
     Err(io::Error::other("Raft has stopped"))
 }
 
-/// Waits until the node is of some cluster, by memory, by hearsay or by founding it.
+/// Waits until the node knows its cluster's lineage, by memory or by hearsay.
 async fn belong(context: &Context, store: &Store) -> io::Result<Lineage> {
     let mut directory = context.directory.subscribe();
-    if directory.borrow().lineage.is_none() {
-        tokio::select! {
-            biased;
-            _ = directory.wait_for(|directory| directory.lineage.is_some()).map(drop) => {}
-            founded = founding::found(context, store) => founded?,
-        }
-    } else if directory.borrow().voters == [context.address] {
-        // This may be an old disk from before the cluster grew, whose members will soon call.
-        sleep(context.config.founding_wait).await;
-    }
+    drop(directory.wait_for(|directory| directory.lineage.is_some()).await);
     let current = directory.borrow().clone();
     if store.contents().directory.lineage.is_none() {
         store.write(vec![Write::Directory(current.clone())]).await?;
     }
-    founding::spend_permit(&context.config.dir).await?;
     let kept = store.contents().directory.lineage;
     kept.filter(|_| kept == current.lineage).ok_or_else(|| io::Error::other("this log was superseded"))
 }
@@ -367,7 +326,7 @@ async fn catch_up(context: &Context, store: &Store, voter: &Voter, survey: &mut 
     }
     // The log can be read before it is synced.
     store.write(Vec::new()).await?;
-    context.awaited.lock().clear();
+    context.held_up.lock().take();
     voter.owed.lock().take();
     Ok(())
 }

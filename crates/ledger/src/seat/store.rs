@@ -44,6 +44,8 @@ pub struct Contents {
     pub directory: Directory,
     pub vote: Option<Vote>,
     pub fences: Fences,
+    /// The node that [refuses](super::dissent) this log's recovery.
+    pub objector: Option<SocketAddr>,
     pub purged: Option<LogId>,
     pub log: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
@@ -57,6 +59,7 @@ pub enum Write {
     Disk(DiskId),
     Directory(Directory),
     Vote(Vote),
+    Objector(Option<SocketAddr>),
     Fence(SocketAddr, Raising),
     /// Does nothing if the fence has been raised again since.
     Lift(SocketAddr, Raising),
@@ -104,11 +107,25 @@ impl Contents {
         logged.chain(stored.map(|stored| (stored.log_id().map_or(0, |id| id.index), stored.membership())))
     }
 
+    /// Whether the log has no command since the entry that named its lineage's first voters.
+    pub fn is_unused(&self) -> bool {
+        let first = self.directory.lineage.map_or(0, |lineage| lineage.first_index());
+        let compacted = self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
+        compacted.is_none_or(|last| last.index <= first)
+            && !self.log.values().any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
+    }
+
+    /// Whether the last vote is for a leader that has been elected.
+    pub fn has_followed(&self) -> bool {
+        self.vote.is_some_and(|vote| vote.committed)
+    }
+
     /// Mirrors a write. Returns false if it is overtaken: by a later snapshot, or a later fence.
     fn take_in(&mut self, write: Write) -> bool {
         match write {
             Write::Disk(disk) => self.disk = Some(disk),
             Write::Directory(directory) => self.directory = directory,
+            Write::Objector(objector) => self.objector = objector,
             Write::Vote(vote) => self.vote = Some(vote),
             Write::Fence(voter, raising) => drop(self.fences.insert(voter, raising)),
             Write::Lift(voter, raising) => {
@@ -136,8 +153,6 @@ impl Store {
     /// Opens the folder's file, setting it aside and starting a blank one if it is damaged. Blocks.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let (path, pulse) = (dir.join(FILE), Pulse::default());
-        // A file of no length would be taken for a new one.
-        let truncated = fs::metadata(&path).is_ok_and(|file| file.len() == 0);
         let (database, contents) = match load(&path, &pulse) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(%error, "the ledger's file is damaged; it is set aside as {DAMAGED}");
@@ -150,11 +165,24 @@ impl Store {
         fs::File::open(dir)?.sync_all()?;
         drop(fs::File::open(dir.join("..")).and_then(|parent| parent.sync_all()));
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
-        let is_only_copy = contents.directory.has_one_voter();
+        let is_only_copy = contents.directory.voters.len() == 1;
         let writer = move || write_all(database, queue, is_only_copy);
         std::thread::Builder::new().name("ledger-store".into()).spawn(writer)?;
-        let scarred = truncated || dir.join(DAMAGED).exists();
+        let scarred = dir.join(DAMAGED).exists();
         Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse })
+    }
+
+    /// Makes the place of a new file, and fails if the folder has one.
+    pub fn create(dir: &Path) -> io::Result<()> {
+        fs::File::create_new(dir.join(FILE)).map(drop)
+    }
+
+    /// For a node's start, at which a file of no length would be taken for a new one.
+    pub fn set_aside_if_truncated(dir: &Path) {
+        if fs::metadata(dir.join(FILE)).is_ok_and(|file| file.is_file() && file.len() == 0) {
+            // If it cannot be renamed, it cannot be written either.
+            drop(set_aside(dir, DAMAGED));
+        }
     }
 
     /// Sets aside a closed file whose lineage has been replaced.
@@ -317,6 +345,7 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "disk" => contents.disk = Some(parse(value.value())?),
             "directory" => contents.directory = parse(value.value())?,
             "vote" => contents.vote = Some(parse(value.value())?),
+            "objector" => contents.objector = parse(value.value())?,
             "purged" => contents.purged = Some(parse(value.value())?),
             "snapshot_meta" => {
                 let snapshot = values.get("snapshot")?.ok_or(redb::Error::Corrupted("no snapshot".into()))?;
@@ -362,7 +391,7 @@ fn write_all(database: Database, mut queue: mpsc::Receiver<Job>, mut is_only_cop
         }
         for write in &writes {
             if let Write::Directory(directory) = write {
-                is_only_copy = directory.has_one_voter();
+                is_only_copy = directory.voters.len() == 1;
             }
         }
         let result = commit(&database, writes, is_only_copy).map_err(|error| error.to_string());
@@ -400,6 +429,7 @@ fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool) -> Result
         let (name, value) = match write {
             Write::Disk(disk) => ("disk", encode(&disk)),
             Write::Directory(directory) => ("directory", encode(&directory)),
+            Write::Objector(objector) => ("objector", encode(&objector)),
             Write::Vote(vote) => ("vote", encode(&vote)),
             Write::Snapshot(meta, bytes) => {
                 values.insert("snapshot_meta", &*encode(&meta))?;
@@ -467,7 +497,7 @@ mod tests {
     async fn reading_a_backup_back_leaves_it_in_the_format_of_the_release_that_wrote_it() {
         let dir = tempfile::tempdir().unwrap();
         let (store, path) = (Store::open(dir.path()).unwrap(), dir.path().join(FILE));
-        let lineage = Some(crate::directory::Lineage::unrelated());
+        let lineage = Some(crate::directory::Lineage::new(crate::ClusterId(1)));
         store.write(vec![Write::Directory(Directory { lineage, ..Directory::default() })]).await.unwrap();
         store.close().await;
         let database = Database::open(&path).unwrap();

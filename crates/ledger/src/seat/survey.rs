@@ -1,4 +1,4 @@
-//! Asking the other nodes what their disks say, for the gate and before founding a cluster.
+//! Asking the other nodes what their disks say, for the gate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -9,8 +9,7 @@ use std::time::Instant;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use openraft::EntryPayload;
-use record::{Error, RECOVER};
+use record::Error;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -19,15 +18,12 @@ use super::gate::{self, Finding, Floor, Testimony, weigh};
 use super::raft::Vote;
 use super::store::{Contents, Store};
 use crate::context::Context;
-use crate::directory::Directory;
 use crate::wire::Service;
 
 #[derive(Serialize, Deserialize)]
 pub enum Question {
     /// Asks nothing: the directory that comes with it is the point.
     Knock,
-    /// Has this node never been in a cluster?
-    Blank,
     /// What does its disk say, once it has fenced these voters?
     Disk(BTreeSet<SocketAddr>),
     /// Under which vote is it gathering promises, if any?
@@ -39,17 +35,13 @@ pub enum Question {
 #[derive(Serialize, Deserialize)]
 pub enum Statement {
     Heard,
-    /// The address that it advertises, if it is blank.
-    Blank(Option<SocketAddr>),
     Disk(Testimony),
     Campaign(Option<Vote>),
     Reach(bool),
 }
 
 pub async fn ask(context: &Context, to: SocketAddr, question: Question) -> Option<Statement> {
-    // Another cluster's disk holds nothing of this one's.
-    let empty = matches!(question, Question::Disk(_)).then(|| Statement::Disk(Testimony::default()));
-    context.call_or(empty, to, Service::Surveys, &question, context.config.beat()).await.ok()
+    context.call(to, Service::Surveys, &question, context.config.beat()).await.ok()
 }
 
 /// Reminds nodes that this cluster exists. Takes two ticks, whoever answers.
@@ -90,10 +82,6 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
     };
     Some(match question {
         Question::Knock => Statement::Heard,
-        Question::Blank => {
-            let is_blank = context.directory.borrow().lineage.is_none() && !store.scarred;
-            Statement::Blank((is_blank && !context.seeds.are_claimed()).then_some(context.address))
-        }
         Question::Campaign => Statement::Campaign(fence::campaign(&context, &store)),
         Question::Reach(node) => Statement::Reach(context.ping(node).await.is_ok()),
         Question::Disk(unheard) => {
@@ -125,8 +113,7 @@ fn testimony(contents: &Contents) -> Testimony {
         voters: latest.first().map(|membership| membership.get_joint_config().clone()).unwrap_or_default(),
         contenders: named.chain(contents.vote.map(|vote| vote.leader_id.node_id)).collect(),
         as_of: contents.memberships().next().map_or(0, |(index, _)| index),
-        is_unused: contents.snapshot.is_none()
-            && !contents.log.values().any(|entry| matches!(entry.payload, EntryPayload::Normal(_))),
+        is_unused: contents.is_unused(),
         ..Testimony::default()
     }
 }
@@ -136,15 +123,9 @@ fn testimony(contents: &Contents) -> Testimony {
 pub struct Survey {
     disks: BTreeMap<SocketAddr, Testimony>,
     last_warning: Option<Instant>,
-    /// Whether an operator has just restored or recovered this disk, and so vouches for it.
-    is_first_start: bool,
 }
 
 impl Survey {
-    pub fn new(is_first_start: bool) -> Self {
-        Self { is_first_start, ..Self::default() }
-    }
-
     /// A floor to open the gate on: no promise that it lacks can still be counted.
     pub async fn fenced_floor(&mut self, context: &Context, store: &Store) -> io::Result<Option<Floor>> {
         let floor = self.round(context, store).await;
@@ -166,41 +147,21 @@ impl Survey {
 
     fn weigh(&mut self, context: &Context) -> Option<Floor> {
         let directory = context.directory.borrow().clone();
-        let needs_seeds = self.needs_seeds(context, &directory);
-        let lacks_a_name = needs_seeds && !context.seeds.are_all_known();
-        let mut seeds = context.seeds.known();
-        seeds.retain(|seed| needs_seeds && !self.disks.contains_key(seed));
-        let finding = match seeds.is_empty() && !lacks_a_name {
-            true => weigh(&self.disks, directory.witnessed.max(directory.as_of)),
-            false => Finding::TooFew,
+        let absent = self.absent(&directory.voters);
+        let why = match weigh(&self.disks, directory.witnessed.max(directory.as_of)) {
+            Finding::Sure(floor) => {
+                context.held_up.lock().take();
+                return Some(floor);
+            }
+            _ if absent.is_empty() => Error::TooFewLogs,
+            _ if directory.is_unused() => Error::FirstVotersAwaited(absent),
+            _ => Error::VotersAwaited(absent),
         };
-        if let Finding::Sure(floor) = finding {
-            context.awaited.lock().clear();
-            return Some(floor);
-        }
-        let absent = [self.absent(), seeds].concat();
-        context.awaited.lock().clone_from(&absent);
-        let unresolved = || Error::SeedUnresolved(context.config.seed_names.join(", "));
-        if lacks_a_name {
-            context.note_refusal(unresolved());
-        }
+        *context.held_up.lock() = Some(why.clone());
         let last_warning = self.last_warning.get_or_insert_with(Instant::now);
         if last_warning.elapsed() > context.config.failure_timeout {
             *last_warning = Instant::now();
-            if !absent.is_empty() {
-                tracing::warn!("{}", context.recent_refusal().unwrap_or(Error::VotersAwaited(absent)));
-            } else if lacks_a_name {
-                tracing::warn!("{}", unresolved());
-            } else if finding == Finding::Incomplete {
-                tracing::error!(
-                    "no voter's disk has all that was saved; put the right disks back, or {RECOVER}"
-                );
-            } else {
-                tracing::warn!(
-                    tried = ?context.contacts(),
-                    "too few voters have a log; start the cluster's other nodes or, if their disks are gone, {RECOVER}"
-                );
-            }
+            tracing::warn!(tried = ?context.contacts(), "{}", context.recent_refusal().unwrap_or(why));
         }
         None
     }
@@ -229,14 +190,11 @@ impl Survey {
         gate::newest(&self.disks).into_iter().flat_map(|disk| disk.voters.iter().flatten().copied())
     }
 
-    /// Nobody can outvote a sole voter's disk, and only its command line can say where the cluster has gone on without it.
-    fn needs_seeds(&self, context: &Context, directory: &Directory) -> bool {
-        let is_alone = directory.voters == [context.address] && self.newest_voters().eq([context.address]);
-        is_alone && !self.is_first_start
-    }
-
-    fn absent(&self) -> Vec<SocketAddr> {
-        let voters: BTreeSet<_> = self.newest_voters().collect();
+    fn absent(&self, by_hearsay: &[SocketAddr]) -> Vec<SocketAddr> {
+        let mut voters: BTreeSet<_> = self.newest_voters().collect();
+        if voters.is_empty() {
+            voters.extend(by_hearsay);
+        }
         voters.into_iter().filter(|voter| !self.disks.contains_key(voter)).collect()
     }
 
@@ -250,6 +208,8 @@ impl Survey {
 
 #[cfg(test)]
 mod tests {
+    use openraft::EntryPayload;
+
     use super::*;
     use crate::seat::raft::{Entry, LogId};
 

@@ -48,7 +48,7 @@ fn a_bare_majority_waits_until_the_third_voter_returns_or_an_operator_gives_it_u
             }
             _ => {
                 cluster.kill(&[leader]);
-                force_recovery(cluster.dir(leader), cluster.address(leader)).unwrap();
+                cluster.recover(&[leader, 3]);
                 cluster.start(leader);
             }
         }
@@ -155,43 +155,59 @@ fn a_disk_that_nothing_gives_away_waits_for_the_third() {
 }
 
 #[test]
-fn a_disk_from_before_the_cluster_grew_overwrites_nothing_however_long_it_has_led() {
+fn a_disk_from_before_the_cluster_grew_never_leads() {
     for nodes in [2, 3] {
         let mut cluster = Cluster::with(1, 1, |_| {});
         let old = cluster.back_up(0);
-        (1..nodes).for_each(|node| cluster.start(node));
-        cluster.settle();
+        cluster.grow(nodes);
         let fit = cluster.fit(None);
         cluster.save(fit, 0..3);
         cluster.kill(&Vec::from_iter(0..nodes));
         cluster.roll_back(0, &old);
-        cluster.start(0);
-        // Its log becomes the longest, and has the latest term.
-        for _ in 0..100 {
-            cluster.insist(async |ledger| ledger.take_hold(1).await);
+        assert!(cluster.refusal_to_start(0).contains("holds a cluster of one"));
+        cluster.wipe(0);
+        if nodes == 2 {
+            cluster.recover(&[1, 0]);
         }
-        (1..nodes).for_each(|node| cluster.start(node));
+        (0..nodes).for_each(|node| cluster.start(node));
         cluster.settle();
         cluster.assert_saved(fit, 3);
-        assert!(cluster.dir(0).join("ledger.superseded").exists());
     }
 }
 
+/// A cluster that began with nodes 0 and 1 has gone on without node 1, has saved three results, and is stopped.
+/// Also returns the first two disks as they were before that.
+fn with_a_former_voter() -> (Cluster, FitId, [Vec<u8>; 2]) {
+    let mut cluster = Cluster::with(2, 2, |_| {});
+    let fit = cluster.fit(None);
+    let old = [0, 1].map(|node| cluster.back_up(node));
+    (2..4).for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster.kill(&[1]);
+    let former = cluster.address(1);
+    eventually("it loses its seat", || (!cluster.settle().voters.contains(&former)).then_some(()));
+    cluster.save(fit, 0..3);
+    cluster.kill(&[0, 2, 3]);
+    (cluster, fit, old)
+}
+
 #[test]
-fn nor_does_one_that_an_emptied_former_voter_has_elected() {
+fn an_emptied_former_voter_elects_no_old_disk() {
+    let (mut cluster, fit, old) = with_a_former_voter();
+    cluster.roll_back(0, &old[0]);
+    cluster.wipe(1);
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.assert_unavailable(TIMEOUT * 3);
+    (2..4).for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster.assert_saved(fit, 3);
+}
+
+#[test]
+fn a_quorum_of_old_disks_overwrites_nothing_however_long_it_has_led() {
     for entries in [1, 100] {
-        let mut cluster = Cluster::with(2, 2, |_| {});
-        let fit = cluster.fit(None);
-        let old = cluster.back_up(0);
-        (2..4).for_each(|node| cluster.start(node));
-        cluster.settle();
-        cluster.kill(&[1]);
-        cluster.wipe(1);
-        let former = cluster.address(1);
-        eventually("it loses its seat", || (!cluster.settle().voters.contains(&former)).then_some(()));
-        cluster.save(fit, 0..3);
-        cluster.kill(&[0, 2, 3]);
-        cluster.roll_back(0, &old);
+        let (mut cluster, fit, old) = with_a_former_voter();
+        (0..2).for_each(|node| cluster.roll_back(node, &old[node]));
         // Each start is a later term.
         for _ in 0..3 {
             cluster.kill(&[0, 1]);
@@ -221,6 +237,15 @@ fn each_voter_in_turn_can_be_wiped() {
             cluster.kill(&[node]);
             cluster.wipe(node);
             cluster.start(node);
+            if nodes == 2 {
+                let other = 1 - node;
+                eventually("it says why", || {
+                    (cluster.on(node, async |l| l.outage()) == Error::TooFewLogs).then_some(())
+                });
+                cluster.kill(&[other]);
+                cluster.recover(&[other, node]);
+                cluster.start(other);
+            }
             cluster.settle();
             // The loss is made good only when the log is back, which nothing outside can see.
             std::thread::sleep(TIMEOUT);
@@ -231,7 +256,7 @@ fn each_voter_in_turn_can_be_wiped() {
 
 #[test]
 fn a_wiped_first_node_with_no_other_seed_founds_no_second_cluster() {
-    let mut cluster = Cluster::with(3, 1, |config| config.founding_wait = TIMEOUT * 2);
+    let mut cluster = Cluster::with(3, 1, |_| {});
     let fit = cluster.fit(None);
     cluster.save(fit, 0..3);
     cluster.kill(&[0]);
@@ -244,7 +269,7 @@ fn a_wiped_first_node_with_no_other_seed_founds_no_second_cluster() {
 
 #[test]
 fn nor_do_all_the_seeds_while_other_nodes_have_the_record() {
-    let mut cluster = Cluster::with(5, 3, |config| config.founding_wait = TIMEOUT * 2);
+    let mut cluster = Cluster::with(5, 3, |_| {});
     let fit = cluster.fit(None);
     cluster.save(fit, 0..3);
     for seed in 0..3 {
@@ -265,8 +290,8 @@ fn an_operator_recovers_from_the_one_disk_that_is_left() {
     cluster.save(fit, 0..15);
     let leader = cluster.leader();
     cluster.kill(&[0, 1, 2]);
-    let recovered = force_recovery(cluster.dir(leader), cluster.address(leader)).unwrap();
-    assert_eq!((recovered.saved, recovered.needs_a_second_node), (15, true));
+    let recovered = cluster.recover(&[leader, 3]);
+    assert_eq!(recovered.saved, 15);
     cluster.start(leader);
     cluster.settle();
     cluster.save(fit, 15..17);
@@ -293,7 +318,7 @@ fn with_one_behind() -> (Cluster, FitId) {
 #[test]
 fn a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other() {
     let (mut cluster, fit) = with_one_behind();
-    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.recover(&[0, 3]);
     cluster.start(0);
     cluster.start(1);
     let refusal = Err(Error::LongerLog(cluster.address(1)));
@@ -305,7 +330,7 @@ fn a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other() {
     cluster.kill(&[1]);
     cluster.start(3);
     cluster.assert_unavailable(TIMEOUT * 2);
-    force_recovery(cluster.dir(1), cluster.address(1)).unwrap();
+    cluster.recover(&[1, 0]);
     cluster.start(1);
     cluster.settle();
     cluster.assert_saved(fit, 5);
@@ -314,20 +339,21 @@ fn a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other() {
 #[test]
 fn a_refused_recovery_does_not_answer_at_its_next_start() {
     let (mut cluster, _) = with_one_behind();
-    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.recover(&[0, 3]);
     cluster.start(1);
     cluster.start(0);
     let refusal = Error::LongerLog(cluster.address(1));
     eventually("it says why", || (cluster.on(0, async |l| l.outage()) == refusal).then_some(()));
     cluster.kill(&[0, 1]);
     cluster.start(0);
+    cluster.start(3);
     cluster.assert_unavailable(TIMEOUT * 3);
 }
 
 #[test]
 fn an_operator_can_give_up_the_longer_log() {
     let (mut cluster, fit) = with_one_behind();
-    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.recover(&[0, 1]);
     cluster.start(0);
     cluster.start(1);
     let refusal = Error::LongerLog(cluster.address(1));
@@ -340,7 +366,7 @@ fn an_operator_can_give_up_the_longer_log() {
 }
 
 #[test]
-fn a_seed_that_once_ran_alone_halts_only_itself() {
+fn a_seed_that_once_ran_alone_is_refused_until_it_is_emptied() {
     for stray in [0, 2] {
         let mut cluster = Cluster::new(3);
         let fit = cluster.fit(None);
@@ -351,17 +377,13 @@ fn a_seed_that_once_ran_alone_halts_only_itself() {
         let sound = cluster.awake();
         cluster.kill(&sound);
         cluster.wipe(stray);
-        cluster.tune = |config| (config.seeds, config.explicit_founding) = (Vec::new(), false);
+        let key = std::mem::replace(&mut cluster.credential, Credential::None);
         cluster.start(stray);
         cluster.settle();
         cluster.kill(&[stray]);
-        cluster.tune = |_| {};
-        (0..3).for_each(|node| cluster.start(node));
-        eventually("it halts", || {
-            (cluster.on(stray, async |l| l.outage()) == Error::SecondCluster).then_some(())
-        });
-        eventually("the others go on", || cluster.on(1, async |l| l.fits(&operator(), 1).await).ok());
-        cluster.kill(&[stray]);
+        cluster.credential = key;
+        assert!(cluster.refusal_to_start(stray).contains("holds a cluster of one"));
+        sound.iter().for_each(|&node| cluster.start(node));
         cluster.wipe(stray);
         cluster.start(stray);
         cluster.settle();
@@ -388,8 +410,8 @@ fn no_id_is_given_out_again_after_a_recovery_or_a_restore() {
         cluster.kill(&[0]);
         cluster.roll_back(0, &old);
         match is_restore {
-            true => restore_backup(&cluster.dir(0), cluster.address(0)).unwrap(),
-            false => drop(force_recovery(cluster.dir(0), cluster.address(0)).unwrap()),
+            true => restore_backup(&cluster.dir(0), ClusterId::draw(), &[cluster.address(0)]).unwrap(),
+            false => _ = cluster.recover(&[0]),
         }
         cluster.start(0);
         let new = make(&cluster, 3);
@@ -409,7 +431,7 @@ fn no_id_is_given_out_again_after_a_recovery_or_a_restore() {
 #[test]
 fn a_survivor_that_returns_after_work_has_gone_on_keeps_its_log_and_stops_nobody() {
     let (mut cluster, fit) = with_one_behind();
-    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.recover(&[0, 3]);
     cluster.start(0);
     cluster.start(3);
     cluster.settle();
@@ -423,14 +445,14 @@ fn a_survivor_that_returns_after_work_has_gone_on_keeps_its_log_and_stops_nobody
 #[test]
 fn so_does_one_that_returns_after_a_second_recovery() {
     let (mut cluster, fit) = with_one_behind();
-    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.recover(&[0, 3]);
     cluster.start(0);
     cluster.start(3);
     cluster.settle();
     cluster.save(fit, 0..1);
     cluster.kill(&[0, 3]);
     cluster.wipe(3);
-    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.recover(&[0, 3]);
     cluster.start(1);
     cluster.start(0);
     let refusal = Error::LongerLog(cluster.address(1));
@@ -446,7 +468,7 @@ fn so_does_a_survivor_of_a_recovered_history_that_misses_two_more() {
     let fit = cluster.fit(None);
     let recover = |cluster: &mut Cluster, others: &[usize]| {
         cluster.kill(&cluster.awake());
-        force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+        cluster.recover(&[&[0], others].concat());
         [0].iter().chain(others).for_each(|&node| cluster.start(node));
         cluster.settle();
     };
@@ -472,14 +494,16 @@ fn so_does_a_survivor_of_a_recovered_history_that_misses_two_more() {
 #[test]
 fn a_survivor_whose_file_opens_late_still_refuses_a_recovery_that_lags() {
     let (mut cluster, fit) = with_one_behind();
-    force_recovery(cluster.dir(0), cluster.address(0)).unwrap();
+    cluster.recover(&[0, 1]);
     // A folder in the file's place stands for a disk that fails.
     let (file, aside) = (cluster.store(1), cluster.dir(1).join("aside"));
     fs::rename(&file, &aside).unwrap();
     fs::create_dir(&file).unwrap();
     cluster.start(0);
     cluster.start(1);
-    eventually("it joins", || cluster.assignments(1).me);
+    eventually("it hears of the recovery", || {
+        (cluster.on(1, async |l| l.outage()) != Error::Unfounded).then_some(())
+    });
     // Paused, so that it never finds the place empty.
     cluster.pause(1);
     fs::remove_dir(&file).unwrap();
@@ -488,7 +512,7 @@ fn a_survivor_whose_file_opens_late_still_refuses_a_recovery_that_lags() {
     let refusal = Error::LongerLog(cluster.address(1));
     eventually("it says why", || (cluster.on(0, async |l| l.outage()) == refusal).then_some(()));
     cluster.kill(&[1]);
-    force_recovery(cluster.dir(1), cluster.address(1)).unwrap();
+    cluster.recover(&[1, 0]);
     cluster.start(1);
     cluster.settle();
     cluster.assert_saved(fit, 5);
@@ -507,9 +531,8 @@ fn a_recovery_erases_no_file_while_it_may_be_refused() {
     });
     let leader = cluster.leader();
     cluster.kill(&[0, 1, 2]);
-    force_recovery(cluster.dir(leader), cluster.address(leader)).unwrap();
+    cluster.recover(&[leader, 3]);
     cluster.start(leader);
-    cluster.settle();
     assert!(cluster.on(leader, async |ledger| ledger.condemned(&[hash]).await).is_err());
     cluster.start(3);
     assert_eq!(cluster.insist(async |ledger| ledger.condemned(&[hash]).await), [hash]);

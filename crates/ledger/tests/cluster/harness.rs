@@ -30,6 +30,8 @@ pub struct Cluster {
     /// A loopback address of its own, so that a port is still free when its node comes back.
     host: [u8; 4],
     seeds: usize,
+    /// What nodes are started with from now on.
+    pub credential: Credential,
     processes: Vec<Option<Process>>,
     switchboard: Option<Switchboard>,
     pub tune: fn(&mut Config),
@@ -83,9 +85,19 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         drop(tracing_subscriber::fmt().with_env_filter(filter).with_thread_names(true).try_init());
         let host = [127, rand::random_range(1..255), rand::random(), rand::random()];
-        let mut cluster =
-            Self { folder: TempDir::new().unwrap(), host, seeds, processes: Vec::new(), switchboard, tune };
-        permit_founding(&cluster.dir(0)).unwrap();
+        let id = ClusterId::draw();
+        let credential = if nodes > 1 { Credential::Key(id) } else { Credential::None };
+        let mut cluster = Self {
+            folder: TempDir::new().unwrap(),
+            host,
+            seeds,
+            credential,
+            processes: Vec::new(),
+            switchboard,
+            tune,
+        };
+        let voters = Vec::from_iter(0..seeds.max(2).min(nodes));
+        found(&cluster.dir(0), id, &cluster.addresses(&voters)).unwrap();
         (0..nodes).for_each(|node| cluster.start(node));
         cluster.settle();
         cluster
@@ -93,6 +105,40 @@ impl Cluster {
 
     pub fn address(&self, node: usize) -> SocketAddr {
         (self.host, 7000 + node as u16).into()
+    }
+
+    pub fn addresses(&self, nodes: &[usize]) -> Vec<SocketAddr> {
+        nodes.iter().map(|&node| self.address(node)).collect()
+    }
+
+    /// Forces a recovery from the folder of the first of these voters.
+    pub fn recover(&self, voters: &[usize]) -> Recovered {
+        force_recovery(self.dir(voters[0]), &self.addresses(voters)).unwrap()
+    }
+
+    /// Stops a cluster of one, and starts it again with so many voters.
+    pub fn grow(&mut self, nodes: usize) {
+        let id = ClusterId::draw();
+        self.kill(&[0]);
+        grow(&self.dir(0), id, &self.addresses(&Vec::from_iter(0..nodes))).unwrap();
+        self.credential = Credential::Key(id);
+        (0..nodes).for_each(|node| self.start(node));
+        self.settle();
+    }
+
+    /// Why the node does not start on its folder.
+    pub fn refusal_to_start(&self, node: usize) -> String {
+        let opened = Builder::new_current_thread().build().unwrap().block_on(self.open(node));
+        opened.err().expect("the folder is refused").to_string()
+    }
+
+    async fn open(&self, node: usize) -> std::io::Result<Folder> {
+        let seeds = if self.credential == Credential::None { Seeds::None } else { Seeds::Others };
+        Folder::open(
+            &self.dir(node),
+            Launch { credential: self.credential, seeds, address: self.address(node) },
+        )
+        .await
     }
 
     pub fn index(&self, address: SocketAddr) -> usize {
@@ -105,7 +151,7 @@ impl Cluster {
 
     pub fn start(&mut self, node: usize) {
         let profile = Profile {
-            url: String::new(),
+            url: format!("node-{node}"),
             threads: 1,
             memory: 1 << 30,
             small_lane: 0,
@@ -114,7 +160,7 @@ impl Cluster {
             zone: None,
         };
         let seeds = (0..self.seeds).map(|seed| self.address(seed)).collect();
-        let mut config = Config::new(self.dir(node), seeds, profile);
+        let mut config = Config::new(seeds, profile);
         (config.failure_timeout, config.call_timeout, config.snapshot_every) = (TIMEOUT, TIMEOUT * 2, 32);
         config.shelve_bytes = 1;
         (self.tune)(&mut config);
@@ -127,7 +173,8 @@ impl Cluster {
         let bind = || runtime.block_on(Endpoint::bind(listen, Some(public), secret())).ok();
         let endpoint = eventually("the port is free", bind);
         self.switchboard.iter().for_each(|switchboard| switchboard.plug_in(node, &endpoint, hidden));
-        let ledger = runtime.block_on(Ledger::start(config, endpoint.clone())).unwrap();
+        let folder = runtime.block_on(self.open(node)).unwrap();
+        let ledger = runtime.block_on(Ledger::start(config, endpoint.clone(), folder)).unwrap();
         self.processes.resize_with(self.processes.len().max(node + 1), || None);
         self.processes[node] = Some(Process { ledger, endpoint, runtime, pause: None });
     }

@@ -117,7 +117,7 @@ fn a_search_that_stalls_on_every_node_is_not_moved_for_ever() {
 fn a_search_that_cannot_move_hides_none_that_its_node_could_never_hold() {
     const SMALL: u64 = 1 << 20;
     let cluster = Cluster::with(3, 3, |config| {
-        if config.dir.ends_with("node-0") {
+        if config.profile.url == "node-0" {
             config.profile.memory = SMALL;
         }
     });

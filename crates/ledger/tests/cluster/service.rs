@@ -89,7 +89,8 @@ fn a_cluster_grows_to_five_voters_and_shrinks_without_a_loss() {
     let mut cluster = Cluster::new(1);
     let fit = cluster.fit(None);
     cluster.save(fit, 0..20);
-    (1..7).for_each(|node| cluster.start(node));
+    cluster.grow(2);
+    (2..7).for_each(|node| cluster.start(node));
     assert_eq!(cluster.settle().voters.len(), 5);
     for _ in 0..5 {
         let leader = cluster.leader();

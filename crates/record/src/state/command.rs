@@ -97,8 +97,8 @@ pub enum Command {
     PardonOpenly,
     /// From the leader: the fit's driver is sick or has no room for its search, and this member takes over.
     HandOver { fit: FitId, from: MemberId, to: MemberId },
-    /// From the leader: every member has had time to erase these. But a disk that is away may have the files `astray`.
-    Forget { remains: super::Remains, astray: Vec<Digest> },
+    /// From the leader: nothing has needed these for a while.
+    Forget { remains: super::Remains },
     /// From a member: a [`Leave`](Self::Leave), unless too few would stay.
     OfferToLeave(MemberId),
     /// From the leader: move idempotency keys to pages.

@@ -1,6 +1,7 @@
 //! Deleting datasets, and telling nodes which files they may erase.
 //!
-//! A file is *condemned* when its last dataset is deleted. Nodes ask which of their files are, and erase those.
+//! A file is *condemned* when its last dataset is deleted. Nodes ask which of their files are condemned or
+//! unknown, and erase those.
 //! The same bytes may be uploaded again at any moment, so an upload first lifts the sentence and notes the
 //! file's *era*, which every condemnation ends. Copies that were made in an earlier era may have been erased,
 //! and are not recorded. So it is always safe to condemn the file of an upload that seems to have failed.
@@ -105,11 +106,10 @@ impl State {
         }
     }
 
-    /// Never a file that the record does not know: after a forced recovery it may be the last copy.
-    pub(super) fn condemned(&self, among: &[Digest]) -> Vec<Digest> {
-        let is_condemned = |hash: &Digest| {
-            self.files.get(hash).map_or(self.history.astray.contains(hash), |file| file.condemned)
-        };
+    /// Those of these files that no dataset, upload or backup needs. Files of which the record knows nothing are
+    /// included only if `or_unknown`.
+    pub(super) fn condemned(&self, among: &[Digest], or_unknown: bool) -> Vec<Digest> {
+        let is_condemned = |hash: &Digest| self.files.get(hash).map_or(or_unknown, |file| file.condemned);
         let spared = self.spared_files();
         among.iter().copied().filter(|hash| is_condemned(hash) && !spared.contains(hash)).collect()
     }

@@ -1,7 +1,7 @@
 //! Forgetting deleted datasets and their files, so that the record does not grow with their number.
 //!
-//! A deleted dataset is remembered for as long as a fit or a backup names it. A condemned file is remembered until the
-//! members have had time to erase it. If a disk went away while the file existed, its hash is kept for that disk's return.
+//! A deleted dataset is remembered for as long as a fit or a backup names it. A disk that was away meanwhile still erases
+//! its copy, because a node keeps only the files that the record names.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +19,6 @@ pub struct History {
     datasets: BTreeMap<DatasetId, Recorded>,
     /// A file that the record does not know starts in this era, so no era of a forgotten one comes again.
     pub first_era: u64,
-    /// Forgotten files that an absent disk may have. They are condemned, unless they have an entry again.
-    pub astray: BTreeSet<Digest>,
 }
 
 /// Deleted datasets, and condemned files with their eras.
@@ -67,11 +65,6 @@ impl State {
         self.files.entry(hash).or_insert_with(|| File { era: self.history.first_era, ..File::default() })
     }
 
-    /// Every file that has an entry.
-    pub fn known_files(&self) -> BTreeSet<Digest> {
-        self.files.keys().copied().collect()
-    }
-
     /// What nothing else in the record needs.
     pub fn remains(&self) -> Remains {
         let mut named = BTreeSet::from_iter(self.fits.values().map(|series| series.dataset));
@@ -92,7 +85,7 @@ impl State {
     }
 
     /// Passes over whatever has been put to use since it was listed.
-    pub(super) fn forget(&mut self, listed: &Remains, astray: &[Digest]) {
+    pub(super) fn forget(&mut self, listed: &Remains) {
         let idle = self.remains();
         self.number_datasets_after(self.last_dataset());
         let History { datasets, first_era, .. } = &mut self.history;
@@ -102,6 +95,5 @@ impl State {
             self.files.remove(hash);
             *first_era = (*first_era).max(*era);
         }
-        self.history.astray.extend(astray.iter().filter(|&hash| !self.files.contains_key(hash)));
     }
 }

@@ -193,7 +193,7 @@ impl State {
             }
             Command::Shelve => self.shelve(),
             Command::ShelveKeys => self.shelve_keys(),
-            Command::Forget { remains, astray } => self.forget(&remains, &astray),
+            Command::Forget { remains } => self.forget(&remains),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
@@ -257,19 +257,26 @@ impl State {
         self.voters = voters;
     }
 
-    /// Starts afresh from this record with one voter. Every member has to rejoin under a new identity,
+    /// Starts afresh from this record with these voters. Every member has to rejoin under a new identity,
     /// because it may know of runs whose numbers are about to be given out again.
-    pub fn restart_with(&mut self, voter: SocketAddr) {
+    pub fn restart_with(&mut self, voters: &[SocketAddr]) {
         self.pardon(true);
         let members = Vec::from_iter(self.members().cloned());
         self.evict(&Vec::from_iter(members.iter().map(|member| member.peer.id)));
         self.forget_when_they_went(&members);
-        self.set_voters(BTreeSet::from([voter]));
+        self.set_voters(voters.iter().copied().collect());
+    }
+
+    /// For a record that no second node has ever had, whichever voters it names.
+    pub fn mark_unreplicated(&mut self) {
+        self.replicated = false;
     }
 
     /// For a restored backup. Its members may still be at work in their own cluster, so the new one must not call them.
-    pub fn disown_members(&mut self, voter: SocketAddr) {
-        self.restart_with(voter);
+    /// Every token is revoked: one may have been since the backup, and a client that holds one means the original.
+    pub fn part_from_original(&mut self, voters: &[SocketAddr]) {
+        self.restart_with(voters);
+        self.tokens.revoke_all();
         self.missing.clear();
     }
 

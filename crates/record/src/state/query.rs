@@ -51,7 +51,10 @@ pub enum Query {
     },
     Status(Caller),
     /// Which of these files may be erased.
-    Condemned(Vec<Digest>),
+    Condemned {
+        among: Vec<Digest>,
+        or_unknown: bool,
+    },
     /// The log index of the latest command.
     Index,
     /// What the first order with this idempotency key made.
@@ -158,9 +161,7 @@ impl State {
                     Reply::Evaluations((listed, more))
                 })
             }
-            // A recovery may yet be refused, for a longer log that needs these files.
-            Query::Condemned(_) if !self.takes_writes() => return Err(Error::Unavailable),
-            Query::Condemned(among) => Reply::Condemned(self.condemned(among)),
+            Query::Condemned { among, or_unknown } => Reply::Condemned(self.condemned(among, *or_unknown)),
             Query::Held { disk, after } => {
                 let rest = self.held_by(*disk).into_iter().filter(|&hash| Some(hash) > *after);
                 Reply::Held(rest.take(LISTED_BYTES / size_of::<Digest>()).collect())

@@ -165,7 +165,8 @@ fn no_repair_or_late_copy_brings_a_deleted_file_back() {
     state.take(Command::Evict(vec![2])).unwrap();
     [13, 4].into_iter().for_each(|id| drop(state.take(Command::Join(member(id)))));
     assert!([1, 13, 4].iter().all(|&id| state.assignments(id).unwrap().fetches.is_empty()));
-    assert_eq!(state.condemned(&[HASH, [9; 32]]), [HASH]);
+    assert_eq!(state.condemned(&[HASH, [9; 32]], false), [HASH]);
+    assert_eq!(state.condemned(&[HASH, [9; 32]], true), [HASH, [9; 32]]);
 }
 
 #[test]
@@ -174,12 +175,12 @@ fn copies_made_before_a_deletion_are_not_recorded_after_it() {
     let early = state.expect_upload(HASH);
     state.order(Order::DeleteDataset(1)).unwrap();
     let late = state.expect_upload(HASH);
-    assert!(state.condemned(&[HASH]).is_empty());
+    assert!(state.condemned(&[HASH], true).is_empty());
     assert_eq!(state.order(upload_in(early)), Err(Error::TooFewCopies));
     assert!(matches!(state.order(upload_in(late)), Ok(Reply::Dataset(Dataset { id: 2, .. }))));
     // A repeat of the first deletion must not touch the new dataset.
     state.order(Order::DeleteDataset(1)).unwrap();
-    assert!(state.condemned(&[HASH]).is_empty());
+    assert!(state.condemned(&[HASH], true).is_empty());
 }
 
 #[test]
@@ -237,10 +238,10 @@ fn an_upload_repeated_after_its_deletion_is_refused_and_erased() {
     assert_eq!(upload(&mut state, "old").unwrap(), upload(&mut state, "old").unwrap());
     state.order(Order::DeleteDataset(1)).unwrap();
     assert_eq!(upload(&mut state, "old"), Err(Error::UploadDeleted));
-    assert_eq!(state.condemned(&[HASH]), [HASH]);
+    assert_eq!(state.condemned(&[HASH], true), [HASH]);
     assert!(matches!(upload(&mut state, "new"), Ok(Reply::Dataset(Dataset { id: 2, .. }))));
     assert_eq!(upload(&mut state, "old"), Err(Error::UploadDeleted));
-    assert!(state.condemned(&[HASH]).is_empty());
+    assert!(state.condemned(&[HASH], true).is_empty());
 }
 
 #[test]
@@ -485,7 +486,7 @@ fn small_nodes_that_join_take_nothing_from_a_fit_that_is_under_way() {
 #[test]
 fn members_that_are_away_never_count_against_what_the_others_would_accept() {
     let mut state = State::sample(3);
-    state.disown_members(member(9).peer.address);
+    state.part_from_original(&[member(9).peer.address]);
     assert!(state.missing().is_empty());
     let large = member(9);
     state
@@ -542,7 +543,7 @@ fn the_key_of_an_upload_on_loan_does_not_pass_for_one_that_is_kept() {
 fn a_restored_record_awaits_its_members_however_old_it_is() {
     let mut state = State::sample(4);
     state.send_for(1, 3);
-    state.restart_with(member(1).peer.address);
+    state.restart_with(&[member(1).peer.address]);
     state.now += 1000 * MINUTE;
     state.take(Command::Join(member(5))).unwrap();
     assert_eq!(state.fate(1, 9), "queued");
@@ -575,7 +576,7 @@ fn nothing_is_acknowledged_on_one_disk_once_there_were_two_nodes() {
     let mut state = State::sample(3);
     let lone = Upload { hash: [2; 32], n: 5, size: 9, holders: vec![1, 1], era: 0, ..Upload::default() };
     assert_eq!(state.order(Order::RecordDataset(lone)), Err(Error::TooFewCopies));
-    state.restart_with(member(1).peer.address);
+    state.restart_with(&[member(1).peer.address]);
     assert_eq!(state.send(1), Err(Error::Unavailable));
 }
 
@@ -672,7 +673,7 @@ fn the_copies_of_an_upload_that_is_over_quota_are_erased() {
     };
     state.take(Command::ExpectUpload([2; 32])).unwrap();
     assert!(matches!(state.order(upload([2; 32])), Err(Error::OverQuota { .. })));
-    assert_eq!(state.condemned(&[HASH, [2; 32]]), [[2; 32]]);
+    assert_eq!(state.condemned(&[HASH, [2; 32]], true), [[2; 32]]);
     state.order(upload(HASH)).unwrap();
 }
 
@@ -889,14 +890,14 @@ fn an_upload_is_abandoned_only_if_it_was_neither_recorded_nor_begun_again() {
     };
     let (first, second) = (announce(&mut state), announce(&mut state));
     state.take(first).unwrap();
-    assert!(state.condemned(&[HASH]).is_empty());
+    assert!(state.condemned(&[HASH], true).is_empty());
     state.take(second).unwrap();
-    assert_eq!(state.condemned(&[HASH]), [HASH]);
+    assert_eq!(state.condemned(&[HASH], true), [HASH]);
     let third = announce(&mut state);
     assert_eq!(state.order(upload_in(1)), Err(Error::TooFewCopies));
     state.order(upload_in(2)).unwrap();
     state.take(third).unwrap();
-    assert!(state.condemned(&[HASH]).is_empty());
+    assert!(state.condemned(&[HASH], true).is_empty());
 }
 
 fn storage(state: &State) -> u64 {
@@ -917,9 +918,9 @@ fn uploads_under_way_share_the_quota_and_leave_nothing_when_they_fail() {
     assert!(matches!(arrive(3, 100), Err(Error::OverQuota { .. })));
     (1..=2).for_each(|id| drop(state.take(Command::BeginCopies { id, hash: [2; 32] })));
     state.take(Command::EndArrival(1)).unwrap();
-    assert!(state.condemned(&[[2; 32]]).is_empty(), "the other upload of that file goes on");
+    assert!(state.condemned(&[[2; 32]], true).is_empty(), "the other upload of that file goes on");
     state.take(Command::Evict(vec![2])).unwrap();
-    assert_eq!((state.condemned(&[[2; 32]]).len(), storage(&state)), (1, 9));
+    assert_eq!((state.condemned(&[[2; 32]], true).len(), storage(&state)), (1, 9));
 }
 
 #[test]
@@ -988,10 +989,10 @@ fn a_backup_keeps_the_files_of_its_moment_and_no_others() {
     state.order(Order::RecordDataset(file(3))).unwrap();
     (1..=3).for_each(|id| drop(state.order(Order::DeleteDataset(id))));
     let all = [HASH, [2; 32], [3; 32]];
-    assert_eq!(state.condemned(&all), [[3; 32]]);
+    assert_eq!(state.condemned(&all, true), [[3; 32]]);
     assert_eq!(state.show_held(7, 2).unwrap().sources.len(), 2);
     state.take(Command::ReleaseHold(7)).unwrap();
-    assert_eq!(state.condemned(&all), all);
+    assert_eq!(state.condemned(&all, true), all);
 }
 
 #[test]
@@ -1107,19 +1108,18 @@ fn churn(state: &mut State, files: u64) -> Digest {
 
 fn forget(state: &mut State, leader: &mut crate::forgetting::Forgetting) {
     for _ in 0..2 {
-        leader.look(state);
         leader.end_round(state).into_iter().for_each(|command| drop(state.take(command).unwrap()));
     }
 }
 
 #[test]
-fn deleted_datasets_are_forgotten_but_for_what_a_fit_or_an_absent_disk_needs() {
+fn deleted_datasets_are_forgotten_but_for_what_a_fit_needs() {
     let (mut state, leader) = (State::sample(4), &mut Default::default());
     forget(&mut state, leader);
     state.order(Order::DeleteDataset(1)).unwrap();
     let seen_by_all = churn(&mut state, 5_000);
     forget(&mut state, leader);
-    assert_eq!((state.datasets_from(1).count(), state.files.len(), state.history.astray.len()), (1, 1, 0));
+    assert_eq!((state.datasets_from(1).count(), state.files.len()), (1, 1));
     assert_eq!(state.send(1), Err(Error::DatasetDeleted));
     assert_eq!(state.order(Order::DeleteDataset(2)), Err(Error::NotFound(Kind::Dataset)));
 
@@ -1127,7 +1127,7 @@ fn deleted_datasets_are_forgotten_but_for_what_a_fit_or_an_absent_disk_needs() {
     state.take(Command::Evict(vec![4])).unwrap();
     forget(&mut state, leader);
     assert_eq!(state.files.len(), 1);
-    assert_eq!(state.condemned(&[seen_by_all, astray, HASH]), [astray, HASH]);
+    assert_eq!(state.condemned(&[seen_by_all, astray, HASH], true), [seen_by_all, astray, HASH]);
     assert_eq!(
         crate::stored::decode::<State>(&crate::stored::encode(&state)).unwrap().history,
         state.history
@@ -1142,7 +1142,7 @@ fn deleted_datasets_are_forgotten_but_for_what_a_fit_or_an_absent_disk_needs() {
     let era = state.expect_upload(astray);
     assert_eq!(state.order(upload(before_its_deletion)), Err(Error::TooFewCopies));
     assert!(matches!(state.order(upload(era)), Ok(Reply::Dataset(Dataset { id: 6_002, .. }))));
-    assert!(state.condemned(&[astray]).is_empty());
+    assert!(state.condemned(&[astray], true).is_empty());
     let listed = state.answer(&Query::Datasets { caller: analyst("ann"), from: 1 }, member(1).peer.address);
     assert!(matches!(listed, Ok(Reply::Datasets(all)) if all.len() == 1 && all[0].id == 6_002));
 }
@@ -1152,8 +1152,8 @@ fn a_file_that_is_uploaded_again_while_it_is_being_forgotten_stays() {
     let mut state = State::sample(3);
     let hash = churn(&mut state, 1);
     let (remains, era) = (state.remains(), state.expect_upload(hash));
-    state.take(Command::Forget { remains, astray: vec![hash] }).unwrap();
-    assert!(state.condemned(&[hash]).is_empty());
+    state.take(Command::Forget { remains }).unwrap();
+    assert!(state.condemned(&[hash], true).is_empty());
     let upload = Upload { hash, n: 5, size: 9, holders: vec![1, 2], era, ..Upload::default() };
     assert!(matches!(state.order(Order::RecordDataset(upload)), Ok(Reply::Dataset(Dataset { id: 3, .. }))));
 }
@@ -1182,7 +1182,7 @@ fn forgetting_and_skipping_ids_in_any_order_spare_every_live_dataset() {
         live.push((dataset.id, hash));
         forget(&mut state, leader);
         assert_eq!(state.files_in_use(), live.iter().map(|&(id, hash)| (hash, id)).collect());
-        assert!(state.condemned(&Vec::from_iter(live.iter().map(|it| it.1))).is_empty());
+        assert!(state.condemned(&Vec::from_iter(live.iter().map(|it| it.1)), true).is_empty());
         assert!(
             state
                 .datasets_from(1)

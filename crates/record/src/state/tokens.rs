@@ -45,6 +45,10 @@ impl Tokens {
         Ok(Subject::Token(id))
     }
 
+    pub fn revoke_all(&mut self) {
+        self.all.iter_mut().for_each(|token| token.revoked = true);
+    }
+
     pub fn get(&self, id: u64) -> Result<&Token, Error> {
         self.ids.find(&self.all, id).ok_or(Error::NotFound(Kind::Token))
     }

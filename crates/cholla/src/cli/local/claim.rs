@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use api::{Code, Error};
-use ledger::LEDGER_FILE;
+use ledger::{Holding, LEDGER_FILE};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
@@ -61,7 +61,12 @@ impl Drop for Claim {
     fn drop(&mut self) {
         let Some(Added { former, folders }) = self.added.take() else { return };
         // A node that has started may be known by its address.
-        if folders.iter().any(|(folder, _)| folder.join(LEDGER_FILE).exists()) {
+        let has_started = |(folder, was_empty): &(PathBuf, bool)| {
+            let is_just_founded =
+                || *was_empty && matches!(ledger::examine(folder), Ok(Holding::FirstLog { .. }));
+            folder.join(LEDGER_FILE).exists() && !is_just_founded()
+        };
+        if folders.iter().any(has_started) {
             return;
         }
         for (folder, _) in folders.iter().filter(|(_, was_empty)| *was_empty) {

@@ -2,6 +2,7 @@
 
 mod claim;
 pub mod embed;
+mod home;
 mod ports;
 pub mod scratch;
 pub mod up;
@@ -22,12 +23,13 @@ use serde::Serialize;
 use super::output::count;
 use super::progress;
 use super::{cannot, invalid};
+use home::Home;
 use ports::Ports;
 
 /// Generous, because a thousand processes may be starting on a few cores.
 const STARTUP: Duration = Duration::from_secs(180);
 const POLL: Duration = Duration::from_millis(10);
-/// The nodes that found the ledger and hold it at first.
+/// The nodes that vote at first, and at which the others look for the cluster.
 const SEEDS: usize = 3;
 /// The permissions of all but a file's owner.
 pub const OTHERS: u32 = 0o077;
@@ -107,31 +109,29 @@ impl Cluster {
         adjust: impl Fn(&mut Command) -> io::Result<()>,
     ) -> Result<Self, Error> {
         let program = std::env::current_exe().map_err(cannot("find this program"))?;
-        let (secret_file, token_file) = (dir.join("secret"), dir.join("token"));
-        secret(&secret_file)?;
-        let seeds: Vec<_> = (0..ports.seeds()).map(|index| ports.node(index).to_string()).collect();
-        let data = |index| data_folder(dir, index);
-        // Only here are all the disks in sight. A node that is brought back by its command never founds a cluster.
-        if (0..ports.nodes()).all(|index| is_empty(&data(index))) {
-            let permitted = (0..ports.seeds()).try_for_each(|seed| ledger::permit_founding(&data(seed)));
-            permitted.map_err(cannot(format!("write in {}", dir.display())))?;
-        }
+        let home = Home::new(dir, &ports);
+        home.make_ready().map_err(cannot(format!("use {}", dir.display())))?;
+        let Home { key_file, token_file, seeds, .. } = home;
+        let seeds = Vec::from_iter(seeds.iter().map(ToString::to_string));
+        let key_file = key_file
+            .exists()
+            .then(|| secret(&key_file).map(|_| key_file.display().to_string()))
+            .transpose()?;
         let mut cluster = Self { token: secret(&token_file)?, nodes: Vec::new(), ports };
         for index in 0..cluster.ports.nodes() {
-            let (data, log) = (data(index), dir.join(format!("node-{index}.log")));
+            let (data, log) = (data_folder(dir, index), dir.join(format!("node-{index}.log")));
             let http = cluster.ports.http(index);
-            let mut command =
-                vec![program.display().to_string(), "node".into(), "--explicit-founding".into()];
+            let mut command = vec![program.display().to_string(), "node".into()];
             for (flag, value) in [
                 ("--data", data.display().to_string()),
                 ("--listen", cluster.ports.node(index).to_string()),
                 ("--http", http.to_string()),
                 ("--seeds", seeds.join(",")),
-                ("--secret-file", secret_file.display().to_string()),
                 ("--token-file", token_file.display().to_string()),
             ] {
                 command.extend([flag.into(), value]);
             }
+            command.extend(key_file.iter().flat_map(|file| ["--secret-file".into(), file.clone()]));
             let zone = zones.map(|zones| format!("zone-{}", index % usize::from(zones)));
             command.extend(zone.iter().flat_map(|zone| ["--zone".into(), zone.clone()]));
             let zone = zone.unwrap_or(http.ip().to_string());
@@ -244,8 +244,7 @@ fn launch(
 /// The secret in that file, which is made if it is missing.
 fn secret(path: &Path) -> Result<String, Error> {
     if !path.exists() {
-        let secret = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
-        write_private(path, secret.as_bytes())?;
+        write_private(path, (node::draw_secret() + "\n").as_bytes())?;
     }
     withhold(path, OTHERS).map_err(cannot(format!("close {} to other users", path.display())))?;
     Ok(fs::read_to_string(path).map_err(cannot(format!("read {}", path.display())))?.trim().into())

@@ -1,6 +1,5 @@
 //! `cholla up`: a lasting cluster in a folder.
 
-use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,7 +10,7 @@ use node::make_private;
 use serde_json::json;
 
 use super::claim::{Claim, PORTS_FILE};
-use super::{Cluster, Ports, Resources, data_folder, withhold, write_private};
+use super::{Cluster, Home, Ports, Resources, withhold, write_private};
 use crate::cli::output::{Failure, Output, count, note};
 use crate::cli::session::Interrupts;
 use crate::cli::{cannot, invalid};
@@ -85,11 +84,11 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Prepares a folder for a cluster of `nodes`. Returns the data folder and the address of its first node.
-pub fn first_node(dir: &Path, nodes: usize) -> Result<(Claim, PathBuf, SocketAddr), Error> {
+/// Prepares a folder for a cluster of `nodes`.
+pub fn prepare(dir: &Path, nodes: usize) -> Result<(Claim, Home), Error> {
     let dir = make(dir)?;
     let (claim, ports) = claim_ports(&dir, nodes)?;
-    Ok((claim, data_folder(&dir, 0), ports.node(0)))
+    Ok((claim, Home::new(&dir, &ports)))
 }
 
 fn make(dir: &Path) -> Result<PathBuf, Error> {

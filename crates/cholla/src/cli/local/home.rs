@@ -1,0 +1,89 @@
+//! The folder of a local cluster. All its disks are in sight, so it needs no `cholla init` from an operator.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use itertools::Itertools;
+use ledger::Holding;
+use node::Key;
+
+use super::{Ports, data_folder, is_empty};
+use crate::cli::founding::{NewCluster, require_no_ledger, write_key};
+
+pub struct Home {
+    pub key_file: PathBuf,
+    pub token_file: PathBuf,
+    folders: Vec<PathBuf>,
+    /// They are also the first voters.
+    pub seeds: Vec<SocketAddr>,
+}
+
+impl Home {
+    pub fn new(dir: &Path, ports: &Ports) -> Self {
+        Self {
+            key_file: dir.join("secret"),
+            token_file: dir.join("token"),
+            folders: (0..ports.nodes()).map(|node| data_folder(dir, node)).collect(),
+            seeds: (0..ports.seeds()).map(|node| ports.node(node)).collect(),
+        }
+    }
+
+    /// Founds the cluster if it is new, grows it if it was one node, and gives it a key if it has none.
+    pub fn make_ready(&self) -> io::Result<()> {
+        let (first, others) = (&self.folders[0], &self.folders[1..]);
+        if self.folders.iter().all(|folder| is_empty(folder)) {
+            return self.with_new_key()?.found(first);
+        }
+        let key = fs::read_to_string(&self.key_file).ok().and_then(|text| Key::parse(&text));
+        let has_key = key.is_some_and(|key| key.cluster.is_some());
+        if others.is_empty() && !has_key {
+            return Ok(());
+        }
+        // If another node has run, the first one's disk may be from before the cluster grew. That node then refuses it.
+        if others.iter().all(|folder| require_no_ledger(folder).is_ok()) && self.needs_new_voters(first)? {
+            return self.with_new_key()?.grow(first);
+        }
+        if has_key {
+            return Ok(());
+        }
+        let clusters = self.folders.iter().filter_map(|folder| ledger::examine(folder).ok()?.cluster());
+        match clusters.unique().at_most_one() {
+            Ok(cluster) => cluster.map_or(Ok(()), |cluster| write_key(&self.key_file, cluster)),
+            Err(_) => {
+                Err(io::Error::other("its nodes' folders are of different clusters; move the strays away"))
+            }
+        }
+    }
+
+    /// Has `unpack` put a backup into the first folder. That is refused while any node has a ledger, so the key and the
+    /// token that it replaces open nothing here.
+    pub fn restore<T>(&self, unpack: impl FnOnce(&NewCluster, &Path) -> io::Result<T>) -> io::Result<T> {
+        self.folders.iter().try_for_each(|folder| require_no_ledger(folder))?;
+        remove_if_there(&self.token_file)?;
+        unpack(
+            &NewCluster { token_file: Some(self.token_file.clone()), ..self.with_new_key()? },
+            &self.folders[0],
+        )
+    }
+
+    fn needs_new_voters(&self, first: &Path) -> io::Result<bool> {
+        Ok(match ledger::examine(first)? {
+            Holding::SoleVoter => true,
+            // A command that was to start more nodes has failed before any ran.
+            Holding::FirstLog { voters, .. } => !voters.iter().all(|voter| self.seeds.contains(voter)),
+            _ => false,
+        })
+    }
+
+    fn with_new_key(&self) -> io::Result<NewCluster> {
+        remove_if_there(&self.key_file)?;
+        let key_file = (self.seeds.len() > 1).then(|| self.key_file.clone());
+        Ok(NewCluster { voters: self.seeds.clone(), key_file, token_file: None })
+    }
+}
+
+fn remove_if_there(file: &Path) -> io::Result<()> {
+    fs::remove_file(file)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
