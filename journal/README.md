@@ -70,6 +70,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [cluster-identity](cluster-identity.md) | a key names one cluster, in place of guesses from seeds and timeouts; what became of each test |
 | [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
 | [record-seals](record-seals.md) | a checksum on every record, checked before it is acknowledged or written |
+| [zones](zones.md) | spreading voters and copies, so that no rack holds them all |
 | [upgrades](upgrades.md) | a stored format that later releases can read, and backups |
 | [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
 | [scrub](scrub.md) | finding and replacing damaged copies |

@@ -128,9 +128,12 @@ class Scene(large_losses.Scene):
             time.sleep(self.rng.uniform(0, 15) if role == "driver" else 0)
             return node
         urls = wait_until(lambda: self.call("GET", self.paths["rings"]).get("gang"), "a gang", HANG_SECONDS)
-        gang = sorted(map(lab.urls.index, urls), reverse=True)
+        # The first keeper is the highest member that does not vote, and the second is opposite it in the ring of addresses.
+        gang, voters = sorted(map(lab.urls.index, urls)), lab.voters()
+        first = max(gang, key=lambda node: (node not in voters, node))
+        second = gang[gang.index(first) - len(gang) // 2]
         time.sleep(self.rng.uniform(0, 2))
-        return {"keeper": gang[0], "second keeper": gang[:2][-1], "member": self.rng.choice(gang)}[role]
+        return {"keeper": first, "second keeper": second, "member": self.rng.choice(gang)}[role]
 
     def harm(self, kind, role):
         lab, node, seconds = self.cluster, self.victim(role), self.rng.uniform(5, 10)

@@ -66,9 +66,9 @@ def test_both_keepers_of_a_stored_dataset_die(tmp_path):
         scene = Scene(cluster, (tmp_path / "data.csv").read_bytes())
         scene.submit(nodes=5)
         wait_until(lambda: scene.shown().get("progress"), "some progress", 300)
-        # The keepers have the highest addresses.
+        # Where all vote, the first keeper has the highest address, and the second is opposite it in their ring.
         by_address = sorted(members(cluster).values(), key=lambda node: int(node["address"].split(":")[1]))
-        scene.door, *_, second, first = (cluster.urls.index(node["url"]) for node in by_address)
+        scene.door, _, second, _, first = (cluster.urls.index(node["url"]) for node in by_address)
         assert "ordered a dataset" in (cluster.directory / f"node-{first}.log").read_text()
         for keeper in (first, second):
             cluster.kill(keeper)

@@ -19,12 +19,13 @@ def default_binary():
 
 
 class Lab:
-    def __init__(self, binary, folder, network, flags=(), is_alone=False):
-        """If `is_alone`, only the first node is started, as its own seed."""
+    def __init__(self, binary, folder, network, flags=(), is_alone=False, zones=0):
+        """If `is_alone`, only the first node is started, as its own seed. Each of the `zones` is a run of neighbours."""
         self.flags = flags
         self.binary, self.folder, self.network = binary, Path(folder), network
         self.urls = [f"http://{address}" for address in network.http]
         self.nodes = list(range(len(self.urls)))
+        self.zones = [f"rack-{node * zones // len(self.nodes)}" if zones else None for node in self.nodes]
         self.founders = self.nodes[:1] if is_alone else self.nodes
         self.seeds, self.processes = self.founders[:3], {}
         self.disks = [Disk(self.folder / f"disk-{node}") for node in self.nodes]
@@ -37,7 +38,7 @@ class Lab:
         self.token = self.keys["CHOLLA_TOKEN"]
         for node in self.founders:
             self.start(node)
-        if not all(self.await_ready(node, members=len(self.founders)) for node in self.founders):
+        if not all(self.await_ready(node, members=len(self.founders)) for node in self.founders) or not self.await_voters():
             self.__exit__()
             raise RuntimeError(f"the cluster did not start; see the logs in {self.folder}")
         return self
@@ -55,6 +56,7 @@ class Lab:
     def start(self, node):
         command = [*self.network.enter(node), self.binary, "node", "--data", self.disks[node].data]
         command += ["--listen", self.network.peers[node], "--http", self.network.http[node]]
+        command += ["--zone", self.zones[node]] if self.zones[node] else []
         command += ["--seeds", ",".join(self.addresses(self.seeds)), "--threads", "1", "--memory", "2GiB"]
         command += self.flags
         environment = os.environ | self.keys
@@ -112,8 +114,20 @@ class Lab:
             time.sleep(0.1)
         return False
 
+    def await_voters(self, seconds=60):
+        """The first voters are neighbours, and the leader moves them apart as the other nodes join."""
+        deadline = time.monotonic() + seconds
+        while self.status().get("can_lose", {}).get("voters_are_moving"):
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.1)
+        return True
+
+    def status(self):
+        return next(filter(None, (self.ask(node, "/v1/status") for node in self.processes)), {"nodes": []})
+
     def members(self):
-        return next(filter(None, (self.ask(node, "/v1/status") for node in self.processes)), {"nodes": []})["nodes"]
+        return self.status()["nodes"]
 
     def ids(self):
         return {self.urls.index(member["url"]): member["id"] for member in self.members()}

@@ -128,7 +128,7 @@ impl Client {
     /// Learns of a few more nodes, so that losing the only one named does not end a long wait.
     pub async fn discover(&mut self) -> Result<(), Error> {
         if self.servers.len() < SERVERS {
-            let api::Status { nodes, .. } = self.get("/v1/status?usage=false").await?;
+            let api::Status { nodes, .. } = self.brief_status().await?;
             self.learn(nodes.iter(), SERVERS);
         }
         Ok(())
@@ -136,7 +136,7 @@ impl Client {
 
     /// Learns of the voters, which alone can copy the ledger.
     pub async fn discover_voters(&mut self) -> Result<(), Error> {
-        let api::Status { nodes, .. } = self.get("/v1/status?usage=false").await?;
+        let api::Status { nodes, .. } = self.brief_status().await?;
         self.learn(nodes.iter().filter(|node| !matches!(node.role, api::NodeRole::Other)), usize::MAX);
         Ok(())
     }
@@ -161,6 +161,11 @@ impl Client {
     /// The nodes, the queue and the fits in hand.
     pub async fn status(&mut self) -> Result<api::Status, Error> {
         self.get("/v1/status").await
+    }
+
+    /// The status, without asking each node how busy it is.
+    pub async fn brief_status(&mut self) -> Result<api::Status, Error> {
+        self.get("/v1/status?usage=false").await
     }
 
     /// Stores a CSV file, plain or gzipped.

@@ -14,6 +14,8 @@ pub struct Status {
     pub voters: Vec<String>,
     /// False on a cluster of one node, where losing its disk loses everything, and after it has grown until all is copied.
     pub saved_twice: bool,
+    /// What the cluster could lose at this moment.
+    pub can_lose: CanLose,
     /// The nodes that are alive.
     pub nodes: Vec<Node>,
     /// Everyone's evaluations that wait for a gang.
@@ -22,6 +24,24 @@ pub struct Status {
     pub running: u64,
     /// The caller's fits that have work in hand; everyone's for an operator. Of thousands, only the oldest.
     pub fits: Vec<Fit>,
+}
+
+/// What the cluster could lose all at once and for good, and still go on by itself with everything that is saved. It is
+/// worked out from the voters that have the whole ledger, and from the sound copies on nodes that answer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CanLose {
+    /// Any this many nodes.
+    pub nodes: u64,
+    /// Or any this many nodes in a row, in the order of their addresses.
+    pub neighbours: u64,
+    /// Or any this many zones.
+    pub zones: u64,
+    /// The zones that it cannot do without. There are none if `zones` is 1 or more.
+    pub vital_zones: Vec<String>,
+    /// Everyone's datasets that have no sound copy on a living node. The other fields leave them out.
+    pub unreadable_datasets: u64,
+    /// The voters are not yet where they belong, so these numbers are about to change.
+    pub voters_are_moving: bool,
 }
 
 /// A member of the cluster.

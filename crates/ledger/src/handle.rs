@@ -493,6 +493,11 @@ impl Ledger {
         expect!(self.read(Query::Status(caller.clone())).await, Status)
     }
 
+    /// What the cluster could lose at this moment.
+    pub async fn tolerance(&self) -> Result<Tolerance, Error> {
+        expect!(Box::pin(self.router.ask(Request::Tolerance)).await, Tolerance)
+    }
+
     /// Whether this idempotency key has been noted for that member's dismissal.
     pub async fn has_dismissed(&self, caller: &Caller, key: String, member: MemberId) -> Result<bool, Error> {
         expect!(

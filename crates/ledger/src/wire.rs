@@ -40,6 +40,8 @@ pub enum Request {
     Beat(Beat),
     /// Only steers admission, so it may be lost.
     Timing(Timing),
+    /// Unlike a query, this needs what only the leader knows: who answers, and who has the log.
+    Tolerance,
 }
 
 impl Request {

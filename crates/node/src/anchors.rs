@@ -2,7 +2,7 @@
 //! time.
 //!
 //! The evaluation that chooses them is an *anchor*. The node that gets its verdict writes the predictors to its disk, and
-//! has two others take a copy, or three if its disk is full. The answer lists those three. A node that runs a later evaluation fetches them once, and
+//! has two of the dataset's holders take a copy, or three if its disk is full. The answer lists those three. A node that runs a later evaluation fetches them once, and
 //! keeps a copy too. If none can be had, the evaluation starts again and chooses its own.
 
 use std::collections::{HashMap, VecDeque};
@@ -19,6 +19,7 @@ use ledger::{Caller, Ledger, Role, Run};
 use likelihood::{Attempt, Predictors};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use transport::Endpoint;
 
 use super::calls::{self, Question, Service};
@@ -67,7 +68,7 @@ impl Anchors {
     }
 
     /// Stores the predictors that a run has chosen, and returns the nodes that have them.
-    pub async fn store(&self, run: &Run, predictors: Predictors) -> Vec<SocketAddr> {
+    pub async fn store(&self, ledger: &Ledger, run: &Run, predictors: Predictors) -> Vec<SocketAddr> {
         let encode =
             move || (predictors.checksum(), postcard::to_stdvec(&predictors).expect("they are plain data"));
         let ((checksum, bytes), from) = (blocking(encode).await, self.endpoint.me().address);
@@ -75,9 +76,14 @@ impl Anchors {
         self.offered.lock().retain(|_, bytes| bytes.strong_count() > 0);
         self.offered.lock().insert(checksum, Arc::downgrade(&bytes));
         let own = self.write(checksum, (*bytes).clone()).await.then_some(from);
-        let near =
-            run.survivors().into_iter().chain(run.dataset.sources.iter().copied()).map(|peer| peer.address);
-        let others = near.unique().filter(|&other| other != from).take(ledger::COPIES - own.iter().len());
+        // The dataset's team is well spread. Without a leader to name it, the holders that the run knows will do.
+        let targets = timeout(TIMEOUT, ledger.upload_targets(run.dataset.hash)).await;
+        let targets = targets.ok().and_then(Result::ok).map(|(targets, _)| targets).unwrap_or_default();
+        let team = targets.iter().take(ledger::COPIES);
+        let team = team.clone().unique_by(|member| member.zone()).chain(team).map(|member| member.peer);
+        let all =
+            team.chain(run.dataset.sources.iter().copied()).chain(run.survivors()).map(|peer| peer.address);
+        let others = all.unique().filter(|&other| other != from).take(ledger::COPIES - own.iter().len());
         let copy = async |to| self.ask(to, Ask::Take { checksum, from }).await.map(|_| to);
         join_all(others.map(copy)).await.into_iter().flatten().chain(own).collect()
     }

@@ -379,7 +379,7 @@ async fn report_spoilt(node: Arc<Node>, run: &Run) {
 async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<Answer>, records::Apart)> {
     let mut apart = records::Apart::default();
     if let Some(predictors) = answer.predictors.take() {
-        apart.predictors = node.anchors.store(run, predictors).await;
+        apart.predictors = node.anchors.store(&node.ledger, run, predictors).await;
     }
     if let Some(timeline) = answer.trace.take() {
         apart.trace = node.traces.keep(run.run, timeline, node.datasets.draft()).await;

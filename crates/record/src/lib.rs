@@ -7,6 +7,7 @@ pub mod admission;
 mod error;
 #[allow(missing_docs)]
 pub mod forgetting;
+pub mod placement;
 mod quota;
 mod record;
 mod seal;

@@ -3,6 +3,7 @@
 //! Requests, attempts, answers and optimizer specifications are opaque bytes: the ledger orders and saves
 //! them, and never looks inside.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -36,6 +37,8 @@ pub type Stamp = u64;
 
 /// Of a dataset's file, on living members: one more than is promised, so that a loss leaves two.
 pub const COPIES: usize = 3;
+/// Members of a gang that keep the stored form of a large dataset for the others.
+pub const KEEPERS: usize = 2;
 /// A node can leave only if this many stay, since nothing is saved on one disk alone.
 pub const FEWEST_STAYING: usize = 2;
 
@@ -113,10 +116,10 @@ pub enum Hindrance {
     /// It is a voter, or was about to become one.
     #[error("its vote has not passed to another node")]
     Vote,
-    /// It holds this dataset, and fewer than two of the members that stay are sure to.
+    /// It holds this dataset, and fewer than two of the members that stay, or of their zones, are sure to.
     #[error(
-        "dataset {0} is not yet sound on two nodes that stay; if that lasts, see their logs, or upload it again or \
-         delete it"
+        "dataset {0} is not yet sound on two nodes that stay, in two zones if there are two; if that lasts, see their \
+         logs, or upload it again or delete it"
     )]
     Copies(DatasetId),
 }
@@ -536,6 +539,8 @@ pub struct Run {
     pub is_alike: bool,
     /// Each member's share of the work, in the gang's order. There are none if all have the same.
     pub shares: Arc<[u16]>,
+    /// The members that are first in line to be [keepers](Self::keepers).
+    pub keepers_in_line: Arc<[MemberId]>,
 }
 
 impl Run {
@@ -547,6 +552,16 @@ impl Run {
             .enumerate()
             .filter(|&(place, _)| self.handovers.iter().all(|it| it.from != place));
         members.map(|(_, &peer)| peer).collect()
+    }
+
+    /// The survivors that keep the dataset's stored form, if it has one. They are in different zones, and far apart. When
+    /// one is lost the other comes first, and the next in line joins it.
+    pub fn keepers(&self) -> Vec<Peer> {
+        let turn = |peer: &Peer| self.keepers_in_line.iter().take_while(|&&it| it != peer.id).count();
+        let mut keepers = self.survivors();
+        keepers.sort_by_cached_key(turn);
+        keepers.truncate(KEEPERS);
+        keepers
     }
 }
 
@@ -578,6 +593,23 @@ pub struct Assignments {
     pub owed_copies: usize,
     /// How often a file has lost its last dataset. When this changes, ask which of one's own are condemned.
     pub condemnations: u64,
+}
+
+/// What the cluster could lose all at once and for good, and still have a quorum and a copy of every file.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tolerance {
+    /// Any this many members.
+    pub nodes: usize,
+    /// Any this many members in a row, in the order of their addresses.
+    pub neighbours: usize,
+    /// Any this many zones.
+    pub zones: usize,
+    /// The zones that it cannot do without.
+    pub vital_zones: BTreeSet<String>,
+    /// Datasets with no sound copy on a member. They are left out of the rest.
+    pub unreadable_datasets: usize,
+    /// The leader has yet to put the voters where they belong.
+    pub voters_are_moving: bool,
 }
 
 /// The cluster at one moment.

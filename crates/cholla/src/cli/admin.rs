@@ -86,6 +86,7 @@ pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
     output.result(&server.client()?.status().await?, |status| {
         let nodes = count(status.nodes.len() as u64, "node");
         let mut text = format!("{nodes}; evaluations: {} running, {} queued", status.running, status.queued);
+        text += &format!("\n{}", super::safety::describe(&status.can_lose));
         if !status.saved_twice && status.nodes.len() > 1 {
             text += "\nNot everything is saved twice yet: losing one disk can lose datasets or results.";
         } else if !status.saved_twice {

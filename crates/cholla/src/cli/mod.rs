@@ -20,6 +20,7 @@ mod plan;
 mod predict;
 mod progress;
 mod quota;
+mod safety;
 mod session;
 mod simulate;
 mod validate;

@@ -13,6 +13,7 @@ mod requests;
 mod tests;
 mod upkeep;
 mod voters;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -57,6 +58,8 @@ pub struct Office {
     detector: Mutex<Detector>,
     complaints: Mutex<Complaints>,
     rates: Mutex<Rates>,
+    /// The nodes that could not be taught the log, and when.
+    benched: Mutex<BTreeMap<SocketAddr, Instant>>,
     ended: CancellationToken,
 }
 
@@ -105,6 +108,7 @@ impl Office {
             detector,
             complaints,
             rates: Mutex::default(),
+            benched: Mutex::default(),
             ended: CancellationToken::new(),
         }
     }
@@ -126,6 +130,9 @@ impl Office {
         if !self.voter.record.state().repairs_any_losses() {
             drop(self.propose(Command::RepairAnyLosses).await?);
         }
+        if self.voter.record.state().copies_disturbed().is_none() {
+            drop(self.propose(Command::Copy(Vec::new())).await?);
+        }
         Some(())
     }
 
@@ -145,6 +152,7 @@ impl Office {
             () = self.keep_probing(predecessor) => {}
             () = self.keep_admitting() => {}
             () = self.keep_voters() => {}
+            () = self.keep_copies() => {}
             () = self.make_way_if_hung() => {}
             () = self.keep_tidy() => {}
             () = self.keep_forgetting() => {}

@@ -26,7 +26,10 @@ impl Office {
                     self.rates.lock().note(timing, Instant::now());
                     return Some(Ok(Reply::Done));
                 }
+                Request::Tolerance => return Some(Ok(Reply::Tolerance(self.tolerance().await?))),
             };
+            // A read waits too, since that is how a client learns that a result is saved.
+            self.until_in_enough_zones().await?;
             let outcome = match outcome {
                 // Reading a page is dear, so it is done only for a caller who has waited its turn to have room for one.
                 Ok(Reply::Shelved(_)) if most_bytes < LONGEST_PAGE => {

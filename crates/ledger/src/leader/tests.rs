@@ -2,12 +2,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use proptest::prelude::*;
 use transport::Peer;
 
 use super::complaints::Complaints;
 use super::detector::Detector;
 use super::voters::Standing::{self, *};
 use super::voters::choose;
+use crate::{Member, Profile};
 
 const TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -105,7 +107,7 @@ fn the_one_member_that_explains_the_complaints_is_blamed() {
 fn chosen(voters: u64, standings: &[Standing]) -> Vec<u16> {
     let present: BTreeSet<_> = (0..voters).map(|id| peer(id).address).collect();
     let nodes: BTreeMap<_, _> = (0..).map(|id| peer(id).address).zip(standings.iter().copied()).collect();
-    choose(&present, &nodes, peer(0).address).iter().map(SocketAddr::port).collect()
+    choose(&present, &nodes, &[], peer(0).address).iter().map(SocketAddr::port).collect()
 }
 
 #[test]
@@ -118,4 +120,31 @@ fn voters_are_replaced_when_they_can_be_and_never_fall_to_one() {
     assert_eq!(chosen(3, &[Sound, Lost, Sound]), [0, 1, 2]);
     assert_eq!(chosen(3, &[Leaving, Sound, Sound]), [1, 2]);
     assert_eq!(chosen(2, &[Sound, Leaving]), [0, 1]);
+}
+
+proptest! {
+    #[test]
+    fn among_three_zones_none_has_half_the_voters_and_the_choice_is_final(
+        zones in prop::collection::vec(prop_oneof![3 => Just(0), 2 => 0..5u8], 2..25),
+        present in prop::collection::btree_set(0..25u64, 0..5),
+    ) {
+        let member = |(id, zone): (u64, &u8)| {
+            let (url, arithmetic, zone) = (String::new(), String::new(), Some(zone.to_string()));
+            let profile = Profile { url, threads: 1, memory: 1, small_lane: 0, arithmetic, bf16: false, zone };
+            Member { peer: peer(id), disk: id, profile, leaving: false }
+        };
+        let members = Vec::from_iter((0..).zip(&zones).map(member));
+        let nodes = BTreeMap::from_iter(members.iter().map(|member| (member.peer.address, Sound)));
+        let present = present.into_iter().chain([0]).map(|id| peer(id % zones.len() as u64).address).collect();
+        let choose = |present: &_| choose(present, &nodes, &Vec::from_iter(&members), peer(0).address);
+        let voters = choose(&present);
+        prop_assert!(voters.contains(&peer(0).address) && choose(&voters) == voters);
+
+        let seats = |zone| voters.iter().filter(|voter| zones[usize::from(voter.port())] == zone).count();
+        let sizes = (0..5).map(|zone| zones.iter().filter(|&&it| it == zone).count()).filter(|&size| size > 0);
+        let has_three_zones = sizes.clone().count() >= 3;
+        prop_assert!(!has_three_zones || (0..5).all(|zone| 2 * seats(zone) < voters.len()));
+        let room: usize = sizes.map(|size| if has_three_zones { size.min(2) } else { size }).sum();
+        prop_assert_eq!(voters.len(), if room >= 5 { 5 } else { room.min(3) });
+    }
 }

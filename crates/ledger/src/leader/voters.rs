@@ -1,12 +1,14 @@
-//! Keeping five working voters, or three, or two, with no operator.
+//! Keeping five working voters, or three, or two, spread over the zones, with no operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use record::MemberId;
+use record::placement::{Candidate, Ring, ZONES_TO_SPARE_ONE};
+use record::{Member, MemberId, Zone};
 use tokio::time::{sleep, timeout};
 
 use super::Office;
@@ -32,39 +34,55 @@ pub enum Standing {
     Leaving,
 }
 
-/// The voters that there should be. `nodes` has every member and every present voter.
+/// The voters that there should be. `nodes` has every one of the `members`, and every present voter.
 pub fn choose(
     present: &BTreeSet<SocketAddr>,
     nodes: &BTreeMap<SocketAddr, Standing>,
+    members: &[&Member],
     leader: SocketAddr,
 ) -> BTreeSet<SocketAddr> {
-    let stays = |node: &SocketAddr| matches!(nodes[node], Standing::Sound | Standing::Doubtful);
-    let mut able: Vec<SocketAddr> = present.iter().copied().filter(stays).collect();
-    able.sort_by_key(|&voter| voter != leader);
-    able.extend(nodes.keys().filter(|node| nodes[node] == Standing::Sound && !present.contains(node)));
+    let is_able = |node: &SocketAddr| match nodes.get(node) {
+        Some(Standing::Sound) => true,
+        Some(Standing::Doubtful) => present.contains(node),
+        _ => false,
+    };
+    let zones = BTreeMap::from_iter(members.iter().map(|member| (member.peer.address, member.zone())));
+    // A voter that has not joined yet has not named its zone.
+    let zone = |node: &SocketAddr| zones.get(node).copied().unwrap_or(Zone::Host(node.ip()));
+    let staying = nodes.keys().filter(|node| matches!(nodes[node], Standing::Sound | Standing::Doubtful));
+    let place = |seats| {
+        let ring =
+            staying.clone().map(|it| Candidate { address: *it, zone: zone(it), is_eligible: is_able(it) });
+        Ring::new(ring, seats).place(Some(leader), &Vec::from_iter(present.iter().copied()))
+    };
+    let five = place(5);
+    let by_zone = five.iter().map(zone).counts();
+    // Three voters in three zones outlive any of those zones, which five do not if one has three of them.
+    if five.len() == 5 && (by_zone.len() < ZONES_TO_SPARE_ONE || by_zone.values().all(|&seats| seats < 3)) {
+        return five.into_iter().collect();
+    }
+    let able = place(3);
     if able.len() < 2 {
         return present.clone();
     }
-    let five = able.len() >= 5;
-    able.extend(present.iter().filter(|voter| nodes[voter] == Standing::Lost));
-    able.into_iter().take(if five { 5 } else { 3 }).collect()
+    let lost = present.iter().copied().filter(|voter| nodes[voter] == Standing::Lost);
+    able.into_iter().chain(lost).take(3).collect()
 }
 
 impl Office {
     pub(super) async fn keep_voters(&self) {
         let config = &self.context.config;
-        let mut benched: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let mut lost: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let mut leaving: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let mut stayed = 0;
         loop {
             sleep(config.tick()).await;
-            benched.retain(|_, since| since.elapsed() < config.failure_timeout * BENCHED_FOR);
+            self.benched.lock().retain(|_, since| since.elapsed() < config.failure_timeout * BENCHED_FOR);
             let membership = self.voter.raft.server_metrics().borrow_watched().membership_config.clone();
             let membership = membership.membership();
             // In the middle of a change, the last set is the one that it was heading for.
             let Some(present) = membership.get_joint_config().last() else { continue };
-            let mut nodes = self.standings(present, &benched);
+            let mut nodes = self.standings(present);
             // A node without a vote may be gone before it is seen to leave, so those that stay are counted.
             let staying =
                 nodes.values().filter(|it| matches!(it, Standing::Sound | Standing::Doubtful)).count();
@@ -82,7 +100,7 @@ impl Office {
                     *standing = Standing::Leaving;
                 }
             }
-            let mut wanted = choose(present, &nodes, self.context.address);
+            let mut wanted = self.choose(present, &nodes);
             if membership.get_joint_config().len() > 1 {
                 wanted.clone_from(present);
             } else if wanted == *present {
@@ -94,13 +112,11 @@ impl Office {
             } else if wanted.len() < present.len() && leaving.values().any(|since| since.elapsed() < LULL) {
                 continue;
             }
-            let mut ready = true;
-            for &newcomer in wanted.difference(present) {
-                if timeout(config.failure_timeout * 3, self.teach(newcomer)).await != Ok(Some(())) {
-                    benched.insert(newcomer, Instant::now());
-                    ready = false;
-                }
-            }
+            // When a rack fails its nodes are missed one by one, so one of these may have died already.
+            let ready = tokio::select! {
+                taught = self.teach_all(wanted.difference(present)) => taught,
+                () = self.until_one_goes(&wanted) => false,
+            };
             // Teaching takes a while, and a newcomer may have begun to leave meanwhile.
             if ready
                 && self.would_answer(&wanted).await
@@ -129,24 +145,38 @@ impl Office {
     /// Of the other sound voters, if they are a majority, the one with the longest log.
     fn heir(&self) -> Option<SocketAddr> {
         let voters = BTreeSet::from_iter(self.voter.record.membership().voter_ids());
-        let standings = self.standings(&voters, &BTreeMap::new());
-        let is_sound = |it: &&SocketAddr| **it != self.context.address && standings[it] == Standing::Sound;
-        let sound = Vec::from_iter(voters.iter().filter(is_sound).copied());
+        let mut sound = self.sound_among(&voters);
+        sound.remove(&self.context.address);
         let matched = self.voter.raft.data_metrics().borrow_watched().replication.clone()?;
         let longest = sound.iter().copied().max_by_key(|voter| matched.get(voter).copied());
         longest.filter(|_| sound.len() > voters.len() / 2)
     }
 
-    fn standings(
+    pub(super) fn sound_among(&self, voters: &BTreeSet<SocketAddr>) -> BTreeSet<SocketAddr> {
+        let standings = self.standings(voters);
+        voters.iter().copied().filter(|voter| standings[voter] == Standing::Sound).collect()
+    }
+
+    pub(super) fn are_in_place(&self, voters: &BTreeSet<SocketAddr>) -> bool {
+        let are_committed = self.voter.record.membership().voter_ids().eq(voters.iter().copied());
+        are_committed && self.choose(voters, &self.standings(voters)) == *voters
+    }
+
+    fn choose(
         &self,
-        voters: &BTreeSet<SocketAddr>,
-        benched: &BTreeMap<SocketAddr, Instant>,
-    ) -> BTreeMap<SocketAddr, Standing> {
+        present: &BTreeSet<SocketAddr>,
+        nodes: &BTreeMap<SocketAddr, Standing>,
+    ) -> BTreeSet<SocketAddr> {
+        choose(present, nodes, &Vec::from_iter(self.voter.record.state().members()), self.context.address)
+    }
+
+    fn standings(&self, voters: &BTreeSet<SocketAddr>) -> BTreeMap<SocketAddr, Standing> {
         // A voter that is not a member may not have had time to join.
         let early = self.began.elapsed() < self.context.config.failure_timeout;
         let absent = if early { Standing::Doubtful } else { Standing::Lost };
         let mut nodes: BTreeMap<_, _> = voters.iter().map(|&voter| (voter, absent)).collect();
         let (state, detector, now) = (self.voter.record.state(), self.detector.lock(), Instant::now());
+        let benched = self.benched.lock();
         for member in state.members() {
             let (id, address) = (member.peer.id, member.peer.address);
             let standing = if member.leaving {
@@ -170,7 +200,7 @@ impl Office {
     }
 
     fn stays(&self, node: SocketAddr) -> bool {
-        self.voter.record.state().members().any(|member| member.peer.address == node && !member.leaving)
+        self.voter.record.state().member_at(&node).is_some_and(|member| !member.leaving)
     }
 
     /// Whether a majority of these nodes takes a fresh entry. A change of voters cannot be called off, so one that
@@ -190,6 +220,27 @@ impl Office {
             }
         };
         timeout(self.context.config.failure_timeout, taken).await == Ok(Some(()))
+    }
+
+    /// Returns when one of these nodes that now stays has begun to leave, or has been evicted.
+    async fn until_one_goes(&self, nodes: &BTreeSet<SocketAddr>) {
+        let staying = Vec::from_iter(nodes.iter().copied().filter(|&node| self.stays(node)));
+        while staying.iter().all(|&node| self.stays(node)) {
+            sleep(self.context.config.tick()).await;
+        }
+    }
+
+    /// Whether all of them have caught up. One that takes too long is benched.
+    async fn teach_all(&self, newcomers: impl Iterator<Item = &SocketAddr>) -> bool {
+        let mut are_ready = true;
+        for &newcomer in newcomers {
+            let taught = timeout(self.context.config.failure_timeout * 3, self.teach(newcomer)).await;
+            if taught.is_err() {
+                self.benched.lock().insert(newcomer, Instant::now());
+            }
+            are_ready &= taught == Ok(Some(()));
+        }
+        are_ready
     }
 
     /// Sends a node the log, until it has all that was there at the start.

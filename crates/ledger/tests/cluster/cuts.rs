@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use ledger::Status;
+use ledger::placement::{Candidate, Ring};
+
 use crate::harness::*;
 use crate::switchboard::Line;
 
@@ -54,7 +57,11 @@ fn a_deposed_leader_that_one_voter_still_reaches_stays_a_member() {
 fn a_member_that_reaches_only_a_voter_that_it_does_not_know_yet_stays() {
     let mut cluster = Cluster::switched_and_patient(7);
     let (leader, followers) = voters(&cluster);
-    let member = (0..7).rfind(|node| *node != leader && !followers.contains(node)).unwrap();
+    // Of the two that do not vote, the one that will not get the vote of the first follower.
+    let Status { members, voters, .. } = cluster.status();
+    let staying = members.iter().filter(|it| it.peer.address != cluster.address(followers[0]));
+    let next = Ring::new(staying.map(Candidate::from), 5).place(Some(cluster.address(leader)), &voters);
+    let member = (0..7).find(|&node| node != followers[0] && !next.contains(&cluster.address(node))).unwrap();
     let before = cluster.assignments(member).me;
     // Just after a heartbeat, so that the vote has moved well before the member is late.
     cluster.kill(&[member]);

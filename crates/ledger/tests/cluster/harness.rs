@@ -81,7 +81,12 @@ impl Cluster {
         self.switchboard.as_ref().unwrap()
     }
 
-    fn launch(nodes: usize, seeds: usize, tune: fn(&mut Config), switchboard: Option<Switchboard>) -> Self {
+    pub fn launch(
+        nodes: usize,
+        seeds: usize,
+        tune: fn(&mut Config),
+        switchboard: Option<Switchboard>,
+    ) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         drop(tracing_subscriber::fmt().with_env_filter(filter).with_thread_names(true).try_init());
         let host = [127, rand::random_range(1..255), rand::random(), rand::random()];
@@ -262,7 +267,7 @@ impl Cluster {
         self.index(self.status().leader)
     }
 
-    /// Waits until exactly the waking nodes are members, and enough of them vote.
+    /// Waits until exactly the waking nodes are members, enough of them vote, and the voters have stopped moving.
     pub fn settle(&self) -> Status {
         eventually("the cluster settles", || {
             let (status, awake) = (self.status(), self.awake());
@@ -272,7 +277,9 @@ impl Cluster {
                 |node: &usize| awake.contains(node) && !self.on(*node, async |l| l.is_taking_its_seat());
             let voting = status.voters.iter().map(|&voter| self.index(voter)).filter(votes).count();
             let wanted = if awake.len() >= 5 { 5 } else { awake.len().min(3) };
-            (status.members.len() == awake.len() && awake.iter().all(joined) && voting >= wanted)
+            let are_in_place = || !self.insist(Ledger::tolerance).voters_are_moving;
+            let are_all_there = status.members.len() == awake.len() && awake.iter().all(joined);
+            (are_all_there && voting >= wanted && are_in_place() && self.status().voters == status.voters)
                 .then_some(status)
         })
     }

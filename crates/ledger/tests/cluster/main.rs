@@ -7,3 +7,4 @@ mod harness;
 mod losses;
 mod service;
 mod switchboard;
+mod zones;

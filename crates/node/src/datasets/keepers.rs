@@ -1,6 +1,6 @@
 //! Who makes the stored form of a large dataset, and how the rest of a gang finds it.
 //!
-//! The two members with the highest addresses are a run's *keepers*. The first reads the uploaded file and orders it, unless
+//! Two members that are far apart are a run's [*keepers*](Run::keepers). The first reads the uploaded file and orders it, unless
 //! it has done so for an earlier run. The second copies the result, so that the loss of either leaves the run a copy. The
 //! others fetch only the head, and later the records that they read. Any member that cannot reach a keeper makes its own.
 
@@ -26,19 +26,10 @@ use super::{Allotment, Datasets};
 use crate::calls;
 use crate::memory::sizes;
 
-const KEEPERS: usize = 2;
 const TIMEOUT: Duration = Duration::from_secs(4);
 /// A member makes its own copy once its keepers have been silent for this long, though the ledger has not lost them.
 const PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(50);
-
-/// The members that have not been lost, the keepers first. The highest addresses come first, since the lowest are usually
-/// the voters, and a keeper's work could make a voter miss its heartbeats.
-fn survivors(run: &Run) -> Vec<Peer> {
-    let mut gang = run.survivors();
-    gang.sort_unstable_by_key(|peer| std::cmp::Reverse(peer.address));
-    gang
-}
 
 impl Datasets {
     /// Returns once this node has the head, and some keeper has the body. While it waits, the node reserves no memory
@@ -61,11 +52,10 @@ impl Datasets {
     pub async fn replace_keepers(&self, run: &Run, attempt: &Attempt) -> Option<()> {
         let stored = self.stored(run.dataset.hash, &View::of(attempt.request()));
         stored.head.get().filter(|_| attempt.suits_stored_form(run.dataset.n))?;
-        let keepers = |run: &Run| Vec::from_iter(survivors(run).into_iter().take(KEEPERS));
         let (mut assignments, mut run, mut subscriptions) =
             (self.ledger.assignments(), run.clone(), Vec::new());
         loop {
-            let is_news = |now: &&Run| now.run == run.run && keepers(now) != keepers(&run);
+            let is_news = |now: &&Run| now.run == run.run && now.keepers() != run.keepers();
             let news = assignments.borrow_and_update().runs.iter().find(is_news).cloned();
             let Some(latest) = news else {
                 assignments.changed().await.ok()?;
@@ -91,8 +81,7 @@ impl Datasets {
         let keepers = loop {
             let latest = self.ledger.assignments().borrow().runs.iter().find(|it| it.run == run.run).cloned();
             let run = latest.as_ref().unwrap_or(run);
-            let gang = survivors(run);
-            let keepers = &gang[..KEEPERS.min(gang.len())];
+            let (gang, keepers) = (run.survivors(), &run.keepers()[..]);
             let before_me = &keepers[..keepers.iter().position(|&it| it == me).unwrap_or(keepers.len())];
             if stored.body.get().is_none()
                 && (before_me.is_empty() || heard.elapsed() > PATIENCE)

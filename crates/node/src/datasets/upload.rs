@@ -6,10 +6,10 @@ use api::Code;
 use futures_util::future::OptionFuture;
 use geometry::Census;
 use itertools::Itertools;
-use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Ledger, Upload};
+use ledger::placement::zones_required;
+use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Ledger, Member, Upload};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
-use transport::Peer;
 
 use super::Datasets;
 use super::ailments::Ailments;
@@ -153,7 +153,7 @@ impl Datasets {
         turn.hold_during(check).await
     }
 
-    /// Returns once the file has passed its `check`, and would survive the loss of any one node.
+    /// Returns once the file has passed its `check`, and would survive the loss of any one node, or of one zone in three.
     ///
     /// The copies stay on the disks for as long as the arrival lasts, which must be until the upload has been recorded.
     pub async fn copy<F: Future<Output = Result<Census, api::Error>>>(
@@ -181,7 +181,7 @@ impl Datasets {
         let Census { rows: n, repeats, checks_labels } = check(csv.clone()).await?;
         let _served = self.files.adopt(csv).await;
         let era = arrival.begin_copies(hash).await?;
-        let holders = arrival.during(hash, self.replicate(hash, size, Vec::new())).await?;
+        let holders = arrival.during(hash, self.replicate(hash, size)).await?;
         let upload = Upload {
             hash,
             n,
@@ -199,24 +199,24 @@ impl Datasets {
     /// Makes sure that a dataset which its owner has sent again is still on enough disks. If it is not, and `csv` was
     /// not kept, the holders report their damage, and so the next try is kept.
     async fn copy_again(&self, known: Dataset, csv: Option<Verified>) -> Result<Upload, api::Error> {
-        let Dataset { hash, n, repeats, checks_labels, size, era, sources, .. } = known;
+        let Dataset { hash, n, repeats, checks_labels, size, era, .. } = known;
         let _served = OptionFuture::from(csv.map(|csv| self.files.adopt(csv))).await;
-        let holders = self.replicate(hash, size, sources).await?;
+        let holders = self.replicate(hash, size).await?;
         Ok(Upload { hash, n, repeats, checks_labels, size, holders, era, ..Upload::default() })
     }
 
-    /// Has the best targets save the file, beginning with its `former` holders. Another is added for each that fails,
-    /// and whenever all dawdle.
-    async fn replicate(&self, hash: Digest, size: u64, former: Vec<Peer>) -> Result<Vec<DiskId>, api::Error> {
+    /// Has the best targets save the file. Another is added for each that fails, and whenever all dawdle.
+    async fn replicate(&self, hash: Digest, size: u64) -> Result<Vec<DiskId>, api::Error> {
         let from = self.endpoint.me().address;
         let (targets, required) = self.ledger.upload_targets(hash).await?;
         let patience = Duration::from_secs(1 + size / SLOWEST);
-        let targets = former.into_iter().chain(targets.into_iter().map(|member| member.peer));
-        let mut targets = Vec::from_iter(targets.map(|peer| peer.address).unique()).into_iter();
-        let mut copies = JoinSet::new();
+        let zones = zones_required(targets.iter().filter(|member| !member.leaving).map(Member::zone));
+        let zones_of = |holders: &[Member]| holders.iter().map(Member::zone).unique().count();
+        let are_enough = |holders: &[Member]| holders.len() >= required && zones_of(holders) >= zones;
+        let (mut targets, mut copies) = (targets.into_iter(), JoinSet::new());
         let mut start_next = |copies: &mut JoinSet<_>| {
-            let (Some(target), endpoint) = (targets.next(), self.endpoint.clone()) else { return };
-            let files = self.files.clone();
+            let (Some(member), endpoint) = (targets.next(), self.endpoint.clone()) else { return };
+            let (target, files) = (member.peer.address, self.files.clone());
             copies.spawn(async move {
                 // To ask again is to wait for the same transfer.
                 let saved = loop {
@@ -227,21 +227,25 @@ impl Datasets {
                         saved => break saved.ok().flatten(),
                     }
                 };
-                saved.unwrap_or(Err("no answer".into())).map_err(|reason| format!("{target}: {reason}"))
+                let saved = saved.unwrap_or(Err("no answer".into()));
+                saved.map(|disk| Member { disk, ..member }).map_err(|reason| format!("{target}: {reason}"))
             });
         };
         (0..COPIES).for_each(|_| start_next(&mut copies));
 
         let started = Instant::now();
-        let (mut holders, mut obstacle) = (Vec::new(), "too few nodes are alive".to_owned());
-        while holders.len() < COPIES {
+        let (mut holders, mut obstacle) = (Vec::<Member>::new(), "too few nodes are alive".to_owned());
+        while holders.len() < COPIES || !are_enough(&holders) {
             // The ledger has a missing spare copy made later, so it is worth only a short wait.
-            let enough = holders.len() >= required;
+            let enough = are_enough(&holders);
+            if !enough && copies.is_empty() {
+                start_next(&mut copies);
+            }
             let wait = if enough { patience.min(started.elapsed() + patience / 10) } else { patience };
             let before = self.files.demand(&hash);
             match timeout(wait, copies.join_next()).await {
                 Ok(None) => break,
-                Ok(Some(Ok(Ok(disk)))) if !holders.contains(&disk) => holders.push(disk),
+                Ok(Some(Ok(Ok(new)))) if holders.iter().all(|it| it.disk != new.disk) => holders.push(new),
                 Err(_) if enough => break,
                 // The link is slow, and one more copy would only share it.
                 Err(_) if self.files.demand(&hash) > before + COPIES as u64 => {}
@@ -253,13 +257,14 @@ impl Datasets {
                 }
             }
         }
-        if holders.len() < required {
-            let saved = holders.len();
-            let message = format!(
-                "the dataset reached {saved} of the {required} disks it needs ({obstacle}); try again"
-            );
+        if !are_enough(&holders) {
+            let reached = match holders.len() {
+                saved if saved < required => format!("{saved} of the {required} disks"),
+                _ => format!("{} of the {zones} zones", zones_of(&holders)),
+            };
+            let message = format!("the dataset reached {reached} it needs ({obstacle}); try again");
             return Err(api::Error::new(Code::Unavailable, message));
         }
-        Ok(holders)
+        Ok(holders.iter().map(|holder| holder.disk).collect())
     }
 }

@@ -66,7 +66,8 @@ pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detai
             fits.extend((bytes < MOST_LISTED_BYTES).then_some(fit));
         }
     }
-    let status = app.ledger.status(&caller).await?;
+    // In this order, so that voters who are said to be at rest are the ones that are listed.
+    let (tolerance, status) = (app.ledger.tolerance().await?, app.ledger.status(&caller).await?);
     if bytes > super::pacing::FRAME {
         app.holding.reserve(4 * bytes.min(MOST_LISTED_BYTES) as u64).await?;
     }
@@ -89,6 +90,14 @@ pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detai
             .map(|node| node.id.clone())
             .collect(),
         saved_twice: status.replicated,
+        can_lose: api::CanLose {
+            nodes: tolerance.nodes as u64,
+            neighbours: tolerance.neighbours as u64,
+            zones: tolerance.zones as u64,
+            vital_zones: tolerance.vital_zones.into_iter().collect(),
+            unreadable_datasets: tolerance.unreadable_datasets as u64,
+            voters_are_moving: tolerance.voters_are_moving,
+        },
         nodes,
         queued: status.queued as u64,
         running: status.runs.len() as u64,

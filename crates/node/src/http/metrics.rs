@@ -91,6 +91,7 @@ pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
 pub async fn cluster_metrics(app: App, _: Bearer) -> Result<Response, Error> {
     // Only totals are shown, so a scraper need not hold an operator's token.
     let status = app.ledger.status(&operator()).await?;
+    let can_lose = app.ledger.tolerance().await?;
     let members = || status.members.iter();
     let living_voters = members().filter(|member| status.voters.contains(&member.peer.address)).count();
     let counters = [
@@ -102,6 +103,9 @@ pub async fn cluster_metrics(app: App, _: Bearer) -> Result<Response, Error> {
         ("nodes", "Living nodes", status.members.len() as u64),
         ("voters", "Nodes that keep the ledger, living or not", status.voters.len() as u64),
         ("living_voters", "Those of them that are alive", living_voters as u64),
+        ("can_lose_nodes", "Any this many nodes could be lost at once", can_lose.nodes as u64),
+        ("can_lose_neighbours", "Or this many with neighbouring addresses", can_lose.neighbours as u64),
+        ("can_lose_zones", "Or any this many zones", can_lose.zones as u64),
         ("workers", "Worker threads", members().map(|member| member.profile.threads as u64).sum()),
         ("memory_bytes", "Memory that runs may be admitted to", members().map(|it| it.profile.memory).sum()),
         ("queued_evaluations", "Evaluations that wait for a gang", status.queued as u64),

@@ -110,6 +110,8 @@ pub enum Command {
     RepairAnyLosses,
     /// From the leader: this member's port refuses connections, so its runs go on without it. It is evicted in due course.
     Lose(MemberId),
+    /// From the leader: each of these members is to fetch that file. Until the first of these, the record chose them itself.
+    Copy(Vec<(Digest, MemberId)>),
 }
 
 impl Command {
@@ -262,4 +264,5 @@ pub enum Reply {
     /// Nothing has happened yet. The leader has to read these pages, and ask again.
     KeyPages(KeyPages),
     Refusal(Option<Failure>),
+    Tolerance(Tolerance),
 }

@@ -11,8 +11,6 @@ use super::members::Enrolled;
 use crate::record::*;
 use crate::{Error, Kind};
 
-/// Members offered to an upload, so that it can pass over some that fail.
-const TARGETS: usize = 8;
 /// Stalled fetches of one file that are made up for. Or a file with no source would be asked of every member.
 const MOST_STALLED: usize = 16;
 /// A member is told of this many of its fetches at a time.
@@ -61,7 +59,7 @@ impl State {
             Some(file) => file.condemned || file.era != era,
             None => era < self.history.first_era,
         };
-        if holders.len() < self.copies_required() || may_be_erased {
+        if holders.len() < self.copies_required() || self.are_in_too_few_zones(&holders) || may_be_erased {
             return Err(Error::TooFewCopies);
         }
         arrival.into_iter().for_each(|id| self.refund_arrival(id));
@@ -88,7 +86,7 @@ impl State {
             }
         }
         self.announce_sources(hash);
-        self.replenish(hash);
+        self.replenish(Some(hash));
         Ok(id)
     }
 
@@ -111,19 +109,15 @@ impl State {
         if self.replicated { 2 } else { 1 }
     }
 
-    pub(super) fn upload_targets(&self, hash: Digest) -> Vec<Member> {
-        self.ranked_for(hash).take(TARGETS).cloned().collect()
-    }
-
     /// Rendezvous hashing: spreads files evenly, and sends a repeated upload to the same disks.
-    fn ranked_for(&self, hash: Digest) -> impl Iterator<Item = &Member> {
+    pub(super) fn ranked_for(&self, hash: Digest) -> impl Iterator<Item = &Member> {
         let mut members: Vec<_> = self.members().collect();
         members
             .sort_by_cached_key(|member| (member.leaving, XxHash3_64::oneshot_with_seed(member.disk, &hash)));
         members.into_iter()
     }
 
-    fn sources<'a>(&'a self, file: &'a File) -> impl Iterator<Item = &'a Member> {
+    pub(super) fn sources<'a>(&'a self, file: &'a File) -> impl Iterator<Item = &'a Member> {
         file.holders.iter().filter_map(|disk| self.member(*self.by_disk.get(disk)?))
     }
 
@@ -154,14 +148,15 @@ impl State {
 
     /// Whether each file has sound copies on two members. Those of a cluster of one do so only some time after it has grown.
     pub(super) fn has_copied_every_file(&self) -> bool {
-        let sound = |file: &File| {
-            // A disk that has come back may be an old one, until it has looked for the file. The copies of an upload are
-            // looked for too, but they have just been written.
-            let is_in_doubt = |it: &Member| file.has_returned && file.fetching.contains(&it.peer.id);
-            let is_sure = |it: &&Member| !file.unsound.contains(&it.disk) && !is_in_doubt(it);
-            self.sources(file).filter(is_sure).count()
-        };
-        self.files.values().all(|file| file.datasets.is_empty() || sound(file) > 1)
+        self.files.values().all(|file| file.datasets.is_empty() || self.sure_holders(file).count() > 1)
+    }
+
+    /// The members that have a sound copy.
+    pub(super) fn sure_holders<'a>(&'a self, file: &'a File) -> impl Iterator<Item = &'a Member> {
+        // A disk that has come back may be an old one, until it has looked for the file. The copies of an upload are
+        // looked for too, but they have just been written.
+        let is_in_doubt = |it: &Member| file.has_returned && file.fetching.contains(&it.peer.id);
+        self.sources(file).filter(move |it| !file.unsound.contains(&it.disk) && !is_in_doubt(it))
     }
 
     pub(super) fn count_copies(&self) -> Copies {
@@ -181,7 +176,7 @@ impl State {
         if file.fetching.contains(&id) && file.stalled.len() < MOST_STALLED {
             file.stalled.insert(id);
             self.touch(id);
-            self.replenish(hash);
+            self.replenish(Some(hash));
         }
     }
 
@@ -220,21 +215,39 @@ impl State {
         }
     }
 
-    /// A dataset that a disk holds, and that too few of the members that stay are sure to have.
+    /// A dataset that a disk holds, and that too few of the members or zones that stay are sure to have.
     pub(super) fn depends_on(&self, disk: DiskId) -> Option<DatasetId> {
         let is_scarce = |file: &&File| {
             let sure = |source: &&Member| !source.leaving && !file.fetching.contains(&source.peer.id);
-            self.sources(file).filter(sure).count() < FEWEST_STAYING
+            let staying = Vec::from_iter(self.sources(file).filter(sure));
+            staying.len() < FEWEST_STAYING || self.lack_a_second_zone(file, &staying)
         };
         let held = self.files.values().filter(|file| file.holders.contains(&disk));
         held.filter(is_scarce).find_map(|file| file.datasets.values().min().copied())
     }
 
-    pub(super) fn replenish_all(&mut self) {
-        Vec::from_iter(self.files.keys().copied()).into_iter().for_each(|hash| self.replenish(hash));
+    /// Passes over a file that has been deleted since the leader looked, and a member that has gone.
+    pub(super) fn order_copies(&mut self, copies: &[(Digest, MemberId)]) {
+        self.copies_disturbed.get_or_insert(self.index);
+        for &(hash, member) in copies {
+            if self.files.get(&hash).is_some_and(|file| !file.datasets.is_empty()) {
+                self.order_fetch(member, hash);
+            }
+        }
     }
 
-    fn replenish(&mut self, hash: Digest) {
+    /// Has the leader look for [missing copies](Self::missing_copies), because this file may lack one, or else any.
+    pub(super) fn replenish(&mut self, file: Option<Digest>) {
+        if let Some(index) = &mut self.copies_disturbed {
+            *index = self.index;
+            return;
+        }
+        let files = file.map_or_else(|| self.files.keys().copied().collect(), |hash| vec![hash]);
+        files.into_iter().for_each(|hash| self.replenish_in_an_old_log(hash));
+    }
+
+    /// Up to format 13 the choice of new holders was not logged, so a replay has to make it again.
+    fn replenish_in_an_old_log(&mut self, hash: Digest) {
         let file = &self.files[&hash];
         let fetching = file.fetching.iter().filter_map(|&id| self.member(id));
         let eligible = |member: &&Member| !member.leaving && !file.stalled.contains(&member.peer.id);

@@ -31,6 +31,11 @@ impl State {
         self.members.get(&id).map(|enrolled| &enrolled.member)
     }
 
+    /// The member that has this address now.
+    pub fn member_at(&self, address: &SocketAddr) -> Option<&Member> {
+        self.member(*self.by_address.get(address)?)
+    }
+
     pub fn missing(&self) -> &BTreeSet<SocketAddr> {
         &self.missing
     }
@@ -143,7 +148,7 @@ impl State {
     /// Finds members for the duties that have none.
     fn share_out(&mut self) {
         self.appoint_drivers();
-        self.replenish_all();
+        self.replenish(None);
     }
 
     /// Marks a member's assignments as changed, and lends them out for the change.

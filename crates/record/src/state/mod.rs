@@ -23,10 +23,14 @@ mod repairs;
 mod runs;
 mod sealed;
 mod shelf;
+mod spread;
+#[cfg(test)]
+mod spread_tests;
 #[cfg(test)]
 mod tests;
 mod tickets;
 mod tokens;
+mod tolerance;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -39,6 +43,7 @@ pub use self::forgetting::Remains;
 pub use self::keys::{KeyPages, Lookup};
 pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
+pub use self::spread::MissingCopy;
 pub use self::tickets::Ticket;
 use crate::Error;
 use crate::quota::Quotas;
@@ -121,6 +126,9 @@ pub struct State {
     tickets: tickets::Tickets,
     #[serde(default)]
     repairs_any_losses: bool,
+    /// See [`Self::copies_disturbed`]. While it is `None`, the log is an earlier release's, which knew no zones.
+    #[serde(default)]
+    copies_disturbed: Option<u64>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -196,6 +204,7 @@ impl State {
             Command::Forget { remains } => self.forget(&remains),
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
+            Command::Copy(copies) => self.order_copies(&copies),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
         }
         Ok(Reply::Done)

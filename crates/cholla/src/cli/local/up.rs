@@ -2,9 +2,10 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use api::client::Client;
 use api::{Code, Error};
 use node::make_private;
 use serde_json::json;
@@ -18,6 +19,7 @@ use crate::cli::{cannot, invalid};
 /// How long nodes get to stop before they are killed, which loses nothing that was acknowledged.
 const GRACE: Duration = Duration::from_secs(5);
 const WATCH: Duration = Duration::from_millis(50);
+const LONGEST_MOVE: Duration = Duration::from_secs(30);
 const WRITING_BY_OTHERS: u32 = 0o022;
 /// The mark of a folder such as `/tmp`.
 const STICKY: u32 = 0o1000;
@@ -60,7 +62,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 
     let flags = [options.resources.share(nodes, usize::MAX), options.node_flags].concat();
     let mut cluster = Cluster::spawn(&dir, ports, options.zones, &flags, |_| Ok(()))?;
-    interrupts.guard(cluster.ready()).await?;
+    interrupts.guard(async { until_voters_rest(cluster.ready().await?).await }).await?;
     claim.keep();
     write_private(&description, &serde_json::to_vec_pretty(&cluster).map_err(invalid)?)?;
 
@@ -81,6 +83,21 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         cluster.deaths().into_iter().for_each(note);
     }
     cluster.stop(GRACE).await;
+    Ok(())
+}
+
+/// The first voters are neighbours. Until the leader has moved them apart, one rack's loss could stop the cluster.
+async fn until_voters_rest(mut client: Client) -> Result<(), Error> {
+    let began = Instant::now();
+    while client.brief_status().await?.can_lose.voters_are_moving {
+        if began.elapsed() > LONGEST_MOVE {
+            note(
+                "warning: the voters are still being moved apart; `cholla status` says what can be lost meanwhile",
+            );
+            break;
+        }
+        tokio::time::sleep(WATCH).await;
+    }
     Ok(())
 }
 

@@ -17,6 +17,7 @@ export async function refreshCluster() {
   const busy = sum(measured.map((node) => node.rates.busy * node.threads)) / sum(measured.map((node) => node.threads));
   fillList($("figures"), {
     "Nodes answering": `${whole(heard.length)} of ${whole(nodes.length)}`,
+    "Can lose": `${count(status.can_lose.nodes, "node")} or ${count(status.can_lose.zones, "zone")}`,
     "Workers idle": measured.length ? percent(1 - busy) : "–",
     "Between nodes": measured.length ? `${bytes(sum(measured.map((node) => node.rates.sent)))}/s` : "–",
     Running: whole(status.running),
@@ -30,7 +31,7 @@ export async function refreshCluster() {
   $("nodes-title").textContent = `${workers} · ${count(totals.nodes_lost, "node")} lost so far${warning}`;
 
   nodes.sort((a, b) => b.silent - a.silent || a.address.localeCompare(b.address, "en", { numeric: true }));
-  const titles = ["Node", "Health", "Ledger", "Workers", "Busy", "Gangs", "Peak memory", "Sending", "Sent", "Received"];
+  const titles = ["Node", "Zone", "Health", "Ledger", "Workers", "Busy", "Gangs", "Peak memory", "Sending", "Sent", "Received"];
   fillTable($("nodes"), titles, nodes.map(row), "");
   // A status asks every node, so a large cluster is asked less often.
   return 1 + nodes.length / 100;
@@ -47,6 +48,7 @@ function row(node) {
   const known = (size) => (node.silent ? "–" : bytes(size));
   const cells = [
     node.address,
+    node.zone,
     node.silent ? mark("bad", "silent") : node.leaving ? mark("wary", "leaving") : mark("good", "up"),
     node.role === "other" ? "" : node.role,
     node.threads,

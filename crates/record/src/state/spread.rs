@@ -1,0 +1,132 @@
+//! Applying the [placement](crate::placement) to files and to gangs.
+//!
+//! No command's outcome depends on what is chosen here. The leader logs the copies that it orders, so a later release
+//! with another placement still replays the log to the same record.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use itertools::Itertools;
+
+use super::State;
+use super::datasets::File;
+use crate::placement::{Candidate, Ring, zones_required};
+use crate::record::*;
+
+/// Members offered to an upload, or lined up as keepers, so that some that fail can be passed over.
+const OFFERED: usize = 8;
+
+/// A copy that a file lacks.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct MissingCopy {
+    /// The file.
+    pub hash: Digest,
+    /// Who should fetch it.
+    pub member: MemberId,
+    /// Whether the file has too few copies, or has them in too few zones. If not, they are only too close in address.
+    pub is_urgent: bool,
+}
+
+impl State {
+    /// The log index at which a file may last have come to lack a copy. It is `None` before the first
+    /// [`Command::Copy`](super::Command::Copy).
+    pub fn copies_disturbed(&self) -> Option<u64> {
+        self.copies_disturbed
+    }
+
+    /// The copies that would give every file a team that is well spread.
+    pub fn missing_copies(&self) -> impl Iterator<Item = MissingCopy> {
+        let mut rings = BTreeMap::new();
+        self.files.iter().filter(|(_, file)| !file.datasets.is_empty()).flat_map(move |(&hash, file)| {
+            let ring = rings.entry(&file.stalled).or_insert_with(|| self.ring_without(&file.stalled));
+            let present = self.incumbents(file);
+            let team = match present.is_empty() {
+                true => self.team_for(hash, ring),
+                false => ring.place(None, &present),
+            };
+            let zones = |nodes: &[SocketAddr]| self.at(nodes).map(Member::zone).unique().count();
+            let is_urgent = || present.len() < team.len() || zones(&present) < zones(&team);
+            let newcomers = self.at(&team).filter(|member| !present.contains(&member.peer.address));
+            Vec::from_iter(newcomers.map(|it| MissingCopy {
+                hash,
+                member: it.peer.id,
+                is_urgent: is_urgent(),
+            }))
+        })
+    }
+
+    /// The file's team first, then its other holders, then substitutes. Members that are leaving come last.
+    pub(super) fn upload_targets(&self, hash: Digest) -> Vec<Member> {
+        let (ring, file) = (self.ring_without(&BTreeSet::new()), self.files.get(&hash));
+        let team = match file.map(|file| self.incumbents(file)).filter(|present| !present.is_empty()) {
+            Some(present) => ring.place(None, &present),
+            None => self.team_for(hash, &ring),
+        };
+        let line = ring.with_substitutes(&team, OFFERED);
+        let substitutes = self.at(&line).chain(self.members()).unique_by(|it| it.peer).take(OFFERED);
+        let holders = file.into_iter().flat_map(|file| self.sources(file));
+        self.at(&team).chain(holders).chain(substitutes).unique_by(|it| it.peer).cloned().collect()
+    }
+
+    /// The team of a file that has no copy. Its hash picks one member, and it joins a team which that member is in
+    /// already. The fewer teams there are, the less likely it is that a few losses at random take a whole one.
+    fn team_for(&self, hash: Digest, ring: &Ring) -> Vec<SocketAddr> {
+        let Some(first) = self.ranked_for(hash).next() else { return Vec::new() };
+        // Going on from the hash shares the files out between the member's teams.
+        let files = self.files.range(hash..).chain(self.files.range(..hash)).map(|(_, file)| file);
+        let sound_team = |file| {
+            let present = [vec![first.peer.address], self.incumbents(file)].concat();
+            Some(ring.place(None, &present))
+                .filter(|team| team.first() == present.first() && team.iter().all(|it| present.contains(it)))
+        };
+        let joined = files.filter(|file| file.holders.contains(&first.disk)).find_map(sound_team);
+        joined.unwrap_or_else(|| ring.place(None, &[first.peer.address]))
+    }
+
+    fn ring_without(&self, stalled: &BTreeSet<MemberId>) -> Ring {
+        Ring::new(self.members().filter(|member| self.can_hold(member, stalled)).map(Candidate::from), COPIES)
+    }
+
+    /// Of two members with copies of one folder, only the later counts.
+    fn can_hold(&self, member: &Member, stalled: &BTreeSet<MemberId>) -> bool {
+        let id = member.peer.id;
+        !member.leaving && !stalled.contains(&id) && self.by_disk.get(&member.disk) == Some(&id)
+    }
+
+    /// The members that have a file and stay, and then those that are expected to get it.
+    fn incumbents(&self, file: &File) -> Vec<SocketAddr> {
+        let fetching = file.fetching.iter().filter_map(|&id| self.member(id));
+        let all = self.sources(file).chain(fetching.filter(|member| !file.holders.contains(&member.disk)));
+        all.filter(|member| self.can_hold(member, &file.stalled)).map(|member| member.peer.address).collect()
+    }
+
+    fn at<'a>(&'a self, addresses: &[SocketAddr]) -> impl Iterator<Item = &'a Member> {
+        addresses.iter().filter_map(|address| self.member_at(address))
+    }
+
+    /// Whether an upload's disks are known to be in fewer zones than are required. The node that made the copies has
+    /// counted their zones too, but a disk may have left since.
+    pub(super) fn are_in_too_few_zones(&self, disks: &BTreeSet<DiskId>) -> bool {
+        let zone =
+            |disk| self.by_disk.get(disk).and_then(|&id| self.member(id)).map(Member::zone).ok_or(disk);
+        let staying = self.members().filter(|member| !member.leaving);
+        self.copies_disturbed.is_some()
+            && disks.iter().map(zone).unique().count() < zones_required(staying.map(Member::zone))
+    }
+
+    /// Whether these holders of a file share one zone, though a member of another could take a copy.
+    pub(super) fn lack_a_second_zone(&self, file: &File, holders: &[&Member]) -> bool {
+        let Ok(zone) = holders.iter().map(|holder| holder.zone()).all_equal_value() else { return false };
+        self.copies_disturbed.is_some()
+            && self.members().any(|member| member.zone() != zone && self.can_hold(member, &file.stalled))
+    }
+
+    /// See [`Run::keepers`]. The first does most of the work, which could make a voter miss its heartbeats.
+    pub(super) fn line_up_keepers(&self, gang: &[&Member]) -> Arc<[MemberId]> {
+        let addresses = gang.iter().map(|member| member.peer.address);
+        let first = addresses.max_by_key(|address| (!self.voters.contains(address), *address));
+        let ring = Ring::new(gang.iter().copied().map(Candidate::from), KEEPERS);
+        self.at(&ring.with_substitutes(&ring.place(first, &[]), OFFERED)).map(|it| it.peer.id).collect()
+    }
+}
