@@ -8,26 +8,33 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import nemesis, network
+from . import nemesis, network, racks
 from .judge import judge_folder
 from .lab import Lab, default_binary
-from .load import ANALYST_HELP, Run
+from .load import ANALYST_HELP, STORED_HELP, Run
 
 
 def parse_arguments():
-    known = ", ".join(sorted(set(nemesis.schedule(0))))
+    known = ", ".join(sorted(set(nemesis.schedule(0, zones=3))))
     parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=7)
+    parser.add_argument("--zones", type=int, default=0, help="name so many; the faults of a whole zone need three")
     parser.add_argument("--faults", type=lambda names: names.split(","), help=f"in order, with commas; default: all of {known}")
     parser.add_argument("--wide-sites", type=int, default=8000, help="size of the cluster-wide evaluations")
     parser.add_argument("--analyst-sites", type=int, default=0, help=ANALYST_HELP)
+    parser.add_argument("--stored-sites", type=int, default=0, help=STORED_HELP)
     parser.add_argument("--minutes", type=float, help="draw faults, or those of --faults, for this long, and not each once")
     parser.add_argument("--grow", action="store_true", help="begin as one node, which the fault first_disk needs")
     parser.add_argument("--binary", default=default_binary())
     parser.add_argument("--out", type=Path, help="new folder for the record, the logs and the disks")
     parser.add_argument("flags", nargs="*", help="after --: more flags for every node")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if not 0 <= options.zones <= options.nodes:
+        parser.error("--zones must be between 0 and --nodes")
+    if options.zones < 3 and set(options.faults or []) & set(racks.OF_ZONES):
+        parser.error("the faults of a whole zone need --zones 3 or more")
+    return options
 
 
 def main():
@@ -37,11 +44,13 @@ def main():
     if options.faults and options.minutes:
         faults = nemesis.rounds(options.faults, options.seed, options.minutes)
     else:
-        faults = options.faults or nemesis.schedule(options.seed, options.nodes, options.minutes)
+        faults = options.faults or nemesis.schedule(options.seed, options.nodes, options.minutes, options.zones)
     faults = itertools.chain(["grow"] * options.grow, faults)
     print(f"seed {options.seed}, record in {folder}", flush=True)
-    with Lab(options.binary, folder, wiring, options.flags, options.grow) as lab, ThreadPoolExecutor(1) as pool:
-        run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites, analyst_sites=options.analyst_sites)
+    lab = Lab(options.binary, folder, wiring, options.flags, options.grow, options.zones)
+    with lab, ThreadPoolExecutor(1) as pool:
+        sites = {"analyst_sites": options.analyst_sites, "stored_sites": options.stored_sites}
+        run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites, **sites)
         harm = nemesis.Nemesis(lab, options.seed, folder / "faults.jsonl")
         run.gone = harm.gone
         working = pool.submit(run.work)

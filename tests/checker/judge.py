@@ -8,6 +8,7 @@ from pathlib import Path
 from .history import History
 from .reference import Reference
 from .rules import answers, extras, ledger, progress
+from .workload import STRIP_FILE
 
 SHOWN = 4
 
@@ -65,6 +66,8 @@ def coverage(history):
         **_coverage_of("gradients", [view for view in saved if "gradient" in (history.request_of(view) or {})]),
         **_coverage_of("maps", [view for view in saved if extras.is_map(history.request_of(view) or {})]),
         **_coverage_of("other_covariances", [view for view in saved if "covariance" in view.evaluation]),
+        **_coverage_of("stored", [view for view in saved if history.file_of(view.fit) == STRIP_FILE]),
+        "racks_lost": sum(fault.kind == "rack" for fault in history.faults),
         "quotas_filled": len(history.acks("count_rationed")),
         "downloads": len(history.acks("download")),
         "twins": sum("twin" in write.first for write in history.submissions.values()),

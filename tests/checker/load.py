@@ -26,14 +26,16 @@ MOST_TWINS = 6
 STUBBORN_SITES, NEW_SITES = 3000, 600
 MOST_INVERTED_SITES = 3000  # For gradients and maps, whose references cost far more than a factor.
 ANALYST_HELP = "twelve analysts, with datasets at least this large, take the place of the nine small clients"
+STORED_HELP = "one more client spans the cluster with a dataset this large; from 80000 sites it has a stored form"
 
 
 class Run:
     """What the clients share."""
 
-    def __init__(self, urls, token, folder, seed, wide_sites=6000, patience=120, analyst_sites=0):
+    def __init__(self, urls, token, folder, seed, wide_sites=6000, patience=120, analyst_sites=0, stored_sites=0):
         self.urls, self.token, self.folder, self.seed = urls, token, Path(folder), seed
         self.wide_sites, self.patience, self.analyst_sites = wide_sites, patience, analyst_sites
+        self.stored_sites = stored_sites
         for kept in ("datasets", "downloads"):
             (self.folder / kept).mkdir(parents=True, exist_ok=True)
         (self.folder / "run.json").write_text(json.dumps({"urls": urls, "seed": seed}))
@@ -65,6 +67,9 @@ class Run:
         jobs += [(wide_client, f"wide-{i}", wide) for i in range(WIDE_CLIENTS)]
         jobs += [(multiscale_client, "multiscale", wide, workload.wide_multiscale, 3)]
         jobs += [(multiscale_client, "far-field", wide, workload.far_field, 1)]
+        if self.stored_sites:
+            strip = setup.upload(workload.STRIP_FILE, workload.strip(self.stored_sites, self.seed))
+            jobs += [(stored_client, "stored", strip)]
         inverted = min(MOST_INVERTED_SITES, self.wide_sites // 3)
         field = setup.upload("field.csv", workload.csv(inverted, self.seed + 1))
         jobs += [(gradient_client, "gradient", field), (mapping_client, "mapping", field, shared[-1])]
@@ -176,6 +181,16 @@ def multiscale_client(client, dataset, draw, batch):
     fit = client.open_fit(dataset)
     for _ in rounds(client):
         note_survivors(client, fit, [draw(client.rng, len(client.run.urls)) for _ in range(batch)])
+
+
+def stored_client(client, dataset):
+    """A fit's first evaluation chooses the predictors, and the later ones fetch them from the nodes that keep them."""
+    for _ in rounds(client):
+        with contextlib.suppress(Denied):
+            fit, shape = client.open_fit(dataset), client.rng.choice(workload.STRIP_SHAPES)
+            for _ in itertools.islice(rounds(client), 4):
+                request = {"parameters": workload.parameters(client.rng, [shape]), "nodes": len(client.run.urls)}
+                run_batch(client, fit, [request], cancels=0)
 
 
 def gradient_client(client, dataset):
@@ -307,9 +322,11 @@ def main():
     parser.add_argument("--wide-sites", type=int, default=6000, help="size of the cluster-wide evaluations")
     parser.add_argument("--patience", type=float, default=120, help="seconds for work to end afterwards")
     parser.add_argument("--analyst-sites", type=int, default=0, help=ANALYST_HELP)
+    parser.add_argument("--stored-sites", type=int, default=0, help=STORED_HELP)
     options = parser.parse_args()
     urls, token = options.server.split(","), os.environ["CHOLLA_TOKEN"]
-    run = Run(urls, token, options.out, options.seed, options.wide_sites, options.patience, options.analyst_sites)
+    sites = options.analyst_sites, options.stored_sites
+    run = Run(urls, token, options.out, options.seed, options.wide_sites, options.patience, *sites)
     load_for(run, options.seconds)
     print(f"recorded {len(run.ended)} outcomes in {options.out}")
 

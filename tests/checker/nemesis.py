@@ -5,7 +5,7 @@ import itertools
 import random
 import time
 
-from . import record, upheavals
+from . import racks, record, upheavals
 from .disk import Disk
 from .history import NOTICE_SECONDS, SETTLE_SECONDS
 from .load import HANG_SECONDS
@@ -17,7 +17,7 @@ NEED_MOUNTS = ["full_disk", "power_loss", "blackout", "blackout_and_wipe", "blac
 NEED_NAMESPACES += ["cut_links", "cut_leader", "kill_relay", "no_relay"]
 NEED_MOUNTS += ["roll_back", "time_warp_unseen", "no_witness", "late_count"]
 ONE_NODE += upheavals.OF_PROCESSES
-MANY_NODES += upheavals.OF_MEMBERS
+MANY_NODES += upheavals.OF_MEMBERS + racks.OF_SEVERAL
 NEED_NAMESPACES += upheavals.OF_LINKS
 NEED_MOUNTS += upheavals.OF_DISKS
 # Long enough that a fresh evaluation meets each fault alone, with no excuse from the last.
@@ -34,9 +34,10 @@ def rounds(faults, seed, minutes):
         yield from itertools.takewhile(lambda _: time.monotonic() < end, itertools.chain.from_iterable(shuffles))
 
 
-def schedule(seed, nodes=7, minutes=None):
+def schedule(seed, nodes=7, minutes=None, zones=0):
     """Every fault once, or round after round for so long. Last, three nodes go for good, each well after the other."""
-    yield from rounds(ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS, seed, minutes)
+    of_zones = racks.OF_ZONES if zones >= 3 else []
+    yield from rounds(ONE_NODE + MANY_NODES + NEED_NAMESPACES + NEED_MOUNTS + of_zones, seed, minutes)
     ending = ["destroy", "destroy"]
     # As late as it can come with five voters left.
     ending.insert(min(nodes - 5, 2) if nodes >= 5 else 2, "blackout_and_destroy")
@@ -44,7 +45,7 @@ def schedule(seed, nodes=7, minutes=None):
     yield from ending[: nodes - 2]
 
 
-class Nemesis(upheavals.Upheavals):
+class Nemesis(upheavals.Upheavals, racks.Racks):
     def __init__(self, lab, seed, log):
         self.lab, self.log = lab, record.Log(log)
         self.rng = random.Random(seed)
@@ -201,7 +202,7 @@ class Nemesis(upheavals.Upheavals):
     def blackout_and_destroy(self):
         """The power fails everywhere, and the leader never comes back."""
         # Fewer than five voters may wait for the missing one, which `blackout_and_replace` covers.
-        if len(self.living) < 5 or not all(disk.is_mounted for disk in self.lab.disks):
+        if self.seats() < 5 or not all(disk.is_mounted for disk in self.lab.disks):
             print("SKIPPED: the blackout of blackout_and_destroy", flush=True)
             self.destroy()
             return

@@ -10,12 +10,18 @@ import numpy as np
 import pandas as pd
 from scipy import linalg, spatial, special
 
+from .workload import STRIP_FILE
+
+# So many ranges apart, the correlations of the strip's shapes are below 2e-18.
+UNCORRELATED = 45
+
 
 class Reference:
     def __init__(self, folder):
         self.folder = folder
         self._table = functools.cache(self._table)
         self._unit = functools.cache(self._unit)
+        self._unit_strip = functools.cache(self._unit_strip)
         self._unit_score = functools.cache(self._unit_score)
         self._unit_map = functools.cache(self._unit_map)
 
@@ -25,8 +31,11 @@ class Reference:
     def loglik(self, file, parameters, has_intercept=False):
         """Scaling the matrix by c adds n log c to logdet and divides the quadratic form by c."""
         n, variance = self.sites(file), parameters["variance"]
-        logdet, about_zero, about_mean = self._unit(file, _shape(parameters))
-        quadratic = about_mean if has_intercept else about_zero
+        if file == STRIP_FILE and not has_intercept:
+            logdet, quadratic = self._unit_strip(file, _shape(parameters))
+        else:
+            logdet, about_zero, about_mean = self._unit(file, _shape(parameters))
+            quadratic = about_mean if has_intercept else about_zero
         return -(n * math.log(2 * math.pi * variance) + logdet + quadratic / variance) / 2
 
     def exact_error(self, file, evaluation, has_intercept):
@@ -82,6 +91,28 @@ class Reference:
         ones = linalg.solve_triangular(upper, np.ones(n), trans="T", check_finite=False)
         residual = whitened - ones * (ones @ whitened) / (ones @ ones)
         return 2 * math.fsum(np.log(np.diag(upper))), math.fsum(whitened**2), math.fsum(residual**2)
+
+    def _unit_strip(self, file, shape):
+        """The strip is cut into pieces so long that its matrix is block tridiagonal to the last bit, and factored so."""
+        table, model = self._table(file), dict(shape)
+        numbers = table[:, 0] // (UNCORRELATED * model["range"])
+
+        def between(one, other):
+            return _correlation(spatial.distance.cdist(one[:, :2], other[:, :2]) / model["range"], model["smoothness"])
+
+        logs, squares, before = [], [], None
+        for piece in (table[numbers == number] for number in np.unique(numbers)):
+            matrix, values = between(piece, piece) + model["nugget"] * np.eye(len(piece)), piece[:, 2]
+            if before:
+                last, lower, whitened = before
+                link = linalg.solve_triangular(lower, between(last, piece), lower=True, check_finite=False)
+                matrix, values = matrix - link.T @ link, values - link.T @ whitened
+            lower = linalg.cholesky(matrix, lower=True, check_finite=False)
+            whitened = linalg.solve_triangular(lower, values, lower=True, check_finite=False)
+            logs.extend(np.log(np.diag(lower)))
+            squares.extend(whitened**2)
+            before = piece, lower, whitened
+        return 2 * math.fsum(logs), math.fsum(squares)
 
 
 def _shape(parameters):

@@ -10,19 +10,26 @@ import random
 # Range, smoothness, and the nugget as a share of the variance.
 SHAPES = [(0.1, 0.5, 0.05), (0.2, 1.5, 0.1), (0.05, 0.8, 0.2)]
 WIDE_TILE = 256
+# A dataset too large for a dense reference lies along a strip, with this many sites to a unit of length.
+STRIP_FILE, STRIP_DENSITY = "strip.csv", 250
+STRIP_SHAPES = [SHAPES[0], (0.07, 1.5, 0.1)]
 
 
-def csv(sites, seed, scale=1):
+def csv(sites, seed, scale=1, length=1):
     """A smooth field with noise. The last row repeats the first site, with another value."""
     rng = random.Random(seed)
     waves = [(rng.gauss(0, 12), rng.gauss(0, 12), rng.uniform(0, 6.3)) for _ in range(30)]
     waves += [(rng.gauss(0, 40), rng.gauss(0, 40), rng.uniform(0, 6.3)) for _ in range(10)]
-    points = [(rng.random(), rng.random()) for _ in range(sites - 1)]
+    points = [(length * rng.random(), rng.random()) for _ in range(sites - 1)]
     rows = ["x,y,value"]
     for x, y in points + points[:1]:
         value = sum(math.cos(a * x + b * y + phase) for a, b, phase in waves) + rng.gauss(0, 1.2)
         rows.append(f"{x:.9f},{y:.9f},{scale * value:.6f}")
     return "\n".join(rows).encode() + b"\n"
+
+
+def strip(sites, seed):
+    return csv(sites, seed, length=sites / STRIP_DENSITY)
 
 
 def parameters(rng, shapes=SHAPES):

@@ -41,11 +41,11 @@ def never_hangs(history):
 
 
 def keeps_serving(history):
-    """With at most one node in trouble, the rest go on acknowledging."""
+    """With at most one node or one rack in trouble, the rest go on acknowledging."""
     probes = [e for e in history.exchanges if e.get("once")]
     times = [ack["done"] for ack in history.acks("submit") if ack["done"] < probes[-1]["sent"]]
     for start, end in itertools.pairwise([*times, probes[-1]["sent"]]):
-        for fault in history.faults:
+        for fault in (fault for fault in history.faults if fault.kind not in ("rack", "churn")):
             if len(history.nodes_at_risk(fault.start, fault.end)) > 1 and fault.touches(start, end):
                 start = max(start, fault.end + SETTLE_SECONDS)
         if end - start > HANG_SECONDS:
@@ -53,12 +53,15 @@ def keeps_serving(history):
 
 
 def work_goes_on(history):
-    """Neither an evaluation nor a fit waits for a node whose disk stays hung or full, or that keeps dying."""
+    """Neither an evaluation nor a fit waits for a node whose disk stays hung or full, or that keeps dying.
+
+    Nor does it wait for an end to the steady replacement of nodes.
+    """
     # A fit has stalled only if it shows no change at all.
     unfinished = [(view.place, view.exchange) for view in history.views if not is_final(view.evaluation)]
     unfinished += [((e["fit"], repr(e["answer"])), e) for e in history.acks("follow") if not is_over(e["answer"])]
     for fault in history.faults:
-        if fault.kind in ("hung_disk", "full_disk", "crash_loop"):
+        if fault.kind in ("hung_disk", "full_disk", "crash_loop", "churn"):
             since, stalled = {}, {}
             for work, exchange in unfinished:
                 if fault.start < exchange["done"] < fault.end and exchange["op"] != "submit":
