@@ -32,7 +32,7 @@ def judge(history, reference):
         "once_for_each_key": ledger.once_for_each_key(history),
         "keeps_quota": ledger.keeps_quota(history),
         "needs_quorum": ledger.needs_quorum(history),
-        "one_loss": progress.one_loss(history),
+        "survives_losses": progress.survives_losses(history),
         "losses_are_real": progress.losses_are_real(history),
         "all_work_ends": progress.all_work_ends(history),
         "never_hangs": progress.never_hangs(history),
@@ -58,6 +58,7 @@ def coverage(history):
         "fell_back": methods["multiscale", "cholesky"],
         "deletions": len(history.deletions),
         "survived_a_loss": sum(view.evaluation["report"]["nodes_lost"] > 0 for view in saved),
+        "survived_several_losses": sum(view.evaluation["report"]["nodes_lost"] > 1 for view in saved),
         "multiscale_survived_a_loss": sum(
             report["nodes_lost"] > 0 and report.get("method") == "multiscale"
             for report in (view.evaluation["report"] for view in saved)

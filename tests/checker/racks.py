@@ -29,7 +29,7 @@ class Racks:
         return sum(min(size, 2) for size in sizes) if len(sizes) >= 3 else len(self.living)
 
     def await_safety(self, what, count=1):
-        """A whole cluster must come to say that it can lose so many nodes, neighbours or zones. It is then held to that."""
+        """A whole cluster must come to say that it can lose so many nodes, neighbours or zones, and is held to that."""
         deadline = time.monotonic() + REPAIR_SECONDS
         while (said := self.lab.status().get("can_lose", {})).get(what, 0) < count:
             if time.monotonic() > deadline:

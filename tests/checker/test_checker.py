@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import random
 import subprocess
 import sys
 import warnings
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from . import liar
+from . import liar, workload
 from .history import History
 from .judge import judge_folder
 from .lab import Lab, default_binary
@@ -20,9 +21,9 @@ from .reference import Reference
 from .rules import answers, extras, ledger
 
 
-def check(folder, *faults):
+def check(folder, *faults, more=()):
     command = [sys.executable, "-m", "checker", "--nodes", "5", "--wide-sites", "6000", "--out", folder]
-    command += ["--binary", str(Path(default_binary()).resolve()), "--faults", ",".join(faults)]
+    command += ["--binary", str(Path(default_binary()).resolve()), "--faults", ",".join(faults), *more]
     done = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     if "SKIPPED" in done.stdout:
@@ -32,8 +33,22 @@ def check(folder, *faults):
 
 def test_promises_hold_under_faults(tmp_path):
     covered = check(tmp_path, "wipe", "isolate", "old_disk", "kill_two", "kill_all")
-    assert covered["survived_a_loss"] and covered["nodes_lost"], f"the faults hit nothing: {covered}"
+    assert covered["survived_a_loss"] and covered["survived_several_losses"], f"the faults hit nothing: {covered}"
     assert covered["multiscale_survived_a_loss"], f"the faults hit only one method: {covered}"
+
+
+def test_promises_hold_while_every_zone_is_destroyed_in_turn(tmp_path):
+    covered = check(tmp_path, "destroy_zones_in_turn", more=["--zones", "3", "--wide-sites", "600"])
+    assert covered["racks_lost"] == 3 and covered["saved"], covered
+
+
+def test_the_reference_for_a_strip_agrees_with_the_dense_one(tmp_path):
+    for name in workload.STRIP_FILE, "dense.csv":
+        (tmp_path / name).write_bytes(workload.strip(2500, seed=1))
+    reference = Reference(tmp_path)
+    for shape in workload.STRIP_SHAPES:
+        point = workload.parameters(random.Random(1), [shape])
+        assert reference.loglik(workload.STRIP_FILE, point) == pytest.approx(reference.loglik("dense.csv", point), rel=1e-13)
 
 
 @pytest.fixture(scope="module")
@@ -57,7 +72,7 @@ def record_through(lie, lab, folder):
         (liar.EarlyResult, "never_changes"),
         (liar.SwappedOrder, "in_order"),
         (liar.IgnoredKey, "once_for_each_key"),
-        (liar.NeedlessRefusal, "one_loss"),
+        (liar.NeedlessRefusal, "survives_losses"),
         (liar.IgnoredDeletion, "stays_deleted"),
         (liar.WrongMethod, "right_method"),
     ],

@@ -20,7 +20,6 @@ RETRYABLE = {
     "not_found": False,
     "conflict": False,
     "over_quota": False,
-    "nodes_lost": True,
     "unavailable": True,
 }
 
@@ -91,7 +90,6 @@ def deserved_error(history):
             "not_positive_definite": is_hopeless,
             "inaccurate": is_hopeless,
             "invalid_input": workload.is_invalid(answer["parameters"]),
-            "nodes_lost": True,  # Judged against the faults by `one_loss`.
         }
         if not deserved.get(code) or answer.get("loglik") is not None or not _is_explicit(answer["error"]):
             yield f"{view.place} failed with {answer['error']} {history.cite(view.exchange)}"

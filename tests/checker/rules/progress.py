@@ -7,18 +7,19 @@ from ..history import SETTLE_SECONDS, STALL_SECONDS
 from ..load import HANG_SECONDS, MOST_PROBES
 
 
-def one_loss(history):
+def survives_losses(history):
+    """However many nodes an evaluation loses, it is not refused for that."""
     for view in history.outcomes("failed"):
         at_risk = history.nodes_at_risk(*history.life(view))
-        if view.evaluation["error"]["code"] == "nodes_lost" and len(at_risk) < 2:
-            yield f"{view.place} was refused, with faults only on {set(at_risk)} {history.cite(view.exchange)}"
+        if view.evaluation["error"]["code"] in ("nodes_lost", "unavailable"):
+            yield f"{view.place} was refused, with faults on {set(at_risk)} {history.cite(view.exchange)}"
 
 
 def losses_are_real(history):
-    """A busy node is not thrown out, one node is one loss, and two losses are a refusal."""
+    """A busy node is not thrown out, and one node is one loss."""
     for view in history.outcomes("saved"):
         lost, at_risk = view.evaluation["report"]["nodes_lost"], history.nodes_at_risk(*history.life(view))
-        if lost > min(1, len(at_risk)):
+        if lost > len(at_risk):
             yield f"{view.place} was saved with {lost} lost, and faults on {set(at_risk)} {history.cite(view.exchange)}"
 
 
