@@ -99,6 +99,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [models](models.md) | richer models, by placing the sites and leaving the numerics alone |
 | [unequal-noise](unequal-noise.md) | repeated sites are merged, and the basis is scaled by the noise |
 | [schema](schema.md) | the centre, the step and the labels are resolved once: three wrong answers and their siblings |
+| [logs](logs.md) | a model of logarithms that answers in the value's units, with a fitted shift |
 | [maps](maps.md) | millions of predictions, leave-one-out and draws from one factor |
 | [noisy maps](noisy-maps.md) | variances within 1% at every site, on noisy stations and tracks |
 | [draws](draws.md) | conditional draws that are right on lines, tracks and clusters, and their checks |

@@ -108,6 +108,13 @@ def test_in_the_data(tmp_path, case):
         flip_each_copy(cluster, table, table.assign(residual=table.value - table.value.mean())[column][SITE], fields)
 
 
+@pytest.mark.parametrize("function", [np.exp, np.positive], ids=["a value", "its logarithm"])
+def test_in_transformed_data(tmp_path, function):
+    logs = jobs.plane(np.random.default_rng(1), 1200)
+    with Cluster(1, tmp_path) as cluster:
+        flip_each_copy(cluster, logs.assign(value=np.exp(logs.value)), function(logs.value[SITE]), MULTISCALE | {"transform": "log"})
+
+
 def test_in_a_stations_mean(tmp_path):
     rng = np.random.default_rng(1)
     table = pd.concat([jobs.plane(rng, 400)] * 3).assign(value=rng.normal(size=1200))

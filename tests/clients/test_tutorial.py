@@ -38,7 +38,7 @@ def test_shell(run, folder):
     assert "log_dist" in run("bash", "-euo", "pipefail", "-c", code("sh"), cwd=folder, PATH=path)
     fit, grid = json.loads((folder / "fit.json").read_text()), pd.read_csv(folder / "grid.csv")
     assert fit["converged"] and fit["n"] == 300
-    assert len(grid) == 160 * 120 and grid["mean"].between(2.5, 6).all() and (grid["variance"] > 0).all()
+    assert len(grid) == 160 * 120 and np.log(grid["mean"]).between(2.5, 6).all() and (grid["variance"] > 0).all()
     assert (folder / "shell.png").read_bytes().startswith(b"\x89PNG")
 
 

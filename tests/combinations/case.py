@@ -1,4 +1,7 @@
-"""One case: a problem and a question, which is put once plainly and twice with changes that must not matter."""
+"""One case: a problem and a question, which is put once plainly and twice with changes that must not matter.
+
+It may then be put once more, as a model of logarithms.
+"""
 
 import time
 import traceback
@@ -7,6 +10,7 @@ from dataclasses import dataclass, field
 import dense_models
 import numpy as np
 
+from . import logs
 from . import problem as problems
 from .doors import Refusal
 from .problem import pick, within
@@ -49,8 +53,11 @@ def run(seed, index, doors):
     start, rng, name = time.monotonic(), np.random.default_rng([seed, index]), list(QUESTIONS)[index % len(QUESTIONS)]
     problem = problems.draw(rng, draw_rows(rng, QUESTIONS[name]), is_rough=index // len(QUESTIONS) % 2 == 1)
     question, outcome, plain = QUESTIONS[name](rng, problem), Outcome(f"{seed}:{index} {name}: {problem}"), None
-    for nth in range(1 + CHANGED_WORDINGS):
+    for nth in range(1 + CHANGED_WORDINGS + logs.suits(problem)):
         changes = [change for change in CHANGES if nth and rng.random() < 0.5 and (question.new is not None or change not in ("near", "far"))]
+        if nth > CHANGED_WORDINGS:
+            # Far out, the exponential of a trend would overflow.
+            changes = [change for change in changes if change != "far"] + ["logs"]
         wording, door = Wording(rng, problem, question.new, changes), pick(rng, *DOORS)
         how = {
             "method": pick(rng, None, "cholesky", "multiscale", "multiscale"),
@@ -61,7 +68,8 @@ def run(seed, index, doors):
         }
         call = wording.call(how | question.options)
         try:
-            answer = wording.restore(doors[door].ask(call), question.solution.basis.shape[1])
+            answer = logs.ask(doors[door], call) if "logs" in changes else doors[door].ask(call)
+            answer = wording.restore(answer, question.solution.basis.shape[1])
             answer["asked_for_multiscale"] = how["method"] == "multiscale" and how["precision"] == "mixed" and door != "r"
             faults = [*question.check(answer), *(question.compare(plain, answer) if plain else ())]
             plain = answer if nth == 0 else plain

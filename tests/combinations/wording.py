@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 import pandas as pd
 
+from . import logs
 from .problem import pick
 
 CHANGES = "shuffled", "renamed", "unused", "units", "labels", "gaps", "near", "far"
@@ -41,6 +42,7 @@ class Wording:
     def __init__(self, rng, problem, new, changes):
         self.problem, self.changes, axes = problem, changes, problem.surface.axes
         self.length, self.value, self.time, self.height = (pick(rng, *UNITS) if "units" in changes else 1 for _ in range(4))
+        self.value = logs.unit(problem) if "logs" in changes else self.value
         self.length = 1 if problem.surface.geographic else self.length
         self.noise_is_sd, self.has_dates = ("units" in changes and bool(rng.random() < 0.5) for _ in range(2))
         self.has_dates &= "time" in problem.data and "time" not in problem.covariates and not (problem.data.time % 1).any()
@@ -123,6 +125,7 @@ class Wording:
             "reml": problem.reml,
             "drop_missing": "gaps" in self.changes,
             "covariance": problem.covariance,
+            "transform": None,
             "parameters": problem.parameters,
             "group": names.get(asked.get("group")),
             "blocks": asked.get("blocks") and asked["blocks"] * self.length,

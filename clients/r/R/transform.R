@@ -33,7 +33,7 @@ gaussian_part <- function(found) {
   if (all(LOG_COLUMNS %in% names(found))) stats::setNames(found[LOG_COLUMNS], c("mean", "variance")) else found
 }
 
-# The mean and the variance of measurements, and then those of their `logs`. A row has no mean if its variance is infinite.
+# The mean and the variance of measurements, and then those of their `logs`. An infinite variance has no mean.
 lognormal_rows <- function(fit, logs) {
   variance <- -expm1(-logs$variance) * exp(2 * (logs$mean + logs$variance))
   log_mean <- ifelse(is.finite(variance), logs$mean, NA)
