@@ -104,4 +104,5 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [noisy maps](noisy-maps.md) | variances within 1% at every site, on noisy stations and tracks |
 | [draws](draws.md) | conditional draws that are right on lines, tracks and clusters, and their checks |
 | [clients](clients.md) | Python and R |
+| [one-reader](one-reader.md) | what a table means, written once: codes for gaps, dates, labels and separators |
 | [rasters as shown](rasters-as-shown.md) | only the reader decodes, axes have roles, and terms go by their syntax |

@@ -6,7 +6,7 @@ Found by the audit of 04f2766.
 
 **Cause.** The clients left reading to `pandas.read_csv` and `read.csv`, which guess a column's type before anybody knows its use, and mend broken files in silence. The command line read labels as doubles if it could.
 
-**Fix.** [One set of rules](../docs/data.md#how-a-file-is-read). Each reader splits a file strictly and keeps every cell as text (`cli/data/lines.rs`, `files.py`, `files.R`). The model's use of a column then says what
+**Fix.** [One set of rules](../docs/data.md). Each reader splits a file strictly and keeps every cell as text (`cli/data/lines.rs`, `files.py`, `files.R`). The model's use of a column then says what
 its cells mean (`cli/data/columns.rs`, `cells.py`, `cells.R`). R reads a compressed file from a copy with one more part at its end, which comes out only if the file was whole.
 
 The cluster must compare numbered labels by value, as a request's new sites are doubles. It now refuses a column in which that would merge two spellings, or that is not UTF-8.

@@ -53,7 +53,7 @@ The [changelog](../CHANGELOG.md) keeps what a user must do about these. Newest f
 - Python keeps `scale()`, `center()` and `poly()` of quoted columns apart, if their names differ only in signs. Fit such a model again.
 - Python drops the empty cells of a NetCDF layer in `days`, and of a raster after `to_dataset("band")`. It refuses a layer for which such a dataset's nodata or scale is in doubt. Python and R keep packed cells that lie on a limit of their valid range. A saved R fit works out its tests of the mean anew.
 - Under `spacetime`, R's `anova` gave about 0.1 for a plain effect of the day. It now finds that where the data show a short range, and otherwise mostly says that they cannot tell.
-- Python applies a raster's scale only to cells that are as their file has them, and [doubts a unit of its axes](../docs/data.md#how-a-file-is-read) that is not its system's. It checks a valid range against the file, and so accepts more sound layers.
+- Python applies a raster's scale only to cells that are as their file has them, and [doubts a unit of its axes](../docs/data.md) that is not its system's. It checks a valid range against the file, and so accepts more sound layers.
 - Python refuses formulas that it worked out wrongly: `I(a^2)`, `a - b ~ 1`, more sums of truth values, and integers that wrap round within an expression. R's `coords = ~ . - value` leaves out the value.
 - Python and R place new cells by their `lon` and `lat` if their axes merely count them, refuse rasters in km beside others in m, and take a GeoPackage's undefined system for none. R keeps the datum of axes in km.
 - Python and R drop more kinds of empty NetCDF cell. Python unpacks files in double precision, and matches labels to a `MultiIndex` by the names of its levels. R refuses text without a zone beside moments that are not in UTC.
@@ -82,7 +82,7 @@ The [changelog](../CHANGELOG.md) keeps what a user must do about these. Newest f
 - An R fit that `do.call` or `Map` had made with a `cluster` held the token. **Revoke a token if you have shared such a fit.**
 - Python matched a series of labels or weights by position if the table had pandas' default index, scaled a raster twice after arithmetic, and fitted invalid cells after `.where()`.
   It transposed the map of `from_arrays(table[["y", "x"]], ...)`, kept empty text in GeoParquet as a level, and among threads could take a new level for the first.
-- NetCDF cells were misplaced if their axes were packed, or in radians, feet or `1000 m`, or if their system was stated in a less common way. What cannot be read is [now refused](../docs/data.md#how-a-file-is-read).
+- NetCDF cells were misplaced if their axes were packed, or in radians, feet or `1000 m`, or if their system was stated in a less common way. What cannot be read is [now refused](../docs/data.md).
   A NetCDF map that Python saved without a system was upside down to GDAL and terra.
 - These were refused, and are now answered: a large map of smooth data in Python and R; large data in `ChollaRegressor`; a validation in which one fold has a whole level; many levels with names in other alphabets;
   saving a fit with categories of dates; a new model after the node in `$CHOLLA_SERVER` is lost; and a Python model after a restore.
@@ -159,7 +159,7 @@ The [changelog](../CHANGELOG.md) keeps what a user must do about these. Newest f
   A fit whose best variance is out of range fails, where it ended with a meaningless or unreadable result.
 - The far field gave a weak field, or a weak second field, an information that was far too large, and so standard errors that were too small.
 - Under REML, the far field gave standard errors up to ten times too small, and the fit stopped early. That was the default from about 15,000 sites: fit such data again.
-- The command line, Python and R read a file by [one set of rules](../docs/data.md#how-a-file-is-read). Cut-off files, stray quotes, trailing commas, a mistake among numbers and labels that are not UTF-8
+- The command line, Python and R read a file by [one set of rules](../docs/data.md). Cut-off files, stray quotes, trailing commas, a mistake among numbers and labels that are not UTF-8
   are read rightly or refused. Labels such as `2021.1` and `2021.10`, and long serial numbers, stay apart. Parquet's decimals are numbers, its text is text, and `--keep` writes its bytes and UUIDs.
   The API refuses labels that it would merge, in files that are uploaded from now on. Dates are times everywhere. R takes a file's column `z` as the third coordinate, as the others do, and refuses to guess between `x,y` and `lon,lat`.
 - New sites are read as the data was: a factor's codes of any type, named coordinates, rasters in degrees, points for a model in three dimensions, and trends in projected coordinates.

@@ -79,7 +79,9 @@ CASES = {
     "gzip with a wrong sum": Case(PACKED[:-8] + bytes(4) + PACKED[-4:], "covariate", "damaged"),
     "cut in a row": Case(PLAIN[:-30], "covariate", "row 60 has"),
     "cut in a quote": Case(csv(['"clay"', '"sand"'])[:-3], "covariate", "row 60, column 4"),
-    "trailing commas": Case(csv(["1,", "2,"]), "covariate", "row 1 has 5 columns"),
+    "trailing commas": Case(csv(["1,", "2,"]), "covariate", [1, 2]),
+    "a trailing comma in some rows": Case(csv(["1,", "2"]), "covariate", "row 1 has 5 columns"),
+    "row names without a heading": Case(csv(["1,3", "2,4"]), "covariate", "row 1 has 5 columns"),
     "unnamed columns": Case(csv(["1,,", "2,,"], header="x,y,value,c,,"), "covariate", [1, 2]),
     "a name twice": Case(csv(["1,2", "2,1"], header="x,y,value,c,c"), "covariate", "two columns are named"),
     "inches": Case(noted('6" pipe', "ok", "ok"), "replicate", ["1"]),
@@ -90,7 +92,8 @@ CASES = {
     "labels in UTF-8": Case(csv(["глина", '"пе,сок"']), "covariate", ["a", "b"], parquet(["пе,сок"], new=True), ["b"]),
     "spaces and quotes": Case(csv(["a", " a ", '"a"', '"b""c"', 'b"c']), "covariate", ["a", "a", "a", "b", "b"]),
     "gaps among numbers": Case(csv([1, "NULL", 2.5, "n/a", "", "nan", 4]), "covariate", [1, None, 2.5, None, None, None, 4]),
-    "gaps among words": Case(csv(["None", "NA", "null", "", "N/A"]), "covariate", ["a", None, "b", None, "c"]),
+    "gaps among words": Case(csv(["None", "NA", "Nan", "", "N/A"]), "covariate", ["a", None, "b", None, None]),
+    "a word that may be a gap": Case(csv(["clay", "null"]), "covariate", "row 2, column"),
     "a word for a gap at new sites": Case(csv(["none", "low"]), "covariate", ["a", "b"], csv(["none"], new=True), ["a"]),
     "gaps among numbered replicates": Case(csv([1, 2, "null"]), "replicate", ["a", "b", None]),
     "a replicate called none": Case(csv(["some", "none"]), "replicate", ["a", "b"]),
@@ -130,7 +133,7 @@ CASES = {
     "a stored number for two months": Case(csv(MONTHS), "factor", "2021.1", parquet([2021.10], new=True)),
     "serials stored as doubles": Case(parquet([1e18, 2e18]), "replicate", "lost digits"),
     "serials as doubles at new sites": Case(csv(SERIALS), "replicate", "row 1, column", parquet([1e18], new=True)),
-    "decimal commas": Case(csv([f'"{it}"'.replace(".", ",") for it in DEPTHS]), "covariate", "row 11, column"),
+    "decimal commas": Case(csv([f'"{it}"'.replace(".", ",") for it in DEPTHS]), "covariate", "decimal comma"),
     "percentages": Case(csv([f"{it} %" for it in range(20)]), "covariate", "row 11, column"),
     "a few percentages": Case(csv(["10%", "20%"]), "covariate", [*"ab"]),
     "measurements stored as text": Case(parquet([*map(str, DEPTHS)]), "covariate", "row 11, column"),
@@ -254,8 +257,6 @@ def test_durations_are_seconds_at_the_shell_in_any_unit(unit, in_a_second, clust
     done = shell("predict", data, "--at", new, *flags, env={"CHOLLA_TOKEN": cluster.token})
     right = dense(Case(b"", "covariate", seconds, new.read_bytes(), [-0.05, 1.5, 20]))[1:]
     assert json.loads(done.stdout)["prediction"]["mean"] == pytest.approx(right, abs=1e-5)
-    # R reads Parquet through this command.
-    assert [row.split(",")[-1] for row in shell("csv", new).stdout.splitlines()[1:4]] == ["-0.05", "1.5", "20"]
 
 
 def test_a_fit_with_no_intercept_keeps_every_level_and_an_older_one_its_reference(paths, cluster, tmp_path):

@@ -116,6 +116,9 @@ class Case:
     def _labels(self, name, may_be_implied):
         dice = self.dice
         labels = dice.pick(truth.CODES if self.has_raster else [truth.TRUTHS] * 2 + truth.WORDS + truth.NUMERALS)
+        if labels in truth.ALIKE:
+            self.notes.append("in doubt: labels that differ only in case or spacing")
+            self.may_refuse |= {"shell", "python", "r"}
         # Only a type makes a factor of numerals.
         is_evident = labels not in truth.NUMERALS or self.holders[0] in ("parquet", "frame", "points")
         cells = dice.shuffled((labels * ROWS)[:ROWS]) + [dice.pick(labels[dice.pick([0, 1]) :]) for _ in range(NEW)]

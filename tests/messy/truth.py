@@ -17,13 +17,15 @@ WORDS = [
     ["Clay", "clay", "CLAY"],
     ["глина", "песок", "ил"],
     ["Åre", "Öre", "Üre"],
-    ["None", "null", "N/A"],
+    ["None", "Nan", "nil"],
     ["wet, cold", '6" pipe', "it's #1"],
     ["T", "F", "U"],
     ["a b", "a  b", "a.b"],
     ["2021-03-04", "2021-03-05", "2020-12-31"],
     [f"123e4567-e89b-12d3-a456-42661417400{k}" for k in range(3)],
 ]
+# These may be one label that was typed in several ways.
+ALIKE = [WORDS[1], WORDS[7]]
 TRUTHS = ["TRUE", "FALSE"]
 CODES = [["1", "2", "3"], ["11", "2", "100000"], ["-1", "0", "1"]]
 NUMERALS = CODES + [

@@ -122,6 +122,19 @@ def keep_the_parsers_busy_with_padding(attacker):
     attacker.evaluate(attacker.dataset("padded"), precision="double", mean={"covariates": ["c0"]}, noise="c1")
 
 
+@route("POST /v1/tables")
+def have_tables_read(attacker):
+    attacker.crowd("POST", "/v1/tables", inputs.table_to_read(attacker.draw.choice(inputs.TABLES_TO_READ)), 4)
+    attacker.call("POST", "/v1/tables", inputs.table_to_read(attacker.draw.choice(["labels", "one row", "workbook"])))
+
+
+@route("POST /v1/tables")
+def send_a_table_without_end(attacker):
+    with attacker.open("POST", "/v1/tables", headers="Transfer-Encoding: chunked\r\n") as table, contextlib.suppress(OSError):
+        for _ in range(300):
+            table.sendall(b"%x\r\n%s\r\n" % (MIB, b"0" * MIB))
+
+
 @route("DELETE /v1/datasets/{id}", "DELETE /v1/loans/{name}")
 def delete_many_at_once(attacker):
     loan = attacker.draw.getrandbits(60)

@@ -2,11 +2,15 @@
 
 import functools
 import gzip
+import io
 import json
 import random
 import struct
+import zipfile
 import zlib
 
+import pyarrow
+import pyarrow.parquet
 from samples import POINT
 
 MIB = 1 << 20
@@ -54,6 +58,42 @@ def padded(csv, mebibytes):
     header, four_empty_blocks = b"\x1f\x8b\x08\0\0\0\0\0\0\xff", b"\x02\x08\x20\x80\x00"
     body = four_empty_blocks * (mebibytes * MIB // 5) + zlib.compress(csv, wbits=-15)
     return header + body + struct.pack("<II", zlib.crc32(csv), len(csv))
+
+
+TABLES_TO_READ = ["rows", "text", "labels", "one row", "padding", "workbook", "archive", "pages", "question"]
+
+
+@functools.cache
+def table_to_read(kind):
+    """A small body for `POST /v1/tables` that is large once it is unpacked, parsed or answered."""
+    columns = [{"name": name, "uses": ["number"]} for name in ("x", "y", "value")]
+    columns += [{"name": "label", "uses": ["factor"]}] * (kind in ("labels", "pages"))
+    question = {"read": {"columns": columns}} | ({"expected": [""] * 3_000_000} if kind == "question" else {})
+    files = {
+        "rows": lambda: many_rows(25_000_000),
+        "text": lambda: most_text(4),
+        "labels": lambda: long_labels(50_000),
+        "one row": lambda: repeated(b"x,y,value\n0,0,1\n", b"," * MIB, 500),
+        "padding": lambda: padded(table(10), 4),
+        "workbook": lambda: _archive({"xl/workbook.xml": b"", "xl/sharedStrings.xml": b"<si/>" * (20 * MIB)}),
+        "archive": lambda: _archive({str(nth): b"" for nth in range(60_000)}),
+        "pages": _long_pages,
+        "question": lambda: tiny(0),
+    }
+    return json.dumps(question).encode() + b"\n" + files[kind]()
+
+
+def _archive(members):
+    with zipfile.ZipFile(file := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as archive:
+        for name, contents in members.items():
+            archive.writestr(name, contents)
+    return file.getvalue()
+
+
+def _long_pages(rows=20_000):
+    columns = dict.fromkeys(("x", "y", "value"), range(rows)) | {"label": [f"{row:4000}." for row in range(rows)]}
+    pyarrow.parquet.write_table(pyarrow.table(columns), file := io.BytesIO(), compression="zstd", data_page_size=1 << 30)
+    return file.getvalue()
 
 
 def layer(rows):

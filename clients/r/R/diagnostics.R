@@ -56,7 +56,7 @@ simulate.cholla <- function(object, nsim = 1, seed = NULL, ...) {
   on.exit(unlink(file), add = TRUE)
   writeBin(as_csv(object$spatial), file)
   flags <- c(
-    like = file, draws = sprintf("%.0f", nsim), seed = sample.int(.Machine$integer.max, 1), covariance = object$covariance,
+    like = file, missing = "none", dates = "none", draws = sprintf("%.0f", nsim), seed = sample.int(.Machine$integer.max, 1), covariance = object$covariance,
     with = paste0(names(object$parameters), "=", exact(object$parameters), collapse = ","),
     vapply(mark_fields(object$spatial), paste, "", collapse = ",")
   )

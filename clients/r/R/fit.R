@@ -37,7 +37,11 @@
 #' @param effects Rows that agree in this, as in `~ station`, share a random level of variance `effect_variance`.
 #'   `(1 | station)` in the formula says the same. Unless it is given, or is `"none"`, a fit gives each site an effect where
 #'   sites repeat in time.
-#' @param time What a `"spacetime"` covariance takes lags in; by default `~ time`. Dates are counted in days.
+#' @param time What a `"spacetime"` covariance takes lags in; by default `~ time`. The date and the time of day may be two
+#'   columns, as in `c("date", "hour")`. Dates are counted in days.
+#' @param missing Cells that are gaps, such as `c(-999, 9999)`, or `"none"` if such usual codes are meant.
+#' @param reading A list of what a file may leave open: its `encoding`, the order of its `dates`, its `decimal` mark, which
+#'   `table` of several, and what to make of labels that differ in `spelling`. A refusal says what to give.
 #' @param centre For `"anisotropic"` on the sphere, the longitude and latitude at which east and north are taken; by
 #'   default the mean direction of the sites.
 #' @param transform `"log"` models `log(value + shift)`, and still predicts in the value's own units. A fit estimates the
@@ -55,12 +59,14 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    standard_errors = TRUE, max_evaluations = NULL, precision = c("mixed", "double"),
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
                    information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
-                   product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL, effects = NULL, transform = NULL) {
+                   product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL, effects = NULL, transform = NULL,
+                   missing = NULL, reading = NULL) {
   # `reml` removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
   # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a trend or
   # many terms. See journal/bug-absorbed-field.md.
   split <- split_effects(formula, effects)
-  model <- new_model(split$formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise, split$mark), centre)
+  marks <- choose_marks(covariance, time, replicate, noise, split$mark)
+  model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
   model$effects <- split$reserved
   model <- with_transform(model, transform)
   if (is.null(cluster)) cluster <- default_cluster()
@@ -75,7 +81,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   )
   # Only cholla_delete() ends it.
   loan <- new_loan()
-  fit <- follow(cluster, start_fit(cluster, model, optimize, loan), progress)
+  fit <- naming_own_rows(model, follow(cluster, start_fit(cluster, model, optimize, loan), progress))
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
   model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)

@@ -79,7 +79,7 @@ cancel <- function(cluster, path) {
 }
 
 # What is uploaded or opened under a loan is deleted when that ends, unless something else wants it too.
-on_loan <- function(path, loan) paste(c(path, loan), collapse = "?loan=")
+on_loan <- function(path, loan) paste(c(path, loan), collapse = if (grepl("?", path, fixed = TRUE)) "&loan=" else "?loan=")
 
 new_loan <- function() gsub("[^A-Za-z0-9]", "-", new_key())
 

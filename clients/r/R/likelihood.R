@@ -22,13 +22,14 @@ EVALUATIONS_IN_FLIGHT <- 32
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
                               covariance = "matern", crs = NULL, product = NULL, noise = NULL, replicate = NULL,
-                              time = NULL, centre = NULL, effects = NULL, transform = NULL) {
+                              time = NULL, centre = NULL, effects = NULL, transform = NULL, missing = NULL, reading = NULL) {
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
   # `reml` is off, as in `cholla()`, which says why and when to turn it on (journal/bug-absorbed-field.md).
   split <- split_effects(formula, effects)
-  model <- new_model(split$formula, data, coords, geographic, reml, crs, choose_marks(covariance, time, replicate, noise, split$mark), centre)
+  marks <- choose_marks(covariance, time, replicate, noise, split$mark)
+  model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
   model$effects <- split$reserved
   model <- with_transform(model, transform)
   if (is.null(cluster)) cluster <- default_cluster()
@@ -49,7 +50,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
     })
     value <- function(evaluation) {
       singular <- identical(evaluation[["error"]]$code, "not_positive_definite")
-      if (singular && !strict) -Inf else stop_if_failed(evaluation)$loglik
+      if (singular && !strict) -Inf else naming_own_rows(model, stop_if_failed(evaluation))$loglik
     }
     run <- function() run_series(cluster, series$path, requests, EVALUATIONS_IN_FLIGHT)
     # A copy of this function, in a file or in another process, may outlive the original and its loan.

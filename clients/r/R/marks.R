@@ -6,6 +6,7 @@ choose_marks <- function(covariance, time, replicate, noise, effects = NULL) {
   has_time <- any(grepl("spacetime", covariance, fixed = TRUE))
   if (!has_time && !is.null(time)) invalid("only covariance = \"spacetime\" reads times; add that, or drop `time`")
   if (has_time && is.null(time)) time <- "time"
+  if (is.character(time)) time <- paste(time, collapse = ",")
   as_formula <- function(mark) if (is.character(mark)) stats::reformulate(sprintf("`%s`", mark), env = baseenv()) else mark
   marks <- lapply(Filter(Negate(is.null), list(time = time, replicate = replicate, noise = noise, effects = effects)), as_formula)
   for (role in names(marks)) {
@@ -37,11 +38,12 @@ joint_label <- function(...) {
   interaction(lapply(list(...), as_text), drop = TRUE, sep = " / ")
 }
 
-read_marks <- function(marks, data) {
+# New sites say whether the data's times are `dated`.
+read_marks <- function(marks, data, dated = NULL) {
   read <- function(mark, role) {
     column <- eval(mark[[2]], data, environment(mark))
     if (is.function(column) || length(column) != nrow(data)) invalid("`", role, "` needs a value for each row, from ", deparse1(mark))
-    if (role == "time" && is.character(column)) as_moments(column, deparse1(mark[[2]])) else column
+    if (role == "time") as_times(column, deparse1(mark[[2]]), dated) else column
   }
   Map(read, marks, names(marks))
 }

@@ -4,9 +4,10 @@ RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
 SAME_HEIGHT <- 0.01
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
-new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL) {
+new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL) {
+  use_reader(cluster, reading)
   formula <- stats::as.formula(formula)
-  source <- as_source(data)
+  source <- as_source(data, c(names_sought(c(formula, coords, marks)), if (is.character(coords)) coords))
   located <- locate(source, coords, geographic, crs, formula, marks)
   uses <- c(uses_of_terms(formula, located$data, "term"), uses_of_marks(marks))
   check_layers(source, names(uses))
@@ -23,6 +24,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   for (name in names(Filter(function(it) inherits(it, "integer64"), frame))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
   if (!nrow(frame)) invalid("no row is complete")
+  for (name in names(frame)) refuse_infinite(frame[[name]], name, attr(frame, "na.action"))
   response <- stats::model.response(frame)
   if (!is.numeric(response) || NCOL(response) != 1) invalid("the formula needs one numeric response")
   terms <- attr(frame, "terms")
@@ -31,7 +33,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
     coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin,
     metres = located[["metres"]], sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
-    marks = marks, replicates = replicates, groups = groups, dated = dated, centre = if (!is.null(centre)) as.double(centre)
+    marks = marks, replicates = replicates, groups = groups, dated = dated, reading = reading, centre = if (!is.null(centre)) as.double(centre)
   )
   evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), marks[names(marks) != "noise"])
   columns <- with_outside(located$data, evaluated_again)
@@ -44,13 +46,39 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     inputs <- columns[intersect(all.vars(evaluated_again[[1]]), names(model$learnt))]
     if (length(inputs)) model$inputs <- structure(inputs, row.names = c(NA, -nrow(sites)), class = "data.frame")
   }
-  values <- list(value = as.vector(response - offset_of(frame)))
+  values <- list(value = as.double(response) - as.double(offset_of(frame)))
   model$columns <- c(cluster_columns(model, model$sites, frame[["(marks)"]], design), values)
   if (ncol(design)) {
     covariates <- setdiff(names(model$columns)[-seq_len(ncol(sites) + length(marks))], "value")
     model$mean <- list(intercept = attr(terms, "intercept") == 1, covariates = I(covariates), reml = reml)
   }
   model
+}
+
+# The names that some formulas can find only in the data.
+names_sought <- function(formulas) {
+  sought <- function(formula) Filter(function(name) name != "." && !is.vector(unclass(get0(name, environment(formula)))), all.vars(formula))
+  unlist(lapply(Filter(is.call, formulas), sought), use.names = FALSE)
+}
+
+# The user's numbers for some of the rows that are left, once those that were `dropped` have gone.
+own_rows <- function(rows, dropped) rows + findInterval(rows - 1, sort(dropped) - seq_along(dropped))
+
+refuse_infinite <- function(variable, name, dropped) {
+  for (place in if (is.numeric(variable)) utils::head(which(is.infinite(variable)), 1)) {
+    row <- own_rows((place - 1) %% NROW(variable) + 1, dropped)
+    invalid(sprintf("row %.0f: `%s` is infinite, as the logarithm of 0 is; correct or remove such rows", row, name))
+  }
+}
+
+# The cluster counts only the rows that were kept. Its refusal of a repeated site gets the user's own.
+naming_own_rows <- function(model, result) {
+  withCallingHandlers(result, cholla_not_positive_definite = function(error) {
+    message <- conditionMessage(error)
+    found <- gregexpr("(?<=data row )[0-9]+", message, perl = TRUE)
+    regmatches(message, found) <- list(sprintf("%.0f", own_rows(as.double(regmatches(message, found)[[1]]), as.vector(model$na.action))))
+    refuse(error$code, message)
+  })
 }
 
 # Integers are `read` as doubles, lest they overflow. But R spells the double 100000 as 1e+05, so those whose text matters,
@@ -135,7 +163,7 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
       if (!all(all.vars(coords) %in% c(".", names(data)))) site_matrix(coords, data)
       coords <- stats::reformulate(used, env = environment(coords))
     }
-    sites <- site_matrix(coords, data)
+    sites <- site_matrix(coords, data, of_new_sites = FALSE)
     if (origin == "instead" && ncol(sites) > 1 && are_alike(sites[, 1:2], source$sites)) {
       if (list(tolower(colnames(sites)[2:1])) %in% EAST_AND_NORTH) {
         invalid("the columns ", toString(colnames(sites)[1:2]), " hold the geometry's x and y, but are named otherwise; drop `coords`, or rename them")
@@ -165,7 +193,8 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
   }
   is_coordinate <- function(name) origin != "geometry" || is.numeric(data[[name]]) && are_alike(data[[name]], sites[, name])
   added <- Filter(is_coordinate, intersect(colnames(sites), names(data)))
-  geographic <- is_geographic(colnames(sites), geographic)
+  geographic <- ask_sites(NULL, geographic, names = colnames(sites))$geographic
+  sites <- screened(sites, geographic)
   if (geographic && is.null(crs)) crs <- "EPSG:4326"
   list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin, metres = if (is.null(crs)) metres,
        is_east_first = is_east_first)
@@ -208,11 +237,9 @@ is_solid <- function(source, geographic, crs, formula, marks) {
 
 # `lon, lat` or `x, y`. A file's `z` is a coordinate as at the command line, unless it has another role.
 usual_coords <- function(columns, formula, marks, is_file) {
-  free <- setdiff(columns, if (length(formula) == 3) all.vars(formula[[2]]))
-  found <- Filter(function(pair) all(pair %in% free), list(c("lon", "lat"), c("x", "y")))
-  if (length(found) != 1) invalid("say which of ", toString(columns), " hold the sites, as in coords = ~ east + north")
-  others <- unlist(lapply(c(formula, marks), all.vars))
-  stats::reformulate(c(found[[1]], if (is_file && found[[1]][1] == "x") intersect("z", setdiff(free, others))), env = baseenv())
+  others <- c(unlist(lapply(c(formula, marks), all.vars)), if (!is_file) c("z", "Z"))
+  names <- ask_sites(columns, FALSE, value = if (length(formula) == 3) all.vars(formula[[2]]), others = others)$names
+  stats::as.formula(call("~", Reduce(function(sum, name) call("+", sum, name), lapply(names, as.name))), baseenv())
 }
 
 # In every row that has both.
@@ -229,8 +256,8 @@ distance_unit <- function(model) {
   sub("^metre$", "m", as_crs(model$crs)$units_gdal)
 }
 
-site_matrix <- function(coords, data) {
-  data <- read_data(data, uses_of_terms(coords, data, "number"))
+site_matrix <- function(coords, data, of_new_sites = TRUE) {
+  data <- read_data(data, uses_of_terms(coords, data, "coordinate"), of_new_sites = of_new_sites)
   sites <- refusing(stats::model.frame(coords, data, na.action = stats::na.pass))
   # The frame also has what the formula takes out, as `~ . - value` does.
   if (length(used <- attr(attr(sites, "terms"), "factors"))) sites <- sites[rowSums(used) > 0]
@@ -238,17 +265,12 @@ site_matrix <- function(coords, data) {
   as.matrix(sites)
 }
 
-is_geographic <- function(names, geographic) {
-  if (is.null(geographic)) {
-    latitude <- tolower(names) %in% c("lat", "latitude")
-    geographic <- identical(latitude, c(FALSE, TRUE))
-    if (!geographic && any(latitude)) invalid("give longitude before latitude, and say geographic = TRUE or FALSE")
-  }
-  if (!length(names) %in% if (geographic) 2 else 2:3) {
-    invalid("sites need a longitude and a latitude, or two or three Euclidean coordinates")
-  }
-  if (geographic && (tolower(names[1]) %in% c("lat", "latitude") || hint_north_first(names))) invalid("give longitude before latitude")
-  geographic
+# The data's sites, unless they are off the globe or some are at 0,0 for want of a place. Those may be declared gaps.
+screened <- function(sites, geographic) {
+  names <- make.unique(colnames(sites))
+  columns <- stats::setNames(as.data.frame(unname(sites)), names)
+  uses <- stats::setNames(rep("coordinate", ncol(sites)), names)
+  replace(sites, is.na(read_data(columns, uses, sites = list(names = I(as_utf8(names)), geographic = geographic))), NA)
 }
 
 offset_of <- function(frame) {
@@ -267,8 +289,11 @@ cluster_columns <- function(model, sites, marked, design) {
 
 as_csv <- function(model) {
   header <- paste0('"', gsub('"', '""', names(model$columns), fixed = TRUE), '"', collapse = ",")
-  rows <- do.call(paste, c(lapply(unname(model$columns), exact), sep = ","))
+  # Making a string is what takes the time, so each has as many cells as sprintf() allows.
+  cells <- function(columns) do.call(sprintf, c(paste(rep("%.17g", length(columns)), collapse = ","), lapply(columns, as.double)))
+  parts <- unname(lapply(split(unname(model$columns), seq_along(model$columns) %/% 90), cells))
+  rows <- if (length(parts) == 1) parts[[1]] else do.call(paste, c(parts, sep = ","))
   charToRaw(enc2utf8(paste0(c(header, rows), "\n", collapse = "")))
 }
 
-upload <- function(cluster, model, loan = NULL) request(cluster, "POST", on_loan("/v1/datasets", loan), as_csv(model))$id
+upload <- function(cluster, model, loan = NULL) request(cluster, "POST", on_loan("/v1/datasets?missing=none", loan), as_csv(model))$id

@@ -22,6 +22,7 @@ LOG_COLUMNS <- c("log_mean", "log_variance")
 #' @param nsim Adds the columns `draw1`, `draw2` and so on: joint draws of the field, given the data. They follow [set.seed()].
 #' @param limit Adds the column `exceedance`, the chance that the field is above this.
 #' @param scale After a formula such as `log(value) ~ 1`, a `limit` must be on that scale, and `"formula"` must say so.
+#' @param missing,reading How to read `newdata`, as for [cholla()]; by default, as the data was read.
 #' @param size The number of grid lines, or one number for each of the first two coordinates.
 #' @param bounds `c(x0, x1, y0, y1)`; by default, those of the data.
 #' @param x A prediction.
@@ -38,7 +39,8 @@ LOG_COLUMNS <- c("log_mean", "log_variance")
 #' @export
 predict.cholla <- function(object, newdata, interval = c("none", "confidence", "prediction"), level = 0.95,
                            se.fit = FALSE, precision = c("mixed", "double"), cluster = NULL,
-                           progress = interactive(), nsim = 0, limit = NULL, scale = NULL, ...) {
+                           progress = interactive(), nsim = 0, limit = NULL, scale = NULL, missing = NULL,
+                           reading = NULL, ...) {
   chkDots(...)
   interval <- match.arg(interval)
   if (interval == "none" && !missing(level)) warning("`level` has no effect without `interval`", call. = FALSE)
@@ -46,7 +48,9 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   model <- object$spatial
   response <- transformed_response(model$terms)
   if (!is.null(limit)) check_scale(response, scale, "a limit in the value's units would give a wrong chance")
-  source <- if (!missing(newdata)) as_source(newdata)
+  if (is.null(cluster)) cluster <- recall(object$cluster)
+  use_reader(cluster, utils::modifyList(as.list(model[["reading"]]), reading_options(missing, reading)))
+  source <- if (!missing(newdata)) as_source(newdata, c(names_sought(list(model$coords)), names(model[["learnt"]])))
   new <- if (is.null(source)) fitted_sites(model) else new_sites(model, source)
   draws <- if (nsim > 0) list(draws = nsim, seed = sample.int(.Machine$integer.max, 1))
   ends <- if (interval != "none") list(interval = c(confidence = "field", prediction = "measurement")[[interval]], level = level)
@@ -106,7 +110,7 @@ new_sites <- function(model, source) {
   }
   learnt <- if (is.null(model[["learnt"]])) learnt_by_earlier_version(model) else model$learnt
   data <- read_new_sites(data, uses_at_new_sites(model), learnt)
-  for (name in setdiff(names(uses_at_new_sites(model)), names(learnt))) data[[name]] <- as_evident(data[[name]])
+  data <- read_evident(data, setdiff(names(uses_at_new_sites(model)), names(learnt)))
   terms <- stats::delete.response(model$terms)
   # An earlier version may have judged the terms otherwise, and a function may have been masked since.
   evaluated_again <- c(terms, stats::terms(model$coords, data = data), model$marks[names(model$marks) != "noise"])
@@ -116,7 +120,7 @@ new_sites <- function(model, source) {
   frame <- refusing(frame_of_new_sites(terms, data, model[["inputs"]], model$xlevels))
   refusing(stats::.checkMFClasses(attr(terms, "dataClasses"), frame))
   design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
-  marks <- read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data)
+  marks <- read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data, model[["dated"]])
   if (isTRUE(model[["dated"]] != has_dates(marks))) {
     kind <- if (model$dated) "dates" else "numbers"
     invalid("the data's times are ", kind, ", so the new sites need ", kind, " too")

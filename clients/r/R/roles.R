@@ -30,10 +30,3 @@ require_roles <- function(names, known) {
     'fit with coords = c(east = "...", north = "..."), or keep to tables for the new sites and the map'
   )
 }
-
-# As `POINT_Y, POINT_X` do. That is a reason to refuse them, and never to swap them.
-hint_north_first <- function(names) {
-  pairs <- c(EAST_AND_NORTH, list(c("long", "lat"), c("lng", "lat"), c("x", "y"), c("e", "n")))
-  patterns <- vapply(pairs, function(pair) sprintf("^(.*)%s(.*)\n\\1%s\\2$", pair[2], pair[1]), "")
-  any(vapply(patterns, grepl, NA, paste0(names[1], "\n", names[2]), ignore.case = TRUE, perl = TRUE))
-}

@@ -5,9 +5,9 @@
 #' `cholla_write()` writes one to a file. If the grid was predicted at several times, replicates or heights, each has its
 #' own layers, with names such as `mean_time_3`.
 #'
-#' Tables are read by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
+#' A cluster reads tables, by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
 #' words, or if numbers would not tell its cells apart, as with `2021.1` and `2021.10`. A model then reads it as its use
-#' demands, or names the cell that it cannot read. Parquet is read by the `cholla` program. Points and coordinate systems
+#' demands, or names the cell that it cannot read. Columns without a name of their own are left out. Points and coordinate systems
 #' need the package sf, rasters terra, and NetCDF ncdf4.
 #'
 #' A raster comes with its true numbers, and with `NA` in its empty cells. One that terra has opened means the numbers that
@@ -15,27 +15,32 @@
 #'
 #' @param layers Of a raster, read only these. In NetCDF, `no2` is a whole variable, and `no2_3` its third time or level.
 #' @param limits `"stored"` or `"true"`: the unit of a packed layer's valid range, where the type of that does not tell.
-#' @param path To read: `.csv`, `.csv.gz` or `.parquet`; points in `.gpkg`, `.shp`, `.geojson` or `.fgb`; a raster in `.tif`
+#' @inheritParams cholla
+#' @param path To read: a table in text, which may be packed, in `.xlsx` or in `.parquet`; points in `.gpkg`, `.shp`, `.geojson` or `.fgb`; a raster in `.tif`
 #'   or `.nc`. To write: `.tif` (GeoTIFF) or `.nc` (NetCDF).
 #' @param prediction What [predict()][predict.cholla] returned for a grid or a raster.
 #' @return `cholla_read()` returns a data frame, an `sf` object or a `SpatRaster`, and `cholla_raster()` a `SpatRaster`.
 #'   `cholla_write()` returns that raster, invisibly.
 #' @export
-cholla_read <- function(path, layers = NULL, limits = NULL) {
+cholla_read <- function(path, layers = NULL, limits = NULL, missing = NULL, reading = NULL, cluster = NULL) {
+  use_reader(cluster, reading_options(missing, reading))
   if (!all(limits %in% c("stored", "true"))) invalid('`limits` is "stored" or "true"')
   data <- read_file(path, layers, limits)
   for (doubt in attr(data, "undecided")) if (endsWith(doubt, SAY_LIMITS)) invalid(doubt)
-  if (identical(class(data), "data.frame")) for (place in seq_along(data)) data[[place]] <- as_evident(data[[place]])
+  if (identical(class(data), "data.frame")) {
+    data <- data[nzchar(names(data)) & !names(data) %in% names(data)[duplicated(names(data))]]
+    data <- read_evident(data, names(data))
+  }
   data
 }
 
-read_file <- function(path, layers = NULL, limits = NULL) {
+read_file <- function(path, layers = NULL, limits = NULL, expected = character()) {
   if (!utils::file_test("-f", path)) invalid("there is no file ", path)
   switch(ending(path),
     gpkg = , shp = , geojson = , fgb = read_points(path),
     tif = , tiff = , asc = , img = , jp2 = , vrt = read_image(path, layers),
     nc = , nc4 = , cdf = read_netcdf(path, layers, limits),
-    read_table(path)
+    read_table(path, expected)
   )
 }
 
@@ -50,21 +55,12 @@ read_points <- function(path) {
     options <- c("-fieldTypeToString", "DateTime", "-nlt", "NONE", "-unsetFid", "-lco", "FID=cholla_row", sf::st_layers(path)$name[1])
     sf::gdal_utils("vectortranslate", path.expand(path), copy, options)
     texts <- suppressWarnings(sf::st_read(copy, quiet = TRUE))
-    for (name in names(moments)) points[[name]] <- in_utc(texts[[name]], name)
+    for (name in names(moments)) {
+      # GDAL writes `2021/03/04 05:06:07.8+0530`, or no offset.
+      points[[name]] <- as_times(sub("^([^+-]+)$", "\\1Z", texts[[name]]), name, dated = TRUE)
+    }
   }
   points
-}
-
-# GDAL writes `2021/03/04 05:06:07.8+0530`.
-in_utc <- function(text, name) {
-  parts <- utils::strcapture(
-    "^([0-9/]{10} [0-9:]{8})(\\.[0-9]+)?(?:([+-])([0-9]{2}):?([0-9]{2})?)?$", text, perl = TRUE,
-    data.frame(clock = "", fraction = "", sign = "", hours = 0, minutes = 0)
-  )
-  offset <- ifelse(parts$sign == "-", -1, 1) * rowSums(cbind(3600 * parts$hours, 60 * parts$minutes), na.rm = TRUE)
-  moments <- as.POSIXct(parts$clock, "UTC", format = "%Y/%m/%d %H:%M:%S") - offset
-  refuse_cell(text, name, is.na(moments) & !is.na(text), "is not a date")
-  moments + ifelse(is.na(moments) | !nzchar(parts$fraction), 0, as.double(parts$fraction))
 }
 
 # A file's dates are labels where they are a term by themselves, as in a CSV file.
@@ -162,9 +158,10 @@ grid_lines <- function(coordinates) {
 off_grid <- function() invalid("the sites are not on a regular grid; predict on cholla_grid() or on a raster")
 
 # A data frame, and what its container said of where the rows are: their `sites`, the points' Z as `heights`, and a `crs` as text.
-as_source <- function(data) {
+# The names that are `expected` help to find a file's header.
+as_source <- function(data, expected = character()) {
   is_file <- is.character(data) && length(data) == 1
-  if (is_file) data <- read_file(data)
+  if (is_file) data <- read_file(data, expected = expected)
   data <- as_known_class(data)
   source <- if (inherits(data, "SpatRaster")) {
     raster_source(data)

@@ -161,7 +161,7 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale
   table <- as.data.frame(prediction, na.rm = FALSE)
   errors <- as.matrix(table[grep("^draw[0-9]+$", names(table))]) - table$mean
   if (!ncol(errors)) invalid("a region's standard error needs joint draws; predict with `nsim = 200`")
-  regions <- of_data(by_site(regions, prediction), "regions", "factor")
+  regions <- with_all_digits(of_integer64(by_site(regions, prediction), TRUE))
   weights <- of_integer64(by_site(weights, prediction))
   if (length(regions) != nrow(table) || !length(weights) %in% c(1, nrow(table))) invalid("give a region and a weight for each site")
   weights <- rep_len(weights, nrow(table))

@@ -20,7 +20,10 @@ cholla_likelihood(
   replicate = NULL,
   time = NULL,
   centre = NULL,
-  transform = NULL
+  effects = NULL,
+  transform = NULL,
+  missing = NULL,
+  reading = NULL
 )
 }
 \arguments{
@@ -58,13 +61,23 @@ another are projected into it. Points and rasters bring their own.}
 
 \item{replicate}{Rows that differ in this, as in \code{~ day} or \code{~ year + month}, are independent and share the parameters.}
 
-\item{time}{What a \code{"spacetime"} covariance takes lags in; by default \code{~ time}. Dates are counted in days.}
+\item{time}{What a \code{"spacetime"} covariance takes lags in; by default \code{~ time}. The date and the time of day may be two
+columns, as in \code{c("date", "hour")}. Dates are counted in days.}
 
 \item{centre}{For \code{"anisotropic"} on the sphere, the longitude and latitude at which east and north are taken; by
 default the mean direction of the sites.}
 
+\item{effects}{Rows that agree in this, as in \code{~ station}, share a random level of variance \code{effect_variance}.
+\code{(1 | station)} in the formula says the same. Unless it is given, or is \code{"none"}, a fit gives each site an effect where
+sites repeat in time.}
+
 \item{transform}{\code{"log"} models \code{log(value + shift)}, and still predicts in the value's own units. A fit estimates the
 \code{shift} unless it is \code{fixed}. The variances, any \code{noise} and the coefficients are then on the log scale.}
+
+\item{missing}{Cells that are gaps, such as \code{c(-999, 9999)}, or \code{"none"} if such usual codes are meant.}
+
+\item{reading}{A list of what a file may leave open: its \code{encoding}, the order of its \code{dates}, its \code{decimal} mark, which
+\code{table} of several, and what to make of labels that differ in \code{spelling}. A refusal says what to give.}
 }
 \value{
 A function of the parameters, by name or in order (\code{c(variance, range, smoothness, nugget)} for the Matern

@@ -9,7 +9,14 @@
 \usage{
 cholla_as_is(raster)
 
-cholla_read(path, layers = NULL, limits = NULL)
+cholla_read(
+  path,
+  layers = NULL,
+  limits = NULL,
+  missing = NULL,
+  reading = NULL,
+  cluster = NULL
+)
 
 cholla_raster(prediction)
 
@@ -18,12 +25,19 @@ cholla_write(prediction, path)
 \arguments{
 \item{raster}{A \code{SpatRaster}.}
 
-\item{path}{To read: \code{.csv}, \code{.csv.gz} or \code{.parquet}; points in \code{.gpkg}, \code{.shp}, \code{.geojson} or \code{.fgb}; a raster in \code{.tif}
+\item{path}{To read: a table in text, which may be packed, in \code{.xlsx} or in \code{.parquet}; points in \code{.gpkg}, \code{.shp}, \code{.geojson} or \code{.fgb}; a raster in \code{.tif}
 or \code{.nc}. To write: \code{.tif} (GeoTIFF) or \code{.nc} (NetCDF).}
 
 \item{layers}{Of a raster, read only these. In NetCDF, \code{no2} is a whole variable, and \code{no2_3} its third time or level.}
 
 \item{limits}{\code{"stored"} or \code{"true"}: the unit of a packed layer's valid range, where the type of that does not tell.}
+
+\item{missing}{Cells that are gaps, such as \code{c(-999, 9999)}, or \code{"none"} if such usual codes are meant.}
+
+\item{reading}{A list of what a file may leave open: its \code{encoding}, the order of its \code{dates}, its \code{decimal} mark, which
+\code{table} of several, and what to make of labels that differ in \code{spelling}. A refusal says what to give.}
+
+\item{cluster}{See \code{\link[=cholla_connect]{cholla_connect()}}.}
 
 \item{prediction}{What \link[=predict.cholla]{predict()} returned for a grid or a raster.}
 }
@@ -38,9 +52,9 @@ when they are given a path. \code{cholla_raster()} turns a prediction on a regul
 own layers, with names such as \code{mean_time_3}.
 }
 \details{
-Tables are read by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
+A cluster reads tables, by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
 words, or if numbers would not tell its cells apart, as with \code{2021.1} and \code{2021.10}. A model then reads it as its use
-demands, or names the cell that it cannot read. Parquet is read by the \code{cholla} program. Points and coordinate systems
+demands, or names the cell that it cannot read. Columns without a name of their own are left out. Points and coordinate systems
 need the package sf, rasters terra, and NetCDF ncdf4.
 
 A raster comes with its true numbers, and with \code{NA} in its empty cells. One that terra has opened means the numbers that

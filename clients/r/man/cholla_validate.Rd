@@ -55,6 +55,7 @@ say that this is meant.}
 \code{cholla_validate()} returns a list. Its \code{scores} are the RMSE, MAE, CRPS, interval score and coverage. Its \code{rows} have the
 coordinates, \code{value}, \code{mean}, the \code{variance} of the measurement and the standardized residual \code{z}. A row that alone, or with
 its fold, determines a coefficient of the mean has no prediction, and is not scored.
+Under a \code{transform} all are in the value's own units, but \code{z} is that of its logarithm, whose \code{log_mean} and \code{log_variance} follow.
 \code{cholla_regions()} returns a data frame with a row for each region.
 }
 \description{

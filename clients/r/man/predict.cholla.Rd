@@ -18,6 +18,8 @@
   nsim = 0,
   limit = NULL,
   scale = NULL,
+  missing = NULL,
+  reading = NULL,
   ...
 )
 
@@ -49,6 +51,8 @@ nugget too (\code{"prediction"}). The covariance's parameters are taken as known
 \item{limit}{Adds the column \code{exceedance}, the chance that the field is above this.}
 
 \item{scale}{After a formula such as \code{log(value) ~ 1}, a \code{limit} must be on that scale, and \code{"formula"} must say so.}
+
+\item{missing, reading}{How to read \code{newdata}, as for \code{\link[=cholla]{cholla()}}; by default, as the data was read.}
 
 \item{...}{For \code{plot()}, passed to \code{\link[=image]{image()}} or \code{\link[=plot]{plot()}}. Otherwise not used, and a warning says so.}
 

@@ -169,8 +169,10 @@ impl Client {
     }
 
     /// Stores a CSV file, plain or gzipped.
+    /// Its numbers are taken as meant: the caller has read the user's table, and judged any codes in it.
     pub async fn upload(&mut self, csv: Bytes) -> Result<api::Dataset, Error> {
-        let path = self.on_loan("/v1/datasets");
+        let path =
+            self.on_loan("/v1/datasets") + if self.loan.is_some() { "&" } else { "?" } + "missing=none";
         self.send(Request { content_type: "text/csv", ..Request::new(Method::POST, &path, csv) }).await
     }
 

@@ -10,7 +10,7 @@ mod order;
 mod sites;
 pub mod stored;
 
-pub use dataset::{CellProblem, Census, Columns, DataError, Dataset, MAX_ROWS, Source, Table, is_gap};
+pub use dataset::{CellProblem, Census, Columns, DataError, Dataset, MAX_ROWS, Source, Table};
 pub use interrupt::{checkpoint, interruptible};
 pub use marks::{Anisotropy, Centre, MarkedSites, Marks, Metric, Numbering, TIME};
 pub use order::{

@@ -14,6 +14,7 @@ import uuid
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
+from urllib.parse import urlencode
 
 import numpy as np
 import urllib3
@@ -166,9 +167,10 @@ class Cluster:
         """Removes a fit and all its results for good. One that is at work is refused."""
         self.request("DELETE", f"/v1/fits/{fit}")
 
-    def upload(self, csv: bytes, loan: str | None = None) -> str:
-        """Stores a dataset, and returns its id."""
-        return str(self.request("POST", on_loan("/v1/datasets", loan), csv)["id"])
+    def upload(self, csv: bytes, loan: str | None = None, *, missing: str | None = None) -> str:
+        """Stores a dataset, and returns its id. With `missing="none"`, numbers such as -999 are taken as meant."""
+        path = "/v1/datasets" + (f"?{urlencode({'missing': missing})}" if missing else "")
+        return str(self.request("POST", on_loan(path, loan), csv)["id"])
 
     @contextlib.contextmanager
     def loan(self) -> Iterator[str]:
@@ -301,7 +303,7 @@ def _connected(*_settings: str | None) -> Cluster:
 
 
 def on_loan(path: str, loan: str | None) -> str:
-    return f"{path}?loan={loan}" if loan else path
+    return f"{path}{'&' if '?' in path else '?'}loan={loan}" if loan else path
 
 
 def _plain(number: Any) -> Any:

@@ -11,8 +11,10 @@ from numpy.typing import NDArray
 from . import cells, longitudes
 from .cells import Use
 from .errors import InvalidInput
+from .files import as_csv
 from .marks import SENT, Marks
-from .sites import EUCLIDEAN, GEOGRAPHIC, Axes, columns_of
+from .reader import as_text
+from .sites import EUCLIDEAN, GEOGRAPHIC, Axes, as_coordinates
 from .sources import DEGREES, Source
 from .table import complete_rows, numeric
 from .terms import Columns, Formula
@@ -62,7 +64,7 @@ class Data:
         return self._columns(self.sites, self.frame, of_new_sites=False).assign(value=self.values.to_numpy())
 
     def csv(self) -> bytes:
-        return self.table().to_csv(index=False).encode()
+        return as_csv(self.table())
 
     def new_sites(self, source: Source) -> NewSites:
         """Reads them as the data was read."""
@@ -77,17 +79,18 @@ class Data:
         own = {name for name in sites.columns if name in uses and self._is_coordinate(name)}
         # Any other `x` or `y` of the data may be in any system, so the new geometry cannot stand in for it.
         table = replace(source, frame=source.frame.drop(columns=list(source.added & set(EUCLIDEAN))))
-        given, frame = table.columns([name for name in uses if name not in own]), sites[[]].copy()
-        for name, use in uses.items():
-            column, is_raw = (sites[name], False) if name in own else (given[name], name in source.raw)
+        given = {name: use for name, use in uses.items() if name not in own}
+        read, frame = dict(zip(given, cells.of_new_sites(table, self.frame, given), strict=True)), sites[[]].copy()
+        for name in uses:
+            column = sites[name] if name in own else read[name]
             if name in own and name == sites.columns[0] and self.axes.geographic:
                 # New sites may have longitudes from -180 or from 0, whatever the data's are.
                 column = longitudes.nearest(column, (self.sites[name].min() + self.sites[name].max()) / 2)
-            frame[name] = cells.of_new_sites(column, self.frame[name], use, is_raw).array
+            frame[name] = column.array
         complete = complete_rows([sites, frame], "are predicted as NaN")
         rows = self.marks.zoned_alike(frame[complete], self.frame, in_utc=source.is_file).copy()
-        for name, use in known.items():
-            rows[name] = cells.matched(rows[name], self.frame[name], use).array
+        for name, use in uses.items():
+            rows[name] = cells.matched(rows[name], self.frame[name], use, source.reader, is_open=name not in known).array
         if isinstance(self.terms, Formula):
             self.terms.check_is_by_row()
             # Where the data had numbers, truth values would be computed with in half precision.
@@ -126,19 +129,26 @@ def choose_terms(source: Source, value: str | None, covariates: Sequence[str], i
     return Columns(value, [covariates] if isinstance(covariates, str) else covariates, intercept)
 
 
+def _with_sites(source: Source, uses: dict[str, set[Use]], axes: Axes) -> tuple[pd.DataFrame, pd.DataFrame]:
+    sites = {"names": list(map(as_text, axes.names)), "geographic": axes.geographic}
+    columns = pd.concat(cells.of_data(source, [*uses.items(), *as_coordinates(axes.names)], sites=sites), axis=1)
+    return columns.iloc[:, : len(uses)], columns.iloc[:, len(uses) :]
+
+
 def prepare(
     source: Source, terms: Columns | Formula, marks: Marks, drop_missing: bool, **axes: Any
 ) -> tuple[Data, NDArray[np.bool_]]:
     """The data, and which rows it kept. `axes` are the names, `geographic` and `crs` that the user gave."""
     uses = _by_column([*terms.uses(), *marks.uses()])
-    frame = source.columns(uses).copy()
-    for name, use in uses.items():
-        frame[name] = cells.of_data(frame[name], use, name in source.raw).array
-    found = Axes.find(source, **axes, others=frame)
-    if found.origin == "geometry" and source.sites is not None:
-        sites = source.sites.assign(z=source.heights)[list(found.names)]
+    if source.sites is None:
+        # A table's sites are known by their names alone, so its file is sent only once.
+        found = Axes.find(source, **axes, others=pd.DataFrame(columns=list(uses)))
+        frame, sites = _with_sites(source, uses, found)
     else:
-        sites = columns_of(source, found.names)
+        frame = pd.concat(cells.of_data(source, list(uses.items())), axis=1)
+        found = Axes.find(source, **axes, others=frame)
+        own = replace(source, frame=source.sites.assign(z=source.heights), refusals={})
+        _, sites = _with_sites(own if found.origin == "geometry" else source, {}, found)
     # A raster's empty cells are no mistake.
     complete = complete_rows([frame, sites], "are dropped" if drop_missing or source.raster else None)
     data = Data(frame[complete], sites[complete], found, terms, marks)

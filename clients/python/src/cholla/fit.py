@@ -1,5 +1,6 @@
 """A fitted model."""
 
+from collections.abc import Mapping
 from os import PathLike
 from typing import TYPE_CHECKING, Any
 
@@ -9,6 +10,7 @@ from numpy.typing import ArrayLike
 from .cluster import Cluster
 from .errors import NotFound
 from .prediction import Prediction
+from .reader import Codes
 from .records import Estimates, Interval, Precision, RatioTest
 from .sources import Table
 from .validation import Validation
@@ -102,12 +104,16 @@ class Fit:
         seed: int | None = None,
         precision: Precision = "mixed",
         progress: bool | None = None,
+        missing: Codes = None,
+        reading: Mapping[str, str] | None = None,
     ) -> Prediction:
         """Kriging at the estimates; see `Model.predict`."""
         return self.model.predict(
             self.parameters,
             sites,
             covariates,
+            missing=missing,
+            reading=reading,
             interval=interval,
             level=level,
             draws=draws,

@@ -9,6 +9,7 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from . import errors
+from .files import as_csv
 from .placement import Placement
 from .series import Series
 
@@ -64,8 +65,8 @@ def _krige(
         request = request | {"predict": sites.to_dict("list")}
     else:
         # A dataset must have values, though those of new sites are never read.
-        csv = sites.assign(value=0).to_csv(index=False).encode()
-        request = request | {"predict_at": placement.cluster.upload(csv, loan)}
+        csv = as_csv(sites.assign(value=0))
+        request = request | {"predict_at": placement.cluster.upload(csv, loan, missing="none")}
     (evaluation,) = Series(placement.cluster, placement.dataset, loan).run([request], 1, progress)
     if "error" in evaluation:
         raise errors.from_json(evaluation["error"])

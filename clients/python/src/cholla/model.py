@@ -25,11 +25,13 @@ from .kriging import krige
 from .marks import Marks
 from .placement import Placement, Ticket
 from .prediction import Prediction
+from .reader import Codes, Reader, options_of
 from .records import Estimates, Evaluation, Information, Interval, Method, Precision, Product, Transform
 from .series import progress_bar
-from .sites import EUCLIDEAN, GEOGRAPHIC, are_east_and_north, cells_at, hint_north_first, is_geographic, refuse_latitude_first
+from .sites import EUCLIDEAN, GEOGRAPHIC, are_east_and_north, cells_at, hint_north_first, is_geographic
 from .sources import Source, Table
-from .table import by_row, floats
+from .table import by_row, floats, naming_rows
+from .terms import names_in
 from .validation import Validation, deal, hold_out
 
 if TYPE_CHECKING:
@@ -56,6 +58,7 @@ class Spec:
     centre: Sequence[float] | None = None
     effects: str | None = None
     transform: Transform | None = None
+    reading: dict[str, Any] | None = None
 
 
 class Model:
@@ -72,6 +75,9 @@ class Model:
         crs: Their coordinate system, such as "EPSG:25832", unless the data has one. Maps are written with it, and new
             sites in another are projected into it.
         drop_missing: Leave out the rows with gaps, with a warning that counts them, instead of refusing them.
+        missing: Cells that are gaps, such as [-999, "-"], or "none" if usual codes such as -999 are meant.
+        reading: What a file may leave open: its "encoding", the order of its "dates", its "decimal" mark, which
+            "table" of several, and what to make of labels that differ in "spelling". A refusal says what to give.
         geographic: Whether they are longitude and latitude in degrees; by default, if they are so named.
         covariance: The field's, by a name that `cholla covariances` lists, or several as in "nested,anisotropic".
         transform: "log" models log(value + shift), and still predicts in the value's own units. A fit estimates the
@@ -81,7 +87,8 @@ class Model:
         effects: A column of labels. Rows that agree in it share a random level, of variance `effect_variance`, as
             `(1|station)` in a formula also says. Unless it is given, or is "none", `fit` gives each site an effect
             where sites repeat in time.
-        time: The column that a "spacetime" covariance reads, by default `time`. Dates are counted in days.
+        time: The column that a "spacetime" covariance reads, by default `time`, or those of the date and of the time
+            of day. Dates are counted in days.
         centre: For "anisotropic" on the sphere, the longitude and latitude at which east and north are taken; by
             default the mean direction of the sites.
         covariates: Columns of the mean, which may include coordinates. One that is not numeric is a factor.
@@ -111,12 +118,14 @@ class Model:
         # Lets a table with gaps be used as it is. Off, since dropping rows changes the answer. Turn it on once
         # the gaps are understood. Nothing was measured. See journal/clients.md.
         drop_missing: bool = False,
+        missing: Codes = None,
+        reading: Mapping[str, str] | None = None,
         covariance: str = "matern",
         transform: Transform | None = None,
         noise: str | None = None,
         replicate: str | None = None,
         effects: str | None = None,
-        time: str | None = None,
+        time: str | Sequence[str] | None = None,
         centre: Sequence[float] | None = None,
         covariates: Sequence[str] = (),
         intercept: bool = True,
@@ -129,7 +138,12 @@ class Model:
         product: Product | None = None,
         cluster: Cluster | None = None,
     ) -> None:
-        source = sources.read(data)
+        time = ",".join(time) if isinstance(time, Sequence) and not isinstance(time, str) else time
+        listed = [covariates] if isinstance(covariates, str) else list(covariates)
+        axes = coordinates.values() if isinstance(coordinates, Mapping) else () if coordinates is None else coordinates
+        expected = [*names_in("value" if value is None else value), *listed, *axes, *str(time or "time").split(","), replicate, noise, effects]
+        options = options_of(missing, reading)
+        source = sources.read(data, Reader(cluster, options), expected)
         if isinstance(value, str) and "~" in value and value not in source.frame:
             value, effects = split(value, effects)
         terms = choose_terms(source, value, covariates, intercept)
@@ -137,17 +151,17 @@ class Model:
             raise errors.InvalidInput('only covariance="spacetime" reads times; add that, or drop `time`')
         marks = Marks((time or "time") if "spacetime" in covariance else None, replicate, noise, source.is_file)
         marks = replace(marks, effects=None if effects in RESERVED else effects)
-        prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
+        with naming_rows(source.is_counted):
+            prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
         source.print_ranges(prepared.frame.columns)
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
         self._is_indexed = isinstance(data, pd.DataFrame)
         cluster = cluster or default_cluster()
         besides = "" if transform is None else f"?transform={quote(transform)}"
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}{besides}")
-        listed = [covariates] if isinstance(covariates, str) else list(covariates)
-        value, dropped = terms.response[0] if value is None else value, len(source.frame) - len(prepared.frame)
+        value, dropped = terms.response[0] if value is None else value, len(kept) - len(prepared.frame)
         centre = None if centre is None else [float(degrees) for degrees in centre]
-        spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects, transform)
+        spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects, transform, options)
         self._set_up(prepared, spec, cluster)
         self._resolve_centre()
 
@@ -184,6 +198,14 @@ class Model:
             return work(self._placement)
         self._placement = self._ticket.place(self.cluster, self._data.csv())
         return work(self._placement)
+
+    def _raise_if_failed(self, json: Any) -> Any:
+        """The cluster counts only the rows that were kept. Its refusal gets the user's own."""
+        if "error" not in json:
+            return json
+        rows = np.flatnonzero(self._table[1]) + 1 if self._table else range(1, self.n + 1)
+        message = re.sub(r"(?<=data row )\d+", lambda it: str(rows[int(it[0]) - 1]), json["error"]["message"])
+        raise errors.from_json(json["error"] | {"message": message})
 
     @property
     def cluster(self) -> Cluster:
@@ -252,7 +274,7 @@ class Model:
         """
         frame = _frame_of_arrays(sites, GEOGRAPHIC if geographic else EUCLIDEAN, covariates, None)
         if isinstance(sites, pd.DataFrame) and (geographic or (options.get("crs") and is_geographic(options["crs"]))):
-            refuse_latitude_first(list(sites.columns))
+            Reader(options.get("cluster")).are_degrees(sites.columns, True)
         if np.shape(values) != (len(frame),):
             raise errors.InvalidInput(f"give one value for each of the {len(frame)} sites")
         axes = [name for name in frame.columns if name in GEOGRAPHIC + EUCLIDEAN]
@@ -284,7 +306,7 @@ class Model:
         """The log-likelihood with its parts, its error bound, and the coefficients that maximize it."""
         request = self._request(parameters, self.precision) | {"gradient": gradient}
         [json] = self._with_data(lambda it: it.series.run([request], 1, progress))
-        _raise_if_failed(json)
+        self._raise_if_failed(json)
         names = list(self.covariance.parameters(parameters)._fields)
         return Evaluation(
             parameters=Parameters(**json["parameters"]),
@@ -330,7 +352,7 @@ class Model:
         evaluations = self._with_data(lambda it: it.series.run(requests, EVALUATIONS_IN_FLIGHT, progress))
         for index, json in zip(inside, evaluations, strict=True):
             try:
-                logliks[index] = _raise_if_failed(json)["loglik"]
+                logliks[index] = self._raise_if_failed(json)["loglik"]
             except errors.NotPositiveDefinite:
                 continue
         return logliks
@@ -422,7 +444,7 @@ class Model:
                 bar.update(json["ended"] - bar.n)
         if json["state"] == "cancelled":
             raise errors.Cancelled(f"fit {fit} was cancelled")
-        _raise_if_failed(json)
+        self._raise_if_failed(json)
         found = json["state"], json["dataset"], json.get("covariance", "matern"), json.get("mean")
         # A fit from an earlier version has no centre of its own.
         is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
@@ -447,6 +469,8 @@ class Model:
         seed: int | None = None,
         precision: Precision = "mixed",
         progress: bool | None = None,
+        missing: Codes = None,
+        reading: Mapping[str, str] | None = None,
     ) -> Prediction:
         """Kriging at new sites: a table, points or a raster with the covariates, or an array of each.
 
@@ -454,14 +478,17 @@ class Model:
 
         Any number of sites take one evaluation. It can add joint `draws` of the field, which a `seed` makes repeatable.
         An `interval` for the "field", or for a new "measurement", adds `lower` and `upper` with the probability `level`.
+        `missing` and `reading` are by default those of the model.
         """
+        reader = Reader(self.cluster, (self._spec.reading or {}) | options_of(missing, reading))
         if not sources.is_table(sites):
-            source = Source(_frame_of_arrays(sites, self._data.axes.names, covariates, self._data.terms.predictors))
+            source = Source(_frame_of_arrays(sites, self._data.axes.names, covariates, self._data.terms.predictors), reader=reader)
         elif covariates is None:
-            source = self._data.axes.with_system(sources.read(sites))
+            source = self._data.axes.with_system(sources.read(sites, reader, [*self._data.axes.names, *self._data.frame]))
         else:
             raise errors.InvalidInput("a table of new sites holds its own covariates; put them in it, or give two arrays")
-        (located, marks, columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
+        with naming_rows(source.is_counted):
+            (located, marks, columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
         if interval is not None:
             request |= {"interval": interval, "level": level}
         source.print_ranges(self._data.terms.predictors)
@@ -535,7 +562,7 @@ class Model:
                 raise errors.InvalidInput(f"a saved model lacks the column {groups!r}; give a label for each row")
             return self._data.frame[groups]
         source, kept = self._table
-        return cells.of_data(source.columns([groups])[groups], {cells.Use.FACTOR}, groups in source.raw)[kept]
+        return cells.of_data(source, [(groups, {cells.Use.FACTOR})])[0][kept]
 
     def grid(self, size: int | tuple[int, int] = 100, bounds: Sequence[float] | None = None) -> pd.DataFrame:
         """A regular grid in the first two coordinates, over the data or over (x0, x1, y0, y1).
@@ -569,12 +596,6 @@ class Model:
         point = {"covariance": self.covariance.name, "parameters": self.covariance.parameters(parameters)._asdict()}
         point |= self._marks
         return {**point, "precision": precision, "method": self.method, "product": self.product, **self._mean}
-
-
-def _raise_if_failed(json: Any) -> Any:
-    if "error" in json:
-        raise errors.from_json(json["error"])
-    return json
 
 
 def _own_names(array: Any, usual: list[str], pattern: str) -> list[str]:

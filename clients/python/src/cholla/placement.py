@@ -55,7 +55,7 @@ class Ticket:
     def place(self, cluster: Cluster, csv: bytes) -> Placement:
         _end_loans()
         loan = uuid.uuid4().hex
-        placement = Placement(cluster, cluster.upload(csv, loan), loan)
+        placement = Placement(cluster, cluster.upload(csv, loan, missing="none"), loan)
         _loans[loan], _placements[self.key] = (cluster, ref(placement)), placement
         return placement
 

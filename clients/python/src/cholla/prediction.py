@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import extras, layers, rasters, scales
+from . import extras, files, layers, rasters, scales
 from .errors import InvalidInput
 from .kriging import FURTHER
 from .sites import are_east_and_north, cells_at, without_roles
@@ -161,7 +161,7 @@ class Prediction:
             case ".parquet":
                 self.to_frame().to_parquet(path, index=False)
             case ".csv":
-                self.to_frame().to_csv(path, index=False)
+                files.write_csv(self.to_frame(), path)
             case _:
                 raise InvalidInput(f"{path} must end in .tif, .nc, .gpkg, .parquet or .csv")
 

@@ -63,13 +63,7 @@ class Axes:
             names, crs = list(source.sites.columns), source.crs or crs
             names += ["z"] * _is_solid(source, names, geographic, crs, others)
         elif names is None:
-            found = [
-                pair for pair in (GEOGRAPHIC, EUCLIDEAN[:2]) if set(pair) <= set(source.frame.columns) - {others.columns[0]}
-            ]
-            if len(found) != 1:
-                columns = list(source.frame.columns)
-                raise InvalidInput(f"say which of {columns} hold the sites, as in coordinates=['east', 'north']")
-            names = EUCLIDEAN if found[0] != GEOGRAPHIC and "z" in source.frame and "z" not in others else found[0]
+            names, _ = source.reader.sites(source.frame, False, value=others.columns[:1], others=others.columns)
         elif source.sites is not None and _are_alike(columns_of(source, names[:2]), source.sites):
             if (str(names[1]).lower(), str(names[0]).lower()) in EAST_AND_NORTH:
                 raise InvalidInput(f"the columns {list(names[:2])} hold the geometry's x and y, but are named otherwise; drop `coordinates`, or rename them")
@@ -87,12 +81,7 @@ class Axes:
             if system.is_geographic and system.axis_info[0].unit_name.lower() != "degree":
                 raise InvalidInput(f"{system.name!r} is not in degrees; reproject the data to {WGS84}")
             geographic, crs = system.is_geographic, system.to_wkt()
-        if geographic is None:
-            geographic = are_named_as_degrees(names)
-        if len(names) not in ((2,) if geographic else (2, 3)):
-            raise InvalidInput("sites need a longitude and a latitude, or two or three Euclidean coordinates")
-        if geographic:
-            refuse_latitude_first(names)
+        geographic = source.reader.are_degrees(names, geographic)
         return cls(tuple(names), geographic, crs or (WGS84 if geographic else None), origin, None if crs or geographic else metres, is_east_first)
 
     @property
@@ -245,24 +234,14 @@ def _lengths(system: Any) -> set[float]:
 
 
 def columns_of(source: Source, names: Sequence[str]) -> pd.DataFrame:
-    """Coordinates from the columns with these names."""
+    """Coordinates from the columns with these names, wherever those put the sites."""
+    return pd.concat(of_data(source, as_coordinates(names), of_new_sites=True), axis=1)
+
+
+def as_coordinates(names: Sequence[str]) -> list[tuple[str, set[Use]]]:
     if len(set(names)) < len(names):
         raise InvalidInput(f"a column is named twice among the coordinates {list(names)}")
-    columns = source.columns(names)
-    return pd.DataFrame({name: of_data(columns[name], {Use.NUMBER}, name in source.raw) for name in names})
-
-
-def are_named_as_degrees(names: Sequence[Any]) -> bool:
-    lowered = [str(name).lower() for name in names]
-    geographic = lowered[0] in ("lon", "long", "longitude") and lowered[1:] in (["lat"], ["latitude"])
-    if not geographic and {"lat", "latitude"} & set(lowered):
-        raise InvalidInput("give longitude before latitude, and say geographic=True or False")
-    return geographic
-
-
-def refuse_latitude_first(names: Sequence[Any]) -> None:
-    if str(names[0]).lower() in ("lat", "latitude") or hint_north_first(names):
-        raise InvalidInput("give longitude before latitude")
+    return [(name, {Use.COORDINATE}) for name in names]
 
 
 def hint_north_first(names: Sequence[Any]) -> bool:

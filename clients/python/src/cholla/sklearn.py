@@ -15,7 +15,7 @@ from .covariance import Parameters
 from .errors import FitWarning, Inaccurate, InvalidInput, NotPositiveDefinite
 from .model import Model
 from .records import Precision
-from .sites import are_named_as_degrees, refuse_latitude_first
+from .reader import Reader
 from .table import floats
 
 # A covariate is left out if the earlier ones explain all but this share of it.
@@ -86,8 +86,7 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         table, values = validate_data(self, _unmasked(X), _unmasked(y), dtype=float, y_numeric=True, **limits)
         self.coordinates_ = [self._place(column) for column in self.coordinates]
         names = self.feature_names_in_[self.coordinates_] if hasattr(self, "feature_names_in_") else self.coordinates_
-        if geographic := are_named_as_degrees(names) if self.geographic is None else self.geographic:
-            refuse_latitude_first(names)
+        geographic = Reader(self.cluster).are_degrees(names, self.geographic)
         self.covariates_ = self._informative(table)
         options = {name: getattr(self, name) for name in ("covariance", "intercept", "reml", "cluster")} | {"geographic": geographic}
         model = Model.from_arrays(table[:, self.coordinates_], values, table[:, self.covariates_], **options)

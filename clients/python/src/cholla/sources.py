@@ -15,6 +15,7 @@ from pandas.api.types import infer_dtype
 from . import decoding, extras, files, systems
 from .errors import InvalidInput
 from .layers import axes_of, refusal
+from .reader import File, Reader, as_text
 from .table import require
 
 Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
@@ -32,6 +33,8 @@ class Source:
         crs: Their coordinate system, as text that pyproj reads.
         raster: A raster's two axes, with its rows running along the first.
         raw: The columns that hold a file's cells as text, whatever they mean.
+        file: The file, if the cluster is to read it. The frame then has only its header.
+        undecoded: What to say of a name that is not in that header, if the header is in another encoding.
         added: The columns that only repeat the `sites` or the `heights`.
         heights: The points' Z, if any has one.
         lost_system: The variable that a raster names for its coordinate system, if it has come without that.
@@ -52,13 +55,21 @@ class Source:
     metres: float | None = None
     is_transposed: bool = False
     refusals: Mapping[str, str] = field(default_factory=dict)
+    file: File | None = None
+    undecoded: str | None = None
+    reader: Reader = field(default_factory=Reader)
 
     def columns(self, names: Iterable[str]) -> pd.DataFrame:
         """These, for use."""
-        columns = require(self.frame, names)
+        columns = require(self.frame, names, self.undecoded)
         for name in columns.columns.intersection(list(self.refusals)):
             raise InvalidInput(self.refusals[name])
         return columns
+
+    @property
+    def is_counted(self) -> bool:
+        """Whether its index merely counts the rows of a file."""
+        return self.is_file and self.frame.index.equals(pd.RangeIndex(len(self.frame)))
 
     def print_ranges(self, names: Iterable[str]) -> None:
         """Of the layers that are used. A nodata that has lost its mark shows in nothing else."""
@@ -82,9 +93,14 @@ def _is_spatial(data: Any) -> bool:
     return any(hasattr(type(data), it) for it in ("crs", "__geo_interface__", "coord_system", "GetSpatialRef"))
 
 
-def read(data: Table) -> Source:
+def read(data: Table, reader: Reader, expected: Iterable[Any]) -> Source:
+    """The names that are `expected` help to find a file's header."""
     if isinstance(data, str | PathLike):
-        return replace(_open(data), is_file=True)
+        return replace(_open(data, reader, expected), is_file=True, reader=reader)
+    return replace(_held(data), reader=reader)
+
+
+def _held(data: Any) -> Source:
     if extras.belongs_to(data, "xarray"):
         return _cells(data)
     if extras.belongs_to(data, "geopandas"):
@@ -100,7 +116,7 @@ def read(data: Table) -> Source:
     return Source(pd.DataFrame(to_pandas() if callable(to_pandas) else data))
 
 
-def _open(path: str | PathLike[str]) -> Source:
+def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) -> Source:
     match ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower():
         case ".parquet" | ".pq" | ".geoparquet":
             frame = files.read_parquet(path)
@@ -108,11 +124,12 @@ def _open(path: str | PathLike[str]) -> Source:
             words = {name: it.map(str, na_action="ignore") for name, it in frame.items() if infer_dtype(it) == "boolean"}
             for name, column in words.items():
                 frame[name] = column
-            return replace(read(frame), raw=frozenset(map(str, words)))
+            return replace(_held(frame), raw=frozenset(map(str, words)))
         case ending if ending in decoding.ENDINGS:
-            return read(decoding.opened(path))
-    cells = files.read_csv(path)
-    return Source(cells, raw=frozenset(cells.columns))
+            return _held(decoding.opened(path))
+    file = File(files.contents_of(path), [as_text(name) for name in expected if name is not None])
+    header, undecoded = reader.header(file)
+    return Source(pd.DataFrame(columns=header), file=file, undecoded=undecoded)
 
 
 def _starts_as_parquet(path: str | PathLike[str]) -> bool:

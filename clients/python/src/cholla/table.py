@@ -1,6 +1,8 @@
 """Checks on the columns of a table."""
 
-from collections.abc import Iterable
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -10,12 +12,12 @@ from numpy.typing import ArrayLike, NDArray
 from .errors import DataWarning, InvalidInput, warn
 
 
-def require(frame: pd.DataFrame, names: Iterable[str]) -> pd.DataFrame:
-    """These columns, each once."""
+def require(frame: pd.DataFrame, names: Iterable[str], cause: str | None) -> pd.DataFrame:
+    """These columns, each once. The `cause` is why one may be lacking."""
     names = list(dict.fromkeys(names))
     for name in names:
         if name not in frame:
-            raise InvalidInput(f"there is no column {name!r}; the columns are {list(frame.columns)}")
+            raise InvalidInput(f"there is no column {name!r}; " + (cause or f"the columns are {list(frame.columns)}"))
         if list(frame.columns).count(name) > 1:
             raise InvalidInput(f"two columns are named {name!r}; rename or remove one")
     return frame[names]
@@ -29,6 +31,17 @@ def numeric(frame: pd.DataFrame) -> pd.DataFrame:
         if len(bad := frame.index[~np.isfinite(column.to_numpy(dtype=float, na_value=np.nan))]):
             raise InvalidInput(f"{name!r} is infinite or undefined at index {bad[0]}; correct or drop such rows")
     return frame.astype(float)
+
+
+@contextmanager
+def naming_rows(is_counted: bool) -> Iterator[None]:
+    """If an index merely counts the rows of a file, then refusals name the row, from 1 below the header."""
+    try:
+        yield
+    except InvalidInput as error:
+        if is_counted:
+            error.args = (re.sub(r"at index (\d+)", lambda it: f"in row {int(it[1]) + 1}", str(error), count=1),)
+        raise
 
 
 def floats(array: ArrayLike) -> NDArray[np.float64]:

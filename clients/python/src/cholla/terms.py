@@ -72,6 +72,9 @@ class Formula:
 
     def __init__(self, text: str, frame: pd.DataFrame) -> None:
         columns = [name for name in frame.columns if isinstance(name, str)]
+        # Within a call, Python would take the name `PM2.5` for an attribute.
+        dotted = {name for name in columns if "." in name and name.partition(".")[0] not in [*columns, "np", ""]}
+        text = re.sub(rf"{QUOTED}|(?<![\w.])[^\W\d][\w.]*", lambda it: f"`{it[0]}`" if it[0] in dotted else it[0], text)
         try:
             parsed = formulaic.Formula.from_spec(text, context={"__formulaic_variables_available__": columns})
             sides: list[Any] = [getattr(parsed, side, None) for side in ("lhs", "rhs")]
@@ -132,6 +135,13 @@ class Formula:
     def design(self, frame: pd.DataFrame) -> pd.DataFrame:
         design = pd.DataFrame(_matrix(self._spec, _widened(frame, self._right)))
         return numeric(design.iloc[:, 1:] if self.intercept else design)
+
+
+def names_in(text: Any) -> list[Any]:
+    """What may be columns, in a formula or in a plain name."""
+    if not isinstance(text, str) or "~" not in text:
+        return [text]
+    return [it[2] or it[0] for it in re.finditer(rf"{QUOTED}|[^\W\d][\w.]*+(?!\s*\()", text) if not it[1]]
 
 
 def _uses(side: Any) -> Iterator[tuple[str, Use]]:

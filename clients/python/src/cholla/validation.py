@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from . import lognormal
 from .errors import DataWarning, InvalidInput, warn
+from .files import as_csv
 from .kriging import krige
 from .placement import Placement
 from .prediction import exceedance
@@ -106,7 +107,7 @@ def hold_out(
         for fold in range(folds.max() + 1):
             narrowed, unknown = _narrowed(request, table, folds == fold)
             with cluster.loan() as loan:
-                rest = Placement(cluster, cluster.upload(table[folds != fold].to_csv(index=False).encode(), loan))
+                rest = Placement(cluster, cluster.upload(as_csv(table[folds != fold]), loan, missing="none"))
                 rows[folds == fold] = krige(rest, narrowed, table[folds == fold], progress).gaussian()
             rows[unknown, 1] = np.inf
         if (unscored := np.isinf(rows[:, 1]).sum()) == len(rows):

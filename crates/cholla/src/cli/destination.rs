@@ -110,6 +110,24 @@ impl Destination {
     }
 }
 
+/// The header of a table that has the user's columns `before` and `after` a command's `results`. One of the user's that
+/// would share its name, as a third coordinate does with the score `z`, gets brackets.
+pub fn csv_header<'a>(
+    before: &[String],
+    results: &[&str],
+    after: impl IntoIterator<Item = &'a String>,
+) -> Vec<String> {
+    let mut header = Vec::from_iter(results.iter().map(|&name| name.to_owned()));
+    for mut name in before.iter().cloned().chain(after.into_iter().cloned()) {
+        while header.contains(&name) {
+            name = format!("({name})");
+        }
+        header.push(name);
+    }
+    header[..results.len() + before.len()].rotate_left(results.len());
+    header.iter().map(|name| table::for_spreadsheet(name).into()).collect()
+}
+
 /// Tries to keep what `error` has kept from its place in a private temporary file, and adds to the error where that is.
 pub fn rescue(error: Error, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Error {
     let keep = || -> io::Result<PathBuf> {

@@ -138,7 +138,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         output::note(format_args!("The fit goes on without you: `cholla fits follow {id}` returns to it"));
     }
     match session.attend(&mut interrupts, async |client| follow(client, id).await).await {
-        Ok(fit) => {
+        Ok(mut fit) => {
+            fit.error = fit.error.map(|error| data.rows.relocate(error));
             let range_unit = match data.dataset.is_geographic() {
                 true => "km".into(),
                 false => format!("units of {}", data.axis_names().join(", ")),

@@ -1,6 +1,6 @@
 //! Data with a model whose parameters are known: from flags, or from what `cholla fit --json` printed.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use api::{Error, Mean};
 use covariance::Model;
@@ -53,11 +53,6 @@ pub struct Given {
 }
 
 impl GivenOptions {
-    /// Of the measurements.
-    pub fn path(&self) -> &Path {
-        &self.data
-    }
-
     /// Whether the user said what the mean is.
     pub fn has_mean(&self) -> bool {
         self.fit.is_some() || self.mean.any()

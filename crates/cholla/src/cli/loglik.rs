@@ -73,7 +73,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     session.tidy(&outcome).await;
     let (evaluation, written) = outcome?;
     if let Some(error) = evaluation.error.clone() {
-        return Err(Failure::of(&evaluation, error));
+        return Err(Failure::of(&evaluation, data.rows.relocate(error)));
     }
     output.result_after(written, &evaluation, |evaluation| summary(evaluation, session.dataset.n))?;
     Ok(())

@@ -107,16 +107,6 @@ enum Command {
         /// The shell that will source it
         shell: clap_complete::Shell,
     },
-    /// Print a Parquet file as CSV, for the R client
-    #[command(hide = true)]
-    Csv {
-        file: std::path::PathBuf,
-        // Tells a label that is stored as text from a number. Off, since the output is then no plain CSV. Only
-        // the clients need turn it on. Nothing was measured. See journal/bug-three-readers.md.
-        /// First say how each column is stored
-        #[arg(long)]
-        kinds: bool,
-    },
     /// Make a temporary folder, print its path, and remove it when standard input closes
     #[command(hide = true)]
     Scratch,
@@ -183,10 +173,6 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "cholla", &mut script);
             Ok(output::print(|out| out.write_all(&script))?)
-        }
-        Command::Csv { file, kinds } => {
-            let table = data::as_csv(&file, kinds)?;
-            Ok(output::print(|out| out.write_all(&table))?)
         }
         Command::Scratch => Ok(local::scratch::keep().map_err(cannot("keep a temporary folder"))?),
         Command::Embed(options) => block_on(local::embed::run(options, output)),

@@ -9,10 +9,11 @@ use node::memory::sizes;
 use node::{Budget, parse_size, records};
 use serde::Serialize;
 
+use super::data::{ColumnOptions, Data, Terms};
+use super::invalid;
 use super::model::ParameterOptions;
 use super::output::{self, Output, count, rough};
 use super::progress;
-use super::{invalid, read};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -67,6 +68,9 @@ pub struct Options {
 
     #[command(flatten, next_help_heading = "The point")]
     parameters: ParameterOptions,
+
+    #[command(flatten)]
+    columns: ColumnOptions,
 }
 
 #[derive(Serialize)]
@@ -140,11 +144,11 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
 
 /// The number of sites, the first attempt and the one that is likely to answer, and how hard that is.
 fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Error> {
-    let csv = options.data.as_deref().map(read).transpose()?;
-    let dataset = csv.map(|csv| geometry::Dataset::from_csv(&csv).map_err(invalid)).transpose()?;
+    let model = options.parameters.or(covariance::simulate::Case::Medium.model())?;
+    let read = |path| Data::read(path, &options.columns, &Terms::default(), &model);
+    let dataset = options.data.as_deref().map(read).transpose()?.map(|data| data.dataset);
     let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
     let precision = Mode::from(options.precision);
-    let model = options.parameters.or(covariance::simulate::Case::Medium.model())?;
     let gradient: Vec<_> = (0..model.names().count()).filter(|_| options.gradient).collect();
     let repeats = dataset.as_ref().map_or(0, |it| sites.saturating_sub(it.sites().estimate_distinct()));
     let by = |method| {

@@ -7,7 +7,7 @@ use api::client::Client;
 use api::{Code, Error};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use super::data::Data;
+use super::data::{Data, Rows};
 use super::local::{Resources, scratch::ScratchCluster};
 use super::{cannot, invalid, progress};
 
@@ -72,6 +72,8 @@ pub enum Keeping {
 pub struct Session {
     pub client: Client,
     pub dataset: api::Dataset,
+    /// Which rows of the user's file the dataset has.
+    rows: Rows,
     /// Held for its lifetime: the nodes stop when it is dropped.
     scratch: Option<ScratchCluster>,
 }
@@ -97,7 +99,7 @@ impl Session {
             (client, None)
         };
         let _spinner = progress::spinner("storing the data");
-        Ok(Self { dataset: client.upload(data.csv.clone()).await?, client, scratch })
+        Ok(Self { dataset: client.upload(data.csv.clone()).await?, rows: data.rows.clone(), client, scratch })
     }
 
     /// Whether the cluster outlives this command.
@@ -146,7 +148,7 @@ impl Session {
             }
         };
         tokio::select! {
-            outcome = interrupts.guard(work(&mut self.client)) => outcome,
+            outcome = interrupts.guard(work(&mut self.client)) => outcome.map_err(|it| self.rows.relocate(it)),
             error = extinct => Err(error),
         }
     }

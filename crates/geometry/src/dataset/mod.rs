@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 pub use columns::Columns;
 pub use error::{CellProblem, DataError};
-pub use table::{MAX_ROWS, Table, is_gap};
+pub use table::{MAX_ROWS, Table};
 
 use tile::{Intact, Sealed};
 
@@ -132,12 +132,22 @@ impl Dataset {
 
     /// Checks a file as [`read`](Self::read) does, but keeps nothing of it.
     pub fn check(source: &dyn Source) -> Result<Census, DataError> {
+        Ok(Self::check_each(source, |_, _| ())?.0)
+    }
+
+    /// The same, and `visit` sees the coordinates and the value of each row. Says too whether the sites are degrees.
+    pub fn check_each(
+        source: &dyn Source,
+        mut visit: impl FnMut([f64; 3], f64),
+    ) -> Result<(Census, bool), DataError> {
         let (mut rows, mut distinct) = (0, Distinct::default());
-        each_row(Table::open(source.open())?, |point, _| {
+        let axes = each_row(Table::open(source.open())?, |point, value| {
             rows += 1;
             distinct.add(point.into_iter());
+            visit(point, value);
         })?;
-        Ok(Census { rows, repeats: rows.saturating_sub(distinct.estimate()), checks_labels: true })
+        let census = Census { rows, repeats: rows.saturating_sub(distinct.estimate()), checks_labels: true };
+        Ok((census, axes[0].0 == "lon"))
     }
 
     /// The [centre](Centre::of) of a file's [sample](Self::sample), without holding its rows.

@@ -98,7 +98,9 @@ impl<'a> Table<'a> {
 
     /// A cell of the current row, without the spaces around it.
     pub fn text(&self, column: usize) -> Cow<'_, str> {
-        String::from_utf8_lossy(self.record[column].trim_ascii())
+        // The strict check is the faster, and nearly always passes.
+        let cell = self.record[column].trim_ascii();
+        str::from_utf8(cell).map_or_else(|_| String::from_utf8_lossy(cell), Cow::from)
     }
 
     /// A cell of the current row, as a number that can be computed with.
@@ -109,6 +111,7 @@ impl<'a> Table<'a> {
     pub(super) fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
         let text = self.text(column);
         let problem = match text.parse::<f64>() {
+            Ok(number) if number.is_finite() && domain(number).is_none() => return Ok(number),
             _ if is_gap(&text) => CellProblem::Missing,
             Ok(number) if number.is_infinite() => CellProblem::TooLarge,
             Ok(number) => match domain(number) {
@@ -141,6 +144,12 @@ impl<'a> Table<'a> {
         if self.reader.position().byte() > MAX_BYTES {
             return Err(DataError::TooLarge);
         }
+        let all = self.record.as_slice();
+        if all.len() <= MAX_FIELD_BYTES
+            && !all.iter().fold(false, |found, byte| found | matches!(byte, b'\n' | b'\r'))
+        {
+            return Ok(more);
+        }
         for (field, column) in self.record.iter().zip(1..) {
             if field.iter().any(|byte| matches!(byte, b'\n' | b'\r')) {
                 return Err(DataError::OpenQuote { row, column });
@@ -154,15 +163,15 @@ impl<'a> Table<'a> {
 }
 
 /// Whether a cell among numbers stands for a missing one.
-pub fn is_gap(text: &str) -> bool {
+fn is_gap(text: &str) -> bool {
     ["", "na", "n/a", "null", "none", "nan", "+nan", "-nan"]
         .iter()
         .any(|word| text.eq_ignore_ascii_case(word))
 }
 
+/// The start of a text, with `?` for any character that is undecoded or could steer a terminal.
 fn excerpt(text: &str) -> String {
-    match text.char_indices().nth(80) {
-        Some((end, _)) => format!("{}...", &text[..end]),
-        None => text.into(),
-    }
+    let end = text.char_indices().nth(80).map_or(text.len(), |(end, _)| end);
+    let start = text[..end].replace(|it: char| it.is_control() || it == char::REPLACEMENT_CHARACTER, "?");
+    start + if end < text.len() { "..." } else { "" }
 }

@@ -144,13 +144,31 @@ impl Datasets {
         self.files.draft()
     }
 
-    /// Checks a file as a dataset, in its `owner`'s turn.
-    pub async fn check(&self, owner: &str, file: Verified) -> Result<Census, api::Error> {
-        let turn = self.transfers.take(owner, 1).await;
+    /// Checks a file as a dataset, in its `owner`'s turn. Its rows must pass any `screen` too.
+    pub async fn check(
+        &self,
+        owner: &str,
+        file: Verified,
+        mut screen: Option<table::Screen>,
+    ) -> Result<Census, api::Error> {
         let files = self.files.clone();
-        let check =
-            move || geometry::Dataset::check(&file).map_err(|why| files.blame(&file, api::invalid(why)));
-        turn.hold_during(check).await
+        let check = move || {
+            let visit = |site, value| screen.iter_mut().for_each(|screen| screen.add(site, value));
+            let checked = geometry::Dataset::check_each(&file, visit);
+            let (census, is_geographic) = checked.map_err(|why| files.blame(&file, api::invalid(why)))?;
+            screen.map_or(Ok(()), |screen| screen.finish(is_geographic)).map_err(api::invalid)?;
+            Ok(census)
+        };
+        self.in_turn(owner, check).await
+    }
+
+    /// Does a pass over a file in its `owner`'s turn.
+    pub async fn in_turn<T: Send + 'static>(
+        &self,
+        owner: &str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.transfers.take(owner, 1).await.hold_during(work).await
     }
 
     /// Returns once the file has passed its `check`, and would survive the loss of any one node, or of one zone in three.

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use ledger::{Caller, DatasetId, Upload};
 use serde::Deserialize;
+use table::Screen;
 
 use super::app::App;
 use super::body::Arriving;
@@ -21,20 +22,34 @@ use super::loans::Loan;
 use crate::datasets::{LARGEST_FILE, PART, Verified};
 
 /// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
-const UPLOAD_BYTES: u64 = 3 << 20;
+pub const UPLOAD_BYTES: u64 = 3 << 20;
 /// What a download has in memory: a part, the next one, and the buffers of the connection and of the system.
 pub const DOWNLOAD_BYTES: u64 = 4 * PART as u64;
 
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Codes {
+    /// `none`, if numbers such as -999 and sites at 0,0 are meant. Otherwise those are refused where they stand apart.
+    missing: Option<String>,
+}
+
 /// Upload a CSV file, plain or gzipped. Answers once it is on two disks.
-#[utoipa::path(post, path = "/v1/datasets", tag = "datasets", params(Loan),
+#[utoipa::path(post, path = "/v1/datasets", tag = "datasets", params(Loan, Codes),
     request_body(content = String, content_type = "text/csv"), responses((status = OK, body = Dataset)))]
 pub async fn upload(
     app: App,
     Bearer(caller): Bearer,
     Key(key): Key,
     Query(loan): Query<Loan>,
+    Query(codes): Query<Codes>,
     body: Body,
 ) -> Reply<Dataset> {
+    if codes.missing.as_ref().is_some_and(|missing| missing != "none") {
+        return Err(invalid(
+            "a dataset has no gaps, so `missing` can only be `none`; remove the rows that have a code",
+        ));
+    }
+    let is_screened = codes.missing.is_none();
     let mut body = Arriving::new(body, LARGEST_FILE)?;
     app.holding.reserve(UPLOAD_BYTES).await?;
     let mut incoming = app.node.datasets.receive(&caller, key.clone());
@@ -47,7 +62,9 @@ pub async fn upload(
         app.ledger.confirm_token().await?;
         let (datasets, owner) = (&app.node.datasets, &caller.owner);
         let check = |file: Verified| {
-            app.holding.giving_way(UPLOAD_BYTES, move || datasets.check(owner, file.clone()))
+            app.holding.giving_way(UPLOAD_BYTES, move || {
+                datasets.check(owner, file.clone(), is_screened.then(Screen::default))
+            })
         };
         datasets.copy(incoming, check).await
     };

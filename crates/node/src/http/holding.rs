@@ -35,7 +35,7 @@ pub type Condition = Arc<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
 pub struct Holding {
     shares: Shares,
     /// The most that one request may hold, which leaves a quarter for the others.
-    largest: u64,
+    pub largest: u64,
     /// Once the token has been checked. With its hash, if it is one that can be revoked.
     pub bearer: OnceLock<(Caller, Option<Digest>)>,
     pub condition: OnceLock<Condition>,

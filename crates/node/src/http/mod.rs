@@ -23,6 +23,7 @@ mod room;
 mod runs;
 mod server;
 mod socket;
+mod tables;
 mod tokens;
 
 use std::sync::Arc;
@@ -55,6 +56,7 @@ fn router() -> Router<App> {
         .routes(routes!(datasets::delete_dataset))
         .routes(routes!(datasets::content))
         .routes(routes!(datasets::centre))
+        .routes(routes!(tables::read_table))
         .routes(routes!(loans::end_loan))
         .routes(routes!(covariances::list_covariances))
         .routes(routes!(covariances::describe_covariance))

@@ -34,7 +34,7 @@ pub struct Account {
     /// The bytes of bodies and answers.
     pub requests: Shares,
     /// What runs and chores may have, beside the small lane.
-    capacity: u64,
+    pub capacity: u64,
     book: Mutex<Book>,
     /// Those that are cheapest to fill again come first.
     caches: Mutex<Vec<Weak<dyn Cache>>>,

@@ -1,33 +1,34 @@
-//! How the user's columns become those that the cluster reads: renamed, without gaps, and with factors expanded.
+//! How the user's columns become those that the cluster reads: renamed, and with factors expanded.
 
-use std::collections::BTreeSet;
-use std::fmt::Display;
-use std::path::Path;
-use std::slice::from_ref;
+use std::io::Write;
 
 use api::{Error, invalid};
 use covariance::MAX_COVARIATES;
-use geometry::{CellProblem, DataError, Table, is_gap};
+use geometry::CellProblem;
+use itertools::Itertools;
+use rayon::prelude::*;
+use table::{Holds, Levels, Use, Wanted};
 
-use super::labels::{Census, Labels, Storage, check_encoding};
-use super::{File, moments};
+use super::file::Cells;
+use super::rows::Rows;
 
 /// A covariate under one of these names would be read as something else.
 const RESERVED: [&str; 7] = ["x", "y", "z", "lon", "lat", "value", "intercept"];
+const SECONDS_A_DAY: f64 = 86_400.0;
 
 /// One of the user's columns, and what it becomes.
 #[derive(Clone, PartialEq)]
 pub struct Column {
-    /// Its name in the user's file.
-    pub source: String,
+    /// What is asked of the user's file.
+    pub wanted: Wanted,
     /// Its name for the cluster.
     name: String,
     kind: Kind,
-    /// In the file that is being read.
-    storage: Storage,
+    /// Whether new sites may have labels that the data lacks.
+    is_open: bool,
 }
 
-/// It is learnt from the data, and holds for new sites too.
+/// It is [learnt](Column::learn) from the data, and holds for new sites too.
 #[derive(Clone, PartialEq)]
 enum Kind {
     Number,
@@ -37,146 +38,133 @@ enum Kind {
     Days,
     /// Each level becomes a column of zeros and ones, but for the first if that is the reference.
     Factor {
-        levels: Labels,
+        levels: Levels,
         has_reference: bool,
     },
-    /// Unless the labels can stay `as_they_are`, their places stand for them: new sites and folds have only doubles.
+    /// Unless the labels have `values`, their places stand for them: new sites and folds have only doubles.
     Replicate {
-        labels: Labels,
-        as_they_are: bool,
-        has_number_gaps: bool,
+        levels: Levels,
+        values: Option<Vec<f64>>,
     },
 }
 
 impl Column {
-    pub fn renamed(source: &str, name: &str) -> Self {
-        Self { source: source.into(), name: name.into(), kind: Kind::Number, storage: Storage::Other }
+    pub fn new(source: &str, name: &str, role: Use) -> Self {
+        Self {
+            wanted: Wanted::new(source.trim(), role),
+            name: name.trim().into(),
+            kind: Kind::Number,
+            is_open: false,
+        }
+    }
+
+    /// One that keeps its name if it can. `others` are the coordinates and the value, which it may repeat.
+    pub fn beside(source: &str, role: Use, others: &[Self]) -> Self {
+        let source = source.trim();
+        let is_itself = others.iter().any(|other| other.source() == source && other.name == source);
+        let is_reserved = RESERVED.contains(&source) && !is_itself;
+        Self::new(source, &if is_reserved { format!("({source})") } else { source.into() }, role)
+    }
+
+    /// Labels that group the rows.
+    pub fn replicate(source: &str) -> Self {
+        Self::beside(source, Use::Replicate, &[])
+    }
+
+    /// The same, if new sites may be in other groups.
+    pub fn open(source: &str) -> Self {
+        Self { is_open: true, ..Self::replicate(source) }
     }
 
     /// Standard deviations, which become variances.
-    pub fn squared(source: &str, name: &str) -> Self {
-        Self { kind: Kind::Squared, ..Self::renamed(source, name) }
+    pub fn squared(source: &str) -> Self {
+        Self { kind: Kind::Squared, ..Self::new(source, &format!("{source}^2"), Use::Number) }
     }
 
-    /// The same column, in this file.
-    pub(super) fn within(self, file: &File) -> Self {
-        Self { storage: file.storage(&self.source), ..self }
+    /// Its name in the user's file.
+    pub fn source(&self) -> &str {
+        &self.wanted.name
     }
 
-    fn is_typed_text(&self) -> bool {
-        self.storage == Storage::Text
-    }
-
-    /// Its cells are the labels of replicates.
-    pub fn make_replicate(&mut self, csv: &[u8]) -> Result<(), Error> {
-        let census = self.census(csv)?;
-        let has_number_gaps = !self.is_typed_text() && census.has_numbers() && census.word.is_none();
-        self.kind = Kind::Replicate { labels: Labels::default(), as_they_are: false, has_number_gaps };
+    /// Takes its kind, and any levels, from the data's complete rows. In a mean that has no constant term so far, each
+    /// level of a factor gets a coefficient.
+    pub fn learn(&mut self, cells: &Cells, has_constant: &mut bool) -> Result<(), Error> {
+        let is_dated = matches!(cells.holds, Holds::Moments { .. });
+        let Some(levels) = cells.levels_in_use() else {
+            match self.wanted.uses[0] {
+                Use::Time if is_dated => (self.kind, self.wanted.dated) = (Kind::Days, Some(true)),
+                Use::Time => self.wanted.dated = Some(false),
+                Use::Term => self.wanted.uses = vec![Use::Number],
+                _ => {}
+            }
+            return Ok(());
+        };
+        if self.wanted.uses == [Use::Replicate] {
+            self.kind = Kind::Replicate { values: levels.values().filter(|_| !self.is_open), levels };
+            return Ok(());
+        }
+        let [least, most] = [1, MAX_COVARIATES].map(|count| count + usize::from(*has_constant));
+        let (name, count) = (self.source().to_owned(), levels.spellings.len());
+        if !(least..=most).contains(&count) {
+            return Err(invalid(format!(
+                "a factor needs {least} to {most} levels, and `{name}` has {count}; drop it"
+            )));
+        }
+        let kind = Kind::Factor { levels, has_reference: std::mem::replace(has_constant, true) };
+        *self = Self { kind, ..Self::new(&name, &name, Use::Factor) };
         Ok(())
     }
 
-    /// Its cells are times: numbers, or else dates.
-    pub fn make_time(&mut self, csv: &[u8]) -> Result<(), Error> {
-        let census = self.census(csv)?;
-        if !census.has_numbers() && census.word.is_some() {
-            self.kind = Kind::Days;
-        }
-        Ok(())
-    }
-
-    /// Whether it is a factor without being declared one. Numbers with a mistake among them are refused.
-    pub fn holds_text(&self, csv: &[u8]) -> Result<bool, Error> {
-        let census = self.census(csv)?;
-        let (looks_numeric, word) = match self.is_typed_text() {
-            true => (census.has_many_numbers(), census.word.as_ref().or(census.gap_word.as_ref())),
-            false => (census.has_numbers(), census.word.as_ref()),
+    /// A number for each of these `rows`. For a factor it is the place of the row's level.
+    pub fn converted(&self, cells: Cells, rows: &Rows) -> Result<Vec<f64>, Error> {
+        let each = |of: fn(f64) -> f64, numbers: Vec<f64>| Ok(numbers.into_iter().map(of).collect());
+        let (levels, values) = match &self.kind {
+            Kind::Number => return Ok(cells.numbers),
+            // A negative one stays so, and is refused as a variance.
+            Kind::Squared => return each(|it| if it >= 0.0 { it * it } else { it }, cells.numbers),
+            Kind::Days => return each(|seconds| seconds / SECONDS_A_DAY, cells.numbers),
+            Kind::Factor { levels, .. } => (levels, &None),
+            Kind::Replicate { levels, values } => (levels, values),
         };
-        match word {
-            Some((row, word)) if looks_numeric => Err(self.refusal(
-                *row,
-                format!("{word:?} is not a number, as other cells are; correct it, or name the column in --factors"),
-            )),
-            _ if !self.is_typed_text() && census.has_numbers() => Ok(false),
-            _ => census.many_amounts.map_or(Ok(true), |(row, text)| {
-                let advice = "make them numbers such as 1.5, or name the column in --factors";
-                Err(self.refusal(row, format!("{text:?} and many like it are text; {advice}")))
-            }),
-        }
-    }
-
-    fn census(&self, csv: &[u8]) -> Result<Census, Error> {
-        let ((mut table, places), mut census, mut row) = (open(csv, from_ref(self))?, Census::default(), 0);
-        while table.advance().map_err(invalid)? {
-            row += 1;
-            let text = table.text(places[0]);
-            if !text.is_empty() {
-                census.add(row, &text);
+        let places = levels.places(cells.labels(), rows.options());
+        let number = |(index, &code): (usize, &f64)| match places[code as usize] {
+            Some(place) => Ok(values.as_ref().map_or(place as f64, |values| values[place])),
+            None if self.is_open => Ok(levels.spellings.len() as f64 + code),
+            None => {
+                let reason = match self.is_factor() {
+                    true => format!(
+                        "is not among the levels of the data ({}), or could be several of them",
+                        levels.spellings.join(", ")
+                    ),
+                    false => CellProblem::UnknownReplicate.to_string(),
+                };
+                let (row, label) = (rows.number(index), &cells.labels().spellings[code as usize]);
+                Err(invalid(format!("row {row}, column `{}`: {label:?} {reason}", self.source())))
             }
-        }
-        Ok(census)
-    }
-
-    fn refusal(&self, row: usize, reason: impl Display) -> Error {
-        invalid(format!("row {row}, column `{}`: {reason}", self.source))
-    }
-
-    /// What the cluster reads for one of its cells.
-    fn converted(&self, text: &str) -> Result<Vec<String>, String> {
-        let cell = match &self.kind {
-            Kind::Factor { levels, has_reference } => {
-                let all = levels.spellings();
-                let place = levels.place(text, self.storage).ok_or_else(|| {
-                    format!("{text:?} is not among the levels of the data ({}), or could be several of them", all.join(", "))
-                })?;
-                let indicator = |level| u8::from(level == place).to_string();
-                return Ok((usize::from(*has_reference)..all.len()).map(indicator).collect());
-            }
-            Kind::Replicate { labels, as_they_are, .. } => match labels.place(text, self.storage) {
-                Some(_) if *as_they_are => text.into(),
-                Some(place) => place.to_string(),
-                None => return Err(format!("{text:?} {}", CellProblem::UnknownReplicate)),
-            },
-            Kind::Squared => match text.parse::<f64>() {
-                Ok(number) if number >= 0.0 => format!("{:?}", number * number),
-                _ => text.into(),
-            },
-            Kind::Days => moments::days(text).map(|days| format!("{days:?}")).ok_or_else(|| {
-                format!("{text:?} is not a date; write every time as a number, or as in 2021-03-04 05:06:07 and in UTC")
-            })?,
-            Kind::Number => text.into(),
         };
-        Ok(vec![cell])
-    }
-
-    /// A covariate. `others` are the coordinates and the value, which it may repeat.
-    pub fn covariate(source: &str, is_factor: bool, others: &[Self]) -> Self {
-        let is_itself = others.iter().any(|other| other.source == source && other.name == source);
-        let is_reserved = RESERVED.contains(&source) && !is_itself;
-        let name = if is_reserved && !is_factor { format!("({source})") } else { source.into() };
-        let factor = Kind::Factor { levels: Labels::default(), has_reference: true };
-        Self { kind: if is_factor { factor } else { Kind::Number }, ..Self::renamed(source, &name) }
+        cells.numbers.iter().enumerate().map(number).collect()
     }
 
     /// The columns that it becomes.
     pub fn names(&self) -> Vec<String> {
         let Kind::Factor { levels, has_reference } = &self.kind else { return vec![self.name.clone()] };
-        let levels = levels.spellings().iter().skip(usize::from(*has_reference));
+        let levels = levels.spellings.iter().skip(usize::from(*has_reference));
         levels.map(|level| format!("{}={level}", self.name)).collect()
     }
 
     /// Whether the cluster can read it as it is.
     pub fn is_unchanged(&self) -> bool {
-        self.keeps_its_cells() && self.source == self.name
+        self.keeps_its_cells() && self.source() == self.name
     }
 
     fn keeps_its_cells(&self) -> bool {
-        matches!(self.kind, Kind::Number | Kind::Replicate { as_they_are: true, .. })
+        matches!(self.kind, Kind::Number | Kind::Replicate { values: Some(_), .. })
     }
 
     /// Whether the cluster gets the same cells for both.
     fn repeats(&self, other: &Self) -> bool {
         let are_alike = self.kind == other.kind || self.keeps_its_cells() && other.keeps_its_cells();
-        are_alike && self.source == other.source && self.name == other.name
+        are_alike && self.source() == other.source() && self.name == other.name
     }
 
     pub fn is_factor(&self) -> bool {
@@ -186,17 +174,7 @@ impl Column {
     /// The level that the others are compared with, if this is a factor that has one.
     pub fn reference(&self) -> Option<&String> {
         let Kind::Factor { levels, has_reference: true } = &self.kind else { return None };
-        levels.spellings().first()
-    }
-
-    fn is_missing(&self, text: &str) -> bool {
-        match self.kind {
-            Kind::Number | Kind::Squared | Kind::Days | Kind::Replicate { has_number_gaps: true, .. } => {
-                is_gap(text)
-            }
-            // `none` and `null` may well be labels.
-            _ => text.is_empty() || !self.is_typed_text() && ["NA", "NaN"].contains(&text),
-        }
+        levels.spellings.first()
     }
 }
 
@@ -218,179 +196,64 @@ pub fn name_apart(columns: &mut [Column]) {
     }
 }
 
-/// The rows of a file that have every column.
-pub struct Rows {
-    /// Their numbers in the file, from 1.
-    kept: Vec<usize>,
-    /// For each column, the rows that lack it.
-    gaps: Vec<usize>,
-    total: usize,
+/// One of the cluster's columns.
+pub struct Sent<'a> {
+    pub name: String,
+    converted: &'a [f64],
+    /// The level that it indicates, if it is of a factor.
+    level: Option<f64>,
 }
 
-impl Rows {
-    pub fn find(csv: &[u8], columns: &[Column], drop_missing: bool) -> Result<Self, Error> {
-        let (mut table, places) = open(csv, columns)?;
-        let mut rows = Self { kept: Vec::new(), gaps: vec![0; columns.len()], total: 0 };
-        while table.advance().map_err(invalid)? {
-            rows.total += 1;
-            let missing = Vec::from_iter(
-                (0..columns.len()).filter(|&at| columns[at].is_missing(&table.text(places[at]))),
-            );
-            match missing.first() {
-                None => rows.kept.push(rows.total),
-                Some(_) if drop_missing => missing.iter().for_each(|&at| rows.gaps[at] += 1),
-                Some(&at) => {
-                    let (row, column, text) = (rows.total, &columns[at].source, table.text(places[at]));
-                    return Err(invalid(format!(
-                        "row {row}, column `{column}`: {text:?} is a missing value; fill it in, remove the row, or pass --drop-missing"
-                    )));
-                }
-            }
-        }
-        match rows.report(columns) {
-            Some(report) if rows.kept.is_empty() => Err(invalid(format!("no row is complete. {report}"))),
-            _ => Ok(rows),
-        }
+impl<'a> Sent<'a> {
+    /// All that some columns become, from their [converted](Column::converted) cells. A name comes only once.
+    pub fn all(columns: &[Column], converted: &'a [Vec<f64>]) -> Vec<Self> {
+        let of = |(column, converted): (&Column, &'a Vec<f64>)| {
+            let (names, is_factor) = (column.names().into_iter(), column.is_factor());
+            let levels = u32::from(column.reference().is_some())..;
+            names.zip(levels).map(move |(name, level)| Self {
+                name,
+                converted,
+                level: is_factor.then_some(level.into()),
+            })
+        };
+        columns.iter().zip(converted).flat_map(of).unique_by(|it| it.name.clone()).collect()
     }
 
-    /// The number in the file of one of them.
-    pub fn number(&self, index: usize) -> usize {
-        self.kept[index]
+    fn at(&self, row: usize) -> f64 {
+        self.level.map_or(self.converted[row], |level| f64::from(self.converted[row] == level))
     }
 
-    /// Their cells in any column of the file.
-    pub fn texts(&self, path: &Path, name: &str) -> Result<Vec<String>, Error> {
-        self.cells(path, name, |_, text| check_encoding(text).map(|()| text.into()))
-    }
-
-    /// The same as labels, with nothing for a gap.
-    pub fn labels(&self, path: &Path, name: &str) -> Result<Vec<Option<String>>, Error> {
-        let mut labels = Labels::default();
-        self.cells(path, name, |column, text| match column.is_missing(text) {
-            true => Ok(None),
-            false => labels.add(text, column.storage).map(|()| Some(text.into())),
-        })
-    }
-
-    fn cells<T>(
-        &self,
-        path: &Path,
-        name: &str,
-        mut read: impl FnMut(&Column, &str) -> Result<T, String>,
-    ) -> Result<Vec<T>, Error> {
-        let (file, mut cells) = (File::open(path)?, Vec::new());
-        let column = Column::covariate(name.trim(), true, &[]).within(&file);
-        self.visit(&file.csv(&[&column.source])?, from_ref(&column), |row, table, places| {
-            cells.push(read(&column, &table.text(places[0])).map_err(|reason| column.refusal(row, reason))?);
-            Ok(())
-        })?;
-        Ok(cells)
-    }
-
-    /// A number for each row of the file, from one for each of these.
-    pub fn spread(&self, numbers: &[f64]) -> Vec<Option<f64>> {
-        let mut all = vec![None; self.total];
-        self.kept.iter().zip(numbers).for_each(|(row, &number)| all[row - 1] = Some(number));
-        all
-    }
-
-    pub fn dropped(&self) -> usize {
-        self.total - self.kept.len()
-    }
-
-    /// Says how many were dropped, and for which columns, if any were.
-    pub fn report(&self, columns: &[Column]) -> Option<String> {
-        let gaps = columns.iter().zip(&self.gaps).filter(|(_, gaps)| **gaps > 0);
-        let gaps = BTreeSet::from_iter(gaps.map(|(column, gaps)| format!("`{}` in {gaps}", column.source)));
-        let (dropped, total, gaps) = (self.dropped(), self.total, Vec::from_iter(gaps).join(", "));
-        (dropped > 0).then(|| format!("Dropped {dropped} of {total} rows for missing values: {gaps}"))
-    }
-
-    /// Gives the factors and the replicate the labels that these rows have. In a mean with no constant term, each
-    /// level of the first factor gets a coefficient.
-    pub fn find_labels(
-        &self,
-        csv: &[u8],
-        columns: &mut [Column],
-        mut has_constant: bool,
-    ) -> Result<(), Error> {
-        for column in columns
-            .iter_mut()
-            .filter(|column| matches!(column.kind, Kind::Factor { .. } | Kind::Replicate { .. }))
-        {
-            let mut found = Labels::default();
-            self.visit(csv, from_ref(column), |row, table, places| {
-                found
-                    .add(&table.text(places[0]), column.storage)
-                    .map_err(|reason| column.refusal(row, reason))
-            })?;
-            if let Kind::Replicate { labels, as_they_are, .. } = &mut column.kind {
-                (*as_they_are, *labels) = (found.are_doubles(), found);
-                continue;
-            }
-            let [least, most] = [1, MAX_COVARIATES].map(|count| count + usize::from(has_constant));
-            let (name, count) = (&column.source, found.spellings().len());
-            if !(least..=most).contains(&count) {
-                return Err(invalid(format!(
-                    "a factor needs {least} to {most} levels, and `{name}` has {count}; drop it"
-                )));
-            }
-            column.kind = Kind::Factor { levels: found.sorted(), has_reference: has_constant };
-            has_constant = true;
-        }
-        Ok(())
-    }
-
-    /// The file that the cluster reads. A name that comes twice is written once.
-    pub fn write(&self, csv: &[u8], columns: &[Column]) -> Result<Vec<u8>, Error> {
-        let mut seen = BTreeSet::new();
-        let columns = Vec::from_iter(columns.iter().filter(|column| seen.insert(column.names())).cloned());
-        let mut out = csv::Writer::from_writer(Vec::new());
-        out.write_record(columns.iter().flat_map(Column::names)).map_err(invalid)?;
-        self.visit(csv, &columns, |row, table, places| {
-            for (column, &place) in columns.iter().zip(places) {
-                for cell in
-                    column.converted(&table.text(place)).map_err(|reason| column.refusal(row, reason))?
-                {
-                    out.write_field(cell).map_err(invalid)?;
-                }
-            }
-            out.write_record(None::<&[u8]>).map_err(invalid)
-        })?;
-        out.into_inner().map_err(invalid)
-    }
-
-    /// Words an error in what [`Self::write`] wrote with the row and the column of the user's file.
-    pub fn locate(&self, mut error: DataError, columns: &[Column]) -> Error {
-        if let DataError::Cell { row, column, .. } = &mut error {
-            *row = self.kept[*row - 1];
-            if let Some(found) = columns.iter().find(|it| it.name == *column) {
-                column.clone_from(&found.source);
-            }
-        }
-        invalid(error)
-    }
-
-    fn visit(
-        &self,
-        csv: &[u8],
-        columns: &[Column],
-        mut each: impl FnMut(usize, &Table, &[usize]) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let ((mut table, places), mut row) = (open(csv, columns)?, 0);
-        for &kept in &self.kept {
-            while row < kept {
-                table.advance().map_err(invalid)?;
-                row += 1;
-            }
-            each(row, &table, &places)?;
-        }
-        Ok(())
+    pub fn numbers(&self) -> Vec<f64> {
+        (0..self.converted.len()).map(|row| self.at(row)).collect()
     }
 }
 
-fn open<'a>(csv: &'a [u8], columns: &[Column]) -> Result<(Table<'a>, Vec<usize>), Error> {
-    let table = Table::open(csv).map_err(invalid)?;
-    let places = columns.iter().map(|column| table.find(&column.source)).collect::<Result<_, _>>();
-    Ok((table, places.map_err(invalid)?))
+/// The file that the cluster reads, with every bit of every number.
+pub fn write(columns: &[Sent]) -> Vec<u8> {
+    const ROWS_AT_ONCE: usize = 4096;
+    const PARTS_AT_ONCE: usize = 64;
+    let (mut header, in_memory) = (csv::Writer::from_writer(Vec::new()), "a vector takes any bytes");
+    header.write_record(columns.iter().map(|column| &column.name)).expect(in_memory);
+    let (mut csv, rows) = (header.into_inner().expect(in_memory), columns[0].converted.len());
+    let part = |&first: &usize| {
+        let (mut text, mut digits) = (Vec::new(), ryu::Buffer::new());
+        for row in first..rows.min(first + ROWS_AT_ONCE) {
+            for column in columns {
+                text.extend(digits.format(column.at(row)).trim_end_matches(".0").as_bytes());
+                text.push(b',');
+            }
+            text.pop();
+            text.push(b'\n');
+        }
+        text
+    };
+    for firsts in Vec::from_iter((0..rows).step_by(ROWS_AT_ONCE)).chunks(PARTS_AT_ONCE) {
+        firsts
+            .par_iter()
+            .map(part)
+            .collect::<Vec<_>>()
+            .iter()
+            .for_each(|text| csv.write_all(text).expect(in_memory));
+    }
+    csv
 }

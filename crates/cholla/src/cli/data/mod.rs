@@ -1,26 +1,24 @@
-//! The user's files: CSV or Parquet, with any names for the columns, gaps and factors.
+//! The user's files, as the columns that the cluster reads.
 
 mod columns;
-mod durations;
-mod labels;
-mod lines;
-mod moments;
-mod parquet;
+mod file;
+mod rows;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use api::{Effects, Error, Fit};
 use bytes::Bytes;
 use covariance::{Extension, Model};
-use geometry::{Centre, Columns, Dataset, MarkedSites, Marks, TIME, Table};
+use geometry::{Centre, Columns, DataError, Dataset, MarkedSites, Marks, TIME};
 use serde::{Deserialize, Serialize};
+use table::{Request, SiteChoice, Sites, Use};
 
-pub use self::columns::Rows;
-use self::columns::{Column, name_apart};
-use self::labels::Storage;
-use self::parquet::{Parquet, is_parquet};
+use self::columns::{Column, Sent, name_apart};
+use self::file::{Cells, File, FileOptions};
+pub use self::rows::Rows;
+use super::invalid;
 use super::output::note;
-use super::{invalid, read};
 
 /// Which columns to read. `cholla fit --json` prints these, so that `--fit` finds the same ones.
 #[derive(clap::Args, Clone, Default, Serialize, Deserialize)]
@@ -39,8 +37,8 @@ pub struct ColumnOptions {
     #[arg(long, value_name = "COLUMN")]
     value: Option<String>,
 
-    /// The column with the times, for `--covariance spacetime` [default: time]
-    #[arg(long, value_name = "COLUMN")]
+    /// The column with the times, or those with the dates and the times of day, for `--covariance spacetime` [default: time]
+    #[arg(long, value_name = "COLUMN[,COLUMN]")]
     #[serde(skip_serializing_if = "Option::is_none")]
     time: Option<String>,
 
@@ -76,6 +74,10 @@ pub struct ColumnOptions {
     /// Drop the rows that lack a coordinate, the value or a covariate, and say how many
     #[arg(long)]
     drop_missing: bool,
+
+    #[command(flatten)]
+    #[serde(skip_serializing_if = "FileOptions::is_default")]
+    reading: FileOptions,
 }
 
 fn centre(text: &str) -> Result<Centre, String> {
@@ -107,69 +109,54 @@ pub struct Data {
     pub marked: MarkedSites,
     /// Those of the user's file that have no gaps.
     pub rows: Rows,
+    sites: Sites,
     axes: Vec<Column>,
     /// The time and the replicate, which new sites need too.
     beside: Vec<Column>,
+    /// The labels of the random effects, which new sites may lack.
+    effects: Option<Column>,
     terms: Vec<Column>,
 }
 
 impl Data {
     pub fn read(path: &Path, options: &ColumnOptions, terms: &Terms, model: &Model) -> Result<Self, Error> {
-        let file = File::open(path)?;
-        let mut columns = options.sites_and_value(&file.header)?;
+        let file = File::open(path, &options.expected(terms), &options.reading)?;
+        let (sites, mut columns) = options.sites_and_value(&file)?;
         let (axes, has_time) = (columns.len() - 1, model.has(Extension::Spacetime));
-        let [time, replicate, noise] = options.further(has_time)?;
+        let [time, replicate, noise] = options.further(&file, has_time)?;
         let (has_replicate, has_noise) = (replicate.is_some(), noise.is_some());
         columns.extend([time, replicate].into_iter().flatten());
         let beside = axes + 1..columns.len();
         columns.extend(noise);
+        let effects = options.effects_column().map(|_| columns.len());
+        columns.extend(options.effects_column().map(Column::open));
         let first_term = columns.len();
-        let named = Vec::from_iter(terms.covariates.iter().chain(&terms.factors).map(|name| name.trim()));
-        if named.contains(&&*columns[axes].source) {
-            let value = &columns[axes].source;
-            return Err(invalid(format!(
-                "`{value}` is what the mean explains, so it cannot be a covariate; drop it"
-            )));
-        }
-        let csv =
-            file.csv(&Vec::from_iter(columns.iter().map(|it| &*it.source).chain(named.iter().copied())))?;
-        let mut columns = Vec::from_iter(columns.into_iter().map(|column| column.within(&file)));
-        if has_time {
-            columns[beside.start].make_time(&csv)?;
-        }
-        if has_replicate {
-            columns[beside.end - 1].make_replicate(&csv)?;
-        }
-        for name in named {
-            let is_declared = terms.factors.iter().any(|factor| factor.trim() == name);
-            if !is_declared || !columns[first_term..].iter().any(|column| column.source == name) {
-                let is_factor = is_declared || Column::renamed(name, name).within(&file).holds_text(&csv)?;
-                columns.push(Column::covariate(name, is_factor, &columns[..first_term]).within(&file));
-            }
-        }
-        let rows = Rows::find(&csv, &columns, options.drop_missing)?;
-        rows.find_labels(&csv, &mut columns, !terms.every_level)?;
+        terms.add_to(&mut columns, &file)?;
+        let (rows, cells) = Rows::read(file, &request(&columns, &sites), options.drop_missing)?;
+        let mut has_constant = !terms.every_level;
+        columns
+            .iter_mut()
+            .zip(&cells)
+            .try_for_each(|(column, cells)| column.learn(cells, &mut has_constant))?;
         name_apart(&mut columns);
-        rows.report(&columns).into_iter().for_each(note);
-        for (column, level) in columns.iter().filter_map(|column| Some((&column.source, column.reference()?)))
+        rows.report.iter().for_each(note);
+        for (column, level) in
+            columns.iter().filter_map(|column| Some((column.source(), column.reference()?)))
         {
             note(format_args!("`{column}` is a factor; its levels are compared with {level:?}"));
         }
-        // An unchanged file is the same dataset for the cluster, whichever covariates a command uses.
-        let is_ready = rows.dropped() == 0
-            && Dataset::axes_among(&file.header)
-                .is_ok_and(|found| found.iter().eq(columns[..axes].iter().map(|it| &it.source)));
-        let csv = if is_ready && columns.iter().all(Column::is_unchanged) {
-            csv
-        } else {
-            rows.write(&csv, &columns)?.into()
+        let (csv, dataset) = match as_it_is(&rows, &columns, axes) {
+            Some(unchanged) => unchanged,
+            None => {
+                let csv = columns::write(&Sent::all(&columns, &converted(&columns, cells, &rows)?));
+                parsed(csv.into()).map_err(|error| rows.locate(error, &columns))?
+            }
         };
-        let dataset = Dataset::from_csv(&csv).map_err(|error| rows.locate(error, &columns))?;
         let name = |at: usize| columns[at].names().remove(0);
         let marks = Marks {
             noise: has_noise.then(|| name(beside.end)),
             replicate: has_replicate.then(|| name(beside.end - 1)),
-            effects: None,
+            effects: effects.map(name),
             new_replicates: false,
             centre: options.centre,
             checks_labels: false,
@@ -177,24 +164,23 @@ impl Data {
         let marked =
             MarkedSites::read(&dataset, &marks, has_time).map_err(|error| rows.locate(error, &columns))?;
         let marks = marked.resolved_marks(&model.metric()).map_err(invalid)?;
-        let sources = Vec::from_iter(columns[..axes].iter().map(|axis| axis.source.clone()));
-        let (lon_lat, coordinates) =
-            if dataset.is_geographic() { (sources, Vec::new()) } else { (Vec::new(), sources) };
+        let names = sites.names.clone();
+        let (lon_lat, coordinates) = if sites.geographic { (names, Vec::new()) } else { (Vec::new(), names) };
         let [axes, beside, terms] =
             [0..axes, beside, first_term..columns.len()].map(|part| columns[part].to_vec());
-        let data = Self {
+        Ok(Self {
             csv,
             dataset,
             columns: ColumnOptions { coordinates, lon_lat, centre: marks.centre, ..options.clone() },
             marks,
             marked,
             rows,
+            sites,
             axes,
             beside,
+            effects: effects.map(|at| columns[at].clone()),
             terms,
-        };
-        data.dataset.columns(&data.covariates()).map_err(|error| data.rows.locate(error, &columns))?;
-        Ok(data)
+        })
     }
 
     /// The mean's covariates as the cluster names them, with a column for each level of a factor but its reference.
@@ -209,7 +195,7 @@ impl Data {
 
     /// The user's names for the coordinates.
     pub fn axis_names(&self) -> Vec<String> {
-        self.axes.iter().map(|axis| axis.source.clone()).collect()
+        self.sites.names.clone()
     }
 
     /// The cluster's names for the time and the replicate, where the model has them.
@@ -220,30 +206,38 @@ impl Data {
     /// Every column that the model reads, under the cluster's names.
     pub fn table(&self) -> Result<Columns, Error> {
         let columns = self.axes.iter().chain(&self.beside).chain(&self.terms).flat_map(Column::names);
-        let names = Vec::from_iter(columns.chain(self.marks.noise.clone()).chain(["value".into()]));
+        let names = Vec::from_iter(
+            columns.chain(self.marks.noise.clone()).chain(self.marks.effects.clone()).chain(["value".into()]),
+        );
         Columns::from_csv(&self.csv, &names).map_err(invalid)
     }
 
     /// New sites, from a file with the same coordinates and covariates.
     pub fn new_sites(&self, path: &Path) -> Result<(Columns, Rows), Error> {
-        let (file, columns) = (File::open(path)?, [&self.axes[..], &self.beside, &self.terms].concat());
-        let columns = Vec::from_iter(columns.into_iter().map(|column| column.within(&file)));
-        let csv = file.csv(&Vec::from_iter(columns.iter().map(|column| &*column.source)))?;
-        let rows = Rows::find(&csv, &columns, self.columns.drop_missing)?;
-        rows.report(&columns).into_iter().for_each(|report| note(format_args!("In the new sites: {report}")));
-        let names = Vec::from_iter(columns.iter().flat_map(Column::names));
-        let sites = Columns::from_csv(&rows.write(&csv, &columns)?, &names);
-        let sites = sites.and_then(|sites| self.dataset.locate(&sites).map(|_| sites));
-        Ok((sites.map_err(|error| rows.locate(error, &columns))?, rows))
+        let mut columns = [&self.axes[..], &self.beside, &self.terms].concat();
+        let wanted = columns.iter().chain(&self.effects).map(|column| &column.wanted);
+        let expected = wanted.flat_map(|it| [Some(it.name.clone()), it.clock.clone()]).flatten();
+        let file = File::open(path, &Vec::from_iter(expected), &self.columns.reading)?;
+        columns.extend(self.effects.clone().filter(|it| file.table.header().contains(&it.wanted.name)));
+        let request = Request { of_new_sites: true, ..request(&columns, &self.sites) };
+        let (rows, cells) = Rows::read(file, &request, self.columns.drop_missing)?;
+        rows.report.iter().for_each(|report| note(format_args!("In the new sites: {report}")));
+        let converted = converted(&columns, cells, &rows)?;
+        let sites = Columns(
+            Sent::all(&columns, &converted).iter().map(|it| (it.name.clone(), it.numbers())).collect(),
+        );
+        self.dataset.locate(&sites).map_err(|error| rows.locate(error, &columns))?;
+        Ok((sites, rows))
     }
 
     /// New sites from their first two coordinates alone. Fails with the name of any other column that they need.
     pub fn sites_at(&self, coordinates: &[Vec<f64>; 2]) -> Result<Columns, &str> {
         let mut sites = Columns::default();
         for column in self.axes.iter().chain(&self.beside).chain(&self.terms) {
-            let axis =
-                self.axes[..2].iter().position(|axis| axis.source == column.source && !column.is_factor());
-            sites.0.insert(column.names().remove(0), coordinates[axis.ok_or(&*column.source)?].clone());
+            let axis = self.axes[..2]
+                .iter()
+                .position(|axis| axis.source() == column.source() && !column.is_factor());
+            sites.0.insert(column.names().remove(0), coordinates[axis.ok_or(column.source())?].clone());
         }
         Ok(sites)
     }
@@ -275,127 +269,121 @@ impl ColumnOptions {
             effects: self.effects.clone().or_else(|| earlier.effects.clone()),
             centre: self.centre.or(earlier.centre),
             drop_missing: self.drop_missing || earlier.drop_missing,
+            reading: self.reading.clone().or(earlier.reading.clone()),
             ..sites.clone()
         }
     }
 
+    /// Every name that the header should have.
+    fn expected(&self, terms: &Terms) -> Vec<String> {
+        let lists = [&self.coordinates, &self.lon_lat, &terms.covariates, &terms.factors];
+        let others = [&self.noise, &self.noise_sd, &self.replicate];
+        let named = lists.into_iter().flatten().chain(others.into_iter().flatten()).map(String::as_str);
+        let usual = self.time.as_deref().unwrap_or(TIME).split(',').chain([self.value()]);
+        named.chain(self.effects_column()).chain(usual).map(|name| name.trim().into()).collect()
+    }
+
+    fn effects_column(&self) -> Option<&str> {
+        if let Some(Effects::Column(name)) = &self.effects { Some(name) } else { None }
+    }
+
+    fn value(&self) -> &str {
+        self.value.as_deref().unwrap_or("value").trim()
+    }
+
     /// The time, the replicate and the known noise, if the model has them.
-    fn further(&self, has_time: bool) -> Result<[Option<Column>; 3], Error> {
+    fn further(&self, file: &File, has_time: bool) -> Result<[Option<Column>; 3], Error> {
         if self.time.is_some() && !has_time {
             return Err(invalid("only `--covariance spacetime` reads times; add that, or drop --time"));
         }
-        // The name of a coordinate may stand for another column once those are renamed.
-        let kept = |source: &String| Column::covariate(source.trim(), false, &[]);
-        let squared =
-            self.noise_sd.as_ref().map(|source| Column::squared(source.trim(), &format!("{source}^2")));
-        let time = has_time.then(|| Column::renamed(self.time.as_deref().unwrap_or(TIME).trim(), TIME));
-        Ok([time, self.replicate.as_ref().map(kept), self.noise.as_ref().map(kept).or(squared)])
+        let pieces = Vec::from_iter(self.time.as_deref().unwrap_or(TIME).split(',').map(String::from));
+        let names = file.names(&pieces);
+        if names.len() > 2 {
+            return Err(invalid("--time takes one column, or those of the date and of the time of day"));
+        }
+        let mut time = Column::new(&names[0], TIME, Use::Time);
+        time.wanted.clock = names.get(1).cloned();
+        let variances = self.noise.as_deref().map(|source| Column::beside(source, Use::Number, &[]));
+        let noise = variances.or(self.noise_sd.as_deref().map(Column::squared));
+        Ok([has_time.then_some(time), self.replicate.as_deref().map(Column::replicate), noise])
     }
 
-    /// The coordinates, then the value.
-    fn sites_and_value(&self, header: &[String]) -> Result<Vec<Column>, Error> {
-        let value = self.value.as_deref().unwrap_or("value").trim();
-        let pair = |sources: &[String], names: &[&str]| {
-            Vec::from_iter(
-                sources.iter().zip(names).map(|(source, name)| Column::renamed(source.trim(), name)),
-            )
-        };
-        let mut columns = match (self.coordinates.len(), self.lon_lat.len()) {
-            (0, 0) => {
-                let others = Vec::from_iter(header.iter().filter(|name| *name != value).cloned());
-                let axes = Dataset::axes_among(&others)
-                    .map_err(|error| invalid(format!("{error}, or {NAME_THEM}")))?;
-                axes.iter().map(|axis| Column::renamed(axis, axis)).collect()
-            }
-            (2 | 3, 0) => pair(&self.coordinates, &["x", "y", "z"]),
-            (0, 2) if ["lat", "latitude"].contains(&&*self.lon_lat[0].trim().to_lowercase()) => {
-                return Err(invalid("--lon-lat takes the longitude first"));
-            }
-            (0, 2) => pair(&self.lon_lat, &["lon", "lat"]),
+    /// The columns are the coordinates, and then the value.
+    fn sites_and_value(&self, file: &File) -> Result<(Sites, Vec<Column>), Error> {
+        let [coordinates, lon_lat] = [&self.coordinates, &self.lon_lat].map(|list| file.names(list));
+        let (names, geographic) = match (coordinates.len(), lon_lat.len()) {
+            (0 | 2 | 3, 0) => (coordinates, None),
+            (0, 2) => (lon_lat, Some(true)),
             _ => return Err(invalid("--coordinates takes two or three columns, and --lon-lat two")),
         };
-        columns.push(Column::renamed(value, "value"));
-        for (index, Column { source, .. }) in columns.iter().enumerate() {
-            if !header.contains(source) {
-                return Err(invalid(format!("{}; {NAME_THEM}", no_column(source, header))));
-            } else if columns[..index].iter().any(|earlier| earlier.source == *source) {
+        let choice = SiteChoice { names, geographic, value: vec![self.value().into()], others: Vec::new() };
+        let sites = file.table.sites(&choice).map_err(invalid)?;
+        let axes =
+            sites.names.iter().zip(if sites.geographic { &["lon", "lat"][..] } else { &["x", "y", "z"] });
+        let mut columns =
+            Vec::from_iter(axes.map(|(source, name)| Column::new(source, name, Use::Coordinate)));
+        columns.push(Column::new(self.value(), "value", Use::Number));
+        for (index, source) in columns.iter().map(Column::source).enumerate() {
+            if let Err(error) = file.table.storage(source) {
+                let flags = "--coordinates A,B or --lon-lat LON,LAT, and --value COLUMN";
+                return Err(invalid(format!("{error}; say which columns to use with {flags}")));
+            } else if columns[..index].iter().any(|earlier| earlier.source() == source) {
                 return Err(invalid(format!(
                     "`{source}` is named twice among the coordinates and the value"
                 )));
             }
         }
-        Ok(columns)
+        Ok((sites, columns))
     }
 }
 
-const NAME_THEM: &str =
-    "say which columns to use with --coordinates A,B or --lon-lat LON,LAT, and --value COLUMN";
-
-fn no_column(name: &str, header: &[String]) -> String {
-    let header: String = header.join(",").chars().take(400).collect();
-    format!("no column is named `{name}` in the header {header:?}")
-}
-
-/// A whole Parquet file as CSV, for a client that cannot read Parquet. `with_kinds` puts a line before it, which says
-/// of each column whether it is stored as `text`, as a `number` or as something `other`.
-pub fn as_csv(path: &Path, with_kinds: bool) -> Result<Bytes, Error> {
-    let file = File::open(path)?;
-    let csv = file.csv(&Vec::from_iter(file.header.iter().map(String::as_str)))?;
-    let kinds = file.header.iter().map(|name| match file.storage(name) {
-        Storage::Text => "text",
-        Storage::Exact | Storage::Rounded => "number",
-        Storage::Other => "other",
-    });
-    Ok(if with_kinds {
-        [Vec::from_iter(kinds).join(",").as_bytes(), b"\n", &csv].concat().into()
-    } else {
-        csv
-    })
-}
-
-struct File {
-    header: Vec<String>,
-    contents: Contents,
-}
-
-enum Contents {
-    Csv(Bytes),
-    Parquet(Parquet),
-}
-
-impl File {
-    fn open(path: &Path) -> Result<Self, Error> {
-        let bytes = Bytes::from(read(path)?);
-        if is_parquet(&bytes) {
-            let parquet = Parquet::open(bytes).map_err(unreadable)?;
-            return Ok(Self { header: parquet.header(), contents: Contents::Parquet(parquet) });
-        }
-        let bytes = lines::one_for_each_row(bytes).map_err(invalid)?;
-        let header = Table::open(&*bytes).map_err(invalid)?.header().to_vec();
-        Ok(Self { header, contents: Contents::Csv(bytes) })
-    }
-
-    fn storage(&self, name: &str) -> Storage {
-        match &self.contents {
-            Contents::Csv(_) => Storage::Other,
-            Contents::Parquet(parquet) => parquet.storage(name),
-        }
-    }
-
-    /// CSV with at least these columns.
-    fn csv(&self, columns: &[&str]) -> Result<Bytes, Error> {
-        if let Some(name) = columns.iter().find(|name| !self.header.iter().any(|column| column == *name)) {
-            return Err(invalid(no_column(name, &self.header)));
-        }
-        match &self.contents {
-            Contents::Csv(csv) => Ok(csv.clone()),
-            Contents::Parquet(parquet) => {
-                Ok(parquet.to_csv(|name| columns.contains(&name)).map_err(unreadable)?.into())
+impl Terms {
+    /// Adds a column for each to the model's other `columns`.
+    fn add_to(&self, columns: &mut Vec<Column>, file: &File) -> Result<(), Error> {
+        let (factors, first_term) = (file.names(&self.factors), columns.len());
+        for name in file.names(&self.covariates).iter().chain(&factors) {
+            let (others, earlier) = columns.split_at(first_term);
+            if others.iter().any(|column| column.source() == name && column.names() == ["value"]) {
+                return Err(invalid(format!(
+                    "`{name}` is what the mean explains, so it cannot be a covariate; drop it"
+                )));
+            } else if !factors.contains(name) {
+                columns.push(Column::beside(name, Use::Term, others));
+            } else if !earlier.iter().any(|column| column.source() == name) {
+                columns.push(Column::beside(name, Use::Factor, others));
             }
         }
+        Ok(())
     }
 }
 
-fn unreadable(error: ::parquet::errors::ParquetError) -> Error {
-    invalid(format!("the Parquet file cannot be read ({error}); write it again"))
+fn request(columns: &[Column], sites: &Sites) -> Request {
+    let columns = columns.iter().map(|column| column.wanted.clone()).collect();
+    Request { columns, sites: Some(sites.clone()), of_new_sites: false }
+}
+
+fn converted(columns: &[Column], cells: Vec<Cells>, rows: &Rows) -> Result<Vec<Vec<f64>>, Error> {
+    columns.iter().zip(cells).map(|(column, cells)| column.converted(cells, rows)).collect()
+}
+
+/// The user's file itself, if the cluster reads the same numbers in it. It is then one dataset, whichever covariates a
+/// command uses.
+fn as_it_is(rows: &Rows, columns: &[Column], axes: usize) -> Option<(Bytes, Dataset)> {
+    (rows.dropped() == 0 && columns.iter().all(Column::is_unchanged)).then_some(())?;
+    let (csv, dataset) = parsed(rows.file.plain_bytes()?).ok()?;
+    let names = Vec::from_iter(columns.iter().flat_map(Column::names));
+    let is_alike = dataset.len() == rows.total && dataset.axes() == names[..axes];
+    (is_alike && dataset.columns(&names[axes + 1..]).is_ok()).then_some((csv, dataset))
+}
+
+fn parsed(csv: Bytes) -> Result<(Bytes, Dataset), DataError> {
+    #[derive(Debug)]
+    struct Shared(Bytes);
+
+    impl geometry::Source for Shared {
+        fn open(&self) -> Box<dyn std::io::BufRead + '_> {
+            Box::new(&self.0[..])
+        }
+    }
+    Ok((csv.clone(), Dataset::read(Arc::new(Shared(csv)))?))
 }

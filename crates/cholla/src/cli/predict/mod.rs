@@ -13,7 +13,7 @@ use serde::Serialize;
 use self::places::Places;
 use self::regions::{Region, Regions};
 use self::request::Predictor;
-use super::destination::{Destination, Format, rescue};
+use super::destination::{Destination, Format, csv_header, rescue};
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::picture::{self, Ground, Map};
@@ -123,9 +123,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         return Err(invalid(format!("a map shows one time or replicate at each place; {remedy}")).into());
     }
     let (mut kept, mut regions) = (Vec::new(), None);
-    if let Some((path, rows)) = &places.file {
-        kept = options.keep.iter().map(|name| rows.texts(path, name)).collect::<Result<_, _>>()?;
-        let read = |labels| Regions::read(path, rows, labels, options.weights.as_deref());
+    if let Some(rows) = &places.rows {
+        kept = rows.texts(&options.keep)?;
+        let read = |labels| Regions::read(rows, labels, options.weights.as_deref());
         regions = options.regions.as_deref().map(read).transpose()?;
     }
     let draws = options.draws.map(usize::from).or(regions.as_ref().map(|_| DRAWS_FOR_REGIONS));
@@ -145,7 +145,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (mut all, _) = outcome?;
 
     let columns = columns(&mut all, options.draws.map_or(0, usize::from));
-    let write = |file: &mut dyn Write| write_csv(file, &places, &columns, (&options.keep, &kept));
+    let write = |file: &mut dyn Write| write_csv(file, &places, &columns, &kept);
     let written = out.map_or(Ok(()), |out| out.write(write));
     let written = written.and(map.map_or(Ok(()), |map| map.write(|file| draw(file, &places, &all))));
     let Prediction { mean_error_bound, variance_error_bound, .. } = all;
@@ -171,8 +171,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
                 [("mean_error_bound", mean_error_bound), ("variance_error_bound", variance_error_bound)];
             let bounds = bounds.map(|(name, bound)| (name.into(), bound.into()));
             // Only its place says whose number it is, so a row that was dropped gets a null.
-            let listed = |(name, numbers): Column| match &places.file {
-                Some((_, rows)) => (name, rows.spread(&numbers).into()),
+            let listed = |(name, numbers): Column| match &places.rows {
+                Some(rows) => (name, rows.spread(&numbers).into()),
                 None => (name, numbers.into()),
             };
             summary.prediction = Some(columns.into_iter().map(listed).chain(bounds).collect());
@@ -225,15 +225,19 @@ fn write_csv(
     file: impl Write,
     places: &Places,
     columns: &[Column],
-    (kept_names, kept): (&[String], &[Vec<String>]),
+    kept: &[(String, Vec<String>)],
 ) -> io::Result<()> {
     let mut file = csv::Writer::from_writer(file);
-    file.write_record(places.labels.iter().chain(columns.iter().map(|(name, _)| name)).chain(kept_names))?;
+    let results = Vec::from_iter(columns.iter().map(|(name, _)| name.as_str()));
+    file.write_record(csv_header(&places.labels, &results, kept.iter().map(|(name, _)| name)))?;
     let coordinates = (0..places.labels.len()).map(|axis| places.coordinates(axis));
     let numbers = Vec::from_iter(coordinates.chain(columns.iter().map(|(_, column)| &**column)));
     for site in 0..places.columns.rows() {
         let row = Vec::from_iter(numbers.iter().map(|column| column[site]));
-        file.serialize((row, Vec::from_iter(kept.iter().map(|column| &column[site]))))?;
+        file.serialize((
+            row,
+            Vec::from_iter(kept.iter().map(|(_, column)| table::for_spreadsheet(&column[site]))),
+        ))?;
     }
     file.flush()
 }

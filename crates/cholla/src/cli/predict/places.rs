@@ -41,8 +41,8 @@ pub struct Places {
     pub columns: Columns,
     /// A grid's spacing along each axis.
     pub spacing: Option<[f64; 2]>,
-    /// Or the file, and which of its rows these are.
-    pub file: Option<(PathBuf, Rows)>,
+    /// Or which rows of a file these are.
+    pub rows: Option<Rows>,
 }
 
 impl Places {
@@ -57,7 +57,7 @@ impl Places {
             labels: data.axis_names(),
             columns,
             spacing: None,
-            file: Some((path.clone(), rows)),
+            rows: Some(rows),
         })
     }
 
@@ -96,7 +96,7 @@ impl Places {
             invalid(format!("a grid has no values of `{name}`; list the sites in a file, for --at"))
         })?;
         dataset.locate(&columns).map_err(|error| invalid(format!("in the new sites: {error}")))?;
-        Ok(Self { columns, axes, labels: data.axis_names(), spacing: Some(spacing), file: None })
+        Ok(Self { columns, axes, labels: data.axis_names(), spacing: Some(spacing), rows: None })
     }
 
     pub fn coordinates(&self, axis: usize) -> &[f64] {

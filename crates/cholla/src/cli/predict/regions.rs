@@ -1,14 +1,15 @@
 //! Weighted means of the field over regions. Their uncertainty is read off the joint draws.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use api::{Error, Prediction};
 use covariance::Marginal;
 use serde::Serialize;
+use table::Use;
 
 use crate::cli::data::Rows;
 use crate::cli::invalid;
+use crate::cli::output::note;
 
 /// Each region's name, and its sites with weights that add up to 1.
 pub struct Regions(BTreeMap<String, Vec<(usize, f64)>>);
@@ -28,19 +29,25 @@ pub struct Region {
 
 impl Regions {
     /// From these `rows` of a file. A row with no label is in no region.
-    pub fn read(path: &Path, rows: &Rows, labels: &str, weights: Option<&str>) -> Result<Self, Error> {
-        let texts = weights.map(|column| rows.texts(path, column)).transpose()?;
-        let mut regions = BTreeMap::<_, Vec<_>>::new();
-        for (site, label) in rows.labels(path, labels)?.into_iter().enumerate() {
+    pub fn read(rows: &Rows, labels: &str, weights: Option<&str>) -> Result<Self, Error> {
+        let numbers = weights.map(|column| rows.numbers(column)).transpose()?;
+        let (names, mut regions) = (rows.labels(labels, Use::Region)?, BTreeMap::<_, Vec<_>>::new());
+        if let outside @ 1.. = names.iter().filter(|name| name.is_none()).count() {
+            note(format_args!(
+                "{outside} of {} new sites are in no region, as `{labels}` has a gap",
+                names.len()
+            ));
+        }
+        for (site, label) in names.into_iter().enumerate() {
             let Some(label) = label else { continue };
-            let text = texts.as_ref().map_or("1", |texts| &texts[site]);
-            let weight =
-                text.parse().ok().filter(|weight| (0.0..1e100).contains(weight)).ok_or_else(|| {
-                    let (row, column) = (rows.number(site), weights.unwrap_or_default());
-                    invalid(format!(
-                        "row {row}, column `{column}`: {text:?} is not a weight; it must be 0 or more"
-                    ))
-                })?;
+            let weight = numbers.as_ref().map_or(1.0, |numbers| numbers[site]);
+            if weight.is_nan() || weight < 0.0 {
+                let (row, column) = (rows.number(site), weights.unwrap_or_default());
+                let cell = if weight.is_nan() { "a gap".into() } else { format!("\"{weight}\"") };
+                return Err(invalid(format!(
+                    "row {row}, column `{column}`: {cell} is not a weight; it must be 0 or more"
+                )));
+            }
             regions.entry(label).or_default().push((site, weight));
         }
         for (name, sites) in &mut regions {

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
-use std::path::Path;
 
 use api::{Error, Mean};
 use geometry::Columns;
@@ -48,10 +47,10 @@ pub struct Folds {
 }
 
 impl Options {
-    /// Nothing for leave-one-out. The data were read from `path`.
-    pub fn deal(&self, data: &Data, path: &Path) -> Result<Option<Folds>, Error> {
+    /// Nothing for leave-one-out.
+    pub fn deal(&self, data: &Data) -> Result<Option<Folds>, Error> {
         let (scheme, units) = match (&self.group, self.blocks, self.folds) {
-            (Some(column), ..) => ("group", numbered(data.rows.labels(path, column)?)),
+            (Some(column), ..) => ("group", numbered(data.rows.labels(column, table::Use::Factor)?)),
             (_, Some(side), _) if side > 0.0 => {
                 let cube = |point: [f64; 3]| point.map(|x| (x / side).floor() as i64);
                 ("blocks", numbered(data.dataset.sites().points().map(cube)))

@@ -18,7 +18,7 @@ use serde::Serialize;
 use self::folds::Folds;
 use self::scores::{Held, Scores};
 use super::data::Data;
-use super::destination::{Destination, Format};
+use super::destination::{Destination, Format, csv_header};
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
 use super::picture::Ground;
@@ -105,7 +105,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (out, sheet) =
         (Destination::of(&options.out, Format::Csv)?, Destination::of(&options.sheet, Format::Png)?);
     let Given { data, model, mean } = options.given.load()?;
-    let (folds, table) = (options.folds.deal(&data, options.given.path())?, data.table()?);
+    let (folds, table) = (options.folds.deal(&data)?, data.table()?);
 
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data, Keeping::Nothing)).await?;
@@ -277,12 +277,11 @@ fn write_csv(
     folds: Option<&Folds>,
 ) -> io::Result<()> {
     let mut file = csv::Writer::from_writer(file);
-    let results = Vec::from_iter(["value", "mean", "variance", "z"].into_iter().chain(folds.map(|_| "fold")));
-    // A coordinate that shares a name with another column, as a third one usually does with `z`, gets brackets.
-    let distinct =
-        |name: String| if name == "row" || results.contains(&&*name) { format!("({name})") } else { name };
-    let axes = Vec::from_iter(data.axis_names().into_iter().map(distinct));
-    file.write_record(["row"].into_iter().chain(axes.iter().map(String::as_str)).chain(results))?;
+    let results = ["row", "value", "mean", "variance", "z"].into_iter().chain(folds.map(|_| "fold"));
+    let mut header = csv_header(&data.axis_names(), &Vec::from_iter(results), []);
+    // The row comes before the coordinates.
+    header[..=coordinates.len()].rotate_right(1);
+    file.write_record(header)?;
     for (index, held) in rows.iter().enumerate() {
         let site = Vec::from_iter(coordinates.iter().map(|axis| axis[index]));
         let (mean, z) = (held.is_scored().then(|| held.predicted.mean()), held.is_scored().then(|| held.z()));

@@ -1,0 +1,88 @@
+"""Asks the cluster what a table means. The rules are the program's, so they are the same in every interface."""
+
+import json
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from numbers import Real
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from .cluster import Cluster, default_cluster
+from .errors import InvalidInput
+
+Codes: TypeAlias = str | float | Sequence[str | float] | None
+"""Cells that are gaps, or "none"."""
+
+# The header of a long file is first sought in this much of it.
+START_BYTES = 1 << 20
+
+
+@dataclass(frozen=True, eq=False)
+class File:
+    """A file that the cluster reads, and the names that are `expected` in its header."""
+
+    contents: bytes
+    expected: list[str]
+
+
+@dataclass(frozen=True, eq=False)
+class Reader:
+    """A cluster, or the default one, and the user's answers to what a table leaves open."""
+
+    cluster: Cluster | None = None
+    options: Mapping[str, Any] = field(default_factory=dict)
+
+    def ask(self, question: Mapping[str, Any], *contents: Any) -> Any:
+        """The answer of `POST /v1/tables`, in which each column that has changed gets its `numbers`."""
+        line = json.dumps({"interface": "python", "options": dict(self.options), **question}).encode()
+        body = (self.cluster or default_cluster()).request("POST", "/v1/tables", b"".join([line, b"\n", *contents]))
+        answer = json.loads(body[: (start := body.index(b"\n") + 1)])
+        changed = [column for column in answer["columns"] if not column["unchanged"]]
+        for place, column in enumerate(changed):
+            column["numbers"] = np.frombuffer(body, "<f8", offset=start)[place :: len(changed)].copy()
+        return answer
+
+    def header(self, file: File) -> tuple[list[str], str | None]:
+        """A file's names, and what to say of a name that is not among them."""
+        try:
+            answer = self.ask({"expected": file.expected}, file.contents[:START_BYTES])
+        except InvalidInput:
+            answer = self.ask({"expected": file.expected}, file.contents)
+        return answer["header"], answer["undecoded"]
+
+    def sites(
+        self, header: Iterable[Any], geographic: bool | None = None, **roles: Iterable[Any]
+    ) -> tuple[list[str], bool]:
+        """The coordinates' names, and whether they are degrees. The `roles` are `names`, `value` and `others`."""
+        choice = {role: list(map(as_text, names)) for role, names in roles.items()}
+        frame = {"columns": [{"name": as_text(name)} for name in header]}
+        found = self.ask({"frame": frame, "sites": {"geographic": geographic, **choice}})["sites"]
+        return found["names"], found["geographic"]
+
+    def are_degrees(self, names: Iterable[Any], geographic: bool | None) -> bool:
+        """Refuses names that contradict what the user has said, or that have the latitude first."""
+        return self.sites([], geographic, names=names)[1]
+
+    def places(self, labels: Sequence[Any], levels: Sequence[Any]) -> list[int]:
+        """The place of each label among the levels, or -1."""
+        return list(self.ask({"frame": {}, "match": {"labels": _levels(labels), "levels": _levels(levels)}})["places"])
+
+
+def options_of(missing: Codes, reading: Mapping[str, str] | None) -> dict[str, Any]:
+    """A reader's options, from a model's arguments."""
+    codes = missing.split(",") if isinstance(missing, str) else np.array(missing, object).ravel().tolist()
+    return {**(reading or {}), **({} if missing is None else {"missing": list(map(str, codes))})}
+
+
+def as_text(cell: Any) -> str:
+    """Any label or name, as text that UTF-8 can hold."""
+    if not isinstance(cell, bytes):
+        return str(cell).encode(errors="backslashreplace").decode()
+    text = cell.decode(errors="replace")
+    return text if text.isprintable() and "\ufffd" not in text else f"0x{cell.hex()}"
+
+
+def _levels(labels: Sequence[Any]) -> dict[str, Any]:
+    are_numbers = all(isinstance(label, Real) and not isinstance(label, bool) for label in labels)
+    return {"spellings": list(map(as_text, labels)), "are_numbers": are_numbers}

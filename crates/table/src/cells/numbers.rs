@@ -1,0 +1,87 @@
+//! Numbers, with either decimal mark.
+
+use crate::Decimal;
+
+/// What a cell is worth with a decimal point, and with a decimal comma. A [`Decimal`] is the index.
+pub type Readings = [Option<f64>; 2];
+
+/// Between thousands, whichever the decimal mark is.
+const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
+
+pub fn readings(text: &str) -> Readings {
+    match text.parse::<f64>() {
+        Ok(number) if number.is_nan() => [None; 2],
+        Ok(number) => match text.bytes().position(|byte| byte == b'.') {
+            None => [Some(number); 2],
+            Some(point) if point + 4 == text.len() => [Some(number), with_mark(text, Decimal::Comma)],
+            Some(_) => [Some(number), None],
+        },
+        Err(_)
+            if text.starts_with(|it: char| it.is_ascii_digit() || "+-,\u{2212}".contains(it))
+                && !text.contains([':', '/']) =>
+        {
+            [Decimal::Point, Decimal::Comma].map(|mark| with_mark(text, mark))
+        }
+        Err(_) => [None; 2],
+    }
+}
+
+fn with_mark(text: &str, mark: Decimal) -> Option<f64> {
+    let (mark, other) = if mark == Decimal::Point { ('.', ',') } else { (',', '.') };
+    let (sign, size) = match text.strip_prefix(['-', '\u{2212}']) {
+        Some(size) => ("-", size),
+        None => ("+", text.strip_prefix('+').unwrap_or(text)),
+    };
+    let (whole, fraction) = size.split_once(mark).map_or((size, None), |(whole, rest)| (whole, Some(rest)));
+    // Without a fraction, `1 000` may as well be two numbers.
+    let groups = Vec::from_iter(whole.split(|it| it == other || fraction.is_some() && SPACERS.contains(&it)));
+    if let [first, rest @ ..] = &groups[..]
+        && !rest.is_empty()
+        && (!(1..=3).contains(&first.len())
+            || first.starts_with('0')
+            || rest.iter().any(|group| group.len() != 3)
+            || !groups.iter().all(|group| are_digits(group)))
+    {
+        return None;
+    }
+    let plain =
+        format!("{sign}{}{}{}", groups.concat(), fraction.map_or("", |_| "."), fraction.unwrap_or(""));
+    plain.parse().ok().filter(|number: &f64| !number.is_nan())
+}
+
+pub fn are_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// How much a cell of text looks like a measurement.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Amount {
+    /// `1.5` or `1,5`.
+    Bare,
+    /// `120 m`, `15%` or `<0.5`.
+    Qualified,
+}
+
+/// The units that are told from the letters of a code such as `3b`, even without a space before them.
+const UNITS: [&str; 16] =
+    ["m", "km", "cm", "mm", "ft", "mi", "kg", "ha", "hpa", "ppm", "ppb", "mph", "kph", "masl", "deg", "min"];
+
+pub fn amount(text: &str) -> Option<Amount> {
+    let rest = text.trim_start_matches(|it| "<>=~\u{2264}\u{2265}$\u{20ac}\u{a3} ".contains(it));
+    let (has_prefix, rest) = (rest.len() < text.len(), rest.trim_start_matches(['+', '-', '\u{2212}']));
+    let suffix = rest.trim_start_matches(|it: char| it.is_ascii_digit() || ".,".contains(it));
+    let (figures, unit) = (&rest[..rest.len() - suffix.len()], suffix.trim_start());
+    if !figures.contains(|it: char| it.is_ascii_digit()) {
+        return None;
+    } else if unit.is_empty() {
+        let is_marked = figures.contains(',') || figures.matches('.').count() == 1;
+        return if has_prefix { Some(Amount::Qualified) } else { is_marked.then_some(Amount::Bare) };
+    }
+    let is_word = unit.starts_with(char::is_alphabetic);
+    let is_unit = unit.starts_with(|it| "%\u{b0}\u{b5}\u{3bc}\u{20ac}$\u{2103}".contains(it))
+        || is_word
+            && (unit.len() < suffix.len() || unit.contains('/') || UNITS.contains(&&*unit.to_lowercase()));
+    // More digits than those of an exponent make it a date or an address.
+    let is_short = unit.chars().count() <= 12 && unit.bytes().filter(u8::is_ascii_digit).count() <= 1;
+    (is_unit && is_short).then_some(Amount::Qualified)
+}

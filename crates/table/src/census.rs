@@ -1,0 +1,278 @@
+//! What the first pass notes of a column: all that its meaning depends on, and the cells that a refusal may name.
+
+use indexmap::IndexMap;
+
+use crate::cells::gaps::Gaps;
+use crate::cells::moments;
+use crate::cells::numbers::{self, Readings};
+use crate::codes::Spread;
+use crate::error::{Place, Sighting};
+use crate::part::{Cell, Part};
+use crate::{Allowance, Dates, Result, Storage, Use, Wanted};
+
+/// The spellings of a column that has no use yet are compared only until there are this many.
+const MOST_EVIDENT: usize = 10_000;
+/// The memory that a label takes beside its text: here, and while it is compared with the others.
+const LABEL_BYTES: u64 = 400;
+/// The sizes beyond which a number is no latitude, no longitude, and nothing to compute with.
+pub const LIMITS: [f64; 3] = [90.0, 360.0, 1e100];
+
+/// A column's numbers, as they would be with one decimal mark.
+#[derive(Default)]
+pub struct Tally {
+    pub spread: Spread,
+    /// The first number that needs the other mark.
+    pub misfit: Option<Sighting>,
+    /// The first beyond each of the [`LIMITS`].
+    pub beyond: [Option<Sighting>; 3],
+}
+
+/// A column's cells, as dates.
+#[derive(Default)]
+pub struct Calendar {
+    /// The first cell that is a date, in any order.
+    pub first: Option<Sighting>,
+    /// For each [order](moments::orders), the first cell of text that is no date in it.
+    pub misfits: [Option<Sighting>; 2],
+    /// The first that the orders read differently.
+    pub ambiguous: Option<Sighting>,
+    /// The first that is not in UTC.
+    pub shifted: Option<Sighting>,
+    /// The first that names no zone.
+    pub zoneless: Option<Sighting>,
+    /// How many numbers have the [digits of a date](moments::of_digits).
+    pub digits: usize,
+    /// The first number that has not.
+    pub other_number: Option<Sighting>,
+    /// The first that has, but may as well be a count.
+    pub doubtful_digits: Option<Sighting>,
+}
+
+pub struct Census<'a> {
+    pub wanted: &'a Wanted,
+    pub storage: Storage,
+    /// Its place in a part, and that of its clock.
+    column: usize,
+    clock: Option<usize>,
+    orders: &'static [Dates],
+    /// Whether numbers are noted among the `spellings`, and whether other cells are.
+    spells: (bool, bool),
+    /// The different cells, each with its first row.
+    pub spellings: IndexMap<Box<str>, Place>,
+    /// Whether there were too many to note, for [`Use::Evident`].
+    pub has_overflowed: bool,
+    may_overflow: bool,
+    pub numbers: usize,
+    pub first_number: Option<Sighting>,
+    /// Whether every number is written as an integer, of at most 15 digits.
+    pub are_whole: bool,
+    /// Whether any is written as an integer that a double cannot hold.
+    pub has_long_serial: bool,
+    /// By decimal mark.
+    pub tallies: [Tally; 2],
+    /// The first number that the marks read differently.
+    pub ambiguous: Option<Sighting>,
+    /// The first cell that is neither a number nor a gap among numbers.
+    pub word: Option<Sighting>,
+    pub calendar: Calendar,
+    /// The numbers of the last part, with NaN for any other cell.
+    pub latest: Vec<f64>,
+}
+
+impl<'a> Census<'a> {
+    /// About what one takes without its spellings.
+    pub const BYTES: u64 = 12 << 10;
+
+    pub fn new(
+        wanted: &'a Wanted,
+        storage: Storage,
+        places: (usize, Option<usize>),
+        dates: Option<Dates>,
+    ) -> Self {
+        let may_be_labels = wanted.has(&[Use::Term, Use::Operand]);
+        let is_evident = wanted.has(&[Use::Evident]);
+        let spells_all = wanted.has(Use::LABELS)
+            || may_be_labels && storage == Storage::Text
+            || is_evident && storage != Storage::Rounded;
+        Self {
+            wanted,
+            storage,
+            column: places.0,
+            clock: places.1,
+            orders: moments::orders(dates),
+            spells: (spells_all, spells_all || may_be_labels),
+            spellings: IndexMap::new(),
+            has_overflowed: false,
+            may_overflow: wanted.uses == [Use::Evident] && storage != Storage::Text,
+            numbers: 0,
+            first_number: None,
+            are_whole: true,
+            has_long_serial: false,
+            tallies: Default::default(),
+            ambiguous: None,
+            word: None,
+            calendar: Calendar::default(),
+            latest: Vec::new(),
+        }
+    }
+
+    /// Makes it note every spelling, however many there are.
+    pub fn thorough(self) -> Self {
+        Self { may_overflow: false, ..self }
+    }
+
+    /// Visits its cells in a part. A date is joined with its clock, and is a gap if either is.
+    pub fn each_cell(&self, part: &Part, gaps: &Gaps, visit: impl FnMut(usize, Cell)) {
+        each_cell(part, (self.column, self.clock), gaps, visit);
+    }
+
+    pub fn add(&mut self, part: &Part, gaps: &Gaps, allowance: &Allowance) -> Result<()> {
+        let (known, is_time) = (self.spellings.len(), self.wanted.has(&[Use::Time]));
+        let may_be_dates = self.wanted.has(&[Use::Time, Use::Term]);
+        self.latest.clear();
+        each_cell(part, (self.column, self.clock), gaps, |index, cell| {
+            let sighting = || Sighting { place: part.place(index), text: cell.shown() };
+            let content = Content::of(cell, gaps);
+            let mut number = f64::NAN;
+            match content {
+                Content::Gap => {}
+                Content::Number(readings) => {
+                    number = self.add_number(cell, readings, &sighting);
+                    if may_be_dates {
+                        self.calendar.add_number(number, &sighting);
+                    }
+                }
+                Content::Word(text) => {
+                    self.word.get_or_insert_with(sighting);
+                    if is_time {
+                        self.calendar.add_text(text, self.orders, &sighting);
+                    }
+                }
+            }
+            self.latest.push(number);
+            if if matches!(content, Content::Number(_)) { self.spells.0 } else { self.spells.1 } {
+                let text = cell.spelt();
+                if !self.spellings.contains_key(&*text) {
+                    self.spellings.insert(text.into(), part.place(index));
+                }
+            }
+        });
+        if self.may_overflow && self.word.is_none() && self.spellings.len() > MOST_EVIDENT {
+            (self.has_overflowed, self.spells) = (true, (false, false));
+        }
+        allowance.take(self.spellings[known..].keys().map(|text| LABEL_BYTES + 5 * text.len() as u64).sum())
+    }
+
+    /// Returns its likelier value.
+    fn add_number(&mut self, cell: Cell, readings: Readings, sighting: &impl Fn() -> Sighting) -> f64 {
+        self.numbers += 1;
+        self.first_number.get_or_insert_with(sighting);
+        for (tally, reading) in self.tallies.iter_mut().zip(readings) {
+            let Some(number) = reading else {
+                tally.misfit.get_or_insert_with(sighting);
+                continue;
+            };
+            tally.spread.add(number, sighting);
+            for (first, _) in
+                tally.beyond.iter_mut().zip(LIMITS).take_while(|(_, limit)| number.abs() > *limit)
+            {
+                first.get_or_insert_with(sighting);
+            }
+        }
+        let number = readings[0].or(readings[1]).unwrap_or(f64::NAN);
+        let is_integer = match (readings, cell) {
+            ([Some(one), Some(other)], _) if one != other => {
+                self.ambiguous.get_or_insert_with(sighting);
+                false
+            }
+            ([Some(_), Some(_)], Cell::Text(text)) => {
+                numbers::are_digits(text.strip_prefix('-').unwrap_or(text))
+            }
+            _ => false,
+        };
+        self.are_whole &= is_integer && number.abs() < 1e15;
+        self.has_long_serial |=
+            number.abs() >= 1e15 && matches!(cell, Cell::Text(text) if !text.contains(['e', 'E', 'n', 'N']));
+        number
+    }
+}
+
+fn each_cell(part: &Part, places: (usize, Option<usize>), gaps: &Gaps, mut visit: impl FnMut(usize, Cell)) {
+    let cells = &part.columns[places.0];
+    let Some(clocks) = places.1.map(|clock| &part.columns[clock]) else {
+        return (0..part.rows).for_each(|index| visit(index, cells.get(index)));
+    };
+    for index in 0..part.rows {
+        let [date, clock] = [cells, clocks].map(|cells| cells.get(index).shown());
+        // Programs that have no type for dates store them as midnights.
+        let date = ["T00:00:00", " 00:00:00"].iter().find_map(|midnight| date.split_once(midnight)).map_or(
+            &*date,
+            |(day, zone)| {
+                if zone.chars().all(|it| "0.:+ Z".contains(it)) { day } else { &date }
+            },
+        );
+        let is_gap = gaps.among_numbers(date) || gaps.among_numbers(&clock);
+        visit(index, Cell::Text(&if is_gap { String::new() } else { format!("{date} {clock}") }));
+    }
+}
+
+/// What a cell is, in a column of numbers.
+#[derive(Clone, Copy)]
+pub enum Content<'a> {
+    Gap,
+    Number(Readings),
+    Word(&'a str),
+}
+
+impl<'a> Content<'a> {
+    pub fn of(cell: Cell<'a>, gaps: &Gaps) -> Self {
+        let readings = match cell {
+            Cell::Double(number) if number.is_nan() => return Self::Gap,
+            Cell::Double(number) => [Some(number); 2],
+            Cell::Text(text) => match numbers::readings(text) {
+                [None, None] => return if gaps.among_numbers(text) { Self::Gap } else { Self::Word(text) },
+                readings => readings,
+            },
+        };
+        if readings.iter().flatten().all(|&number| gaps.has_number(number)) {
+            Self::Gap
+        } else {
+            Self::Number(readings)
+        }
+    }
+}
+
+impl Calendar {
+    fn add_number(&mut self, number: f64, sighting: &impl Fn() -> Sighting) {
+        if moments::of_digits(number).is_none() {
+            self.other_number.get_or_insert_with(sighting);
+            return;
+        }
+        self.digits += 1;
+        self.zoneless.get_or_insert_with(sighting);
+        if !moments::are_plainly_a_date(number) {
+            self.doubtful_digits.get_or_insert_with(sighting);
+        }
+    }
+
+    fn add_text(&mut self, text: &str, orders: &[Dates], sighting: &impl Fn() -> Sighting) {
+        let one = moments::parse(text, orders[0], orders.len() == 1);
+        let other = match orders.get(1) {
+            Some(&order) if one.is_none_or(|moment| moment.needs_order) => moments::parse(text, order, false),
+            _ => one,
+        };
+        for (misfit, _) in self.misfits.iter_mut().zip([one, other]).filter(|(_, moment)| moment.is_none()) {
+            misfit.get_or_insert_with(sighting);
+        }
+        let Some(moment) = one.or(other) else { return };
+        self.first.get_or_insert_with(sighting);
+        if other.is_some_and(|other| other != moment) {
+            self.ambiguous.get_or_insert_with(sighting);
+        }
+        match moment.offset {
+            None => _ = self.zoneless.get_or_insert_with(sighting),
+            Some(0) => {}
+            Some(_) => _ = self.shifted.get_or_insert_with(sighting),
+        }
+    }
+}

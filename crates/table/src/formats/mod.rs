@@ -1,0 +1,134 @@
+//! The kinds of file. Each gives a header, and then parts of the wanted columns. None says what a cell means.
+
+pub mod frame;
+mod header;
+mod packing;
+mod parquet;
+mod text;
+mod workbook;
+
+use std::io::Read;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+
+use self::packing::{Packed, Packing};
+use crate::error::{listed, refused};
+use crate::part::{Heading, Sink};
+use crate::source::Cursor;
+use crate::{Allowance, Error, Interface, Options, Result};
+
+pub enum Format {
+    Text(text::Text),
+    Parquet(parquet::Parquet),
+    Frame(frame::Frame),
+}
+
+impl Format {
+    /// A file is known by its first bytes, whatever its name.
+    pub fn open(
+        file: Cursor,
+        expected: &[String],
+        options: &Options,
+        interface: Interface,
+        allowance: &Allowance,
+    ) -> Result<(Self, Vec<Heading>)> {
+        let mut start = Vec::new();
+        file.clone()
+            .take(16)
+            .read_to_end(&mut start)
+            .map_err(|error| refused(format!("cannot read the file: {error}")))?;
+        let other = |kind: &str, advice: &str| Err(refused(format!("the file is {kind}; {advice}")));
+        let packing = match &start[..] {
+            [b'P', b'A', b'R', b'1', ..] => return parquet::open(file, allowance),
+            [0x1f, 0x8b, ..] => Packing::Gzip,
+            [b'B', b'Z', b'h', b'1'..=b'9', ..] => Packing::Bzip2,
+            [0xfd, b'7', b'z', b'X', b'Z', ..] => Packing::Xz,
+            [b'P', b'K', 3 | 5, 4 | 6, ..] => {
+                let members = packing::members(&file, allowance)?;
+                if members.iter().any(|name| name == "xl/workbook.xml") {
+                    let sheet = workbook::as_text(&file, options, interface, allowance)?;
+                    let packed = Packed::new(Cursor::new(Arc::new(sheet), 0), Packing::Plain, allowance)?;
+                    return text::open(packed, expected, &Options::default(), interface, allowance);
+                } else if members
+                    .iter()
+                    .any(|name| ["xl/workbook.bin", "content.xml"].contains(&name.as_str()))
+                {
+                    return other("a binary Excel or an OpenDocument workbook", "save it as .xlsx or as CSV");
+                }
+                Packing::Zip(choose(
+                    packing::tables_among(members, options),
+                    "the ZIP archive",
+                    options,
+                    interface,
+                )?)
+            }
+            [0xd0, 0xcf, 0x11, 0xe0, ..] => {
+                return other(
+                    "an old or an encrypted Excel workbook",
+                    "save it as .xlsx or as CSV, with no password",
+                );
+            }
+            [0x28, 0xb5, 0x2f, 0xfd, ..]
+            | [b'7', b'z', 0xbc, 0xaf, ..]
+            | [b'R', b'a', b'r', b'!', 0x1a, ..] => {
+                return other(
+                    "packed by zstd, 7-Zip or RAR",
+                    "unpack it, or pack it with gzip, bzip2, xz or ZIP",
+                );
+            }
+            [b'C', b'D', b'F', 1..=5, ..]
+            | [0x89, b'H', b'D', b'F', ..]
+            | [b'I', b'I', 42 | 43, 0, ..]
+            | [b'M', b'M', 0, 42 | 43, ..]
+            | b"SQLite format 3\0" => {
+                return other(
+                    "NetCDF, TIFF or a GeoPackage",
+                    "Python and R read those, if the name ends in .nc, .tif or .gpkg",
+                );
+            }
+            _ => Packing::Plain,
+        };
+        text::open(Packed::new(file, packing, allowance)?, expected, options, interface, allowance)
+    }
+
+    /// Gives `sink` the columns at these different `places` of the header, in that order.
+    pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
+        match self {
+            Self::Text(text) => text.scan(places, allowance, sink),
+            Self::Parquet(parquet) => parquet.scan(places, allowance, sink),
+            Self::Frame(frame) => frame.scan(places, sink),
+        }
+    }
+
+    pub fn spares_the_comma(&self) -> bool {
+        matches!(self, Self::Text(text) if text.separator() != b',')
+    }
+}
+
+/// The one table of a `container`, or the one that the user has named.
+fn choose(
+    mut tables: Vec<String>,
+    container: &str,
+    options: &Options,
+    interface: Interface,
+) -> Result<String> {
+    match (&options.table, tables.len()) {
+        (_, 0) => Err(refused(format!("{container} is empty; it needs a table with a header"))),
+        (Some(name), _) if tables.contains(name) => Ok(name.clone()),
+        (_, 1) => Ok(tables.remove(0)),
+        _ => {
+            let (all, option) = (listed(&tables), interface.option("table", &tables[0]));
+            Err(refused(format!("{container} has several tables ({all}); name one, as in {option}")))
+        }
+    }
+}
+
+/// Calls a library that may panic on a damaged file. Unwinding that is no panic, as from a checkpoint, goes on.
+fn guarded<T>(unreadable: impl FnOnce(&'static str) -> Error, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|cause| {
+        match cause.is::<String>() || cause.is::<&str>() {
+            true => Err(unreadable("it is damaged")),
+            false => resume_unwind(cause),
+        }
+    })
+}

@@ -1,0 +1,105 @@
+//! Compressed files and archives.
+
+use std::fmt::Display;
+use std::io::{BufReader, Read};
+
+use zip::ZipArchive;
+
+use crate::error::{excerpt, refused};
+use crate::source::Cursor;
+use crate::{Allowance, Error, Options, Result};
+
+/// What the decoder of `xz -9` needs.
+const XZ_BYTES: u64 = 66 << 20;
+/// What that of `bzip2 -9` needs.
+const BZIP2_BYTES: u64 = 4 << 20;
+
+pub enum Packing {
+    Plain,
+    Gzip,
+    Bzip2,
+    Xz,
+    /// This member of an archive.
+    Zip(String),
+}
+
+pub struct Packed {
+    file: Cursor,
+    packing: Packing,
+}
+
+impl Packed {
+    pub fn new(file: Cursor, packing: Packing, allowance: &Allowance) -> Result<Self> {
+        allowance.take(match packing {
+            Packing::Xz => XZ_BYTES,
+            Packing::Bzip2 => BZIP2_BYTES,
+            _ => 0,
+        })?;
+        Ok(Self { file, packing })
+    }
+
+    /// The most that it may unpack to. Tables shrink tenfold or so; a file that shrank far more only wastes time.
+    pub fn most_bytes(&self) -> u64 {
+        (100 * self.file.size()).max(4 << 30)
+    }
+
+    pub fn unpack<T>(&self, read: impl FnOnce(&mut dyn Read) -> Result<T>) -> Result<T> {
+        let mut file = BufReader::with_capacity(64 << 10, self.file.clone());
+        match &self.packing {
+            Packing::Plain => read(&mut file),
+            Packing::Gzip => read(&mut flate2::bufread::MultiGzDecoder::new(file)),
+            Packing::Bzip2 => read(&mut bzip2::bufread::MultiBzDecoder::new(file)),
+            Packing::Xz => {
+                read(&mut lzma_rust2::XzReader::new_mem_limit(file, true, (XZ_BYTES >> 10) as u32))
+            }
+            Packing::Zip(member) => read(&mut archive(&self.file)?.by_name(member).map_err(unreadable)?),
+        }
+    }
+}
+
+pub fn archive(file: &Cursor) -> Result<ZipArchive<BufReader<Cursor>>> {
+    ZipArchive::new(BufReader::new(file.clone())).map_err(unreadable)
+}
+
+fn unreadable(cause: impl Display) -> Error {
+    let cause = excerpt(&cause.to_string(), 200);
+    refused(format!(
+        "the ZIP archive or Excel workbook cannot be read ({cause}); unpack it, or save it again"
+    ))
+}
+
+/// The names of an archive's members.
+pub fn members(file: &Cursor, allowance: &Allowance) -> Result<Vec<String>> {
+    /// The library holds the whole directory, at about this much for each entry beside its name.
+    const ENTRY_BYTES: u64 = 1 << 10;
+    // The count at the archive's end may lie, so the entries' signatures are counted.
+    let (mut bytes, mut window, mut since) = (0, 0_u64, usize::MAX);
+    for byte in BufReader::with_capacity(64 << 10, file.clone()).bytes() {
+        window = window << 8 | u64::from(byte.map_err(unreadable)?);
+        since = since.saturating_add(1);
+        if window as u32 == u32::from_be_bytes(*b"PK\x01\x02") {
+            (bytes, since) = (bytes + ENTRY_BYTES, 0);
+        } else if let 26 | 28 | 30 = since {
+            // The lengths of its name, its extra fields and its comment.
+            bytes += 4 * u64::from((window as u16).swap_bytes());
+        }
+    }
+    allowance.take(bytes)?;
+    archive(file)?.file_names().map(|name| Ok(name.map_err(unreadable)?.into_owned())).collect()
+}
+
+/// Those members that may be the table. Notes beside files that are named as tables are not, unless the user says so.
+pub fn tables_among(mut members: Vec<String>, options: &Options) -> Vec<String> {
+    let is_hidden =
+        |name: &str| name.rsplit('/').next().is_some_and(|last| last.is_empty() || last.starts_with('.'));
+    members.retain(|name| !is_hidden(name));
+    let is_note = |name: &String| {
+        let name = name.to_lowercase();
+        ["readme", "licen"].iter().any(|it| name.contains(it))
+            || [".pdf", ".md", ".html"].iter().any(|it| name.ends_with(it))
+    };
+    if !members.iter().all(is_note) {
+        members.retain(|name| !is_note(name) || options.table.as_ref() == Some(name));
+    }
+    members
+}

@@ -1,0 +1,242 @@
+//! Parquet, through Arrow's reader, which verifies the checksum of each page that has one.
+
+use std::fmt::{Display, Write};
+use std::io::{BufReader, Read};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Float64Type, Int64Type};
+use arrow_array::{Array, ArrayRef};
+use arrow_cast::cast;
+use arrow_cast::display::{ArrayFormatter, FormatOptions};
+use arrow_schema::{DataType, Field, Schema, TimeUnit};
+use bytes::Bytes;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::{LogicalType, Type as Physical};
+use parquet::errors::ParquetError;
+use parquet::file::reader::{ChunkReader, Length};
+
+use super::{Format, guarded};
+use crate::error::{Place, excerpt, refused};
+use crate::part::{Cells, Heading, Part, Sink};
+use crate::source::Cursor;
+use crate::{Allowance, Error, Result, Storage};
+
+const ROWS_AT_ONCE: usize = 4096;
+/// The footer takes up to this many times its length once it is parsed.
+const FOOTER_GROWTH: u64 = 32;
+
+pub struct Parquet {
+    file: Cursor,
+    about: ArrowReaderMetadata,
+    /// The fields that hold one value in each row, which are those of the header.
+    plain: Vec<usize>,
+    /// What has been taken of the allowance for pages and parts.
+    reserved: AtomicU64,
+}
+
+impl Length for Cursor {
+    fn len(&self) -> u64 {
+        self.size()
+    }
+}
+
+impl ChunkReader for Cursor {
+    type T = BufReader<Self>;
+
+    fn get_read(&self, start: u64) -> parquet::errors::Result<Self::T> {
+        Ok(BufReader::new(self.at(start)))
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
+        if start.saturating_add(length as u64) > self.size() {
+            return Err(ParquetError::EOF("it is cut short".into()));
+        }
+        let mut bytes = vec![0; length];
+        self.at(start).read_exact(&mut bytes)?;
+        Ok(bytes.into())
+    }
+}
+
+pub fn open(file: Cursor, allowance: &Allowance) -> Result<(Format, Vec<Heading>)> {
+    let end = file.get_bytes(file.size().saturating_sub(8), 4).map_err(unreadable)?;
+    let footer = end.first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
+    allowance.take(FOOTER_GROWTH * u64::from(footer).min(file.size()))?;
+    let about = guarded(unreadable, || {
+        let stated = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new()).map_err(unreadable)?;
+        let fields = stated.schema().fields().iter().zip(stated.parquet_schema().root_schema().get_fields());
+        let fields = fields.map(|(field, stored)| {
+            // Nanoseconds would wrap round outside the years 1678 to 2262.
+            let is_int96 = stored.is_primitive() && stored.get_physical_type() == Physical::INT96;
+            let kind = if is_int96 {
+                DataType::Timestamp(TimeUnit::Microsecond, None)
+            } else {
+                simplest(field.data_type())
+            };
+            Field::clone(field).with_data_type(kind)
+        });
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(Vec::from_iter(fields))));
+        ArrowReaderMetadata::try_new(stated.metadata().clone(), options).map_err(unreadable)
+    })?;
+    let fields =
+        about.schema().fields().iter().enumerate().filter(|(_, field)| !field.data_type().is_nested());
+    let heading =
+        |field: &Field| Heading { name: field.name().trim().into(), storage: storage(field.data_type()) };
+    let (plain, header) = fields.map(|(place, field)| (place, heading(field))).unzip();
+    Ok((Format::Parquet(Parquet { file, about, plain, reserved: 0.into() }), header))
+}
+
+/// Categories are read as their values, and text as views of its pages, so that a long label is not copied for each row.
+fn simplest(kind: &DataType) -> DataType {
+    match kind {
+        DataType::Dictionary(_, values) => simplest(values),
+        DataType::Utf8 | DataType::LargeUtf8 => DataType::Utf8View,
+        DataType::Binary | DataType::LargeBinary => DataType::BinaryView,
+        other => other.clone(),
+    }
+}
+
+fn storage(kind: &DataType) -> Storage {
+    match kind {
+        DataType::Utf8View | DataType::BinaryView | DataType::FixedSizeBinary(_) => Storage::Text,
+        DataType::Duration(_) => Storage::Seconds,
+        _ if kind.is_floating() => Storage::Rounded,
+        _ if kind.is_numeric() => Storage::Exact,
+        _ => Storage::Untyped,
+    }
+}
+
+impl Parquet {
+    /// The other columns are not even unpacked.
+    pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
+        let (fields, schema) =
+            (Vec::from_iter(places.iter().map(|&place| self.plain[place])), self.about.parquet_schema());
+        let mask = ProjectionMask::roots(schema, fields.iter().copied());
+        // Each column has a dictionary and a page in hand, which together may be all of it in a group of rows.
+        let pages = self.about.metadata().row_groups().iter().map(|group| {
+            let wanted = group.columns().iter().enumerate().filter(|(leaf, _)| mask.leaf_included(*leaf));
+            let sizes = wanted.flat_map(|(_, chunk)| [chunk.compressed_size(), chunk.uncompressed_size()]);
+            sizes.map(i64::unsigned_abs).fold(0, u64::saturating_add)
+        });
+        let pages = pages.max().unwrap_or(0);
+        let reserve = |bytes: u64| {
+            allowance.take(bytes.saturating_sub(self.reserved.fetch_max(bytes, Ordering::Relaxed)))
+        };
+        reserve(pages)?;
+        guarded(unreadable, || {
+            let builder =
+                ParquetRecordBatchReaderBuilder::new_with_metadata(self.file.clone(), self.about.clone());
+            let mut before = 0;
+            for batch in
+                builder.with_projection(mask).with_batch_size(ROWS_AT_ONCE).build().map_err(unreadable)?
+            {
+                let (batch, mut columns, mut bytes) = (batch.map_err(unreadable)?, Vec::new(), pages);
+                for &field in &fields {
+                    let array = batch.column(fields.iter().filter(|&&other| other < field).count());
+                    let logical =
+                        schema.root_schema().get_fields()[field].get_basic_info().logical_type_ref();
+                    bytes = bytes.saturating_add(8 * text_bytes(array));
+                    reserve(bytes)?;
+                    columns.push(cells(array, logical == Some(&LogicalType::Uuid), before, field)?);
+                }
+                sink(Part { before, rows: batch.num_rows(), lines: Vec::new(), columns })?;
+                before += batch.num_rows();
+            }
+            Ok(())
+        })
+    }
+}
+
+/// About how long its cells are together.
+fn text_bytes(array: &ArrayRef) -> u64 {
+    let views =
+        array.as_string_view_opt().map(|it| it.views()).or(array.as_binary_view_opt().map(|it| it.views()));
+    // A view begins with its length.
+    let lengths = views.into_iter().flatten().map(|&view| u64::from(view as u32));
+    lengths.sum::<u64>() + 8 * array.len() as u64
+}
+
+type Speller<'a> = Box<dyn Fn(usize, &mut String) -> std::fmt::Result + 'a>;
+
+/// Floats as doubles, and all else as text with every digit.
+fn cells(array: &ArrayRef, is_uuid: bool, before: usize, column: usize) -> Result<Cells> {
+    let as_kind = |kind| cast(array, &kind).map_err(unreadable);
+    let counts = || Ok(as_kind(DataType::Int64)?.as_primitive::<Int64Type>().clone());
+    let decimals = |unit: &TimeUnit| 3 * *unit as u32;
+    let format = FormatOptions::new().with_display_error(false);
+    let spell: Speller = match array.data_type() {
+        kind if kind.is_floating() => {
+            let doubles = as_kind(DataType::Float64)?;
+            return Ok(Cells::Doubles(
+                doubles.as_primitive::<Float64Type>().iter().map(|it| it.unwrap_or(f64::NAN)).collect(),
+            ));
+        }
+        DataType::BinaryView => {
+            Box::new(|row, text| spell_bytes(array.as_binary_view().value(row), false, text))
+        }
+        DataType::FixedSizeBinary(_) => {
+            Box::new(|row, text| spell_bytes(array.as_fixed_size_binary().value(row), is_uuid, text))
+        }
+        DataType::Duration(unit) => {
+            let (counts, decimals) = (counts()?, decimals(unit));
+            Box::new(move |row, text| {
+                let (count, second) = (counts.value(row), 10_u64.pow(decimals));
+                let (sign, size) = (if count < 0 { "-" } else { "" }, count.unsigned_abs());
+                let exact = format!("{sign}{}.{:02$}", size / second, size % second, decimals as usize);
+                text.write_str(exact.trim_end_matches('0').trim_end_matches('.'))
+            })
+        }
+        DataType::Timestamp(unit, _) => {
+            let (counts, decimals) = (counts()?, decimals(unit));
+            Box::new(move |row, text| {
+                let (count, second) = (counts.value(row), 10_i64.pow(decimals));
+                let whole =
+                    chrono::DateTime::from_timestamp(count.div_euclid(second), 0).ok_or(std::fmt::Error)?;
+                write!(
+                    text,
+                    "{}.{:02$} +00:00",
+                    whole.naive_utc(),
+                    count.rem_euclid(second),
+                    decimals as usize
+                )
+            })
+        }
+        _ => {
+            let formatter = ArrayFormatter::try_new(array, &format).map_err(unreadable)?;
+            Box::new(move |row, text| formatter.value(row).write(text).map_err(|_| std::fmt::Error))
+        }
+    };
+    let (mut cells, mut text) = (Cells::text(), String::new());
+    for row in 0..array.len() {
+        let place = Place { row: before + row + 1, line: None };
+        text.clear();
+        if array.is_valid(row) {
+            spell(row, &mut text)
+                .map_err(|_| unreadable(format!("{place}, column {} is out of range", column + 1)))?;
+        }
+        cells.push(&text, place, column)?;
+    }
+    Ok(cells)
+}
+
+/// Some programs store text as plain bytes.
+fn spell_bytes(bytes: &[u8], is_uuid: bool, text: &mut String) -> std::fmt::Result {
+    match str::from_utf8(bytes) {
+        _ if is_uuid => {}
+        Ok(word) if !word.contains(char::is_control) => return text.write_str(word),
+        _ => text.push_str("0x"),
+    }
+    let dash = |place| if is_uuid && [4, 6, 8, 10].contains(&place) { "-" } else { "" };
+    bytes.iter().enumerate().try_for_each(|(place, byte)| write!(text, "{}{byte:02x}", dash(place)))
+}
+
+fn unreadable(cause: impl Display) -> Error {
+    refused(format!(
+        "the Parquet file cannot be read ({}); write or copy it again",
+        excerpt(&cause.to_string(), 200)
+    ))
+}

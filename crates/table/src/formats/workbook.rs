@@ -1,0 +1,141 @@
+//! Excel's `.xlsx`. A sheet becomes text with a line for each of its rows, since people lay it out as they do text.
+
+use std::fmt::Display;
+use std::io::{self, BufReader, Read};
+
+use bytes::Bytes;
+use calamine::{DataRef, Reader, SheetType, Xlsx};
+
+use super::{choose, guarded, packing};
+use crate::error::{excerpt, refused};
+use crate::source::Cursor;
+use crate::{Allowance, Error, Interface, Options, Result};
+
+/// Excel's own limits.
+const MOST_ROWS: u32 = 1 << 20;
+const MOST_COLUMNS: u32 = 1 << 14;
+/// The most XML that a workbook may unpack to, and the most text that a sheet may become.
+const MOST_BYTES: u64 = 4 << 30;
+
+type Workbook = Xlsx<BufReader<Cursor>>;
+
+pub fn as_text(
+    file: &Cursor,
+    options: &Options,
+    interface: Interface,
+    allowance: &Allowance,
+) -> Result<Bytes> {
+    reserve(file, allowance)?;
+    guarded(unreadable, || {
+        let mut workbook = Workbook::new(BufReader::new(file.clone())).map_err(unreadable)?;
+        let sheets = workbook.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
+        let mut widths = indexmap::IndexMap::new();
+        for name in Vec::from_iter(sheets.map(|sheet| sheet.name.clone())) {
+            let mut width = 0;
+            each_cell(&mut workbook, &name, allowance, |(_, column), _| {
+                width = width.max(column + 1);
+                Ok(())
+            })?;
+            widths.extend((width > 0).then_some((name, width)));
+        }
+        let name = choose(widths.keys().cloned().collect(), "the Excel workbook", options, interface)?;
+        let (mut text, mut at, last) = (String::new(), (0, 0), widths[&name] - 1);
+        let mut is_first = true;
+        each_cell(&mut workbook, &name, allowance, |place, cell| {
+            if place <= at && !std::mem::take(&mut is_first) {
+                return Err(unreadable("its cells are out of order"));
+            }
+            let commas = ((place.0 - at.0) * (last + 1) + place.1 - at.1) as u64;
+            if text.len() as u64 + commas > MOST_BYTES {
+                return Err(unreadable("it is too large"));
+            }
+            allowance.take(2 * (commas + 2 * cell.len() as u64 + 2))?;
+            while at < place {
+                text.push(if at.1 == last { '\n' } else { ',' });
+                at = if at.1 == last { (at.0 + 1, 0) } else { (at.0, at.1 + 1) };
+            }
+            text.extend([
+                "\"",
+                &cell.replace('"', "\"\"").replace("\r\n", " ").replace(['\r', '\n'], " "),
+                "\"",
+            ]);
+            is_first = false;
+            Ok(())
+        })?;
+        text.extend((at.1..last).map(|_| ','));
+        Ok(text.into())
+    })
+}
+
+/// The library holds the shared strings and the styles whole, and of a sheet as much as one cell may be. The sizes that
+/// an archive states may lie, so its members are unpacked and measured.
+fn reserve(file: &Cursor, allowance: &Allowance) -> Result<()> {
+    let (mut archive, mut total) = (packing::archive(file)?, 0);
+    for index in 0..archive.len() {
+        let mut member = archive.by_index(index).map_err(unreadable)?;
+        let growth = if member.name().is_ok_and(|name| name.starts_with("xl/worksheets/")) { 1 } else { 6 };
+        loop {
+            (allowance.checkpoint)();
+            let bytes = io::copy(&mut member.by_ref().take(16 << 20), &mut io::sink()).map_err(unreadable)?;
+            total += bytes;
+            allowance.take(growth * bytes)?;
+            if total > MOST_BYTES {
+                return Err(unreadable("it is too large"));
+            } else if bytes == 0 {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Visits the cells that are not empty, each with its row and its column.
+fn each_cell(
+    workbook: &mut Workbook,
+    sheet: &str,
+    allowance: &Allowance,
+    mut visit: impl FnMut((usize, usize), &str) -> Result<()>,
+) -> Result<()> {
+    let mut cells = workbook.worksheet_cells_reader(sheet).map_err(unreadable)?;
+    while let Some(cell) = cells.next_cell().map_err(unreadable)? {
+        (allowance.checkpoint)();
+        let ((row, column), text) = (cell.get_position(), spelt(cell.get_value()));
+        if row >= MOST_ROWS || column >= MOST_COLUMNS {
+            return Err(unreadable("a cell is outside the sheet"));
+        } else if !text.is_empty() {
+            visit((row as usize, column as usize), &text)?;
+        }
+    }
+    Ok(())
+}
+
+fn spelt(cell: &DataRef) -> String {
+    match cell {
+        DataRef::Empty => String::new(),
+        DataRef::Int(number) => number.to_string(),
+        DataRef::Float(number) => number.to_string(),
+        DataRef::Bool(truth) => truth.to_string().to_uppercase(),
+        DataRef::SharedString(text) => (*text).into(),
+        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.clone(),
+        DataRef::Error(error) => error.to_string(),
+        // A time of day is a fraction of the day before Excel's first, and 24:00 is the whole of it.
+        DataRef::DateTime(clock) if clock.is_duration() || clock.as_f64() <= 1.0 => {
+            let seconds = (clock.as_f64() * 86_400.0).round() as i64;
+            format!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)
+        }
+        DataRef::DateTime(moment) => match moment.to_ymd_hms_milli() {
+            (year, month, day, 0, 0, 0, 0) => format!("{year}-{month:02}-{day:02}"),
+            (year, month, day, hour, minute, second, milli) => {
+                let text = format!("{year}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}.{milli:03}");
+                text.trim_end_matches(".000").into()
+            }
+        },
+    }
+}
+
+fn unreadable(cause: impl Display) -> Error {
+    refused(format!(
+        "the Excel workbook cannot be read ({}); save it again, or as CSV",
+        excerpt(&cause.to_string(), 200)
+    ))
+}

@@ -1,0 +1,91 @@
+//! The levels of a factor or a replicate, and which of them a label of a new site is.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::cells::labels::{folded, key, tidied};
+use crate::cells::moments;
+use crate::{Dates, Options, Spelling};
+
+/// From here on, several whole numbers round to one double.
+pub(crate) const INEXACT: f64 = (1_u64 << 53) as f64;
+
+/// The different labels of a column.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Levels {
+    /// As each was first written.
+    pub spellings: Vec<String>,
+    /// Whether they are stored as numbers, so that their spelling means nothing.
+    #[serde(default)]
+    pub are_numbers: bool,
+}
+
+/// A number's value, with every digit if it is whole.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Worth {
+    Whole(i128),
+    Bits(u64),
+}
+
+fn worth(label: &str) -> Option<Worth> {
+    let number = key(label).parse::<bool>().map(f64::from).or_else(|_| label.parse()).ok()?;
+    let whole = (number.fract() == 0.0 && number.abs() < 1e38).then_some(number as i128);
+    Some(key(label).parse().ok().or(whole).map_or(Worth::Bits(number.to_bits()), Worth::Whole))
+}
+
+/// The moment of each label that is one, under each order of day and month that reads the most of them.
+pub(crate) fn instants(labels: &[&str], stated: Option<Dates>) -> Vec<Vec<Option<i128>>> {
+    let orders = moments::orders(stated);
+    let under = |&order: &Dates| {
+        let read = |label: &&str| moments::parse(label, order, orders.len() == 1).map(|it| it.nanoseconds);
+        Vec::from_iter(labels.iter().map(read))
+    };
+    orders.iter().map(under).dedup().max_set_by_key(|instants| instants.iter().flatten().count())
+}
+
+/// The place of each key that only one level has.
+fn index<K: Eq + Hash>(keys: impl Iterator<Item = Option<K>>) -> impl Fn(Option<K>) -> Option<usize> {
+    let mut places = HashMap::new();
+    for (place, key) in keys.enumerate().filter_map(|(place, key)| Some((place, key?))) {
+        places.entry(key).and_modify(|shared| *shared = None).or_insert(Some(place));
+    }
+    move |key| *places.get(&key?)?
+}
+
+impl Levels {
+    /// The place among these of each of the `labels`, unless it has none or could have several.
+    ///
+    /// Text is compared with text as text, and a date with a date by its moment. A stored number matches the one level
+    /// that has its value.
+    pub fn places(&self, labels: &Self, options: &Options) -> Vec<Option<usize>> {
+        let all = Vec::from_iter(self.spellings.iter().chain(&labels.spellings).map(|label| tidied(label)));
+        let (own, new) = all.split_at(self.spellings.len());
+        if self.are_numbers || labels.are_numbers {
+            let find = index(own.iter().map(|level| worth(level)));
+            return new.iter().map(|label| find(worth(label))).collect();
+        }
+        let spelling = |label: &str| match options.spelling {
+            Some(Spelling::Ignore) => Some(folded(key(label))),
+            _ => Some(key(label).to_owned()),
+        };
+        let by_text = index(own.iter().map(|level| spelling(level)));
+        let instants = instants(&Vec::from_iter(all.iter().map(String::as_str)), options.dates);
+        let by_moment =
+            Vec::from_iter(instants.iter().map(|all| (index(all[..own.len()].iter().copied()), all)));
+        let place = |(nth, label): (usize, &String)| {
+            let mut as_moment = by_moment.iter().map(|(find, all)| find(all[own.len() + nth]));
+            by_text(spelling(label)).or_else(|| as_moment.all_equal_value().ok()?)
+        };
+        new.iter().enumerate().map(place).collect()
+    }
+
+    /// What each is worth, if they are all numbers that doubles tell apart.
+    pub fn values(&self) -> Option<Vec<f64>> {
+        let value = |label: &String| label.parse().ok().filter(|number: &f64| number.abs() < INEXACT);
+        let values: Vec<f64> = self.spellings.iter().map(value).collect::<Option<_>>()?;
+        values.iter().map(|number| (number + 0.0).to_bits()).all_unique().then_some(values)
+    }
+}

@@ -1,0 +1,306 @@
+//! Whether a column holds numbers, moments or labels. Its census and its uses decide that, or it is refused.
+
+mod labels;
+mod times;
+
+use std::fmt::Display;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+pub use self::labels::Labels;
+use crate::cells::gaps::Gaps;
+use crate::cells::moments;
+use crate::census::{Census, Content};
+use crate::error::{Sighting, refused};
+use crate::part::{Cell, Part};
+use crate::sites::Degrees;
+use crate::{Dates, Decimal, Error, Interface, Options, Result, Storage};
+
+/// What is done with a column.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Use {
+    /// It is the value, the noise or a weight.
+    Number,
+    /// It is a coordinate.
+    Coordinate,
+    /// It holds numbers, or else dates.
+    Time,
+    /// It is a term of the mean by itself: a factor if it holds text.
+    Term,
+    /// It is part of an expression.
+    Operand,
+    /// It is declared a factor.
+    #[serde(alias = "levels", alias = "text")]
+    Factor,
+    /// Its labels group the rows, as those of replicates do.
+    Replicate,
+    /// Its labels name the rows of a summary, where `NA` is a name like any other.
+    Region,
+    /// Its cells are copied as they are.
+    Verbatim,
+    /// Nothing is known yet. It holds numbers if no later use could lose by that.
+    Evident,
+}
+
+impl Use {
+    pub(crate) const LABELS: &[Self] = &[Self::Factor, Self::Replicate, Self::Region, Self::Verbatim];
+}
+
+/// A column to read.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Wanted {
+    /// Its name in the header.
+    pub name: String,
+    /// All that is done with it.
+    pub uses: Vec<Use>,
+    /// For a time: a second column, with the time of day.
+    pub clock: Option<String>,
+    /// For a time of new sites: whether the data's are dates.
+    pub dated: Option<bool>,
+}
+
+impl Wanted {
+    /// A column that has one use.
+    pub fn new(name: &str, only: Use) -> Self {
+        Self { name: name.into(), uses: vec![only], ..Self::default() }
+    }
+
+    pub(crate) fn has(&self, any: &[Use]) -> bool {
+        self.uses.iter().any(|it| any.contains(it))
+    }
+}
+
+/// What the doubles of a column stand for. NaN is always a gap.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(tag = "holds", rename_all = "lowercase")]
+pub enum Holds {
+    /// Themselves.
+    Numbers {
+        /// Whether all were written as integers, of at most 15 digits.
+        whole: bool,
+    },
+    /// Seconds since 1970, in UTC.
+    Moments {
+        /// Whether all of them named their zone.
+        zoned: bool,
+    },
+    /// Places among these labels.
+    Labels(Labels),
+}
+
+/// How the second pass turns a cell into a double.
+pub(crate) enum Conversion {
+    Numbers(Decimal),
+    Moments {
+        order: Dates,
+        has_stated: bool,
+    },
+    /// By the cell's place among the census's spellings.
+    Labels(Vec<f64>),
+}
+
+impl Conversion {
+    pub fn apply(&self, census: &Census, part: &Part, gaps: &Gaps) -> Result<Vec<f64>> {
+        let mut numbers = Vec::with_capacity(part.rows);
+        census.each_cell(part, gaps, |_, cell| numbers.extend(self.of(cell, census, gaps)));
+        if numbers.len() == part.rows { Ok(numbers) } else { Err(changed()) }
+    }
+
+    fn of(&self, cell: Cell, census: &Census, gaps: &Gaps) -> Option<f64> {
+        if let Self::Labels(codes) = self {
+            return Some(codes[census.spellings.get_index_of(&*cell.spelt())?]);
+        }
+        match (self, Content::of(cell, gaps)) {
+            (_, Content::Gap) => Some(f64::NAN),
+            (&Self::Numbers(mark), Content::Number(readings)) => {
+                readings[mark as usize].map(|number| if gaps.has_number(number) { f64::NAN } else { number })
+            }
+            (_, Content::Number(readings)) => {
+                Some(moments::of_digits(readings[0].or(readings[1])?)?.seconds())
+            }
+            (&Self::Moments { order, has_stated }, Content::Word(text)) => {
+                Some(moments::parse(text, order, has_stated)?.seconds())
+            }
+            (_, Content::Word(_)) => None,
+        }
+    }
+}
+
+pub(crate) fn changed() -> Error {
+    refused("the file changed while it was being read; try again")
+}
+
+/// What is known of the whole table.
+pub(crate) struct Setting<'a> {
+    pub options: &'a Options,
+    pub interface: Interface,
+    pub gaps: &'a Gaps,
+    pub of_new_sites: bool,
+    /// Whether it is text in which something else than a comma separates the cells.
+    pub spares_the_comma: bool,
+    /// How many of its columns of numbers can only be read with each decimal mark.
+    pub marks: [usize; 2],
+}
+
+/// A column whose meaning is to be decided.
+pub(crate) struct Column<'a> {
+    pub census: &'a Census<'a>,
+    pub degrees: Option<Degrees>,
+    pub setting: &'a Setting<'a>,
+}
+
+type Meaning = (Holds, Conversion);
+
+impl Column<'_> {
+    pub fn meaning(&self) -> Result<Meaning> {
+        let Census { wanted, storage, numbers, .. } = self.census;
+        let has_numbers = *storage != Storage::Text && *numbers > 0;
+        if wanted.has(&[Use::Verbatim]) {
+            Ok(self.verbatim())
+        } else if wanted.has(&[Use::Evident]) {
+            self.evident()
+        } else if wanted.has(&[Use::Time]) {
+            self.times()
+        } else if wanted.has(&[Use::Number, Use::Coordinate]) {
+            self.numbers()
+        } else if wanted.has(&[Use::Term, Use::Operand]) && has_numbers {
+            self.refuse_digits_of_dates()?;
+            self.numbers()
+        } else {
+            self.labels()
+        }
+    }
+
+    fn refusal(&self, at: &Sighting, reason: impl Display) -> Error {
+        let interface = self.setting.interface;
+        let (column, cell) = (interface.column(&self.census.wanted.name), interface.cell(&at.text));
+        refused(format!("{}, column {column}: {cell} {reason}", at.place))
+    }
+
+    fn option(&self, name: &str, value: &str) -> String {
+        self.setting.interface.option(name, value)
+    }
+
+    fn gap_or_meant(&self, cells: &str) -> String {
+        self.setting.interface.gap_or_meant(self.setting.options, cells)
+    }
+
+    /// The advice to declare a factor, where that would help.
+    fn or_declare(&self) -> String {
+        let is_open = !self.census.wanted.has(&[Use::Number, Use::Coordinate, Use::Time]);
+        if is_open { format!(", or {}", self.setting.interface.declare_factor()) } else { String::new() }
+    }
+
+    fn numbers(&self) -> Result<Meaning> {
+        let (census, setting) = (self.census, self.setting);
+        if let Some(word) = census.word.as_ref().filter(|_| census.numbers == 0 && !setting.of_new_sites) {
+            let needs =
+                "a model needs numeric coordinates, one numeric response, and numeric noise or weights";
+            return Err(self.refusal(word, format!("is not a number, and nor is any other cell; {needs}")));
+        } else if let Some(word) = &census.word {
+            let (option, declare) = (self.option("missing", &word.text), self.or_declare());
+            let advice = format!(
+                "write it like 1.5 or -2e-3, remove the row, or make it a gap with {option}{declare}"
+            );
+            return Err(self.refusal(word, format!("is not a number; {advice}")));
+        }
+        let mark = self.mark()?;
+        let tally = &census.tallies[mark as usize];
+        // New sites may be anywhere, and their coordinates are in the answer for all to see.
+        let is_free = setting.of_new_sites && census.wanted.has(&[Use::Coordinate, Use::Time]);
+        let codes =
+            if setting.gaps.others_are_meant || is_free { Vec::new() } else { tally.spread.codes_apart() };
+        if let [(first, count), ..] = codes[..] {
+            let value = |code: &Sighting| match crate::cells::numbers::readings(&code.text) {
+                readings if code.text.parse().ok() == readings[mark as usize] => code.text.clone(),
+                readings => format!("{:?}", readings[mark as usize].unwrap_or_default()),
+            };
+            let advice = self.gap_or_meant(&codes.iter().map(|it| value(it.0)).join(","));
+            return Err(self.refusal(first, format!("{}; {advice}", crate::codes::stands_apart(count))));
+        }
+        match (&tally.beyond, self.degrees) {
+            ([.., Some(cell)], _) if !census.wanted.has(&[Use::Operand]) => {
+                return Err(self.refusal(
+                    cell,
+                    "is infinite or too large to compute with; correct it, or rescale the column",
+                ));
+            }
+            ([Some(cell), ..], Some(Degrees::Latitude)) => {
+                let reason = "is not a latitude from -90 to 90 degrees; check whether longitude and latitude are swapped";
+                return Err(self.refusal(cell, reason));
+            }
+            ([_, Some(cell), _], Some(Degrees::Longitude)) => {
+                let reason =
+                    "is not a longitude from -360 to 360 degrees; name projected coordinates `x` and `y`";
+                return Err(self.refusal(cell, reason));
+            }
+            _ => {}
+        }
+        if census.wanted.has(Use::LABELS)
+            && let Some(cell) = self.same_number_again()
+        {
+            return Err(self.refusal(
+                &cell,
+                "is the same number as another label; keep the labels in a column of their own",
+            ));
+        }
+        Ok((Holds::Numbers { whole: census.are_whole }, Conversion::Numbers(mark)))
+    }
+
+    /// The column's own cells tell its decimal mark. If they do not, those of the other columns may.
+    fn mark(&self) -> Result<Decimal> {
+        let (Setting { options, marks: [points, commas], spares_the_comma, .. }, census) =
+            (self.setting, self.census);
+        let either =
+            || format!("say {} or {}", self.option("decimal", "comma"), self.option("decimal", "point"));
+        match (&census.tallies[0].misfit, &census.tallies[1].misfit, &census.ambiguous) {
+            (Some(comma), Some(point), _) => {
+                let other = format!("{} in {}", self.setting.interface.cell(&point.text), point.place);
+                Err(self.refusal(
+                    comma,
+                    format!("is not a number as {other} is; write the column with one decimal mark"),
+                ))
+            }
+            // Where commas separate the cells, a lone column of `1,5` may hold lists.
+            (Some(comma), None, _)
+                if !spares_the_comma && *commas < 2 && options.decimal != Some(Decimal::Comma) =>
+            {
+                let (option, declare) = (self.option("decimal", "comma"), self.or_declare());
+                Err(self.refusal(
+                    comma,
+                    format!("is not a number unless that is a decimal comma; say {option}{declare}"),
+                ))
+            }
+            (Some(_), None, _) => Ok(Decimal::Comma),
+            (None, Some(_), _) | (None, None, None) => Ok(Decimal::Point),
+            (None, None, Some(cell)) => match (cell.text.contains(','), options.decimal) {
+                (false, _) if *points > 0 && *commas == 0 => Ok(Decimal::Point),
+                (_, Some(stated)) => Ok(stated),
+                (false, None) if *commas <= usize::from(!spares_the_comma) => Ok(Decimal::Point),
+                (true, None) if *commas > 0 && *points == 0 => Ok(Decimal::Comma),
+                _ => Err(self.refusal(
+                    cell,
+                    format!("may have a decimal mark, or one between thousands; {}", either()),
+                )),
+            },
+        }
+    }
+
+    fn evident(&self) -> Result<Meaning> {
+        let census = self.census;
+        if census.storage == Storage::Text || census.numbers == 0 && census.storage != Storage::Rounded {
+            return self.labels().or_else(|_| Ok(self.verbatim()));
+        }
+        let is_evident =
+            census.word.is_none() && !census.has_long_serial && self.same_number_again().is_none();
+        match self.mark() {
+            Ok(mark) if is_evident => {
+                Ok((Holds::Numbers { whole: census.are_whole }, Conversion::Numbers(mark)))
+            }
+            _ => Ok(self.verbatim()),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Some consecutive rows of a table, as any format hands them over.
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Place, refused};
+use crate::{Error, Result};
+
+/// A part ends once it takes about this much memory.
+pub(crate) const PART_BYTES: usize = 128 << 10;
+/// The longest cell in a column that is used.
+const LONGEST_CELL: usize = 4096;
+
+/// What a file says of a column's type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Storage {
+    /// Text or bytes, even if they look like numbers.
+    Text,
+    /// Integers or decimals.
+    Exact,
+    /// Floating point numbers.
+    Rounded,
+    /// Durations, which are read in seconds.
+    Seconds,
+    /// Anything else, and every column of a text file or a workbook.
+    #[default]
+    Untyped,
+}
+
+/// A column's name and type.
+#[derive(Clone, Debug)]
+pub(crate) struct Heading {
+    pub name: String,
+    pub storage: Storage,
+}
+
+/// One column of a part.
+pub(crate) enum Cells {
+    /// All its cells in one string, and where each ends.
+    Text(String, Vec<u32>),
+    /// NaN is a gap.
+    Doubles(Vec<f64>),
+}
+
+impl Cells {
+    pub fn text() -> Self {
+        Self::Text(String::new(), Vec::new())
+    }
+
+    /// Adds a cell to a column of text, and returns the memory that it takes.
+    pub fn push(&mut self, cell: &str, place: Place, column: usize) -> Result<usize> {
+        let Self::Text(text, ends) = self else { unreachable!("a format keeps to one kind of cells") };
+        if cell.len() > LONGEST_CELL {
+            return Err(too_long(place, column));
+        }
+        text.push_str(cell);
+        ends.push(text.len() as u32);
+        Ok(cell.len() + 12)
+    }
+
+    pub fn get(&self, index: usize) -> Cell<'_> {
+        match self {
+            Self::Doubles(numbers) => Cell::Double(numbers[index]),
+            Self::Text(text, ends) => {
+                let start = index.checked_sub(1).map_or(0, |before| ends[before]);
+                Cell::Text(crate::cells::labels::trimmed(&text[start as usize..ends[index] as usize]))
+            }
+        }
+    }
+}
+
+#[cold]
+fn too_long(place: Place, column: usize) -> Error {
+    let column = column + 1;
+    refused(format!(
+        "{place}, column {column} is longer than {LONGEST_CELL} bytes; shorten it or drop the column"
+    ))
+}
+
+/// A cell, without the spaces around it.
+#[derive(Clone, Copy)]
+pub(crate) enum Cell<'a> {
+    Text(&'a str),
+    Double(f64),
+}
+
+impl<'a> Cell<'a> {
+    /// A stored -999 is shown as such, and not as `-999.0`.
+    pub fn shown(self) -> String {
+        match self {
+            Self::Text(text) => text.into(),
+            Self::Double(_) => self.spelt().trim_end_matches(".0").into(),
+        }
+    }
+
+    /// As a label.
+    pub fn spelt(self) -> std::borrow::Cow<'a, str> {
+        match self {
+            Self::Text(text) => text.into(),
+            Self::Double(number) if number.is_nan() => "".into(),
+            // Adding zero makes -0 into 0.
+            Self::Double(number) => format!("{:?}", number + 0.0).into(),
+        }
+    }
+}
+
+pub(crate) struct Part {
+    /// How many rows came before it.
+    pub before: usize,
+    pub rows: usize,
+    /// The line of each row, if the file has lines.
+    pub lines: Vec<usize>,
+    pub columns: Vec<Cells>,
+}
+
+impl Part {
+    pub fn place(&self, index: usize) -> Place {
+        Place { row: self.before + index + 1, line: self.lines.get(index).copied() }
+    }
+}
+
+/// What a format gives each of its parts to.
+pub(crate) type Sink<'a> = &'a mut dyn FnMut(Part) -> Result<()>;

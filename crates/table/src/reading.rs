@@ -1,0 +1,261 @@
+//! The two passes over a table.
+
+use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+
+use itertools::Itertools;
+use rayon::prelude::*;
+use serde::Deserialize;
+
+use crate::cells::gaps::{Gaps, ORIGIN};
+use crate::cells::labels::{folded, tidied};
+use crate::census::Census;
+use crate::error::{listed, refused};
+use crate::formats::Format;
+use crate::meaning::{Column, Conversion, Setting, changed};
+use crate::part::{Heading, Part};
+use crate::sites::{Degrees, Origin};
+use crate::source::Cursor;
+use crate::{Allowance, Holds, Interface, Options, Result, SiteChoice, Sites, Source, Storage, Use, Wanted};
+
+/// The most rows that a table may have.
+const MOST_ROWS: usize = u32::MAX as usize;
+
+/// The columns to read.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Request {
+    /// A name may come twice, with different uses.
+    pub columns: Vec<Wanted>,
+    /// Which of them are the coordinates.
+    pub sites: Option<Sites>,
+    /// Whether the rows are places to predict at, and no measurements.
+    pub of_new_sites: bool,
+}
+
+/// A table whose header has been read.
+pub struct Table {
+    format: Format,
+    names: Vec<String>,
+    storages: Vec<Storage>,
+    pub(crate) options: Options,
+    interface: Interface,
+    gaps: Gaps,
+    allowance: Allowance,
+}
+
+impl Table {
+    /// Opens text, a workbook or Parquet, whichever the bytes are.
+    ///
+    /// The names that are `expected` help to tell the header from the rows above it. One that the header has only in
+    /// another case takes the place of that.
+    pub fn open(
+        source: Arc<dyn Source>,
+        expected: &[String],
+        options: Options,
+        interface: Interface,
+        allowance: Allowance,
+    ) -> Result<Self> {
+        let opened = Format::open(Cursor::new(source, 0), expected, &options, interface, &allowance)?;
+        Ok(Self::new(opened, expected, options, interface, allowance))
+    }
+
+    pub(crate) fn new(
+        (format, header): (Format, Vec<Heading>),
+        expected: &[String],
+        options: Options,
+        interface: Interface,
+        allowance: Allowance,
+    ) -> Self {
+        let (mut names, storages): (Vec<String>, _) =
+            header.into_iter().map(|it| (it.name, it.storage)).unzip();
+        let alike = (0..names.len()).into_group_map_by(|&place| folded(&tidied(&names[place])));
+        for name in expected {
+            if let Some(&[place]) = alike.get(&folded(&tidied(name))).map(Vec::as_slice)
+                && !expected.contains(&names[place])
+            {
+                names[place].clone_from(name);
+            }
+        }
+        Self { format, names, storages, gaps: Gaps::new(&options), options, interface, allowance }
+    }
+
+    /// The names of its columns.
+    pub fn header(&self) -> &[String] {
+        &self.names
+    }
+
+    /// What the user has said of it.
+    pub fn options(&self) -> &Options {
+        &self.options
+    }
+
+    /// How the one column of this name is stored.
+    pub fn storage(&self, name: &str) -> Result<Storage> {
+        Ok(self.storages[self.find(name)?])
+    }
+
+    /// The columns that hold its sites.
+    pub fn sites(&self, choice: &SiteChoice) -> Result<Sites> {
+        choice.resolve(&self.names, self.interface)
+    }
+
+    fn find(&self, name: &str) -> Result<usize> {
+        let column = self.interface.column(name);
+        match self.names.iter().positions(|it| it == name).at_most_one() {
+            Ok(Some(place)) => Ok(place),
+            Err(_) => Err(refused(format!("two columns are named {column}; rename or remove one"))),
+            Ok(None) => {
+                let cause = self.undecoded().map(|cause| format!("; {cause}")).unwrap_or_default();
+                Err(refused(format!(
+                    "no column is named {column} in the header \"{}\"{cause}",
+                    listed(&self.names)
+                )))
+            }
+        }
+    }
+
+    /// What to say of a name that is not found, if some names are not text in the encoding that was tried.
+    pub(crate) fn undecoded(&self) -> Option<String> {
+        let is_garbled = self.names.iter().any(|name| name.contains(char::REPLACEMENT_CHARACTER));
+        is_garbled.then(|| format!("the header {}", self.interface.name_the_encoding(&self.options)))
+    }
+
+    /// The first pass, which decides what each of the wanted columns holds.
+    pub fn survey<'a>(&'a self, request: &'a Request) -> Result<Reading<'a>> {
+        let reading = self.survey_once(request, &vec![false; request.columns.len()])?;
+        let lacks_spellings =
+            |(census, holds): (&Census, &Holds)| census.has_overflowed && matches!(holds, Holds::Labels(_));
+        let thorough = Vec::from_iter(reading.censuses.iter().zip(&reading.columns).map(lacks_spellings));
+        if thorough.contains(&true) { self.survey_once(request, &thorough) } else { Ok(reading) }
+    }
+
+    fn survey_once<'a>(&'a self, request: &'a Request, thorough: &[bool]) -> Result<Reading<'a>> {
+        self.allowance.take(Census::BYTES * request.columns.len() as u64)?;
+        let (mut places, mut censuses) = (indexmap::IndexSet::new(), Vec::new());
+        for (wanted, &is_thorough) in request.columns.iter().zip(thorough) {
+            let mut in_part = |name: &String| self.find(name).map(|place| places.insert_full(place).0);
+            let own = (in_part(&wanted.name)?, wanted.clock.as_ref().map(in_part).transpose()?);
+            let census = Census::new(wanted, self.storage(&wanted.name)?, own, self.options.dates);
+            censuses.push(if is_thorough { census.thorough() } else { census });
+        }
+        let places = Vec::from_iter(places);
+        let axis = |nth: usize| {
+            let name = request.sites.as_ref()?.names.get(nth)?;
+            request.columns.iter().position(|it| it.name == *name && it.has(&[Use::Coordinate]))
+        };
+        let axes = axis(0).zip(axis(1)).map(<[usize; 2]>::from);
+        let (mut rows, mut origin) = (0, Origin::default());
+        self.scan(&places, |part| {
+            rows += part.rows;
+            censuses.par_iter_mut().try_for_each(|census| census.add(&part, &self.gaps, &self.allowance))?;
+            if let Some([x, y]) = axes {
+                let sites = censuses[x].latest.iter().zip(&censuses[y].latest).enumerate();
+                sites.for_each(|(index, (&x, &y))| origin.add([x, y], || part.place(index)));
+            }
+            if rows <= MOST_ROWS {
+                Ok(())
+            } else {
+                Err(refused(format!("the table has more than {MOST_ROWS} rows")))
+            }
+        })?;
+        if rows == 0 && !self.is_frame() {
+            return Err(refused("the file has a header but no rows; add one row for each measurement"));
+        }
+        let geographic = request.sites.as_ref().is_some_and(|sites| sites.geographic);
+        let setting = self.setting(request, &censuses);
+        let meaning = |(place, census)| {
+            let axis = axes.filter(|_| geographic).and_then(|axes| axes.iter().position(|&it| it == place));
+            let degrees = axis.map(|axis| [Degrees::Longitude, Degrees::Latitude][axis]);
+            Column { census, degrees, setting: &setting }.meaning()
+        };
+        let (columns, conversions) = censuses.iter().enumerate().map(meaning).collect::<Result<_>>()?;
+        let is_settled = self.gaps.has_origin || self.gaps.others_are_meant || request.of_new_sites;
+        if let Some(found) = origin.apart(geographic).filter(|_| !is_settled) {
+            return Err(refused(format!("{found}; {}", self.interface.gap_or_meant(&self.options, ORIGIN))));
+        }
+        Ok(Reading { table: self, places, axes, censuses, conversions, rows, columns })
+    }
+
+    fn setting(&self, request: &Request, censuses: &[Census]) -> Setting<'_> {
+        let needs = |mark: usize| {
+            let needing = censuses.iter().filter(|it| {
+                let are_numbers = it.word.is_none() && !it.wanted.has(Use::LABELS);
+                are_numbers && it.tallies[mark].misfit.is_none() && it.tallies[1 - mark].misfit.is_some()
+            });
+            let at_the_start = if let Format::Text(text) = &self.format { text.marks[mark] } else { 0 };
+            needing.unique_by(|it| &it.wanted.name).count().max(at_the_start)
+        };
+        Setting {
+            options: &self.options,
+            interface: self.interface,
+            gaps: &self.gaps,
+            of_new_sites: request.of_new_sites,
+            spares_the_comma: self.format.spares_the_comma(),
+            marks: [0, 1].map(needs),
+        }
+    }
+
+    pub(crate) fn is_frame(&self) -> bool {
+        matches!(self.format, Format::Frame(_))
+    }
+
+    /// This thread unpacks the file and splits it into parts, while another works on the part before.
+    fn scan(&self, places: &[usize], work: impl FnMut(Part) -> Result<()> + Send) -> Result<()> {
+        std::thread::scope(|scope| {
+            let (sender, parts) = sync_channel(1);
+            let worker = scope.spawn(move || parts.into_iter().try_for_each(work));
+            let scanned = self.format.scan(places, &self.allowance, &mut move |part| {
+                (self.allowance.checkpoint)();
+                sender.send(part).map_err(refused)
+            });
+            worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(scanned)
+        })
+    }
+}
+
+/// A table whose wanted columns have been found sound.
+pub struct Reading<'a> {
+    table: &'a Table,
+    places: Vec<usize>,
+    axes: Option<[usize; 2]>,
+    censuses: Vec<Census<'a>>,
+    conversions: Vec<Conversion>,
+    /// How many it has, gaps or not.
+    pub rows: usize,
+    /// What each wanted column holds.
+    pub columns: Vec<Holds>,
+}
+
+impl Reading<'_> {
+    /// The second pass. It hands over the wanted columns, a few thousand rows at a time.
+    pub fn parts(&self, mut visit: impl FnMut(Vec<Vec<f64>>) -> Result<()> + Send) -> Result<()> {
+        let (gaps, mut rows) = (&self.table.gaps, 0);
+        self.table.scan(&self.places, |part| {
+            rows += part.rows;
+            let columns = self.conversions.par_iter().zip(&self.censuses);
+            let mut columns: Vec<_> =
+                columns.map(|(it, census)| it.apply(census, &part, gaps)).collect::<Result<_>>()?;
+            if let Some([x, y]) = self.axes.filter(|_| gaps.has_origin) {
+                let at_origin = Vec::from_iter(
+                    (0..part.rows).filter(|&row| [columns[x][row], columns[y][row]] == [0.0; 2]),
+                );
+                at_origin
+                    .into_iter()
+                    .for_each(|row| (columns[x][row], columns[y][row]) = (f64::NAN, f64::NAN));
+            }
+            visit(columns)
+        })?;
+        if rows == self.rows { Ok(()) } else { Err(changed()) }
+    }
+
+    /// All of the wanted columns at once.
+    pub fn collect(&self) -> Result<Vec<Vec<f64>>> {
+        let mut all = Vec::from_iter(self.columns.iter().map(|_| Vec::with_capacity(self.rows)));
+        self.parts(|part| {
+            all.iter_mut().zip(part).for_each(|(column, part)| column.extend(part));
+            Ok(())
+        })?;
+        Ok(all)
+    }
+}

@@ -1,0 +1,123 @@
+//! Where a table's bytes are, and what reading them may take.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+
+use crate::{Error, Result};
+
+/// Bytes that can be read any number of times, from any offset.
+pub trait Source: Send + Sync {
+    /// How many there are.
+    fn size(&self) -> u64;
+    /// Like [`Read::read`], from this offset.
+    fn read_from(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
+}
+
+impl Source for Bytes {
+    fn size(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn read_from(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.get(offset as usize..).unwrap_or_default().read(buffer)
+    }
+}
+
+impl Source for File {
+    fn size(&self) -> u64 {
+        self.metadata().map_or(0, |about| about.len())
+    }
+
+    fn read_from(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.read_at(buffer, offset)
+    }
+}
+
+/// A reader of all that follows `start` in a source.
+#[derive(Clone)]
+pub struct Cursor {
+    source: Arc<dyn Source>,
+    start: u64,
+    offset: u64,
+}
+
+impl Cursor {
+    /// Its offsets count from `start`.
+    pub fn new(source: Arc<dyn Source>, start: u64) -> Self {
+        Self { source, start, offset: 0 }
+    }
+
+    pub(crate) fn at(&self, offset: u64) -> Self {
+        Self { offset, ..self.clone() }
+    }
+
+    pub(crate) fn size(&self) -> u64 {
+        self.source.size().saturating_sub(self.start)
+    }
+}
+
+impl Read for Cursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.source.read_from(self.start.saturating_add(self.offset), buffer)?;
+        self.offset += count as u64;
+        Ok(count)
+    }
+}
+
+impl Seek for Cursor {
+    fn seek(&mut self, target: SeekFrom) -> io::Result<u64> {
+        let offset = match target {
+            SeekFrom::Start(offset) => Some(offset),
+            SeekFrom::End(step) => self.size().checked_add_signed(step),
+            SeekFrom::Current(step) => self.offset.checked_add_signed(step),
+        };
+        self.offset = offset.ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(self.offset)
+    }
+}
+
+/// The memory that reading one table may take. Whatever grows with the file is counted before it is allocated.
+pub struct Allowance {
+    bytes: u64,
+    taken: AtomicU64,
+    /// Called often on the caller's thread, which may unwind from it to stop the work.
+    pub(crate) checkpoint: fn(),
+}
+
+impl Allowance {
+    /// The buffers that any table needs: the start of its text, and three parts.
+    const BUFFERS: u64 = 3 << 19;
+
+    /// For a node.
+    pub fn new(bytes: u64, checkpoint: fn()) -> Self {
+        Self { bytes, taken: Self::BUFFERS.into(), checkpoint }
+    }
+
+    /// For the user's own machine.
+    pub fn unlimited() -> Self {
+        Self::new(u64::MAX, || ())
+    }
+
+    pub(crate) fn left(&self) -> u64 {
+        self.bytes.saturating_sub(self.taken.load(Ordering::Relaxed))
+    }
+
+    /// Counts these bytes until the table is dropped.
+    pub(crate) fn take(&self, bytes: u64) -> Result<()> {
+        if bytes > self.left() {
+            return Err(self.lacks(bytes));
+        }
+        self.taken.fetch_add(bytes, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Says that this many more bytes were needed.
+    pub(crate) fn lacks(&self, bytes: u64) -> Error {
+        Error::NeedsMemory(self.taken.load(Ordering::Relaxed).saturating_add(bytes))
+    }
+}

@@ -1,0 +1,166 @@
+//! How a client asks a node what a table means. `docs/api.md` describes both bodies.
+//!
+//! Each is one line of JSON, and then bytes that R can read and write without any package: a file as it is, or doubles.
+
+use std::io::{BufRead, BufReader, Read};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cells::labels::key;
+use crate::error::{excerpt, refused};
+use crate::formats::{Format, frame};
+use crate::source::Cursor;
+use crate::{
+    Allowance, Holds, Interface, Levels, Options, Request, Result, SiteChoice, Sites, Source, Storage, Table,
+};
+
+/// Once JSON is parsed and its labels are indexed, it takes this many times its length, and this much for each item.
+const PARSED: u64 = 6;
+const ITEM_BYTES: u64 = 256;
+/// The most names or codes in any list of a question, since some are compared in pairs.
+const MOST_NAMES: usize = 20_000;
+const MOST_CODES: usize = 100;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Question {
+    interface: Interface,
+    options: Options,
+    /// As for [`Table::open`].
+    expected: Vec<String>,
+    /// What follows the line, unless that is a file.
+    frame: Option<frame::Description>,
+    /// Asks which columns are the sites.
+    sites: Option<SiteChoice>,
+    /// Asks for columns.
+    read: Option<Request>,
+    /// Asks for the places of some labels among some levels.
+    #[serde(rename = "match")]
+    matching: Option<Matching>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Matching {
+    labels: Levels,
+    levels: Levels,
+}
+
+#[derive(Serialize)]
+struct Answer<'a> {
+    header: &'a [String],
+    /// What to tell the user of a name that is not in the header.
+    undecoded: Option<String>,
+    sites: Option<Sites>,
+    /// From 0, with -1 for a label that has none.
+    places: Option<Vec<i64>>,
+    rows: Option<usize>,
+    columns: Vec<Described<'a>>,
+}
+
+#[derive(Serialize)]
+struct Described<'a> {
+    #[serde(flatten)]
+    holds: &'a Holds,
+    storage: Storage,
+    /// Whether its doubles are left out, because they are those that the client sent.
+    unchanged: bool,
+    /// What each label is worth, if all are numbers, or all are truth values.
+    values: Option<Vec<f64>>,
+    /// How the labels with those values are written.
+    spelt_as: Option<Notation>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Notation {
+    Truths,
+    /// In the one usual way, so that integers lose nothing of the labels.
+    Integers,
+    Numbers,
+}
+
+fn values(levels: &Levels) -> Option<(Vec<f64>, Notation)> {
+    let keys = || levels.spellings.iter().map(|label| key(label));
+    if let Ok(truths) = keys().map(|key| key.parse::<bool>().map(f64::from)).collect() {
+        return Some((truths, Notation::Truths));
+    }
+    let is_integer =
+        |key: &str| key.len() <= 15 && key.parse().is_ok_and(|whole: i64| whole.to_string() == key);
+    Some((levels.values()?, if keys().all(is_integer) { Notation::Integers } else { Notation::Numbers }))
+}
+
+/// Answers the question in this `body`, a piece at a time. Any refusal comes before the first piece.
+pub fn answer(
+    body: Arc<dyn Source>,
+    allowance: Allowance,
+    mut send: impl FnMut(Vec<u8>) -> Result<()> + Send,
+) -> Result<()> {
+    let (question, rest) = question(body, &allowance)?;
+    let Question { interface, options, expected, frame, sites, read, matching } = question;
+    let opened = match frame {
+        Some(description) => frame::open(description, rest)?,
+        None => Format::open(rest, &expected, &options, interface, &allowance)?,
+    };
+    let table = Table::new(opened, &expected, options, interface, allowance);
+    let sites = sites.map(|choice| table.sites(&choice)).transpose()?;
+    let places = matching.map(|it| it.levels.places(&it.labels, &table.options));
+    let reading = read.as_ref().map(|request| table.survey(request)).transpose()?;
+    let mut columns = Vec::new();
+    for (wanted, holds) in
+        read.iter().zip(&reading).flat_map(|(request, it)| request.columns.iter().zip(&it.columns))
+    {
+        let storage = table.storage(&wanted.name)?;
+        let are_own =
+            table.is_frame() && storage == Storage::Rounded && matches!(holds, Holds::Numbers { .. });
+        let unchanged = are_own && table.options.missing.iter().all(|code| code == "none");
+        let (values, spelt_as) =
+            if let Holds::Labels(labels) = holds { values(&labels.levels) } else { None }.unzip();
+        columns.push(Described { holds, storage, unchanged, values, spelt_as });
+    }
+    let sent = Vec::from_iter((0..columns.len()).filter(|&column| !columns[column].unchanged));
+    let answer = Answer {
+        header: table.header(),
+        undecoded: table.undecoded(),
+        sites,
+        places: places
+            .map(|places| places.into_iter().map(|place| place.map_or(-1, |it| it as i64)).collect()),
+        rows: reading.as_ref().map(|reading| reading.rows),
+        columns,
+    };
+    let mut line = serde_json::to_vec(&answer).map_err(refused)?;
+    line.push(b'\n');
+    send(line)?;
+    let Some(reading) = reading.as_ref().filter(|_| !sent.is_empty()) else { return Ok(()) };
+    reading.parts(|part| {
+        let mut bytes = Vec::with_capacity(8 * sent.len() * part[0].len());
+        for (row, &column) in itertools::iproduct!(0..part[0].len(), &sent) {
+            bytes.extend(part[column][row].to_le_bytes());
+        }
+        send(bytes)
+    })
+}
+
+fn question(body: Arc<dyn Source>, allowance: &Allowance) -> Result<(Question, Cursor)> {
+    let mut line = Vec::new();
+    let mut start = BufReader::new(Cursor::new(body.clone(), 0).take(allowance.left() / PARSED + 1));
+    start.read_until(b'\n', &mut line).map_err(refused)?;
+    let items = line.iter().filter(|&&byte| byte == b',').count();
+    allowance.take(PARSED * line.len() as u64 + ITEM_BYTES * items as u64)?;
+    let question: Question = serde_json::from_slice(&line).map_err(|error| {
+        refused(format!("the table's options cannot be read: {}", excerpt(&error.to_string(), 300)))
+    })?;
+    let lists = [
+        question.expected.len(),
+        question.frame.as_ref().map_or(0, frame::Description::width),
+        question.read.as_ref().map_or(0, |it| it.columns.len()),
+        question.sites.as_ref().map_or(0, |it| it.names.len() + it.value.len() + it.others.len()),
+    ];
+    if lists.iter().any(|&length| length > MOST_NAMES) || question.options.missing.len() > MOST_CODES {
+        return Err(refused(format!(
+            "a table may have {MOST_NAMES} columns, and {MOST_CODES} codes for gaps"
+        )));
+    }
+    Ok((question, Cursor::new(body, line.len() as u64)))
+}

@@ -1,0 +1,36 @@
+# One reader of tables
+
+## The problem
+
+A real OpenAQ file converged to a mean PM2.5 of -191.6, where the truth is 18.2, because its gaps were -999. Of 46 small inputs with the habits of agencies' files
+(`tests/files`), ff42fc08 got none right. The rules for cells existed three times, in Rust, Python and R, and [had drifted apart before](bug-three-readers.md).
+Adding separators, dates, codes and Unicode to each would have tripled the work and the drift.
+
+## Where the rules run
+
+| Option | Why not, or why |
+|---|---|
+| A library for each language (PyO3, extendr) | R would need a Rust compiler, and a client of a remote cluster a local build. Not tried |
+| The clients call the program, as R did for Parquet | a remote client would need the program |
+| The node turns a file into a dataset | formulas are Python and R, so the clients need the columns back |
+| **The node answers with typed columns, and keeps nothing** | chosen: `POST /v1/tables` |
+
+The price is that a file's unused columns cross the network, and that R sends a file three times (its rows, its sites, the rest), since it learns the uses in steps.
+Keeping the file on the node between calls would save that, but needs an owner, an expiry and a story for failover.
+Both bodies are a line of JSON and then doubles, and not Arrow, which R cannot read without a large package.
+Python keeps PyArrow for Parquet, because folders, GeoParquet and pandas' categories worked before; its columns then go through the same rules as any frame's.
+
+A table is read twice: a census, then the conversion. One pass would have to keep every cell until the last row has told whether `01/02` is in January, or `1,234` above 1.
+
+## The rules, and the guesses that were wrong
+
+- **Codes.** The first idea, "further from the other numbers than their range", fails on the case that matters: concentrations up to 1,500 have a range above 999.
+  Quantiles need a sample, and refuse a pressure of 999 in a low. So a usual code is refused if it is over four times as common as all other numbers within about half an octave of it.
+  That takes a histogram of 4 kB. It misses a few 999s among many true values near 999, which nothing can tell apart.
+- **0,0** needed a word of its own, `0/0`: `--missing 0,0` would have made every zero concentration a gap.
+- **`NA`** is R's gap, and Naples. It is a label in a column of regions, where a further row of output harms nothing. In a factor it is refused if all other labels are pairs of capitals.
+- **The decimal mark** was first taken from the wanted columns. R asks for the sites and the value in separate calls, so one file then meant two things.
+  Now all columns of the file's first 128 kB count, wanted or not.
+- **The header** is the row with the most of the names that the model needs. "The first row as wide as the table" fails on spreadsheets, which pad their titles.
+- **A row is passed over only if it cannot be a measurement.** A row of totals, or a full row behind a `#`, could be one, so both are refused.
+- A stored dataset is still parsed by `geometry`'s strict reader, so it evaluates as it did. An upload passes the same histogram in that reader's one pass.
