@@ -51,6 +51,14 @@ class Nodes:
         status: Json = self.cluster.client().call("GET", "/v1/status?usage=false")
         return status
 
+    def core_seconds(self) -> dict[str, float]:
+        """Of each living node. On a shared machine these say more than the clock does."""
+        used = {}
+        for url, node in self.nodes.items():
+            with contextlib.suppress(OSError):
+                used[url] = harness.Cluster([url], None, {url: node["pid"]}).core_seconds()
+        return used
+
     def signal(self, url: str, number: int = signal.SIGKILL) -> None:
         with contextlib.suppress(ProcessLookupError):
             os.kill(self.nodes[url]["pid"], number)
@@ -105,28 +113,30 @@ def bits(answer: Json) -> list[Any]:
 
 
 def time_fault(fault: str, nodes: Nodes, dataset: int, options: argparse.Namespace, rng: random.Random) -> None:
-    def evaluate(waves: list[list[str]], after: float) -> tuple[Json, float]:
+    def evaluate(waves: list[list[str]], after: float) -> tuple[Json, float, float]:
+        """The answer, its seconds, and the core-seconds of the busiest node."""
         spared = [url for url in nodes.nodes if not any(url in wave for wave in waves)]
         client = harness.Client(spared, nodes.cluster.token)
-        fit, began = client.open_fit(dataset), time.monotonic()
+        fit, before, began = client.open_fit(dataset), nodes.core_seconds(), time.monotonic()
         seq = client.submit(fit, harness.CASES[options.case], nodes=options.gang or options.nodes, **options.request)
         for wave, pause in zip(waves, [after, 1.0], strict=False):
             time.sleep(pause)
             for url in wave:
                 nodes.signal(url, SIGNALS.get(fault, signal.SIGKILL))
-        return client.outcome(fit, seq), time.monotonic() - began
+        answer, seconds = client.outcome(fit, seq), time.monotonic() - began
+        return answer, seconds, max(used - before[url] for url, used in nodes.core_seconds().items())
 
     # A node that has been replaced is cold, and the others' places in the gang have moved.
     evaluate([], 0)
-    (calm, calm_seconds), waves = evaluate([], 0), victims(fault, nodes, rng)
-    harmed, seconds = evaluate(waves, options.at * calm_seconds)
+    (calm, calm_seconds, calm_busiest), waves = evaluate([], 0), victims(fault, nodes, rng)
+    harmed, seconds, busiest = evaluate(waves, options.at * calm_seconds)
     if bits(harmed) != bits(calm):
         sys.exit(f"WRONG: {harmed} differs from {calm}")
     report = harmed["report"]
     print(
         f"{fault}: {calm_seconds:.1f} s calm, {seconds:.1f} s harmed ({seconds - calm_seconds:+.1f});"
-        f" {calm['report']['task_seconds']:.0f} task seconds calm; {report['nodes_lost']} lost,"
-        f" {report['attempts']} attempts, ended on a gang of {report['nodes']}",
+        f" the busiest node {calm_busiest:.1f} and {busiest:.1f} core-s; {report['nodes_lost']} lost,"
+        f" {report['attempts']} attempts",
         flush=True,
     )
     for url in itertools.chain(*waves):
@@ -145,7 +155,7 @@ def time_churn(nodes: Nodes, options: argparse.Namespace, rng: random.Random) ->
 
     def analyse(nth: int, seconds: float) -> tuple[float, int]:
         """Evaluations a second, and the nodes that they lost. One that is under way when the time is up is finished."""
-        client, began, lost = analysts[nth], time.monotonic(), []
+        client, began, lost = analysts[nth], time.monotonic(), list[int]()
         while not lost or time.monotonic() - began < seconds:
             answer = client.evaluate(client.open_fit(datasets[nth]), harness.CASES[options.case], **options.request)
             if bits(answer) != twins.setdefault(nth, bits(answer)):

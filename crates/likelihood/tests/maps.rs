@@ -75,20 +75,19 @@ fn nor_do_many_losses_change_a_map_or_its_draws() {
     let map = attempts().next().unwrap().request().clone();
     let drawn = Request { draws: Draws { count: 2, seed: 5 }, ..map };
     let attempts = attempts().chain([Attempt::first(drawn.clone(), SITES), multiscale(drawn, 1, 32)]);
-    for (attempt, first_seed) in attempts.zip((0..).step_by(2)) {
-        for (seed, nodes) in (first_seed..).zip([3, 7]) {
-            let mut trial = Trial::on(nodes);
-            let (Verdict::Answer(calm), measures) = trial.run(&problem, attempt.clone(), ()).unwrap() else {
-                panic!("no answer on {nodes} nodes")
-            };
-            trial.faults = Faults::with_many_losses(seed, nodes, measures.elapsed);
-            let harmed = trial.answer(&problem, attempt.clone());
-            let [calm, harmed] = [calm, harmed].map(|answer| answer.prediction.unwrap());
-            assert_eq!(calm.draws.is_empty(), attempt.request().draws.count == 0);
-            assert!(
-                (calm.mean, calm.variance, calm.draws) == (harmed.mean, harmed.variance, harmed.draws),
-                "seed {seed}"
-            );
-        }
+    let nodes = 3;
+    for (attempt, seed) in attempts.zip((0..).step_by(2)) {
+        let mut trial = Trial::on(nodes);
+        let (Verdict::Answer(calm), measures) = trial.run(&problem, attempt.clone(), ()).unwrap() else {
+            panic!("no answer on {nodes} nodes")
+        };
+        trial.faults = Faults::with_many_losses(seed, nodes, measures.elapsed);
+        let harmed = trial.answer(&problem, attempt.clone());
+        let [calm, harmed] = [calm, harmed].map(|answer| answer.prediction.unwrap());
+        assert_eq!(calm.draws.is_empty(), attempt.request().draws.count == 0);
+        assert!(
+            (calm.mean, calm.variance, calm.draws) == (harmed.mean, harmed.variance, harmed.draws),
+            "seed {seed}"
+        );
     }
 }

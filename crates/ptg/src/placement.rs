@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// A node's index in its gang. Those that the graph is laid out for come first, and then any that joined as heirs.
 pub type Node = usize;
 
+/// A graph should cut a node's work into at least this many strands, if it can. Heirs are chosen as if it had.
+pub const USUAL_STRANDS: usize = 9;
+
 /// Where a tile lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Home {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ptg::Home;
+use ptg::{Home, USUAL_STRANDS};
 use tile::PANEL;
 
 use super::partition::Partition;
@@ -45,10 +45,15 @@ impl Spans {
         sites.start / PANEL..sites.end / PANEL
     }
 
-    /// A node has a stretch of spans, so that most of their neighbours are its own. If it is lost, one heir takes them
-    /// all: each heir would have to make the surroundings of its part again.
+    /// A node has a stretch of spans, so that most of their neighbours are its own. If it is lost, the stretch is cut into
+    /// shorter ones for its heirs. Strand 0 is left for the tiles that belong to the node as a whole.
     pub fn home(&self, span: usize) -> Home {
-        Home { node: self.partition.node_of(span), strand: 0 }
+        let node = self.partition.node_of(span);
+        let stretch = self.partition.stretch(node);
+        Home {
+            node,
+            strand: 1 + (span - stretch.start) * (USUAL_STRANDS - 1) / stretch.len().max(USUAL_STRANDS - 1),
+        }
     }
 
     /// The spans that live on a node. There may be none.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::chain::Chain;
 use super::{Engine, Summary, Tile};
-use crate::{Action, Graph, Handover, Kernel, Node, Note};
+use crate::{Action, Graph, Kernel, Node, Note};
 
 pub(super) struct Loans<T> {
     /// The ready tiles that [may be lent](Graph::may_lend), by priority.
@@ -92,15 +92,6 @@ impl<K: Kernel> Engine<K> {
     pub(super) fn take_back(&mut self, tile: Tile<K>) {
         self.chains.get_mut(&tile).expect("a tile on loan is open").busy = false;
         self.queue_to_run(tile);
-    }
-
-    /// Ends every loan, and offers this node's idle time to the heir with the most to do, however far away that is.
-    pub(super) fn redirect_loans(&mut self, handover: &Handover) {
-        self.recall_loans();
-        self.loans.idle.remove(&handover.from);
-        if self.limits.borrowing_reach > 0 {
-            self.loans.unasked.insert(handover.heirs[0]);
-        }
     }
 
     /// Ends every loan.

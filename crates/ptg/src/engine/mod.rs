@@ -259,7 +259,8 @@ impl<K: Kernel> Engine<K> {
         }
         // Room held for a lost tile would never come back, so all planning starts over.
         self.catalog.forget(has_moved);
-        self.redirect_loans(handover);
+        self.recall_loans();
+        self.loans.idle.remove(&handover.from);
         self.loans.ready.clear();
         self.to_run.drain().for_each(|Reverse((_, tile))| {
             self.chains.get_mut(&tile).expect("only open tiles are queued").busy = false;

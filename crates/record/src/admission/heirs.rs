@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ptg::Handover;
+use ptg::{Handover, USUAL_STRANDS};
 
 use super::{Node, Tenant};
 use crate::record::{DatasetId, MemberId};
@@ -62,7 +62,7 @@ impl Damaged {
         let mut heirs = Vec::from_iter((0..self.gang.len()).filter(answers));
         heirs.first()?;
         // Neighbours in the gang have neighbouring sites, and so already hold much of what the work reads.
-        heirs.sort_by_cached_key(|&place| (self.shares_of(place), place.abs_diff(from)));
+        heirs.sort_by_cached_key(|&place| (self.strands_of(place), place.abs_diff(from)));
         if let Some(joiner) = self.joiner(nodes) {
             nodes.get_mut(&joiner)?.runs.push(self.tenant);
             heirs.insert(0, self.gang.len());
@@ -72,13 +72,13 @@ impl Damaged {
         Some(Handover { from, heirs })
     }
 
-    /// About how many shares of the work a place has. A graph that cannot divide a share gives it all to the first heir.
-    fn shares_of(&self, place: usize) -> usize {
-        let inherited = self.handovers.iter().filter(|it| it.heirs[0] == place);
-        usize::from(place < self.width) + inherited.map(|it| self.shares_of(it.from)).sum::<usize>()
+    /// About how many strands of the work a place has.
+    fn strands_of(&self, place: usize) -> usize {
+        let dealt = self.handovers.iter().flat_map(|it| it.heirs.iter().cycle().take(USUAL_STRANDS));
+        USUAL_STRANDS * usize::from(place < self.width) + dealt.filter(|&&heir| heir == place).count()
     }
 
-    /// An idle node that would do a share sooner than a member that has one already.
+    /// An idle node that could begin soon enough to be of use.
     fn joiner(&self, nodes: &BTreeMap<MemberId, &mut Node>) -> Option<MemberId> {
         let is_warm = |node: &Node| node.datasets.contains(&self.dataset);
         let suits = |node: &Node| {

@@ -1,7 +1,9 @@
 //! What one node's tasks share during an attempt.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError};
+
+use rustc_hash::FxHashSet;
 
 use super::basis::Basis;
 use super::data::BlockData;
@@ -38,6 +40,7 @@ pub(super) struct Context {
     /// Set when a patch has failed, so that the others need not be tried.
     has_given_up: AtomicBool,
     made_room: Once,
+    made_bands: Mutex<FxHashSet<[usize; 2]>>,
 }
 
 impl Context {
@@ -70,6 +73,7 @@ impl Context {
             reaches: (0..shape.nodes).map(|_| OnceLock::new()).collect(),
             has_given_up,
             made_room: Once::new(),
+            made_bands: Mutex::default(),
         }
     }
 
@@ -98,6 +102,11 @@ impl Context {
 
     pub fn reach(&self, node: usize) -> &Reach {
         self.reaches[node].get_or_init(|| Reach::new(&self.basis, &self.shape, node))
+    }
+
+    /// The bands whose pairs this node has made itself. Those of a lost node are divided between its heirs.
+    pub fn made_bands(&self) -> MutexGuard<'_, FxHashSet<[usize; 2]>> {
+        self.made_bands.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// To be called when the regressions are behind the node, so that the vectors get their memory.

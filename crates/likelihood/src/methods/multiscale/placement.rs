@@ -103,8 +103,11 @@ impl Shape {
                 let place = self.hosts.0.get(group).copied().unwrap_or(0);
                 Home { node: group * self.nodes / groups + usize::from(place), strand: 0 }
             }
-            ((2, _), site) if self.blocks_in(2) < FEWEST_BLOCKS * self.nodes => {
-                self.home_of_site(site - site % (FEWEST_BLOCKS * Hierarchy::sites_in_cell(3)))
+            // One heir takes all of a lost node's upper patches, since they read the near pairs that were gathered for it.
+            ((2, _), site) => {
+                let is_agglomerated = self.blocks_in(2) < FEWEST_BLOCKS * self.nodes;
+                let group = if is_agglomerated { FEWEST_BLOCKS * Hierarchy::sites_in_cell(3) } else { 1 };
+                Home { strand: 0, ..self.home_of_site(site - site % group) }
             }
             (_, site) => self.home_of_site(site),
         }

@@ -19,6 +19,10 @@ fn pack(node: &Node, [rough, fine]: [Packing; 2]) -> Ran {
 /// A part's own packages. Its indices are the matrix and the part.
 pub(super) struct Packages(pub Matrices);
 
+fn listed_bytes(matrix: &Matrix, summary: &Summary) -> u64 {
+    bytes(listing(summary).iter().zip(matrix.widths()).map(|(contents, width)| contents.rows() * width).sum())
+}
+
 struct Preparing<'a> {
     matrix: &'a Matrix,
     part: usize,
@@ -70,13 +74,13 @@ impl Collector<2> for Packages {
         self.0[matrix].rank(Phase::Packages, part, 0)
     }
 
-    /// It never travels.
-    fn bytes(&self, _: [usize; 2], _: &Summary) -> u64 {
-        0
+    /// It travels only between the heirs of a lost node.
+    fn bytes(&self, [matrix, _]: [usize; 2], summary: &Summary) -> u64 {
+        listed_bytes(&self.0[matrix], summary)
     }
 
     fn is_private(&self) -> bool {
-        true
+        self.0[0].field.spans.nodes == 1
     }
 
     fn finish(&self, node: &Node, [matrix, part]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {
@@ -150,8 +154,7 @@ impl Collector<3> for Exports {
     }
 
     fn bytes(&self, [matrix, ..]: [usize; 3], summary: &Summary) -> u64 {
-        let widths = self.0[matrix].widths();
-        bytes(listing(summary).iter().zip(widths).map(|(contents, width)| contents.rows() * width).sum())
+        listed_bytes(&self.0[matrix], summary)
     }
 
     fn finish(

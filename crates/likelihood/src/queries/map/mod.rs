@@ -430,7 +430,7 @@ impl Mapping {
 
     /// One strand for all, so that a node's batches stay with its `Solutions` if it is lost.
     fn home_on(node: usize) -> Home {
-        Home { node, strand: node }
+        Home { node, strand: 0 }
     }
 }
 

@@ -14,10 +14,10 @@ use tile::Precision;
 use crate::graph::class::{
     Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, columns_in, finish, inputs, sliced,
 };
-use crate::graph::{Class, Records, Stage, Summary, Tile};
+use crate::graph::{Class, Failure, Held, Records, Stage, Summary, Tile};
 use crate::methods::multiscale::context::Context;
 use crate::methods::multiscale::matrix::band::Smooth;
-use crate::methods::multiscale::matrix::{Extent, Pair};
+use crate::methods::multiscale::matrix::{Extent, Matrix, Pair};
 use crate::methods::multiscale::reach::{Chosen, FIRST_SHARED, extent_of_pair};
 use crate::methods::multiscale::shape::Shape;
 
@@ -30,6 +30,29 @@ const RECORDS: [(Extent, usize); 2] =
 
 fn columns(pairs: usize) -> usize {
     pairs * RECORDS.iter().map(|&(_, bytes)| Records::columns(bytes)).sum::<usize>()
+}
+
+/// How much a node takes of each pair of a band, and that slice.
+pub(super) struct Intake(Vec<Option<Extent>>, Slice);
+
+impl Intake {
+    fn of(band: Tile, extents: Vec<Option<Extent>>) -> (Self, Reads) {
+        let records = |&wanted| RECORDS.map(|(extent, bytes)| (bytes, Some(extent) <= wanted));
+        let slice = Records::slice(extents.iter().flat_map(records));
+        let reads = sliced(band, &slice);
+        (Self(extents, slice), reads)
+    }
+
+    fn adopt(&self, operands: &[Held], matrix: &Matrix, level: usize) -> Result<(), Failure> {
+        let Some(tile) = operands.first() else { return Ok(()) };
+        let mut next = Records::reader(tile, &self.1);
+        for &extent in self.0.iter().flatten() {
+            let smooth = bytemuck::pod_read_unaligned(&next(size_of::<Smooth>())?);
+            let whole = (extent == Extent::All).then(|| next(size_of::<Pair>())).transpose()?;
+            matrix.adopt(level, &smooth, whole.as_deref().map(bytemuck::pod_read_unaligned).as_ref());
+        }
+        Ok(())
+    }
 }
 
 /// The most that a node receives of these tiles in one step.
@@ -61,7 +84,8 @@ pub(super) const LAST_TURN: usize = 2 * Shape::MOST_LEVELS + 2;
 pub(super) struct Band(pub Arc<Context>);
 
 impl TaskClass<2> for Band {
-    type Task = ();
+    /// Of the band below, if another heir of a lost node has made that.
+    type Task = Option<Intake>;
     type State = ();
 
     const CLASS: Class = Class::Band;
@@ -104,8 +128,14 @@ impl TaskClass<2> for Band {
         inputs([Class::Halo.at([node])].into_iter().chain(pairs))
     }
 
-    fn plan(&self, _: [usize; 2], _: usize, _: &[&Summary]) -> Plan<()> {
-        Plan::RunOn((), Reads::new())
+    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        match (inputs, &self.inputs(at, step)[..]) {
+            ([_, Summary::Band(pairs)], &[_, below]) if !self.0.made_bands().contains(&below.indices()) => {
+                let (intake, reads) = Intake::of(below, vec![Some(Extent::All); pairs.len()]);
+                Plan::RunOn(Some(intake), reads)
+            }
+            _ => Plan::RunOn(None, Reads::new()),
+        }
     }
 
     fn bytes(&self, _: [usize; 2], form: Form<Precision>, summary: &Summary) -> u64 {
@@ -113,9 +143,10 @@ impl TaskClass<2> for Band {
         Records::size(columns_in(&form, columns(pairs)))
     }
 
-    fn run(&self, node: &Node, [nth, patch]: [usize; 2], (): &mut (), _: &[Step<()>]) -> Ran {
+    fn run(&self, node: &Node, [nth, patch]: [usize; 2], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         self.0.is_worth_going_on()?;
         let ((below, rows), matrix) = (self.0.shape.patch(patch), self.0.nth_matrix(nth));
+        steps[0].task.iter().try_for_each(|intake| intake.adopt(steps[0].operands, matrix, below))?;
         let home = self.home([nth, patch]).node;
         let (mut records, mut pairs) = (Records::default(), Vec::new());
         matrix.make_band(below + 1, rows, |smooth, pair| {
@@ -128,6 +159,7 @@ impl TaskClass<2> for Band {
             }
         });
         self.0.matrix.check_what_was_used()?;
+        self.0.made_bands().insert([nth, patch]);
         let Some(tile) = records.finish() else { return announce(Summary::Nothing) };
         node.memory.take(tile.bytes() as u64)?;
         finish(Summary::Band(pairs.into()), tile)
@@ -198,8 +230,8 @@ impl Bands {
 }
 
 impl TaskClass<3> for Bands {
-    /// How much it takes of each pair of a band, and that slice. The last step has none.
-    type Task = Option<(Vec<Option<Extent>>, Slice)>;
+    /// The last step has none.
+    type Task = Option<Intake>;
     type State = ();
 
     const CLASS: Class = Class::Bands;
@@ -230,11 +262,12 @@ impl TaskClass<3> for Bands {
         let ([_, patch], shape) = (band.indices(), &self.context.shape);
         match inputs[0] {
             _ if step + 1 == self.steps(at) => Plan::RunOn(None, Reads::new()),
-            Summary::Band(pairs) if shape.home_of_patch(patch).node != node => {
-                let extents = self.extents(at, pairs);
-                let records = |&wanted| RECORDS.map(|(extent, bytes)| (bytes, Some(extent) <= wanted));
-                let slice = Records::slice(extents.iter().flat_map(records));
-                Plan::RunOn(Some((extents, slice.clone())), sliced(band, &slice))
+            Summary::Band(pairs) => {
+                let is_at_hand = shape.home_of_patch(patch).node == node
+                    && self.context.made_bands().contains(&band.indices());
+                let (intake, reads) =
+                    Intake::of(band, if is_at_hand { Vec::new() } else { self.extents(at, pairs) });
+                Plan::RunOn(Some(intake), reads)
             }
             _ => Plan::Skip,
         }
@@ -247,20 +280,14 @@ impl TaskClass<3> for Bands {
     fn run(&self, _: &Node, [nth, level, _]: [usize; 3], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         let matrix = self.context.nth_matrix(nth);
         for step in steps {
-            let Some((extents, slice)) = step.task else {
+            let Some(intake) = step.task else {
                 // The patches of level 1 and their bands are behind the node.
                 if level == FIRST_SHARED && (nth > 0 || !self.context.shape.bands_go_first()) {
                     matrix.forget(level - 1);
                 }
                 return announce(Summary::Nothing);
             };
-            let Some(tile) = step.operands.first() else { continue };
-            let mut next = Records::reader(tile, slice);
-            for &extent in extents.iter().flatten() {
-                let smooth = bytemuck::pod_read_unaligned(&next(size_of::<Smooth>())?);
-                let whole = (extent == Extent::All).then(|| next(size_of::<Pair>())).transpose()?;
-                matrix.adopt(level, &smooth, whole.as_deref().map(bytemuck::pod_read_unaligned).as_ref());
-            }
+            intake.adopt(step.operands, matrix, level)?;
         }
         Ok(None)
     }
