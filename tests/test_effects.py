@@ -131,6 +131,36 @@ def test_the_draws_of_one_level_share_its_effect(cluster, model, method):
     assert stray < np.sqrt(len(white)) + 6 and "warnings" not in found
 
 
+def assert_sites_are_left_out(cluster, dense, fields, tolerance):
+    """The `tolerance` is in standard errors."""
+    found = evaluate(cluster, dense, fields | {"leave_sites_out": True})["prediction"]
+    rows, (means, variances) = rows_of(cluster, found), dense.leave_out(dense.data.iloc[:, 0].to_numpy())
+    errors = np.column_stack([rows["mean"] - means, rows.variance**0.5 - variances**0.5]) / variances[:, None] ** 0.5
+    print("the largest and the typical errors:", abs(errors).max(axis=0), np.mean(errors**2, axis=0) ** 0.5)
+    assert abs(errors).max() < tolerance and set(found) == {"file"}
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_whole_sites_are_left_out_with_their_effects(cluster, model, method):
+    assert_sites_are_left_out(cluster, model[0], model[2] | METHODS[method] | {"nodes": 2}, 1e-3)
+
+
+@pytest.mark.parametrize("mean", [None, MEAN])
+@pytest.mark.parametrize("features", [{"time"}, {"time", "replicate"}, {"replicate", "noise"}, set()], ids=range(4))
+def test_whole_sites_are_left_out_of_a_model_without_effects(cluster, features, mean):
+    dense, _, fields = case(features, mean, None)
+    assert_sites_are_left_out(cluster, dense, fields, 1e-3)
+    assert evaluate(cluster, dense, fields | {"leave_one_out": True})["prediction"]["sites_repeat"]
+
+
+def test_a_site_that_alone_determines_a_coefficient_is_not_predicted(cluster):
+    dense, _, fields = case(*CASES["sites in time"])
+    is_alone = (dense.data.x == dense.data.x.iloc[0]).to_numpy()
+    dense.data["height"] = 1.0 * is_alone
+    rows = rows_of(cluster, evaluate(cluster, dense, fields | {"leave_sites_out": True})["prediction"])
+    assert (np.isinf(rows.variance) == is_alone).all()
+
+
 def fitted(cluster, data, **optimize):
     path = f"/v1/fits/{opened(cluster, data, optimize=optimize)}"
     while (fit := cluster.request("GET", f"{path}?wait=20"))["state"] == "running":

@@ -102,6 +102,9 @@ pub struct NewEvaluation {
     /// Or predict each measurement from all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leave_one_out: bool,
+    /// Or predict each measurement from the rows at other sites, whatever their times and replicates.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub leave_sites_out: bool,
     /// Also draw the field at the new sites this many times, jointly and given the data.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub draws: Option<usize>,
@@ -168,6 +171,7 @@ impl NewEvaluation {
             predict: None,
             predict_at: None,
             leave_one_out: false,
+            leave_sites_out: false,
             draws: None,
             seed: None,
             interval: None,

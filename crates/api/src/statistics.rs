@@ -155,13 +155,22 @@ pub enum IntervalOf {
     Measurement,
 }
 
+/// JSON has no infinity, so such a bound is left out.
+fn no_bound() -> f64 {
+    f64::INFINITY
+}
+
+fn is_no_bound(bound: &f64) -> bool {
+    *bound == no_bound()
+}
+
 /// Kriging at new sites, in their order. It is in the value's own units, also under a transform.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Prediction {
     /// The expected value of the field, given the data. Without a transform, that is the best linear unbiased predictor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mean: Vec<f64>,
-    /// Its mean squared error for the field. Without a transform, add the nugget for a new measurement. With `leave_one_out` it is
+    /// Its mean squared error for the field. Without a transform, add the nugget for a new measurement. For rows that are left out it is
     /// that of the measurement already.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub variance: Vec<f64>,
@@ -180,17 +189,23 @@ pub struct Prediction {
     /// Its variance. The nugget and any known noise are on this scale.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub log_variance: Vec<f64>,
-    /// With `predict_at`, `leave_one_out` or `draws`, all those are columns of a CSV file instead. This is its id among
+    /// With `predict_at` or `draws`, and for rows that are left out, all those are columns of a CSV file instead. This is its id among
     /// your datasets, for `GET /v1/datasets/{id}/content`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<String>,
     /// For a client that has read that file: the draws at each site in turn, which are its further columns.
     #[serde(skip)]
     pub draws: Vec<f64>,
-    /// No mean is further than this from the exact one.
+    /// No mean is further than this from the exact one. With `leave_sites_out` there is no such bound.
+    #[serde(default = "no_bound", skip_serializing_if = "is_no_bound")]
     pub mean_error_bound: f64,
-    /// No variance is further than this from the exact one.
+    /// The same of the variances.
+    #[serde(default = "no_bound", skip_serializing_if = "is_no_bound")]
     pub variance_error_bound: f64,
+    /// With `leave_one_out`: true if a fifth of the rows or more repeat a site. Only `leave_sites_out` then shows how well the
+    /// model predicts at a new site.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sites_repeat: bool,
     /// What to know before trusting the variances or the draws.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,

@@ -60,6 +60,11 @@ impl Evaluation {
         }
         let placed = attempt.placed(problem)?;
         let (rows, problem) = (problem, placed.as_deref().unwrap_or(problem));
+        if attempt.request.places == Places::SitesLeftOut && rows.dataset().sites().estimate_distinct() < 2 {
+            return Err(Refusal::Input(
+                "all rows are at one site, so it cannot be left out; use `leave_one_out`".into(),
+            ));
+        }
         let mut setup = attempt.setup(rows, problem)?;
         attempt.stations = problem.stations().map(|stations| stations.count());
         let attempt = Arc::new(Sealed::from(attempt));
@@ -96,7 +101,8 @@ impl Evaluation {
             && !attempt.may_extend(problem.dataset().len());
         let spares_loglik = is_last && attempt.request.targets(1) > 0 && attempt.request.gradient.is_empty();
         // Means and variances at new sites can be asked for a few at a time, and so in double-double.
-        let has_no_other_way = attempt.request.draws.count > 0 || attempt.request.places == Places::LeftOut;
+        let has_no_other_way = attempt.request.draws.count > 0
+            || matches!(attempt.request.places, Places::LeftOut | Places::SitesLeftOut);
         // The simulation's jitter passes for a part of the noise. If there is less noise, large weights magnify the rest.
         let hides_jitter = setup.noise.least >= JITTER * setup.covariance.at_squared_distance(0.0);
         let may_be_rough =
@@ -114,7 +120,7 @@ impl Evaluation {
                 setting.clone(),
                 gang.nodes,
                 targets.clone(),
-                attempt.request.draws,
+                &attempt.request,
             ))
         };
         let mapping = attempt.maps().then(mapping);

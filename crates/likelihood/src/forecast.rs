@@ -14,7 +14,7 @@ use crate::notice::Notice;
 use crate::policy::{Attempt, Budget, Layout, Refusal, budget};
 use crate::problem::Problem;
 use crate::queries::information::information_bytes;
-use crate::queries::map::with_map;
+use crate::queries::map::{numbers_a_target, with_map};
 use crate::report::Reason;
 use crate::request::{Method, Product};
 use crate::tiled::forecast::Cost;
@@ -206,7 +206,7 @@ impl<'a> Forecast<'a> {
                     self.n,
                     targets,
                     vectors,
-                    self.attempt.terms(),
+                    numbers_a_target(request, self.attempt.terms()),
                     request.draws.count,
                     request.model.fields().count(),
                 ],

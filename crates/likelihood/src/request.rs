@@ -49,8 +49,10 @@ pub enum Places {
         /// Its rows.
         rows: usize,
     },
-    /// Each site of the data, from all the others.
+    /// Each row of the data, from all the others.
     LeftOut,
+    /// Each row of the data, from the rows at other sites.
+    SitesLeftOut,
 }
 
 /// Joint draws of the field at the new sites, given the data.
@@ -158,7 +160,7 @@ impl Request {
         match self.places {
             Places::Listed => self.predict.as_ref().map_or(0, |columns| columns.rows()),
             Places::Stored { rows, .. } => rows,
-            Places::LeftOut => n,
+            Places::LeftOut | Places::SitesLeftOut => n,
         }
     }
 }

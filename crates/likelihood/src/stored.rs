@@ -20,7 +20,7 @@ use crate::policy::pilot::Samples;
 use crate::policy::repeats::Repeat;
 use crate::policy::{Attempt, Layout};
 use crate::problem::{Cached, Ordered, Problem, Stored};
-use crate::request::{Method, Product};
+use crate::request::{Method, Places, Product};
 use crate::transformed::Given;
 
 /// With fewer sites, reading and ordering them all takes a node a fraction of a second and a few megabytes.
@@ -45,7 +45,7 @@ pub enum NotStored {
 impl Attempt {
     /// Whether the attempt runs on the stored form of a dataset of `n` sites. It does not if its model places the sites,
     /// which gives them another order. Nor does it for the whole factor, the product by every entry or draws, which read
-    /// all the sites on every node, or for random effects.
+    /// all the sites on every node, or for random effects, or to leave out whole sites.
     pub fn suits_stored_form(&self, n: usize) -> bool {
         let request = &self.request;
         n >= FEWEST_SITES
@@ -56,6 +56,7 @@ impl Attempt {
             && request.marks == Marks::default()
             && request.model.metric().is_euclidean()
             && request.model.effect_variance().is_none()
+            && request.places != Places::SitesLeftOut
             && request.draws.count == 0
     }
 

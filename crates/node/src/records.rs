@@ -225,11 +225,16 @@ pub fn submission(
     let mut marks = request.marks();
     marks.checks_labels = census.checks_labels && (marks.replicate.is_some() || marks.effects.is_some());
     let predict = predict.map(|columns| check_new_sites(columns, &mean, &marks)).transpose()?;
-    let places = match (&predict, predict_at, request.leave_one_out) {
-        (_, None, false) => Places::Listed,
-        (None, Some(sites), false) => Places::Stored { dataset: sites.id, rows: sites.n },
-        (None, None, true) => Places::LeftOut,
-        _ => return Err(api::invalid("give only one of `predict`, `predict_at` and `leave_one_out`")),
+    let places = match (&predict, predict_at, [request.leave_one_out, request.leave_sites_out]) {
+        (_, None, [false, false]) => Places::Listed,
+        (None, Some(sites), [false, false]) => Places::Stored { dataset: sites.id, rows: sites.n },
+        (None, None, [true, false]) => Places::LeftOut,
+        (None, None, [false, true]) => Places::SitesLeftOut,
+        _ => {
+            return Err(api::invalid(
+                "give only one of `predict`, `predict_at`, `leave_one_out` and `leave_sites_out`",
+            ));
+        }
     };
     let draws = Draws { count: request.draws.unwrap_or(0), seed: request.seed.unwrap_or(0) };
     check_draws(draws, predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())))?;
@@ -492,8 +497,9 @@ fn saved(answer: &likelihood::Answer, Apart { trace, map, predictors }: &Apart) 
             variance: listed(&it.variance),
             draws: listed(&it.draws),
             file: map.map(|id| id.to_string()),
-            mean_error_bound: it.mean_error_bound,
-            variance_error_bound: it.variance_error_bound,
+            mean_error_bound: if it.is_unbounded { f64::INFINITY } else { it.mean_error_bound },
+            variance_error_bound: if it.is_unbounded { f64::INFINITY } else { it.variance_error_bound },
+            sites_repeat: it.sites_repeat,
             warnings: it.warnings.clone(),
             withholds_period_errors: it.withholds_period_errors,
             ..Default::default()

@@ -54,11 +54,15 @@ impl MarkedSites {
         Numbering::of(self.rows().map(|row| self.site(row)))
     }
 
+    /// The *series* of each row: the rows of one site and replicate make one.
+    pub fn series(&self) -> Numbering {
+        Numbering::of(self.rows().map(|row| (self.site(row), self.replicate(row))))
+    }
+
     /// How many series the rows make, if they are a *panel*: if at least a fifth of their places in space and time
-    /// return to a site. A series is the rows of one site and replicate.
+    /// return to a site.
     pub fn series_in_panel(&self) -> Option<usize> {
-        let (times, series) = (self.times()?, |row| (self.site(row), self.replicate(row)));
-        let series = Numbering::of(self.rows().map(series));
+        let (times, series) = (self.times()?, self.series());
         let visits = Numbering::of(series.of_row.iter().zip(times.iter().copied().map(bits)));
         (5 * series.count <= 4 * visits.count).then_some(series.count)
     }

@@ -525,6 +525,8 @@ pub(crate) struct Checked {
     /// For the gradient by a shift: the direction of the [slopes](covariance::Vector::Slope) less their fitted mean, and
     /// its product with the residual under `inv(Sigma)`.
     pub slopes: Option<(Direction, f64)>,
+    /// Of the data's vectors under `inv(Sigma)`, row by row and without that ridge.
+    pub gram: Vec<f64>,
     /// The error that a better factor would remove. Infinite if the factor is no good at all.
     pub factor_error: f64,
     /// The error from rounding in the entries and in the check itself. Also infinite if the factor is no good.
@@ -545,6 +547,7 @@ impl Checked {
         let log_scale = setting.log_scale().hi;
         let (defects, mut logdet) = Defects::measure(sums, &mut grams, setting);
         let precision = effects.precision(&grams.quadratic);
+        let gram = grams.quadratic.iter().map(|entry| entry.hi).collect();
         effects.add_ridge(&mut grams.quadratic);
         let regression = grams.regress(setting.regressors, defects.gram_error);
         let is_usable = regression.is_some() && defects.norm < 0.5;
@@ -601,6 +604,7 @@ impl Checked {
             basis,
             jacobian: grams.jacobian,
             slopes,
+            gram,
             factor_error: if is_usable { terms.of_factor() / 2.0 } else { f64::INFINITY },
             rounding_error: if is_usable { terms.of_rounding() / 2.0 } else { f64::INFINITY },
             terms,

@@ -33,6 +33,10 @@ pub struct Prediction {
     pub warnings: Vec<String>,
     /// Whether the draws must not be used for the error of a mean over several times.
     pub withholds_period_errors: bool,
+    /// If rows were left out singly: whether so many share a site that whole sites should be left out too.
+    pub sites_repeat: bool,
+    /// If whole sites were left out, the two bounds are zero and mean nothing.
+    pub is_unbounded: bool,
 }
 
 impl Prediction {

@@ -148,16 +148,23 @@ impl Batches {
             (&*self.mapping, collected);
         let (Mapping { setup, setting, .. }, part) = (mapping, mapping.batch(index));
         let simulated = bytemuck::cast_slice(simulated);
+        let all_x = if mapping.series().is_some() { x.rows(0..setting.sites) } else { &[] };
         let (products, slip) = match mapping.new_sites() {
+            _ if let Some(sites) = mapping.series() => {
+                (sites.products(mapping, part, [all_x, residuals]), 0.0)
+            }
             Some(sites) => treecode.multiply((x, mapping.accuracy(checked)), sites, part, index),
             None => (x.rows(part.range()).to_vec(), 0.0),
         };
         let absolute = norms[setup.data_vectors()..].iter().copied().fold(0.0, f64::max);
         let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
         let mut rows = Vec::with_capacity(part.count() * mapping.columns());
-        let groups = Groups { mapping, memory, stations, judge, residuals, inspect };
-        Batch { mapping, groups, judge, part, simulated, products: &products, slip }
-            .predict(part, &mut rows)?;
+        let groups = Groups { mapping, memory, stations, judge, residuals, x: all_x, inspect };
+        let batch = Batch { mapping, groups, judge, part, simulated, products: &products, slip };
+        match mapping.series() {
+            Some(sites) => sites.cut(part).try_for_each(|part| batch.predict(part, &mut rows))?,
+            None => batch.predict(part, &mut rows)?,
+        }
         Ok(rows)
     }
 }
@@ -261,6 +268,10 @@ impl Batch<'_> {
                 length: regression.length[nth],
                 absolute: regression.absolute[nth],
             };
+            if let Some(sites) = &self.mapping.whole_sites {
+                sites.write((self.mapping, self.judge), (target, &site), self.groups.x, rows);
+                continue;
+            }
             if let Some(merged) = self.mapping.left_out_stations() {
                 let members = merged.members(&setup.design, self.mapping.targets.rows[target] as usize);
                 rows.extend(

@@ -129,6 +129,15 @@ impl Cover {
         Some(Self(pieces))
     }
 
+    /// Without the pieces that have only stations which are `passed_over`. Those are in rising order.
+    pub fn without(mut self, passed_over: &[usize]) -> Self {
+        let before = |station: usize| passed_over.partition_point(|&it| it < station);
+        self.0.retain(|Piece { cell, .. }| {
+            before(cell.range().end) - before(cell.range().start) < cell.count()
+        });
+        self
+    }
+
     /// The most predictors that it gives.
     pub fn predictors(&self) -> usize {
         self.0.iter().map(Piece::predictors).sum()
@@ -150,7 +159,7 @@ impl Cover {
 
     /// The next choice. Nothing if every station is a predictor already.
     pub fn refined(&self, stations: &Stations, uses: &[Use]) -> Option<Self> {
-        if self.0.len() == stations.whole().count() {
+        if self.0.iter().all(|piece| piece.cell.count() == 1) {
             return None;
         }
         let mut wanted = Vec::from_iter(self.0.iter().zip(uses).map(|(&piece, &it)| Wanted::new(piece, it)));

@@ -49,6 +49,8 @@ pub(super) struct Groups<'a> {
     pub judge: &'a Judge<'a>,
     /// `Sigma X - [v 0]`.
     pub residuals: &'a [f64],
+    /// `X`, if the node has it on all sites.
+    pub x: &'a [f64],
     /// Looks at the seals of all that the batch reads.
     pub inspect: &'a dyn Fn() -> Result<(), Failure>,
 }
@@ -79,10 +81,14 @@ impl<'a> Groups<'a> {
         let (field, group) =
             ((&*setup.covariance, **entry_error), Group { new_sites: self.mapping.new_sites(), part });
         let (mut best, mut spent, allowed) = (None::<Measured>, 0.0, self.allowed_flops(part));
+        let own_site = self.mapping.series().map_or(&[][..], |sites| sites.places(part));
+        let own_site =
+            own_site.iter().map(|&site| self.stations.of_site(site as usize)).sorted_unstable().collect_vec();
         let mut rounds = 0;
         loop {
             geometry::checkpoint();
-            let predictors = Predictors::new(self.stations, &cover, field);
+            cover = cover.without(&own_site);
+            let predictors = Predictors::new(self.stations, (&cover, &own_site), field);
             let flops = predictors.flops(part.count());
             if flops > allowed && cover.thin() {
                 continue;
@@ -90,7 +96,7 @@ impl<'a> Groups<'a> {
             (spent, rounds) = (spent + flops, rounds + 1);
             self.memory.check_for(Regression::bytes(&predictors, group))?;
             let Some(regression) = Regression::new(field, setting, predictors, group) else { break };
-            let measured = self.measure(regression, products);
+            let measured = self.measure(regression, part, products);
             let is_needed = spent < allowed && !best.iter().chain([&measured]).any(Measured::will_do);
             if is_needed && spent > SUSPECT_FLOPS {
                 (self.inspect)()?;
@@ -112,10 +118,13 @@ impl<'a> Groups<'a> {
         best.ok_or(Failure::Unpredictable).map(Some)
     }
 
-    fn measure(&self, regression: Regression<'a>, products: &[f64]) -> Measured<'a> {
+    fn measure(&self, regression: Regression<'a>, part: Half, products: &[f64]) -> Measured<'a> {
         let (width, sill) = (self.mapping.width(), self.mapping.sill());
         let mut gaps = regression.predict(self.residuals, width);
         izip!(&mut gaps, products).for_each(|(gap, product)| *gap = product - *gap);
+        self.mapping
+            .series()
+            .inspect(|sites| sites.take_out(self.mapping, (&regression, part), self.x, &mut gaps));
         faults::expose(Place::Gaps, &mut gaps);
         let scale = |&explained: &f64| {
             self.mapping.new_sites().map_or(explained, |_| (sill - explained).max(LEAST_VARIANCE * sill))
@@ -150,9 +159,9 @@ impl<'a> Groups<'a> {
     }
 
     fn cover_around(&self, part: Half, most: usize) -> Option<Cover> {
-        let Mapping { setup, targets, new, .. } = self.mapping;
+        let Mapping { setup, targets, .. } = self.mapping;
         let bounds = Bounds::of(part.range().map(|target| point(&targets.sites, target)));
-        let left_out = match new {
+        let left_out = match self.mapping.new_sites() {
             Some(_) => Vec::new(),
             None => part.range().map(|site| self.stations.of_site(site)).sorted_unstable().collect(),
         };

@@ -66,8 +66,8 @@ pub(super) fn estimates(mapping: &Mapping, rows: &[usize], quadratic: f64) -> Ve
 }
 
 /// Of each row of the data, with the nugget.
-fn noises(mapping: &Mapping) -> Vec<f64> {
-    let (Mapping { setup, data, .. }, mut noises) = (mapping, vec![0.0; mapping.results()]);
+pub(super) fn noises(mapping: &Mapping) -> Vec<f64> {
+    let (Mapping { setup, data, .. }, mut noises) = (mapping, vec![0.0; mapping.values.len()]);
     for (site, &row) in data.rows.iter().enumerate() {
         let (row, noise) = (row as usize, setup.covariance.noise(&data.sites, site).hi);
         match &setup.merged {

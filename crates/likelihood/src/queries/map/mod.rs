@@ -15,7 +15,7 @@
 //!
 //! Within a batch, `group` refines a `cover` of the `stations` by boxes. That gives `predictors`, with `quadrature` for
 //! their covariances, and a `regression` on them, whose `uses` say what to refine next. For `draws`,
-//! the `ties` between close targets then join the groups.
+//! the `ties` between close targets then join the groups. Leaving out `whole_sites` ends with a `refit` of the mean for each.
 
 mod batch;
 mod collected;
@@ -28,12 +28,14 @@ mod loose;
 mod parcels;
 mod predictors;
 mod quadrature;
+mod refit;
 mod regression;
 mod solutions;
 mod stations;
 mod surroundings;
 mod ties;
 mod uses;
+mod whole_sites;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -43,20 +45,21 @@ use farfield::{Accuracy, Frame, Treecode};
 use geometry::{Dataset, Half, Paged, Sites, halving_order};
 use itertools::Itertools;
 use ptg::{Graph, Home};
-use tile::{Intact, STRIP, Sealed};
+use tile::{Intact, STRIP, Sealed, checksum_of};
 
 use self::draws::Drawn;
 use self::loose::Loose;
 pub(crate) use self::loose::allowed_error;
 use self::parcels::Parcels;
 use self::stations::Stations;
+use self::whole_sites::{Kriged, WholeSites};
 use super::prediction::{Prediction, Targets};
 use crate::check::{Checked, Estimate, Setting, Sums};
 use crate::graph::class::doubles;
 use crate::graph::{LikelihoodGraph, Stage, Summary};
 use crate::operator::Solution;
 use crate::problem::{Cached, Ordered, Problem};
-use crate::request::Draws;
+use crate::request::{Draws, Places, Request};
 use crate::setup::Setup;
 use crate::stations::Merged;
 use crate::tiled::Machine;
@@ -135,6 +138,12 @@ pub(crate) struct Mapping {
     targets: Arc<Boxes>,
     /// Unless the targets are the data's own sites.
     new: Option<Arc<Targets>>,
+    /// If those are left out together with all others at their site.
+    whole_sites: Option<Sealed<WholeSites>>,
+    /// The numbers in a target's row.
+    columns: Sealed<usize>,
+    /// See [`Prediction::sites_repeat`].
+    sites_repeat: bool,
     /// The data's values, if they are the targets: in the order of the file, or of a stored problem.
     values: Paged<f64>,
     /// The sites and the frame of each parcel. There are none unless the problem is stored.
@@ -160,6 +169,8 @@ impl Intact for Mapping {
             && self.data.is_intact()
             && self.targets.is_intact()
             && self.new.is_intact()
+            && self.whole_sites.is_intact()
+            && self.columns.is_intact()
             && self.values.is_intact()
             && self.frames.is_intact()
     }
@@ -173,7 +184,7 @@ impl Mapping {
         setting: Arc<Sealed<Setting>>,
         nodes: usize,
         new: Option<Arc<Targets>>,
-        draws: Draws,
+        request: &Request,
     ) -> Self {
         let (data, values, frames) = match problem.stored() {
             Some(stored) => {
@@ -185,13 +196,28 @@ impl Mapping {
                 (Boxes::of_data(problem), values.to_vec().into(), Paged::default())
             }
         };
-        let targets = new.as_ref().map_or_else(|| data.clone(), |new| Arc::new(Boxes::new(&new.sites)));
+        let whole_sites = (request.places == Places::SitesLeftOut)
+            .then(|| Sealed::from(WholeSites::new(problem.dataset(), &data)));
+        let targets = match (&new, &whole_sites) {
+            (Some(new), _) => Arc::new(Boxes::new(&new.sites)),
+            (None, Some(whole_sites)) => whole_sites.targets(&data),
+            (None, None) => data.clone(),
+        };
+        // A dataset with many repeats is never stored.
+        let sites = (request.places == Places::LeftOut && !rows.is_stored())
+            .then(|| rows.dataset().sites().estimate_distinct());
+        let sites_repeat =
+            sites.is_some_and(|sites| sites > 1 && crate::stations::Stations::are_few(sites, values.len()));
+        let columns = numbers_a_target(request, setup.design.regressors()).into();
         let entry_error = setting.entry_error.max(setup.covariance.entry_error(&targets.sites));
         let mapping = Self {
             setup,
             setting,
             nodes,
-            draws: draws.into(),
+            draws: request.draws.into(),
+            columns,
+            sites_repeat,
+            whole_sites,
             data,
             targets,
             new,
@@ -279,6 +305,11 @@ impl Mapping {
 
     /// From the numbers of the `Map` tile. Nothing unless they are all numbers.
     pub fn prediction(&self, rows: &[f64], checked: &Checked) -> Option<Prediction> {
+        if let Some(sites) = &self.whole_sites {
+            // No probe would see a fault in this either, so it is worked out until two answers agree.
+            let answers = std::iter::repeat_with(|| refit::prediction(self, sites, rows, checked));
+            return answers.take(4).tuple_windows().find(|(a, b)| checksum_of(a) == checksum_of(b))?.0;
+        }
         // The node with the verdict holds only a part of a stored problem's design.
         let has_design = self.new.is_none() && !self.has_parcels();
         let candidates = if has_design && self.setup.effects.levels == 0 {
@@ -312,7 +343,7 @@ impl Mapping {
         if self.new.is_none() {
             all.warnings.extend(loose::unresolved(has_design.then_some(&*self.setup.design), &all.variance));
         }
-        Some(all)
+        Some(Prediction { sites_repeat: self.sites_repeat, ..all })
     }
 
     /// The value of a site that is left out, on the scale where the model is Gaussian; and a bound on its rounding.
@@ -347,18 +378,33 @@ impl Mapping {
         self.sequence.get_or_init(|| Sequence::new(&self.targets.sites).into())
     }
 
+    /// The targets, unless each is a predictor too.
     fn new_sites(&self) -> Option<&Sites> {
-        self.new.as_ref().map(|_| &*self.targets.sites)
+        (self.new.is_some() || self.series().is_some()).then_some(&self.targets.sites)
+    }
+
+    /// How many of the data's vectors a prediction is made from: the values, and those that they are regressed on.
+    fn fitted_vectors(&self) -> usize {
+        1 + self.setup.design.regressors()
+    }
+
+    /// If whole sites are left out, and each needs regressions of its own.
+    fn series(&self) -> Option<&WholeSites> {
+        self.whole_sites.as_deref().filter(|sites| sites.are_series)
     }
 
     /// If the targets are stations, each of whose rows is left out in turn.
     fn left_out_stations(&self) -> Option<&Merged> {
-        self.setup.merged.as_ref().filter(|_| self.new.is_none())
+        self.setup.merged.as_ref().filter(|_| self.new.is_none() && self.whole_sites.is_none())
     }
 
-    /// How many results there are: one for each new site, or for each row of the data.
+    /// How many results there are: one for each new site, for each station if whole sites are left out, or else for each row.
     fn results(&self) -> usize {
-        if self.new.is_some() { self.targets.rows.len() } else { self.values.len() }
+        if self.new.is_some() || self.whole_sites.is_some() {
+            self.targets.rows.len()
+        } else {
+            self.values.len()
+        }
     }
 
     /// The places of some targets' results among all.
@@ -398,7 +444,7 @@ impl Mapping {
 
     /// The numbers in a target's row.
     fn columns(&self) -> usize {
-        ESTIMATES + Drawn::numbers(self.draws.count, self.setup.design.regressors())
+        *self.columns
     }
 
     fn batches(&self) -> usize {
@@ -434,17 +480,25 @@ impl Mapping {
     }
 }
 
+/// The numbers in a target's row, if the values come with so many further vectors.
+pub(crate) fn numbers_a_target(request: &Request, terms: usize) -> usize {
+    match request.places {
+        Places::SitesLeftOut => Kriged::numbers(1 + terms),
+        _ => ESTIMATES + Drawn::numbers(request.draws.count, terms),
+    }
+}
+
 /// Adds to the `cost` of a factor what predicting at this many `targets` takes, in an attempt that asks for `denser` times
 /// the usual memory.
 pub(crate) fn with_map(
     cost: Cost,
-    [sites, targets, vectors, terms, draws, fields]: [usize; 6],
+    [sites, targets, vectors, numbers, draws, fields]: [usize; 6],
     (nodes, is_stored): (usize, bool),
     denser: f64,
     machine: Machine,
 ) -> Cost {
     let copy = (16 * sites * (vectors + 8)) as f64;
-    let rows = (8 * (ESTIMATES + Drawn::numbers(draws, terms)) * targets) as f64;
+    let rows = (8 * numbers * targets) as f64;
     // Each node simulates all the sites, and holds each of the model's fields in single.
     let simulated =
         if draws > 0 { ((sites + targets) * (4 * fields * draws + SIMULATED_BYTES)) as f64 } else { 0.0 };

@@ -94,14 +94,23 @@ impl Sums {
 }
 
 impl<'a> Predictors<'a> {
-    /// The `field` is the covariance, and a bound on the error of its entries.
-    pub fn new(stations: &'a Stations, cover: &Cover, field: (&Covariance, f64)) -> Self {
+    /// The `field` is the covariance, and a bound on the error of its entries. No predictor takes any of the stations that
+    /// the cover is [without](Cover::without).
+    pub fn new(
+        stations: &'a Stations,
+        (cover, passed_over): (&Cover, &[usize]),
+        field: (&Covariance, f64),
+    ) -> Self {
         let (taken, nodes, misses, entries) = Default::default();
         let mut it = Self { stations, taken, nodes, sites: stations.select(&[]), misses, entries };
         let mut sample = Vec::new();
         for piece in &cover.0 {
             sample.clear();
-            sample.extend(stations.sample(piece.cell, piece.samples));
+            let is_taken = |station: &usize| passed_over.binary_search(station).is_err();
+            sample.extend(stations.sample(piece.cell, piece.samples).filter(is_taken));
+            if sample.is_empty() {
+                sample.extend(piece.cell.range().find(is_taken));
+            }
             let weights: &[f64] =
                 if sample.len() == 1 { &[1.0] } else { &mean_and_slopes(stations, piece, &sample) };
             it.taken.push(&sample, weights);
