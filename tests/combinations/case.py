@@ -51,7 +51,8 @@ def is_rightly_refused(problem, changes, words):
 def run(seed, index, doors):
     """All that is drawn follows from `seed` and `index`. `doors` has an open door for each name."""
     start, rng, name = time.monotonic(), np.random.default_rng([seed, index]), list(QUESTIONS)[index % len(QUESTIONS)]
-    problem = problems.draw(rng, draw_rows(rng, QUESTIONS[name]), is_rough=index // len(QUESTIONS) % 2 == 1)
+    nth = index // len(QUESTIONS)
+    problem = problems.draw(rng, draw_rows(rng, QUESTIONS[name]), is_rough=nth % 2 == 1, has_effects=nth % 7 >= 5)
     question, outcome, plain = QUESTIONS[name](rng, problem), Outcome(f"{seed}:{index} {name}: {problem}"), None
     for nth in range(1 + CHANGED_WORDINGS + logs.suits(problem)):
         changes = [change for change in CHANGES if nth and rng.random() < 0.5 and (question.new is not None or change not in ("near", "far"))]

@@ -8,6 +8,7 @@ import exact
 import maps
 import numpy as np
 import reference
+from dense_effects import share_a_level
 from scipy.interpolate import CubicSpline
 
 # The logarithms of distance over range, between which the correlation is tabulated.
@@ -30,7 +31,8 @@ def correlation(x, smoothness):
 
 def between(problem, parameters, a, b):
     parts = (a[start : start + ROWS_AT_ONCE] for start in range(0, len(a), ROWS_AT_ONCE))
-    return np.vstack([dense_models.between(part, b, parameters, problem.data, correlation).astype(float) for part in parts])
+    field = np.vstack([dense_models.between(part, b, parameters, problem.data, correlation).astype(float) for part in parts])
+    return field + parameters["effect_variance"] * share_a_level(a, b) if "effect_variance" in parameters else field
 
 
 def matrix(problem, parameters):
@@ -59,7 +61,7 @@ class Solution(maps.Kriging):
     def __init__(self, problem, parameters=None, kept=slice(None), sigma=None):
         self.problem, self.model = problem, parameters or problem.parameters
         self.sigma = (matrix(problem, self.model) if sigma is None else sigma)[kept][:, kept]
-        sill = self.model["variance"] + self.model.get("variance2", 0)
+        sill = self.model["variance"] + self.model.get("variance2", 0) + self.model.get("effect_variance", 0)
         # Cholesky's errors are relative to each row's own variance, so a flagged row does not add to those of the others.
         largest = self.sigma.diagonal().max(initial=sill, where=self.sigma.diagonal() < FLAGGED * sill)
         super().__init__(problem.data[kept], {"variance": sill, "nugget": largest - sill})
@@ -94,5 +96,7 @@ class Solution(maps.Kriging):
     def score(self):
         """The gradient and the information, in the order of the parameters."""
         derivatives, terms = dense_models.derivatives(self.points, self.model), self.terms(self.points)
+        if "effect_variance" in self.model:
+            derivatives = [*derivatives][:-1] + [share_a_level(self.points, self.points)]
         forms, traces, information = dense_gradient.parts_of(self.matrix(), derivatives, self.values, terms if terms.size else None, self.problem.reml)
         return (forms - traces) / 2, information

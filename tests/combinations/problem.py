@@ -29,7 +29,7 @@ def within(rng, least, most):
 class Problem:
     """Beside the coordinates, `data` has `value`, a covariate `height`, a factor `soil` and a label `station`.
 
-    If the model needs them, it has `time`, `noise` and the replicate `day` too.
+    If the model needs them, it has `time`, `noise`, the replicate `day` and the effects' label `group` too.
     """
 
     pattern: str
@@ -62,7 +62,7 @@ class Problem:
         return pd.concat([self.sites_at(rng, rng.random((count - len(repeated), 3))), repeated], ignore_index=True)
 
 
-def draw(rng, rows, is_rough=False):
+def draw(rng, rows, is_rough=False, has_effects=False):
     pattern, surface = pick(rng, *layouts.PATTERNS), layouts.Surface(rng, pick(rng, *layouts.SURFACES))
     data = shortened(surface.lay(pattern(rng, rows)))
     n, size = len(data), within(rng, 1e-3, 1e3)
@@ -82,6 +82,12 @@ def draw(rng, rows, is_rough=False):
 
     if is_rough:
         features += roughen(rng, data, surface.axes, parameters)
+    if has_effects:
+        parameters["effect_variance"] = float(shortened(size * within(rng, 0.01, 10), 24))
+        is_by_site = data.groupby(list(data.filter([*surface.axes, "day"]))).ngroups <= 150 and rng.random() < 0.7
+        if not is_by_site:
+            data["group"] = pick(rng, data.station, rng.permutation(n)) % rng.integers(3, 30)
+        features.append("effects by site" if is_by_site else "effects")
 
     intercept = bool(rng.random() < 0.75)
     candidates = ["height", surface.axes[1]] + ["soil"] * intercept + ["time"] * ("time" in data)

@@ -92,6 +92,8 @@ class Wording:
             table["noise"] = np.sqrt(table.noise)
         if "day" in table:
             table["day"] = table.day.map(self.label)
+        if "group" in table and "labels" in self.changes:
+            table["group"] = "sensor " + table.group.astype(str)
         table = table.assign(soil=table.soil.map(self.levels.__getitem__)).rename(columns=self.names)
         for name in self.unused:
             table[name] = pick(rng, rng.random(len(table)), rng.integers(2, size=len(table)), "text", np.nan)
@@ -103,7 +105,7 @@ class Wording:
         return pd.concat([table, extra]).sort_index(kind="stable").reset_index(drop=True)
 
     def unit_of(self, parameter):
-        units = {"variance": self.value**2, "nugget": self.value**2, "range": self.length, "time_range": self.time}
+        units = {"variance": self.value**2, "nugget": self.value**2, "effect_variance": self.value**2, "range": self.length, "time_range": self.time}
         return units.get(parameter.removesuffix("2"), 1)
 
     def call(self, asked):
@@ -119,6 +121,7 @@ class Wording:
             "noise": names.get("noise"),
             "noise_is_sd": self.noise_is_sd,
             "replicate": names.get("day"),
+            "effects": names.get("group", "(site)" if "effect_variance" in problem.parameters else "none"),
             "covariates": [names[name] for name in problem.covariates if name != "soil"],
             "factors": [names["soil"]] * ("soil" in problem.covariates),
             "intercept": problem.intercept,

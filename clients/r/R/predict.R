@@ -71,6 +71,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
     like_source(source, columns, new[["marks"]], object$spatial)
   }
   attr(prediction, "transformed_response") <- response
+  attr(prediction, "withholds_period_errors") <- attr(found, "withholds_period_errors")
   `attr<-`(prediction, "error_bound", attr(found, "error_bound"))
 }
 
@@ -78,7 +79,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
 #' @export
 `[.cholla_prediction` <- function(x, ...) {
   part <- NextMethod()
-  if (is.data.frame(part)) for (name in c("geographic", "crs", "east_and_north", "error_bound", "transformed_response")) attr(part, name) <- attr(x, name)
+  if (is.data.frame(part)) for (name in c("geographic", "crs", "east_and_north", "error_bound", "transformed_response", "withholds_period_errors")) attr(part, name) <- attr(x, name)
   part
 }
 
@@ -205,7 +206,8 @@ krige <- function(fit, columns, options, cluster, progress) {
   count_gaps(rows - length(complete), rows, "predicted as NA")
   if (is.null(cluster)) cluster <- recall(fit$cluster)
   found <- run_kriging(fit, fit$spatial, lapply(columns, `[`, complete), options, cluster, progress)
-  structure(found[match(seq_len(rows), complete), ], row.names = seq_len(rows), error_bound = attr(found, "error_bound"))
+  structure(found[match(seq_len(rows), complete), ], row.names = seq_len(rows), error_bound = attr(found, "error_bound"),
+            withholds_period_errors = attr(found, "withholds_period_errors"))
 }
 
 most_listed <- function(sites) min(LISTED_SITES, LISTED_NUMBERS %/% max(1, length(sites)))
@@ -227,7 +229,7 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   rows <- NULL
   on.exit(end_loan(cluster, loan, !is.null(rows)))
   places <- if (is.null(sites)) {
-    list(leave_one_out = TRUE)
+    list(leave_one_out = is.null(options[["leave_sites_out"]]))
   } else if (length(sites[[1]]) <= most_listed(sites)) {
     list(predict = lapply(sites, I))
   } else {
@@ -244,7 +246,8 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   } else {
     utils::read.csv(text = rawToChar(download(cluster, found$file)), colClasses = "numeric")
   }
-  structure(rows, error_bound = c(mean = found$mean_error_bound, variance = found$variance_error_bound))
+  structure(rows, error_bound = c(mean = found$mean_error_bound, variance = found$variance_error_bound),
+            sites_repeat = found[["sites_repeat"]], withholds_period_errors = found[["withholds_period_errors"]])
 }
 
 #' @rdname predict.cholla

@@ -31,15 +31,29 @@ APART <- 1e-9
 #'   coordinates, `value`, `mean`, the `variance` of the measurement and the standardized residual `z`. A row that alone, or with
 #'   its fold, determines a coefficient of the mean has no prediction, and is not scored.
 #'   Under a `transform` all are in the value's own units, but `z` is that of its logarithm, whose `log_mean` and `log_variance` follow.
+#'   Where sites repeat and no folds were asked for, its `by_site` is the same with each whole site left out, which shows how well the model maps.
 #'   `cholla_regions()` returns a data frame with a row for each region.
 #' @export
 cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, level = 0.95, cluster = NULL,
                             progress = interactive()) {
-  half <- tail_quantiles(level)[2]
+  tail_quantiles(level)
   model <- fit$spatial
   fold <- deal_folds(model$sites, folds, groups, blocks)
   if (is.null(cluster)) cluster <- recall(fit$cluster)
-  found <- if (is.null(fold)) gaussian_part(run_kriging(fit, model, NULL, list(), cluster, progress)) else hold_out(fit, fold, cluster, progress)
+  if (!is.null(fold)) return(as_validation(fit, hold_out(fit, fold, cluster, progress), fold, level))
+  singly <- run_kriging(fit, model, NULL, list(), cluster, progress)
+  validation <- as_validation(fit, gaussian_part(singly), NULL, level)
+  if (isTRUE(attr(singly, "sites_repeat"))) tryCatch({
+    by_site <- run_kriging(fit, model, NULL, list(leave_sites_out = TRUE), cluster, progress)
+    validation$by_site <- as_validation(fit, gaussian_part(by_site), NULL, level)
+  }, cholla_too_large = function(error) warning("whole sites could not be left out: ", conditionMessage(error), call. = FALSE))
+  validation
+}
+
+# From the mean and the variance that were `found` for each measurement, on the scale where the model is Gaussian.
+as_validation <- function(fit, found, fold, level) {
+  half <- tail_quantiles(level)[2]
+  model <- fit$spatial
   # A row that alone determines a coefficient cannot be predicted.
   residual <- ifelse(is.finite(found$variance), to_gaussian(fit, model$columns$value) - found$mean, NA)
   deviation <- sqrt(found$variance)
@@ -73,7 +87,13 @@ plot.cholla_validation <- function(x, ...) {
 
 #' @export
 print.cholla_validation <- function(x, ...) {
-  print(x[names(x)], ...)
+  if (!is.null(x[["by_site"]])) {
+    cat("Whole sites left out:\n")
+    print(x$by_site$scores, ...)
+    cat("Single rows left out:\n")
+  }
+  print(x$scores, ...)
+  cat("`$rows` has the", nrow(x$rows), "predictions.\n")
   invisible(x)
 }
 
@@ -174,6 +194,11 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale
   if (any(totals == 0)) invalid("region ", names(totals)[totals == 0][1], " is empty: it has no predicted site with a weight")
   means <- rowsum((weights * cbind(table$mean, errors))[inside, , drop = FALSE], regions[inside]) / totals
   found <- data.frame(mean = means[, 1], standard_error = sqrt(rowMeans(means[, -1, drop = FALSE]^2)), row.names = names(totals))
+  if (isTRUE(attr(prediction, "withholds_period_errors"))) {
+    times <- if (is.null(table[["time"]])) seq_len(nrow(table)) else table$time
+    is_period <- tapply(times[inside & weights > 0], regions[inside & weights > 0], function(own) length(unique(own)) > 1)
+    found$standard_error[is_period] <- means[is_period, -1] <- NA
+  }
   if (is.null(limit)) return(found)
   # A mean of lognormal values has no distribution in closed form.
   found$exceedance <- if (all(LOG_COLUMNS %in% names(table))) {

@@ -20,7 +20,7 @@ def model_flags(o):
         "noise-sd" if o["noise_is_sd"] else "noise": o["noise"],
         "covariates": ",".join(o["covariates"]),
         "factors": ",".join(o["factors"]),
-        **{name: o[name] for name in ("replicate", "covariance", "transform")},
+        **{name: o[name] for name in ("replicate", "effects", "covariance", "transform")},
     }
     switches = ["--intercept" if o["intercept"] else "--no-intercept"] + ["--reml"] * o["reml"] + ["--drop-missing"] * o["drop_missing"]
     return stated(flags) + switches

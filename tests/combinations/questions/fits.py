@@ -43,6 +43,7 @@ class RatioTest(Question):
         hypotheses += [{"range": truth["range"], "smoothness": truth["smoothness"]}]
         hypotheses += [{"ratio": 1.0}] * 3 * ("ratio" in truth) + [{"nugget": 0.0}] * 2 * ("noise" in problem.data)
         hypotheses += [{"variance2": 0.0}] * 2 * ("variance2" in truth)
+        hypotheses += [{"effect_variance": 0.0}] * 2 * ("effect_variance" in truth)
         self.hypothesis = pick(rng, *hypotheses)
         self.free = {"variance", *self.hypothesis, *(name for name in ("range", "nugget") if rng.random() < 0.5)}
         self.free |= {"angle"} if "ratio" in self.free and rng.random() < 0.7 else set()
@@ -57,7 +58,7 @@ class RatioTest(Question):
         if "ratio" in self.hypothesis and "angle" in self.free:
             # The ratio and the angle are polar coordinates of a plane, and isotropy is a point inside it.
             return stats.chi2.sf(statistic, 2)
-        is_on_bound = bool({"ratio", "nugget", "variance2"} & set(self.hypothesis))
+        is_on_bound = bool({"ratio", "nugget", "variance2", "effect_variance"} & set(self.hypothesis))
         return stats.chi2.sf(statistic, len(self.hypothesis)) / (2 if is_on_bound and statistic > 0 else 1)
 
     def check_p_value(self, answer):
@@ -89,7 +90,7 @@ class RatioTest(Question):
 
     def worth(self, peak, variance):
         """How far the log-likelihood falls without that field, when the other free variances may take its place."""
-        others, without = sorted(self.free & {"variance", "variance2", "nugget"} - {variance}), peak | {variance: 1e-8 * peak[variance]}
+        others, without = sorted(self.free & {"variance", "variance2", "nugget", "effect_variance"} - {variance}), peak | {variance: 1e-8 * peak[variance]}
 
         def loss(logs):
             return -self.loglik(without | {name: (peak[name] + peak[variance]) * np.exp(it) for name, it in zip(others, logs)})[0]

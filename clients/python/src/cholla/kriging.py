@@ -28,6 +28,8 @@ class Kriged:
     mean_error_bound: float
     variance_error_bound: float
     further: dict[str, NDArray[np.float64]]
+    sites_repeat: bool = False
+    withholds_period_errors: bool = False
 
     def gaussian(self) -> NDArray[np.float64]:
         """The mean and the variance of each site, on the scale where the model is Gaussian."""
@@ -60,7 +62,7 @@ def _krige(
     placement: Placement, request: dict[str, Any], sites: pd.DataFrame | None, progress: bool | None, loan: str
 ) -> Kriged:
     if sites is None:
-        request = request | {"leave_one_out": True}
+        request = request | {"leave_one_out": "leave_sites_out" not in request}
     elif len(sites) <= _most_listed(sites):
         request = request | {"predict": sites.to_dict("list")}
     else:
@@ -81,4 +83,5 @@ def _krige(
     else:
         rows = np.column_stack([found["mean"], found["variance"]])
         further = {name: np.array(found[name]) for name in FURTHER if name in found}
-    return Kriged(rows, found["mean_error_bound"], found["variance_error_bound"], further)
+    of_mean, of_variance = (found.get(f"{name}_error_bound", np.inf) for name in ("mean", "variance"))
+    return Kriged(rows, of_mean, of_variance, further, "sites_repeat" in found, "withholds_period_errors" in found)

@@ -517,6 +517,7 @@ class Model:
             variance_error_bound=kriged.variance_error_bound,
             _is_indexed=isinstance(sites, pd.DataFrame),
             _is_transposed=source.is_transposed,
+            _unsure_along=self._data.marks.time if kriged.withholds_period_errors else None,
             _shift=request["parameters"].get("shift", 0.0),
             _transformed_response=self._data.terms.transformed_response,
             _is_east_first=source.sites is not None or self._data.axes.has_roles,
@@ -535,6 +536,8 @@ class Model:
     ) -> Validation:
         """Predicts each measurement from other data. By default each is left out alone, in one evaluation for all.
 
+        Where sites repeat, one more leaves out each whole site, for `by_site`.
+
         Args:
             folds: Hold out this many random parts in turn instead; 10 if only `groups` or `blocks` is given.
             groups: A column of the data, or a label for each row. Rows with one label stay in one fold.
@@ -543,9 +546,13 @@ class Model:
         sites, request = self._data.sites, self._request(parameters, "mixed")
         labels = None if groups is None else self._labels(groups)
         dealt = deal(sites, folds, labels, blocks, seed)
-        rows = self._with_data(lambda it: hold_out(it, request, self._data.table(), dealt, progress))
+        rows, by_site = self._with_data(lambda it: hold_out(it, request, self._data.table(), dealt, progress))
         sites = sites.rename(columns={name: f"({name})" for name in rows.columns})
-        return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic)
+
+        def located(rows: pd.DataFrame) -> Validation:
+            return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic)
+
+        return replace(located(rows), by_site=None if by_site is None else located(by_site))
 
     def _labels(self, groups: str | ArrayLike) -> "pd.Series[Any]":
         """One for each row that was kept."""

@@ -46,6 +46,8 @@ class Prediction:
     marks: pd.DataFrame = field(default_factory=pd.DataFrame, repr=False)
     _is_indexed: bool = field(default=False, repr=False)
     _is_transposed: bool = field(default=False, repr=False)
+    # The column of times, if the cluster has withheld the errors of means over several.
+    _unsure_along: str | None = field(default=None, repr=False)
     lower: NDArray[np.float64] | None = field(default=None, repr=False)
     upper: NDArray[np.float64] | None = field(default=None, repr=False)
     log_mean: NDArray[np.float64] | None = field(default=None, repr=False)
@@ -105,12 +107,15 @@ class Prediction:
         means = sums.to_numpy()[:, 1:] / sums.to_numpy()[:, :1]
         mean, variance = means[:, 0], np.mean(means[:, 1:] ** 2, axis=1)
         found = pd.DataFrame({"mean": mean, "standard_error": np.sqrt(variance)}, sums.index)
-        if limit is None:
-            return found
-        if self.log_mean is None:
-            return found.assign(exceedance=exceedance(mean, variance, limit))
-        # A mean of lognormal values has no distribution in closed form.
-        return found.assign(exceedance=np.mean(mean + means[:, 1:].T > limit, axis=0))
+        if limit is not None and self.log_mean is None:
+            found["exceedance"] = exceedance(mean, variance, limit)
+        elif limit is not None:
+            # A mean of lognormal values has no distribution in closed form.
+            found["exceedance"] = np.mean(mean + means[:, 1:].T > limit, axis=0)
+        if self._unsure_along is not None:
+            times = self.marks[self._unsure_along].set_axis(names.index).where(shares > 0)
+            found.loc[times.groupby(names.rename(None), observed=True).nunique() > 1, found.columns[1:]] = np.nan
+        return found
 
     def _by_site(self, given: ArrayLike) -> "pd.Series[Any]":
         if extras.belongs_to(given, "xarray"):

@@ -9,7 +9,7 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from . import lognormal
-from .errors import DataWarning, InvalidInput, warn
+from .errors import DataWarning, InvalidInput, PredictionWarning, TooLarge, warn
 from .files import as_csv
 from .kriging import krige
 from .placement import Placement
@@ -33,10 +33,18 @@ class Validation:
             perhaps the `fold`. A row that alone, or with its fold, determines a coefficient has no mean, and is not
             scored. A coordinate with one of those names is put in brackets, as in `(z)`. Under a transform all are in
             the value's own units, but `z` is that of its logarithm, whose `log_mean` and `log_variance` follow.
+        by_site: Where sites repeat and no folds were asked for, the same with each whole site left out. That shows how
+            well the model maps, whereas a row that is left out alone is mostly predicted by its own site.
     """
 
     rows: pd.DataFrame = field(repr=False)
     geographic: bool = field(repr=False)
+    by_site: "Validation | None" = None
+
+    def __repr__(self) -> str:
+        if self.by_site is None:
+            return self.scores().to_string()
+        return pd.DataFrame({"whole sites left out": self.by_site.scores(), "single rows left out": self.scores()}).to_string()
 
     def scores(self, level: float = 0.95) -> "pd.Series[float]":
         """RMSE, MAE and CRPS, and the interval score and coverage of the central intervals at `level`."""
@@ -96,10 +104,17 @@ def deal(
 
 def hold_out(
     placement: Placement, request: Any, table: pd.DataFrame, folds: NDArray[np.intp] | None, progress: bool | None
-) -> pd.DataFrame:
-    """The columns of a validation but the coordinates. The `table` is the data as the cluster has it."""
+) -> tuple[pd.DataFrame, pd.DataFrame | None]:
+    """The columns of a validation but the coordinates, and of any by site. The `table` is the data as the cluster has it."""
+    by_site = None
     if folds is None:
-        rows = krige(placement, request, None, progress).gaussian()
+        kriged = krige(placement, request, None, progress)
+        rows = kriged.gaussian()
+        try:
+            if kriged.sites_repeat:
+                by_site = _columns(krige(placement, request | {"leave_sites_out": True}, None, progress).gaussian(), request, table)
+        except TooLarge as error:
+            warn(f"whole sites could not be left out: {error}", PredictionWarning)
     else:
         rows, cluster = np.empty((len(table), 2)), placement.cluster
         # A fold may hold all the rows of a replicate.
@@ -116,11 +131,17 @@ def hold_out(
             warn(f"{unscored:,} of {len(rows):,} rows are not scored, as their fold alone determines a coefficient", DataWarning)
         known = table[request["noise"]].to_numpy() if "noise" in request else 0
         rows[:, 1] += request["parameters"]["nugget"] + known
+    found = _columns(rows, request, table)
+    return found if folds is None else found.assign(fold=folds + 1), by_site
+
+
+def _columns(rows: NDArray[np.float64], request: Any, table: pd.DataFrame) -> pd.DataFrame:
+    """From the mean and the variance of each measurement, on the scale where the model is Gaussian."""
     value, mean, variance = table["value"].to_numpy(), np.where(np.isinf(rows[:, 1]), np.nan, rows[:, 0]), rows[:, 1]
     found = pd.DataFrame({"value": value, "mean": mean, "variance": variance, "z": (value - mean) / np.sqrt(variance)})
     if "transform" in request:
         found = lognormal.rows(value, mean, variance, request["parameters"]["shift"])
-    return found if folds is None else found.assign(fold=folds + 1)
+    return found
 
 
 def _narrowed(request: Any, table: pd.DataFrame, is_held: NDArray[np.bool_]) -> tuple[Any, NDArray[np.bool_]]:

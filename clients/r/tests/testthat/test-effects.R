@@ -39,3 +39,21 @@ test_that("sites that repeat in time have effects unless told otherwise", {
   expect_gt(fit$parameters[["effect_variance"]], 0.3)
   expect_named(update(fit, effects = "none")$parameters, names(point)[1:5])
 })
+
+test_that("validation leaves out whole sites, and shows that first", {
+  found <- cholla_validate(cholla(value ~ 0, panel, covariance = "spacetime", fixed = point))
+  held <- panel$station == "s4"
+  expected <- signal[held, !held] %*% solve(sigma[!held, !held], panel$value[!held])
+  expect_equal(found$by_site$rows$mean[held], c(expected), tolerance = 1e-5)
+  expect_gt(found$by_site$scores[["rmse"]], found$scores[["rmse"]])
+  shown <- capture.output(print(found))
+  expect_true(startsWith(shown[1], "Whole sites") && length(shown) < 15)
+})
+
+test_that("with too many sites, only a mean at one time has a standard error", {
+  many <- transform(merge(data.frame(x = runif(510), y = runif(510)), data.frame(time = 1:2)), value = rnorm(1020))
+  expect_warning(fit <- cholla(value ~ 0, many, covariance = "spacetime", fixed = point[1:5]), "`network`")
+  expect_warning(found <- predict(fit, data.frame(x = 1:4 / 5, y = 0.5, time = c(1, 1, 1, 2)), nsim = 9), "`network`")
+  means <- cholla_regions(found, c("moment", "moment", "period", "period"), limit = 0)
+  expect_equal(unname(is.na(means)), rbind(FALSE, c(FALSE, TRUE, TRUE)))
+})

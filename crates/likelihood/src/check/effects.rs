@@ -11,6 +11,8 @@ use super::{Direction, ROUNDOFF};
 
 /// A smaller variance is raised to this, so that the ridge is finite. The bound allows for that.
 const LEAST_VARIANCE: f64 = 1e-50;
+/// More pools would tighten a bound that counts only by its square.
+const POOLS: usize = 12;
 
 /// The effects of one attempt, in the units of the scaled matrix. The default has no level, and changes nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -41,6 +43,15 @@ impl Effects {
     pub fn add_ridge(&self, gram: &mut [Twofold]) {
         let ridge = Twofold::from(1.0) / self.prior_noise();
         self.diagonal(gram).for_each(|at| gram[at] += ridge);
+    }
+
+    /// A `basis` with their own directions [pooled](Direction::pooled) into a few. A bound for each pair would take too long.
+    pub(super) fn pooled(&self, basis: &[Direction]) -> Vec<Direction> {
+        let (own, others) = basis.split_at(self.levels.min(basis.len()));
+        own.chunks(self.levels.div_ceil(POOLS).max(1))
+            .map(Direction::pooled)
+            .chain(others.iter().cloned())
+            .collect()
     }
 
     /// What they add to the log-determinant, from their directions in the `basis`. With it comes a bound on what rounding and the

@@ -9,6 +9,9 @@ use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
 
 use super::{Effects, NORM_MARGIN, PROBES, ROUNDOFF, Within, accumulate};
 
+/// Only random effects make more of the data's vectors than this.
+const FEW_VECTORS: usize = covariance::MAX_COVARIATES + 3;
+
 /// Matrices with a row and a column for each vector `v`. With `w = inv(L) v`, `x = inv(L)' w` and
 /// `z = inv(L) (Sigma x - v)`:
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -65,6 +68,26 @@ pub(crate) struct Reach {
 }
 
 impl Direction {
+    /// One that stands for `some` in a bound. Each of its numbers is the root of the sum of their squares, so a bound that adds up
+    /// products of such numbers is at least the Frobenius norm of their own bounds (Lemma 30).
+    pub(super) fn pooled(some: &[Self]) -> Self {
+        let length = |of: &dyn Fn(&Self) -> f64| some.iter().map(|it| of(it).powi(2)).sum::<f64>().sqrt();
+        Self {
+            weights: (0..some[0].weights.len()).map(|at| length(&|it| it.weights[at])).collect(),
+            quadratic: some.iter().map(|it| it.quadratic.hi.abs()).sum(),
+            residual: length(&|it| it.residual),
+            z_error: length(&|it| it.z_error),
+            probed: length(&|it| it.probed),
+            solution: length(&|it| it.solution),
+            reach: Reach {
+                whitened: length(&|it| it.reach.whitened),
+                residual: length(&|it| it.reach.residual),
+                solution: length(&|it| it.reach.solution),
+                data: length(&|it| it.reach.data),
+            },
+        }
+    }
+
     /// Bounds its length in any norm by the triangle inequality, from the squared length of each of the data's vectors.
     pub(super) fn reach_of(&self, squares: impl Iterator<Item = f64>) -> f64 {
         self.weights.iter().zip(squares).map(|(weight, square)| weight.abs() * square.abs().sqrt()).sum()
@@ -176,9 +199,11 @@ impl Grams {
             let diagonal = gram.iter().step_by(weights.len() + 1);
             weights.iter().zip(diagonal).map(|(weight, square)| weight.abs() * square.abs().sqrt()).sum()
         };
+        // A basis is triangular, so half of its weights are zero.
+        let used = &weights[..weights.iter().rposition(|&weight| weight != 0.0).map_or(0, |last| last + 1)];
         let length = |gram: &[f64]| {
-            let rows = gram.chunks(weights.len()).zip(&weights);
-            let square: f64 = rows.map(|(row, weight)| weight * dot(&weights, row)).sum();
+            let rows = gram.chunks(weights.len()).zip(used);
+            let square: f64 = rows.map(|(row, weight)| weight * dot(used, row)).sum();
             let rounding = sum_error + 2.0 * weights.len() as f64 * ROUNDOFF;
             (square.abs() + rounding * reach(gram).powi(2)).sqrt()
         };
@@ -192,7 +217,11 @@ impl Grams {
             z_error: NORM_MARGIN * ((0..PROBES).map(asymmetry).sum::<f64>() / PROBES as f64).sqrt(),
             solution: length(&self.solution),
             reach: Reach {
-                whitened: reach(&self.quadratic.iter().map(|entry| entry.hi).collect::<Vec<_>>()),
+                whitened: weights
+                    .iter()
+                    .zip(self.quadratic.iter().step_by(weights.len() + 1))
+                    .map(|(weight, square)| weight.abs() * square.hi.abs().sqrt())
+                    .sum(),
                 residual: reach(&self.residual),
                 solution: weights.iter().zip(&self.absolute).map(|(weight, norm)| weight.abs() * norm).sum(),
                 data: weights
@@ -208,6 +237,13 @@ impl Grams {
 
 /// `a' M b`, with the symmetric part of `M`.
 fn form(matrix: &[Twofold], a: &[f64], b: &[f64]) -> Twofold {
+    if a.len() > FEW_VECTORS {
+        return if a == b {
+            wide_form(matrix, a, a)
+        } else {
+            (wide_form(matrix, a, b) + wide_form(matrix, b, a)) * 0.5
+        };
+    }
     vectorized(
         #[inline(always)]
         || {
@@ -218,6 +254,23 @@ fn form(matrix: &[Twofold], a: &[f64], b: &[f64]) -> Twofold {
                 }
             }
             sum * 0.5
+        },
+    )
+}
+
+/// `a' M b`. It keeps a sum for each column, which the processor can add to side by side.
+fn wide_form(matrix: &[Twofold], a: &[f64], b: &[f64]) -> Twofold {
+    vectorized(
+        #[inline(always)]
+        || {
+            let mut sums =
+                vec![Twofold::ZERO; b.iter().rposition(|&it| it != 0.0).map_or(0, |last| last + 1)];
+            for (row, &weight) in matrix.chunks(a.len()).zip(a).filter(|(_, weight)| **weight != 0.0) {
+                for (sum, &entry) in sums.iter_mut().zip(row) {
+                    *sum += entry * weight;
+                }
+            }
+            sums.into_iter().zip(b).map(|(sum, &weight)| sum * weight).sum()
         },
     )
 }

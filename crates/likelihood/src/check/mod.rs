@@ -552,9 +552,10 @@ impl Checked {
         let regression = grams.regress(setting.regressors, defects.gram_error);
         let is_usable = regression.is_some() && defects.norm < 0.5;
         let (residual, basis) = regression.unwrap_or_else(|| (grams.values(defects.gram_error), Vec::new()));
-        let basis_error = defects.block_error(&basis, &basis);
+        let pooled = effects.pooled(&basis);
+        let basis_error = defects.block_error(&pooled, &pooled);
         let is_usable = is_usable && basis_error < 0.5;
-        let coupling = defects.block_error(std::slice::from_ref(&residual), &basis);
+        let coupling = defects.block_error(std::slice::from_ref(&residual), &pooled);
         let (of_effects, of_mean) = basis.split_at(effects.levels.min(basis.len()));
         if !of_effects.is_empty() {
             let (added, rounding) = effects.logdet(of_effects, precision, residual.quadratic.hi);

@@ -14,7 +14,7 @@ use tile::{Dense, Original, dot};
 use super::deviations::Deviations;
 use super::effects::prior_rows;
 use super::gradient::padded;
-use crate::check::{Checked, DerivativeSums, Direction, Sums, Term, form};
+use crate::check::{Checked, DerivativeSums, Direction, Sums, Term};
 use crate::landmarks::Pools;
 use crate::problem::Ordered;
 use crate::setup::Setup;
@@ -99,7 +99,12 @@ impl<'a> Probed<'a> {
         let products = |(nth, whole): (usize, &Vec<f64>)| -> Vec<f64> {
             let explained = landmarks.as_ref().map_or(vec![0.0; whole.len()], |it| it.form(nth));
             let rest: Vec<_> = whole.iter().zip(explained).map(|(whole, part)| whole - part).collect();
-            pairs.iter().map(|&(g, h)| form(&rest, &probes[g], &probes[h])).collect()
+            let image = |probe: &Vec<f64>| rest.chunks(self.vectors).map(|row| dot(probe, row)).collect_vec();
+            let images = probes.iter().map(image).collect_vec();
+            pairs
+                .iter()
+                .map(|&(g, h)| dot(&probes[g], &images[h]) / 2.0 + dot(&probes[h], &images[g]) / 2.0)
+                .collect()
         };
         let products: Vec<_> = self.forms.iter().enumerate().map(products).collect();
         let entry = |a: usize, b: usize| {

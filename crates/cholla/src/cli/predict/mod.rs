@@ -158,7 +158,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         variance_error_bound,
         warnings: all.warnings.clone(),
         seed,
-        regions: regions.map_or(Vec::new(), |regions| regions.summarize(&all, options.limit)),
+        regions: regions.map_or(Vec::new(), |regions| {
+            regions.summarize(&all, places.columns.0.get(geometry::TIME), options.limit)
+        }),
         prediction: None,
     };
     match (output, &options.out, &options.map) {
@@ -203,19 +205,24 @@ fn readable(summary: &Summary, all: &Prediction) -> String {
         figure(high)
     );
     text.extend(summary.seed.map(|seed| format!("\nThe draws are from --seed {seed}")));
-    if let Some(first) = summary.regions.first() {
+    if !summary.regions.is_empty() {
         let row = |it: &Region| {
             let exceedance = it.exceedance.map_or(String::new(), |chance| format!("{chance:.3}"));
             [
                 it.name.clone(),
                 it.sites.to_string(),
                 figure(it.mean),
-                output::rough(it.standard_error),
+                it.standard_error.map_or("-".into(), output::rough),
                 exceedance,
             ]
         };
-        let titles =
-            ["region", "sites", "mean", "standard error", first.exceedance.map_or("", |_| "exceedance")];
+        let titles = [
+            "region",
+            "sites",
+            "mean",
+            "standard error",
+            summary.regions.iter().find_map(|it| it.exceedance).map_or("", |_| "exceedance"),
+        ];
         text += &format!("\n\n{}", output::titled(titles, summary.regions.iter().map(row)));
     }
     text

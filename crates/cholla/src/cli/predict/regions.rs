@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use api::{Error, Prediction};
 use covariance::Marginal;
+use itertools::Itertools;
 use serde::Serialize;
 use table::Use;
 
@@ -20,8 +21,8 @@ pub struct Region {
     pub sites: usize,
     /// Within the bound on the error of a site's mean.
     pub mean: f64,
-    /// From `K` draws, so itself uncertain by one part in `sqrt(2K)`.
-    pub standard_error: f64,
+    /// From `K` draws, so itself uncertain by one part in `sqrt(2K)`. Nothing if it is [withheld](Prediction::withholds_period_errors).
+    pub standard_error: Option<f64>,
     /// The chance that the mean is above the limit. Under a transform, it is the share of the draws in which it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub exceedance: Option<f64>,
@@ -65,7 +66,8 @@ impl Regions {
         }
     }
 
-    pub fn summarize(&self, all: &Prediction, limit: Option<f64>) -> Vec<Region> {
+    /// The new sites may have `times`.
+    pub fn summarize(&self, all: &Prediction, times: Option<&Vec<f64>>, limit: Option<f64>) -> Vec<Region> {
         let count = all.draws.len() / all.mean.len();
         let region = |(name, sites): (&String, &Vec<(usize, f64)>)| {
             let (mut mean, mut errors) = (0.0, vec![0.0; count]);
@@ -80,12 +82,15 @@ impl Regions {
                 true => Marginal { location: mean, spread: variance, shift: None }.exceedance(limit),
                 false => errors.iter().filter(|&error| mean + error > limit).count() as f64 / count as f64,
             });
+            let is_period = times
+                .is_some_and(|times| !sites.iter().filter(|it| it.1 > 0.0).map(|it| times[it.0]).all_equal());
+            let is_shown = !(is_period && all.withholds_period_errors);
             Region {
                 name: name.clone(),
                 sites: sites.len(),
                 mean,
-                standard_error: variance.sqrt(),
-                exceedance,
+                standard_error: is_shown.then(|| variance.sqrt()),
+                exceedance: exceedance.filter(|_| is_shown),
             }
         };
         self.0.iter().map(region).collect()

@@ -100,6 +100,11 @@ impl Predictor {
         self.run(client, NewEvaluation { leave_one_out: true, ..self.request.clone() }).await
     }
 
+    pub async fn leave_sites_out(&mut self, client: &mut Client) -> Result<Found, Error> {
+        self.bar.set_prefix("leaving out whole sites: ");
+        self.run(client, NewEvaluation { leave_sites_out: true, ..self.request.clone() }).await
+    }
+
     /// Ends the bar.
     pub fn finish(self) {
         self.bar.finish_and_clear();

@@ -66,6 +66,9 @@ struct Summary {
     #[serde(skip_serializing_if = "Option::is_none")]
     transform: Option<api::Transform>,
     parameters: Parameters,
+    /// Where sites repeat: the scores when each row is predicted from the other sites alone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    by_site: Option<Scores>,
     scheme: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     folds: Option<usize>,
@@ -94,6 +97,8 @@ struct Outlier {
 /// Every row's prediction.
 struct Outcome {
     rows: Vec<Held>,
+    /// The same with whole sites left out, if sites repeat.
+    by_site: Option<Vec<Held>>,
     /// On the errors of a mean and of a variance.
     bounds: [f64; 2],
     warnings: Vec<String>,
@@ -147,12 +152,29 @@ async fn leave_one_out(
     (data, model): (&Data, &Model),
 ) -> Result<Outcome, Error> {
     let (found, coefficients) = predictor.leave_one_out(client).await?;
-    Ok(Outcome {
-        rows: Held::all(data.dataset.values().iter().copied(), &found, model),
+    let held = |found: &_| Held::all(data.dataset.values().iter().copied(), found, model);
+    let mut outcome = Outcome {
+        rows: held(&found),
+        by_site: None,
         bounds: [found.mean_error_bound, found.variance_error_bound],
         warnings: found.warnings,
         coefficients,
-    })
+    };
+    if found.sites_repeat {
+        match predictor.leave_sites_out(client).await {
+            Ok((found, _)) => {
+                outcome.by_site = Some(held(&found));
+                outcome.warnings.extend(found.warnings);
+            }
+            // That takes more memory, and its lack should not cost the scores that are in hand.
+            Err(error) if error.code == api::Code::TooLarge => {
+                outcome.warnings.push(format!("whole sites could not be left out: {}", error.message));
+                output::note(format_args!("warning: {}", outcome.warnings[outcome.warnings.len() - 1]));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(outcome)
 }
 
 /// One evaluation for each fold, on the rows of all the others.
@@ -166,7 +188,8 @@ async fn hold_out(
     let (values, unknown) =
         (data.dataset.values(), Marginal { location: 0.0, spread: f64::INFINITY, shift: None });
     let rows = values.iter().map(|&value| Held { value, predicted: unknown }).collect();
-    let mut outcome = Outcome { rows, bounds: [0.0; 2], warnings: Vec::new(), coefficients: None };
+    let mut outcome =
+        Outcome { rows, by_site: None, bounds: [0.0; 2], warnings: Vec::new(), coefficients: None };
     let whole = predictor.mean().clone();
     for fold in 0..folds.count {
         let (held, kept): (Vec<_>, Vec<_>) =
@@ -209,7 +232,9 @@ fn anomalies(table: &Columns, model: &Model, coefficients: Option<&Estimates>) -
 }
 
 fn summarize(
-    &Outcome { ref rows, ref warnings, bounds: [mean_error_bound, variance_error_bound], .. }: &Outcome,
+    &Outcome {
+        ref rows, ref by_site, ref warnings, bounds: [mean_error_bound, variance_error_bound], ..
+    }: &Outcome,
     (data, coordinates, model): (&Data, &[&[f64]], &Model),
     folds: Option<&Folds>,
     level: f64,
@@ -230,6 +255,7 @@ fn summarize(
         covariance: api::covariance_of(model),
         transform: api::Transform::of(model),
         parameters: model.into(),
+        by_site: by_site.as_ref().map(|rows| Scores::new(rows, level)).filter(|scores| scores.sites > 0),
         scheme: folds.map_or("leave_one_out", |folds| folds.scheme),
         folds: folds.map(|folds| folds.count),
         unscored: rows.len() - scores.sites,
@@ -244,11 +270,10 @@ fn summarize(
     })
 }
 
-fn readable(Summary { scores, folds, unscored, outliers, .. }: &Summary) -> String {
-    let (rows, percent) = (count(scores.sites as u64, "row"), 100.0 * scores.level);
-    let mut title =
-        folds.map_or(format!("Left out each of {rows}"), |folds| format!("Held out {rows} in {folds} folds"));
-    if *unscored > 0 {
+/// The scores of some of `all` the rows, under a `title`.
+fn paragraph(mut title: String, scores: &Scores, all: usize) -> String {
+    let (unscored, percent) = (all - scores.sites, 100.0 * scores.level);
+    if unscored > 0 {
         title += &format!("; the others cannot predict {unscored} more");
     }
     let table = output::table([
@@ -262,12 +287,24 @@ fn readable(Summary { scores, folds, unscored, outliers, .. }: &Summary) -> Stri
         ],
         ["mean squared z".into(), format!("{:.3} (1 if the variances are right)", scores.mean_squared_z)],
     ]);
+    format!("{title}\n{table}\n\n")
+}
+
+fn readable(Summary { scores, by_site, folds, unscored, outliers, .. }: &Summary) -> String {
+    let (rows, all) = (|scores: &Scores| count(scores.sites as u64, "row"), scores.sites + unscored);
+    let by_site = by_site.iter().map(|it| {
+        paragraph(format!("Left out each whole site, as for a map, and predicted {}", rows(it)), it, all)
+    });
+    let title = folds.map_or(format!("Left out each of {}", rows(scores)), |folds| {
+        format!("Held out {} in {folds} folds", rows(scores))
+    });
+    let scores = by_site.chain([paragraph(title, scores, all)]).join("");
     let row = |it: &Outlier| {
         let site = it.site.iter().map(|(name, &number)| format!("{name} {}", figure(number))).join(", ");
         [it.row.to_string(), site, figure(it.value), figure(it.mean), format!("{:.1}", it.z)]
     };
     let outliers = output::titled(["row", "site", "value", "predicted", "z"], outliers.iter().map(row));
-    format!("{title}\n{table}\n\nThe rows that disagree most with the others:\n{outliers}")
+    format!("{scores}The rows that disagree most with the others:\n{outliers}")
 }
 
 fn write_csv(

@@ -1,4 +1,4 @@
-//! The mean's coefficients and any effects, fitted again without one site, and the predictions of that site's rows (Lemma 31).
+//! The mean's coefficients and any effects, fitted again without one site, and the predictions of that site's rows (Lemma 32).
 //!
 //! Without a site, the Gram matrix of the data's vectors loses `x e'` for each of its stations. There `x` is the station's
 //! entries of the solutions, and `e` the errors of its [kriging](Kriged) from the other sites.
@@ -38,7 +38,8 @@ pub(super) fn prediction(
     checked: &Checked,
 ) -> Option<Prediction> {
     let (setup, rows) = (&mapping.setup, mapping.values.len());
-    let (indicators, terms) = setup.design.vectors()[1..mapping.fitted_vectors()].split_at(setup.effects.levels);
+    let (indicators, terms) =
+        setup.design.vectors()[1..mapping.fitted_vectors()].split_at(setup.effects.levels);
     let refit = Refit {
         noises: lone::noises(mapping),
         level_sizes: indicators.iter().map(|indicator| indicator.iter().sum()).collect(),
@@ -174,10 +175,8 @@ impl Refit<'_> {
         let of_level = |(&size, vector): (&f64, usize)| {
             let own = rows.iter().map(|it| it.0).filter(|&row| self.entry(vector, row) > 0.0).collect_vec();
             let mean = |other| own.iter().map(|&row| self.entry(other, row)).sum::<f64>() / size;
-            (own.len() as f64 == size).then(|| OwnLevel {
-                vector,
-                means: (0..self.mapping.fitted_vectors()).map(mean).collect(),
-            })
+            (own.len() as f64 == size)
+                .then(|| OwnLevel { vector, means: (0..self.mapping.fitted_vectors()).map(mean).collect() })
         };
         self.level_sizes.iter().zip(1..).filter_map(of_level).collect()
     }

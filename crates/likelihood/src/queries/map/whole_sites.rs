@@ -1,4 +1,4 @@
-//! Leaving out whole sites, each with all its times and replicates, from the one factor of all the data (Lemma 31).
+//! Leaving out whole sites, each with all its times and replicates, from the one factor of all the data (Lemma 32).
 //!
 //! A site's stations are kriged as new sites are, by regressions that pass over the site itself. The solutions `X` correct and
 //! measure those once the site's own rows of them are taken as zero. That gives each station's [`Kriged`] row. The mean's
