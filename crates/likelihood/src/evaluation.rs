@@ -101,8 +101,7 @@ impl Evaluation {
             && !attempt.may_extend(problem.dataset().len());
         let spares_loglik = is_last && attempt.request.targets(1) > 0 && attempt.request.gradient.is_empty();
         // Means and variances at new sites can be asked for a few at a time, and so in double-double.
-        let has_no_other_way = attempt.request.draws.count > 0
-            || matches!(attempt.request.places, Places::LeftOut | Places::SitesLeftOut);
+        let has_no_other_way = attempt.request.draws.count > 0 || attempt.request.places.are_left_out();
         // The simulation's jitter passes for a part of the noise. If there is less noise, large weights magnify the rest.
         let hides_jitter = setup.noise.least >= JITTER * setup.covariance.at_squared_distance(0.0);
         let may_be_rough =
@@ -276,7 +275,7 @@ impl Evaluation {
         let placed = &self.trusted.sources.last().expect("it has the rows").dataset;
         let prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
         let prediction = prediction.map(|it| it.summarized(&request.model, request.summaries));
-        let at_new_sites = prediction.as_ref().filter(|_| request.places != Places::LeftOut);
+        let at_new_sites = prediction.as_ref().filter(|_| !request.places.are_left_out());
         if let Some(site) = at_new_sites.and_then(|it| it.first_overflow()) {
             return Verdict::Refused(Refusal::Input(format!(
                 "the prediction at new site {site} overflows in the value's own units; check its covariates, and that \

@@ -55,6 +55,13 @@ pub enum Places {
     SitesLeftOut,
 }
 
+impl Places {
+    /// Whether the targets are the data's own measurements.
+    pub fn are_left_out(self) -> bool {
+        matches!(self, Self::LeftOut | Self::SitesLeftOut)
+    }
+}
+
 /// Joint draws of the field at the new sites, given the data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Draws {

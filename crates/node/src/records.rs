@@ -345,12 +345,13 @@ fn is_too_long(columns: &Columns) -> bool {
 
 /// What a request wants to know of each prediction, if it `predicts` at all.
 fn summaries(request: &NewEvaluation, model: &Model, predicts: bool) -> Result<Summaries, api::Error> {
-    let &NewEvaluation { interval, level, limit, leave_one_out, .. } = request;
+    let &NewEvaluation { interval, level, limit, .. } = request;
+    let is_left_out = request.leave_one_out || request.leave_sites_out;
     let refusal = match level {
         _ if !predicts && (interval.is_some() || limit.is_some()) => {
             Some("`interval` and `limit` need a prediction; give `predict`, `predict_at` or `leave_one_out`")
         }
-        _ if leave_one_out && interval == Some(api::IntervalOf::Field) => {
+        _ if is_left_out && interval == Some(api::IntervalOf::Field) => {
             Some("`leave_one_out` predicts measurements, so its `interval` must be `measurement`")
         }
         Some(_) if interval.is_none() => Some("`level` is that of an `interval`; give one, or drop it"),
@@ -359,7 +360,7 @@ fn summaries(request: &NewEvaluation, model: &Model, predicts: bool) -> Result<S
     };
     let interval = |of| CentralInterval {
         half_width: chi_squared::quantile(level.unwrap_or(DEFAULT_LEVEL)).sqrt(),
-        noise: if of == api::IntervalOf::Measurement && !leave_one_out { model.nugget() } else { 0.0 },
+        noise: if of == api::IntervalOf::Measurement && !is_left_out { model.nugget() } else { 0.0 },
     };
     refusal.map_or_else(
         || Ok(Summaries { interval: request.interval.map(interval), limit }),

@@ -24,9 +24,15 @@ impl Grams {
                 #[inline(always)]
                 || {
                     for a in 0..data {
-                        for b in 0..data {
-                            grams.quadratic[a * data + b] += Twofold::product_of(values[a], solution[b]);
-                            grams.solution[a * data + b] += solution[a] * solution[b];
+                        // The indicators of random effects are nearly all zeros.
+                        if values[a] != 0.0 {
+                            for (sum, &x) in grams.quadratic[a * data..].iter_mut().zip(&solution) {
+                                *sum += Twofold::product_of(values[a], x);
+                            }
+                        }
+                        let own = solution[a];
+                        for (sum, x) in grams.solution[a * data..].iter_mut().zip(&solution) {
+                            *sum += own * x;
                         }
                         grams.absolute[a] += solution[a].abs();
                     }
@@ -41,10 +47,23 @@ impl Grams {
     pub fn add_residuals(&mut self, g: &Dense, z: &Dense) {
         let data = g.rows() - PROBES;
         for c in 0..z.cols() {
-            for (at, (a, b)) in itertools::iproduct!(0..data, 0..data).enumerate() {
-                self.quadratic[at] += -g.get(a, c) * z.get(b, c);
-                self.residual[at] += z.get(a, c) * z.get(b, c);
-            }
+            let column = Vec::from_iter((0..data).map(|b| z.get(b, c)));
+            vectorized(
+                #[inline(always)]
+                || {
+                    for (a, &own) in column.iter().enumerate() {
+                        let negated = -g.get(a, c);
+                        for (form, square, z) in itertools::izip!(
+                            &mut self.quadratic[a * data..],
+                            &mut self.residual[a * data..],
+                            &column
+                        ) {
+                            *form += negated * z;
+                            *square += own * z;
+                        }
+                    }
+                },
+            );
         }
     }
 }

@@ -94,7 +94,7 @@ pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
     };
     let is_placed = request.marks != Marks::default() || !request.model.metric().is_euclidean();
     let placed = if is_placed { 3 * SITE * n as u64 + labels(n, &request.marks) } else { 0 };
-    let targets = if request.places == Places::LeftOut { n as u64 } else { new_sites(request) };
+    let targets = if request.places.are_left_out() { n as u64 } else { new_sites(request) };
     let summaries = 8 * request.summaries.count(&request.model) as u64 * targets;
     let new_sites = (NEW_SITE + 24 * request.mean.terms() as u64) * new_sites(request) + summaries;
     let regressions =

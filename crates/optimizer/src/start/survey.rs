@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use api::Optimize;
-use covariance::{Extension, Model, Role};
+use covariance::{EFFECT_VARIANCE, Extension, Model, Role};
 use itertools::Itertools;
 
 use super::alignments;
@@ -103,6 +103,11 @@ impl<'a> Survey<'a> {
             ladders.extend(
                 isotropic.iter().take(1).flat_map(|&peak| seeds::metrics(peak, &survey.space, scales)),
             );
+        }
+        // With few rows, effects can take the place of a lasting field, and no grid round them would show that field's peak.
+        if survey.space.axis(EFFECT_VARIANCE.name).is_some() && ground.weight == 1.0 {
+            let without = Self::new(&fixing(options, EFFECT_VARIANCE.name, 0.0), ground, &[])?.highest();
+            without.iter().for_each(|peak| survey.climb_from(peak));
         }
         ladders.extend(seeds::pairs(guess, &survey.space, scales));
         // The first climb may have ended at a range in time that hides another peak in space.

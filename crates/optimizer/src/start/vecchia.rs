@@ -347,7 +347,11 @@ impl Term {
         let own = columns(&whitened, given);
         let with_block = |other: &Dense, first: usize| -> Vec<f64> {
             let product = Dense::product_transposed(own.whole(), columns(other, first).whole());
-            iproduct!(0..width, 0..width).map(|(a, b)| product.get(a, b)).collect()
+            let mut rows = Vec::with_capacity(width * width);
+            for (panel, lane) in iproduct!(product.panels(), 0..PANEL).take(width) {
+                rows.extend(panel[..width].iter().map(|column| column[lane]));
+            }
+            rows
         };
         let gram = with_block(&whitened, given);
         if derivatives.is_empty() {
@@ -370,7 +374,7 @@ impl Term {
         let rows_of_b = |(role, derivative): &(Role, Covariance)| {
             self.doubled(match role {
                 Role::Nugget => by_nugget.clone(),
-                Role::Shift => identity.clone(),
+                Role::Shift | Role::Effect => identity.clone(),
                 // The difference cancels if the field is faint.
                 Role::Variance if !has_more_terms && model.variance() > 1e-3 * model.nugget() => {
                     let (mut rows, nugget, scale) =

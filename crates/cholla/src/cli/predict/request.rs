@@ -91,6 +91,7 @@ impl Predictor {
             all.draws.extend(part.draws);
             all.mean_error_bound = all.mean_error_bound.max(part.mean_error_bound);
             all.variance_error_bound = all.variance_error_bound.max(part.variance_error_bound);
+            all.withholds_period_errors |= part.withholds_period_errors;
             all.warnings.extend(part.warnings);
         }
         Ok((all, coefficients))
