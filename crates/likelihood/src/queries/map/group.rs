@@ -129,7 +129,9 @@ impl<'a> Groups<'a> {
         let scale = |&explained: &f64| {
             self.mapping.new_sites().map_or(explained, |_| (sill - explained).max(LEAST_VARIANCE * sill))
         };
-        let scales = Vec::from_iter(regression.explained.iter().map(scale));
+        // A whole site gets no bound, so the probes' estimate of its excess will do, without their margin.
+        let slack = self.mapping.series().map_or(1.0, |_| self.judge.margin);
+        let scales = Vec::from_iter(regression.explained.iter().map(|explained| slack * scale(explained)));
         let share = |(gaps, errors, scale): (&[f64], &Errors, &f64)| {
             (self.judge.reducible_excess(&gaps[..self.mapping.setup.vectors()]) + 2.0 * errors.quadrature)
                 / scale

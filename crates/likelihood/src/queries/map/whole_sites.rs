@@ -173,7 +173,8 @@ impl WholeSites {
         rows: &mut Vec<f64>,
     ) {
         let (Mapping { setup, data, .. }, count) = (mapping, mapping.fitted_vectors());
-        let (gaps, excess) = (&found.gaps[..count], judge.reducible_excess(found.gaps) + found.rounding);
+        let (gaps, excess) =
+            (&found.gaps[..count], judge.reducible_excess(found.gaps) / judge.margin + found.rounding);
         if self.are_series {
             rows.extend([(mapping.sill() - found.explained).max(0.0), excess]);
             rows.extend(gaps.iter().chain(&x[self.places[target] as usize * mapping.width()..][..count]));
