@@ -80,6 +80,16 @@ def test_validation_shows_whole_sites_first(connection, panel, tmp_path):
     assert shell("validate", *flags).stdout.startswith("Left out each whole site")
 
 
+def test_the_shell_reads_labels_at_new_sites(panel, tmp_path):
+    (dense, new), path = panel, tmp_path / "new.csv"
+    flags = [*flags_for(dense, tmp_path / "data.csv"), "--effects", "group", "--at", path]
+    for sites in new, new.drop(columns="group"):
+        sites.to_csv(path, index=False)
+        found, (means, errors) = printed("predict", *flags)["prediction"], dense.krige(sites)
+        assert found["mean"] == pytest.approx(means, rel=1e-6)
+        assert found["variance"] == pytest.approx(np.diag(errors), rel=1e-4)
+
+
 def test_with_too_many_sites_only_a_mean_at_one_time_has_an_error(connection, tmp_path):
     dense, new, _ = case({"time"}, MEAN, None, sites=510, times=4)
     new = new.assign(region=np.where(new.time == 0, "moment", "period"))
