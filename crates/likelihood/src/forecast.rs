@@ -27,6 +27,8 @@ const WIDEST_GANG: usize = 4_096;
 const SLOWER: f64 = 4.0;
 /// The time of one pair of sites in the precise forms, as flops of the tile kernels.
 const FORM_FLOPS: f64 = 750.0;
+/// What the sums over one span have for each pair of levels of the random effects.
+const LEVEL_PAIR_BYTES: f64 = 170.0;
 
 /// An attempt's expected needs, on any gang.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -198,6 +200,14 @@ impl<'a> Forecast<'a> {
                 self.difficulty,
                 request.product,
             ),
+        };
+        let spans = match layout {
+            Layout::Whole(tiling) | Layout::Extended(tiling) => tiling.tiles(),
+            Layout::Multiscale(shape) => shape.spans.count(),
+        };
+        let cost = Cost {
+            bytes: cost.bytes + LEVEL_PAIR_BYTES * (spans * self.attempt.levels.pow(2)) as f64,
+            ..cost
         };
         let cost = if targets > swept {
             with_map(

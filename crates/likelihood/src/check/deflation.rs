@@ -11,6 +11,7 @@ use itertools::{Itertools, iproduct};
 use serde::{Deserialize, Serialize};
 use tile::dot;
 
+use super::grams::FEW_VECTORS;
 use super::moments::{Moments, SecondOrder};
 use super::{FarFieldSums, Probes, ROUNDOFF};
 
@@ -116,7 +117,10 @@ impl Deflation {
             let slip = margin * (dot(skews.column(a), skews.column(a)) / probes.count as f64).sqrt();
             (slip + (apart + 4.0 * gamma * given).sqrt()) / given.sqrt().max(f64::MIN_POSITIVE)
         };
-        let form_error = (0..data).map(form_error).sum::<f64>() + gamma;
+        // The worst of them would do, as a combination is bounded by its reach. Their sum also keeps a NaN.
+        let (sum, worst) =
+            (0..data).map(form_error).fold((0.0, 0.0), |(sum, worst), it| (sum + it, it.max(worst)));
+        let form_error = gamma + if data > FEW_VECTORS && sum >= worst { worst } else { sum };
         let error = complement.error + exact_error;
         (eta < 1e-3 && complement.largest < 0.5 && (error + form_error).is_finite()).then(|| Self {
             beyond_trace: exact - complement.squared_norm / 2.0,

@@ -10,7 +10,7 @@ use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
 use super::{Effects, NORM_MARGIN, PROBES, ROUNDOFF, Within, accumulate};
 
 /// Only random effects make more of the data's vectors than this.
-const FEW_VECTORS: usize = covariance::MAX_COVARIATES + 3;
+pub(super) const FEW_VECTORS: usize = covariance::MAX_COVARIATES + 3;
 
 /// Matrices with a row and a column for each vector `v`. With `w = inv(L) v`, `x = inv(L)' w` and
 /// `z = inv(L) (Sigma x - v)`:
