@@ -64,6 +64,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | Service | |
 |---|---|
 | [ledger](ledger.md), [failure-detection](failure-detection.md) | the record, and who is alive |
+| [many-losses](many-losses.md) | a list of handovers, moving work before evicting, dividing a lost share, and evicting caches before failing |
 | [sharing](sharing.md) | shares and quotas, so that one analyst cannot stall the others |
 | [account](account.md) | one account for the memory, time and disk that a request can hold |
 | [history](history.md) | keeping old results out of memory and snapshots |
