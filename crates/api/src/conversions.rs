@@ -28,7 +28,7 @@ impl From<api::Method> for Method {
 impl From<Method> for api::Method {
     fn from(method: Method) -> Self {
         match method {
-            Method::Cholesky => Self::Cholesky,
+            Method::Cholesky | Method::DoubleDouble => Self::Cholesky,
             Method::Multiscale => Self::Multiscale,
         }
     }

@@ -10,32 +10,18 @@ use tile::{Intact, Sealed};
 use crate::check::{Checked, Parts, Setting, Sums, TOLERANCE};
 use crate::graph::totals::Judge;
 use crate::graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
-use crate::methods::Factor;
-use crate::methods::extended::Extended;
-use crate::methods::multiscale::Multiscale;
-use crate::methods::whole::Whole;
+use crate::method::{Factor, Gang, Ingredients, Predicts};
 use crate::policy::retry::Failed;
-use crate::policy::{Answer, Attempt, Experience, Layout, Refusal, Verdict, budget};
+use crate::policy::{Answer, Attempt, Experience, Refusal, Verdict, budget};
 use crate::predictors::Predictors;
 use crate::problem::Problem;
 use crate::queries::map::Mapping;
 use crate::queries::{Coefficients, Gradient, Kriging, Targets};
 use crate::report::{Reason, Report};
-use crate::request::{Method, Places, Product};
+use crate::request::{Places, Product};
 use crate::setup::Setup;
-use crate::tiled::{Rule, Tiling};
+use crate::tiled::Tiling;
 use crate::trusted::Trusted;
-
-/// What the graph needs to know about its nodes.
-#[derive(Clone, Copy, Debug)]
-pub struct Gang<'a> {
-    /// How many.
-    pub nodes: usize,
-    /// Whether all multiply bfloat16 faster than single.
-    pub fast_bf16: bool,
-    /// The multiscale method and a sparse factor give each node work in proportion to its share. With none, all get the same.
-    pub shares: &'a [u16],
-}
 
 /// One attempt, ready to run. Every node of the gang builds its own.
 pub struct Evaluation {
@@ -75,30 +61,15 @@ impl Evaluation {
             .map(|new| Targets::new(problem.dataset(), &setup.design, new, attempt.request.draws));
         let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
         let targets = targets.map(Arc::new);
-        let layout = attempt.layout(problem.dataset().len(), gang.nodes);
+        let (algorithm, job) = (attempt.algorithm(), attempt.job(problem.dataset().len(), gang.nodes));
         let budget =
-            budget::choose(problem, &mut setup, &attempt, &layout).map_err(|why| in_rows(why, &setup))?;
+            budget::choose(problem, &mut setup, &attempt, &job).map_err(|why| in_rows(why, &setup))?;
         let setup = Arc::new(setup);
-        let factor: Arc<dyn Factor> = match layout {
-            Layout::Whole(tiling) => {
-                let rule = Rule::new(tiling.tile, budget, gang.fast_bf16);
-                let whole = Whole::new(problem, setup.clone(), tiling, rule);
-                Arc::new(whole.shared_out(gang.shares).shielded(attempt.trusts_shields()))
-            }
-            Layout::Multiscale(shape) => Arc::new(
-                Multiscale::new(problem, setup.clone(), shape, budget)
-                    .shared_out(gang.shares)
-                    .deflating(attempt.deflates)
-                    .with_product(problem, &attempt, budget::for_far_field(problem, &setup, budget)),
-            ),
-            Layout::Extended(tiling) => {
-                let new_sites = targets.as_ref().map(|targets| targets.sites.clone());
-                Arc::new(Extended::new(problem, setup.clone(), tiling, new_sites))
-            }
-        };
-        let is_last = attempt.method == Method::Cholesky
-            && budget == 0.0
-            && !attempt.may_extend(problem.dataset().len());
+        let new_sites = targets.as_ref().map(|targets| &targets.sites);
+        let factor =
+            algorithm.factor(&job, Ingredients { problem, setup: setup.clone(), budget, gang, new_sites });
+        let is_last =
+            algorithm.runs_in_all_double() && budget == 0.0 && attempt.last_resort(job.sites).is_none();
         let spares_loglik = is_last && attempt.request.targets(1) > 0 && attempt.request.gradient.is_empty();
         // Means and variances at new sites can be asked for a few at a time, and so in double-double.
         let has_no_other_way = attempt.request.draws.count > 0 || attempt.request.places.are_left_out();
@@ -133,7 +104,7 @@ impl Evaluation {
             mapping: mapping.clone(),
         });
         let targets = targets.filter(|_| mapping.is_none());
-        let kriging = targets.clone().filter(|_| !matches!(layout, Layout::Extended(_))).map(|targets| {
+        let kriging = targets.clone().filter(|_| algorithm.predicts() == Predicts::BySweeps).map(|targets| {
             Kriging { setup: setup.clone(), order: factor.order().clone(), tiling: factor.tiling(), targets }
         });
         Ok(Self { attempt, setup, budget, factor, setting, targets, kriging, mapping, trusted })
@@ -141,7 +112,7 @@ impl Evaluation {
 
     /// The verdict, if it is known without running the graph. It is the same on every node.
     pub fn foregone(&self) -> Option<Verdict> {
-        if self.attempt.method == Method::Multiscale && self.budget == 0.0 {
+        if !self.attempt.algorithm().runs_in_all_double() && self.budget == 0.0 {
             return Some(self.failed(self.attempt.spent.clone()).give_way(Reason::Pivot, None));
         }
         let is_free_to_choose = self.attempt.request.method.is_none() && self.attempt.retries.is_empty();
@@ -294,7 +265,7 @@ impl Evaluation {
         }
         // What REML or random effects take off the trace does not cancel the errors of an inverse by tiles, which follow the budget.
         let subtracts = request.restricted || setup.effects.levels > 0;
-        let is_by_tiles = subtracts && self.attempt.method == Method::Cholesky && self.budget > 0.0;
+        let is_by_tiles = subtracts && self.factor.has_rough_inverse() && self.budget > 0.0;
         let was_sharpened = self.attempt.retries.iter().any(|retry| retry.reason == Reason::Gradient);
         if is_by_tiles
             && !was_sharpened

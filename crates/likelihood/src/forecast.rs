@@ -3,22 +3,18 @@
 //! The constants are fitted to the benchmark cases (`journal/scale.md`). A denser factor costs more than this
 //! says; a node then stops it before it runs out of memory, and the next attempt asks for more.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use crate::graph::{Detour, Progress};
-use crate::methods::multiscale::{self, Difficulty, Multiscale};
-use crate::methods::{extended, whole};
+use crate::method::{Budget, Difficulty, Job, Workload};
 use crate::notice::Notice;
-use crate::policy::{Attempt, Budget, Layout, Refusal, budget};
-use crate::problem::Problem;
+use crate::policy::Attempt;
 use crate::queries::information::information_bytes;
 use crate::queries::map::{numbers_a_target, with_map};
 use crate::report::Reason;
-use crate::request::{Method, Product};
+use crate::request::Product;
+use crate::tiled::Machine;
 use crate::tiled::forecast::Cost;
-use crate::tiled::{Arithmetic, Machine, grid};
 
 /// Twice the nodes must be this much faster to be worth having.
 const WORTHWHILE: f64 = 1.06;
@@ -80,36 +76,24 @@ impl<'a> Forecast<'a> {
         let price = |&nodes: &usize| self.seconds(nodes) * WORTHWHILE.powf((nodes as f64).log2());
         let useful =
             widths.take_while(|&nodes| nodes <= WIDEST_GANG).min_by(|a, b| price(a).total_cmp(&price(b)));
-        let useful_nodes = useful.filter(|_| !self.attempt.keeps_to_one_node).map_or(1, |nodes| {
-            match self.attempt.layout(self.n, nodes) {
-                Layout::Whole(tiling) => tiling.grid.nodes(),
-                _ => grid(nodes).nodes(),
-            }
-        });
+        let layout = |nodes| self.attempt.algorithm().layout(&self.job(nodes));
+        let useful_nodes =
+            useful.filter(|_| !self.attempt.keeps_to_one_node).map_or(1, |nodes| layout(nodes).busy_nodes);
         Demand {
             bytes: bytes as u64,
             bytes_per_node: bytes_per_node as u64,
             spared_alone: self.spared_alone() as u64,
             useful_nodes,
-            takes_shares: match self.attempt.layout(self.n, 1) {
-                Layout::Multiscale(_) => true,
-                Layout::Whole(tiling) => tiling.arithmetic == Arithmetic::Sparse,
-                Layout::Extended(_) => false,
-            },
+            takes_shares: layout(1).takes_shares,
         }
     }
 
     /// The most that a node of a gang of `nodes` has resident for it, beside its inputs.
     pub fn resident_bytes(&self, nodes: usize) -> f64 {
         let Cost { bytes, bytes_per_node, .. } = self.cost(1);
-        let set_aside = bytes / nodes as f64 + bytes_per_node;
-        match self.attempt.method {
-            Method::Multiscale if nodes == 1 => set_aside - self.spared_alone(),
-            Method::Multiscale => set_aside,
-            Method::Cholesky => {
-                whole::forecast::resident_bytes(set_aside, self.bytes_moved(nodes) / nodes as f64)
-            }
-        }
+        let spared = if nodes == 1 { self.spared_alone() } else { 0.0 };
+        let set_aside = bytes / nodes as f64 + bytes_per_node - spared;
+        self.attempt.algorithm().resident_bytes(set_aside, self.bytes_moved(nodes) / nodes as f64)
     }
 
     /// Bytes sent in a gang of `nodes`.
@@ -125,7 +109,7 @@ impl<'a> Forecast<'a> {
     /// What an analyst should be told if the attempt is on a dear path, on a gang of `nodes`. It has no `progress` until it
     /// has started.
     pub fn notice(&self, nodes: usize, progress: Option<&Progress>) -> Option<Notice> {
-        let Attempt { method, budget, retries, request, .. } = self.attempt;
+        let Attempt { retries, request, .. } = self.attempt;
         let retry = retries.iter().rfind(|retry| {
             !matches!(retry.reason, Reason::Memory | Reason::Squeezed | Reason::Stuck | Reason::ReceiveBudget)
         });
@@ -147,37 +131,28 @@ impl<'a> Forecast<'a> {
                 (detour.to_string(), at_least(FORM_FLOPS * (self.n as f64).powi(2) / 2.0 / flops))
             }
             Some(detour) => (detour.to_string(), at_least(self.seconds(nodes) / 2.0)),
+            // An earlier point can have taught such an attempt no slower path but the product by every entry.
+            None if retry.is_none() && self.attempt.is_of_second_order() => return None,
             None => {
-                let (path, usual) = (
-                    |precision| format!("the whole matrix is being factored in {precision}"),
-                    at_least(self.seconds(nodes)),
-                );
-                let (path, seconds) = match (method, budget) {
-                    (Method::Multiscale, _) if retry.is_none() => return None,
-                    (Method::Multiscale, _) => ("the regressions are being made again".into(), usual),
-                    (_, Budget::Extended) => (path("double-double"), usual),
-                    (_, Budget::AllDouble) => (path("double precision"), usual),
-                    // A matrix that the regressions could not manage may have a factor in which no tile vanishes.
-                    _ => {
-                        let dense = seconds_of(Attempt { budget: Budget::AllDouble, ..self.attempt.clone() });
-                        (path("mixed precision"), [usual[0], dense.max(usual[1])])
-                    }
-                };
-                (path + &since?, seconds)
+                let (algorithm, [least, mut most]) =
+                    (self.attempt.algorithm(), at_least(self.seconds(nodes)));
+                // A matrix that an earlier attempt could not manage may have a factor in which nothing can be left out.
+                if algorithm.runs_in_all_double() {
+                    most =
+                        most.max(seconds_of(Attempt { budget: Budget::AllDouble, ..self.attempt.clone() }));
+                }
+                (format!("{}{}", algorithm.describe(&self.job(nodes)), since?), [least, most])
             }
         };
         Some(Notice { path, seconds }.paced(progress))
     }
 
+    fn job(&self, nodes: usize) -> Job<'a> {
+        self.attempt.job(self.n, nodes)
+    }
+
     fn spared_alone(&self) -> f64 {
-        let request = &self.attempt.request;
-        match self.attempt.layout(self.n, 1) {
-            Layout::Multiscale(shape) if !self.attempt.maps() => {
-                let generated = if request.gradient.is_empty() { 0 } else { request.generated().count() };
-                multiscale::forecast::spared_alone(&shape, 1 + self.attempt.probes().count, generated)
-            }
-            _ => 0.0,
-        }
+        self.attempt.algorithm().spared_alone(&self.job(1))
     }
 
     fn cost(&self, nodes: usize) -> Cost {
@@ -186,25 +161,13 @@ impl<'a> Forecast<'a> {
             + self.attempt.terms()
             + usize::from(request.needs_slopes())
             + self.difficulty.probes.unwrap_or(self.attempt.probes().count);
-        let layout = self.attempt.layout(self.n, nodes);
         let targets = request.targets(self.rows);
         let swept = if self.attempt.maps() { 0 } else { targets };
-        let cost = match layout {
-            Layout::Whole(tiling) => whole::forecast::cost(&tiling, self.machine, vectors, swept, denser),
-            Layout::Extended(tiling) => extended::cost(&tiling, self.machine, vectors, swept),
-            Layout::Multiscale(shape) => multiscale::forecast::cost(
-                &shape,
-                self.machine,
-                vectors,
-                denser,
-                self.difficulty,
-                request.product,
-            ),
-        };
-        let spans = match layout {
-            Layout::Whole(tiling) | Layout::Extended(tiling) => tiling.tiles(),
-            Layout::Multiscale(shape) => shape.spans.count(),
-        };
+        let Self { machine, difficulty, .. } = *self;
+        let workload = Workload { machine, vectors, new_sites: swept, denser, difficulty };
+        let (algorithm, job) = (self.attempt.algorithm(), self.job(nodes));
+        let cost = algorithm.cost(&job, &workload);
+        let spans = algorithm.layout(&job).spans;
         let cost = Cost {
             bytes: cost.bytes + LEVEL_PAIR_BYTES * (spans * self.attempt.levels.pow(2)) as f64,
             ..cost
@@ -227,30 +190,12 @@ impl<'a> Forecast<'a> {
         } else {
             cost
         };
-        let cost = match layout {
-            _ if request.gradient.is_empty() => return cost,
-            Layout::Extended(_) => return cost,
-            Layout::Whole(tiling) => whole::forecast::with_gradient(cost, &tiling, denser),
-            Layout::Multiscale(shape) => {
-                multiscale::forecast::with_gradient(cost, &shape, request.generated().count())
-            }
-        };
+        if request.gradient.is_empty() {
+            return cost;
+        }
+        let cost = algorithm.with_gradient(&job, &workload, cost);
         // The information comes last, when a node's open tiles and workspace are free.
         let last = information_bytes(self.n, self.attempt.terms(), vectors, request.gradient.len());
         Cost { bytes_per_node: cost.bytes_per_node.max(last), ..cost }
-    }
-}
-
-impl Difficulty {
-    /// Takes a few seconds. Nothing if the attempt is by the whole factor, or is likely to give way to that.
-    pub fn measure(problem: &Problem, attempt: &Attempt) -> Result<Option<Self>, Refusal> {
-        let placed = attempt.placed(problem)?;
-        let (rows, problem) = (problem, placed.as_deref().unwrap_or(problem));
-        let (mut setup, layout) = (attempt.setup(rows, problem)?, attempt.layout(problem.dataset().len(), 1));
-        let Layout::Multiscale(shape) = layout else { return Ok(None) };
-        let budget = budget::choose(problem, &mut setup, attempt, &layout)?;
-        Ok((budget > 0.0)
-            .then(|| Multiscale::new(problem, Arc::new(setup), shape, budget).difficulty())
-            .flatten())
     }
 }

@@ -3,8 +3,7 @@
 //! An [`Attempt`] on a [`Problem`] makes an [`Evaluation`], whose graph every node of a gang runs with its
 //! [`Kernels`]. The graph's last tile says what was measured, and [`Evaluation::verdict`] judges that.
 //!
-//! Each module uses those above it. There are exceptions: `setup` and `methods` take the budget's aims from `policy`, and
-//! `graph`'s summaries carry `predictors`.
+//! Each module uses those above it.
 //!
 //! | module       | subject                                                                 |
 //! |--------------|-------------------------------------------------------------------------|
@@ -17,6 +16,7 @@
 //! | `tiled`      | the tile Cholesky and its triangular solves, for any matrix             |
 //! | `operator`   | the covariance matrix times vectors                                     |
 //! | `remeasure`  | measuring with precise entries, where rounding cannot be bounded        |
+//! | `method`     | what a method must state, and the tools that methods share              |
 //! | `methods`    | the ways to a checked factor: `whole`, `multiscale` and `extended`      |
 //! | `queries`    | what is read off a checked factor besides the log-likelihood            |
 //! | `policy`     | which method to try, with what budget, and what to do if it fails       |
@@ -25,6 +25,7 @@
 //! | `notice`     | what an analyst is told when an evaluation takes a slow path            |
 //! | `stored`     | a problem whose sites a node fetches only as it reads them              |
 
+mod aims;
 mod check;
 mod evaluation;
 #[cfg(feature = "testing")]
@@ -34,10 +35,10 @@ mod faults;
 mod forecast;
 pub mod graph;
 mod landmarks;
+mod method;
 mod methods;
 mod notice;
 mod operator;
-mod pace;
 mod policy;
 mod predictors;
 mod problem;
@@ -50,16 +51,15 @@ mod stations;
 mod stored;
 mod tiled;
 mod transformed;
+mod trial;
 mod trusted;
 
-pub use evaluation::{Evaluation, Gang};
+pub use check::ByPrecision;
+pub use evaluation::Evaluation;
 pub use forecast::{Demand, Forecast};
-pub use graph::{
-    Allowance, ByPrecision, Bytes, Ceiling, Held, Interval, Kernels, Pool, Regressed, Tally, Work,
-};
-pub use methods::multiscale::Difficulty;
+pub use graph::{Allowance, Bytes, Ceiling, Held, Interval, Kernels, Pool, Regressed, Tally, Work};
+pub use method::{Difficulty, Gang, Pace};
 pub use notice::Notice;
-pub use pace::Pace;
 pub use policy::{Answer, Attempt, Experience, Refusal, Verdict, Wanted};
 pub use predictors::Predictors;
 pub use problem::Problem;
@@ -70,3 +70,4 @@ pub use stored::NotStored;
 pub use tiled::{Machine, Tiling};
 #[cfg(feature = "testing")]
 pub use tiled::{cholesky::Task as CholeskyTask, kernels::Update};
+pub use trial::try_out_pace;

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::graph::{ByPrecision, Bytes, Tally};
+use crate::check::ByPrecision;
+use crate::graph::{Bytes, Tally};
 use crate::request::{Method, Product};
 
 /// Tile updates by precision. One that is split between precisions counts in part towards each, and one of low rank counts

@@ -25,6 +25,8 @@ pub enum Method {
     Cholesky,
     /// By sparse regressions in a wavelet basis, and by tiles only at the coarsest level.
     Multiscale,
+    /// As a whole, in double-double. It is the last resort for a small matrix.
+    DoubleDouble,
 }
 
 /// How the check multiplies by the covariance matrix.

@@ -11,13 +11,12 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use tile::{Cast, Dense, Intact, PANEL};
 
+use crate::aims::{Aims, Guess, rank};
 use crate::check::{DataRounding, DerivativeSums, Effects, Grams, Probes, Term, Within};
 use crate::landmarks::Landmarks;
-use crate::policy::Guess;
-use crate::policy::budget::Aims;
 use crate::predictors::Source;
 use crate::problem::{Ordered, Problem};
-use crate::request::{Method, Request};
+use crate::request::Request;
 use crate::stations::Merged;
 
 /// The entries of a derivative may be approximated this many times as roughly as those of the covariance.
@@ -63,7 +62,8 @@ pub(crate) struct Setup {
     /// In a second pass, the first one's vectors, whose images follow the probes. Otherwise zero.
     pub deflated: usize,
     seed: [u8; 32],
-    method: Method,
+    /// Which of two interleaved sets of random streams the probes come from.
+    pub has_odd_streams: bool,
 }
 
 impl Intact for Setup {
@@ -79,7 +79,7 @@ impl Intact for Setup {
 
 impl Setup {
     /// With the `nth` set of probes for this model.
-    pub fn new(model: Model, design: Arc<Design>, problem: &Problem, method: Method, nth: u32) -> Self {
+    pub fn new(model: Model, design: Arc<Design>, problem: &Problem, nth: u32) -> Self {
         let sites = problem.dataset().sites();
         let merged = problem.stations().map(|stations| stations.merge(&design, &model));
         let covariance = |merged: &Option<Merged>, factor: f64| match merged {
@@ -125,7 +125,7 @@ impl Setup {
             predictors: Source::Chosen,
             deflated: 0,
             seed,
-            method,
+            has_odd_streams: false,
         }
     }
 
@@ -148,6 +148,13 @@ impl Setup {
             seed: self.seed.map(|byte| byte ^ 0x55),
             ..*self
         }
+    }
+
+    /// The aims that the attempt was tuned to. Otherwise both are the error in twice the log-likelihood that this `budget`
+    /// for `|F|^2` stands for, on `n` sites.
+    pub fn aims_with(&self, n: usize, budget: f64) -> Aims {
+        let allowed = budget * self.probes.spread_margin / 2.0 / rank(n as f64).sqrt();
+        self.aims.unwrap_or(Aims { expansions: allowed, far_field: allowed })
     }
 
     /// Makes the probes and the samples depend on `salt` too.
@@ -359,7 +366,7 @@ impl Setup {
     /// Draws one stream of the probes' entries: the same on every node, and new for every point and attempt.
     pub fn draw(&self, stream: u64) -> impl FnMut() -> f64 + use<> {
         let mut rng = ChaCha8Rng::from_seed(self.seed);
-        rng.set_stream(stream << 1 | self.method as u64);
+        rng.set_stream(stream << 1 | u64::from(self.has_odd_streams));
         move || rng.sample(StandardNormal)
     }
 }

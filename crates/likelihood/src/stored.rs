@@ -14,13 +14,13 @@ use geometry::{Dataset, Marks, Paged, Sites};
 use tile::Intact;
 
 use crate::landmarks::Landmarks;
-use crate::methods::multiscale::Kept;
+use crate::method::Samples;
+use crate::methods::multiscale::{Kept, hierarchy};
 use crate::operator::Regions;
-use crate::policy::pilot::Samples;
+use crate::policy::Attempt;
 use crate::policy::repeats::Repeat;
-use crate::policy::{Attempt, Layout};
 use crate::problem::{Cached, Ordered, Problem, Stored};
-use crate::request::{Method, Places, Product};
+use crate::request::{Places, Product};
 use crate::transformed::Given;
 
 /// With fewer sites, reading and ordering them all takes a node a fraction of a second and a few megabytes.
@@ -51,7 +51,7 @@ impl Attempt {
         n >= FEWEST_SITES
             && !self.holds_all_sites
             && self.stations.is_none()
-            && self.method == Method::Multiscale
+            && self.has_hierarchy()
             && request.product != Some(Product::EveryEntry)
             && request.marks == Marks::default()
             && request.model.metric().is_euclidean()
@@ -76,7 +76,6 @@ impl Problem {
         append: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<Vec<u8>, NotStored> {
         let (n, design) = (self.dataset().len(), self.design(&attempt.request.mean, &attempt.request.marks)?);
-        let Layout::Multiscale(shape) = attempt.layout(n, 1) else { unreachable!("it has a hierarchy") };
         // What takes memory only for a moment comes first.
         let repeat = Repeat::of(self);
         if repeat.count as f64 > MOST_REPEATS * n as f64 {
@@ -84,8 +83,8 @@ impl Problem {
         }
         let untransformed = attempt.request.model.transformation().map(|_| self.untransformed(&design));
         let (landmarks, samples) = (Landmarks::of(self), Samples::of(self));
-        let kept = Kept::of(self, shape.levels);
-        let (Ordered { rows, sites }, span) = (&*kept.order, shape.spans.size);
+        let (kept, span) = hierarchy(self, &attempt.job(n, 1));
+        let Ordered { rows, sites } = &*kept.order;
         let mut to = Writer::new(sites.len());
         to.value(&(n, repeat, landmarks.reordered(rows), span, Outline::new(sites, n, span)));
         to.value(&self.dataset().axes());

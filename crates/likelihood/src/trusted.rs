@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tile::{Intact, Sealed};
 
 use crate::check::Setting;
-use crate::methods::Factor;
+use crate::method::Factor;
 use crate::policy::Attempt;
 use crate::problem::Source;
 use crate::queries::Targets;

@@ -13,6 +13,7 @@ use covariance::Model;
 use covariance::simulate::Case;
 use geometry::Columns;
 use itertools::iproduct;
+use likelihood::Method::DoubleDouble;
 use likelihood::faults::{self, Place};
 use likelihood::graph::{Class, Summary, Tile};
 use likelihood::{Answer, Attempt, Draws, Held, Kernels, Mode, Places, Problem, Reason, Request, Verdict};
@@ -252,7 +253,11 @@ fn in_forms_that_are_measured_again() {
 fn in_double_double() {
     let model = Model::matern(1.0, 0.5, 2.5, 1e-10);
     let classes = [Class::ExtendedCheck, Class::ExtendedKriged];
-    spoil_the_last_reads(&drawn(Case::Medium, model, 100), with_new_sites(model).extended(), &classes);
+    spoil_the_last_reads(
+        &drawn(Case::Medium, model, 100),
+        with_new_sites(model).exactly_by(DoubleDouble),
+        &classes,
+    );
 }
 
 fn is_damaged(verdict: &Verdict) -> bool {

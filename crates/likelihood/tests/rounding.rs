@@ -12,6 +12,7 @@ use common::{Spy, Trial, assert_well_formed, drawn, evaluation, multiscale, prob
 use covariance::simulate::Case;
 use covariance::{Mean, Model};
 use geometry::{Columns, Dataset};
+use likelihood::Method::DoubleDouble;
 use likelihood::faults::{self, Place};
 use likelihood::graph::{Class, Summary, Tile};
 use likelihood::{Answer, Attempt, Held, Kernels, Mode, Problem, Product, Refusal, Request, Verdict};
@@ -130,7 +131,7 @@ fn what_was_measured_again_agrees_with_double_double() {
     let (problem, request) = (drawn(Case::Medium, model, 430), with_everything(model));
     let (answer, reporters) = at_once(&problem, in_double(request.clone()), 4);
     assert!(reporters.contains(&Class::Form) && reporters.contains(&Class::EntryErrors));
-    let (exact, _) = at_once(&problem, in_double(request).extended(), 3);
+    let (exact, _) = at_once(&problem, in_double(request).exactly_by(DoubleDouble), 3);
     assert!(exact.error_bound < 1e-11);
     assert_agree(&answer, &exact);
     let [ours, theirs] = [&answer, &exact].map(|it| it.prediction.as_ref().unwrap());
@@ -150,7 +151,7 @@ fn so_do_the_traces_of_the_multiscale_method() {
         let attempt = Trial::on(1).last_multiscale_attempt(&problem, multiscale(request.clone(), levels, 32));
         let (answer, reporters) = at_once(&problem, attempt, 3);
         assert!(reporters.contains(&Class::Retrace), "{reporters:?}");
-        assert_agree(&answer, &at_once(&problem, in_double(request).extended(), 1).0);
+        assert_agree(&answer, &at_once(&problem, in_double(request).exactly_by(DoubleDouble), 1).0);
     }
 }
 
@@ -170,7 +171,7 @@ fn long_ranges_and_small_nuggets_pass_with_nothing_measured_again() {
             !reporters.contains(&Class::Retrace) && !reporters.contains(&Class::Form),
             "{model:?}: {reporters:?}"
         );
-        assert_agree(&answer, &at_once(&problem, in_double(request).extended(), 1).0);
+        assert_agree(&answer, &at_once(&problem, in_double(request).exactly_by(DoubleDouble), 1).0);
     }
 }
 
@@ -212,7 +213,7 @@ fn merged_stations_are_answered_at_once_however_small_the_nugget() {
 fn neither_changes_a_bit_under_faults_or_the_least_receive_budget() {
     let model = Model::matern(1.0, 0.5, 2.5, 2e-7);
     let (problem, attempt) = (drawn(Case::Medium, model, 300), in_double(with_everything(model)));
-    for (attempt, seed) in itertools::iproduct!([attempt.clone(), attempt.extended()], 0..6) {
+    for (attempt, seed) in itertools::iproduct!([attempt.clone(), attempt.exactly_by(DoubleDouble)], 0..6) {
         let mut trial = Trial::on(2 + seed as usize);
         trial.cluster.limits.receive_bytes =
             evaluation(&problem, &attempt, trial.gang.nodes).least_receive_bytes();
@@ -250,7 +251,8 @@ impl Spy for Flip {
 #[test]
 fn damage_in_double_double_is_stopped_or_within_the_bound() {
     let model = Model::matern(1.0, 0.5, 2.5, 1e-10);
-    let (problem, attempt) = (drawn(Case::Medium, model, 150), in_double(Request::at(model)).extended());
+    let (problem, attempt) =
+        (drawn(Case::Medium, model, 150), in_double(Request::at(model)).exactly_by(DoubleDouble));
     let (exact, _) = at_once(&problem, attempt.clone(), 1);
     for class in [Class::ExtendedFactor, Class::ExtendedSolution, Class::ExtendedProduct] {
         let mut stopped = 0;
@@ -269,7 +271,7 @@ fn a_fault_while_measuring_again_is_stopped_or_within_the_bound() {
     let model = Model::matern(1.0, 0.3, 2.5, 1e-7);
     let (problem, request) = (drawn(Case::Medium, model, 500), Request::at(model));
     let attempt = Trial::on(1).last_multiscale_attempt(&problem, multiscale(request.clone(), 1, 32));
-    let (exact, _) = at_once(&problem, in_double(request).extended(), 1);
+    let (exact, _) = at_once(&problem, in_double(request).exactly_by(DoubleDouble), 1);
     for place in [Place::Form, Place::Retraced] {
         let mut stopped = 0;
         for bit in (0..64).step_by(3) {

@@ -8,6 +8,7 @@ use common::{Spy, Trial, assert_well_formed, evaluation, multiscale, problem};
 use covariance::Mean;
 use covariance::simulate::Case;
 use geometry::Columns;
+use likelihood::Method::DoubleDouble;
 use likelihood::graph::{Class, Tile};
 use likelihood::{Answer, Attempt, Held, Kernels, Mode, Request, Verdict};
 use ptg::sim::Faults;
@@ -134,7 +135,7 @@ fn an_answer_has_the_same_bits_on_any_gang() {
         Attempt::first(with_gradient(Mode::Double), 0),
         // With so many tiles the factor is sparse.
         Attempt::first(Request { tile: Some(10), ..Request::at(Case::Medium.model()) }, 0),
-        attempt(Mode::Double).extended(),
+        attempt(Mode::Double).exactly_by(DoubleDouble),
         multiscale(with_gradient(Mode::Mixed), 1, 16),
     ];
     for (nth, attempt) in attempts.into_iter().enumerate() {

@@ -25,7 +25,7 @@ pub async fn keep_measuring(node: Arc<Node>) {
     let workers = node.executor.workers() as f64;
     // Nodes on one machine start alike.
     if !node.endpoint.me().address.ip().is_loopback() {
-        blocking(Pace::try_out).await;
+        blocking(likelihood::try_out_pace).await;
     }
     let clocks = || (cpu_seconds(ClockId::ProcessCPUTime), node.executor.busy_seconds());
     let (mut speed, mut before, mut measured) = (1.0, clocks(), Instant::now());

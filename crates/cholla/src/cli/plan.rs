@@ -167,7 +167,7 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
     let counted =
         |attempt: Attempt| attempt.counted(&problem).map(|it| it.unwrap_or(attempt)).map_err(invalid);
     let first = counted(first)?;
-    Ok(match Difficulty::measure(&problem, &first).map_err(invalid)? {
+    Ok(match first.difficulty(&problem).map_err(invalid)? {
         Some(difficulty) => (sites, [first.clone(), first], difficulty),
         None => (sites, [first, counted(by(Some(likelihood::Method::Cholesky)))?], Difficulty::USUAL),
     })

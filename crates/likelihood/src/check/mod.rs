@@ -7,6 +7,7 @@
 //! Every "Lemma" here is one of `docs/method.md`, which has the proofs. `|F|` is the Frobenius norm.
 
 mod coarse;
+mod counts;
 mod data;
 mod deflation;
 mod derivatives;
@@ -35,6 +36,7 @@ use serde::{Deserialize, Serialize};
 use tile::{Fingerprint, Twofold};
 
 pub(crate) use self::coarse::{CoarseError, weigh_by_inverse};
+pub use self::counts::ByPrecision;
 pub(crate) use self::data::DataRounding;
 use self::deflation::Deflation;
 pub(crate) use self::derivatives::{DerivativeSums, Term, form};
@@ -55,7 +57,6 @@ use self::sampled::EntryRounding;
 pub(crate) use self::spending::Spending;
 pub(crate) use self::terms::Terms;
 pub(crate) use self::within::{Member, Within};
-use crate::graph::ByPrecision;
 
 /// How many probes the first-order check uses. The second-order check draws [more](Probes), and these are the first of them.
 pub(crate) const PROBES: usize = 30;

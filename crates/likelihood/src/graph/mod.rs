@@ -31,6 +31,6 @@ pub(crate) use self::records::Records;
 pub(crate) use self::seal::Seal;
 pub(crate) use self::summary::BANDS;
 pub use self::summary::{Ending, Norms, Patch, Summary};
-pub use self::tally::{ByPrecision, Bytes, Interval, Regressed, Tally};
+pub use self::tally::{Bytes, Interval, Regressed, Tally};
 pub use self::tile::{Class, Index, Tile};
 pub(crate) use self::workspaces::WORKSPACE_BYTES;

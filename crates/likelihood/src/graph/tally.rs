@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tile::Precision;
 
 use super::tile::Tile;
+use crate::check::ByPrecision;
 
 /// Bytes sent between nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,23 +27,6 @@ impl Bytes {
             Precision::F32 => &mut self.f32,
             Precision::F16 | Precision::Bf16 => &mut self.f16,
         } += bytes;
-    }
-}
-
-/// A count for each precision.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ByPrecision {
-    /// In double.
-    pub f64: u64,
-    /// In single.
-    pub f32: u64,
-    /// In either 16-bit format.
-    pub f16: u64,
-}
-
-impl std::ops::AddAssign for ByPrecision {
-    fn add_assign(&mut self, Self { f64, f32, f16 }: Self) {
-        *self = Self { f64: self.f64 + f64, f32: self.f32 + f32, f16: self.f16 + f16 };
     }
 }
 

@@ -10,8 +10,8 @@ use super::Refusal;
 use super::experience::Lesson;
 use crate::check::Probes;
 use crate::graph::Tally;
-use crate::methods::multiscale::Shape;
-use crate::methods::{extended, whole};
+use crate::method::{Algorithm, Budget, CheckOrder, Job, Overrides, Predicts};
+use crate::methods::{self, algorithm};
 use crate::predictors::Predictors;
 use crate::problem::Problem;
 use crate::queries::Gradient;
@@ -19,25 +19,6 @@ use crate::report::{Reason, Retry};
 use crate::request::{Method, Mode, Places, Request};
 use crate::setup::Setup;
 use crate::stations::Stations;
-use crate::tiled::{Arithmetic, Tiling};
-
-/// Below this the whole factor is about as quick: the two were timed alike at 3,500 to 4,500 sites.
-const FEWEST_FOR_MULTISCALE: usize = 6_000;
-
-/// Where an attempt's error budget comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Budget {
-    /// From a pilot on a sample of the sites.
-    Predicted,
-    /// From the pilot, but for a log-likelihood that is known to be at least this far from zero.
-    Informed(f64),
-    /// From what the previous attempt measured.
-    Given(f64),
-    /// There is none: all is in double.
-    AllDouble,
-    /// Even that would not do: all is in double-double.
-    Extended,
-}
 
 /// One try at a request. Every node of a gang builds the same graph from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,9 +31,9 @@ pub struct Attempt {
     /// probes, so that a fault or other work changes no bit of the answer.
     pub(crate) nth: u32,
     pub(crate) budget: Budget,
-    /// Those of the multiscale method, unless its pilot asks for more.
+    /// Those of a check of second order, unless its pilot asks for more.
     pub(crate) probes: Probes,
-    /// Whether that method's check may take a second pass. No memory is set aside for one, since few attempts need it.
+    /// Whether such a check may take a second pass. No memory is set aside for one, since few attempts need it.
     pub(crate) deflates: bool,
     /// Whether its dataset has turned out to have no [stored form](Problem::store).
     pub(crate) holds_all_sites: bool,
@@ -88,22 +69,6 @@ pub struct Attempt {
     pub(crate) overrides: Overrides,
 }
 
-/// What only tests choose. It does not travel between nodes.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Overrides {
-    levels: Option<usize>,
-    is_unmerged: bool,
-    is_dense: bool,
-}
-
-/// How an attempt's work is cut up and dealt over a gang.
-#[expect(clippy::large_enum_variant, reason = "an attempt has one, briefly")]
-pub(crate) enum Layout {
-    Whole(Tiling),
-    Multiscale(Shape),
-    Extended(Tiling),
-}
-
 impl Attempt {
     /// The first try, on `n` sites.
     pub fn first(request: Request, n: usize) -> Self {
@@ -111,12 +76,18 @@ impl Attempt {
             Mode::Mixed => Budget::Predicted,
             Mode::Double => Budget::AllDouble,
         };
-        let method = match request.method {
-            _ if budget == Budget::AllDouble => Method::Cholesky,
-            Some(method) => method,
-            None if n >= FEWEST_FOR_MULTISCALE && request.tile.is_none() => Method::Multiscale,
-            None => Method::Cholesky,
+        let is_able = |&method: &Method| {
+            algorithm(method).accepts(&request, n)
+                && (budget != Budget::AllDouble || algorithm(method).runs_in_all_double())
         };
+        let by_default =
+            methods::ALL.into_iter().filter(|&method| algorithm(method).is_first_choice(&request, n));
+        let method = request
+            .method
+            .into_iter()
+            .chain(by_default)
+            .find(is_able)
+            .expect("one method takes every request");
         Self {
             request,
             method,
@@ -214,15 +185,16 @@ impl Attempt {
         Self { has_unlike_kernels: true, ..self }
     }
 
-    /// Whether it predicts by sweeps with the whole factor. That is the more accurate way, but suits only a few sites.
+    /// Whether it predicts by sweeps with its factor. That is the more accurate way, but suits only a few sites.
     ///
-    /// Its variances err either way, whereas the multiscale method promises that none is too small. So an evaluation that
-    /// began by that method sweeps only in all double or beyond, where nothing but rounding is left.
+    /// Its variances err either way, whereas a map promises that none is too small. So an evaluation that began as a map
+    /// sweeps only in all double or beyond, where nothing but rounding is left.
     pub(crate) fn sweeps_new_sites(&self) -> bool {
-        let began_by_multiscale = self.retries.iter().any(|retry| retry.method == Method::Multiscale);
-        let may_sweep = !began_by_multiscale || matches!(self.budget, Budget::AllDouble | Budget::Extended);
+        let only_maps = |method| algorithm(method).predicts() == Predicts::AsAMap;
+        let may_sweep =
+            self.budget == Budget::AllDouble || !self.retries.iter().any(|retry| only_maps(retry.method));
         let has_few_sites = self.request.predicts_little() && self.request.predict.is_some();
-        self.method == Method::Cholesky && may_sweep && has_few_sites
+        !only_maps(self.method) && may_sweep && has_few_sites
     }
 
     /// Whether it predicts by [regressions](crate::queries::map) instead.
@@ -230,10 +202,10 @@ impl Attempt {
         !self.sweeps_new_sites() && self.request.targets(1) > 0
     }
 
-    /// Whether double-double is left to try on so many `sites`. It has no gradient, and no map.
-    pub(crate) fn may_extend(&self, sites: usize) -> bool {
-        let is_possible = self.request.model.family().expansions().is_some() && sites <= extended::MOST_SITES;
-        is_possible && !self.maps() && self.request.gradient.is_empty() && self.budget != Budget::Extended
+    /// What is left to try on so many `sites`, if it fails with a budget of zero. A map has nothing.
+    pub(crate) fn last_resort(&self, sites: usize) -> Option<(Method, Budget)> {
+        let fallback = self.algorithm().fallback(0.0, None);
+        fallback.filter(|&(method, _)| algorithm(method).accepts(&self.request, sites) && !self.maps())
     }
 
     /// Gives a small problem the levels of a large one, for the simulator.
@@ -248,10 +220,10 @@ impl Attempt {
         Self { budget: Budget::Given(budget), ..self }
     }
 
-    /// The last attempt, in double-double, without those that come before it.
+    /// By this method with no budget, without the attempts that come before that.
     #[cfg(feature = "testing")]
-    pub fn extended(self) -> Self {
-        Self { method: Method::Cholesky, budget: Budget::Extended, ..self }
+    pub fn exactly_by(self, method: Method) -> Self {
+        Self { method, budget: Budget::AllDouble, ..self }
     }
 
     /// The worst case of the whole factor, in its usual order: no tile is shielded, compressed, narrowed or skipped.
@@ -270,8 +242,7 @@ impl Attempt {
     /// Whether it merges repeated rows, if the dataset has so many `rows`. Their means are rounded to double, so an attempt
     /// in double-double takes the rows themselves if it can.
     pub(crate) fn merges(&self, rows: usize) -> bool {
-        let is_precise = self.budget == Budget::Extended && rows <= extended::MOST_SITES;
-        !is_precise && !self.overrides.is_unmerged
+        !self.algorithm().exceeds_double(rows) && !self.overrides.is_unmerged
     }
 
     /// The problem [merged](Problem::merged) and [placed](Problem::placed) for its model, if that is another one.
@@ -290,7 +261,8 @@ impl Attempt {
         if self.request.model.effect_variance().is_some() {
             design = rows.with_levels(design, &self.request.marks)?;
         }
-        let mut setup = Setup::new(self.request.model, design, problem, self.method, self.nth);
+        let mut setup = Setup::new(self.request.model, design, problem, self.nth);
+        setup.has_odd_streams = self.is_of_second_order();
         setup.has_unlike_kernels = self.has_unlike_kernels;
         self.dropped_tuning().inspect(|tuning| tuning.reseed(&mut setup));
         Ok(setup.with_gradient(problem, &self.request))
@@ -298,23 +270,40 @@ impl Attempt {
 
     /// The probes that it takes, unless its pilot asks for more.
     pub(crate) fn probes(&self) -> Probes {
-        if self.method == Method::Multiscale { self.probes } else { Probes::FEWEST }
+        if self.is_of_second_order() { self.probes } else { Probes::FEWEST }
     }
 
-    /// For `n` sites on a gang of `nodes`.
-    pub(crate) fn layout(&self, n: usize, nodes: usize) -> Layout {
-        let arithmetic = match self.budget {
-            Budget::AllDouble => Arithmetic::Double,
-            _ if self.overrides.is_dense => Arithmetic::Mixed,
-            _ => Arithmetic::Sparse,
+    /// What its method is told, for so many `sites` on a gang of `nodes`.
+    pub(crate) fn job(&self, sites: usize, nodes: usize) -> Job<'_> {
+        let miss = |retry: &Retry| match retry.reason {
+            Reason::Inaccurate { bound } if retry.method == self.method => bound,
+            _ => 0.0,
         };
-        match self.method {
-            _ if self.budget == Budget::Extended => Layout::Extended(extended::tiling(n, nodes)),
-            Method::Cholesky => Layout::Whole(whole::tiling(n, nodes, self.request.tile, arithmetic)),
-            Method::Multiscale => {
-                Layout::Multiscale(Shape::choose(n, nodes, self.overrides.levels, self.request.tile))
-            }
+        Job {
+            request: &self.request,
+            sites,
+            nodes,
+            budget: self.budget,
+            probes: self.probes(),
+            deflates: self.deflates,
+            maps: self.maps(),
+            widest_miss: self.retries.iter().map(miss).fold(0.0, f64::max),
+            overrides: self.overrides,
         }
+    }
+
+    pub(crate) fn algorithm(&self) -> &'static dyn Algorithm {
+        algorithm(self.method)
+    }
+
+    /// Whether its check is, so that its budget is for `|F|^2`.
+    pub(crate) fn is_of_second_order(&self) -> bool {
+        self.algorithm().check_order() == CheckOrder::Second
+    }
+
+    /// Whether its method orders the sites in a hierarchy of cells, which takes memory beside the dataset's.
+    pub fn has_hierarchy(&self) -> bool {
+        self.algorithm().has_hierarchy()
     }
 
     /// How this try factors the matrix.

@@ -1,44 +1,19 @@
-//! The error budget of an attempt: for the whole factor what each tile may be off by, and for the multiscale
-//! method `|F|^2` itself.
+//! The error budget of an attempt. With a check of second order it is `|F|^2` itself, and is set here. Any other method has
+//! a unit of its own, and is asked.
 
-use geometry::Sites;
-
-use super::attempt::{Attempt, Budget, Layout};
-use super::pilot::{Guess, Pilot, Singular};
+use super::attempt::Attempt;
 use super::repeats;
 use super::tuning::{Tuning, dearness_of_vectors};
 use super::verdict::Refusal;
-use crate::check::{self, NORM_MARGIN, Probes, TOLERANCE, VARIANCE_TOLERANCE};
-use crate::methods::extended;
-use crate::operator::Aim;
+use crate::aims::{Guess, MOST_SIZE, SMALL, rank};
+use crate::check::{Probes, TOLERANCE};
+use crate::method::{Budget, Job, Pilot, Singular};
+use crate::methods::{self, algorithm};
 use crate::problem::Problem;
 use crate::setup::Setup;
-use crate::tiled::{Arithmetic, Tiling};
 
-/// The whole factor's predicted budget is stretched by this, to where the bound is about a third of the tolerance
-/// and seldom all of it.
-const WHOLE_STRETCH: f64 = 1.2;
-/// In low rank, accuracy costs so much less than a second attempt that a sparse factor aims lower (`journal/low-rank.md`).
-const SPARSE_STRETCH: f64 = 0.6;
-/// The multiscale method's budget takes `F^2` to have an effective rank of one for this many sites. On even sites it
-/// has one for about 20, so this leaves room for a factor whose errors gather in a few places (`journal/policy.md`).
-const SITES_A_RANK: f64 = 320.0;
-/// The rank stops growing at last, as what every block misses of a long-range field adds up in the same directions.
-const MOST_RANK: f64 = 1_000.0;
 /// The share of the tolerance that each order of the check's terms may then take.
 const SHARE: f64 = 0.7;
-/// The far field may add this share of what the terms of second order are expected to. A tenth as much costs a
-/// quarter more of its time.
-const FAR_FIELD_SHARE: f64 = 0.15;
-/// With a smaller log-likelihood for each site, the regressions are so dear that more probes are worth having.
-/// On many sites a probe costs more, and the limit is lower.
-pub(crate) const SMALL: f64 = 0.1;
-/// A layer's box has a side that is at most this share of two others.
-const FLAT: f64 = 0.5;
-/// The same for a thin layer.
-const THIN: f64 = 0.1;
-/// Data that the model fits badly make the log-likelihood huge, but a factor must still be a factor.
-const MOST_SIZE: f64 = 30.0;
 /// A gradient is off by about an eigenvalue of `F` times the misfit, in standard errors. That is to stay below this.
 const GRADIENT_AIM: f64 = 0.01;
 /// It scatters, and has been nearly twice its aim. On [few sites](FEW_SITES) a margin for that costs little.
@@ -49,13 +24,13 @@ const MOST_FOR_GRADIENT: f64 = 100.0;
 /// may then be tightened by the cube of that.
 const FEW_SITES: f64 = 1_200.0;
 
-/// Also sets how many probes the check takes. A budget of zero stands for all double, to which the multiscale method must give way.
-/// Fails if the matrix is plainly singular in double, and too large for double-double.
+/// Also sets how many probes the check takes. A budget of zero stands for all double.
+/// Fails if the matrix is plainly singular in double, and too large for more digits.
 pub(crate) fn choose(
     problem: &Problem,
     setup: &mut Setup,
     attempt: &Attempt,
-    layout: &Layout,
+    job: &Job,
 ) -> Result<f64, Refusal> {
     if attempt.request.model.nugget() == 0.0 && setup.merged.is_none() {
         repeats::refuse(problem)?;
@@ -70,46 +45,36 @@ pub(crate) fn choose(
             setup.guess = Pilot::new(problem, setup).guess().ok();
             return Ok(budget);
         }
-        Budget::AllDouble | Budget::Extended => return Ok(0.0),
+        Budget::AllDouble => return Ok(0.0),
     };
     let pilot = Pilot::new(problem, setup);
     let guess = known.map_or_else(|| pilot.guess(), Ok);
-    match layout {
-        Layout::Multiscale(_) => {
-            let guess @ Guess { size, misfit } = match guess {
-                Ok(guess) => guess,
-                Err(_) if n <= extended::MOST_SITES as f64 => return Ok(0.0),
-                Err(Singular { row }) => return Err(Refusal::NotPositiveDefinite { row: row + 1 }),
-            };
-            if setup.probes == Probes::USUAL && size < SMALL / dearness_of_vectors(n) {
-                setup.probes = Probes::MANY;
-            }
-            setup.guess = Some(guess);
-            let aim = if n <= FEW_SITES { GRADIENT_AIM / GRADIENT_MARGIN } else { GRADIENT_AIM };
-            let for_gradient = (aim / misfit.max(1.0)).powi(2) * rank(n);
-            let needed = |setup: &mut Setup, tuning: Option<Tuning>| {
-                let budget = match tuning {
-                    Some(tuning) => tuning.apply(setup, n as usize, guess),
-                    None => predicted(setup.probes, n as usize, guess),
-                };
-                let least = budget / MOST_FOR_GRADIENT.powi(if n <= FEW_SITES { 3 } else { 1 });
-                if setup.gradient.is_empty() { budget } else { for_gradient.clamp(least, budget) }
-            };
-            // A layer's basis turns with the model, so predictors that were kept would be other variables.
-            if matches!(Extent::of(problem.dataset().sites()), Extent::Layer { .. }) {
-                return Ok(needed(setup, attempt.tuning()));
-            }
-            Ok(attempt.choose_predictors((setup, n as usize), needed))
-        }
-        Layout::Extended(_) => Ok(0.0),
-        Layout::Whole(tiling) => {
-            let predicts = attempt.sweeps_new_sites();
-            let budget = |Guess { size, .. }| {
-                Ok(for_each_tile(tiling, n * size.min(MOST_SIZE), pilot.precision()?, predicts))
-            };
-            Ok(guess.and_then(budget).unwrap_or(0.0))
-        }
+    if !attempt.is_of_second_order() {
+        return Ok(guess.and_then(|guess| attempt.algorithm().budget(job, &pilot, guess)).unwrap_or(0.0));
     }
+    let guess @ Guess { size, misfit } = match guess {
+        Ok(guess) => guess,
+        Err(_) if methods::ALL.iter().any(|&it| algorithm(it).exceeds_double(job.sites)) => return Ok(0.0),
+        Err(Singular { row }) => return Err(Refusal::NotPositiveDefinite { row: row + 1 }),
+    };
+    if setup.probes == Probes::USUAL && size < SMALL / dearness_of_vectors(n) {
+        setup.probes = Probes::MANY;
+    }
+    setup.guess = Some(guess);
+    let aim = if n <= FEW_SITES { GRADIENT_AIM / GRADIENT_MARGIN } else { GRADIENT_AIM };
+    let for_gradient = (aim / misfit.max(1.0)).powi(2) * rank(n);
+    let needed = |setup: &mut Setup, tuning: Option<Tuning>| {
+        let budget = match tuning {
+            Some(tuning) => tuning.apply(setup, n as usize, guess),
+            None => predicted(setup.probes, n as usize, guess),
+        };
+        let least = budget / MOST_FOR_GRADIENT.powi(if n <= FEW_SITES { 3 } else { 1 });
+        if setup.gradient.is_empty() { budget } else { for_gradient.clamp(least, budget) }
+    };
+    if !attempt.algorithm().may_keep_predictors(problem) {
+        return Ok(needed(setup, attempt.tuning()));
+    }
+    Ok(attempt.choose_predictors((setup, n as usize), needed))
 }
 
 /// The error in twice the log-likelihood that each order of the check's terms may take, by the pilot's guess.
@@ -117,90 +82,48 @@ pub(super) fn allowed_by_pilot(n: usize, guess: Guess) -> f64 {
     SHARE * 2.0 * TOLERANCE * n as f64 * guess.size.min(MOST_SIZE)
 }
 
-/// The multiscale method's budget for these probes, if nothing is known but the pilot's guess.
+/// The budget for these probes, if nothing is known but the pilot's guess.
 pub(super) fn predicted(probes: Probes, n: usize, guess: Guess) -> f64 {
     let misfit = guess.misfit.max(1.0) * (MOST_SIZE / guess.size).min(1.0);
     probes.tolerated(allowed_by_pilot(n, guess), rank(n as f64), misfit)
 }
 
-/// The errors in twice the log-likelihood from which the multiscale method's two approximations of the matrix take their
-/// tolerances. Each aims at a fixed share of its own.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Aims {
-    pub expansions: f64,
-    pub far_field: f64,
-}
+#[cfg(test)]
+mod tests {
+    use covariance::Model;
+    use geometry::Dataset;
 
-impl Aims {
-    /// Those that the attempt was tuned to, or else those that go with its budget.
-    pub fn of(setup: &Setup, n: usize, budget: f64) -> Self {
-        let allowed = allowed(setup, n, budget);
-        setup.aims.unwrap_or(Self { expansions: allowed, far_field: allowed })
+    use super::*;
+    use crate::request::Request;
+
+    fn findings(on_gang: fn(Attempt) -> Attempt) -> [f64; 3] {
+        let row = |nth: i32| format!("{},{},{}\n", nth * 61 % 997, nth * nth % 991, nth % 7);
+        let csv = String::from("x,y,value\n") + &String::from_iter((0..900).map(row));
+        let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
+        let attempt = on_gang(Attempt::first(Request::at(Model::matern(1.0, 300.0, 1.5, 1e-4)), 900));
+        let setup = attempt.setup(&problem, &problem).unwrap();
+        let pilot = Pilot::new(&problem, &setup);
+        let (Ok(Guess { size, misfit }), Ok(precision)) = (pilot.guess(), pilot.precision()) else {
+            panic!()
+        };
+        [size, misfit, precision]
     }
-}
 
-/// How far the sites fill space.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Extent {
-    /// They lie in the plane or on the sphere.
-    Surface,
-    /// They lie in space, and their box is flat along this axis.
-    Layer {
-        across: usize,
-        is_thin: bool,
-    },
-    Cloud,
-}
-
-impl Extent {
-    pub fn of(sites: &Sites) -> Self {
-        if sites.parts_used() <= 2 || sites.degrees().is_some() {
-            return Self::Surface;
+    /// It runs itself again, with the portable kernels.
+    #[test]
+    fn members_with_unlike_kernels_find_the_same() {
+        const EXPECTED: &str = "CHOLLA_TEST_FINDINGS";
+        let found = findings(Attempt::on_unlike_kernels);
+        if let Ok(expected) = std::env::var(EXPECTED) {
+            return assert_eq!(format!("{found:?}"), expected);
         }
-        let sides = sites.bounds().sides();
-        // With four coordinates, only time can be the thin one.
-        let thinnest = (0..3).min_by(|&a, &b| sides[a].total_cmp(&sides[b])).filter(|_| !sites.has_fourth());
-        let across = thinnest.unwrap_or(2);
-        let is_within = |share: f64| sides.iter().filter(|&&side| sides[across] <= share * side).count() >= 2;
-        match is_within(FLAT) && !sites.is_stacked() {
-            true => Self::Layer { across, is_thin: is_within(THIN) },
-            false => Self::Cloud,
-        }
+        assert!(found.iter().zip(findings(|alike| alike)).all(|(a, b)| (a / b - 1.0).abs() < 1e-8));
+        let other = std::process::Command::new(std::env::current_exe().unwrap())
+            .arg("members_with_unlike_kernels_find_the_same")
+            .envs([(EXPECTED, format!("{found:?}")), ("CHOLLA_KERNELS", "portable".into())])
+            .output()
+            .unwrap();
+        let said = String::from_utf8_lossy(&other.stdout);
+        assert!(said.contains("1 passed"), "{said}");
     }
-}
-
-/// The error in twice the log-likelihood that a budget for `|F|^2` stands for, on `n` sites.
-fn allowed(setup: &Setup, n: usize, budget: f64) -> f64 {
-    budget * setup.probes.spread_margin / 2.0 / rank(n as f64).sqrt()
-}
-
-/// What the far field aims at, if the multiscale method has this budget. A retry tightens both alike.
-pub(crate) fn for_far_field(problem: &Problem, setup: &Setup, budget: f64) -> Aim {
-    let is_in_space = Extent::of(problem.dataset().sites()) != Extent::Surface;
-    Aim {
-        precision: is_in_space.then(|| Pilot::new(problem, setup).precision().ok()).flatten(),
-        error: FAR_FIELD_SHARE * Aims::of(setup, problem.dataset().len(), budget).far_field,
-        squared_norm: (1.0 - FAR_FIELD_SHARE) * budget,
-    }
-}
-
-/// What a sample of entries aims to keep their rounding below, in the product by every entry. The far field's has as much.
-pub(crate) fn for_rounding(setup: &Setup, n: usize, budget: f64) -> f64 {
-    FAR_FIELD_SHARE / 3.0 * Aims::of(setup, n, budget).far_field
-}
-
-/// The effective rank that `F^2` is taken to have on `n` sites.
-fn rank(n: f64) -> f64 {
-    (n / SITES_A_RANK).min(MOST_RANK)
-}
-
-/// The error that each tile may have, if all `tiles^2` of them are to add up to what the check tolerates.
-fn for_each_tile(tiling: &Tiling, loglik: f64, precision: f64, predicts: bool) -> f64 {
-    let for_variances = if predicts { VARIANCE_TOLERANCE / NORM_MARGIN } else { f64::INFINITY };
-    let tolerated = check::tolerated_norm(loglik).min(for_variances);
-    // The rule counts on rounding errors averaging out over a strip of columns, which a tiny tile lacks.
-    let strip = (tiling.tile.min(tile::STRIP) as f64 / tile::STRIP as f64).sqrt();
-    let stretch = if tiling.arithmetic == Arithmetic::Sparse { SPARSE_STRETCH } else { WHOLE_STRETCH };
-    let budget = strip * stretch * tolerated / (precision * tiling.tiles() as f64);
-    if budget > f64::EPSILON { budget } else { 0.0 }
 }

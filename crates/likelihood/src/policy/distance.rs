@@ -2,6 +2,8 @@
 
 use covariance::{Model, Role};
 
+use crate::method::fourth_difference;
+
 /// The largest change in the logarithm of a parameter. A change in a shape parameter, such as the smoothness, counts twice,
 /// as it matters more.
 pub(super) fn distance(from: &Model, to: &Model) -> f64 {
@@ -40,12 +42,6 @@ pub(super) fn gain_of_sill(from: &Model, to: &Model) -> f64 {
     const SMALL_SHARE: f64 = 0.02;
     let share = |model: &Model| model.nugget() / model.sill() + SMALL_SHARE;
     (share(from) / share(to)).ln()
-}
-
-/// The variance of a fourth difference with this step, scaled so that its weights' squares add up to 1.
-pub(crate) fn fourth_difference(covariance: impl Fn(f64) -> f64, step: f64) -> f64 {
-    const WEIGHTS: [f64; 5] = [1.0, -112.0 / 70.0, 56.0 / 70.0, -16.0 / 70.0, 2.0 / 70.0];
-    (0_u8..).zip(WEIGHTS).map(|(steps, weight)| weight * covariance(f64::from(steps) * step)).sum()
 }
 
 #[cfg(test)]

@@ -7,11 +7,12 @@ use covariance::Model;
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Anchoring;
-use super::attempt::{Attempt, Budget};
+use super::attempt::Attempt;
 use super::distance::distance;
 use super::tuning::{Passed, Tuning};
 use super::verdict::Verdict;
 use crate::check::{Checked, Probes, Setting, Spending, Sums};
+use crate::method::Budget;
 use crate::predictors::Predictors;
 use crate::report::Reason;
 use crate::request::{Method, Product, Request};
@@ -66,8 +67,9 @@ pub(crate) struct Detour {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Way {
     EveryEntry,
-    WholeFactor,
-    AllDouble,
+    /// Another method, with a budget from the pilot.
+    By(Method),
+    InAllDouble(Method),
 }
 
 /// What an attempt was told by an earlier evaluation.
@@ -112,7 +114,7 @@ impl Experience {
             };
             Tuning::after(&passed, most_probes.count.max(Probes::USUAL.count))
         };
-        let tuning = (attempt.method == Method::Multiscale).then(tuning).flatten();
+        let tuning = attempt.is_of_second_order().then(tuning).flatten();
         let (anchoring, tuning) =
             last.anchoring.after((request.model, setup), (budget, checked.squared_norm()), tuning, chosen);
         let advice = Advice {
@@ -162,13 +164,13 @@ impl Detour {
             )
         };
         let reason = attempt.retries.iter().map(|retry| retry.reason).rfind(is_of_the_numbers)?;
-        let way = match (attempt.method, attempt.budget) {
-            (Method::Multiscale, _) if attempt.request.product == Some(Product::EveryEntry) => {
-                Way::EveryEntry
+        let way = match attempt.budget {
+            // Its tuning carries over all else that such an attempt has learnt.
+            _ if attempt.is_of_second_order() => {
+                (attempt.request.product == Some(Product::EveryEntry)).then_some(Way::EveryEntry)?
             }
-            (Method::Multiscale, _) => return None,
-            (Method::Cholesky, Budget::AllDouble | Budget::Extended) => Way::AllDouble,
-            (Method::Cholesky, _) => Way::WholeFactor,
+            Budget::AllDouble => Way::InAllDouble(attempt.method),
+            _ => Way::By(attempt.method),
         };
         Some(Self { way, reason, moved: 0.0, times: 0 })
     }
@@ -189,8 +191,8 @@ impl Attempt {
         };
         match advice.detour.map(|detour| detour.way) {
             Some(Way::EveryEntry) => _ = self.request.product.get_or_insert(Product::EveryEntry),
-            Some(Way::WholeFactor) => self.method = Method::Cholesky,
-            Some(Way::AllDouble) => (self.method, self.budget) = (Method::Cholesky, Budget::AllDouble),
+            Some(Way::By(method)) => self.method = method,
+            Some(Way::InAllDouble(method)) => (self.method, self.budget) = (method, Budget::AllDouble),
             None => {}
         }
         let memory_factor = advice.memory_factor.unwrap_or(self.memory_factor);
@@ -227,7 +229,7 @@ impl Attempt {
             Some(Reason::Memory | Reason::Squeezed | Reason::Damaged | Reason::ReceiveBudget) => {
                 return verdict;
             }
-            _ if next.method != Method::Multiscale => true,
+            _ if !next.is_of_second_order() => true,
             // An attempt with its own predictors and a tighter budget than usual has done all that the usual one would, so
             // its tuning is not to blame.
             _ => tuning.stretch > 1.0 || tuning.probes == Probes::FEWEST || setup.predictors.is_kept(),
@@ -258,7 +260,7 @@ mod tests {
     /// What an attempt hands on if it passes by the whole factor.
     fn on_a_detour(attempt: &Attempt) -> Experience {
         let (followed, last) = attempt.lesson.map(|it| (it.given, it.advice)).unwrap_or_default();
-        let found = Detour { way: Way::WholeFactor, reason: Reason::Crowded, moved: 0.0, times: 0 };
+        let found = Detour { way: Way::By(Method::Cholesky), reason: Reason::Crowded, moved: 0.0, times: 0 };
         let advice = Advice { detour: last.detour.or(Some(found)), ..Advice::default() };
         let (model, options) = (attempt.request.model, options(&attempt.request));
         Experience { model, sites: SITES, grains: Vec::new(), options, followed, advice }

@@ -2,23 +2,23 @@
 //!
 //! Each kind of trouble has a count of its own, so retries for memory do not use up those for accuracy.
 
-use super::attempt::{Attempt, Budget};
+use super::attempt::Attempt;
 use super::verdict::{Refusal, Verdict};
 use crate::check::{Checked, Probes, ProductRounding, TOLERANCE};
 use crate::graph::{Failure, Tally};
+use crate::method::Budget;
+use crate::methods::algorithm;
 use crate::problem::Ordered;
 use crate::queries::Gradient;
 use crate::report::{Reason, Retry};
 use crate::request::{Method, Places, Product};
 
-/// Attempts that miss the tolerance before a method gives way: multiscale to the whole factor, and that to all double.
+/// Attempts that miss the tolerance before a method gives way to its fallback.
 const INACCURATE_ATTEMPTS: usize = 3;
-/// Likewise for attempts that find damage. After that many by the whole factor, the hardware is at fault.
+/// Likewise for attempts that find damage. After that many by a method that runs in all double, the hardware is at fault.
 const DAMAGED_ATTEMPTS: usize = 3;
 /// An evaluation is refused when this many of its attempts have been stuck.
 const STUCK_ATTEMPTS: usize = 3;
-/// A whole factor whose bound is this many tolerances has more wrong with it than its budget.
-const WIDE_MISS: f64 = 5.0;
 /// The share of the tolerance that a retry aims to use. Time grows slowly with accuracy, and failing doubles it.
 const AIM: f64 = 0.4;
 /// The share that the rounding of the check's product may take besides.
@@ -27,11 +27,6 @@ const FOR_PRODUCT: f64 = 0.5;
 const AIM_FOR_GRADIENT: f64 = 0.01;
 /// To stay with the far field, a budget may be this many times smaller than the product by every entry would need.
 const MOST_FOR_FAR_FIELD: f64 = 30.0;
-/// Regressions are made more accurate by at most a factor of `n / SITES_A_TIGHTENING` squared. Their cost grows with
-/// about the fourth root of that, and the whole factor's cost a site with about the square root of `n`.
-const SITES_A_TIGHTENING: f64 = 1_000.0;
-/// And at any size by this.
-const LEAST_TIGHTENING: f64 = 30.0;
 /// Regressions that leave more than this many budgets have met their limit, and a smaller budget would not help them.
 const BEYOND_REACH: f64 = 4.0;
 /// What the most probes are then hoped to gain on a second pass, for each doubling: both its margin and its rank fall.
@@ -109,7 +104,7 @@ impl Failed<'_> {
             next.request.product = Some(Product::EveryEntry);
             return Verdict::Again(next);
         }
-        if self.attempt.method == Method::Multiscale && checked.squared_norm() > BEYOND_REACH * self.budget {
+        if self.attempt.is_of_second_order() && checked.squared_norm() > BEYOND_REACH * self.budget {
             let gain = GAIN_OF_DOUBLING.powf((Probes::MOST.count as f64 / self.probes.count as f64).log2());
             let is_worth_it = self.attempt.deflates && self.order.rows.len() >= FOR_MOST_PROBES[0];
             if self.probes == Probes::MOST && self.order.rows.len() <= FOR_MOST_PROBES[1] {
@@ -170,7 +165,7 @@ impl Failed<'_> {
     /// A node's receive budget is too small for its tiles. Those of a second pass are the widest, and can be done without.
     /// Failing that, a node that works alone needs no such budget.
     pub fn short_of_room(self, otherwise: Refusal) -> Verdict {
-        match self.attempt.method == Method::Multiscale && self.attempt.deflates {
+        match self.attempt.is_of_second_order() && self.attempt.deflates {
             true => Verdict::Again(Attempt { deflates: false, ..self.next(Reason::Memory) }),
             false if self.attempt.keeps_to_one_node => Verdict::Refused(otherwise),
             false => {
@@ -185,7 +180,7 @@ impl Failed<'_> {
     }
 
     fn is_double(&self) -> bool {
-        self.attempt.method == Method::Cholesky && self.budget == 0.0
+        self.attempt.algorithm().runs_in_all_double() && self.budget == 0.0
     }
 
     /// How many attempts by this method, with this one, have ended for such a reason.
@@ -201,12 +196,12 @@ impl Failed<'_> {
         // More probes cost less than the more accurate regressions that they save. The terms of third order gain only about
         // the square root of what the margin does.
         let probes = self.probes.at_least_many();
-        let factor = match self.attempt.method {
-            Method::Multiscale => {
-                (factor * (self.probes.spread_margin / probes.spread_margin).sqrt()).min(most)
-            }
-            _ => factor.min(most),
+        let gain = if self.attempt.is_of_second_order() {
+            self.probes.spread_margin / probes.spread_margin
+        } else {
+            1.0
         };
+        let factor = (factor * gain.sqrt()).min(most);
         if misses < INACCURATE_ATTEMPTS && factor * self.most_tightening() > 1.0 {
             let budget = Budget::Given(self.budget * factor);
             return Verdict::Again(Attempt { budget, probes, ..self.next(reason) });
@@ -216,38 +211,41 @@ impl Failed<'_> {
 
     /// By how many times a smaller budget is quicker than the next method.
     fn most_tightening(&self) -> f64 {
-        match self.attempt.method {
-            Method::Multiscale => {
-                (self.order.rows.len() as f64 / SITES_A_TIGHTENING).powi(2).max(LEAST_TIGHTENING)
-            }
-            Method::Cholesky => self.budget / f64::EPSILON,
-        }
+        self.attempt.algorithm().most_tightening(self.order.rows.len(), self.budget)
     }
 
-    /// The multiscale method gives way to the whole factor, and that to all double. Each has its own forecast of memory.
+    /// Its method, which approximates, gives way to its fallback.
     pub fn give_way(self, reason: Reason, measured: Option<&Checked>) -> Verdict {
-        let budget = match self.attempt.method {
-            Method::Multiscale => measured.map_or(Budget::Predicted, budget_after),
-            Method::Cholesky => Budget::AllDouble,
-        };
-        Verdict::Again(Attempt { method: Method::Cholesky, budget, memory_factor: 1.0, ..self.next(reason) })
+        let fallback = self.attempt.algorithm().fallback(self.budget, measured);
+        self.fall_back(reason, fallback.expect("a method that approximates has a fallback"))
     }
 
-    /// All double gives way to double-double, if the family has that and the matrix is small enough.
+    /// Nothing was approximated, so only more digits can help, if there is a method that has them for this request.
     fn last_resort(self, reason: Reason, otherwise: Refusal) -> Verdict {
-        if !self.attempt.may_extend(self.order.rows.len()) || otherwise == Refusal::Overflow {
-            return Verdict::Refused(otherwise);
+        match self.attempt.last_resort(self.order.rows.len()) {
+            Some(fallback) if otherwise != Refusal::Overflow => self.fall_back(reason, fallback),
+            _ => Verdict::Refused(otherwise),
         }
-        Verdict::Again(Attempt { budget: Budget::Extended, memory_factor: 1.0, ..self.next(reason) })
+    }
+
+    /// A fallback has its own forecast of memory.
+    fn fall_back(self, reason: Reason, (method, budget): (Method, Budget)) -> Verdict {
+        Verdict::Again(Attempt { method, budget, memory_factor: 1.0, ..self.next(reason) })
     }
 
     fn damaged(self) -> Verdict {
-        match self.attempt.method {
-            _ if self.count(|reason| reason == Reason::Damaged) < DAMAGED_ATTEMPTS => {
-                Verdict::Again(self.next(Reason::Damaged))
-            }
-            Method::Multiscale => self.give_way(Reason::Damaged, None),
-            Method::Cholesky => Verdict::Refused(Refusal::Damaged),
+        // Methods that run in all double share one count: to change between them would not spare the faulty hardware.
+        let is_plain = |method| algorithm(method).runs_in_all_double();
+        let is_alike =
+            |method| method == self.attempt.method || is_plain(method) && is_plain(self.attempt.method);
+        let earlier =
+            self.attempt.retries.iter().filter(|it| it.reason == Reason::Damaged && is_alike(it.method));
+        if earlier.count() + 1 < DAMAGED_ATTEMPTS {
+            Verdict::Again(self.next(Reason::Damaged))
+        } else if is_plain(self.attempt.method) {
+            Verdict::Refused(Refusal::Damaged)
+        } else {
+            self.give_way(Reason::Damaged, None)
         }
     }
 
@@ -340,14 +338,6 @@ impl Attempt {
     pub fn asks_for_more_than(&self, before: &Self) -> bool {
         self.method == before.method && self.memory_factor > before.memory_factor
     }
-
-    /// Whether a sparse factor may leave out the tiles behind its shields. Rounding seldom misses the tolerance by much,
-    /// so a wide miss is put down to them.
-    pub(crate) fn trusts_shields(&self) -> bool {
-        let is_wide =
-            |reason| matches!(reason, Reason::Inaccurate { bound } if bound > WIDE_MISS * TOLERANCE);
-        !self.retries.iter().any(|retry| retry.method == Method::Cholesky && is_wide(retry.reason))
-    }
 }
 
 impl Verdict {
@@ -367,19 +357,6 @@ impl Verdict {
             }
             other => other,
         }
-    }
-}
-
-/// How to take the whole factor, from what the multiscale method measured before it gave way.
-fn budget_after(checked: &Checked) -> Budget {
-    let size = checked.loglik.abs() - checked.error();
-    if !size.is_finite() || size <= 0.0 {
-        Budget::Predicted
-    } else if TOLERANCE * size < checked.rounding_error {
-        // Rounding alone will use up the tolerance.
-        Budget::AllDouble
-    } else {
-        Budget::Informed(size)
     }
 }
 
@@ -426,16 +403,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_wide_miss_by_the_whole_factor_is_put_down_to_its_shields() {
-        let trusts = |method, bound| {
-            let retries = vec![Retry { method, reason: Reason::Inaccurate { bound } }];
-            Attempt { retries, ..Attempt::first(Request::at(Case::Medium.model()), 1) }.trusts_shields()
+    fn a_method_is_told_only_of_its_own_misses() {
+        let told = |method| {
+            let retries = vec![Retry { method, reason: Reason::Inaccurate { bound: 1e-6 } }];
+            Attempt { retries, ..Attempt::first(Request::at(Case::Medium.model()), 1) }.job(1, 1).widest_miss
         };
-        assert!(
-            trusts(Method::Cholesky, 7e-9)
-                && trusts(Method::Multiscale, 1e-6)
-                && !trusts(Method::Cholesky, 1e-6)
-        );
+        assert_eq!([Method::Cholesky, Method::Multiscale].map(told), [1e-6, 0.0]);
     }
 
     #[test]

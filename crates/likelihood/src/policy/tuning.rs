@@ -6,10 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::budget::{self, Aims};
-use super::pilot::Guess;
-use crate::check::{Checked, Probes, Spending};
-use crate::graph::ByPrecision;
+use super::budget;
+use crate::aims::{Aims, Guess};
+use crate::check::{ByPrecision, Checked, Probes, Spending};
 use crate::predictors::Source;
 use crate::setup::Setup;
 
@@ -59,7 +58,7 @@ const SITES_FOR_TRAFFIC: f64 = 400_000.0;
 /// The cost of a second pass, besides its vectors.
 const SECOND_PASS_COST: f64 = 15.0;
 
-/// What the multiscale method should aim at, in proportion to what the pilot says. So it carries over to another point.
+/// What a method with a check of second order should aim at, in proportion to what the pilot says. So it carries over to another point.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tuning {
     #[serde(with = "by_count")]
@@ -76,7 +75,7 @@ pub(crate) struct Tuning {
     far_field: f64,
 }
 
-/// An attempt by the multiscale method that has passed.
+/// An attempt by such a method that has passed.
 pub(super) struct Passed<'a> {
     pub setup: &'a Setup,
     pub sites: usize,
@@ -102,7 +101,7 @@ impl Tuning {
     /// pilot.
     pub(super) fn after(passed: &Passed, most_probes: usize) -> Option<Self> {
         let Passed { setup, sites, budget, spending, .. } = *passed;
-        let (guess, used) = (setup.guess?, Aims::of(setup, sites, budget));
+        let (guess, used) = (setup.guess?, setup.aims_with(sites, budget));
         let allowed = budget::allowed_by_pilot(sites, guess);
         // A term may be mostly rounding, which no aim lowers. So no aim is made tighter than it was, or than it is at first.
         let adjusted = |used: f64, share: f64, wanted: f64| {

@@ -3,7 +3,7 @@
 
 use covariance::MAX_LEVELS;
 use geometry::Marks;
-use likelihood::{Attempt, Method, Places, Request};
+use likelihood::{Attempt, Places, Request};
 
 /// The buffers of a parser, which holds a row of up to 1 MiB.
 const PARSER: u64 = 3 << 20;
@@ -89,7 +89,7 @@ pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
     let timeline = if request.trace { TIMELINE } else { 0 };
     let ordered = match attempt.stations() {
         Some(stations) => MERGED * n as u64 + (ORDERED + 2 * SITE) * stations as u64,
-        None if attempt.method() == Method::Multiscale => ORDERED * n as u64,
+        None if attempt.has_hierarchy() => ORDERED * n as u64,
         None => 0,
     };
     let is_placed = request.marks != Marks::default() || !request.model.metric().is_euclidean();

@@ -1,6 +1,6 @@
 //! The last resort: the whole factor, its sweeps and its check, all in double-double.
 //!
-//! It takes about twenty times the arithmetic of all double, so it is only for matrices of up to [`MOST_SITES`].
+//! It takes about twenty times the arithmetic of all double, so it is only for small matrices.
 //! A tile of the factor is a whole *block* of 64 rows, which takes a step for each block above it.
 //!
 //! | class              | a step for each   | reads                             | holds                             |
@@ -11,6 +11,7 @@
 //! | `ExtendedCheck`    | block             | that block and its product        | `Z`, and announces the sums       |
 //! | `ExtendedKriged`   | block             | that block                        | the sums for a batch of new sites |
 
+mod algorithm;
 mod check;
 mod factor;
 mod kriging;
@@ -25,48 +26,21 @@ use geometry::Sites;
 use ptg::Home;
 use tile::{PANEL, TwofoldColumn};
 
-use super::Factor;
+pub(crate) use self::algorithm::InDoubleDouble;
 use crate::check::{Parts, Setting};
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
+use crate::method::Factor;
 use crate::operator::Solution;
 use crate::problem::{Ordered, Problem};
 use crate::setup::Setup;
-use crate::tiled::forecast::Cost;
-use crate::tiled::{Arithmetic, Machine, Tiling, grid};
+use crate::tiled::Tiling;
 
-/// At this size an attempt takes about a minute of one core, and the factor 800 MB.
-pub(crate) const MOST_SITES: usize = 10_000;
 /// The rows of a tile.
 const BLOCK: usize = 4 * PANEL;
-/// A multiply-add in double-double takes as long as this many flops in a product of double tiles.
-const FLOPS_A_TERM: f64 = 30.0;
-/// Likewise, generating one entry.
-const FLOPS_AN_ENTRY: f64 = 4_000.0;
-
-/// The blocks of `n` sites.
-pub(crate) fn tiling(n: usize, nodes: usize) -> Tiling {
-    Tiling::new(n, BLOCK, nodes, grid(nodes), Arithmetic::Double)
-}
-
-/// With this many `vectors` and `new_sites`. The chain of blocks keeps about a third of them busy.
-pub(crate) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites: usize) -> Cost {
-    let (n, sides) = (tiling.n as f64, (4 * vectors + new_sites) as f64);
-    let flops =
-        FLOPS_A_TERM * n * n * (n / 6.0 + sides / 2.0) + FLOPS_AN_ENTRY * n * (1.5 * n + new_sites as f64);
-    let workers = (tiling.nodes * machine.threads).min(tiling.tiles().div_ceil(3)) as f64;
-    let bytes = rows::bytes(tiling.n, tiling.n + BLOCK) as f64 / 2.0;
-    let bytes_moved = bytes * (tiling.nodes - 1) as f64;
-    Cost {
-        seconds: flops / machine.flops / workers + bytes_moved / tiling.nodes as f64 / machine.network,
-        bytes_moved,
-        bytes: bytes + 4.0 * rows::bytes(vectors, tiling.n) as f64,
-        bytes_per_node: (tiling.tiles().min(64) as u64 * rows::bytes(BLOCK, tiling.n)) as f64,
-    }
-}
 
 /// One attempt by this method.
 #[derive(Clone)]
-pub(crate) struct Extended {
+struct Extended {
     setup: Arc<Setup>,
     precise: Arc<Precise>,
     /// As in the file, so that of two sites that coincide the later one is named.

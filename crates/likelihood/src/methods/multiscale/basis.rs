@@ -16,8 +16,7 @@ use super::lazy::Lazy;
 use super::matrix::{Cuboids, Moments};
 use super::scales::{BLOCK, Scales};
 use crate::faults::{self, Place};
-use crate::policy::budget::Extent;
-use crate::policy::distance::fourth_difference;
+use crate::method::{Extent, fourth_difference};
 use crate::problem::{Cached, Ordered, Problem};
 use crate::setup::Setup;
 

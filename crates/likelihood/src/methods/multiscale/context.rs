@@ -12,10 +12,10 @@ use super::lazy::Lazy;
 use super::matrix::Matrix;
 use super::reach::{Chosen, Reach};
 use super::shape::Shape;
+use crate::aims::Aims;
 use crate::check::Term;
 use crate::graph::{Cache, Failure};
 use crate::operator::Entries;
-use crate::policy::budget::Aims;
 use crate::setup::{DERIVATIVE_SLACK, Setup};
 
 pub(super) struct Context {
@@ -45,7 +45,7 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64) -> Self {
-        let Aims { expansions: allowed, far_field } = Aims::of(&setup, shape.n, budget);
+        let Aims { expansions: allowed, far_field } = setup.aims_with(shape.n, budget);
         // The errors of a derivative's expansions are not measured, so those are not loosened with the covariance's.
         let for_derivatives = DERIVATIVE_SLACK * allowed.min(far_field);
         let matrix_of = |covariance: &Arc<covariance::Covariance>, allowed| {

@@ -5,8 +5,7 @@ use tile::QUAD;
 
 use super::context::Context;
 use super::regress::{Regressor, Workspace};
-use super::shape::Shape;
-use crate::policy::budget::Extent;
+use crate::method::{Difficulty, Extent};
 
 /// Blocks tried at the finest level. Each level above has a quarter as many, and they take far longer.
 const BLOCKS: usize = 48;
@@ -41,41 +40,26 @@ pub(super) fn hopeless(sites: &Sites) -> f64 {
     }
 }
 
-/// How a point of a dataset differs from the benchmark cases, in what it costs.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Difficulty {
-    /// How many times the usual number of predictors a block needs, at each level.
-    pub(super) sizes: [f64; Shape::MOST_LEVELS],
-    /// Whether the sites have three coordinates or more, as on the sphere. Expansions then have more terms.
-    pub(super) is_in_space: bool,
-    /// How many probes its pilot asks for, if one has run.
-    pub(crate) probes: Option<usize>,
-}
-
-impl Difficulty {
-    /// That of the benchmark cases, which admission assumes.
-    pub const USUAL: Self = Self { sizes: [1.0; Shape::MOST_LEVELS], is_in_space: false, probes: None };
-
-    pub(super) fn of(
-        Context { setup, basis, shape, matrix, budget: whole_budget, hopeless, .. }: &Context,
-    ) -> Option<Self> {
-        let budget = whole_budget / shape.blocks() as f64;
-        let (is_in_space, probes) = (basis.order.sites.parts_used() > 2, Some(setup.probes.count));
-        let mut difficulty = Self { is_in_space, probes, ..Self::USUAL };
-        let (mut workspace, mut unexplained) = (Workspace::default(), 0.0);
-        for level in 0..shape.levels.min(LEVELS) {
-            let (blocks, mut cost) = (shape.blocks_in(level), 0.0);
-            let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
-            for block in (0..tried).map(|nth| (2 * nth + 1) * blocks / (2 * tried)) {
-                let regression = Regressor::new(matrix, level, &mut workspace).regress(block, budget).ok()?;
-                let dearer = if matrix.is_mixed(level, [block; 2]) { MIXED } else { 1.0 };
-                cost += (dearer * (regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
-                unexplained += regression.unexplained * blocks as f64 / tried as f64;
-            }
-            difficulty.sizes[level..].fill((cost / tried as f64).powf(POWER.recip()));
+/// From a few blocks of each level. Nothing if the method is likely to give way.
+pub(super) fn measure(
+    Context { setup, basis, shape, matrix, budget: whole_budget, hopeless, .. }: &Context,
+) -> Option<Difficulty> {
+    let budget = whole_budget / shape.blocks() as f64;
+    let (is_in_space, probes) = (basis.order.sites.parts_used() > 2, Some(setup.probes.count));
+    let mut difficulty = Difficulty { is_in_space, probes, ..Difficulty::USUAL };
+    let (mut workspace, mut unexplained) = (Workspace::default(), 0.0);
+    for level in 0..shape.levels.min(LEVELS) {
+        let (blocks, mut cost) = (shape.blocks_in(level), 0.0);
+        let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
+        for block in (0..tried).map(|nth| (2 * nth + 1) * blocks / (2 * tried)) {
+            let regression = Regressor::new(matrix, level, &mut workspace).regress(block, budget).ok()?;
+            let dearer = if matrix.is_mixed(level, [block; 2]) { MIXED } else { 1.0 };
+            cost += (dearer * (regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
+            unexplained += regression.unexplained * blocks as f64 / tried as f64;
         }
-        (unexplained < hopeless * whole_budget).then_some(difficulty)
+        difficulty.sizes[level..].fill((cost / tried as f64).powf(POWER.recip()));
     }
+    (unexplained < hopeless * whole_budget).then_some(difficulty)
 }
 
 /// Whether most of a few blocks of the finest level stay far over their budget with all the predictors that they may

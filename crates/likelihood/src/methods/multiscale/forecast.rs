@@ -2,10 +2,11 @@
 
 use geometry::SIBLINGS;
 
-use super::difficulty::{Difficulty, POWER};
+use super::difficulty::POWER;
 use super::matrix::Matrix;
 use super::shape::Shape;
 use crate::graph::WORKSPACE_BYTES;
+use crate::method::Difficulty;
 use crate::operator::ProductCost;
 use crate::request::Product;
 use crate::tiled::Machine;
@@ -55,7 +56,7 @@ const BASIS_BYTES: f64 = 1_100.0;
 const HALO_COPIES: f64 = 1.3;
 
 /// With this many `vectors`, if the factor is `denser` times as dense as usual.
-pub(crate) fn cost(
+pub(super) fn cost(
     shape: &Shape,
     machine: Machine,
     vectors: usize,
@@ -91,7 +92,7 @@ pub(crate) fn cost(
 
 /// With this many derivatives to generate. Each adds about a third to the traffic. They are taken in turn, so
 /// the near pairs of about one are there beside the vectors.
-pub(crate) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost {
+pub(super) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost {
     let (generated, [pairs, own_pairs]) = (generated as f64, Matrix::bytes(shape, 2..=shape.levels));
     let pairs = if generated > 0.0 { pairs } else { 0.0 };
     Cost {
@@ -107,7 +108,7 @@ pub(crate) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost
 
 /// How much less memory a lone node needs than a gang's cost says. It has no halo, keeps no tile for a repair, takes the
 /// derivatives wholly in turn, and has only a window of the near pairs at a time.
-pub(crate) fn spared_alone(shape: &Shape, vectors: usize, generated: usize) -> f64 {
+pub(super) fn spared_alone(shape: &Shape, vectors: usize, generated: usize) -> f64 {
     let (copy, [pairs, own_pairs]) = (vector_bytes(shape, vectors), Matrix::bytes(shape, 1..=shape.levels));
     let kept = ProductCost::new(shape.spans, 1, vectors, None).kept;
     let in_a_gang = EARLY_COPIES * copy + ((LATE_COPIES + kept) * copy).max(pairs);

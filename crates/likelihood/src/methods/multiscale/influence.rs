@@ -18,7 +18,8 @@ use tile::{Dense, LastUnknowns, PANEL};
 
 use super::basis::detail_variance;
 use super::lazy::Lazy;
-use crate::policy::budget::{Extent, SMALL};
+use crate::aims::SMALL;
+use crate::method::Extent;
 use crate::problem::{Cached, Ordered};
 use crate::setup::Setup;
 

@@ -8,12 +8,13 @@
 //! The trace of `F` can be computed exactly, so the error in the log-likelihood is of second order in `F`. That
 //! is why so few predictors will do. See `journal/multiscale.md`, and [`classes`] for the graph.
 
+mod algorithm;
 mod basis;
 mod classes;
 mod context;
 mod data;
 mod difficulty;
-pub(crate) mod forecast;
+mod forecast;
 mod influence;
 mod lazy;
 mod matrix;
@@ -31,18 +32,16 @@ use std::sync::Arc;
 use geometry::Level;
 use tile::Intact;
 
+pub(crate) use self::algorithm::{ByWavelets, hierarchy};
 use self::basis::Basis;
 pub(crate) use self::basis::Kept;
 use self::context::Context;
-pub use self::difficulty::Difficulty;
-pub(crate) use self::shape::Shape;
-use super::Factor;
+use self::shape::Shape;
 use crate::check::{Parts, Setting};
 use crate::graph::class::doubles;
 use crate::graph::{Class, Detour, LikelihoodGraph, Stage, Tile};
-use crate::operator::{Aim, Entries, EveryEntry, FarField, Operator, Products, Solution};
-use crate::policy::Attempt;
-use crate::policy::budget::{Extent, for_rounding};
+use crate::method::{Extent, Factor, Job, shares};
+use crate::operator::{Entries, EveryEntry, FarField, Operator, Products, Solution};
 use crate::problem::{Ordered, Problem};
 use crate::setup::Setup;
 use crate::tiled::Tiling;
@@ -60,7 +59,7 @@ const LOOK_AHEAD: usize = 2_048;
 const BORROWING_REACH: usize = 2;
 
 /// One attempt by this method.
-pub(crate) struct Multiscale {
+struct Multiscale {
     setup: Arc<Setup>,
     basis: Arc<Basis>,
     shape: Shape,
@@ -90,10 +89,11 @@ impl Multiscale {
     }
 
     /// With the product that was asked for, or else the cheaper. The regressions leave the far field its share.
-    pub fn with_product(self, problem: &Problem, attempt: &Attempt, aim: Aim) -> Self {
+    pub fn with_product(self, problem: &Problem, job: &Job) -> Self {
+        let aim = shares::for_far_field(problem, &self.setup, self.budget);
         let on = (&self.basis.order, self.shape.spans);
-        let far_field = FarField::if_chosen(problem, self.setup.clone(), on, attempt.request.product, aim)
-            .map(|far_field| far_field.keeping_terms(attempt.maps()));
+        let far_field = FarField::if_chosen(problem, self.setup.clone(), on, job.request.product, aim)
+            .map(|far_field| far_field.keeping_terms(job.maps));
         Self { budget: if far_field.is_some() { aim.squared_norm } else { self.budget }, far_field, ..self }
     }
 
@@ -109,11 +109,6 @@ impl Multiscale {
         Some(Self { setup, basis: self.basis.clone(), far_field, deflates: false, ..*self })
     }
 
-    /// How hard the regressions are, from a few. Nothing if the method is likely to give way.
-    pub fn difficulty(&self) -> Option<Difficulty> {
-        Difficulty::of(&self.context())
-    }
-
     /// The time of a product by every entry, where that of a usual attempt is 1.
     fn products_by_every_entry(&self) -> f64 {
         self.shape.n as f64 / SITES_FOR_EQUAL_PRODUCT
@@ -125,7 +120,7 @@ impl Multiscale {
         match &self.far_field {
             Some(far_field) => Box::new(far_field.clone()),
             None => {
-                let rounding = for_rounding(setup, shape.n, self.budget);
+                let rounding = shares::for_rounding(setup, shape.n, self.budget);
                 Box::new(EveryEntry {
                     products: Products::new(shape.spans),
                     setup: setup.clone(),

@@ -6,6 +6,7 @@ use geometry::{Hierarchy, SIBLINGS};
 use tile::PANEL;
 
 use super::placement::Hosts;
+use crate::method::Difficulty;
 use crate::operator::Spans;
 use crate::tiled::{Arithmetic, Tiling, grid};
 
@@ -49,7 +50,7 @@ pub(crate) struct Shape {
 
 impl Shape {
     /// Enough for the largest dataset.
-    pub const MOST_LEVELS: usize = 7;
+    pub const MOST_LEVELS: usize = Difficulty::LEVELS;
 
     /// The `levels` and the `tile` of the coarse matrix are chosen too, unless they are given.
     pub fn choose(n: usize, nodes: usize, levels: Option<usize>, tile: Option<usize>) -> Self {

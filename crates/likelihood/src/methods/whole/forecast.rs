@@ -12,7 +12,7 @@ const DENSE_LEGS: f64 = 0.08;
 const SPARSE_LEGS: f64 = 0.2;
 
 /// With this many `vectors` and `new_sites`, if the factor is `denser` times as dense as usual.
-pub(crate) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites: usize, denser: f64) -> Cost {
+pub(super) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites: usize, denser: f64) -> Cost {
     // The transfers that a column waits for, and the bytes of the open tiles for each entry of one.
     let (legs, open_bytes) = match tiling.arithmetic {
         Arithmetic::Double => (DENSE_LEGS, 64 * 12),
@@ -31,12 +31,12 @@ pub(crate) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites:
 }
 
 /// What a node has resident, if it has `set_aside` this much and receives `received` bytes in all.
-pub(crate) fn resident_bytes(set_aside: f64, received: f64) -> f64 {
+pub(super) fn resident_bytes(set_aside: f64, received: f64) -> f64 {
     (set_aside + (received / 4.0).min(USUAL_RECEIVE_BUDGET)) * (1.0 + ALLOCATOR_WASTE)
 }
 
 /// The inverse factor is about as dense as the factor. It and the inverse each take about as long again.
-pub(crate) fn with_gradient(cost: Cost, tiling: &Tiling, denser: f64) -> Cost {
+pub(super) fn with_gradient(cost: Cost, tiling: &Tiling, denser: f64) -> Cost {
     let bytes = cost.bytes + tiling.factor_bytes(denser);
     Cost { seconds: 3.0 * cost.seconds, bytes_moved: 3.0 * cost.bytes_moved, bytes, ..cost }
 }

@@ -3,8 +3,9 @@
 //! Sites are ordered coarse to fine, so that far tiles of the factor vanish and the rest have low rank. The check is of first order: its sweeps
 //! generate every tile of the matrix afresh.
 
+mod algorithm;
 mod derivatives;
-pub(crate) mod forecast;
+mod forecast;
 mod matrix;
 mod shields;
 
@@ -13,42 +14,19 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
+pub(crate) use self::algorithm::ByTiles;
 use self::matrix::{Generated, TileOrder};
-use super::Factor;
 use crate::check::{Parts, Setting};
 use crate::graph::{Class, LikelihoodGraph, Stage, Tile};
+use crate::method::Factor;
 use crate::operator::Solution;
 use crate::problem::{Ordered, Problem};
 use crate::remeasure::{EntryErrors, Forms};
 use crate::setup::Setup;
-use crate::tiled::{Arithmetic, Rule, Tiling, grid, inverse, probing, regions};
-
-/// Tile indices are 16 bits wide. No cluster could hold this many tiles anyway.
-const MOST_TILES: usize = 30_000;
-/// With fewer tiles a side, few of them vanish, and compressing the rest costs more than it saves.
-const FEWEST_SPARSE: usize = 64;
-
-/// The tiling of `n` sites. It is sparse only if it has enough tiles. The size of a tile does not depend on the gang, so that neither do the factor's bits.
-pub(crate) fn tiling(n: usize, nodes: usize, tile: Option<usize>, arithmetic: Arithmetic) -> Tiling {
-    // Smaller tiles need fewer flops, and more bookkeeping and messages.
-    let automatic = match n {
-        ..32_000 => 192,
-        32_000..120_000 => 256,
-        120_000..200_000 => 384,
-        _ => 512,
-    };
-    let tile = tile.unwrap_or(automatic).clamp(n.div_ceil(MOST_TILES), n);
-    match arithmetic {
-        Arithmetic::Sparse if n.div_ceil(tile) >= FEWEST_SPARSE => {
-            Tiling::new(n, tile, nodes, regions(nodes), arithmetic)
-        }
-        Arithmetic::Sparse => Tiling::new(n, tile, nodes, grid(nodes), Arithmetic::Mixed),
-        _ => Tiling::new(n, tile, nodes, grid(nodes), arithmetic),
-    }
-}
+use crate::tiled::{Arithmetic, Rule, Tiling, inverse, probing};
 
 /// One attempt by this method.
-pub(crate) struct Whole {
+struct Whole {
     matrix: Generated,
     rule: Rule,
     /// The node in each place of the grid, unless they are in their own order.
@@ -128,6 +106,10 @@ impl Factor for Whole {
         let longest_sum = self.tiling().tile + self.tiling().tiles();
         let trace = if setting.measurable.has(Parts::FORMS) { Parts::FACTOR } else { Parts::NONE };
         Setting { longest_sum, measurable: setting.measurable.with(trace), ..setting }
+    }
+
+    fn has_rough_inverse(&self) -> bool {
+        true
     }
 
     fn parts(&self) -> Vec<f64> {

@@ -14,11 +14,12 @@ use super::nearby::{Member, Nearby};
 use super::selection::select;
 use super::trace;
 use super::workspace::{MOST_PREDICTORS, Workspace};
+use crate::check::ByPrecision;
 use crate::check::SumRounding;
 use crate::faults::{self, Place};
-use crate::graph::{ByPrecision, Regressed};
+use crate::graph::Regressed;
+use crate::method::Pace;
 use crate::methods::multiscale::matrix::Matrix;
-use crate::pace::Pace;
 use crate::predictors::OfBlock;
 
 /// The quads of a block.

@@ -13,6 +13,7 @@ use geometry::{Bounds, Dataset, Paged, Sites};
 use serde::{Deserialize, Serialize};
 use tile::{Dense, Original, Precision};
 
+use crate::aims::Guess;
 use crate::problem::{Cached, Curve, Problem};
 use crate::setup::Setup;
 use crate::tiled::kernels::{LEAST_PIVOT, factor};
@@ -153,20 +154,12 @@ impl Cells {
 }
 
 /// A few neighbouring sites whose matrix is not positive definite in double, so that the whole one is not either.
-pub(super) struct Singular {
+pub(crate) struct Singular {
     /// The dataset's row at which the pivot failed.
     pub row: usize,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Guess {
-    /// Of the log-likelihood, for each site: a low estimate, and never zero.
-    pub size: f64,
-    /// The mean square of the whitened data, which is 1 if the model fits.
-    pub misfit: f64,
-}
-
-pub(super) struct Pilot<'a> {
+pub(crate) struct Pilot<'a> {
     dataset: &'a Dataset,
     setup: &'a Setup,
     samples: Arc<Samples>,
@@ -269,45 +262,5 @@ impl<'a> Pilot<'a> {
         let factor = leading(n + sides.rows(), n).ok_or_else(|| singular(failed()))?;
         *sides = Dense::from_fn(sides.rows(), n, |r, c| factor.row(n + r)[c]);
         Ok((0..n).map(|site| factor.row(site)[site]).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use covariance::Model;
-
-    use super::*;
-    use crate::policy::Attempt;
-    use crate::request::Request;
-
-    fn findings(on_gang: fn(Attempt) -> Attempt) -> [f64; 3] {
-        let row = |nth: i32| format!("{},{},{}\n", nth * 61 % 997, nth * nth % 991, nth % 7);
-        let csv = String::from("x,y,value\n") + &String::from_iter((0..900).map(row));
-        let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
-        let attempt = on_gang(Attempt::first(Request::at(Model::matern(1.0, 300.0, 1.5, 1e-4)), 900));
-        let setup = attempt.setup(&problem, &problem).unwrap();
-        let pilot = Pilot::new(&problem, &setup);
-        let (Ok(Guess { size, misfit }), Ok(precision)) = (pilot.guess(), pilot.precision()) else {
-            panic!()
-        };
-        [size, misfit, precision]
-    }
-
-    /// It runs itself again, with the portable kernels.
-    #[test]
-    fn members_with_unlike_kernels_find_the_same() {
-        const EXPECTED: &str = "CHOLLA_TEST_FINDINGS";
-        let found = findings(Attempt::on_unlike_kernels);
-        if let Ok(expected) = std::env::var(EXPECTED) {
-            return assert_eq!(format!("{found:?}"), expected);
-        }
-        assert!(found.iter().zip(findings(|alike| alike)).all(|(a, b)| (a / b - 1.0).abs() < 1e-8));
-        let other = std::process::Command::new(std::env::current_exe().unwrap())
-            .arg("members_with_unlike_kernels_find_the_same")
-            .envs([(EXPECTED, format!("{found:?}")), ("CHOLLA_KERNELS", "portable".into())])
-            .output()
-            .unwrap();
-        let said = String::from_utf8_lossy(&other.stdout);
-        assert!(said.contains("1 passed"), "{said}");
     }
 }
