@@ -1,23 +1,10 @@
 //! A tile that is taking its updates.
 
-use std::ops::Range;
-
 use crate::buffer::Buffer;
 use crate::kernels::convert;
-use crate::kernels::update::{self, Part};
+use crate::kernels::update::{self, Part, Term};
 use crate::low_rank::{Pending, pairs_of_product};
-use crate::{Cast, Dense, Leading, Precision, has_fast_bf16};
-
-/// One update: `A[:, strips] B[:, strips]'`, with both operands in one precision.
-#[derive(Clone, Debug)]
-pub struct Term<'a> {
-    /// Has as many rows as the updated tile.
-    pub a: &'a Cast,
-    /// Has as many rows as the updated tile has columns.
-    pub b: &'a Cast,
-    /// The columns that take part, in units of [`STRIP`](crate::STRIP).
-    pub strips: Range<usize>,
-}
+use crate::{Dense, Leading, Precision, has_fast_bf16};
 
 /// A tile from which products are being subtracted.
 ///
@@ -83,7 +70,7 @@ impl Accumulator {
 
     fn subtract_pending(&mut self, precision: Precision) {
         if let Some(([a, b], strips)) = self.pending[precision as usize].take(precision) {
-            self.subtract(&[Term { a: a.whole(), b: b.whole(), strips: 0..strips }]);
+            self.subtract(&[Term { a: &a, b: &b, strips: 0..strips }]);
         }
     }
 

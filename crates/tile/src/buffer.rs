@@ -3,9 +3,8 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::slab::Block;
+pub(crate) use crate::slab::LINE;
 use crate::{PANEL, Precision, STRIP};
-
-pub(crate) const LINE: usize = 64;
 
 /// The size of a tile, without padding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,10 +7,9 @@ use bytes::Bytes;
 
 use crate::buffer::{Buffer, LINE, Shape};
 use crate::format::{from_bf16_pair, from_f16};
-use crate::kernels::convert;
-use crate::low_rank::{FORMATS, Profile, stored};
-use crate::wire::{Header, WireError};
-use crate::{Dense, Intact, PANEL, Precision, Square};
+use crate::pairs::{FORMATS, bytes_of_pairs};
+use crate::wire::{Header, WireError, dense_size};
+use crate::{Intact, PANEL, Precision, Square};
 
 /// An immutable tile in one precision. Clones share their memory.
 ///
@@ -71,21 +70,17 @@ impl Cast {
         self.header.formats != [0; 3]
     }
 
-    /// How many of its pairs each accuracy takes, if it has low rank.
-    pub fn profile(&self) -> Option<Profile> {
-        self.is_low_rank().then(|| stored::profile(self))
-    }
-
     /// Its bytes [on the wire](Self::to_wire), by the format of the numbers in them.
     pub fn bytes_by_precision(&self) -> impl Iterator<Item = (Precision, usize)> {
-        let pairs = stored::bytes_of_pairs(self);
+        let pairs = bytes_of_pairs(self.header.shape, self.header.formats);
         let rest = (self.precision(), self.header.size_on_wire() - pairs.iter().sum::<usize>());
         FORMATS.into_iter().zip(pairs).chain([rest]).filter(|&(_, bytes)| bytes > 0)
     }
 
     /// The bytes that such a dense tile takes, in memory, and at most on the wire.
+    #[inline]
     pub fn size(rows: usize, cols: usize, precision: Precision) -> usize {
-        LINE + Shape { rows, cols }.entries() * precision.bytes()
+        dense_size(Shape { rows, cols }, precision)
     }
 
     /// The format of the entries, or of the first pair.
@@ -139,7 +134,7 @@ impl Cast {
         &self.all_squares()[self.header.shape.squares_of(panel)]
     }
 
-    /// The numbers of a tile that was made by [`Dense::carrying_numbers`], and then some zeros.
+    /// The numbers of a tile that was made by [`Dense::carrying_numbers`](crate::Dense::carrying_numbers), and then some zeros.
     pub fn carried(&self) -> &[f64] {
         self.all_squares().as_flattened().as_flattened()
     }
@@ -161,11 +156,6 @@ impl Cast {
     /// The same for a tile in single, and nothing for any other.
     pub fn single_squares(&self) -> Option<&[crate::SingleSquare]> {
         (self.precision() == Precision::F32).then(|| self.buffer().entries())
-    }
-
-    /// A new work tile with exactly these values.
-    pub fn to_dense(&self) -> Dense {
-        Dense { shape: self.header.shape, buffer: convert::widened(self) }
     }
 
     /// The tile as bytes that any CPU can read. Only a triangular tile is copied for this.

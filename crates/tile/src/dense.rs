@@ -3,8 +3,7 @@
 use std::fmt;
 
 use crate::buffer::{Buffer, Shape};
-use crate::kernels::{convert, product, single_solve, triangular};
-use crate::{Cast, PANEL, Precision, STRIP, Singles, Square};
+use crate::{PANEL, STRIP, Square};
 
 /// A Cholesky factorization met a pivot that was not positive and finite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,13 +58,6 @@ impl Dense {
         Self { shape, buffer }
     }
 
-    /// `A B'`, with operands as in [`Self::add_product_transposed`].
-    pub fn product_transposed(a: &Cast, b: &Cast) -> Self {
-        let mut product = Self::zeros(a.rows(), b.rows());
-        product.add_product_transposed(1.0, a, b);
-        product
-    }
-
     /// The number of rows, without padding.
     pub fn rows(&self) -> usize {
         self.shape.rows
@@ -102,13 +94,13 @@ impl Dense {
         panels.take(shape.panels()).map(move |panel| &mut panel[..shape.cols])
     }
 
-    /// A tile that merely carries these squares, one part after another, for [`Cast::all_squares`] to give back.
+    /// A tile that merely carries these squares, one part after another, for [`Cast::all_squares`](crate::Cast::all_squares) to give back.
     pub fn carrying(parts: &[Vec<Square>]) -> Self {
         let (shape, buffer) = Buffer::carrying(parts);
         Self { shape, buffer }
     }
 
-    /// As [`Self::carrying`], for lists of numbers, which [`Cast::carried`] gives back.
+    /// As [`Self::carrying`], for lists of numbers, which [`Cast::carried`](crate::Cast::carried) gives back.
     pub fn carrying_numbers(parts: &[&[f64]]) -> Self {
         let count: usize = parts.iter().map(|part| part.len()).sum();
         let shape = Shape { rows: STRIP, cols: count.div_ceil(STRIP).max(1).next_multiple_of(STRIP) };
@@ -136,60 +128,6 @@ impl Dense {
     /// As [`Self::squares`]. The caller leaves the padding at zero.
     pub fn squares_mut(&mut self, panel: usize) -> &mut [Square] {
         &mut self.buffer.entries_mut()[self.shape.squares_of(panel)]
-    }
-
-    /// The sum of squares of each [`STRIP`](crate::STRIP) of columns. The bits are the same on every CPU.
-    pub fn strip_squares(&self) -> Vec<f64> {
-        convert::strip_squares(self)
-    }
-
-    /// Adds a double tile of the same shape.
-    pub fn add(&mut self, other: &Cast) {
-        assert_eq!((other.header.shape, other.precision()), (self.shape, Precision::F64));
-        convert::add_doubles(self.buffer.entries_mut(), other.buffer().entries());
-    }
-
-    /// Replaces the tile by its lower Cholesky factor. Reads the lower half and zeroes the upper.
-    /// After an error the entries are arbitrary.
-    pub fn cholesky(&mut self) -> Result<(), Pivot> {
-        triangular::cholesky(self)
-    }
-
-    /// `self <- self inv(L)'`, by substitution, for a lower triangular double `L`.
-    pub fn solve_transposed(&mut self, l: &Cast) {
-        triangular::solve::<true>(self, l);
-    }
-
-    /// `self inv(L)'` in single arithmetic, for an `L` in single: twice as fast.
-    pub fn solved_in_single(&self, l: &Cast) -> Singles {
-        Singles { shape: self.shape, buffer: single_solve::solved(self, l) }
-    }
-
-    /// `self <- self inv(L)`, by substitution, for a lower triangular double `L`.
-    pub fn solve(&mut self, l: &Cast) {
-        triangular::solve::<false>(self, l);
-    }
-
-    /// `self += alpha A B'` in double arithmetic. `A` is double; `B` has any precision and is widened exactly.
-    pub fn add_product_transposed(&mut self, alpha: f64, a: &Cast, b: &Cast) {
-        product::add::<true>(self, alpha, a, b);
-    }
-
-    /// `self += A B'` for a double `B` that is never stored: `fill` writes all of each panel, as for
-    /// [`Self::from_panels`], and the panel is used while it is in cache. The tile that the caller will read
-    /// `next` is fetched meanwhile.
-    pub fn add_generated_product(
-        &mut self,
-        a: &Cast,
-        mut fill: impl FnMut(usize, &mut [[f64; PANEL]]),
-        next: Option<&Cast>,
-    ) {
-        product::add_generated(self, a, &mut fill, next);
-    }
-
-    /// `self += alpha A B`, with operands as in [`Self::add_product_transposed`].
-    pub fn add_product(&mut self, alpha: f64, a: &Cast, b: &Cast) {
-        product::add::<false>(self, alpha, a, b);
     }
 }
 

@@ -13,6 +13,7 @@
 compile_error!("tiles travel as they lie in memory, which must be little-endian");
 
 mod accumulator;
+mod algebra;
 mod alike;
 mod buffer;
 mod cast;
@@ -22,7 +23,9 @@ mod format;
 mod kernels;
 mod low_rank;
 mod original;
+mod pairs;
 mod precision;
+mod products;
 mod scalar;
 mod sealed;
 mod singles;
@@ -32,7 +35,7 @@ mod tests;
 mod twofold;
 mod wire;
 
-pub use accumulator::{Accumulator, Term};
+pub use accumulator::Accumulator;
 pub use alike::LastUnknowns;
 pub use buffer::Doubles;
 pub use cast::Cast;
@@ -53,6 +56,7 @@ pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use kernels::trace::{Trace, trace_of_form, unchecked_trace_of_form};
 pub use kernels::twofold::vectorized;
+pub use kernels::update::Term;
 pub use low_rank::{Factors, Leading, Profile};
 pub use original::{Original, Widening};
 pub use precision::Precision;

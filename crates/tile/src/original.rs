@@ -48,14 +48,7 @@ impl Intact for Original {
 impl Original {
     /// Finishes a tile with one correct rounding of each entry. A double tile stays where it lies.
     pub fn new(tile: Dense, precision: Precision) -> Self {
-        let Dense { shape, mut buffer } = tile;
-        let mut scale = Scale::default();
-        if precision == Precision::F64 {
-            convert::flush_doubles(buffer.entries_mut());
-        } else {
-            (buffer, scale) = convert::narrowed(&buffer, precision);
-        }
-        Self::holding(Cast::new(Header::dense(shape, precision, scale), buffer))
+        Self::holding(tile.finished(precision))
     }
 
     /// Finishes a tile that only carries its numbers. They are kept bit for bit, however tiny.

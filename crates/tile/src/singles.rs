@@ -2,7 +2,6 @@
 
 use crate::SingleSquare;
 use crate::buffer::{Buffer, Shape};
-use crate::kernels::convert;
 
 /// The result of [`Dense::solved_in_single`](crate::Dense::solved_in_single), say, on its way to becoming an
 /// [`Original`](crate::Original). It was computed in single, and is no copy of a wider tile.
@@ -16,10 +15,5 @@ impl Singles {
     pub fn carrying(parts: &[Vec<SingleSquare>]) -> Self {
         let (shape, buffer) = Buffer::carrying(parts);
         Self { shape, buffer }
-    }
-
-    /// The sum of squares of each [`STRIP`](crate::STRIP) of columns, to single precision.
-    pub fn strip_squares(&self) -> Vec<f64> {
-        convert::strip_squares_of_singles(self)
     }
 }

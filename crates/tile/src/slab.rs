@@ -11,7 +11,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytes::BytesMut;
 
-use crate::buffer::LINE;
+/// The bytes in a cache line.
+pub(crate) const LINE: usize = 64;
 
 const SLAB_BYTES: usize = 8 << 20;
 const MOST_BLOCKS: usize = 64;

@@ -4,8 +4,8 @@ use bytemuck::{Pod, Zeroable};
 
 use crate::buffer::{LINE, Shape};
 use crate::format::Scale;
-use crate::low_rank::{Formats, stored};
-use crate::{Cast, PANEL, Precision, STRIP};
+use crate::pairs::{self, Formats};
+use crate::{PANEL, Precision, STRIP};
 
 const MAGIC: [u8; 5] = *b"tile1";
 /// Far beyond any tile in use, and small enough that sizes cannot overflow.
@@ -67,8 +67,8 @@ impl Header {
     /// The bytes of the tile, with this header.
     pub fn size(self) -> usize {
         match self.formats {
-            [0, 0, 0] => Cast::size(self.shape.rows, self.shape.cols, self.precision),
-            formats => stored::size(self.shape, formats),
+            [0, 0, 0] => dense_size(self.shape, self.precision),
+            formats => pairs::size(self.shape, formats),
         }
     }
 
@@ -124,4 +124,10 @@ impl Header {
         }
         Ok(header)
     }
+}
+
+/// The bytes of a dense tile, with its header.
+#[inline]
+pub(crate) fn dense_size(shape: Shape, precision: Precision) -> usize {
+    LINE + shape.entries() * precision.bytes()
 }

@@ -14,17 +14,19 @@ const DEPTH: usize = 8;
 /// Up to this many rows are cheaper to multiply one by one than as a panel with padding.
 const FEW_ROWS: usize = 3;
 
-/// `c += alpha A B'` if `TRANSPOSED`, or else `c += alpha A B`.
+/// `c += alpha A B'` if `TRANSPOSED`, or else `c += alpha A B`, for a dense `B`.
 pub(crate) fn add<const TRANSPOSED: bool>(c: &mut Dense, alpha: f64, a: &Cast, b: &Cast) {
-    let (depth, cols) = if TRANSPOSED { (b.cols(), b.rows()) } else { (b.rows(), b.cols()) };
-    assert_eq!(a.precision(), Precision::F64, "the left operand is double");
-    assert_eq!((a.rows(), a.cols(), c.cols()), (c.rows(), depth, cols), "{a:?} and {b:?} must fit {c:?}");
-    if b.is_low_rank() {
-        return crate::low_rank::add_product::<TRANSPOSED>(c, alpha, a, b);
-    } else if TRANSPOSED && c.rows() <= FEW_ROWS {
+    assert_fit::<TRANSPOSED>(c, a, b);
+    if TRANSPOSED && c.rows() <= FEW_ROWS {
         return Family::current().run(RowByRow(Product { c, alpha, a, b }));
     }
     Family::current().run(Product::<TRANSPOSED> { c, alpha, a, b });
+}
+
+pub(crate) fn assert_fit<const TRANSPOSED: bool>(c: &Dense, a: &Cast, b: &Cast) {
+    let (depth, cols) = if TRANSPOSED { (b.cols(), b.rows()) } else { (b.rows(), b.cols()) };
+    assert_eq!(a.precision(), Precision::F64, "the left operand is double");
+    assert_eq!((a.rows(), a.cols(), c.cols()), (c.rows(), depth, cols), "{a:?} and {b:?} must fit {c:?}");
 }
 
 /// A product whose shapes have been checked.

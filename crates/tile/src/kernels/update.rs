@@ -14,7 +14,18 @@ use super::simd::{AddTo, Isa};
 #[cfg(target_arch = "x86_64")]
 use super::{amx, family::Kind, x86::Bf16Pairs};
 use crate::buffer::{Scratch, Shape};
-use crate::{Cast, PANEL, Precision, STRIP, Term};
+use crate::{Cast, PANEL, Precision, STRIP};
+
+/// One update: `A[:, strips] B[:, strips]'`, with both operands in one precision.
+#[derive(Clone, Debug)]
+pub struct Term<'a> {
+    /// Has as many rows as the updated tile.
+    pub a: &'a Cast,
+    /// Has as many rows as the updated tile has columns.
+    pub b: &'a Cast,
+    /// The columns that take part, in units of [`STRIP`].
+    pub strips: Range<usize>,
+}
 
 /// The most columns in a batch. A band of A, this deep, stays in the first-level cache while B streams past.
 const DEPTH: usize = 128;

@@ -2,7 +2,7 @@
 //! (Martinsson and Voronin, 2016). Each block is subtracted from the tile, so the error is measured and not estimated.
 
 use crate::kernels::convert::keep_lanes_together;
-use crate::{Cast, Dense, Original, PANEL, Precision, Strided, add_matrix_product, vectorized};
+use crate::{Cast, Dense, PANEL, Precision, Strided, add_matrix_product, vectorized};
 
 /// Sixteen vectors side by side.
 type Block = Vec<[f64; PANEL]>;
@@ -57,7 +57,7 @@ impl Factors {
         let mut v = self.v.clone();
         match l.precision() {
             Precision::F64 => v.solve_transposed(l),
-            _ => v.solve_transposed(Original::from(l.to_dense()).whole()),
+            _ => v.solve_transposed(&l.to_dense().finished(Precision::F64)),
         }
         Self { u: self.u.clone(), v }
     }

@@ -20,4 +20,3 @@ pub use self::compress::Factors;
 pub use self::product::Leading;
 pub(crate) use self::product::{Pending, add_product, pairs_of_product};
 pub use self::profile::Profile;
-pub(crate) use self::profile::{FORMATS, Formats};

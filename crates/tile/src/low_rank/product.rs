@@ -3,8 +3,10 @@
 //! The product of two is `U_a (V_a' V_b) U_b'`. The *core* in the middle is small, and often much smaller in norm and in
 //! rank than its factors suggest. It is worked out in double, and only the outer product may be done in a lower precision.
 
-use super::stored::{self, Side};
-use crate::{Cast, Dense, Original, PANEL, Precision, STRIP, Strided, add_matrix_product, vectorized};
+use super::stored;
+use crate::kernels::product as dense_product;
+use crate::pairs::{self, Side};
+use crate::{Cast, Dense, PANEL, Precision, STRIP, Strided, add_matrix_product, vectorized};
 
 /// Pairs are subtracted from a tile this many at a time, so that the tile is not read for each.
 const BATCH: usize = STRIP;
@@ -44,7 +46,7 @@ impl Pairs {
 pub(crate) fn pairs_of_product(a: Leading, b: Leading, tolerance: f64) -> Pairs {
     assert_eq!(a.tile.cols(), b.tile.cols(), "the tiles of a product have as many columns");
     let [a, b] =
-        [a, b].map(|it| Leading { rank: it.rank.max(1).min(stored::rank(it.tile.header.formats)), ..it });
+        [a, b].map(|it| Leading { rank: it.rank.max(1).min(pairs::rank(it.tile.header.formats)), ..it });
     if !b.tile.is_low_rank() || a.tile.is_low_rank() && a.rank < b.rank {
         assert!(a.tile.is_low_rank(), "two dense tiles are multiplied as a term");
         let Pairs { sides: [y, x], sizes } = pairs_of_product(b, a, tolerance);
@@ -142,8 +144,9 @@ fn sizes_above(squares: &[f64], tolerance: f64) -> Vec<f64> {
 /// `(A V) U'`.
 fn with_dense(a: &Cast, b: Leading, tolerance: f64) -> Pairs {
     let (v, length) = (stored::vectors(b.tile, Side::V, b.rank), stored::length(b.tile, Side::V));
-    let v = Original::from(Dense::from_fn(b.rank, a.cols(), |pair, c| v[pair * length + c]));
-    let (product, length) = (Dense::product_transposed(v.whole(), a), a.rows().next_multiple_of(PANEL));
+    let v = Dense::from_fn(b.rank, a.cols(), |pair, c| v[pair * length + c]).finished(Precision::F64);
+    let (mut product, length) = (Dense::zeros(v.rows(), a.rows()), a.rows().next_multiple_of(PANEL));
+    dense_product::add::<true>(&mut product, 1.0, &v, a);
     let mut x = vec![0.0; b.rank * length];
     for (panel, vectors) in product.panels().zip(x.chunks_mut(PANEL * length)) {
         for (lane, vector) in vectors.chunks_mut(length).enumerate() {
@@ -175,16 +178,16 @@ impl Pending {
     }
 
     /// The two sides, if there are any pairs, and how many strips of them are in use.
-    pub fn take(&mut self, precision: Precision) -> Option<([Original; 2], usize)> {
+    pub fn take(&mut self, precision: Precision) -> Option<([Cast; 2], usize)> {
         let Self { sides, count } = std::mem::take(self);
-        Some((sides?.map(|side| Original::new(side, precision)), count.div_ceil(STRIP)))
+        Some((sides?.map(|side| side.finished(precision)), count.div_ceil(STRIP)))
     }
 }
 
 /// `c += alpha A B'` if `TRANSPOSED`, or else `c += alpha A B`, for a `B` of low rank. All arithmetic is in double.
 pub(crate) fn add_product<const TRANSPOSED: bool>(c: &mut Dense, alpha: f64, a: &Cast, b: &Cast) {
     let sides = if TRANSPOSED { [Side::V, Side::U] } else { [Side::U, Side::V] };
-    let rank = stored::rank(b.header.formats);
+    let rank = pairs::rank(b.header.formats);
     let [inner, outer] = sides.map(|side| (stored::vectors(b, side, rank), stored::length(b, side)));
     for (p, panel) in c.panels_mut().enumerate() {
         let (mut weights, rows) = (vec![0.0; rank * PANEL], a.squares(p).as_flattened().as_flattened());

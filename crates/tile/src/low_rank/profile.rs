@@ -2,14 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::stored;
 use crate::Precision;
 use crate::buffer::Shape;
-
-/// The formats of a tile's pairs, in the order in which they are stored.
-pub(crate) const FORMATS: [Precision; 3] = [Precision::F64, Precision::F32, Precision::F16];
-/// How many pairs a tile has in each of those.
-pub(crate) type Formats = [u16; 3];
+use crate::pairs::{self, Formats};
 
 /// Each grade is four times as accurate as the one before.
 const GRADES: usize = 20;
@@ -43,7 +38,7 @@ impl Profile {
 
     /// The [size](crate::Cast::bytes) of the tile's cast to `precision`.
     pub fn bytes(&self, rows: usize, cols: usize, precision: Precision) -> usize {
-        stored::size(Shape { rows, cols }, self.formats_in(precision))
+        pairs::size(Shape { rows, cols }, self.formats_in(precision))
     }
 
     /// A narrowed tile is as accurate as its precision's roundoff, relative to its norm. So it leaves out the pairs below

@@ -3,30 +3,17 @@
 //! After the header come the norms of the pairs, in double, and then the pairs: `u` and then `v`, each padded to whole
 //! panels. A `v` is divided by a power of two near its length, so that every format has the range for it.
 
-use std::ops::Range;
-
 use super::profile::tails;
-use super::{FORMATS, Factors, Formats, Profile};
+use super::{Factors, Profile};
 use crate::buffer::{Buffer, LINE, Shape};
 use crate::format::{DOUBLE_FLOOR, Scale, flush, power_of_two, to_f16, to_f32};
 use crate::kernels::convert::widen_halves;
+use crate::pairs::{FORMATS, Formats, Side, entries, rank, size, start_of};
 use crate::wire::Header;
 use crate::{Cast, PANEL, Precision, vectorized};
 
 /// No scaled entry is above 2. Those in binary16 are stored times this, so that the small ones are not subnormal.
 const HALF_GAIN: f64 = power_of_two(14);
-
-/// One of a pair's two vectors.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Side {
-    U,
-    V,
-}
-
-/// The bytes of such a tile, with its header.
-pub(crate) fn size(shape: Shape, formats: Formats) -> usize {
-    LINE + start_of(shape, formats, rank(formats))
-}
 
 /// Rounds each pair once, to the precision that `format` gives for the norm of it and all later pairs.
 pub(crate) fn keep(factors: &Factors, format: impl Fn(f64) -> Precision) -> Cast {
@@ -48,14 +35,15 @@ pub(crate) fn narrowed(whole: &Cast, precision: Precision) -> Cast {
     pack(header, &sizes(whole)[..rank(formats)], |side, pair, vector| read(whole, side, pair, vector))
 }
 
-pub(crate) fn profile(tile: &Cast) -> Profile {
-    Profile::new(sizes(tile), tile.header.formats)
+impl Cast {
+    /// How many of its pairs each accuracy takes, if it has low rank.
+    pub fn profile(&self) -> Option<Profile> {
+        self.is_low_rank().then(|| profile(self))
+    }
 }
 
-/// The bytes of the pairs in each of the [`FORMATS`].
-pub(crate) fn bytes_of_pairs(tile: &Cast) -> [usize; 3] {
-    let Header { shape, formats, .. } = tile.header;
-    std::array::from_fn(|nth| usize::from(formats[nth]) * entries(shape, Side::V).end * FORMATS[nth].bytes())
+fn profile(tile: &Cast) -> Profile {
+    Profile::new(sizes(tile), tile.header.formats)
 }
 
 /// One side of the first `rank` pairs, exactly, a vector after another. Each has the [`length`] of that side.
@@ -71,28 +59,8 @@ pub(super) fn length(tile: &Cast, side: Side) -> usize {
     entries(tile.header.shape, side).len()
 }
 
-pub(crate) fn rank(formats: Formats) -> usize {
-    formats.into_iter().map(usize::from).sum()
-}
-
 fn sizes(tile: &Cast) -> &[f64] {
     bytemuck::cast_slice(&tile.body()[..rank(tile.header.formats) * size_of::<f64>()])
-}
-
-/// Where a side is among the entries of a pair.
-fn entries(shape: Shape, side: Side) -> Range<usize> {
-    let [rows, cols] = [shape.rows, shape.cols].map(|len| len.next_multiple_of(PANEL));
-    if side == Side::U { 0..rows } else { rows..rows + cols }
-}
-
-/// The bytes between the header and a pair.
-fn start_of(shape: Shape, formats: Formats, pair: usize) -> usize {
-    let (mut start, mut left) = ((rank(formats) * size_of::<f64>()).next_multiple_of(LINE), pair);
-    for (count, format) in formats.into_iter().zip(FORMATS) {
-        let before = left.min(count.into());
-        (start, left) = (start + before * entries(shape, Side::V).end * format.bytes(), left - before);
-    }
-    start
 }
 
 fn format_of(formats: Formats, pair: usize) -> Precision {
