@@ -4,11 +4,13 @@
 //! on the matrix. So elementary functions come from `libm`, not from the platform.
 
 mod effects;
+mod expansions;
 mod extension;
 mod family;
 mod generator;
 mod mean;
 mod model;
+mod octave;
 mod parameter;
 pub mod simulate;
 mod small_factor;

@@ -6,16 +6,18 @@
 use serde::{Serialize, Serializer};
 use tile::Twofold;
 
+/// The most by which rounding changes a double, as a share of it.
+pub(crate) const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// What summing the tables of two Matérns adds to the error of an entry, in roundoffs of their whole variance. No
 /// coefficient is changed by more than this many times its share of that (`journal/models.md`).
-pub(super) const SUM_ROUNDINGS: f64 = 2.0;
-pub(super) const PIECES: usize = 256;
-pub(super) const OCTAVE_SHIFT: u32 = 52;
-pub(super) const PIECE_SHIFT: u32 = OCTAVE_SHIFT - PIECES.ilog2();
-pub(super) const ARGUMENT_BITS: u64 = (1 << PIECE_SHIFT) - 1;
-pub(super) const HALF_WIDTH: f64 = 0.5 / PIECES as f64;
+pub(crate) const SUM_ROUNDINGS: f64 = 2.0;
+pub(crate) const PIECES: usize = 256;
+pub(crate) const OCTAVE_SHIFT: u32 = 52;
+pub(crate) const PIECE_SHIFT: u32 = OCTAVE_SHIFT - PIECES.ilog2();
+pub(crate) const ARGUMENT_BITS: u64 = (1 << PIECE_SHIFT) - 1;
+pub(crate) const HALF_WIDTH: f64 = 0.5 / PIECES as f64;
 /// The leading bits of a word that hold the cubic coefficient. The rest hold the quartic one.
-pub(super) const CUBIC_BITS: u32 = 36;
+pub(crate) const CUBIC_BITS: u32 = 36;
 /// A family is slow, so one longer polynomial is found for this many pieces, and they are cut from it.
 pub(crate) const GROUP: usize = 32;
 pub(crate) const GROUP_TERMS: usize = 15;
@@ -40,7 +42,7 @@ impl Serialize for Octave {
 }
 
 impl Octave {
-    pub(super) fn constant(value: f64) -> Box<Self> {
+    pub(crate) fn constant(value: f64) -> Box<Self> {
         Box::new(Self([Piece([value, 0.0, 0.0, 0.0]); PIECES]))
     }
 
@@ -54,7 +56,7 @@ impl Octave {
     }
 
     /// Adds another function. Rounding and packing the sums again costs [`SUM_ROUNDINGS`].
-    pub(super) fn add(&mut self, other: &Self) {
+    pub(crate) fn add(&mut self, other: &Self) {
         for (piece, other) in self.0.iter_mut().zip(&other.0) {
             let [a, b] = [*piece, *other].map(|Piece([constant, linear, square, shared])| {
                 [constant, linear, square, shared, f64::from_bits(shared.to_bits() << CUBIC_BITS), 0.0, 0.0]
@@ -67,7 +69,7 @@ impl Octave {
 
     /// The covariance at a squared distance in this octave. Every kernel gives these same bits.
     #[inline(always)]
-    pub(super) fn at(&self, squared_distance: f64) -> f64 {
+    pub(crate) fn at(&self, squared_distance: f64) -> f64 {
         let bits = squared_distance.to_bits();
         let Piece(lower) = self.0[(bits >> PIECE_SHIFT) as usize % PIECES];
         let argument = f64::from_bits(bits & ARGUMENT_BITS | 1f64.to_bits()) - (1.0 + HALF_WIDTH);

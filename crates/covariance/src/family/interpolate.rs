@@ -6,8 +6,8 @@
 
 use std::f64::consts::PI;
 
-use super::octave::{GROUP, GROUP_TERMS, HALF_WIDTH, Octave, PIECES, Series, group_middle, pieces};
-use super::profile::{Curve, Profile};
+use super::{Curve, Family, Scaled};
+use crate::octave::{GROUP, GROUP_TERMS, HALF_WIDTH, Octave, PIECES, Series, group_middle, pieces};
 
 /// Twice as many nodes as terms, so that the fit averages the family's rounding errors and does not magnify them.
 const NODES: usize = 2 * GROUP_TERMS + 2;
@@ -22,15 +22,15 @@ pub(crate) fn tolerance(accuracy: f64) -> f64 {
 }
 
 /// The octave from `t = start`, if it passes its check.
-pub(crate) fn octave(profile: &Profile, start: f64) -> Option<Box<Octave>> {
+pub(crate) fn octave(family: &(impl Family + ?Sized), scaled: &Scaled, start: f64) -> Option<Box<Octave>> {
     let chebyshev: [[f64; NODES]; GROUP_TERMS] = std::array::from_fn(|degree| {
         std::array::from_fn(|node| libm::cos(PI * (degree * (2 * node + 1)) as f64 / (2 * NODES) as f64))
     });
     let octave = Octave::from_groups(|group| {
-        let (value, rise) = fit(&chebyshev, |x| profile.curve_at(start * (group_middle(group) + x)));
-        Some(pieces(profile.factor, value, rise))
+        let (value, rise) = fit(&chebyshev, |x| scaled.curve_at(family, start * (group_middle(group) + x)));
+        Some(pieces(scaled.factor, value, rise))
     });
-    agrees(&octave, profile, start).then_some(octave)
+    agrees(&octave, family, scaled, start).then_some(octave)
 }
 
 /// The value of `curve` at 0, and a power series for how far it is from that value across a group.
@@ -54,17 +54,17 @@ fn fit(chebyshev: &[[f64; NODES]; GROUP_TERMS], curve: impl Fn(f64) -> f64) -> (
 }
 
 /// False also for anything that is not a number.
-fn agrees(octave: &Octave, profile: &Profile, start: f64) -> bool {
+fn agrees(octave: &Octave, family: &(impl Family + ?Sized), scaled: &Scaled, start: f64) -> bool {
     let ends = (0..PIECES).flat_map(|piece| {
         let edge = |piece: usize| 1.0 + piece as f64 / PIECES as f64;
         [edge(piece), edge(piece + 1).next_down()]
     });
     ends.into_iter().all(|mantissa| {
-        let exact = profile.curve_at(start * mantissa);
-        let allowed = match profile.curve {
-            Curve::Correlation => tolerance(profile.model.family().accuracy()),
+        let exact = scaled.curve_at(family, start * mantissa);
+        let allowed = match scaled.curve {
+            Curve::Correlation => tolerance(family.accuracy()),
             Curve::Slope | Curve::ByShape(_) => DERIVATIVE_TOLERANCE * exact.abs().max(1.0),
         };
-        profile.factor.mul_add(exact, -octave.at(mantissa)).abs() <= profile.factor.abs() * allowed
+        scaled.factor.mul_add(exact, -octave.at(mantissa)).abs() <= scaled.factor.abs() * allowed
     })
 }

@@ -2,13 +2,17 @@
 //!
 //! `CONTRIBUTING.md` says how to add one.
 
+mod curve;
+mod interpolate;
 #[cfg(test)]
 mod tests;
 
 use tile::Twofold;
 
+pub(crate) use self::curve::{Curve, NEGLIGIBLE, Scaled};
 use crate::Parameter;
-use crate::generator::{Expand, Octave, Profile, ROUNDOFF, interpolate};
+use crate::expansions::Expand;
+use crate::octave::{Octave, ROUNDOFF};
 
 /// A correlation that is valid in space is a mixture of `sin(r) / r`, for which `|t f'(t)|` is below this.
 const STEEPEST: f64 = 0.54;
@@ -88,11 +92,11 @@ pub trait Family: Sync {
         (libm::log2(loss(2.0 * NEAR) / loss(NEAR))).clamp(0.01, 1.0)
     }
 
-    /// If the profile's curve is a mixture of Gaussians `exp(-rate * t)`, a bound on the total weight, in size, of
+    /// If the curve is a mixture of Gaussians `exp(-rate * t)`, a bound on the total weight, in size, of
     /// those whose rates lie between these two. The first may be zero and the second infinite.
     ///
     /// The error bound of the far field is proved from these weights. A family without them is multiplied by every entry.
-    fn gaussian_weight(&self, _profile: &Profile, _rates: [f64; 2]) -> Option<f64> {
+    fn gaussian_weight(&self, _scaled: &Scaled, _rates: [f64; 2]) -> Option<f64> {
         None
     }
 
@@ -105,8 +109,8 @@ pub trait Family: Sync {
 
     /// One octave of the generator's table, from `t = start` to twice that, or `None` if a table would not be
     /// accurate enough there. The default interpolates the methods above and checks the result against them.
-    fn tabulate(&self, profile: &Profile, start: Twofold) -> Option<Box<Octave>> {
-        interpolate::octave(profile, start.hi)
+    fn tabulate(&self, scaled: &Scaled, start: Twofold) -> Option<Box<Octave>> {
+        interpolate::octave(self, scaled, start.hi)
     }
 
     /// A bound on the error of a generated correlation, where the squared distance is off by at most this many
@@ -115,9 +119,9 @@ pub trait Family: Sync {
         self.accuracy() + interpolate::tolerance(self.accuracy()) + STEEPEST * distance_roundings * ROUNDOFF
     }
 
-    /// The same for the table of a derivative, without the profile's factor. The default is the tolerance to which
+    /// The same for the table of a derivative, without its factor. The default is the tolerance to which
     /// [`Self::tabulate`] checks it, so [`Self::slope`] and [`Self::by_shape`] should be much more accurate than that.
-    fn derivative_accuracy(&self, _profile: &Profile, _distance_roundings: f64) -> f64 {
+    fn derivative_accuracy(&self, _scaled: &Scaled, _distance_roundings: f64) -> f64 {
         interpolate::DERIVATIVE_TOLERANCE
     }
 

@@ -192,7 +192,10 @@ fn interpolated_tables_agree_with_the_taylor_series() {
 #[test]
 fn only_octaves_that_polynomials_cannot_follow_go_without_a_table() {
     let has_table = |model: Model, start: f64| {
-        model.family().tabulate(&Profile::covariance(model), start.into()).is_some()
+        model
+            .family()
+            .tabulate(&crate::generator::Profile::covariance(model).scaled(), start.into())
+            .is_some()
     };
     assert!(!has_table(Model::of(&Askey), 0.7));
     for start in squared_distances(101) {

@@ -3,10 +3,8 @@
 mod diagonal;
 mod directed;
 mod fourth;
-pub(crate) mod interpolate;
 mod kernel;
-pub(crate) mod octave;
-pub(crate) mod precise;
+mod precise;
 mod profile;
 
 use std::ops::Range;
@@ -17,19 +15,16 @@ pub use diagonal::{NoiseLevels, StationNoise};
 use directed::Directed;
 use geometry::{Blur, PARTS, Sites};
 use kernel::{Column, Columns, Evaluator, Kernel, Rows, Table};
-pub(crate) use octave::Octave;
-use octave::{OCTAVE_SHIFT, SUM_ROUNDINGS};
 pub use precise::{Draw, Draws, Precise, Sample, Sampler, Sampling, Urn};
-pub(crate) use precise::{Expand, Expansions};
-pub(crate) use profile::{Curve, NEGLIGIBLE, Profile};
+pub(crate) use profile::Profile;
 use tile::{Dense, Intact, PANEL, Sealed, Twofold, checksum_of};
 
+use crate::family::Curve;
+use crate::octave::{OCTAVE_SHIFT, Octave, ROUNDOFF, SUM_ROUNDINGS};
 use crate::{BranchCut, Model, Role};
 
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
-/// The most by which rounding changes a double, as a share of it.
-pub(crate) const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 
 /// An entry of a [centred](Covariance::centred) covariance is off by this many roundoffs of itself, and by one more for each
 /// roundoff of the squared distance (Lemma 27 of `docs/method.md`).
@@ -189,7 +184,7 @@ impl Covariance {
     pub fn derivative_error(&self, sites: &Sites) -> f64 {
         let of_field = |profile: &Profile| {
             profile.factor.abs()
-                * profile.model.family().derivative_accuracy(profile, sites.distance_roundings())
+                * profile.model.family().derivative_accuracy(&profile.scaled(), sites.distance_roundings())
         };
         // Summing two tables rounds their coefficients again, which costs less than making them did.
         let tables = self.profiles.len() as f64 * self.profiles.iter().map(of_field).sum::<f64>();
@@ -212,7 +207,7 @@ impl Covariance {
         let of_field = |profile: &Profile| {
             let Profile { model, factor, .. } = profile;
             let in_ranges = rates.map(|rate| rate * model.range() * model.range());
-            Some(factor.abs() * model.family().gaussian_weight(profile, in_ranges)?)
+            Some(factor.abs() * model.family().gaussian_weight(&profile.scaled(), in_ranges)?)
         };
         let directed = |it: &Directed| {
             let fields = self.model.fields().map(|field| of_field(&Profile::covariance(field)));

@@ -3,26 +3,13 @@
 use serde::Serialize;
 use tile::Twofold;
 
-use super::octave::{OCTAVE_SHIFT, Octave};
+use crate::family::{Curve, Scaled};
+use crate::octave::{OCTAVE_SHIFT, Octave};
 use crate::{Model, Role};
-
-/// Smaller correlations become zero, which keeps subnormal numbers out of the factorization.
-pub(crate) const NEGLIGIBLE: f64 = 1e-30;
-
-/// Which of a family's functions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub(crate) enum Curve {
-    /// [`Family::correlation`](crate::Family::correlation).
-    Correlation,
-    /// [`Family::slope`](crate::Family::slope).
-    Slope,
-    /// [`Family::by_shape`](crate::Family::by_shape), with this index.
-    ByShape(usize),
-}
 
 /// Between two measurements, `factor * curve((distance / range)^2)`. A measurement with itself has `diagonal`.
 #[derive(Clone, Copy, Debug, Serialize)]
-pub struct Profile {
+pub(crate) struct Profile {
     pub(crate) model: Model,
     pub(crate) curve: Curve,
     pub(crate) factor: f64,
@@ -103,26 +90,26 @@ impl Profile {
         if exponent == 0 {
             Some(Octave::constant(self.at_zero()))
         } else if let Some(start) = self.start_of_octave(exponent) {
-            self.model.family().tabulate(self, start)
+            self.model.family().tabulate(&self.scaled(), start)
         } else {
             Some(Octave::constant(self.far_away()))
         }
     }
 
-    /// The curve at `t`, from the family itself, without the factor.
-    pub(super) fn curve_at(&self, t: f64) -> f64 {
-        let (family, shape) = (self.model.family(), self.model.shape());
-        let value = match self.curve {
-            Curve::Correlation => family.correlation(shape, t),
-            Curve::Slope => family.slope(shape, t),
-            Curve::ByShape(index) => family.by_shape(shape, index, t),
-        };
-        if value.abs() < NEGLIGIBLE { 0.0 } else { value }
+    /// What its family is asked about.
+    pub(crate) fn scaled(&self) -> Scaled<'_> {
+        Scaled {
+            shape: self.model.shape(),
+            curve: self.curve,
+            factor: self.factor,
+            is_centred: self.is_centred,
+        }
     }
 
     /// The value from the family itself, for where there is no table.
     #[cold]
     pub(super) fn at(&self, squared_distance: f64) -> f64 {
-        self.factor * self.curve_at(self.in_ranges(squared_distance)) + self.far_away()
+        self.factor * self.scaled().curve_at(self.model.family(), self.in_ranges(squared_distance))
+            + self.far_away()
     }
 }

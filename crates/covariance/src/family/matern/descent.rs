@@ -7,8 +7,7 @@
 
 use tile::{Twofold, vectorized};
 
-use crate::generator::Expansions;
-use crate::generator::precise::expansion_middle;
+use crate::expansions::{Expansions, expansion_middle};
 
 /// A descent starts at this `t` or more, and at least two steps up. What is left of its guess is then below 1e-34.
 const FAR: f64 = 8192.0;

@@ -10,8 +10,9 @@ use std::f64::consts::{E, TAU};
 use mixture::Mixture;
 use tile::Twofold;
 
-use super::{BranchCut, Family};
-use crate::generator::{Curve, Expand, Octave, Profile, ROUNDOFF};
+use super::{BranchCut, Curve, Family, Scaled};
+use crate::expansions::Expand;
+use crate::octave::{Octave, ROUNDOFF};
 use crate::{Domain, Parameter, Role, Search, Transform};
 
 pub(crate) struct Matern;
@@ -63,8 +64,8 @@ impl Family for Matern {
         shape[0]
     }
 
-    fn gaussian_weight(&self, profile: &Profile, rates: [f64; 2]) -> Option<f64> {
-        Some(weights::between(profile.curve, order(profile.model.shape()), rates))
+    fn gaussian_weight(&self, scaled: &Scaled, rates: [f64; 2]) -> Option<f64> {
+        Some(weights::between(scaled.curve, order(scaled.shape), rates))
     }
 
     /// At `t = -k^2` the imaginary part is `pi (k/2)^nu J_nu(k) / Gamma(nu)`, and `|J_nu(k)| <= (k/2)^nu / Gamma(nu + 1)`.
@@ -76,8 +77,8 @@ impl Family for Matern {
         Some(BranchCut { exponent: nu, imaginary, size: libm::pow(3.0, nu + 1.0) })
     }
 
-    fn tabulate(&self, profile: &Profile, start: Twofold) -> Option<Box<Octave>> {
-        Some(series::octave(profile, order(profile.model.shape()), start))
+    fn tabulate(&self, scaled: &Scaled, start: Twofold) -> Option<Box<Octave>> {
+        Some(series::octave(scaled, order(scaled.shape), start))
     }
 
     /// Lemma 9 of `docs/method.md`. With `p_k = |t^k f^(k) / k!|`, an entry is off by this many roundoffs: `2 p_0`
@@ -91,9 +92,9 @@ impl Family for Matern {
     }
 
     /// Lemma 23. Each curve is a mixture of Gaussians, and its error is in proportion to the sum of their weights' sizes.
-    fn derivative_accuracy(&self, profile: &Profile, distance_roundings: f64) -> f64 {
-        let nu = order(profile.model.shape());
-        let weight = match profile.curve {
+    fn derivative_accuracy(&self, scaled: &Scaled, distance_roundings: f64) -> f64 {
+        let nu = order(scaled.shape);
+        let weight = match scaled.curve {
             Curve::Correlation => 1.0,
             Curve::Slope => nu.sqrt(),
             Curve::ByShape(_) => (1.0 + nu).sqrt() / nu,

@@ -5,23 +5,23 @@ use std::array::from_fn;
 use tile::Twofold;
 
 use super::descent::Descent;
-use crate::generator::octave::{GROUP, GROUP_TERMS, Piece, Series, group_middle, piece_offset, pieces};
-use crate::generator::{Curve, NEGLIGIBLE, Octave, Profile};
+use crate::octave::{GROUP, GROUP_TERMS, Octave, Piece, Series, group_middle, piece_offset, pieces};
+use crate::family::{Curve, NEGLIGIBLE, Scaled};
 
 /// The derivative by the smoothness is a central difference in double-double, with this relative step. The error of
 /// that is below a third of a roundoff (Lemma 23 of `docs/method.md`).
 const STEP: f64 = 1.0 / (1_u64 << 31) as f64;
 
 /// All pieces are cut from values in double-double, so that their error can be proved.
-pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<Octave> {
+pub(super) fn octave(scaled: &Scaled, smoothness: f64, start: Twofold) -> Box<Octave> {
     let descent = |smoothness| Descent::to(smoothness, start);
-    match profile.curve {
-        Curve::Correlation if profile.is_centred => {
+    match scaled.curve {
+        Curve::Correlation if scaled.is_centred => {
             let descent = descent(smoothness);
             Octave::from_groups(|group| {
                 let f: [_; GROUP_TERMS] = descent.series(group_middle(group));
                 let Twofold { hi: value, lo: remainder } = f[0] - 1.0;
-                Some(pieces(profile.factor, value, from_fn(|k| if k == 0 { remainder } else { f[k].hi })))
+                Some(pieces(scaled.factor, value, from_fn(|k| if k == 0 { remainder } else { f[k].hi })))
             })
         }
         Curve::Correlation => {
@@ -31,12 +31,12 @@ pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<
                 let [value, fall] = descent.at(middle);
                 let series = taylor(smoothness, start, middle, value.hi, -fall.hi / middle);
                 (value.hi >= NEGLIGIBLE)
-                    .then(|| expand(smoothness, profile.factor, start, middle, value, &series))
+                    .then(|| expand(smoothness, scaled.factor, start, middle, value, &series))
             })
         }
         Curve::Slope => {
             let descent = descent(smoothness);
-            of_derivative(profile, |middle| {
+            of_derivative(scaled, |middle| {
                 let f: [_; GROUP_TERMS + 1] = descent.series(middle);
                 (f[0], from_fn(|k| (f[k + 1] * (middle * (k + 1) as f64) + f[k] * k as f64).hi))
             })
@@ -45,7 +45,7 @@ pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<
             // Adding or subtracting this step is exact.
             let step = (smoothness + STEP * smoothness) - smoothness;
             let descents = [smoothness - step, smoothness + step].map(descent);
-            of_derivative(profile, |middle| {
+            of_derivative(scaled, |middle| {
                 let [below, above] = descents.each_ref().map(|it| it.series::<GROUP_TERMS>(middle));
                 (above[0], from_fn(|k| ((above[k] - below[k]) / (2.0 * step)).hi))
             })
@@ -54,10 +54,10 @@ pub(super) fn octave(profile: &Profile, smoothness: f64, start: Twofold) -> Box<
 }
 
 /// `at` gives the correlation at the middle of a group, and the derivative's Taylor series there.
-fn of_derivative(profile: &Profile, at: impl Fn(f64) -> (Twofold, Series)) -> Box<Octave> {
+fn of_derivative(scaled: &Scaled, at: impl Fn(f64) -> (Twofold, Series)) -> Box<Octave> {
     Octave::from_groups(|group| {
         let (correlation, mut series) = at(group_middle(group));
-        (correlation.hi >= NEGLIGIBLE).then(|| pieces(profile.factor, std::mem::take(&mut series[0]), series))
+        (correlation.hi >= NEGLIGIBLE).then(|| pieces(scaled.factor, std::mem::take(&mut series[0]), series))
     })
 }
 

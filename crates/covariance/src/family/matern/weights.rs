@@ -3,7 +3,7 @@
 //! The correlation is the mean of `exp(-t / 4u)` for `u ~ Gamma(nu)`. Its slope has the same weights times
 //! `nu - u`, and its derivative by `nu` has them times `ln u - digamma(nu)`.
 
-use crate::generator::Curve;
+use crate::family::Curve;
 
 /// The most weight, in size, of the Gaussians whose rates `1 / 4u` lie between these two.
 pub(super) fn between(curve: Curve, nu: f64, rates: [f64; 2]) -> f64 {

@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use super::table::{OFFSET_MASK, OFFSET_SHIFT};
 use super::{Column, Columns, Offsets, PARTS, Passes, Rows, in_blocks};
 use crate::Covariance;
-use crate::generator::octave::{ARGUMENT_BITS, CUBIC_BITS, HALF_WIDTH};
+use crate::octave::{ARGUMENT_BITS, CUBIC_BITS, HALF_WIDTH};
 
 const WIDTH: usize = 4;
 

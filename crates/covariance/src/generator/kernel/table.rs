@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tile::checksum_of;
 
-use crate::generator::octave::{OCTAVE_SHIFT, Octave, PIECE_SHIFT, PIECES, Piece};
+use crate::octave::{OCTAVE_SHIFT, Octave, PIECE_SHIFT, PIECES, Piece};
 
 /// Distances from a millionth of the range to four thousand ranges.
 const SLOTS: usize = 64;

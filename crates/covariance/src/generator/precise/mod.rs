@@ -16,26 +16,13 @@ pub use sample::{Draw, Draws, Sample, Sampler, Sampling, Urn};
 use serde::{Serialize, Serializer};
 use tile::{Intact, PANEL, Sealed, Twofold, TwofoldColumn, vectorized};
 
-use super::octave::{OCTAVE_SHIFT, PIECE_SHIFT, PIECES};
 use super::{OCTAVES, Profile};
 use crate::Model;
+use crate::expansions::{EXPANSIONS, Expand, Expansions, TERMS, expansion_middle};
+use crate::octave::{OCTAVE_SHIFT, PIECE_SHIFT, PIECES};
 
-/// The parts of an octave that have a Taylor series each. The argument is then at most 1/64.
-const EXPANSIONS: usize = 32;
-const TERMS: usize = 16;
 /// A product generates this many columns at a time, which stay in the nearest cache.
 const BLOCK_COLUMNS: usize = 64;
-
-/// Taylor series of a correlation in the mantissa of the squared distance, about [each middle](expansion_middle).
-pub(crate) type Expansions = [[Twofold; TERMS]; EXPANSIONS];
-
-/// Gives them for a shape, over the octave from some `t`.
-pub(crate) type Expand = fn(&[f64], Twofold) -> Box<Expansions>;
-
-/// The mantissa at the middle of a part of an octave.
-pub(crate) fn expansion_middle(index: usize) -> f64 {
-    1.0 + (index as f64 + 0.5) / EXPANSIONS as f64
-}
 
 /// Some consecutive sites.
 type Points<'a> = (&'a Sites, Range<usize>);

@@ -5,9 +5,9 @@
 use serde::Serialize;
 use tile::{PANEL, Twofold, TwofoldColumn};
 
-use super::TERMS;
+use crate::expansions::TERMS;
 use crate::generator::kernel::{Line, transposed};
-use crate::generator::octave::{HALF_WIDTH, OCTAVE_SHIFT, PIECES};
+use crate::octave::{HALF_WIDTH, OCTAVE_SHIFT, PIECES};
 
 const DEGREE: usize = 6;
 const UPPER_HALF: u64 = u64::MAX << 32;
