@@ -3,6 +3,7 @@
 //! Every result has the same bits on every CPU, because nodes that never compare notes must agree on the order.
 
 mod dataset;
+mod input;
 mod interrupt;
 pub mod longitudes;
 mod marks;
@@ -10,7 +11,8 @@ mod order;
 mod sites;
 pub mod stored;
 
-pub use dataset::{CellProblem, Census, Columns, DataError, Dataset, MAX_ROWS, Source, Table};
+pub use dataset::{Census, Dataset};
+pub use input::{CellProblem, Columns, DataError, MAX_ROWS, Source, Table};
 pub use interrupt::{checkpoint, interruptible};
 pub use marks::{Anisotropy, Centre, MarkedSites, Marks, Metric, Numbering, TIME};
 pub use order::{

@@ -1,33 +1,14 @@
 //! Measurements read from CSV. Every row is used, or the file is refused.
 
-mod columns;
-mod error;
-mod table;
-
-use std::fmt::Debug;
-use std::io::BufRead;
 use std::sync::Arc;
-
-pub use columns::Columns;
-pub use error::{CellProblem, DataError};
-pub use table::{MAX_ROWS, Table};
 
 use tile::{Intact, Sealed};
 
+use crate::input::{
+    Columns, DataError, Domain, Source, Table, columns, coordinate, latitude, longitude, measurement,
+};
 use crate::marks::{Directions, Distinct};
-use crate::{Centre, MarkedSites, Metric, Sites};
-
-/// A plain or gzipped CSV file that can be read any number of times.
-pub trait Source: Debug + Send + Sync {
-    /// The file from its start.
-    fn open(&self) -> Box<dyn BufRead + '_>;
-}
-
-impl Source for Vec<u8> {
-    fn open(&self) -> Box<dyn BufRead + '_> {
-        Box::new(self.as_slice())
-    }
-}
+use crate::{Centre, MarkedSites, Marks, Metric, Sites};
 
 /// What must be known of a dataset to plan an evaluation.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -234,12 +215,18 @@ impl Dataset {
         columns::read(self.table()?, names, measurement)
     }
 
-    pub(crate) fn column(&self, name: &str, domain: Domain) -> Result<Vec<f64>, DataError> {
-        Ok(columns::read(self.table()?, &[name.into()], domain)?.remove(0))
-    }
-
-    pub(crate) fn table(&self) -> Result<Table<'_>, DataError> {
+    fn table(&self) -> Result<Table<'_>, DataError> {
         Ok(Table::open(self.source.open())?.thinned(self.thinning))
+    }
+}
+
+impl MarkedSites {
+    /// Reads the columns that the marks name, and the times if they are wanted.
+    pub fn read(dataset: &Dataset, marks: &Marks, has_time: bool) -> Result<Self, DataError> {
+        if marks.centre.is_some() && !dataset.is_geographic() {
+            return Err(DataError::CentreInPlane);
+        }
+        Self::of_table(&dataset.sites, || dataset.table(), marks, has_time)
     }
 }
 
@@ -292,30 +279,3 @@ fn sites(geographic: bool, points: Vec<[f64; 3]>) -> Sites {
 
 /// The columns that hold the coordinates.
 type Axes = &'static [(&'static str, Domain)];
-
-/// Says what is wrong with a finite number in some column, if anything.
-pub(crate) type Domain = fn(f64) -> Option<CellProblem>;
-
-fn measurement(number: f64) -> Option<CellProblem> {
-    (number.abs() > 1e100).then_some(CellProblem::TooLarge)
-}
-
-pub(crate) fn variance(number: f64) -> Option<CellProblem> {
-    (number < 0.0).then_some(CellProblem::Negative).or_else(|| measurement(number))
-}
-
-/// Within these limits no squared distance overflows or underflows, even in units of the range.
-pub(crate) fn coordinate(number: f64) -> Option<CellProblem> {
-    if number.abs() > 1e50 {
-        return Some(CellProblem::TooLarge);
-    }
-    (number != 0.0 && number.abs() < 1e-80).then_some(CellProblem::TooSmall)
-}
-
-fn longitude(degrees: f64) -> Option<CellProblem> {
-    (degrees.abs() > 360.0).then_some(CellProblem::Longitude).or_else(|| coordinate(degrees))
-}
-
-fn latitude(degrees: f64) -> Option<CellProblem> {
-    (degrees.abs() > 90.0).then_some(CellProblem::Latitude).or_else(|| coordinate(degrees))
-}

@@ -55,7 +55,7 @@ impl Columns {
     }
 }
 
-pub(super) fn read(mut table: Table, names: &[String], domain: Domain) -> Result<Vec<Vec<f64>>, DataError> {
+pub(crate) fn read(mut table: Table, names: &[String], domain: Domain) -> Result<Vec<Vec<f64>>, DataError> {
     let places = names.iter().map(|name| table.find(name)).collect::<Result<Vec<_>, _>>()?;
     let mut columns = vec![Vec::new(); names.len()];
     while !names.is_empty() && table.advance()? {

@@ -52,7 +52,7 @@ impl<'a> Table<'a> {
 
     /// Passes over all but about one row in this many. Those that it keeps are evenly spread, and in no fixed step, which
     /// might fall in with that of a grid.
-    pub(super) fn thinned(self, thinning: u64) -> Self {
+    pub(crate) fn thinned(self, thinning: u64) -> Self {
         Self { thinning, ..self }
     }
 
@@ -108,7 +108,7 @@ impl<'a> Table<'a> {
         self.number(column, super::measurement)
     }
 
-    pub(super) fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
+    pub(crate) fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
         let text = self.text(column);
         let problem = match text.parse::<f64>() {
             Ok(number) if number.is_finite() && domain(number).is_none() => return Ok(number),

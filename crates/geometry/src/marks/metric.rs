@@ -5,8 +5,9 @@
 
 use tile::Twofold;
 
+use super::MarkedSites;
 use super::separation::separation;
-use super::{MarkedSites, Stack};
+use crate::sites::Stack;
 use crate::sites::sphere::sin_cos;
 use crate::{Blur, DataError, Sites};
 

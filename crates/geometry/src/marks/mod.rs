@@ -10,7 +10,6 @@ mod levels;
 mod metric;
 mod repeats;
 mod separation;
-mod stack;
 
 use std::sync::Arc;
 
@@ -24,9 +23,8 @@ pub(crate) use self::centre::Directions;
 use self::labels::{Labels, Spellings};
 use self::metric::Extent;
 pub(crate) use self::repeats::Distinct;
-pub(crate) use self::stack::Stack;
-use crate::dataset::{coordinate, variance};
-use crate::{Columns, DataError, Dataset, Paged, Sites};
+use crate::input::{columns, coordinate, variance};
+use crate::{Columns, DataError, Paged, Sites, Table};
 
 /// The column that a model in space and time reads.
 pub const TIME: &str = "time";
@@ -78,16 +76,20 @@ pub struct MarkedSites {
 }
 
 impl MarkedSites {
-    /// Reads the columns that the marks name, and the times if they are wanted.
-    pub fn read(dataset: &Dataset, marks: &Marks, has_time: bool) -> Result<Self, DataError> {
-        if marks.centre.is_some() && !dataset.is_geographic() {
-            return Err(DataError::CentreInPlane);
-        }
-        let noise = marks.noise.as_ref().map(|name| dataset.column(name, variance)).transpose()?;
-        let times = has_time.then(|| dataset.column(TIME, coordinate)).transpose()?;
+    /// These `sites`, with the marks of their rows. The table is opened once for each column.
+    pub(crate) fn of_table<'a>(
+        sites: &Sites,
+        open: impl Fn() -> Result<Table<'a>, DataError>,
+        marks: &Marks,
+        has_time: bool,
+    ) -> Result<Self, DataError> {
+        let column =
+            |name: &str, domain| columns::read(open()?, &[name.into()], domain).map(|mut all| all.remove(0));
+        let noise = marks.noise.as_ref().map(|name| column(name, variance)).transpose()?;
+        let times = has_time.then(|| column(TIME, coordinate)).transpose()?;
         let [replicates, groups] = [&marks.replicate, &marks.effects]
-            .map(|name| name.as_ref().map(|name| labelled(dataset, name, marks.checks_labels)).transpose());
-        Ok(Self::new(dataset.sites().clone().with_noise(noise), times, [replicates?, groups?], marks.clone()))
+            .map(|name| name.as_ref().map(|name| labelled(open()?, name, marks.checks_labels)).transpose());
+        Ok(Self::new(sites.clone().with_noise(noise), times, [replicates?, groups?], marks.clone()))
     }
 
     /// Sites of one replicate, with a time for each or for none.
@@ -188,8 +190,7 @@ impl Intact for MarkedSites {
 }
 
 /// The number of each row's label in a column, and of each label.
-fn labelled(dataset: &Dataset, name: &str, is_checked: bool) -> Result<(Vec<u32>, Labels), DataError> {
-    let mut table = dataset.table()?;
+fn labelled(mut table: Table, name: &str, is_checked: bool) -> Result<(Vec<u32>, Labels), DataError> {
     let (column, mut numbers, mut labels) = (table.find(name)?, Vec::new(), Labels::default());
     let mut spellings = Spellings::default();
     while table.advance()? {

@@ -3,6 +3,7 @@
 mod bounds;
 mod shell;
 pub(crate) mod sphere;
+mod stack;
 mod storing;
 
 use std::ops::Range;
@@ -12,8 +13,8 @@ use shell::Shell;
 pub use sphere::{EARTH_RADIUS_KM, precise_sin_cos};
 use tile::{Intact, PANEL, Twofold};
 
+pub(crate) use self::stack::Stack;
 use crate::Paged;
-use crate::marks::Stack;
 use crate::stored::CHUNK;
 
 /// A point's three coordinates, then what rounding took from each.
