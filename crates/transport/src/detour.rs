@@ -4,6 +4,7 @@
 //! when the whole network is slow it adds a few dials a node, however many links are silent.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -12,8 +13,8 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
-use crate::endpoint::Shared;
-use crate::link::Route;
+use crate::route::Route;
+use crate::shared::Shared;
 use crate::stream::Stream;
 use crate::{Error, Peer, handshake, relay};
 
@@ -32,66 +33,64 @@ enum Circle {
     Hubs,
 }
 
-/// Bounds the tries that an endpoint has under way, over all its links.
+/// An endpoint's searches. Their tries are bounded over all its links.
 pub(crate) struct Searches {
+    shared: Arc<Shared>,
+    /// Lists the links that have lately been answered without a relay.
+    answering: Box<dyn Fn() -> Vec<Route> + Send + Sync>,
     partners: Semaphore,
     hubs: Semaphore,
 }
 
-impl Default for Searches {
-    fn default() -> Self {
-        Self { partners: Semaphore::new(8), hubs: Semaphore::new(1) }
+impl Searches {
+    pub fn new(shared: Arc<Shared>, answering: impl Fn() -> Vec<Route> + Send + Sync + 'static) -> Self {
+        Self { shared, answering: Box::new(answering), partners: Semaphore::new(8), hubs: Semaphore::new(1) }
     }
-}
 
-/// A proven connection for parcels to `peer`, and its relay. New tries begin only while `is_needed`.
-pub(crate) async fn search(
-    shared: &Shared,
-    me: u64,
-    peer: Peer,
-    is_needed: impl Fn() -> bool,
-) -> (Stream, SocketAddr) {
-    let (mut tries, mut turn, mut next) = (FuturesUnordered::new(), 0, Instant::now());
-    loop {
-        tokio::select! {
-            Some(found) = tries.next() => if let Some(found) = found { return found },
-            () = sleep_until(next), if tries.len() < TRIES_AT_ONCE => {
-                next = Instant::now() + STAGGER;
-                if is_needed() {
-                    turn += 1;
-                    let circle = if turn % HUB_EVERY == 0 { Circle::Hubs } else { Circle::Partners };
-                    tries.push(try_one(shared, me, peer, circle));
+    /// A proven connection for parcels to `peer`, and its relay. New tries begin only while `is_needed`.
+    pub async fn find(&self, me: u64, peer: Peer, is_needed: impl Fn() -> bool) -> (Stream, SocketAddr) {
+        let (mut tries, mut turn, mut next) = (FuturesUnordered::new(), 0, Instant::now());
+        loop {
+            tokio::select! {
+                Some(found) = tries.next() => if let Some(found) = found { return found },
+                () = sleep_until(next), if tries.len() < TRIES_AT_ONCE => {
+                    next = Instant::now() + STAGGER;
+                    if is_needed() {
+                        turn += 1;
+                        let circle = if turn % HUB_EVERY == 0 { Circle::Hubs } else { Circle::Partners };
+                        tries.push(self.try_one(me, peer, circle));
+                    }
                 }
             }
         }
     }
-}
 
-async fn try_one(shared: &Shared, me: u64, peer: Peer, circle: Circle) -> Option<(Stream, SocketAddr)> {
-    let Searches { partners, hubs } = &shared.searches;
-    let _turn = if circle == Circle::Hubs { hubs } else { partners }.acquire().await.ok()?;
-    let began = Instant::now();
-    let relay = pick(shared, peer, circle)?;
-    match dial(shared, me, peer, relay).await {
-        Ok(stream) => Some((stream, relay)),
-        Err(error) => {
-            tracing::debug!(%peer, %relay, %error, "no way through a relay");
-            // A relay that is full refuses at once, and must not be asked again as fast.
-            sleep_until(began + STAGGER).await;
-            None
+    async fn try_one(&self, me: u64, peer: Peer, circle: Circle) -> Option<(Stream, SocketAddr)> {
+        let Self { shared, partners, hubs, .. } = self;
+        let _turn = if circle == Circle::Hubs { hubs } else { partners }.acquire().await.ok()?;
+        let began = Instant::now();
+        let relay = self.pick(peer, circle)?;
+        match dial(shared, me, peer, relay).await {
+            Ok(stream) => Some((stream, relay)),
+            Err(error) => {
+                tracing::debug!(%peer, %relay, %error, "no way through a relay");
+                // A relay that is full refuses at once, and must not be asked again as fast.
+                sleep_until(began + STAGGER).await;
+                None
+            }
         }
     }
-}
 
-fn pick(shared: &Shared, peer: Peer, circle: Circle) -> Option<SocketAddr> {
-    let address = |route| match (route, circle) {
-        (Route::Parcels(Peer { address, .. }), Circle::Partners)
-        | (Route::Calls { address, .. }, Circle::Hubs) => Some(address),
-        _ => None,
-    };
-    let mut relays: Vec<_> = shared.answering().into_iter().filter_map(address).collect();
-    relays.retain(|&relay| relay != peer.address);
-    relays.choose(&mut rand::rng()).copied()
+    fn pick(&self, peer: Peer, circle: Circle) -> Option<SocketAddr> {
+        let address = |route| match (route, circle) {
+            (Route::Parcels(Peer { address, .. }), Circle::Partners)
+            | (Route::Calls { address, .. }, Circle::Hubs) => Some(address),
+            _ => None,
+        };
+        let mut relays: Vec<_> = (self.answering)().into_iter().filter_map(address).collect();
+        relays.retain(|&relay| relay != peer.address);
+        relays.choose(&mut rand::rng()).copied()
+    }
 }
 
 async fn dial(shared: &Shared, me: u64, peer: Peer, relay: SocketAddr) -> Result<Stream, Error> {

@@ -2,13 +2,12 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::{fmt, io, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tokio::net::TcpSocket;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, broadcast};
 use tokio::time::{MissedTickBehavior, interval};
@@ -16,7 +15,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::detour::Searches;
 use crate::frame::{Frame, Kind};
-use crate::link::{Link, Route};
+use crate::link::Link;
+use crate::route::Route;
+use crate::shared::{Service, Shared};
 use crate::{Counters, Error, Parcel, Peer, Secret, listener, pulse, relay};
 
 /// Room for a whole cluster that starts at once.
@@ -28,30 +29,14 @@ const MOST_LOSSES: usize = 3;
 /// A listener that falls further behind misses some.
 const HANGUPS_KEPT: usize = 1024;
 
-type Service = Arc<dyn Fn(u64, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
-type ParcelHandler = Arc<dyn Fn(u64, Bytes, Bytes) + Send + Sync>;
-
 /// A listening port and the links that lead out. Clones share them; dropping the last one closes them.
 #[derive(Clone)]
 pub struct Endpoint {
     pub(crate) shared: Arc<Shared>,
-    _open: Arc<DropGuard>,
-}
-
-pub(crate) struct Shared {
-    pub secret: Secret,
-    pub services: RwLock<HashMap<u8, Service>>,
-    pub parcels: RwLock<Option<ParcelHandler>>,
-    pub counters: Mutex<Counters>,
-    pub open: CancellationToken,
-    pub searches: Searches,
-    pub hangups: broadcast::Sender<u64>,
-    /// Places for the connections that this node relays.
-    pub carried: Semaphore,
-    /// Where others are told to dial.
-    pub address: SocketAddr,
+    incarnation: Arc<Mutex<Incarnation>>,
+    searches: Arc<Searches>,
     runtime: Handle,
-    incarnation: Mutex<Incarnation>,
+    _open: Arc<DropGuard>,
 }
 
 struct Incarnation {
@@ -64,6 +49,11 @@ struct Incarnation {
 impl Incarnation {
     fn new(open: &CancellationToken) -> Self {
         Self { id: rand::random(), life: open.child_token(), links: HashMap::new() }
+    }
+
+    /// The links that have lately been answered without a relay.
+    fn answering(&self) -> Vec<Route> {
+        self.links.iter().filter(|(_, (link, _))| link.answers_directly()).map(|(route, _)| *route).collect()
     }
 }
 
@@ -81,27 +71,33 @@ impl Endpoint {
             parcels: RwLock::default(),
             counters: Mutex::default(),
             address: advertise.unwrap_or(listener.local_addr()?),
-            runtime: Handle::current(),
-            incarnation: Mutex::new(Incarnation::new(&open)),
             open: open.clone(),
-            searches: Searches::default(),
             hangups: broadcast::Sender::new(HANGUPS_KEPT),
             carried: Semaphore::new(relay::MOST_CARRIED),
         });
-        tokio::spawn(shared.clone().run(listener));
-        Ok(Self { shared, _open: Arc::new(open.drop_guard()) })
+        let incarnation = Arc::new(Mutex::new(Incarnation::new(&open)));
+        tokio::spawn(run(listener, shared.clone(), incarnation.clone()));
+        let current = incarnation.clone();
+        let searches = Arc::new(Searches::new(shared.clone(), move || current.lock().answering()));
+        Ok(Self {
+            shared,
+            incarnation,
+            searches,
+            runtime: Handle::current(),
+            _open: Arc::new(open.drop_guard()),
+        })
     }
 
     /// This node as the others know it.
     pub fn me(&self) -> Peer {
-        Peer { id: self.shared.incarnation.lock().id, address: self.shared.address }
+        Peer { id: self.incarnation.lock().id, address: self.shared.address }
     }
 
     /// Becomes a new incarnation. All connections end, and what was queued under the old id is dropped.
     pub fn renew_identity(&self) -> Peer {
         let fresh = Incarnation::new(&self.shared.open);
         let me = Peer { id: fresh.id, address: self.shared.address };
-        std::mem::replace(&mut *self.shared.incarnation.lock(), fresh).life.cancel();
+        std::mem::replace(&mut *self.incarnation.lock(), fresh).life.cancel();
         me
     }
 
@@ -180,7 +176,7 @@ impl Endpoint {
     /// How long parcels and pings to `peer` have gone unacknowledged, by any path. Asking keeps the pings
     /// going, but opens no link: a peer that nothing was posted to has no silence.
     pub fn silence(&self, peer: &Peer) -> Duration {
-        let incarnation = self.shared.incarnation.lock();
+        let incarnation = self.incarnation.lock();
         incarnation.links.get(&Route::Parcels(*peer)).map_or(Duration::ZERO, |(link, _)| link.silence())
     }
 
@@ -196,16 +192,16 @@ impl Endpoint {
 
     /// Acts under the table's lock, so that a link cannot be retired between finding and using it.
     fn with_link<T>(&self, route: Route, act: impl FnOnce(&Link) -> Result<T, Error>) -> Result<T, Error> {
-        let mut incarnation = self.shared.incarnation.lock();
+        let mut incarnation = self.incarnation.lock();
         let Incarnation { id, life, links } = &mut *incarnation;
         if self.shared.open.is_cancelled() {
             return Err(Error::Closed);
         }
         let (link, _) = links.entry(route).or_insert_with(|| {
-            let link = Arc::new(Link::new(self.shared.clone(), route, *id));
+            let link = Arc::new(Link::new(self.shared.clone(), self.searches.clone(), route, *id));
             let (running, life) = (link.clone(), life.child_token());
             let guard = life.clone().drop_guard();
-            self.shared.runtime.spawn(async move { life.run_until_cancelled(running.run()).await });
+            self.runtime.spawn(async move { life.run_until_cancelled(running.run()).await });
             (link, guard)
         });
         act(link)
@@ -218,46 +214,28 @@ impl fmt::Debug for Endpoint {
     }
 }
 
-impl Shared {
-    async fn run(self: Arc<Self>, listener: tokio::net::TcpListener) {
-        tokio::select! {
-            () = self.open.cancelled() => {}
-            () = listener::accept(listener, self.clone()) => {}
-            () = self.keep_time() => {}
-        }
-        // Links and handlers refer back to the endpoint, and would keep it alive.
-        self.incarnation.lock().links.clear();
-        self.services.write().clear();
-        self.parcels.write().take();
-    }
-
-    async fn keep_time(&self) {
-        let mut ticks = interval(pulse::TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            ticks.tick().await;
-            self.incarnation.lock().links.retain(|_, (link, _)| link.tick());
-        }
-    }
-
-    pub fn incarnation(&self) -> (u64, CancellationToken) {
-        let incarnation = self.incarnation.lock();
+/// Admits connections and keeps the links' time, until the endpoint is closed.
+async fn run(listener: TcpListener, shared: Arc<Shared>, incarnation: Arc<Mutex<Incarnation>>) {
+    let current = || {
+        let incarnation = incarnation.lock();
         (incarnation.id, incarnation.life.clone())
+    };
+    tokio::select! {
+        () = shared.open.cancelled() => {}
+        () = listener::accept(listener, shared.clone(), current) => {}
+        () = keep_time(&incarnation) => {}
     }
+    // Links and handlers refer back to the endpoint, and would keep it alive.
+    incarnation.lock().links.clear();
+    shared.services.write().clear();
+    shared.parcels.write().take();
+}
 
-    /// The links that have lately been answered without a relay.
-    pub fn answering(&self) -> Vec<Route> {
-        let links = &self.incarnation.lock().links;
-        links.iter().filter(|(_, (link, _))| link.answers_directly()).map(|(route, _)| *route).collect()
-    }
-
-    /// Notes why a connection ended.
-    pub fn broken(&self, error: &io::Error) {
-        if error.kind() == io::ErrorKind::InvalidData {
-            tracing::warn!(%error, "dropped a connection");
-            self.counters.lock().corrupt_frames += 1;
-        } else {
-            tracing::debug!(%error, "a connection ended");
-        }
+async fn keep_time(incarnation: &Mutex<Incarnation>) {
+    let mut ticks = interval(pulse::TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        incarnation.lock().links.retain(|_, (link, _)| link.tick());
     }
 }

@@ -21,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::link::Route;
+use crate::route::Route;
 use crate::stream::{Stream, Tls, WriteHalf};
 use crate::{Error, Peer};
 

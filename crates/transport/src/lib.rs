@@ -20,6 +20,8 @@ mod listener;
 mod outbox;
 mod pulse;
 mod relay;
+mod route;
+mod shared;
 mod stream;
 mod tap;
 

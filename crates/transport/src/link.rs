@@ -2,7 +2,6 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::future::pending;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::{io, time::Duration};
 
@@ -13,13 +12,15 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::endpoint::Shared;
+use crate::detour::Searches;
 use crate::frame::{self, Frame, Kind, Reader};
 use crate::listener::MAX_CALLS;
 use crate::outbox::Outbox;
 use crate::pulse::{Due, Pulse, TICK};
+use crate::route::Route;
+use crate::shared::Shared;
 use crate::stream::{ReadHalf, Stream, WriteHalf};
-use crate::{Error, Peer, Receipt, detour, handshake};
+use crate::{Error, Peer, Receipt, handshake};
 
 const REDIAL: Duration = Duration::from_millis(100);
 /// After this much silence a second connection is tried beside the first.
@@ -29,13 +30,6 @@ const DETOUR: Duration = Duration::from_millis(1500);
 const DETOUR_UNCONNECTED: Duration = Duration::from_millis(500);
 /// A link on a detour tries the direct way after the first of these, and then at up to the second.
 const RETURN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
-
-/// Calls go to whoever is at an address; parcels only to one incarnation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Route {
-    Calls { address: SocketAddr, service: u8 },
-    Parcels(Peer),
-}
 
 type Answer = Result<Bytes, Error>;
 
@@ -78,6 +72,7 @@ impl Written {
 
 pub(crate) struct Link {
     shared: Arc<Shared>,
+    searches: Arc<Searches>,
     route: Route,
     /// The incarnation of this node that the link speaks for.
     me: u64,
@@ -108,8 +103,8 @@ impl State {
 }
 
 impl Link {
-    pub fn new(shared: Arc<Shared>, route: Route, me: u64) -> Self {
-        Self { shared, route, me, state: Mutex::default(), queued: Notify::new() }
+    pub fn new(shared: Arc<Shared>, searches: Arc<Searches>, route: Route, me: u64) -> Self {
+        Self { shared, searches, route, me, state: Mutex::default(), queued: Notify::new() }
     }
 
     pub fn post(&self, priority: u64, frame: Frame) -> Result<(), Error> {
@@ -281,8 +276,7 @@ impl Link {
         while !self.is_silent_for(patience) {
             sleep(TICK).await;
         }
-        let (stream, relay) =
-            detour::search(&self.shared, self.me, peer, || self.is_silent_for(patience)).await;
+        let (stream, relay) = self.searches.find(self.me, peer, || self.is_silent_for(patience)).await;
         tracing::info!(%peer, %relay, "a link is silent; found a way round it");
         self.shared.counters.lock().detours += 1;
         Path { stream, is_direct: false }

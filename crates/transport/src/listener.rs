@@ -9,12 +9,13 @@ use bytes::Bytes;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
-use crate::endpoint::Shared;
 use crate::frame::{self, Frame, Kind, Reader};
 use crate::handshake::{self, Lane};
 use crate::outbox::BATCH_FRAMES;
-use crate::pulse::TICK;
+use crate::pulse::{FORSAKEN, TICK};
+use crate::shared::Shared;
 use crate::stream::{ReadHalf, WriteHalf};
 use crate::{Peer, relay};
 
@@ -22,10 +23,13 @@ use crate::{Peer, relay};
 const MAX_UNPROVEN: usize = 512;
 /// Calls in hand on one connection, from the request until the reply is taken for writing.
 pub(crate) const MAX_CALLS: usize = 4096;
-/// Diallers close their idle connections; this clears up after those that vanished.
-pub(crate) const FORSAKEN: Duration = Duration::from_secs(300);
 
-pub(crate) async fn accept(listener: TcpListener, shared: Arc<Shared>) {
+/// `incarnation` gives this node's present id, and the token that ends all that was proven under it.
+pub(crate) async fn accept(
+    listener: TcpListener,
+    shared: Arc<Shared>,
+    incarnation: impl Fn() -> (u64, CancellationToken),
+) {
     let mut unproven: VecDeque<oneshot::Sender<()>> = VecDeque::new();
     loop {
         let stream = match listener.accept().await {
@@ -43,7 +47,7 @@ pub(crate) async fn accept(listener: TcpListener, shared: Arc<Shared>) {
         }
         let (place, evicted) = oneshot::channel();
         unproven.push_back(place);
-        let (me, life) = shared.incarnation();
+        let (me, life) = incarnation();
         tokio::spawn(life.run_until_cancelled_owned(attend(stream, shared.clone(), me, evicted)));
     }
 }

@@ -4,6 +4,8 @@
 use std::time::Duration;
 
 pub(crate) const TICK: Duration = Duration::from_millis(250);
+/// Diallers close their idle connections; this clears up after those that vanished.
+pub(crate) const FORSAKEN: Duration = Duration::from_secs(300);
 
 /// A link in use is asked for a sign of life after a second without one.
 const PING: u32 = 4;

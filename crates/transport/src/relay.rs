@@ -18,10 +18,10 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::time::timeout;
 
 use crate::Error;
-use crate::endpoint::Shared;
 use crate::frame::corrupt;
 use crate::handshake::{self, DEADLINE, Lane};
-use crate::listener::FORSAKEN;
+use crate::pulse::FORSAKEN;
+use crate::shared::Shared;
 use crate::stream::Stream;
 
 /// Connections that one node carries for others. Further diallers are turned away, and ask elsewhere.
@@ -94,7 +94,7 @@ mod tests {
 
     use super::*;
     use crate::frame::{self, Frame, Kind};
-    use crate::link::Route;
+    use crate::route::Route;
     use crate::{Endpoint, Peer, Secret};
 
     async fn endpoints(secret: &Secret) -> [Endpoint; 3] {

@@ -1,0 +1,12 @@
+//! Where a link leads.
+
+use std::net::SocketAddr;
+
+use crate::Peer;
+
+/// Calls go to whoever is at an address; parcels only to one incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Route {
+    Calls { address: SocketAddr, service: u8 },
+    Parcels(Peer),
+}

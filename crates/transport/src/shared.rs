@@ -1,0 +1,43 @@
+//! What all of an endpoint's connections use, whether it dialled them or admitted them.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Semaphore, broadcast};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Counters, Secret};
+
+pub(crate) type Service =
+    Arc<dyn Fn(u64, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
+type ParcelHandler = Arc<dyn Fn(u64, Bytes, Bytes) + Send + Sync>;
+
+pub(crate) struct Shared {
+    pub secret: Secret,
+    pub services: RwLock<HashMap<u8, Service>>,
+    pub parcels: RwLock<Option<ParcelHandler>>,
+    pub counters: Mutex<Counters>,
+    pub open: CancellationToken,
+    pub hangups: broadcast::Sender<u64>,
+    /// Places for the connections that this node relays.
+    pub carried: Semaphore,
+    /// Where others are told to dial.
+    pub address: SocketAddr,
+}
+
+impl Shared {
+    /// Notes why a connection ended.
+    pub fn broken(&self, error: &io::Error) {
+        if error.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!(%error, "dropped a connection");
+            self.counters.lock().corrupt_frames += 1;
+        } else {
+            tracing::debug!(%error, "a connection ended");
+        }
+    }
+}
