@@ -7,48 +7,9 @@ use utoipa::ToSchema;
 
 use super::statistics::distinct_columns;
 use super::{
-    Derivatives, Effects, Error, Estimates, GradientBy, IntervalOf, Mean, NewSites, Parameters, Prediction,
-    Report, Transform, covariance_of, invalid,
+    Derivatives, Effects, Error, Estimates, GradientBy, IntervalOf, Mean, Method, NewSites, Parameters,
+    Precision, Prediction, Product, Report, Transform, covariance_of, invalid,
 };
-
-/// The arithmetic that an evaluation may use. Both keep the 1e-8 promise.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Precision {
-    /// The cheapest format that each update can bear.
-    #[default]
-    Mixed,
-    // Gives a reference that owes nothing to narrow formats, and no stronger promise. Off for its cost: 50,000
-    // sites on 64 machines took 81.8 s and moved 136 GB, against 7.5 s and 2.6 GB (journal/separate-machines.md). Turn it on
-    // to compare; an evaluation that needs it gets it unasked. See journal/precision-rule.md and
-    // journal/accuracy.md.
-    /// Double precision throughout.
-    Double,
-}
-
-/// How the matrix is factored. Both keep the 1e-8 promise.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Method {
-    /// As a whole, by tiles.
-    #[default]
-    Cholesky,
-    /// By sparse regressions in a wavelet basis. If its check fails, the whole matrix is factored after all.
-    Multiscale,
-}
-
-/// How the check multiplies by the covariance matrix. Both keep the 1e-8 promise.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Product {
-    /// By every entry, in time quadratic in the sites.
-    #[default]
-    #[value(alias = "every_entry")]
-    EveryEntry,
-    /// With distant blocks interpolated, in linear time. Their proved error goes into the bound.
-    #[value(alias = "far_field")]
-    FarField,
-}
 
 /// A request for one log-likelihood.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -40,7 +40,7 @@ struct Log;
 
 impl Write for Log {
     fn write(&mut self, entry: &[u8]) -> io::Result<usize> {
-        let line = crate::cli::printable(String::from_utf8_lossy(entry).trim_end_matches('\n')) + "\n";
+        let line = crate::terminal::printable(String::from_utf8_lossy(entry).trim_end_matches('\n')) + "\n";
         io::stderr().write_all(line.as_bytes()).map(|()| entry.len())
     }
 

@@ -1,10 +1,7 @@
-//! The thread that takes the board's lock on behalf of the sockets and the clock.
-//!
-//! A graph is planned under that lock, and may take its time. The threads that serve sockets also send the node's
-//! heartbeats, so they only leave things in the [`Inbox`], and never wait for the board.
+//! Where the sockets' threads leave parcels and errands for the [clerk](crate::clerk).
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
@@ -12,10 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::board::Board;
 use crate::duty::Duty;
 use crate::program::Program;
-use crate::shared::Shared;
 
-/// An engine that has got nowhere for this long asks again.
-pub(crate) const TICK: Duration = Duration::from_millis(250);
 /// Parcels may wait up to the receive budget, and this much more for those that were not asked for.
 const UNASKED_BYTES: u64 = 32 << 20;
 /// Charged for each parcel, so that empty ones are bounded too.
@@ -26,7 +20,7 @@ type Look<P> = Box<dyn FnOnce(&mut Board<P>) + Send>;
 
 /// In the order in which they are seen to, but that looks and parcels take their turns as they came. So looks cannot starve a
 /// run, and a run is never seen to be still while news for it lies here.
-enum Errand<P: Program> {
+pub(crate) enum Errand<P: Program> {
     Close,
     Reconcile(Vec<Duty<P>>),
     Tick,
@@ -108,7 +102,7 @@ impl<P: Program> Inbox<P> {
         changed
     }
 
-    fn next(&self, tick: Instant) -> Errand<P> {
+    pub fn next(&self, tick: Instant) -> Errand<P> {
         let mut waiting = self.waiting.lock();
         loop {
             if waiting.is_closed {
@@ -127,26 +121,4 @@ impl<P: Program> Inbox<P> {
             self.filled.wait_until(&mut waiting, tick);
         }
     }
-}
-
-pub(crate) fn serve<P: Program>(shared: &Shared<P>) {
-    let mut tick = Instant::now() + TICK;
-    loop {
-        match shared.inbox.next(tick) {
-            Errand::Close => break,
-            Errand::Reconcile(duties) => {
-                let mut board = shared.board.lock();
-                board.reconcile(duties, shared.endpoint.me());
-                shared.release(board);
-            }
-            Errand::Tick => {
-                shared.tick();
-                tick = Instant::now() + TICK;
-            }
-            Errand::Look(look) => look(&mut shared.board.lock()),
-            Errand::Deliver(parcel) => shared.on_parcel(parcel),
-        }
-    }
-    shared.board.lock().closed = true;
-    shared.work.notify_all();
 }

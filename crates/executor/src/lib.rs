@@ -20,6 +20,7 @@ mod board;
 mod busy;
 mod clerk;
 mod duty;
+mod inbox;
 mod program;
 mod run;
 mod shared;
@@ -38,8 +39,8 @@ use transport::Endpoint;
 
 use self::board::Board;
 pub use self::busy::BusyClock;
-use self::clerk::{Arrived, Inbox};
 pub use self::duty::{Config, Duty, Event};
+use self::inbox::{Arrived, Inbox};
 pub use self::program::{Malformed, Observation, Place, Program, Wire, thread_time};
 pub use self::run::RunStatus;
 use self::shared::Shared;

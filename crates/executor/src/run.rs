@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 use ptg::{Action, Engine, Limits, Note, Stall};
 use transport::Peer;
 
-use crate::clerk::TICK;
 use crate::duty::Duty;
 use crate::program::{Observation, Program};
 use crate::traffic::{Backlogs, Link, Load};
 use crate::wire::{self, Batch, Message};
+
+/// An engine that has got nowhere for this long asks again.
+pub(crate) const TICK: Duration = Duration::from_millis(250);
 
 /// Long enough to keep an accumulator in cache through most of its updates.
 const STINT_LENGTH: usize = 64;

@@ -8,8 +8,8 @@ use transport::Endpoint;
 
 use crate::board::Board;
 use crate::busy::BusyClock;
-use crate::clerk::{Arrived, Inbox};
 use crate::duty::{Config, Event};
+use crate::inbox::{Arrived, Inbox};
 use crate::program::Program;
 use crate::wire;
 

@@ -226,7 +226,7 @@ async fn the_sockets_wait_for_neither_a_plan_nor_an_output() {
         let mut gang = Gang::with(quirk).await;
         until(async || gang.scene.is_held.load(SeqCst)).await;
         _ = timeout(Duration::from_secs(1), gang.still_for(1)).await;
-        sleep(2 * crate::clerk::TICK).await;
+        sleep(2 * crate::run::TICK).await;
         gang.scene.is_held.store(false, SeqCst);
         assert_eq!(gang.output().await, Ok(()));
         assert!(!gang.scene.gave_up.load(SeqCst));

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use likelihood::Ceiling;
-use parking_lot::Mutex;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 use super::Options;
-use super::memory::{Budget, Excess};
+use super::memory::{Budget, Excess, release, resident_bytes};
 
 const RELEASE_EVERY: Duration = Duration::from_secs(5);
 /// About how many threads a busy node has beside its workers.
@@ -49,7 +48,7 @@ pub fn ceiling(budget: &Budget, capacity: u64) -> Ceiling {
     let lane = budget.small_lane.min(bytes / 8);
     Ceiling {
         bytes,
-        resident: super::evaluating::resident_bytes,
+        resident: resident_bytes,
         release: || release(true),
         // When the node is full, one of its runs has at least this share. What fits in the small lane is never to blame.
         least_blamed: (capacity.min(bytes) / ledger::MOST_RUNS_PER_NODE as u64).max(lane + 1),
@@ -62,14 +61,6 @@ pub async fn keep_releasing() {
         tokio::time::sleep(RELEASE_EVERY).await;
         drop(tokio::task::spawn_blocking(|| release(false)).await);
     }
-}
-
-/// Returns freed pages to the system: all of them, or those whose delay is over.
-pub(super) fn release(all: bool) {
-    // The allocator would ignore the second of two callers.
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock();
-    mimalloc::collect(all);
 }
 
 fn memory() -> u64 {

@@ -179,7 +179,7 @@ pub async fn follow(client: &mut Client, id: &str) -> Result<Fit, Error> {
             progress::advance(&bar, evaluation.progress.unwrap_or(0.0));
             bar.set_message(progress::remark(&evaluation));
         } else if let Some(what) = &fit.waiting_for {
-            bar.set_message(output::printable(&format!("waiting for {what}")));
+            bar.set_message(crate::terminal::printable(&format!("waiting for {what}")));
         }
         fit = if is_evaluating { client.fit(id).await? } else { client.await_fit(id, ended).await? };
     }

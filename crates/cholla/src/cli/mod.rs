@@ -25,8 +25,6 @@ mod session;
 mod simulate;
 mod validate;
 
-pub(crate) use output::printable;
-
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::ExitCode;

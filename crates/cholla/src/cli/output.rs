@@ -12,6 +12,8 @@ use serde_json::json;
 use super::cannot;
 use super::destination::rescue;
 
+use crate::terminal::printable;
+
 /// A longer result that cannot be written goes to a temporary file, and not to standard error.
 const LONGEST_NOTE: usize = 64 << 10;
 
@@ -121,12 +123,6 @@ fn salvage(text: &str, error: Error) -> Error {
 /// A line on standard error.
 pub fn note(line: impl std::fmt::Display) {
     let _ = writeln!(std::io::stderr(), "{}", printable_lines(&line.to_string()));
-}
-
-/// Spells out control characters as JSON does. A name may be another analyst's choice, and a terminal would obey them.
-pub fn printable(text: &str) -> String {
-    let spell = |c: char| if c.is_control() { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
-    if text.contains(char::is_control) { text.chars().map(spell).collect() } else { text.into() }
 }
 
 fn printable_lines(text: &str) -> String {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use api::Evaluation;
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressState, ProgressStyle, WeakProgressBar};
 
-use super::output::{note, printable};
+use super::output::note;
+use crate::terminal::printable;
 
 const STEPS: u64 = 1000;
 /// The time to a log's first line. It doubles after each line, up to the longest.

@@ -10,13 +10,10 @@ use likelihood::{Interval, Tally};
 use parking_lot::Mutex;
 use tile::Precision;
 
+use crate::memory::resident_bytes;
+
 /// A node's timeline travels in one note, so it stops here.
 const MOST_INTERVALS: usize = 100_000;
-
-/// The memory that this process has resident, or 0 where the system does not say.
-pub fn resident_bytes() -> u64 {
-    memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64)
-}
 
 /// What the tiles of one task class have cost.
 #[derive(Default)]

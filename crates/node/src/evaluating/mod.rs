@@ -15,7 +15,6 @@ use ptg::{Engine, Form, Graph};
 use tile::{Cast, Original, Precision};
 
 use self::meter::Meter;
-pub use self::meter::resident_bytes;
 pub use self::tile_map::{Cell, TileMap};
 pub use self::trace::chrome_trace;
 use super::prepared::{Holdings, Prepared, Stopwatch};

@@ -11,9 +11,9 @@ use tokio::time::timeout;
 
 use super::Budget;
 use super::book::{Book, Kind};
-use crate::evaluating::resident_bytes;
+use super::resident::{release, resident_bytes};
+use crate::blocking;
 use crate::shares::Shares;
-use crate::{blocking, host};
 
 /// How often the resident memory is measured while anything is reserved, and while nothing is.
 const BUSY_WATCH: Duration = Duration::from_millis(100);
@@ -142,11 +142,11 @@ impl Account {
                 blocking(move || {
                     this.evict_while(|| this.is_overdrawn());
                     if resident_bytes() > wary {
-                        host::release(true);
+                        release(true);
                     }
                     this.evict_while(|| {
                         resident_bytes() > high && {
-                            host::release(true);
+                            release(true);
                             resident_bytes() > high
                         }
                     });
@@ -183,7 +183,7 @@ impl Account {
     fn make_room(&self, bytes: u64) {
         self.evict_while(|| self.is_overdrawn());
         if self.is_cramped(bytes) {
-            host::release(true);
+            release(true);
         }
     }
 

@@ -8,12 +8,15 @@
 //! | `budget` | how `--memory` is divided |
 //! | `account` | reservations and caches |
 //! | `book` | who is next when memory is short, as a pure state machine |
+//! | `resident` | what the process really has in memory |
 //! | `sizes` | what reading and preparing a dataset take |
 
 mod account;
 mod book;
 mod budget;
+mod resident;
 pub mod sizes;
 
 pub(crate) use account::{Account, Cache, Reservation};
 pub use budget::{Budget, Excess};
+pub use resident::{release, resident_bytes};
