@@ -134,7 +134,13 @@ impl Evaluation {
             let solutions = self.factor.add_solutions(&mut graph);
             mapping.add_to(&mut graph, self.factor.order(), solutions);
         }
-        ending::add_to(&mut graph, nodes, measured, self.setting.clone(), self.trusted.clone());
+        ending::add_to(
+            &mut graph,
+            nodes,
+            measured,
+            Arc::new(BySetting(self.setting.clone())),
+            self.trusted.clone(),
+        );
         Arc::new(graph)
     }
 
@@ -328,21 +334,24 @@ fn shares(checked: &Checked) -> String {
     format!("{:.3} tolerances ({})", checked.error() / allowed, checked.terms.as_shares_of(2.0 * allowed))
 }
 
-impl Judge for Sealed<Setting> {
+/// Judges the sums inside the graph, by the check's setting.
+struct BySetting(Arc<Sealed<Setting>>);
+
+impl Judge for BySetting {
     fn worth_remeasuring(&self, sums: &Sums) -> Parts {
-        let parts = Checked::worth_remeasuring(sums, self);
+        let parts = Checked::worth_remeasuring(sums, &self.0);
         if parts != Parts::NONE {
-            tracing::debug!(%parts, "measuring again, since the bound was {}", shares(&Checked::new(sums, self)));
+            tracing::debug!(%parts, "measuring again, since the bound was {}", shares(&Checked::new(sums, &self.0)));
         }
         parts
     }
 
     fn deflated(&self, second: &Sums) -> Sums {
-        second.deflated(self)
+        second.deflated(&self.0)
     }
 
     fn passes(&self, sums: &Sums) -> bool {
-        sums.unmatched.0 == 0 && Checked::new(sums, self).passes()
+        sums.unmatched.0 == 0 && Checked::new(sums, &self.0).passes()
     }
 }
 

@@ -5,25 +5,10 @@
 
 use std::fmt;
 
-use crate::graph::{Detour, Progress};
+use crate::graph::Progress;
 
 /// The clock is believed once the work has come so far, and has taken so many seconds.
 const MEASURED_FROM: (f64, f64) = (0.05, 2.0);
-
-impl fmt::Display for Detour {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::EveryEntry => "the check multiplies by every entry of the matrix",
-            Self::SecondPass => "the check takes a second pass, since its first bound was too wide",
-            Self::Traces => {
-                "the rounding of the factor is being measured, since its worst case was too large"
-            }
-            Self::Forms => {
-                "the rounding of every entry is being measured, since its worst case was too large"
-            }
-        })
-    }
-}
 
 /// A slow path with its reason, and the time that is left.
 #[derive(Clone, Debug)]

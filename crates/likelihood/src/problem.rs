@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use covariance::{Design, Extension, Mean, MeanError, Model};
 use farfield::Frame;
 use geometry::stored::Fetched;
-use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Numbering, Paged, Sites};
+use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Numbering, Paged, Rotations, Sites};
 use tile::Intact;
 
 use crate::stations::Stations;
@@ -70,6 +70,12 @@ pub(crate) trait Cached: Any + Send + Sync {
     fn heap_bytes(&self) -> usize;
 }
 
+impl Cached for Rotations {
+    fn heap_bytes(&self) -> usize {
+        self.mixing.as_deref().map_or(0, size_of_val)
+    }
+}
+
 type Slot = Arc<Mutex<Option<Arc<dyn Cached>>>>;
 
 /// A dataset that is ready to be evaluated on.
@@ -88,7 +94,7 @@ pub struct Problem {
 /// What all else in a problem is worked out from.
 pub(crate) struct Source {
     pub dataset: Dataset,
-    /// Only if it was [loaded](Problem::load) from its stored form.
+    /// Only if it was loaded from its stored form.
     stored: OnceLock<Stored>,
     is_damaged: AtomicBool,
 }
@@ -179,7 +185,7 @@ impl Problem {
         self
     }
 
-    /// Whether it was [loaded](Self::load) from its stored form. Its dataset then has no values, and a pass over its
+    /// Whether it was loaded from its stored form. Its dataset then has no values, and a pass over its
     /// sites fetches them all.
     pub(crate) fn is_stored(&self) -> bool {
         self.stored().is_some()

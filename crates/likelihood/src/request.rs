@@ -6,7 +6,7 @@ use covariance::{Extension, Mean, Model, Role};
 use geometry::{Columns, Dataset, Marks, TIME};
 use serde::{Deserialize, Serialize};
 
-use crate::queries::Summaries;
+use crate::summaries::Summaries;
 
 /// Which precisions an evaluation may use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

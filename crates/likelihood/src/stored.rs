@@ -67,73 +67,71 @@ impl Attempt {
     }
 }
 
-impl Problem {
-    /// Writes the stored form for attempts like this one, which must be by the multiscale method and place no sites. It
-    /// gives `append` the body, and returns the head. Both have the same bits on every CPU.
-    pub fn store(
-        &self,
-        attempt: &Attempt,
-        append: &mut dyn FnMut(&[u8]) -> io::Result<()>,
-    ) -> Result<Vec<u8>, NotStored> {
-        let (n, design) = (self.dataset().len(), self.design(&attempt.request.mean, &attempt.request.marks)?);
-        // What takes memory only for a moment comes first.
-        let repeat = Repeat::of(self);
-        if repeat.count as f64 > MOST_REPEATS * n as f64 {
-            return Err(NotStored::Repeats);
-        }
-        let untransformed = attempt.request.model.transformation().map(|_| self.untransformed(&design));
-        let (landmarks, samples) = (Landmarks::of(self), Samples::of(self));
-        let (kept, span) = hierarchy(self, &attempt.job(n, 1));
-        let Ordered { rows, sites } = &*kept.order;
-        let mut to = Writer::new(sites.len());
-        to.value(&(n, repeat, landmarks.reordered(rows), span, Outline::new(sites, n, span)));
-        to.value(&self.dataset().axes());
-        // One node reads all the rows, to put results in the file's order.
-        to.apart(n, 16 * CHUNK, |site| rows[site]);
-        to.apart(n, CHUNK, |site| self.dataset().values()[rows[site] as usize]);
-        sites.store(&mut to);
-        design.store(rows, &mut to);
-        to.value(&untransformed.is_some());
-        untransformed.iter().for_each(|it| it.store(&mut to));
-        let given = untransformed.as_deref().map_or(Given::Residuals(&design), Given::Untransformed);
-        samples.store(self.dataset(), given, &mut to);
-        kept.store(&mut to);
-        let head = to.finish(append)?;
-        let is_intact = self.source().is_intact()
-            && design.is_intact()
-            && untransformed.is_intact()
-            && kept.order.is_intact()
-            && landmarks.is_intact();
-        if is_intact { Ok(head) } else { Err(NotStored::Damaged) }
+/// Writes a problem's stored form for attempts like this one, which must be by the multiscale method and place no sites. It
+/// gives `append` the body, and returns the head. Both have the same bits on every CPU.
+pub fn store(
+    problem: &Problem,
+    attempt: &Attempt,
+    append: &mut dyn FnMut(&[u8]) -> io::Result<()>,
+) -> Result<Vec<u8>, NotStored> {
+    let (n, design) =
+        (problem.dataset().len(), problem.design(&attempt.request.mean, &attempt.request.marks)?);
+    // What takes memory only for a moment comes first.
+    let repeat = Repeat::of(problem);
+    if repeat.count as f64 > MOST_REPEATS * n as f64 {
+        return Err(NotStored::Repeats);
     }
+    let untransformed = attempt.request.model.transformation().map(|_| problem.untransformed(&design));
+    let (landmarks, samples) = (Landmarks::of(problem), Samples::of(problem));
+    let (kept, span) = hierarchy(problem, &attempt.job(n, 1));
+    let Ordered { rows, sites } = &*kept.order;
+    let mut to = Writer::new(sites.len());
+    to.value(&(n, repeat, landmarks.reordered(rows), span, Outline::new(sites, n, span)));
+    to.value(&problem.dataset().axes());
+    // One node reads all the rows, to put results in the file's order.
+    to.apart(n, 16 * CHUNK, |site| rows[site]);
+    to.apart(n, CHUNK, |site| problem.dataset().values()[rows[site] as usize]);
+    sites.store(&mut to);
+    design.store(rows, &mut to);
+    to.value(&untransformed.is_some());
+    untransformed.iter().for_each(|it| it.store(&mut to));
+    let given = untransformed.as_deref().map_or(Given::Residuals(&design), Given::Untransformed);
+    samples.store(problem.dataset(), given, &mut to);
+    kept.store(&mut to);
+    let head = to.finish(append)?;
+    let is_intact = problem.source().is_intact()
+        && design.is_intact()
+        && untransformed.is_intact()
+        && kept.order.is_intact()
+        && landmarks.is_intact();
+    if is_intact { Ok(head) } else { Err(NotStored::Damaged) }
+}
 
-    /// Reads the head, and nothing of the body yet. Returns `None` if the head cannot be decoded.
-    ///
-    /// Whatever works on the problem must do so within [`geometry::stored::reading`].
-    pub fn load(head: &[u8], body: Arc<dyn Body>) -> Option<Self> {
-        let mut from = Reader::new(head, body)?;
-        let (n, repeat, landmarks, span, outline): (usize, Repeat, Landmarks, _, _) = from.value()?;
-        let (axes, in_file, values): (Vec<String>, _, Paged<f64>) =
-            (from.value()?, from.list()?, from.list()?);
-        let (sites, design) = (Sites::load(&mut from)?, Arc::new(Design::load(&mut from)?));
-        let problem = Self::new(Dataset::of_stored(sites.unpadded(n), &axes)?);
-        let rows = Paged::lazy(n, CHUNK / 16, |sites| sites.map(|site| site as u32).collect());
-        let order = Arc::new(Ordered { rows, sites });
-        problem.keep(repeat);
-        problem.keep(landmarks);
-        if from.value()? {
-            problem.keep(Untransformed::load(&mut from, values.clone(), design.clone())?);
-        }
-        problem.keep(Samples::load(&mut from)?);
-        problem.keep(Kept::load(order.clone(), &mut from)?);
-        let regions = Regions::new(order, span, outline);
-        let frames =
-            (0..regions.tree.regions()).map(|it| (regions.tree.run(it), regions.tree.frame(it))).collect();
-        problem.keep(regions);
-        Some(problem.of_stored(design, Stored { fetched: from.finish()?, rows: in_file, values, frames }))
+/// Reads the head, and nothing of the body yet. Returns `None` if the head cannot be decoded.
+///
+/// Whatever works on the problem must do so within [`geometry::stored::reading`].
+pub fn load(head: &[u8], body: Arc<dyn Body>) -> Option<Problem> {
+    let mut from = Reader::new(head, body)?;
+    let (n, repeat, landmarks, span, outline): (usize, Repeat, Landmarks, _, _) = from.value()?;
+    let (axes, in_file, values): (Vec<String>, _, Paged<f64>) = (from.value()?, from.list()?, from.list()?);
+    let (sites, design) = (Sites::load(&mut from)?, Arc::new(Design::load(&mut from)?));
+    let problem = Problem::new(Dataset::of_stored(sites.unpadded(n), &axes)?);
+    let rows = Paged::lazy(n, CHUNK / 16, |sites| sites.map(|site| site as u32).collect());
+    let order = Arc::new(Ordered { rows, sites });
+    keep(&problem, repeat);
+    keep(&problem, landmarks);
+    if from.value()? {
+        keep(&problem, Untransformed::load(&mut from, values.clone(), design.clone())?);
     }
+    keep(&problem, Samples::load(&mut from)?);
+    keep(&problem, Kept::load(order.clone(), &mut from)?);
+    let regions = Regions::new(order, span, outline);
+    let frames =
+        (0..regions.tree.regions()).map(|it| (regions.tree.run(it), regions.tree.frame(it))).collect();
+    keep(&problem, regions);
+    Some(problem.of_stored(design, Stored { fetched: from.finish()?, rows: in_file, values, frames }))
+}
 
-    fn keep<T: Cached>(&self, value: T) {
-        self.cached(|_| false, || value);
-    }
+fn keep<T: Cached>(problem: &Problem, value: T) {
+    problem.cached(|_| false, || value);
 }

@@ -10,12 +10,12 @@ use covariance::simulate::Case;
 use covariance::{Mean, Model, Transformation};
 use geometry::Columns;
 use itertools::izip;
-use likelihood::{Attempt, Evaluation, Gang, Places, Problem, Reason, Request, Verdict};
+use likelihood::{Attempt, Evaluation, Gang, Places, Problem, Reason, Request, Verdict, stored};
 use ptg::sim::Faults;
 
 fn stored(problem: &Problem, attempt: &Attempt) -> (Vec<u8>, Vec<u8>) {
     let mut body = Vec::new();
-    (problem.store(attempt, &mut |record| body.write_all(record)).unwrap(), body)
+    (stored::store(problem, attempt, &mut |record| body.write_all(record)).unwrap(), body)
 }
 
 #[test]
@@ -28,7 +28,7 @@ fn the_answer_has_the_same_bits_in_the_plane_and_on_the_sphere() {
         let mean = Mean { intercept: true, covariates: whole.dataset().axes()[1..].to_vec() };
         let attempt = multiscale(Request { gradient: vec![0, 1, 3], mean, ..far_field(model) }, 3, 64);
         let (head, body) = stored(&whole, &attempt);
-        let loaded = Problem::load(&head, Arc::new(body)).unwrap();
+        let loaded = stored::load(&head, Arc::new(body)).unwrap();
         assert_eq!(loaded.sites_held(), 0);
         let [a, b] = [&whole, &loaded].map(|problem| Trial::on(2).answer(problem, attempt.clone()));
         assert_eq!((a.loglik, a.error_bound, a.checksum), (b.loglik, b.error_bound, b.checksum));
@@ -44,7 +44,7 @@ fn a_damaged_chunk_ends_the_attempt_as_damaged() {
     let attempt = multiscale(far_field(Case::Medium.model()), 2, 64);
     let (head, mut body) = stored(&problem(Case::Medium, 5_000), &attempt);
     body[1_000] ^= 1;
-    let loaded = Problem::load(&head, Arc::new(body)).unwrap();
+    let loaded = stored::load(&head, Arc::new(body)).unwrap();
     let Verdict::Again(next) = Trial::on(2).run(&loaded, attempt, ()).unwrap().0 else {
         panic!("it was not retried")
     };
@@ -66,7 +66,7 @@ fn maps_by_parcels_agree_with_those_on_all_sites_and_have_the_same_bits_whatever
     for request in [map, Request { places: Places::LeftOut, ..request }] {
         let attempt = multiscale(request, 2, 64);
         let (head, body) = stored(&whole, &attempt);
-        let loaded = Problem::load(&head, Arc::new(body)).unwrap();
+        let loaded = stored::load(&head, Arc::new(body)).unwrap();
         assert_well_formed(&loaded, &attempt, 5);
         let (Verdict::Answer(calm), measures) = Trial::on(3).run(&loaded, attempt.clone(), ()).unwrap()
         else {
@@ -96,7 +96,7 @@ fn one_stored_form_serves_every_shift_and_no_site_is_read_to_set_one_up() {
         multiscale(request, 3, 64)
     };
     let (head, body) = stored(&whole, &at(7.0, Vec::new(), Places::Listed));
-    let loaded = Problem::load(&head, Arc::new(body)).unwrap();
+    let loaded = stored::load(&head, Arc::new(body)).unwrap();
     let set_up =
         |attempt| Evaluation::new(&loaded, attempt, Gang { nodes: 2, fast_bf16: false, shares: &[] });
     let sloped = at(0.1, vec![0, 3, 4], Places::Listed);

@@ -13,6 +13,8 @@ mod deflation;
 mod derivatives;
 mod effects;
 mod far_field;
+#[cfg(test)]
+pub mod fixtures;
 mod grams;
 mod groups;
 mod kriging;
@@ -672,38 +674,9 @@ pub(crate) fn tolerated_norm(loglik: f64) -> f64 {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
+    use super::fixtures::PLAIN;
     use super::*;
-
-    /// The sums of a perfect factor.
-    pub fn passing() -> Sums {
-        Sums { grams: Grams { quadratic: twofold(&[100.0]), ..Grams::zeros(1) }, ..Sums::default() }
-    }
-
-    pub const PLAIN: Setting = Setting {
-        sites: 100,
-        padded: 100,
-        diagonal: 1.0,
-        large_logarithms: 0.0,
-        nugget: 0.0,
-        noise_error: 0.0,
-        scaling: None,
-        data_rounding: None,
-        within: None,
-        placement_error: 0.0,
-        entry_error: 4.0 * ROUNDOFF,
-        longest_sum: 100,
-        doublings: 0,
-        log_volume: 0.0,
-        regressors: 0,
-        restricted: false,
-        effects: Effects { levels: 0, variance: 0.0 },
-        predicts: false,
-        spares_loglik: false,
-        may_be_rough: false,
-        forms_are_dear: false,
-        measurable: Parts::NONE,
-    };
 
     fn twofold(numbers: &[f64]) -> Vec<Twofold> {
         numbers.iter().map(|&number| number.into()).collect()

@@ -1,5 +1,6 @@
 //! How far a node has come with a graph, from the oldest tile that it has yet to finish.
 
+use std::fmt;
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -148,5 +149,20 @@ impl LikelihoodGraph {
         };
         let ranks: Vec<_> = self.after_total.iter().filter(is_alike).map(|&tile| self.rank(tile)).collect();
         ranks.iter().filter(|&&rank| rank < self.rank(frontier)).count() as f64 / ranks.len() as f64
+    }
+}
+
+impl fmt::Display for Detour {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::EveryEntry => "the check multiplies by every entry of the matrix",
+            Self::SecondPass => "the check takes a second pass, since its first bound was too wide",
+            Self::Traces => {
+                "the rounding of the factor is being measured, since its worst case was too large"
+            }
+            Self::Forms => {
+                "the rounding of every entry is being measured, since its worst case was too large"
+            }
+        })
     }
 }

@@ -35,7 +35,7 @@ pub struct Attempt {
     pub(crate) probes: Probes,
     /// Whether such a check may take a second pass. No memory is set aside for one, since few attempts need it.
     pub(crate) deflates: bool,
-    /// Whether its dataset has turned out to have no [stored form](Problem::store).
+    /// Whether its dataset has turned out to have no [stored form](crate::stored).
     pub(crate) holds_all_sites: bool,
     /// Whether it asks for a gang of one, which receives no tiles. It gets more if it needs their memory.
     pub(crate) keeps_to_one_node: bool,

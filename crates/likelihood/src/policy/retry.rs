@@ -376,6 +376,7 @@ mod tests {
     use geometry::Dataset;
 
     use super::*;
+    use crate::check::fixtures::{PLAIN, passing};
     use crate::request::Request;
 
     fn after(attempt: &Attempt, end: impl FnOnce(Failed) -> Verdict) -> Attempt {
@@ -449,7 +450,7 @@ mod tests {
         for _ in 0..INACCURATE_ATTEMPTS {
             attempt = after(&attempt, |failed| failed.stopped(Failure::Memory));
         }
-        let checked = Checked::new(&crate::check::tests::passing(), &crate::check::tests::PLAIN);
+        let checked = Checked::new(&passing(), &PLAIN);
         for _ in 1..INACCURATE_ATTEMPTS {
             attempt = after(&attempt, |failed| failed.unpredictable(&checked, 2.0));
             assert!(matches!(attempt.budget, Budget::Given(_)) && attempt.memory_factor == 8.0);

@@ -17,4 +17,3 @@ pub(crate) use self::kriging::Kriging;
 pub(crate) use self::prediction::Targets;
 pub use self::prediction::{MAX_NEW_SITES, Prediction};
 pub use self::shift::ShiftSums;
-pub use self::summaries::{CentralInterval, Summaries};

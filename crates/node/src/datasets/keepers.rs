@@ -132,7 +132,7 @@ impl Datasets {
             cache.lease_stored(&own).or_else(|| {
                 let mut head = Vec::new();
                 std::io::copy(&mut own.head.get()?.1.verified.reader(), &mut head).ok()?;
-                let problem = Problem::load(&head, own.clone())?;
+                let problem = likelihood::stored::load(&head, own.clone())?;
                 Some(cache.insert(&name, Origin::Stored(own.clone()), Some(own.view.clone()), problem))
             })
         };
@@ -218,7 +218,7 @@ impl Datasets {
         let write = move || {
             let problem = Problem::new(parse(&cache, &files, &file)?);
             let (mut head, mut body) = (files.draft(), files.draft());
-            let written = problem.store(&attempt, &mut |record| body.append(record));
+            let written = likelihood::stored::store(&problem, &attempt, &mut |record| body.append(record));
             match written.and_then(|bytes| Ok(head.append(&bytes)?)) {
                 Ok(()) => Ok(Ok((head.finish(), body.finish()))),
                 Err(NotStored::Mean(why)) => Err(files.blame(&file.verified, api::invalid(why))),

@@ -3,8 +3,6 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use geometry::Rotations;
-
 use crate::problem::Cached;
 
 /// A value may be made from values of lower levels. So threads that wait for each other's values cannot form a circle.
@@ -52,11 +50,5 @@ impl<T: Cached> Lazy<T> {
 
     pub fn heap_bytes(&self) -> usize {
         self.bytes.load(Relaxed)
-    }
-}
-
-impl Cached for Rotations {
-    fn heap_bytes(&self) -> usize {
-        self.mixing.as_deref().map_or(0, size_of_val)
     }
 }
