@@ -14,7 +14,7 @@ mod octave;
 mod parameter;
 pub mod simulate;
 mod small_factor;
-mod transformation;
+pub mod transformation;
 
 pub use effects::{EFFECT_VARIANCE, MAX_LEVELS, too_many_sites};
 pub use extension::Extension;
@@ -22,8 +22,8 @@ pub use family::{BranchCut, FAMILIES, Family};
 pub use generator::{
     Accuracy, Covariance, Draw, Draws, NoiseLevels, Precise, Sample, Sampler, Sampling, StationNoise, Urn,
 };
-pub use mean::{Design, MAX_COVARIATES, Mean, MeanError, SHOW_SPREAD, trust};
+pub use mean::{Design, Logs, MAX_COVARIATES, Mean, MeanError, SHOW_SPREAD, Untransformed, trust};
 pub use model::{Model, ModelError};
 pub use parameter::{Domain, Parameter, Role, Search, Transform};
 pub use small_factor::SmallFactor;
-pub use transformation::{Jacobian, Logs, Marginal, Transformation, Untransformed, Vector};
+pub use transformation::{Jacobian, Marginal, NoLogarithm, Transformation, Vector};

@@ -6,12 +6,13 @@
 
 use std::sync::Arc;
 
-use geometry::stored::{Reader, Writer};
+use geometry::stored::{CHUNK, Reader, Writer};
 use geometry::{Columns, DataError, Dataset, Numbering, Paged};
 use serde::{Deserialize, Serialize};
 use tile::{CompensatedSum, Intact, checksum_of};
 
-use crate::{Logs, MAX_LEVELS, SmallFactor, Vector};
+use crate::transformation::{self, Basis, NoLogarithm};
+use crate::{MAX_LEVELS, SmallFactor, Vector};
 
 /// The most covariates that a mean may have.
 pub const MAX_COVARIATES: usize = 100;
@@ -93,12 +94,8 @@ pub enum MeanError {
          group the rows more coarsely, fit one region at a time, or set `effects` to `none`"
     )]
     TooManyLevels(usize),
-    #[error(
-        "row {row}: the value {least:?} has no logarithm at a shift of {shift:?}. It is the least value, so the shift \
-         must be above {:?}; give such a shift, let a fit estimate it, or drop the row",
-        0.0 - least
-    )]
-    NoLogarithm { row: usize, least: f64, shift: f64 },
+    #[error(transparent)]
+    NoLogarithm(#[from] NoLogarithm),
 }
 
 /// The vectors that an evaluation solves for: the residual, an indicator for each level of any random effects, and then
@@ -136,8 +133,7 @@ impl Design {
         Ok(design.sealed())
     }
 
-    /// See [`Logs::design`].
-    pub(crate) fn of_logs(logs: Arc<Logs>, vectors: Vec<Paged<f64>>) -> Self {
+    fn of_logs(logs: Arc<Logs>, vectors: Vec<Paged<f64>>) -> Self {
         let plain = logs.given().design().clone();
         let (mean, far_out, mut weights) = (plain.mean.clone(), plain.far_out.clone(), plain.weights.clone());
         weights[0] = less_fit(&logs, &weights[1..], mean.terms());
@@ -391,6 +387,42 @@ impl Design {
             vectors[0] = less_fit(logs, &vectors[1..], sites.rows());
         }
         Ok(vectors)
+    }
+}
+
+/// The values as they were given, with their plain design.
+pub type Untransformed = transformation::Untransformed<Design>;
+/// The data of a model of logarithms.
+pub type Logs = transformation::Logs<Design>;
+
+impl Basis for Design {
+    fn basis_vectors(&self) -> &[Paged<f64>] {
+        self.basis_vectors()
+    }
+
+    fn has_intercept(&self) -> bool {
+        self.mean.intercept
+    }
+}
+
+impl Logs {
+    /// The design of the logarithms, with or without their slopes. Each page of its vectors is made when it is first read.
+    pub fn design(self, has_slopes: bool) -> Design {
+        let (rows, logs) = (self.given().rows(), Arc::new(self));
+        let made = |vector: Vector| {
+            let logs = logs.clone();
+            Paged::lazy(rows, CHUNK, move |page| {
+                page.map(|row| logs.residual(vector, logs.given().row(row)).0).collect()
+            })
+        };
+        let copied = |term: usize| {
+            let plain = logs.given().design().clone();
+            Paged::lazy(rows, CHUNK, move |page| plain.basis_vectors()[term][page].to_vec())
+        };
+        let basis = (0..logs.given().design().terms()).map(copied);
+        let vectors =
+            [made(Vector::Log)].into_iter().chain(basis).chain(has_slopes.then(|| made(Vector::Slope)));
+        Design::of_logs(logs.clone(), vectors.collect())
     }
 }
 

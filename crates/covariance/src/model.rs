@@ -7,7 +7,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::family::matern::Matern;
-use crate::{Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation};
+use crate::{
+    Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation, transformation,
+};
 
 /// The generator's tables end at a tenth of this distance, in ranges.
 const LEAST_IN_RANGES: f64 = 1e-149;
@@ -386,6 +388,23 @@ impl<'de> Deserialize<'de> for Model {
         Self::named(&name)
             .and_then(|model| model.transformed(transformation).with_all(pairs))
             .map_err(serde::de::Error::custom)
+    }
+}
+
+impl Model {
+    /// Its shift, if it is a model of logarithms.
+    pub fn shift(&self) -> Option<f64> {
+        self.transformation().and_then(|Transformation::Log| self.values().last().copied())
+    }
+
+    /// A value on the scale where the model is Gaussian. One that is too low to have a logarithm gives minus infinity.
+    pub fn to_gaussian(&self, value: f64) -> f64 {
+        transformation::to_gaussian(self.shift(), value)
+    }
+
+    /// The inverse of [`to_gaussian`](Self::to_gaussian).
+    pub fn to_value(&self, gaussian: f64) -> f64 {
+        transformation::to_value(self.shift(), gaussian)
     }
 }
 

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use api::{Error, Mean, Optimize, invalid};
-use covariance::{Design, Logs, MeanError, Model, Untransformed};
+use covariance::{Design, Logs, MeanError, Model, NoLogarithm, Untransformed};
 use geometry::Dataset;
 use itertools::Itertools;
 use libm::{exp, log};
@@ -89,7 +89,7 @@ impl Shifts {
     /// Refuses a shift that leaves a value without a logarithm.
     pub fn check(&self, shift: f64) -> Result<(), Error> {
         let Lowest { least, row, .. } = self.lowest;
-        if least + shift > 0.0 { Ok(()) } else { Err(invalid(MeanError::NoLogarithm { row, least, shift })) }
+        if least + shift > 0.0 { Ok(()) } else { Err(invalid(NoLogarithm { row, least, shift })) }
     }
 
     /// The coordinate of a shift.

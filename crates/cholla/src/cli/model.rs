@@ -1,7 +1,7 @@
 //! The flags that describe a model, and tables of estimates.
 
 use api::{Error, Estimates, Mean, Parameters, invalid};
-use covariance::{MeanError, Model};
+use covariance::{Model, NoLogarithm};
 use itertools::Itertools;
 
 use super::data::{Data, Terms};
@@ -99,7 +99,7 @@ pub fn check_shift(data: &Data, shift: Option<f64>) -> Result<(), Error> {
     let values = data.dataset.values();
     match shift.and_then(|shift| Some((shift, values.iter().position_min_by(|a, b| a.total_cmp(b))?))) {
         Some((shift, nth)) if values[nth] + shift <= 0.0 => {
-            Err(invalid(MeanError::NoLogarithm { row: data.rows.number(nth), least: values[nth], shift }))
+            Err(invalid(NoLogarithm { row: data.rows.number(nth), least: values[nth], shift }))
         }
         _ => Ok(()),
     }

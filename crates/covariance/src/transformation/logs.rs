@@ -3,13 +3,10 @@
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use geometry::Paged;
-use geometry::stored::CHUNK;
 use serde::{Deserialize, Serialize};
 use tile::{CompensatedSum, Intact, Sealed, Twofold};
 
-use super::Untransformed;
-use crate::{Design, MeanError};
+use super::{Basis, NoLogarithm, Untransformed};
 
 /// All that is done in doubled precision adds fewer roundoffs than this to the error of a row.
 const DOUBLED: f64 = 1.0 / 1024.0;
@@ -18,8 +15,8 @@ const LEAST_ORDINARY: f64 = 1e-101;
 
 /// The data of a model of logarithms.
 #[derive(Debug)]
-pub struct Logs {
-    given: Arc<Untransformed>,
+pub struct Logs<B> {
+    given: Arc<Untransformed<B>>,
     constants: Sealed<Constants>,
 }
 
@@ -92,9 +89,9 @@ impl Constants {
     }
 }
 
-impl Logs {
+impl<B: Basis> Logs<B> {
     /// Fails if some value has no logarithm at this shift. It reads no row.
-    pub fn new(given: Arc<Untransformed>, shift: f64) -> Result<Self, MeanError> {
+    pub fn new(given: Arc<Untransformed<B>>, shift: f64) -> Result<Self, NoLogarithm> {
         let reference = (given.median() + shift).clamp(LEAST_ORDINARY, LEAST_ORDINARY.recip());
         let (gap, log_reference) = (given.gap(shift)?, Twofold::from(reference).ln());
         let mut constants = Constants { shift, gap, reference, log_reference, fits: Default::default() };
@@ -104,7 +101,7 @@ impl Logs {
     }
 
     /// What it was made from.
-    pub fn given(&self) -> &Arc<Untransformed> {
+    pub fn given(&self) -> &Arc<Untransformed<B>> {
         &self.given
     }
 
@@ -128,7 +125,7 @@ impl Logs {
         let (whole, roundoffs) = self.constants.at(vector, row.next().expect("a row begins with its value"));
         let terms = row.zip(self.fit(vector)).map(|(entry, coefficient)| (entry, -coefficient));
         // The basis was rounded, but for the intercept's vector, which is a constant.
-        let rounded = terms.clone().skip(self.given.design().mean().intercept.into());
+        let rounded = terms.clone().skip(self.given.design().has_intercept().into());
         let of_basis: f64 = rounded.map(|(entry, coefficient)| (entry * coefficient).abs()).sum();
         let residual = CompensatedSum::of_products(terms.chain([(whole.hi, 1.0), (whole.lo, 1.0)])).value();
         (residual, residual.abs() + roundoffs + of_basis)
@@ -144,28 +141,9 @@ impl Logs {
         }
         sums
     }
-
-    /// The design of the logarithms, with or without their slopes. Each page of its vectors is made when it is first read.
-    pub fn design(self, has_slopes: bool) -> Design {
-        let (rows, logs) = (self.given.values.len(), Arc::new(self));
-        let made = |vector: Vector| {
-            let logs = logs.clone();
-            Paged::lazy(rows, CHUNK, move |page| {
-                page.map(|row| logs.residual(vector, logs.given.row(row)).0).collect()
-            })
-        };
-        let copied = |term: usize| {
-            let plain = logs.given.design().clone();
-            Paged::lazy(rows, CHUNK, move |page| plain.basis_vectors()[term][page].to_vec())
-        };
-        let basis = (0..logs.given.design().terms()).map(copied);
-        let vectors =
-            [made(Vector::Log)].into_iter().chain(basis).chain(has_slopes.then(|| made(Vector::Slope)));
-        Design::of_logs(logs.clone(), vectors.collect())
-    }
 }
 
-impl Intact for Logs {
+impl<B: Basis> Intact for Logs<B> {
     fn is_intact(&self) -> bool {
         self.given.is_intact() && self.constants.is_intact()
     }
@@ -176,7 +154,7 @@ mod tests {
     use geometry::Dataset;
 
     use super::*;
-    use crate::Mean;
+    use crate::{Design, Mean};
 
     #[test]
     fn each_logarithm_is_within_its_bound() {
@@ -192,6 +170,6 @@ mod tests {
             assert!(error <= roundoffs * f64::EPSILON / 2.0, "{value} + {shift}: {error}");
         }
         let refusal = Logs::new(given, 0.0).unwrap_err();
-        assert_eq!(refusal, MeanError::NoLogarithm { row: 1, least: 0.0, shift: 0.0 });
+        assert_eq!(refusal, NoLogarithm { row: 1, least: 0.0, shift: 0.0 });
     }
 }

@@ -15,11 +15,11 @@ pub struct Marginal {
     pub shift: Option<f64>,
 }
 
-pub(super) fn to_gaussian(shift: Option<f64>, value: f64) -> f64 {
+pub(crate) fn to_gaussian(shift: Option<f64>, value: f64) -> f64 {
     shift.map_or(value, |shift| libm::log((value + shift).max(0.0)))
 }
 
-pub(super) fn to_value(shift: Option<f64>, gaussian: f64) -> f64 {
+pub(crate) fn to_value(shift: Option<f64>, gaussian: f64) -> f64 {
     shift.map_or(gaussian, |shift| exp(gaussian) - shift)
 }
 

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::logs::{Jacobian, Logs, Vector};
 pub use self::marginal::Marginal;
-pub use self::values::Untransformed;
-use crate::{Domain, Model, Parameter, Role};
+pub(crate) use self::marginal::{to_gaussian, to_value};
+pub use self::values::{Basis, NoLogarithm, Untransformed};
+use crate::{Domain, Parameter, Role};
 
 /// The function of the values that is a Gaussian field. Its parameters come last in a model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,22 +35,5 @@ impl Transformation {
         match self {
             Self::Log => &[SHIFT],
         }
-    }
-}
-
-impl Model {
-    /// Its shift, if it is a model of logarithms.
-    pub fn shift(&self) -> Option<f64> {
-        self.transformation().and_then(|Transformation::Log| self.values().last().copied())
-    }
-
-    /// A value on the scale where the model is Gaussian. One that is too low to have a logarithm gives minus infinity.
-    pub fn to_gaussian(&self, value: f64) -> f64 {
-        marginal::to_gaussian(self.shift(), value)
-    }
-
-    /// The inverse of [`to_gaussian`](Self::to_gaussian).
-    pub fn to_value(&self, gaussian: f64) -> f64 {
-        marginal::to_value(self.shift(), gaussian)
     }
 }

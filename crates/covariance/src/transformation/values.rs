@@ -11,17 +11,40 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tile::{Intact, Sealed};
 
-use crate::{Design, MeanError};
-
 /// The rows are sorted by value, and cut into at most this many groups.
 const GROUPS: usize = 256;
 
+/// What the logarithms need of a model's mean. The [design](crate::Design) has that, and in turn may be made of logarithms.
+pub trait Basis: Intact {
+    /// An orthonormal basis of the mean's terms.
+    fn basis_vectors(&self) -> &[Paged<f64>];
+
+    /// Whether the first of those is a constant.
+    fn has_intercept(&self) -> bool;
+}
+
+/// The least value has no logarithm at some shift.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[error(
+    "row {row}: the value {least:?} has no logarithm at a shift of {shift:?}. It is the least value, so the shift \
+     must be above {:?}; give such a shift, let a fit estimate it, or drop the row",
+    0.0 - least
+)]
+pub struct NoLogarithm {
+    /// The first row that has it, from 1.
+    pub row: usize,
+    /// That value.
+    pub least: f64,
+    /// The shift that was tried.
+    pub shift: f64,
+}
+
 /// The values as they were given, with the basis of the mean's terms.
 #[derive(Debug)]
-pub struct Untransformed {
+pub struct Untransformed<B> {
     pub(super) values: Paged<f64>,
     /// Its residual is not used.
-    design: Arc<Design>,
+    design: Arc<B>,
     summary: Sealed<Summary>,
 }
 
@@ -41,9 +64,9 @@ struct Group {
     sums: Vec<f64>,
 }
 
-impl Untransformed {
+impl<B: Basis> Untransformed<B> {
     /// From the values of the dataset that the `design` is of.
-    pub fn new(values: &[f64], design: Arc<Design>) -> Self {
+    pub fn new(values: &[f64], design: Arc<B>) -> Self {
         let by_value = |&a: &u32, &b: &u32| values[a as usize].total_cmp(&values[b as usize]).then(a.cmp(&b));
         let rows = (0..values.len() as u32).sorted_unstable_by(by_value).collect_vec();
         let group = |rows: &[u32]| {
@@ -65,13 +88,18 @@ impl Untransformed {
     }
 
     /// Reads that back.
-    pub fn load(from: &mut Reader, values: Paged<f64>, design: Arc<Design>) -> Option<Self> {
+    pub fn load(from: &mut Reader, values: Paged<f64>, design: Arc<B>) -> Option<Self> {
         Some(Self { values, design, summary: from.value()? })
     }
 
     /// The design that it was made with.
-    pub fn design(&self) -> &Arc<Design> {
+    pub fn design(&self) -> &Arc<B> {
         &self.design
+    }
+
+    /// How many values there are.
+    pub fn rows(&self) -> usize {
+        self.values.len()
     }
 
     /// All that the data's vectors are made from in one row: its value, and then its entries of the basis.
@@ -81,17 +109,13 @@ impl Untransformed {
 
     /// The memory that it holds now, without the design.
     pub fn heap_bytes(&self) -> usize {
-        self.values.heap_bytes() + GROUPS * (size_of::<Group>() + 8 * self.design.terms())
+        self.values.heap_bytes() + GROUPS * (size_of::<Group>() + 8 * self.design.basis_vectors().len())
     }
 
     /// The least value plus `shift`, if that has a logarithm.
-    pub(super) fn gap(&self, shift: f64) -> Result<f64, MeanError> {
+    pub(super) fn gap(&self, shift: f64) -> Result<f64, NoLogarithm> {
         let &Summary { least, least_row: row, .. } = &*self.summary;
-        if least + shift > 0.0 {
-            Ok(least + shift)
-        } else {
-            Err(MeanError::NoLogarithm { row, least, shift })
-        }
+        if least + shift > 0.0 { Ok(least + shift) } else { Err(NoLogarithm { row, least, shift }) }
     }
 
     pub(super) fn median(&self) -> f64 {
@@ -104,11 +128,11 @@ impl Untransformed {
         let groups = &self.summary.groups;
         let heights = groups.iter().map(|group| function(group.median)).collect_vec();
         let coefficient = |term: usize| tile::dot(&heights, groups.iter().map(|group| &group.sums[term]));
-        (0..self.design.terms()).map(coefficient).collect()
+        (0..self.design.basis_vectors().len()).map(coefficient).collect()
     }
 }
 
-impl Intact for Untransformed {
+impl<B: Basis> Intact for Untransformed<B> {
     fn is_intact(&self) -> bool {
         self.values.is_intact() && self.design.is_intact() && self.summary.is_intact()
     }
