@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use ptg::{Handover, USUAL_STRANDS};
 
+use super::decision::Decision;
 use super::{Node, Tenant};
 use crate::record::{DatasetId, MemberId};
-use crate::state::Decision;
 
 /// More heirs than these would each have too little to matter, and every member is told of all of them.
 const MOST_HEIRS: usize = 32;

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use super::decision::{Decision, Place};
 use super::{Node, Queue, Running, Want};
 use crate::record::{DatasetId, FitId, MemberId, RunId};
-use crate::state::{Decision, Place};
 
 /// How long an optimizer is expected to think between an answer and its next point: this long, or a tenth of the
 /// time that its last points took if that is longer.

@@ -16,6 +16,7 @@
 //! | `heirs` | who takes over from a member that has gone |
 //! | `history`, `health`, `rates` | what the leader has seen of the fits and of the nodes, beyond the record |
 
+mod decision;
 mod division;
 mod gang;
 mod health;
@@ -32,6 +33,7 @@ use std::net::SocketAddr;
 
 use transport::Peer;
 
+pub use self::decision::{Decision, Place};
 use self::division::Share;
 pub use self::division::Want;
 use self::gang::{Access, Cluster};
@@ -43,7 +45,6 @@ pub use self::rates::{Rate, Rates, Timing};
 use self::roster::Roster;
 pub use self::roster::{Absent, Gone, MOST_RESTARTS, accepts, could_hold, refusal};
 use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId, Stamp};
-use crate::state::{Decision, Place};
 
 /// A run is recalled only if it has used less than this fraction of the time that it will take on its share.
 const RECALL_FRACTION: u64 = 8;

@@ -1,16 +1,13 @@
 //! Everything that can change the record, and what comes back.
 
 use bytes::Bytes;
-use ptg::Handover;
 use serde::{Deserialize, Serialize};
 
 use super::keys::{KeyPages, Lookup};
 use super::shelf::Reference;
+use crate::admission::{Decision, Place};
 use crate::quota::{Amounts, Quotas};
 use crate::record::*;
-
-/// Names an evaluation: its fit and its `seq`.
-pub type Place = (FitId, u64);
 
 /// One change to the record. Applying any of them twice is the same as applying it once.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -197,37 +194,6 @@ pub enum Key {
     Given(String),
     /// Drawn by the node, to cover its own retries.
     Drawn(u128),
-}
-
-/// What is to become of an evaluation.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum Decision {
-    Start {
-        place: Place,
-        attempts: u32,
-        gang: Vec<MemberId>,
-        memory: u64,
-        #[serde(default)]
-        shares: Vec<u16>,
-    },
-    /// Only in older logs.
-    TooLarge {
-        place: Place,
-        needed: u64,
-        available: u64,
-    },
-    /// Takes a run's gang away. Its evaluation waits again, and that counts as neither an attempt nor a loss.
-    Recall(RunId),
-    Refuse {
-        place: Place,
-        failure: Failure,
-    },
-    /// Gives the work of a vacant place in a gang to heirs. The `joiner` is one of them, and gets a new place at the end.
-    HandOver {
-        run: RunId,
-        handover: Handover,
-        joiner: Option<MemberId>,
-    },
 }
 
 /// The answer to a command or a query.

@@ -38,7 +38,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::command::{Command, Decision, Key, Order, Place, Reply};
+pub use self::command::{Command, Key, Order, Reply};
 pub use self::forgetting::Remains;
 pub use self::keys::{KeyPages, Lookup};
 pub use self::query::Query;
@@ -46,6 +46,7 @@ pub use self::shelf::{Manifest, Page, PageId};
 pub use self::spread::MissingCopy;
 pub use self::tickets::Ticket;
 use crate::Error;
+pub use crate::admission::{Decision, Place};
 use crate::quota::Quotas;
 use crate::record::*;
 
