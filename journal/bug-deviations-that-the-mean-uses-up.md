@@ -6,7 +6,7 @@ and in other datasets a hundredth. Some searches also ended early.
 **Cause.** The rows' deviations from their stations' means add `tr Pi^2 / 2` to the nugget's information. REML took the mean's degrees of freedom evenly from all of them. But nearly all of that sum came from the few precise deviations,
 and those are the ones that the mean's coefficients use up.
 
-**Fix.** The deviations are now projected off the mean exactly (`likelihood/src/queries/deviations.rs`). That also covers unequal noise within a station, and what the projection adds for the other parameters.
+**Fix.** The deviations are now projected off the mean exactly (`queries/src/deviations.rs`). That also covers unequal noise within a station, and what the projection adds for the other parameters.
 
 **Test.** `test_reml_knows_which_deviations_the_mean_uses_up` in `tests/test_unequal_noise.py`.
 

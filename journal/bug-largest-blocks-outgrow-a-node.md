@@ -6,7 +6,7 @@
 
 **Fix.** Each round's whole size is held against the ceiling (`note_scratch`).
 
-**Test.** `the_largest_block_is_not_made_beyond_the_ceiling` in `crates/likelihood/src/queries/map/solutions.rs`. The real map takes minutes, and was run by hand: that node then stayed below 330 MiB, and stopped four attempts in turn.
+**Test.** `the_largest_block_is_not_made_beyond_the_ceiling` in `crates/queries/src/map/solutions.rs`. The real map takes minutes, and was run by hand: that node then stayed below 330 MiB, and stopped four attempts in turn.
 The run was given up after ten minutes, before its retries were used up.
 
 Cost: a node that has no room for such a block, of 330 MiB, cannot make those draws. They [move to larger nodes](bug-draws-on-a-small-member.md) after a few tries, of minutes each, or are refused as `too_large` if there are none.

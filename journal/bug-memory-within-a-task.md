@@ -9,7 +9,7 @@ Found by the audit of 04f2766.
 - In a layer, one patch keeps hundreds of megabytes of near pairs. One block can outgrow its workspace, which was then copied as it moved.
 - The blame went to the run with the most tiles, though it might be within its reservation.
 
-**The fix** (`likelihood/src/graph/memory.rs`).
+**The fix** (`graph/src/memory.rs`).
 
 - A map's group takes the place of a workspace, so no more run at once than the node has set aside. Before each regression it asks whether its matrices fit under the ceiling.
 - The tables of pairs and the workspaces tell their attempt as they grow, in the preparation too. After each megabyte the task looks at the ceiling, and unwinds if it is there.

@@ -2,25 +2,25 @@
 
 use std::sync::Arc;
 
+use check::{Checked, Parts, Setting, Sums, TOLERANCE};
 use covariance::Covariance;
 use covariance::simulate::JITTER;
 use geometry::Sites;
+use graph::totals::Judge;
+use graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
+use method::{Factor, Gang, Ingredients, Predicts};
+use problem::Problem;
+use problem::predictors::Predictors;
+use problem::request::{Places, Product};
+use problem::setup::Setup;
+use queries::map::Mapping;
+use queries::{Coefficients, Gradient, Kriging, Targets};
 use tile::{Intact, Sealed};
+use tiled::Tiling;
 
-use crate::check::{Checked, Parts, Setting, Sums, TOLERANCE};
-use crate::graph::totals::Judge;
-use crate::graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
-use crate::method::{Factor, Gang, Ingredients, Predicts};
 use crate::policy::retry::Failed;
 use crate::policy::{Answer, Attempt, Experience, Refusal, Verdict, budget};
-use crate::predictors::Predictors;
-use crate::problem::Problem;
-use crate::queries::map::Mapping;
-use crate::queries::{Coefficients, Gradient, Kriging, Targets};
 use crate::report::{Reason, Report};
-use crate::request::{Places, Product};
-use crate::setup::Setup;
-use crate::tiled::Tiling;
 use crate::trusted::Trusted;
 
 /// One attempt, ready to run. Every node of the gang builds its own.

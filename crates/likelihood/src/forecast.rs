@@ -3,18 +3,18 @@
 //! The constants are fitted to the benchmark cases (`journal/scale.md`). A denser factor costs more than this
 //! says; a node then stops it before it runs out of memory, and the next attempt asks for more.
 
+use graph::{Detour, Progress};
+use method::{Budget, Difficulty, Job, Workload};
+use problem::request::Product;
+use queries::information::information_bytes;
+use queries::map::{numbers_a_target, with_map};
 use serde::{Deserialize, Serialize};
+use tiled::Machine;
+use tiled::forecast::Cost;
 
-use crate::graph::{Detour, Progress};
-use crate::method::{Budget, Difficulty, Job, Workload};
 use crate::notice::Notice;
 use crate::policy::Attempt;
-use crate::queries::information::information_bytes;
-use crate::queries::map::{numbers_a_target, with_map};
 use crate::report::Reason;
-use crate::request::Product;
-use crate::tiled::Machine;
-use crate::tiled::forecast::Cost;
 
 /// Twice the nodes must be this much faster to be worth having.
 const WORTHWHILE: f64 = 1.06;

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use crate::graph::Progress;
+use graph::Progress;
 
 /// The clock is believed once the work has come so far, and has taken so many seconds.
 const MEASURED_FROM: (f64, f64) = (0.05, 2.0);

@@ -1,10 +1,9 @@
 //! What an answer cost.
 
+use check::ByPrecision;
+use graph::{Bytes, Tally};
+use problem::request::{Method, Product};
 use serde::{Deserialize, Serialize};
-
-use crate::check::ByPrecision;
-use crate::graph::{Bytes, Tally};
-use crate::request::{Method, Product};
 
 /// Tile updates by precision. One that is split between precisions counts in part towards each, and one of low rank counts
 /// as the share of a dense one that its rank is.
@@ -41,19 +40,19 @@ pub enum Reason {
     /// The log-likelihood passed, but the predictions did not.
     #[error("the prediction variances were not accurate enough")]
     Unpredictable,
-    /// See [`Failure::Pivot`](crate::graph::Failure::Pivot).
+    /// See [`Failure::Pivot`](graph::Failure::Pivot).
     #[error("a pivot was not positive")]
     Pivot,
-    /// See [`Failure::Crowded`](crate::graph::Failure::Crowded).
+    /// See [`Failure::Crowded`](graph::Failure::Crowded).
     #[error("the regressions needed too many predictors")]
     Crowded,
-    /// See [`Failure::Memory`](crate::graph::Failure::Memory).
+    /// See [`Failure::Memory`](graph::Failure::Memory).
     #[error("the factor outgrew the memory that was set aside for it")]
     Memory,
-    /// See [`Failure::Squeezed`](crate::graph::Failure::Squeezed).
+    /// See [`Failure::Squeezed`](graph::Failure::Squeezed).
     #[error("other evaluations filled a node's memory")]
     Squeezed,
-    /// See [`Failure::Damaged`](crate::graph::Failure::Damaged).
+    /// See [`Failure::Damaged`](graph::Failure::Damaged).
     #[error("a checksum showed that numbers had changed in a node's memory")]
     Damaged,
     /// See [`Attempt::stuck`](crate::Attempt::stuck).

@@ -11,17 +11,17 @@ use covariance::{Design, Untransformed};
 use farfield::Outline;
 use geometry::stored::{Body, CHUNK, Reader, Writer};
 use geometry::{Dataset, Marks, Paged, Sites};
+use method::Samples;
+use multiscale::{Kept, hierarchy};
+use operator::Regions;
+use problem::landmarks::Landmarks;
+use problem::request::{Places, Product};
+use problem::transformed::Given;
+use problem::{Cached, Ordered, Problem, Stored};
 use tile::Intact;
 
-use crate::landmarks::Landmarks;
-use crate::method::Samples;
-use crate::methods::multiscale::{Kept, hierarchy};
-use crate::operator::Regions;
 use crate::policy::Attempt;
 use crate::policy::repeats::Repeat;
-use crate::problem::{Cached, Ordered, Problem, Stored};
-use crate::request::{Places, Product};
-use crate::transformed::Given;
 
 /// With fewer sites, reading and ordering them all takes a node a fraction of a second and a few megabytes.
 const FEWEST_SITES: usize = 80_000;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use covariance::simulate::Case;
 use geometry::Dataset;
+use method::Difficulty;
+use problem::Problem;
+use problem::request::{Method, Request};
 
-use crate::method::Difficulty;
 use crate::policy::{Attempt, Refusal, budget};
-use crate::problem::Problem;
-use crate::request::{Method, Request};
 
 /// The sites of the trial in [`try_out_pace`].
 const TRIAL_SITES: usize = 4_096;

@@ -6,15 +6,15 @@
 
 use std::sync::Arc;
 
+use check::Setting;
+use method::Factor;
+use problem::Source;
+use problem::setup::Setup;
+use queries::Targets;
+use queries::map::Mapping;
 use tile::{Intact, Sealed};
 
-use crate::check::Setting;
-use crate::method::Factor;
 use crate::policy::Attempt;
-use crate::problem::Source;
-use crate::queries::Targets;
-use crate::queries::map::Mapping;
-use crate::setup::Setup;
 
 /// Those of one attempt, on one node.
 pub(crate) struct Trusted {

@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use covariance::Model;
+use problem::predictors::{Predictors, Source};
+use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
 use super::distance::{distance, gain_of_signal, gain_of_sill};
 use super::tuning::Tuning;
-use crate::predictors::{Predictors, Source};
-use crate::setup::Setup;
 
 /// Every node reads the predictors of all the sites, and with more sites than this that is too much.
 const MOST_SITES: usize = 2_000_000;

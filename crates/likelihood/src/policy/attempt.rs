@@ -2,23 +2,23 @@
 
 use std::sync::Arc;
 
+use check::Probes;
 use covariance::{Extension, MAX_LEVELS, MeanError};
 use geometry::{Census, Columns};
+use graph::Tally;
+use method::{Algorithm, Budget, CheckOrder, Job, Overrides, Predicts};
+use problem::Problem;
+use problem::predictors::Predictors;
+use problem::request::{Method, Mode, Places, Request};
+use problem::setup::Setup;
+use problem::stations::Stations;
+use queries::Gradient;
 use serde::{Deserialize, Serialize};
 
 use super::Refusal;
 use super::experience::Lesson;
-use crate::check::Probes;
-use crate::graph::Tally;
-use crate::method::{Algorithm, Budget, CheckOrder, Job, Overrides, Predicts};
 use crate::methods::{self, algorithm};
-use crate::predictors::Predictors;
-use crate::problem::Problem;
-use crate::queries::Gradient;
 use crate::report::{Reason, Retry};
-use crate::request::{Method, Mode, Places, Request};
-use crate::setup::Setup;
-use crate::stations::Stations;
 
 /// One try at a request. Every node of a gang builds the same graph from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -197,7 +197,7 @@ impl Attempt {
         !only_maps(self.method) && may_sweep && has_few_sites
     }
 
-    /// Whether it predicts by [regressions](crate::queries::map) instead.
+    /// Whether it predicts by [regressions](queries::map) instead.
     pub(crate) fn maps(&self) -> bool {
         !self.sweeps_new_sites() && self.request.targets(1) > 0
     }

@@ -1,16 +1,17 @@
 //! The error budget of an attempt. With a check of second order it is `|F|^2` itself, and is set here. Any other method has
 //! a unit of its own, and is asked.
 
+use check::{Probes, TOLERANCE};
+use method::{Budget, Job, Pilot, Singular};
+use problem::Problem;
+use problem::aims::{Guess, MOST_SIZE, SMALL, rank};
+use problem::setup::Setup;
+
 use super::attempt::Attempt;
 use super::repeats;
 use super::tuning::{Tuning, dearness_of_vectors};
 use super::verdict::Refusal;
-use crate::aims::{Guess, MOST_SIZE, SMALL, rank};
-use crate::check::{Probes, TOLERANCE};
-use crate::method::{Budget, Job, Pilot, Singular};
 use crate::methods::{self, algorithm};
-use crate::problem::Problem;
-use crate::setup::Setup;
 
 /// The share of the tolerance that each order of the check's terms may then take.
 const SHARE: f64 = 0.7;
@@ -94,7 +95,7 @@ mod tests {
     use geometry::Dataset;
 
     use super::*;
-    use crate::request::Request;
+    use problem::request::Request;
 
     fn findings(on_gang: fn(Attempt) -> Attempt) -> [f64; 3] {
         let row = |nth: i32| format!("{},{},{}\n", nth * 61 % 997, nth * nth % 991, nth % 7);

@@ -1,8 +1,7 @@
 //! Measures of how far apart two points of a fit are. They decide how much one evaluation can learn from another.
 
 use covariance::{Model, Role};
-
-use crate::method::fourth_difference;
+use method::fourth_difference;
 
 /// The largest change in the logarithm of a parameter. A change in a shape parameter, such as the smoothness, counts twice,
 /// as it matters more.

@@ -3,7 +3,12 @@
 //! An answer comes with an [`Experience`], which the ledger saves with it. Whoever submits the fit's next point gives that
 //! to the first attempt, and the attempt is in the ledger too. So no bit of an answer depends on what a node remembers.
 
+use check::{Checked, Probes, Setting, Spending, Sums};
 use covariance::Model;
+use method::Budget;
+use problem::predictors::Predictors;
+use problem::request::{Method, Product, Request};
+use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Anchoring;
@@ -11,12 +16,7 @@ use super::attempt::Attempt;
 use super::distance::distance;
 use super::tuning::{Passed, Tuning};
 use super::verdict::Verdict;
-use crate::check::{Checked, Probes, Setting, Spending, Sums};
-use crate::method::Budget;
-use crate::predictors::Predictors;
 use crate::report::Reason;
-use crate::request::{Method, Product, Request};
-use crate::setup::Setup;
 
 /// Beyond this [`distance`], a point has nothing to learn from another.
 const FARTHEST: f64 = 1.5;

@@ -4,11 +4,11 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use geometry::Sites;
+use problem::{Cached, Problem};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::verdict::Refusal;
-use crate::problem::{Cached, Problem};
 
 /// The rows of the dataset that are at the site of an earlier one, among those that have no known noise.
 #[derive(Serialize, Deserialize)]

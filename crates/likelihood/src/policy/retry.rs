@@ -2,16 +2,17 @@
 //!
 //! Each kind of trouble has a count of its own, so retries for memory do not use up those for accuracy.
 
+use check::{Checked, Probes, ProductRounding, TOLERANCE};
+use graph::{Failure, Tally};
+use method::Budget;
+use problem::Ordered;
+use problem::request::{Method, Places, Product};
+use queries::Gradient;
+
 use super::attempt::Attempt;
 use super::verdict::{Refusal, Verdict};
-use crate::check::{Checked, Probes, ProductRounding, TOLERANCE};
-use crate::graph::{Failure, Tally};
-use crate::method::Budget;
 use crate::methods::algorithm;
-use crate::problem::Ordered;
-use crate::queries::Gradient;
 use crate::report::{Reason, Retry};
-use crate::request::{Method, Places, Product};
 
 /// Attempts that miss the tolerance before a method gives way to its fallback.
 const INACCURATE_ATTEMPTS: usize = 3;
@@ -376,8 +377,8 @@ mod tests {
     use geometry::Dataset;
 
     use super::*;
-    use crate::check::fixtures::{PLAIN, passing};
-    use crate::request::Request;
+    use check::fixtures::{PLAIN, passing};
+    use problem::request::Request;
 
     fn after(attempt: &Attempt, end: impl FnOnce(Failed) -> Verdict) -> Attempt {
         let order = Ordered::new(&Dataset::from_csv(b"x,y,value\n0,0,1\n").unwrap(), vec![0]);

@@ -4,13 +4,13 @@
 //! measures every term. Each term scales in a known way with what the attempt aimed at, so the next evaluation can aim
 //! to use most of the tolerance and no more. `journal/experience.md` has the measurements behind the constants.
 
+use check::{ByPrecision, Checked, Probes, Spending};
+use problem::aims::{Aims, Guess};
+use problem::predictors::Source;
+use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::budget;
-use crate::aims::{Aims, Guess};
-use crate::check::{ByPrecision, Checked, Probes, Spending};
-use crate::predictors::Source;
-use crate::setup::Setup;
 
 /// The share of the tolerance that the next evaluation aims to use, if it is at much the same point. Using all of the
 /// tolerance would save under a tenth of the time, while a miss nearly doubles the time.
@@ -222,7 +222,7 @@ mod by_count {
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use crate::check::Probes;
+    use check::Probes;
 
     pub fn serialize<S: Serializer>(probes: &Probes, serializer: S) -> Result<S::Ok, S::Error> {
         probes.count.serialize(serializer)

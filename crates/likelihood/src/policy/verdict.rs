@@ -1,14 +1,14 @@
 //! How an attempt ends.
 
 use covariance::MeanError;
+use graph::Interval;
+use problem::predictors::Predictors;
+use queries::{Coefficients, Gradient, Prediction};
 use serde::{Deserialize, Serialize};
 use tile::{Intact, checksum_of};
 
 use super::attempt::Attempt;
 use super::experience::Experience;
-use crate::graph::Interval;
-use crate::predictors::Predictors;
-use crate::queries::{Coefficients, Gradient, Prediction};
 use crate::report::{Report, Retry};
 
 /// What an attempt comes to.

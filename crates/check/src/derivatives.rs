@@ -1,0 +1,198 @@
+//! What the graph measures for the gradient, summed over sites. `queries/gradient.rs` turns it into
+//! the gradient and its bound (Lemma 22).
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tile::{Cast, Dense, Original, Strided};
+
+use super::{Checked, Defects, Direction, Probes, accumulate};
+
+/// A symmetric matrix `D` that sums are taken of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Term {
+    /// The covariance matrix itself. With the identity it gives the derivative by the variance.
+    Covariance,
+    /// The derivative by the nugget.
+    Identity,
+    /// The [relative derivative](covariance::Covariance::relative_derivative) by the parameter at this place.
+    By(usize),
+    /// Not a matrix, but what the [drift](problem::stations::Merged::measure_drift) of the stations' weights adds.
+    Drift,
+    /// Likewise, what the information needs of it: the products with its next order, and with the couplings.
+    SecondDrift,
+    Coupled,
+}
+
+/// With `X = U [w G]`, and `Q` for the approximate inverse `U U'`. Padding takes no part in any `D`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DerivativeSums {
+    /// `tr(Q D)`.
+    traces: BTreeMap<Term, f64>,
+    /// Row by row, a matrix whose symmetric part is `X' D X`.
+    forms: BTreeMap<Term, Vec<f64>>,
+    /// Likewise of `Y' Q Y - X' Y`, where `Y = A X`, for the matrix `A` that is inverted by tiles. It would be zero if
+    /// `Q` were exact.
+    inverse_defect: Vec<f64>,
+    /// For each of the data's vectors. Interpolation moves `x' D y` by at most the root of the product of two of these.
+    interpolated: Vec<f64>,
+    /// Some sites, each with its row of `Sigma X`. The data's vectors stand there themselves.
+    pub landmarks: Vec<(u32, Vec<f64>)>,
+}
+
+impl DerivativeSums {
+    pub fn trace(&self, term: Term) -> f64 {
+        self.traces[&term]
+    }
+
+    /// Between the first few [vectors](Self::vectors).
+    pub fn form(&self, term: Term) -> Vec<f64> {
+        let (form, vectors) = (&self.forms[&term], self.vectors());
+        form.chunks(form.len().isqrt()).take(vectors).flat_map(|row| &row[..vectors]).copied().collect()
+    }
+
+    pub fn add_trace(&mut self, term: Term, trace: f64) {
+        *self.traces.entry(term).or_default() += trace;
+    }
+
+    /// Adds `weight x y'` to a form, for two blocks with a vector to a row. `y` may lack the last few.
+    pub fn add_form(&mut self, term: Term, weight: f64, x: &Cast, y: &Cast) {
+        accumulate(self.forms.entry(term).or_default(), &products(weight, x, y));
+    }
+
+    /// All that follows from a block of `X` and of `Y = Sigma X` that starts at site `first`. Columns from `real` on
+    /// are padding.
+    pub fn of_drawn(
+        first: usize,
+        real: usize,
+        x: &Cast,
+        y: &Cast,
+        is_landmark: impl Fn(usize) -> bool,
+    ) -> Self {
+        let x = Original::from(Dense::from_fn(
+            x.rows(),
+            x.cols(),
+            |r, c| if c < real { x.get(r, c) } else { 0.0 },
+        ));
+        let row = |c| ((first + c) as u32, (0..y.rows()).map(|r| y.get(r, c)).collect());
+        let landmarks = (0..real.min(y.cols())).filter(|&c| is_landmark(c)).map(row).collect();
+        let mut sums = Self { landmarks, ..Self::default() };
+        sums.add_form(Term::Covariance, 1.0, x.whole(), y);
+        sums.add_form(Term::Identity, 1.0, x.whole(), x.whole());
+        sums
+    }
+
+    /// From `X` on a region, and from a rough and a fine `L X` there, where `L + L'` is `D`. Each has rows of some width, a row
+    /// for each site, and `X` is as wide as the rough product. Of these `vectors` the first few are the `data`'s. The fine product
+    /// has only those, with errors of these [`norms`](farfield::Errors::norms).
+    ///
+    /// The two operators cut `D` into different halves, so `a'Lb` and `b'La` must come from the same one.
+    pub fn of_region(
+        term: Term,
+        x: &[f64],
+        halves: [(&[f64], usize); 2],
+        [vectors, data]: [usize; 2],
+        norms: f64,
+    ) -> Self {
+        let [(_, width), (_, fine_width)] = halves;
+        let [rough, fine] = halves.map(|(y, its_width)| {
+            let mut form = vec![0.0; width * its_width];
+            tile::add_matrix_product(&mut form, Strided::by_rows(x, width).transposed(), y, its_width);
+            form
+        });
+        let half =
+            |(a, b)| if a < data && b < data { fine[a * fine_width + b] } else { rough[a * width + b] };
+        let form = itertools::iproduct!(0..vectors, 0..vectors).map(|at| 2.0 * half(at)).collect();
+        let bound = |a: usize| norms * x[a..].iter().step_by(width).map(|x| x * x).sum::<f64>();
+        Self { forms: [(term, form)].into(), interpolated: (0..data).map(bound).collect(), ..Self::default() }
+    }
+
+    /// The most by which interpolation has moved `x' D x / 2`, for a direction of the data and any derivative.
+    pub fn interpolation_error(&self, along: &Direction) -> f64 {
+        let terms =
+            along.weights.iter().zip(&self.interpolated).map(|(weight, square)| weight.abs() * square.sqrt());
+        terms.sum::<f64>().powi(2) / 2.0
+    }
+
+    /// How many vectors all the forms have. One that is dear may leave out the last probes.
+    pub fn vectors(&self) -> usize {
+        self.forms.values().map(Vec::len).min().unwrap_or(0).isqrt()
+    }
+
+    /// As [`Self::add_form`].
+    pub fn add_inverse_defect(&mut self, weight: f64, x: &Cast, y: &Cast) {
+        accumulate(&mut self.inverse_defect, &products(weight, x, y));
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        other.traces.iter().for_each(|(&term, &trace)| self.add_trace(term, trace));
+        other.forms.iter().for_each(|(&term, form)| accumulate(self.forms.entry(term).or_default(), form));
+        accumulate(&mut self.inverse_defect, &other.inverse_defect);
+        accumulate(&mut self.interpolated, &other.interpolated);
+        self.landmarks.extend_from_slice(&other.landmarks);
+    }
+}
+
+impl Checked {
+    /// A bound on `|inv(U) (x - inv(Sigma) v)|`, for a direction of the data (Lemma 22).
+    pub fn solution_error(&self, along: &Direction) -> f64 {
+        (along.residual + along.z_error) / (1.0 - self.defects.norm) + self.mean_error()
+    }
+
+    /// The part of that which comes from the errors of the mean's coefficients and of its basis.
+    pub fn mean_error(&self) -> f64 {
+        self.coefficient_error + self.basis_error
+    }
+
+    /// What errors in the entries of a derivative can do to the gradient, if they are as large as the covariance's
+    /// (Lemmas 11 and 22).
+    pub fn effect_of_entries(&self) -> f64 {
+        self.effect_with(self.defects.absolute(&self.residual).powi(2))
+    }
+
+    /// The same for values that fit the model, as those behind the probes do. The information does not depend on the real
+    /// values, so they must not decide whether it is trusted.
+    pub fn effect_on_fitting_values(&self, sums: &DerivativeSums) -> f64 {
+        let (squares, probes) = (sums.form(Term::Identity), self.residual.weights.len()..sums.vectors());
+        let square = probes.clone().map(|probe| squares[probe * (sums.vectors() + 1)]).sum::<f64>()
+            / probes.len() as f64;
+        // For normal entries of one size, this is the square of their 1-norm.
+        self.effect_with(std::f64::consts::FRAC_2_PI * self.defects.sites * square)
+    }
+
+    /// For a residual whose `x` has this `square` of its 1-norm.
+    fn effect_with(&self, square: f64) -> f64 {
+        let Defects { unseen, entry_error, .. } = self.defects;
+        let forms = self.basis.iter().map(|along| self.defects.absolute(along).powi(2)).sum::<f64>() + square;
+        (unseen.worst_trace + entry_error * forms) / 2.0
+    }
+
+    /// The part of the [inverse's error](Self::inverse_error) that `U U'` itself has.
+    pub fn factors_inverse_error(&self) -> f64 {
+        self.defects.size / (1.0 - self.defects.norm).powi(2)
+    }
+
+    /// A bound on `|inv(U) (Q - inv(Sigma)) inv(U)'|`, for the `Q` behind the traces (Lemma 22).
+    pub fn inverse_error(&self, sums: &DerivativeSums) -> f64 {
+        let vectors = sums.inverse_defect.len().isqrt();
+        let unit = |vector| (0..vectors).map(|other| f64::from(other == vector)).collect::<Vec<_>>();
+        let pairs = (self.residual.weights.len()..vectors).map(unit).tuple_combinations();
+        let squares: Vec<_> = pairs.map(|(g, h)| form(&sums.inverse_defect, &g, &h).powi(2)).collect();
+        let by_tiles =
+            Probes::FEWEST.overlap_margin * (squares.iter().sum::<f64>() / squares.len() as f64).sqrt();
+        (self.defects.size + by_tiles) / (1.0 - self.defects.norm).powi(2)
+    }
+}
+
+/// `a' M b`, with the symmetric part of a matrix that is given row by row.
+pub fn form(matrix: &[f64], a: &[f64], b: &[f64]) -> f64 {
+    let one_way =
+        |a: &[f64], b| matrix.chunks(a.len()).zip(a).map(|(row, a)| a * tile::dot(b, row)).sum::<f64>();
+    one_way(a, b) / 2.0 + one_way(b, a) / 2.0
+}
+
+fn products(weight: f64, x: &Cast, y: &Cast) -> Vec<f64> {
+    let products = Dense::product_transposed(x, y);
+    itertools::iproduct!(0..y.rows(), 0..y.rows()).map(|(a, b)| weight * products.get(a, b)).collect()
+}

@@ -1,0 +1,205 @@
+//! The error that is added when the check multiplies by an interpolated matrix, the far field (Lemma 14).
+//!
+//! The probes are multiplied by a rough operator, with error `R`, and so measure `F - U'RU` in place of `F`. The data's
+//! solutions `x` are multiplied by a fine one, with error `E`, and by the rough one too.
+
+use farfield::Errors;
+use serde::{Deserialize, Serialize};
+use tile::{Strided, add_matrix_product, dot};
+
+use super::grams::Direction;
+use super::sampled::EntryRounding;
+use super::{Grams, PROBES, Sensitivity, Setting, accumulate};
+
+/// Counts of probes, each with its margin of Lemma 3: `|UU'|` is at most that many times the root mean square of `Ug . Uh`,
+/// except with a chance of `exp(-38)`. Further probes are not used.
+const OVERLAPPING: [(usize, f64); 2] = [(PROBES, 37.0), (62, INVERSE_MARGIN)];
+/// That margin for the usual probes.
+pub const INVERSE_MARGIN: f64 = 8.6;
+/// The two products are compared in groups of this many sites.
+const GROUP: usize = 1_024;
+
+/// Sums over regions. A list has a number for each of the data's vectors, unless it says otherwise.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FarFieldSums {
+    /// The proved errors of the rough operator and of the fine one.
+    errors: [Errors; 2],
+    /// `|x'Ey|^2` is at most the product of these for `x` and for `y`.
+    forms: Vec<f64>,
+    /// `|d|^2`, where `d` is the fine product of `x` less the rough, on the sites without a large noise.
+    differences: Vec<f64>,
+    /// The same on the others, with each square divided by the site's noise (Lemma 25).
+    noisy_differences: Vec<f64>,
+    /// `|x . d|`, added up over groups of sites, for each `x` and each `d`.
+    witness: Vec<f64>,
+    /// `Ug . d`, for each of the data's vectors and each of the first [`PROBES`] probes.
+    skews: Vec<f64>,
+    /// `Ug . Uh`, for pairs of the [`OVERLAPPING`] probes.
+    overlaps: Vec<f64>,
+}
+
+impl FarFieldSums {
+    /// The sums over one region. `X` has a row of `width` for each site: first the data's vectors, then the `probes`.
+    /// `differences` has the fine product less the rough one, for each site and each of the data's vectors. Each site
+    /// comes with its noise, if that is large.
+    pub fn measure(
+        (x, width): (&[f64], usize),
+        probes: usize,
+        (differences, large_noises): (&[f64], impl Iterator<Item = Option<f64>>),
+        errors: [Errors; 2],
+    ) -> Self {
+        let data = differences.len() / (x.len() / width);
+        let products = |left: &[f64], stride: usize, count: usize, x: &[f64]| {
+            let mut products = vec![0.0; count * width];
+            add_matrix_product(&mut products, Strided::by_rows(left, stride).transposed(), x, width);
+            products
+        };
+        let (overlapping, _) = OVERLAPPING[usize::from(probes >= OVERLAPPING[1].0)];
+        let gram = products(x, width, data + overlapping, x);
+        let (mut skews, mut witness) = (Vec::new(), Vec::new());
+        for (x, differences) in x.chunks(GROUP * width).zip(differences.chunks(GROUP * data)) {
+            let more = products(differences, data, data, x);
+            let of_data: Vec<_> =
+                more.chunks(width).flat_map(|row| &row[..data]).map(|sum| sum.abs()).collect();
+            accumulate(&mut witness, &of_data);
+            accumulate(&mut skews, &more);
+        }
+        let [mut plain, mut noisy] = [vec![0.0; data], vec![0.0; data]];
+        for (row, noise) in differences.chunks(data).zip(large_noises) {
+            let sums = if noise.is_some() { &mut noisy } else { &mut plain };
+            sums.iter_mut().zip(row).for_each(|(sum, d)| *sum += d * d / noise.unwrap_or(1.0));
+        }
+        Self {
+            forms: (0..data).map(|a| errors[1].norms * gram[a * width + a]).collect(),
+            differences: plain,
+            noisy_differences: noisy,
+            skews: skews.chunks(width).flat_map(|row| &row[data..data + PROBES]).copied().collect(),
+            overlaps: (data..data + overlapping).flat_map(|a| &gram[a * width..][data..a]).copied().collect(),
+            witness,
+            errors,
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.errors.iter_mut().zip(&other.errors).for_each(|(errors, more)| errors.add(more));
+        accumulate(&mut self.witness, &other.witness);
+        accumulate(&mut self.forms, &other.forms);
+        accumulate(&mut self.differences, &other.differences);
+        accumulate(&mut self.noisy_differences, &other.noisy_differences);
+        accumulate(&mut self.skews, &other.skews);
+        accumulate(&mut self.overlaps, &other.overlaps);
+    }
+
+    /// The asymmetry of Lemma 5 assumes that the data and the probes were multiplied by one matrix. This subtracts the known
+    /// effect of their having been multiplied by two.
+    pub(super) fn restore_symmetry(&self, grams: &mut Grams) {
+        grams.asymmetry.iter_mut().zip(&self.skews).for_each(|(asymmetry, skew)| *asymmetry -= skew);
+    }
+
+    /// What the rounding of the fine operator's entries does to the quadratic forms.
+    pub(super) fn entry_rounding(&self, setting: &Setting) -> EntryRounding {
+        let [_, fine] = &self.errors;
+        EntryRounding::new(&fine.weights, fine.sample.as_ref(), fine.least_rounding, setting)
+    }
+
+    /// Lemma 14. `seen` bounds the spectral norm of the `F` that the probes saw.
+    pub(super) fn bounds(&self, sensitivity: &Sensitivity, setting: &Setting, seen: f64) -> FarFieldBounds {
+        let ([rough, fine], sites, pairs) = (&self.errors, setting.padded as f64, self.overlaps.len());
+        let (_, margin) = OVERLAPPING[usize::from(pairs > PROBES * PROBES)];
+        let frobenius = margin * (dot(&self.overlaps, &self.overlaps) / pairs as f64).sqrt();
+        // No eigenvalue of the matrix is below the nugget, or the padding's 1.
+        let least = setting.nugget.min(1.0) - rough.norms - sites * setting.entry_error.max(rough.magnified);
+        let largest = frobenius.min((1.0 + seen) / least.max(0.0));
+        let interpolated = (largest * rough.squares.sqrt()).min(frobenius * rough.norms);
+        let gain = (sites * largest).min(sensitivity.gain(sites));
+        let rounded = rough.magnified * gain;
+        let roots = |squares: &[f64]| squares.iter().map(|square| square.sqrt()).collect();
+        FarFieldBounds {
+            norm: interpolated + rounded,
+            rounded,
+            factor: largest.sqrt(),
+            rough_norm: rough.norms,
+            rough_entry: rough.magnified,
+            fine_norm: fine.norms,
+            whitened: fine.moved.iter().map(|moved| gain.sqrt() * moved).collect(),
+            entry_gain: fine.gain.sqrt(),
+            forms: roots(&self.forms),
+            differences: roots(&self.differences),
+            noisy_differences: roots(&self.noisy_differences),
+            witness: self.witness.clone(),
+            weights: roots(&fine.weights),
+        }
+    }
+}
+
+/// The bounds of Lemma 14. A list has a number for each of the data's vectors.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct FarFieldBounds {
+    /// On `|U'RU|`.
+    pub norm: f64,
+    /// The part of that which is the rounding of entries.
+    pub rounded: f64,
+    /// On the largest singular value of `U`.
+    pub factor: f64,
+    /// On the eigenvalues of `R`, but for rounding.
+    pub rough_norm: f64,
+    /// On what rounding adds to an entry of `R`.
+    pub rough_entry: f64,
+    /// On the eigenvalues of `E`.
+    fine_norm: f64,
+    /// Errors in the generated entries move `Sigma x` by at most this times the [weight](Self::weight) of `x`.
+    entry_gain: f64,
+    /// On what they do to `z`, from the most that they move `Sigma x` at one site.
+    whitened: Vec<f64>,
+    forms: Vec<f64>,
+    differences: Vec<f64>,
+    noisy_differences: Vec<f64>,
+    weights: Vec<f64>,
+    /// [`FarFieldSums::witness`], for each pair of the data's vectors.
+    witness: Vec<f64>,
+}
+
+impl FarFieldBounds {
+    /// Bounds the fine operator's error in `x_a' Sigma x_b` (Lemma 14). To the proved error of interpolation we add the
+    /// difference between the two operators, as a measure of the fine one's rounding and of any fault in it.
+    pub fn form(&self, a: &Direction, b: &Direction) -> f64 {
+        let rows = |direction| {
+            self.witness.chunks(self.forms.len()).map(|row| along(direction, row)).collect::<Vec<_>>()
+        };
+        let witness = along(a, &rows(b)) + along(b, &rows(a));
+        along(a, &self.forms) * along(b, &self.forms) + witness / 2.0
+    }
+
+    /// At their worst, errors in the generated entries move `x_a' Sigma x_b` by this for `a`, times this for `b`.
+    fn weight(&self, direction: &Direction) -> f64 {
+        along(direction, &self.weights)
+    }
+
+    /// Bounds the fine operator's error in a direction's `z`, with that of its entries (Lemma 14).
+    pub fn slack(&self, direction: &Direction) -> f64 {
+        let rounded =
+            (self.factor * self.entry_gain * self.weight(direction)).min(along(direction, &self.whitened));
+        self.factor * (self.fine_norm * direction.solution + along(direction, &self.differences))
+            + 2.0 * along(direction, &self.noisy_differences)
+            + rounded
+    }
+}
+
+/// Bounds a seminorm of a direction by the triangle inequality, given that seminorm of each of the data's vectors.
+fn along(direction: &Direction, norms: &[f64]) -> f64 {
+    direction.weights.iter().zip(norms).map(|(weight, norm)| weight.abs() * norm).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::probes::tests::log_chance_of_overlap;
+
+    /// Lemma 3, with `exp(-38)` in place of `exp(-28.3)`.
+    #[test]
+    fn the_margin_has_the_stated_confidence() {
+        for ((probes, margin), theta) in OVERLAPPING.into_iter().zip([42.0, 1.0]) {
+            assert!(log_chance_of_overlap(probes, margin, theta) <= -38.0);
+        }
+    }
+}

@@ -1,0 +1,374 @@
+//! A set of task classes as one graph for the engine, and as one kernel for its workers.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use itertools::Itertools;
+use ptg::{Form, Graph, Home, Kernel, Outcome, Read, Stint};
+use tile::Precision;
+
+use super::class::{Finished, Inputs, Node, Plan, Reads, Step, TaskClass, whole};
+use super::held::Held;
+use super::memory::Allowance;
+use super::order::Stage;
+use super::progress::Schedule;
+use super::second_pass::Second;
+use super::summary::Summary;
+use super::tally::Tally;
+use super::tile::{Class, Tile};
+
+/// What a kernel is asked to do.
+#[derive(Clone)]
+pub enum Task {
+    /// A task of the tile's own class.
+    Run(Arc<dyn Any + Send + Sync>),
+    /// Finish the tile with this summary and no data.
+    Announce(Summary),
+}
+
+/// A tile that is being worked on, in the state that its class defines.
+pub type Work = Box<dyn Any + Send>;
+
+/// The graph of one attempt.
+pub struct LikelihoodGraph {
+    nodes: usize,
+    /// The node that stands for each one that the classes name. Empty if each stands for itself.
+    seats: Vec<usize>,
+    classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
+    /// Those of the second pass.
+    second_classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
+    /// The second pass as a graph of its own, with its measured tiles, until the totals are added.
+    pub(super) second_pass: Option<(Box<Self>, Vec<Tile>)>,
+    pub schedule: Schedule,
+    /// The tiles that may add to the check's sums after their total.
+    pub(super) after_total: Vec<Tile>,
+    /// By class, whether it is one of theirs.
+    reads_total: [bool; Class::COUNT],
+    /// The tiles whose sums only the gradient needs.
+    pub(super) for_gradient: Vec<Tile>,
+    /// The tiles whose predictors go into the answer.
+    pub choices: Vec<Tile>,
+    /// Whether it has a gradient or predictions.
+    pub has_queries: bool,
+    pub cache: Option<Arc<dyn super::Cache>>,
+}
+
+impl LikelihoodGraph {
+    /// With no classes yet, for a gang of `nodes`.
+    pub fn new(nodes: usize) -> Self {
+        let (after_total, for_gradient) = Default::default();
+        Self {
+            nodes,
+            seats: Vec::new(),
+            classes: std::array::from_fn(|_| None),
+            second_classes: std::array::from_fn(|_| None),
+            second_pass: None,
+            schedule: Schedule::new(),
+            after_total,
+            reads_total: [false; _],
+            for_gradient,
+            choices: Vec::new(),
+            has_queries: false,
+            cache: None,
+        }
+    }
+
+    /// Gives node `seats[k]` the tiles that the classes place on node `k`.
+    pub fn seat(&mut self, seats: Vec<usize>) {
+        self.seats = seats;
+    }
+
+    /// Where a tile's class places it.
+    pub(super) fn place(&self, tile: Tile) -> Home {
+        self.class(tile).home(tile)
+    }
+
+    pub(super) fn has(&self, class: Class) -> bool {
+        self.classes[class as usize].is_some()
+    }
+
+    pub fn add<const N: usize, C: TaskClass<N>>(&mut self, class: C) {
+        let earlier = self.classes[C::CLASS as usize].replace(Arc::new(Erased(class)));
+        assert!(earlier.is_none(), "{:?} is defined twice", C::CLASS);
+    }
+
+    /// Adds a class whose tiles read the check's total, and may add to it. Its range must list all of them.
+    pub fn add_after_total<const N: usize, C: TaskClass<N>>(&mut self, class: C) {
+        self.reads_total[C::CLASS as usize] = true;
+        self.after_total.extend(class.range(0).map(|at| C::CLASS.at(at)));
+        self.add(class);
+    }
+
+    /// Adds a [second pass](super::second_pass). `add_classes` returns its tiles that have a part of its sums.
+    pub fn add_second_pass(&mut self, add_classes: impl FnOnce(&mut Self) -> Vec<Tile>) {
+        let mut pass = Self::new(self.nodes);
+        let measured = add_classes(&mut pass);
+        self.second_pass = Some((Box::new(pass), measured));
+    }
+
+    /// Takes over the classes of the second pass.
+    pub(super) fn join(&mut self, pass: Self) {
+        let has = pass.classes.each_ref().map(Option::is_some);
+        self.second_classes = pass.classes.map(|class| Some(Arc::new(Second { class: class?, has }) as _));
+    }
+
+    /// Lists tiles whose sums only the gradient needs. An attempt that fails its check does not wait for them.
+    pub fn measure_for_gradient(&mut self, tiles: impl IntoIterator<Item = Tile>) {
+        self.for_gradient.extend(tiles);
+    }
+
+    /// Says about how long some stages take beside the others, for [`Self::progress`].
+    pub fn expect(&mut self, durations: impl IntoIterator<Item = (Stage, f64)>) {
+        self.schedule.durations.extend(durations);
+    }
+
+    pub(super) fn class(&self, tile: Tile) -> &dyn AnyClass {
+        let classes = if tile.is_second() { &self.second_classes } else { &self.classes };
+        classes[tile.class as usize].as_deref().unwrap_or_else(|| panic!("this graph has no {tile}"))
+    }
+}
+
+impl Graph for LikelihoodGraph {
+    type Tile = Tile;
+    type Summary = Summary;
+    type Format = Precision;
+    type Task = Task;
+
+    fn nodes(&self) -> usize {
+        self.nodes
+    }
+
+    fn home(&self, tile: Tile) -> Home {
+        let place = self.place(tile);
+        Home { node: self.seats.get(place.node).copied().unwrap_or(place.node), ..place }
+    }
+
+    fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = Tile> + Send> {
+        let node = self.seats.iter().position(|&seated| seated == node).unwrap_or(node);
+        let ranges =
+            self.classes.iter().chain(&self.second_classes).flatten().map(|class| class.clone().ranked(node));
+        Box::new(ranges.kmerge().map(|(_, tile)| tile))
+    }
+
+    fn rank(&self, tile: Tile) -> u64 {
+        self.class(tile).rank(tile)
+    }
+
+    fn last_reader(&self, tile: Tile) -> u64 {
+        self.class(tile).last_reader(tile)
+    }
+
+    fn is_private(&self, tile: Tile) -> bool {
+        self.class(tile).is_private(tile)
+    }
+
+    fn may_lend(&self, tile: Tile) -> bool {
+        self.class(tile).may_lend(tile)
+    }
+
+    fn priority(&self, tile: Tile, step: u32) -> u64 {
+        match step == 0 && self.reads_total[tile.class as usize] {
+            // That step only looks at the total, and most such tiles end with it, before the node's counters are read.
+            true => Stage::Remeasure.start(),
+            false => self.class(tile).priority(tile, step as usize),
+        }
+    }
+
+    fn steps(&self, tile: Tile) -> u32 {
+        self.class(tile).steps(tile) as u32
+    }
+
+    fn inputs(&self, tile: Tile, step: u32) -> Inputs {
+        self.class(tile).inputs(tile, step as usize)
+    }
+
+    fn cancels(&self, tile: Tile, step: u32, input: &Summary) -> bool {
+        self.class(tile).cancels(tile, step as usize, input)
+    }
+
+    fn plan(&self, tile: Tile, step: u32, inputs: &[&Summary]) -> ptg::Plan<Self> {
+        if let (0, [Summary::Sums(total)]) = (step, inputs)
+            && (tile.is_second() || self.reads_total[tile.class as usize] || tile.class == Class::Remeasured)
+        {
+            self.schedule.hear(total.remeasured.parts);
+        }
+        self.class(tile).plan(tile, step as usize, inputs)
+    }
+
+    fn room(&self, (tile, form): &Read<Self>, summary: &Summary) -> u64 {
+        self.class(*tile).bytes(*tile, form.clone(), summary)
+    }
+}
+
+/// One node's kernels for one attempt.
+pub struct Kernels {
+    graph: Arc<LikelihoodGraph>,
+    node: Node,
+    stop: Arc<AtomicBool>,
+}
+
+impl Kernels {
+    /// The graph must be this node's own, as its classes keep the node's caches. `take_tally` gives what the node
+    /// has counted since it was last called.
+    pub fn new(
+        graph: Arc<LikelihoodGraph>,
+        memory: Arc<Allowance>,
+        take_tally: impl Fn() -> Tally + Send + Sync + 'static,
+    ) -> Self {
+        graph.cache.iter().for_each(|cache| memory.set_cache(Arc::downgrade(cache)));
+        Self { graph, node: Node::new(memory, Box::new(take_tally)), stop: Arc::default() }
+    }
+
+    /// Once `stop` is set, a long task unwinds at its next [checkpoint](geometry::checkpoint), as a panic would.
+    /// Set it only for an attempt that has been withdrawn.
+    pub fn stopped_by(self, stop: Arc<AtomicBool>) -> Self {
+        Self { stop, ..self }
+    }
+
+    /// To be told of each tile from which a copy has been made for another node. The copy gets a new seal there.
+    pub fn note_copied(&self, tile: &Held) {
+        if self.graph.has_queries {
+            self.node.inspect(tile);
+        }
+    }
+
+    /// Whether the node is above its ceiling, or the attempt has been stopped for want of memory. It is quick.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.node.memory.is_short()
+    }
+}
+
+impl Kernel for Kernels {
+    type Graph = LikelihoodGraph;
+    type State = Work;
+    type Data = Held;
+
+    fn run(&self, stint: Stint<Self>) -> Outcome<Self> {
+        match stint.steps.last().map(|step| &step.task) {
+            Some(Task::Announce(summary)) => Outcome::Finished(summary.clone(), None),
+            _ => geometry::interruptible(self.stop.clone(), || {
+                let tile = stint.tile;
+                let outcome =
+                    geometry::stored::reading(|| self.graph.class(stint.tile).run(&self.node, stint));
+                self.graph.schedule.note_task(self.graph.rank(tile));
+                outcome.unwrap_or(Outcome::Finished(Summary::Failed(super::Failure::Damaged), None))
+            })
+            .unwrap_or_else(|| std::panic::resume_unwind(Box::new("the attempt was withdrawn"))),
+        }
+    }
+}
+
+/// A [`TaskClass`] with its types erased.
+pub(super) trait AnyClass: Send + Sync {
+    fn ranked(self: Arc<Self>, node: usize) -> Box<dyn Iterator<Item = (u64, Tile)> + Send>;
+    fn home(&self, tile: Tile) -> Home;
+    fn rank(&self, tile: Tile) -> u64;
+    fn last_reader(&self, tile: Tile) -> u64;
+    fn is_private(&self, tile: Tile) -> bool;
+    fn may_lend(&self, tile: Tile) -> bool;
+    fn priority(&self, tile: Tile, step: usize) -> u64;
+    fn progress(&self, tile: Tile) -> f64;
+    fn steps(&self, tile: Tile) -> usize;
+    fn inputs(&self, tile: Tile, step: usize) -> Inputs;
+    fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool;
+    fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph>;
+    fn bytes(&self, tile: Tile, form: Form<Precision>, summary: &Summary) -> u64;
+    fn run(&self, node: &Node, stint: Stint<Kernels>) -> Outcome<Kernels>;
+}
+
+struct Erased<const N: usize, C>(C);
+
+impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
+    fn ranked(self: Arc<Self>, node: usize) -> Box<dyn Iterator<Item = (u64, Tile)> + Send> {
+        let class = self.clone();
+        let own = self.0.range(node).filter(move |&at| class.0.home(at).node == node);
+        Box::new(own.map(move |at| (self.0.rank(at), C::CLASS.at(at))))
+    }
+
+    fn home(&self, tile: Tile) -> Home {
+        self.0.home(tile.indices())
+    }
+
+    fn rank(&self, tile: Tile) -> u64 {
+        self.0.rank(tile.indices())
+    }
+
+    fn last_reader(&self, tile: Tile) -> u64 {
+        self.0.last_reader(tile.indices())
+    }
+
+    fn is_private(&self, tile: Tile) -> bool {
+        self.0.is_private(tile.indices())
+    }
+
+    fn may_lend(&self, tile: Tile) -> bool {
+        self.0.may_lend(tile.indices())
+    }
+
+    fn priority(&self, tile: Tile, step: usize) -> u64 {
+        self.0.priority(tile.indices(), step)
+    }
+
+    fn progress(&self, tile: Tile) -> f64 {
+        self.0.progress(tile.indices())
+    }
+
+    fn steps(&self, tile: Tile) -> usize {
+        self.0.steps(tile.indices())
+    }
+
+    fn inputs(&self, tile: Tile, step: usize) -> Inputs {
+        self.0.inputs(tile.indices(), step)
+    }
+
+    fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool {
+        self.0.cancels(tile.indices(), step, input)
+    }
+
+    fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph> {
+        let run = |task: C::Task, reads: Reads| ptg::Plan::Run(Task::Run(Arc::new(task)), reads);
+        let plan = match inputs.iter().find(|input| C::CAN_FAIL && matches!(input, Summary::Failed(_))) {
+            Some(&failed) => Plan::Conclude(failed.clone()),
+            None => self.0.plan(tile.indices(), step, inputs),
+        };
+        match plan {
+            Plan::Skip => ptg::Plan::Skip,
+            Plan::Run(task) => run(task, whole(AnyClass::inputs(self, tile, step))),
+            Plan::RunOn(task, reads) => run(task, reads),
+            Plan::Branch(task, reads) => ptg::Plan::Branch(Task::Run(Arc::new(task)), reads),
+            Plan::Conclude(summary) => ptg::Plan::Conclude(Task::Announce(summary)),
+        }
+    }
+
+    fn bytes(&self, tile: Tile, form: Form<Precision>, summary: &Summary) -> u64 {
+        self.0.bytes(tile.indices(), form, summary)
+    }
+
+    fn run(&self, node: &Node, stint: Stint<Kernels>) -> Outcome<Kernels> {
+        const OWN: &str = "a chain keeps to one class";
+        let mut state: Box<C::State> = stint.state.map(|it| it.downcast().expect(OWN)).unwrap_or_default();
+        let steps = stint.steps.iter().map(|step| {
+            let Task::Run(task) = &step.task else { unreachable!("an announcement ends its chain") };
+            Step {
+                index: step.index as usize,
+                task: task.downcast_ref().expect(OWN),
+                operands: &step.operands,
+            }
+        });
+        let run = || self.0.run(node, stint.tile.indices(), &mut state, &steps.collect_vec());
+        let ran = if C::CAN_FAIL { node.memory.watching(run) } else { run() };
+        if stint.tile.lacks_witness() {
+            let inspect = if C::CLASS == Class::MapBatch { Node::inspect_at_the_end } else { Node::inspect };
+            stint.steps.iter().flat_map(|step| &step.operands).for_each(|tile| inspect(node, tile));
+        }
+        match ran {
+            Ok(None) => match self.0.jump(stint.tile.indices(), &state) {
+                Some(step) => Outcome::Jump(state as Work, step as u32),
+                None => Outcome::Open(state as Work),
+            },
+            Ok(Some(Finished(summary, data))) => Outcome::Finished(summary, data),
+            Err(failure) => Outcome::Finished(Summary::Failed(failure), None),
+        }
+    }
+}

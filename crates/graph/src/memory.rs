@@ -1,0 +1,303 @@
+//! Keeps a factor that turns out denser than expected from taking down its node.
+
+use std::cell::{Cell, RefCell};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::ptr;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+
+use super::failure::Failure;
+use super::workspaces::{WORKSPACE_BYTES, Workspaces};
+
+/// A task looks at the ceiling whenever it has kept this many more bytes.
+const BETWEEN_LOOKS: i64 = 1 << 20;
+const MOST_LEEWAY: u64 = 32 << 20;
+
+/// Where the system would soon kill the process. The forecasts and the pool know nothing of the allocator's waste
+/// or of the rest of the node, and every node of a gang would be killed at the same moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Ceiling {
+    /// The most that may be resident.
+    pub bytes: u64,
+    /// Measures what is.
+    pub resident: fn() -> u64,
+    /// Makes the allocator return the pages that it keeps for later.
+    pub release: fn(),
+    /// An attempt that was admitted with less than this, and has less, is too small to blame, and is let finish.
+    pub least_blamed: u64,
+}
+
+impl Ceiling {
+    /// For a process that is not watched.
+    pub const NONE: Self = Self { bytes: u64::MAX, resident: || 0, release: || (), least_blamed: u64::MAX };
+}
+
+/// A node's memory for the factors of all its evaluations, and for the workspaces that they share.
+pub struct Pool {
+    capacity: u64,
+    used: AtomicU64,
+    workspaces: Workspaces,
+    ceiling: Ceiling,
+    releasing: Mutex<()>,
+    attempts: Mutex<Vec<Weak<Allowance>>>,
+}
+
+impl Pool {
+    /// For a node with this much `memory`.
+    pub fn new(memory: u64, threads: usize, ceiling: Ceiling) -> Arc<Self> {
+        let workspaces = Workspaces::new(1 + further_workspaces(memory, threads) as usize);
+        Arc::new(Self {
+            capacity: Self::capacity(memory, threads),
+            used: AtomicU64::new(0),
+            workspaces,
+            ceiling,
+            releasing: Mutex::new(()),
+            attempts: Mutex::default(),
+        })
+    }
+
+    /// What such a node may admit evaluations to. The first workspace is in their forecasts; the rest are set aside.
+    pub fn capacity(memory: u64, threads: usize) -> u64 {
+        memory - further_workspaces(memory, threads) * WORKSPACE_BYTES
+    }
+
+    /// The most that it keeps between tasks, beyond the workspaces that are set aside.
+    pub fn kept_bytes(&self) -> u64 {
+        if self.workspaces.are_all_kept() { WORKSPACE_BYTES } else { 0 }
+    }
+
+    /// Frees that. The next task that needs it makes it again.
+    pub fn free_kept(&self) {
+        self.workspaces.free_one();
+    }
+
+    /// How far above its ceiling the node is still safe: at most half the way to its limit.
+    fn leeway(&self) -> u64 {
+        MOST_LEEWAY.min(self.ceiling.bytes / 16)
+    }
+
+    /// Freed pages are dear to get back, so they are released only when nothing else would help.
+    fn is_above(&self, bytes: u64) -> bool {
+        let is_over = || (self.ceiling.resident)() > bytes;
+        is_over() && {
+            // The allocator ignores a second caller, who would then measure too soon.
+            let _turn = self.releasing.lock();
+            (self.ceiling.release)();
+            is_over()
+        }
+    }
+}
+
+/// One for each thread after the first, unless that would take more than a third of the memory.
+fn further_workspaces(memory: u64, threads: usize) -> u64 {
+    (memory / 3 / WORKSPACE_BYTES).min(threads.saturating_sub(1) as u64)
+}
+
+/// What an attempt keeps only to save time. It can make all of that again, with the same bits.
+pub trait Cache: Send + Sync {
+    /// Frees a good part of it. Returns whether there was any.
+    fn evict(&self) -> bool;
+}
+
+/// One attempt's use of a pool. It may take more than it was admitted with for as long as the pool lasts.
+pub struct Allowance {
+    pool: Arc<Pool>,
+    admitted: u64,
+    /// By its finished tiles.
+    used: AtomicU64,
+    /// By what its tasks keep besides, as far as they have [noted](note_kept) it.
+    kept: AtomicI64,
+    stopped: OnceLock<Failure>,
+    cache: OnceLock<Weak<dyn Cache>>,
+}
+
+impl Allowance {
+    /// For an attempt that was promised `admitted` bytes on this node.
+    pub fn new(pool: Arc<Pool>, admitted: u64) -> Arc<Self> {
+        let (used, kept, stopped, cache) = Default::default();
+        let it = Arc::new(Self { pool, admitted, used, kept, stopped, cache });
+        let mut attempts = it.pool.attempts.lock().unwrap_or_else(PoisonError::into_inner);
+        attempts.retain(|attempt| attempt.strong_count() > 0);
+        attempts.push(Arc::downgrade(&it));
+        drop(attempts);
+        it
+    }
+
+    /// At the ceiling the attempt empties this, and is stopped only if that is not enough.
+    pub(crate) fn set_cache(&self, cache: Weak<dyn Cache>) {
+        _ = self.cache.set(cache);
+    }
+
+    pub fn workspaces(&self) -> &Workspaces {
+        &self.pool.workspaces
+    }
+
+    /// Fails if the attempt has gone too far and must stop.
+    pub fn take(&self, bytes: u64) -> Result<(), Failure> {
+        let mine = self.used.fetch_add(bytes, Relaxed) + bytes;
+        let all = self.pool.used.fetch_add(bytes, Relaxed) + bytes;
+        if mine > self.admitted && all > self.pool.capacity {
+            return Err(*self.stopped.get_or_init(|| Failure::Memory));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_short(&self) -> bool {
+        self.stopped.get().is_some() || (self.pool.ceiling.resident)() > self.pool.ceiling.bytes
+    }
+
+    /// Fails if the node is at its ceiling, and ever after the attempt was first stopped: its other tasks would
+    /// only take more.
+    pub fn check(&self) -> Result<(), Failure> {
+        self.check_for(0)
+    }
+
+    /// Likewise, for a task that is about to allocate this much.
+    pub fn check_for(&self, bytes: u64) -> Result<(), Failure> {
+        let (held, Ceiling { bytes: ceiling, least_blamed, .. }) = (self.held() + bytes, self.pool.ceiling);
+        let is_watched = self.stopped.get().is_none() && self.admitted.max(held) >= least_blamed;
+        if is_watched
+            && self.stays_above(ceiling.saturating_sub(bytes.saturating_sub(self.pool.leeway())))
+            && let Some(failure) = self.blame(held, bytes)
+        {
+            _ = self.stopped.set(failure);
+        }
+        self.stopped.get().map_or(Ok(()), |&failure| Err(failure))
+    }
+
+    /// Runs a task, which is stopped if the node reaches its ceiling while the task keeps more. Then all of the attempt is.
+    pub fn watching<T>(self: &Arc<Self>, task: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
+        WATCHED.set(Some(self.clone()));
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.check().and_then(|()| task())));
+        WATCHED.set(None);
+        self.kept.fetch_add(UNNOTED.take(), Relaxed);
+        outcome.unwrap_or_else(|cause| Err(*cause.downcast().unwrap_or_else(|panic| resume_unwind(panic))))
+    }
+
+    /// Evicts from the cache until no more than this is resident. True if more still is.
+    fn stays_above(&self, bytes: u64) -> bool {
+        while self.pool.is_above(bytes) {
+            let has_evicted = self.cache.get().and_then(Weak::upgrade).is_some_and(|cache| cache.evict());
+            self.kept.fetch_add(UNNOTED.take(), Relaxed);
+            if !has_evicted {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn held(&self) -> u64 {
+        self.used.load(Relaxed).saturating_add_signed(self.kept.load(Relaxed))
+    }
+
+    /// At the ceiling, an attempt that has more than it was promised is to blame. Failing that, the largest is.
+    /// Nothing if this one may go on, while the one to blame gives its memory back.
+    fn blame(&self, held: u64, wanted: u64) -> Option<Failure> {
+        let attempts = self.pool.attempts.lock().unwrap_or_else(PoisonError::into_inner);
+        let others =
+            Vec::from_iter(attempts.iter().filter_map(Weak::upgrade).filter(|it| !ptr::eq(&**it, self)));
+        let is_overdrawn = |it: &&Arc<Self>| it.held() > it.admitted.max(self.pool.ceiling.least_blamed);
+        if held > self.admitted {
+            Some(Failure::Memory)
+        } else if let Some(overdrawn) = others.iter().find(is_overdrawn) {
+            _ = overdrawn.stopped.set(Failure::Memory);
+            let Ceiling { bytes, resident, .. } = self.pool.ceiling;
+            (resident() + wanted > bytes + self.pool.leeway()).then_some(Failure::Squeezed)
+        } else if others.iter().map(|it| it.held()).sum::<u64>() > held {
+            Some(Failure::Squeezed)
+        } else {
+            Some(Failure::Memory)
+        }
+    }
+}
+
+impl Drop for Allowance {
+    fn drop(&mut self) {
+        self.pool.used.fetch_sub(*self.used.get_mut(), Relaxed);
+    }
+}
+
+thread_local! {
+    /// The attempt whose task this thread is [watching](Allowance::watching).
+    static WATCHED: RefCell<Option<Arc<Allowance>>> = const { RefCell::new(None) };
+    /// What that task has kept since it last looked at the ceiling.
+    static UNNOTED: Cell<i64> = const { Cell::new(0) };
+}
+
+/// For code that cannot fail, and is about to keep this much more beyond the end of its task. If the node is at its
+/// ceiling it unwinds, so call it with nothing half changed. Outside of a task it does nothing.
+pub fn note_kept(bytes: usize) {
+    UNNOTED.set(UNNOTED.get() + bytes as i64);
+    if UNNOTED.get() >= BETWEEN_LOOKS {
+        let (bytes, Some(allowance)) = (UNNOTED.take(), WATCHED.with_borrow(Clone::clone)) else { return };
+        allowance.check_for(bytes as u64).unwrap_or_else(|failure| resume_unwind(Box::new(failure)));
+        allowance.kept.fetch_add(bytes, Relaxed);
+        geometry::checkpoint();
+    }
+}
+
+/// Likewise for scratch memory, which is soon freed. All of it counts each time, as the allocator may not use it again.
+pub fn note_scratch(bytes: usize) {
+    if let Some(allowance) = WATCHED.with_borrow(Clone::clone) {
+        allowance.check_for(bytes as u64).unwrap_or_else(|failure| resume_unwind(Box::new(failure)));
+    }
+}
+
+/// The inverse of [`note_kept`].
+pub fn note_freed(bytes: usize) {
+    if WATCHED.with_borrow(Option::is_some) {
+        UNNOTED.set(UNNOTED.get() - bytes as i64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_attempt_is_blamed_and_all_stay_stopped() {
+        static RESIDENT: AtomicU64 = AtomicU64::new(2);
+        let ceiling =
+            Ceiling { bytes: 1, resident: || RESIDENT.load(Relaxed), release: || (), least_blamed: 0 };
+        let pool = Pool::new(100, 1, ceiling);
+        let [small, large] = [10, 20].map(|bytes| {
+            let allowance = Allowance::new(pool.clone(), bytes);
+            assert_eq!(allowance.take(bytes), Ok(()));
+            allowance
+        });
+        for _ in 0..2 {
+            assert_eq!([small.check(), large.check()], [Err(Failure::Squeezed), Err(Failure::Memory)]);
+            RESIDENT.store(0, Relaxed);
+        }
+    }
+
+    #[test]
+    fn an_attempt_within_its_promise_outlasts_a_smaller_one_that_is_beyond_its_own() {
+        static RESIDENT: AtomicU64 = AtomicU64::new(1_601);
+        let ceiling =
+            Ceiling { bytes: 1_600, resident: || RESIDENT.load(Relaxed), release: || (), least_blamed: 0 };
+        let pool = Pool::new(1_000, 1, ceiling);
+        let [modest, greedy] = [600, 100].map(|admitted| Allowance::new(pool.clone(), admitted));
+        assert_eq!([modest.take(500), greedy.take(200)], [Ok(()); 2]);
+        assert_eq!([modest.check(), greedy.check()], [Ok(()), Err(Failure::Memory)]);
+        RESIDENT.store(1_800, Relaxed);
+        assert_eq!(modest.check(), Err(Failure::Squeezed));
+    }
+
+    #[test]
+    fn a_task_that_keeps_more_and_more_is_stopped_at_the_ceiling_however_little_it_was_promised() {
+        static RESIDENT: AtomicU64 = AtomicU64::new(0);
+        let (bytes, least_blamed) = (100 << 20, 10 << 20);
+        let ceiling = Ceiling { bytes, resident: || RESIDENT.load(Relaxed), release: || (), least_blamed };
+        let allowance = Allowance::new(Pool::new(bytes, 1, ceiling), 1);
+        let outcome = allowance.watching(|| {
+            for _ in 0..200_000 {
+                note_kept(1_000);
+                RESIDENT.fetch_add(1_000, Relaxed);
+            }
+            Ok(())
+        });
+        assert_eq!(outcome, Err(Failure::Memory));
+        assert!((bytes..bytes + (3 << 20)).contains(&RESIDENT.load(Relaxed)));
+    }
+}

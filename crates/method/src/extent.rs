@@ -1,0 +1,38 @@
+//! How far a dataset's sites fill space, which decides how hard regressions on them are.
+
+use geometry::Sites;
+
+/// A layer's box has a side that is at most this share of two others.
+const FLAT: f64 = 0.5;
+/// The same for a thin layer.
+const THIN: f64 = 0.1;
+
+/// How far the sites fill space.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extent {
+    /// They lie in the plane or on the sphere.
+    Surface,
+    /// They lie in space, and their box is flat along this axis.
+    Layer {
+        across: usize,
+        is_thin: bool,
+    },
+    Cloud,
+}
+
+impl Extent {
+    pub fn of(sites: &Sites) -> Self {
+        if sites.parts_used() <= 2 || sites.degrees().is_some() {
+            return Self::Surface;
+        }
+        let sides = sites.bounds().sides();
+        // With four coordinates, only time can be the thin one.
+        let thinnest = (0..3).min_by(|&a, &b| sides[a].total_cmp(&sides[b])).filter(|_| !sites.has_fourth());
+        let across = thinnest.unwrap_or(2);
+        let is_within = |share: f64| sides.iter().filter(|&&side| sides[across] <= share * side).count() >= 2;
+        match is_within(FLAT) && !sites.is_stacked() {
+            true => Self::Layer { across, is_thin: is_within(THIN) },
+            false => Self::Cloud,
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! What a method is told of an attempt.
+
+use std::sync::Arc;
+
+use check::Probes;
+use geometry::Sites;
+use problem::Problem;
+use problem::request::Request;
+use problem::setup::Setup;
+use serde::{Deserialize, Serialize};
+
+/// One attempt on a gang of some width, as its method sees it. It has no data, so admission can price it.
+#[derive(Clone, Copy)]
+pub struct Job<'a> {
+    /// What was asked for.
+    pub request: &'a Request,
+    /// The order of the matrix: the rows, or their stations.
+    pub sites: usize,
+    /// The width of the gang.
+    pub nodes: usize,
+    /// Where its error budget comes from.
+    pub budget: Budget,
+    /// Those of its check, unless the pilot asks for more.
+    pub probes: Probes,
+    /// Whether a check of second order may take a second pass.
+    pub deflates: bool,
+    /// Whether a map's regressions will read its [solutions](super::Factor::add_solutions).
+    pub maps: bool,
+    /// The widest relative bound with which an earlier attempt by this method missed the tolerance, or zero.
+    pub widest_miss: f64,
+    /// What only tests choose.
+    pub overrides: Overrides,
+}
+
+/// What a node has ready when it builds a job's factor.
+pub struct Ingredients<'a> {
+    /// With its rows merged and placed for the model.
+    pub problem: &'a Problem,
+    /// The matrix, the data and the probes.
+    pub setup: Arc<Setup>,
+    /// The error that the factor may have. Zero stands for all double.
+    pub budget: f64,
+    /// The nodes that run it.
+    pub gang: Gang<'a>,
+    /// Where to predict, if anywhere.
+    pub new_sites: Option<&'a Sites>,
+}
+
+/// What the graph needs to know about its nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct Gang<'a> {
+    /// How many.
+    pub nodes: usize,
+    /// Whether all multiply bfloat16 faster than single.
+    pub fast_bf16: bool,
+    /// The multiscale method and a sparse factor give each node work in proportion to its share. With none, all get the same.
+    pub shares: &'a [u16],
+}
+
+/// Where an attempt's error budget comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Budget {
+    /// From a pilot on a sample of the sites.
+    Predicted,
+    /// From the pilot, but for a log-likelihood that is known to be at least this far from zero.
+    Informed(f64),
+    /// From what the previous attempt measured.
+    Given(f64),
+    /// There is none: nothing is left out, and no number is narrower than double.
+    AllDouble,
+}
+
+/// What only tests choose. It does not travel between nodes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    /// The levels of a hierarchy, whatever the number of sites.
+    pub levels: Option<usize>,
+    /// Whether repeated rows are left as they are.
+    pub is_unmerged: bool,
+    /// Whether no tile is shielded or compressed.
+    pub is_dense: bool,
+}

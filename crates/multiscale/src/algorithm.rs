@@ -1,0 +1,121 @@
+//! What the multiscale method tells the policy: when to try it, its cost and its fallback.
+
+use std::sync::Arc;
+
+use check::{Checked, TOLERANCE};
+use method::{
+    Algorithm, Budget, CheckOrder, Difficulty, Extent, Factor, Ingredients, Job, Layout, Predicts, Workload,
+};
+use problem::Problem;
+use problem::request::{Method, Request};
+use problem::setup::Setup;
+use tiled::forecast::Cost;
+use tiled::grid;
+
+use super::shape::Shape;
+use super::{Kept, Multiscale, difficulty, forecast};
+
+/// Below this the whole factor is about as quick: the two were timed alike at 3,500 to 4,500 sites.
+const FEWEST_FOR_MULTISCALE: usize = 6_000;
+/// Regressions are made more accurate by at most a factor of `n / SITES_A_TIGHTENING` squared. Their cost grows with
+/// about the fourth root of that, and the whole factor's cost a site with about the square root of `n`.
+const SITES_A_TIGHTENING: f64 = 1_000.0;
+/// And at any size by this.
+const LEAST_TIGHTENING: f64 = 30.0;
+
+/// This method.
+pub struct ByWavelets;
+
+impl Algorithm for ByWavelets {
+    fn is_first_choice(&self, request: &Request, sites: usize) -> bool {
+        sites >= FEWEST_FOR_MULTISCALE && request.tile.is_none()
+    }
+
+    fn check_order(&self) -> CheckOrder {
+        CheckOrder::Second
+    }
+
+    fn predicts(&self) -> Predicts {
+        Predicts::AsAMap
+    }
+
+    fn runs_in_all_double(&self) -> bool {
+        false
+    }
+
+    fn has_hierarchy(&self) -> bool {
+        true
+    }
+
+    fn layout(&self, job: &Job) -> Layout {
+        Layout { busy_nodes: grid(job.nodes).nodes(), spans: shape(job).spans.count(), takes_shares: true }
+    }
+
+    fn cost(&self, job: &Job, &Workload { machine, vectors, denser, difficulty, .. }: &Workload) -> Cost {
+        forecast::cost(&shape(job), machine, vectors, denser, difficulty, job.request.product)
+    }
+
+    fn with_gradient(&self, job: &Job, _: &Workload, cost: Cost) -> Cost {
+        forecast::with_gradient(cost, &shape(job), job.request.generated().count())
+    }
+
+    fn spared_alone(&self, job: &Job) -> f64 {
+        if job.maps {
+            return 0.0;
+        }
+        forecast::spared_alone(&shape(job), 1 + job.probes.count, job.request.generated().count())
+    }
+
+    fn difficulty(&self, job: &Job, problem: &Problem, setup: Arc<Setup>, budget: f64) -> Option<Difficulty> {
+        difficulty::measure(&Multiscale::new(problem, setup, shape(job), budget).context())
+    }
+
+    fn describe(&self, _: &Job) -> &'static str {
+        "the regressions are being made again"
+    }
+
+    /// A layer's basis turns with the model, so predictors that were kept would be other variables.
+    fn may_keep_predictors(&self, problem: &Problem) -> bool {
+        !matches!(Extent::of(problem.dataset().sites()), Extent::Layer { .. })
+    }
+
+    fn factor(
+        &self,
+        job: &Job,
+        Ingredients { problem, setup, budget, gang, .. }: Ingredients,
+    ) -> Arc<dyn Factor> {
+        let factor = Multiscale::new(problem, setup, shape(job), budget);
+        Arc::new(factor.shared_out(gang.shares).deflating(job.deflates).with_product(problem, job))
+    }
+
+    fn most_tightening(&self, sites: usize, _: f64) -> f64 {
+        (sites as f64 / SITES_A_TIGHTENING).powi(2).max(LEAST_TIGHTENING)
+    }
+
+    fn fallback(&self, _: f64, measured: Option<&Checked>) -> Option<(Method, Budget)> {
+        Some((Method::Cholesky, measured.map_or(Budget::Predicted, budget_after)))
+    }
+}
+
+fn shape(job: &Job) -> Shape {
+    Shape::choose(job.sites, job.nodes, job.overrides.levels, job.request.tile)
+}
+
+/// What a stored form has of a job's hierarchy: its order and cells, and the sites in a span.
+pub fn hierarchy(problem: &Problem, job: &Job) -> (Arc<Kept>, usize) {
+    let shape = shape(job);
+    (Kept::of(problem, shape.levels), shape.spans.size)
+}
+
+/// How to take the whole factor, from what the multiscale method measured before it gave way.
+fn budget_after(checked: &Checked) -> Budget {
+    let size = checked.loglik.abs() - checked.error();
+    if !size.is_finite() || size <= 0.0 {
+        Budget::Predicted
+    } else if TOLERANCE * size < checked.rounding_error {
+        // Rounding alone will use up the tolerance.
+        Budget::AllDouble
+    } else {
+        Budget::Informed(size)
+    }
+}

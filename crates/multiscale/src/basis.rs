@@ -1,0 +1,290 @@
+//! The wavelet basis of a dataset, of which a node makes and keeps only the parts that it reads.
+//!
+//! The model decides which blocks are [mixed](geometry::Hierarchy): those in which noise outweighs the details of the
+//! field. Every part is a function of the sites and the model alone, so it has the same bits whether a node makes it,
+//! has kept it from an earlier evaluation, or [is sent it](super::classes).
+
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use covariance::Covariance;
+use geometry::stored::{Reader, Writer};
+use geometry::{Cells, Hierarchy, Level, Rotations, SIBLINGS};
+use graph::faults::{self, Place};
+use method::{Extent, fourth_difference};
+use problem::setup::Setup;
+use problem::{Cached, Ordered, Problem};
+use tile::{Intact, Sealed};
+
+use super::influence::Influence;
+use super::lazy::Lazy;
+use super::matrix::{Cuboids, Moments};
+use super::scales::{BLOCK, Scales};
+
+/// A block is mixed if the field's details have at most this many times the variance of the noise. Near this ratio
+/// both ways cost the same (`journal/wavelet-basis.md`).
+const MOST_SIGNAL: f64 = 0.2;
+/// The same in a layer, whose smooth variables have two fields to carry: the mean across it, and the slope.
+const MOST_SIGNAL_IN_A_LAYER: f64 = 4.0;
+/// Grains are rounded down to a power of this, so that nearby models share a basis.
+const GRAIN_STEP: f64 = std::f64::consts::SQRT_2;
+
+pub(super) struct Basis {
+    /// The sites in cells, and then the padding.
+    pub order: Arc<Ordered>,
+    pub levels: Vec<Level>,
+    /// Unless all sites have the same noise.
+    pub scales: Option<Sealed<Scales>>,
+    /// By level and block.
+    pub rotations: Lazy<Rotations>,
+    /// Unless all smooth variables are polynomials.
+    pub influence: Option<Influence>,
+    /// Set up for the first model that can use them.
+    moments: OnceLock<Moments>,
+    cuboids: Arc<OnceLock<Arc<Sealed<Cuboids>>>>,
+}
+
+/// What all bases of a dataset share, and the one that was used last.
+pub struct Kept {
+    pub order: Arc<Ordered>,
+    cells: Vec<Arc<Cells>>,
+    cuboids: Arc<OnceLock<Arc<Sealed<Cuboids>>>>,
+    last: Mutex<Option<Arc<Basis>>>,
+}
+
+impl Cached for Kept {
+    fn heap_bytes(&self) -> usize {
+        let last = self.last.lock().unwrap_or_else(PoisonError::into_inner);
+        self.order.heap_bytes()
+            + self.cells.iter().map(|cells| cells.heap_bytes()).sum::<usize>()
+            + self.cuboids.get().map_or(0, |cuboids| cuboids.heap_bytes())
+            + last.as_ref().map_or(0, |basis| basis.heap_bytes())
+    }
+}
+
+impl Kept {
+    pub fn of(problem: &Problem, levels: usize) -> Arc<Self> {
+        let make = || {
+            let Hierarchy { rows, sites, levels: cells } = Hierarchy::new(problem.dataset().sites(), levels);
+            let order = Arc::new(Ordered { rows: rows.into(), sites });
+            Self { order, cells, cuboids: Arc::default(), last: Mutex::default() }
+        };
+        problem.cached(|kept: &Self| kept.cells.len() == levels, make)
+    }
+
+    /// Writes all but the order.
+    pub fn store<'a>(&'a self, to: &mut Writer<'a>) {
+        to.value(&(self.cells.len(), Cuboids::new(&self.order, self.cells.len())));
+        self.cells.iter().enumerate().for_each(|(level, cells)| cells.store(level, to));
+    }
+
+    pub fn load(order: Arc<Ordered>, from: &mut Reader) -> Option<Self> {
+        let (levels, cuboids): (_, Cuboids) = from.value()?;
+        let cells = (0..levels).map(|level| Cells::load(level, from).map(Arc::new)).collect::<Option<_>>()?;
+        Some(Self {
+            order,
+            cells,
+            cuboids: Arc::new(Arc::new(Sealed::from(cuboids)).into()),
+            last: Mutex::default(),
+        })
+    }
+}
+
+impl Intact for Basis {
+    fn is_intact(&self) -> bool {
+        self.order.is_intact() && self.scales.is_intact() && self.cuboids.is_intact()
+    }
+}
+
+impl Basis {
+    pub fn of(problem: &Problem, setup: &Setup, levels: usize) -> Arc<Self> {
+        let kept = Kept::of(problem, levels);
+        let (covariance, noise) = (&setup.covariance, setup.noise.usual);
+        let scales = Scales::choose(setup, &kept.order, &kept.cells[0]);
+        let mut fields: Vec<_> = covariance.model().fields().collect();
+        fields.sort_by(|a, b| b.range().total_cmp(&a.range()));
+        let apart: Vec<_> = fields.iter().filter(|_| fields.len() > 1).map(Covariance::new).collect();
+        let (longest, shorter) = apart.split_first().unwrap_or((&**covariance, &[]));
+        let extent = Extent::of(problem.dataset().sites());
+        let is_layer = matches!(extent, Extent::Layer { .. });
+        let most_signal = if is_layer { MOST_SIGNAL_IN_A_LAYER } else { MOST_SIGNAL };
+        let level = |(level, cells): (usize, &Arc<Cells>)| {
+            let ideal = || widest_noisy_grain(longest, shorter, noise, most_signal, level);
+            Level::new(cells.clone(), setup.predictors.grain(level).unwrap_or_else(ideal))
+        };
+        let levels: Vec<_> = kept.cells.iter().enumerate().map(level).collect();
+
+        let influence =
+            Influence::choose(problem.dataset().sites(), setup, &kept.cells[0], levels[0].count() / SIBLINGS);
+
+        let mut last = kept.last.lock().unwrap_or_else(PoisonError::into_inner);
+        let model = influence.as_ref().map(Influence::model);
+        let alike = last.as_ref().filter(|it| it.influence.as_ref().map(Influence::model) == model);
+        let is_same = |it: &&Arc<Self>| {
+            it.levels.iter().zip(&levels).all(|(a, b)| a.mixes_like(b))
+                && it.all_scales() == scales.as_deref()
+        };
+        if let Some(same) = alike.filter(is_same) {
+            return same.clone();
+        }
+        let basis = Self {
+            order: kept.order.clone(),
+            rotations: Lazy::new(levels.iter().map(|level| level.count() / SIBLINGS)),
+            scales: scales.map(|scales| Scales::new(scales, levels.len()).into()),
+            levels,
+            influence,
+            moments: OnceLock::new(),
+            cuboids: kept.cuboids.clone(),
+        };
+        // With an influence, a cell's rotation may depend on how its siblings are mixed too, so its old moments might not fit it.
+        alike.iter().filter(|_| basis.influence.is_none()).for_each(|last| basis.inherit(last));
+        last.insert(Arc::new(basis)).clone()
+    }
+
+    /// Takes over what another basis of the same sites has made, wherever the same blocks are mixed underneath,
+    /// and the sites have the same scales.
+    fn inherit(&self, other: &Self) {
+        let mut are_same = Vec::<Vec<bool>>::new();
+        for (own, its) in self.levels.iter().zip(&other.levels) {
+            let is_same = |cells: &[usize]| {
+                own.is_mixed(cells[0]) == its.is_mixed(cells[0])
+                    && are_same.last().map_or_else(
+                        || self.scales_of(cells[0] / SIBLINGS) == other.scales_of(cells[0] / SIBLINGS),
+                        |below| cells.iter().all(|&cell| below[cell]),
+                    )
+            };
+            are_same.push(Vec::from_iter(0..own.count()).chunks(SIBLINGS).map(is_same).collect());
+        }
+        self.rotations.inherit(&other.rotations, |level, block| are_same[level][block]);
+        if let Some(moments) = other.moments.get() {
+            self.moments().cells.inherit(&moments.cells, |level, cell| are_same[level - 1][cell]);
+        }
+    }
+
+    fn all_scales(&self) -> Option<&[f64]> {
+        self.scales.as_deref().map(Scales::of_sites)
+    }
+
+    /// Those of the sites in a block of the finest level.
+    pub fn scales_of(&self, block: usize) -> &[f64; BLOCK] {
+        self.all_scales().map_or(&[1.0; BLOCK], |all| &all.as_chunks().0[block])
+    }
+
+    /// The geometric mean of the masses of two cells. Without scales a cell's mass is its number of sites. Errors of at
+    /// most 1 in the entries move the covariances of the two cells by at most this, in the Frobenius norm (Lemma 25).
+    #[inline]
+    pub fn mass(&self, level: usize, [a, b]: [usize; 2]) -> f64 {
+        let scaled = |scales: &Scales| scales.root_of_mass(level, a) * scales.root_of_mass(level, b);
+        self.scales.as_deref().map_or(Hierarchy::sites_in_cell(level) as f64, scaled)
+    }
+
+    /// That for each site. It is 1 without scales.
+    pub fn density(&self, level: usize, cells: [usize; 2]) -> f64 {
+        self.mass(level, cells) / Hierarchy::sites_in_cell(level) as f64
+    }
+
+    /// Those of one block. If the node lacks them it makes them, with all those below.
+    #[inline]
+    pub fn rotations(&self, level: usize, block: usize) -> &Rotations {
+        self.rotations.get_or_make(level, block, || {
+            let (sites, is_mixed) = (
+                (&self.order.sites, self.order.rows.len(), self.all_scales()),
+                self.levels[level].is_mixed(block * SIBLINGS),
+            );
+            let of_block = |influence: &Influence| {
+                influence.preferred(&self.order, (&self.levels[0], self.all_scales()), (level, block))
+            };
+            let preferred = self.influence.as_ref().map(of_block).unwrap_or_default();
+            let mut made = Rotations::new(sites, (level, block), is_mixed, &preferred, &|level, block| {
+                self.rotations(level, block)
+            });
+            let mixings = made.mixing.iter_mut().flat_map(|mixing| mixing.as_flattened_mut());
+            for rotation in made.cells.iter_mut().chain(mixings) {
+                faults::expose(Place::Rotation, rotation.as_flattened_mut());
+            }
+            made
+        })
+    }
+
+    /// The sites must have at most three coordinates.
+    #[inline]
+    pub fn moments(&self) -> &Moments {
+        self.moments.get_or_init(|| {
+            Moments::new(
+                self.cuboids
+                    .get_or_init(|| Arc::new(Cuboids::new(&self.order, self.levels.len()).into()))
+                    .clone(),
+            )
+        })
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.rotations.heap_bytes()
+            + self.influence.as_ref().map_or(0, Influence::heap_bytes)
+            + self.scales.as_deref().map_or(0, Scales::heap_bytes)
+            + self.moments.get().map_or(0, |moments| moments.cells.heap_bytes())
+    }
+}
+
+/// About the variance of the field's details among variables that are this far apart. It is that of a fourth
+/// difference, which is blind to what the smooth variables carry.
+pub(super) fn detail_variance(covariance: &Covariance, grain: f64) -> f64 {
+    fourth_difference(|apart| covariance.at_squared_distance(apart.powi(2)), grain)
+}
+
+/// The widest spacing of a level's smooth variables at which noise still outweighs the field's details. Beside a
+/// field of longer range, those of `shorter` ones count as noise.
+fn widest_noisy_grain(
+    covariance: &Covariance,
+    shorter: &[Covariance],
+    noise: f64,
+    most_signal: f64,
+    level: usize,
+) -> f64 {
+    let range = covariance.model().range();
+    let noise = noise / SIBLINGS.pow(level as u32 + 1) as f64;
+    // From a power of two near the range, so that the steps do not move with it.
+    let widest = 4.0 * f64::from_bits(range.to_bits() >> 52 << 52);
+    let grains = std::iter::successors(Some(widest), |grain| Some(grain / 2.0)).take(40);
+    let mut grains = grains.flat_map(|grain| [grain, grain / GRAIN_STEP]);
+    let noise = |grain| noise + shorter.iter().map(|field| detail_variance(field, grain).abs()).sum::<f64>();
+    grains
+        .find(|&grain| detail_variance(covariance, grain).abs() < most_signal * noise(grain))
+        .unwrap_or(-1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use covariance::Model;
+    use geometry::Dataset;
+    use problem::predictors::{Predictors, Source};
+    use problem::request::Request;
+
+    use super::*;
+    use crate::{Attempt, Request};
+    use problem::predictors::{Predictors, Source};
+
+    /// Kept predictors fix which blocks are mixed, so one model may have two bases.
+    #[test]
+    fn moments_in_a_layer_do_not_depend_on_the_basis_that_came_before() {
+        let row = |site: usize| {
+            let [x, y, z] = [0.819_173, 0.671_044, 0.549_701].map(|step| (site as f64 * step).fract());
+            format!("{},{y},{},1\n", x * x, 0.01 * z)
+        };
+        let csv = format!("x,y,z,value\n{}", (0..2_048).map(row).collect::<String>());
+        let fresh = || Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
+        let moments = |problem: &Problem, grain: f64| {
+            let request = Request::at(Model::matern(1.0, 0.1, 0.5, 0.01));
+            let mut setup = Setup::new(request.model, problem.design_for(&request).unwrap(), problem, 0);
+            let predictors = Arc::new(Predictors::new(vec![grain, -1.0], None, &[]));
+            setup.predictors = Source::Kept { predictors, spare: 0.0 };
+            let basis = Basis::of(problem, &setup, 2);
+            Vec::from_iter((0..32).map(|cell| basis.moments_of(1, cell).multipole.moments[0].0))
+        };
+        let used = fresh();
+        let mut grains = Vec::from_iter((0..32).map(|block| Kept::of(&used, 2).cells[0].grain(block)));
+        grains.sort_by(f64::total_cmp);
+        let (before, after) = (moments(&used, -1.0), moments(&used, grains[10]));
+        assert_ne!(before, after);
+        assert_eq!(after, moments(&fresh(), grains[10]));
+    }
+}

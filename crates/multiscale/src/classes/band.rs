@@ -1,0 +1,294 @@
+//! Making the [near pairs](crate::matrix::band) of each level once, and handing them round.
+//!
+//! These tiles only fill what each node keeps of a matrix. A node that lacks a pair makes it itself. Their first index
+//! says which matrix: the covariance matrix, or one of its derivatives.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use geometry::SIBLINGS;
+use graph::class::{
+    Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, columns_in, finish, inputs, sliced,
+};
+use graph::{Class, Failure, Held, Records, Stage, Summary, Tile};
+use itertools::Itertools;
+use ptg::{Form, Home, Slice};
+use tile::Precision;
+
+use crate::context::Context;
+use crate::matrix::band::Smooth;
+use crate::matrix::{Extent, Matrix, Pair};
+use crate::reach::{Chosen, FIRST_SHARED, extent_of_pair};
+use crate::shape::Shape;
+
+/// The most pairs that a band's tile carries, which is several times the usual.
+const MOST_SENT: usize = 3_500;
+
+/// Each pair is two records: its smooth quad, and all of it.
+const RECORDS: [(Extent, usize); 2] =
+    [(Extent::Smooth, size_of::<Smooth>()), (Extent::All, size_of::<Pair>())];
+
+fn columns(pairs: usize) -> usize {
+    pairs * RECORDS.iter().map(|&(_, bytes)| Records::columns(bytes)).sum::<usize>()
+}
+
+/// How much a node takes of each pair of a band, and that slice.
+pub(super) struct Intake(Vec<Option<Extent>>, Slice);
+
+impl Intake {
+    fn of(band: Tile, extents: Vec<Option<Extent>>) -> (Self, Reads) {
+        let records = |&wanted| RECORDS.map(|(extent, bytes)| (bytes, Some(extent) <= wanted));
+        let slice = Records::slice(extents.iter().flat_map(records));
+        let reads = sliced(band, &slice);
+        (Self(extents, slice), reads)
+    }
+
+    fn adopt(&self, operands: &[Held], matrix: &Matrix, level: usize) -> Result<(), Failure> {
+        let Some(tile) = operands.first() else { return Ok(()) };
+        let mut next = Records::reader(tile, &self.1);
+        for &extent in self.0.iter().flatten() {
+            let smooth = bytemuck::pod_read_unaligned(&next(size_of::<Smooth>())?);
+            let whole = (extent == Extent::All).then(|| next(size_of::<Pair>())).transpose()?;
+            matrix.adopt(level, &smooth, whole.as_deref().map(bytemuck::pod_read_unaligned).as_ref());
+        }
+        Ok(())
+    }
+}
+
+/// The most that a node receives of these tiles in one step.
+pub(crate) fn most_bytes(shape: &Shape) -> u64 {
+    let cells =
+        if shape.nodes > 1 && shape.levels >= FIRST_SHARED { shape.cells_in(FIRST_SHARED) } else { 0 };
+    Records::size(columns(MOST_SENT.min(cells * (cells + 1) / 2)))
+}
+
+/// The tile that a node's tasks wait for before they ask for the pairs of a level, if there is one.
+pub(super) fn gathered(matrix: usize, level: usize, node: usize) -> Option<Tile> {
+    (level >= FIRST_SHARED).then(|| Class::Bands.at([matrix, level, node]))
+}
+
+/// The rank of a task on a matrix, in a `turn` of these: the patches of level 1, each with its band; then for each
+/// level above, its `Bands` and its `Band`s; and for a derivative, the other patches.
+pub(super) fn rank(matrix: usize, turn: usize, index: usize, least: usize) -> u64 {
+    match (matrix, turn) {
+        (0, 0) => Stage::Regress.rank(0, index, least),
+        (0, _) => Stage::Bands.rank(turn, index, least),
+        _ => Stage::Traces.rank(matrix * (LAST_TURN + 1) + turn, index, least),
+    }
+}
+
+/// The turn after all bands.
+pub(super) const LAST_TURN: usize = 2 * Shape::MOST_LEVELS + 2;
+
+/// A patch's blocks are cells of the next level. This makes their rows, on the node of the patch, whose index it has.
+pub(super) struct Band(pub Arc<Context>);
+
+impl TaskClass<2> for Band {
+    /// Of the band below, if another heir of a lost node has made that.
+    type Task = Option<Intake>;
+    type State = ();
+
+    const CLASS: Class = Class::Band;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        let shape = self.0.shape;
+        itertools::iproduct!(0..self.0.matrices(), shape.patches_of(0).end..shape.patches()).map(Into::into)
+    }
+
+    fn home(&self, [_, patch]: [usize; 2]) -> Home {
+        self.0.shape.home_of_patch(patch)
+    }
+
+    /// The first follow their patches, whose pairs are then at hand. The others go ahead, as the gang waits for them.
+    fn rank(&self, [matrix, patch]: [usize; 2]) -> u64 {
+        match self.0.shape.level_of(patch).0 {
+            level if level < FIRST_SHARED => rank(matrix, 0, patch, 7),
+            level => rank(matrix, 2 * level + 1, patch, 0),
+        }
+    }
+
+    fn steps(&self, _: [usize; 2]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at @ [matrix, patch]: [usize; 2], _: usize) -> Inputs {
+        let (shape, node) = (&self.0.shape, self.home(at).node);
+        let (level, blocks) = shape.patch(patch);
+        // A row is put together from the rows of its children, and from no other band.
+        let [first, last] = [blocks.start * SIBLINGS, blocks.end * SIBLINGS - 1]
+            .map(|row| shape.patch_with(level - 1, row * SIBLINGS));
+        let pairs = match level {
+            FIRST_SHARED.. if first == last && shape.home_of_patch(first).node == node => {
+                Some(Class::Band.at([matrix, first]))
+            }
+            FIRST_SHARED.. => gathered(matrix, level, node),
+            _ if matrix > 0 => Some(Class::PatchTrace.at(at)),
+            _ => (!shape.bands_go_first()).then(|| Class::Patch.at([patch])),
+        };
+        inputs([Class::Halo.at([node])].into_iter().chain(pairs))
+    }
+
+    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        match (inputs, &self.inputs(at, step)[..]) {
+            ([_, Summary::Band(pairs)], &[_, below]) if !self.0.made_bands().contains(&below.indices()) => {
+                let (intake, reads) = Intake::of(below, vec![Some(Extent::All); pairs.len()]);
+                Plan::RunOn(Some(intake), reads)
+            }
+            _ => Plan::RunOn(None, Reads::new()),
+        }
+    }
+
+    fn bytes(&self, _: [usize; 2], form: Form<Precision>, summary: &Summary) -> u64 {
+        let pairs = if let Summary::Band(pairs) = summary { pairs.len() } else { 0 };
+        Records::size(columns_in(&form, columns(pairs)))
+    }
+
+    fn run(&self, node: &Node, [nth, patch]: [usize; 2], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        self.0.is_worth_going_on()?;
+        let ((below, rows), matrix) = (self.0.shape.patch(patch), self.0.nth_matrix(nth));
+        steps[0].task.iter().try_for_each(|intake| intake.adopt(steps[0].operands, matrix, below))?;
+        let home = self.home([nth, patch]).node;
+        let (mut records, mut pairs) = (Records::default(), Vec::new());
+        matrix.make_band(below + 1, rows, |smooth, pair| {
+            if pairs.len() < MOST_SENT
+                && self.0.reach(home).is_read_elsewhere(below + 1, smooth.cells[0] as usize)
+            {
+                records.push(bytemuck::bytes_of(smooth).to_vec());
+                records.push(bytemuck::bytes_of(pair).to_vec());
+                pairs.push(smooth.cells);
+            }
+        });
+        self.0.matrix.check_what_was_used()?;
+        self.0.made_bands().insert([nth, patch]);
+        let Some(tile) = records.finish() else { return announce(Summary::Nothing) };
+        node.memory.take(tile.bytes() as u64)?;
+        finish(Summary::Band(pairs.into()), tile)
+    }
+}
+
+/// One node's near pairs of a level. It has a step for each tile that it [awaits](Self::awaited), and one to finish.
+pub(super) struct Bands {
+    context: Arc<Context>,
+    /// By node and level: the patches below whose bands it makes or may read.
+    bands: Vec<[OnceLock<Vec<usize>>; Shape::MOST_LEVELS + 1]>,
+    /// By node: its predictors, if they are known beforehand. It is then sent only their pairs.
+    known: Vec<OnceLock<Option<Chosen>>>,
+}
+
+impl Bands {
+    pub fn new(context: Arc<Context>) -> Self {
+        let nodes = || 0..context.shape.nodes;
+        let (bands, known) =
+            (nodes().map(|_| Default::default()).collect(), nodes().map(|_| OnceLock::new()).collect());
+        Self { context, bands, known }
+    }
+
+    fn bands(&self, level: usize, node: usize) -> &[usize] {
+        self.bands[node][level].get_or_init(|| {
+            let (shape, reach) = (&self.context.shape, self.context.reach(node));
+            let own = shape.blocks_of_node(level - 1, node);
+            let rows = (0..shape.cells_in(level))
+                .filter(|&row| own.contains(&row) || reach.predictor(level, row).is_some());
+            rows.map(|row| shape.patch_with(level - 1, row * SIBLINGS)).dedup().collect()
+        })
+    }
+
+    /// For a derivative, the node's patches of the level. It wants just the pairs that their predictors have.
+    fn patches(&self, [matrix, level, node]: [usize; 3]) -> Range<usize> {
+        let shape = &self.context.shape;
+        if matrix > 0 && level < shape.levels { shape.patches_of_node(level, node) } else { 0..0 }
+    }
+
+    /// Those patches, and then the bands. The last step awaits the matrix before, or else the node's halo, so a task
+    /// that awaits one matrix has those too.
+    fn awaited(&self, at @ [matrix, level, node]: [usize; 3], step: usize) -> Tile {
+        let patches = self.patches(at);
+        match step.checked_sub(patches.len()).map(|nth| self.bands(level, node).get(nth)) {
+            None => Class::Patch.at([patches.start + step]),
+            Some(Some(&patch)) => Class::Band.at([matrix, patch]),
+            Some(None) if matrix > 0 => Class::Bands.at([matrix - 1, level, node]),
+            Some(None) => Class::Halo.at([node]),
+        }
+    }
+
+    /// How much of each of a band's pairs the node is to be sent.
+    fn extents(&self, [matrix, level, node]: [usize; 3], pairs: &[[u32; 2]]) -> Vec<Option<Extent>> {
+        let (Context { setup, shape, basis, chosen, .. }, reach) = (&*self.context, self.context.reach(node));
+        let blocks = if level < shape.levels { shape.blocks_of_node(level, node) } else { 0..0 };
+        let rows = blocks.start * SIBLINGS..blocks.end * SIBLINGS;
+        let known = self.known[node].get_or_init(|| Chosen::beforehand(shape, &setup.predictors, node));
+        let of_cell = |cell| match known {
+            _ if matrix > 0 => chosen.get(level, cell),
+            Some(known) if level < shape.levels => known.get(level, cell),
+            _ => reach.predictor(level, cell),
+        };
+        let of_pair = |pair: &[u32; 2]| {
+            extent_of_pair(basis.levels.get(level), pair.map(|cell| cell as usize), &rows, of_cell)
+        };
+        pairs.iter().map(of_pair).collect()
+    }
+}
+
+impl TaskClass<3> for Bands {
+    /// The last step has none.
+    type Task = Option<Intake>;
+    type State = ();
+
+    const CLASS: Class = Class::Bands;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 3]> + Send + 'static {
+        itertools::iproduct!(0..self.context.matrices(), FIRST_SHARED..=self.context.shape.levels, [node])
+            .map(Into::into)
+    }
+
+    fn home(&self, [.., node]: [usize; 3]) -> Home {
+        Home { node, strand: 0 }
+    }
+
+    fn rank(&self, [matrix, level, node]: [usize; 3]) -> u64 {
+        rank(matrix, 2 * level, node, 0)
+    }
+
+    fn steps(&self, at @ [_, level, node]: [usize; 3]) -> usize {
+        self.patches(at).len() + self.bands(level, node).len() + 1
+    }
+
+    fn inputs(&self, at: [usize; 3], step: usize) -> Inputs {
+        inputs([self.awaited(at, step)])
+    }
+
+    fn plan(&self, at @ [.., node]: [usize; 3], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let band = self.awaited(at, step);
+        let ([_, patch], shape) = (band.indices(), &self.context.shape);
+        match inputs[0] {
+            _ if step + 1 == self.steps(at) => Plan::RunOn(None, Reads::new()),
+            Summary::Band(pairs) => {
+                let is_at_hand = shape.home_of_patch(patch).node == node
+                    && self.context.made_bands().contains(&band.indices());
+                let (intake, reads) =
+                    Intake::of(band, if is_at_hand { Vec::new() } else { self.extents(at, pairs) });
+                Plan::RunOn(Some(intake), reads)
+            }
+            _ => Plan::Skip,
+        }
+    }
+
+    fn bytes(&self, _: [usize; 3], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, [nth, level, _]: [usize; 3], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        let matrix = self.context.nth_matrix(nth);
+        for step in steps {
+            let Some(intake) = step.task else {
+                // The patches of level 1 and their bands are behind the node.
+                if level == FIRST_SHARED && (nth > 0 || !self.context.shape.bands_go_first()) {
+                    matrix.forget(level - 1);
+                }
+                return announce(Summary::Nothing);
+            };
+            intake.adopt(step.operands, matrix, level)?;
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,183 @@
+//! The regressions of a patch of blocks. They read no tile.
+
+use std::sync::Arc;
+
+use check::Sums;
+use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, finish, inputs};
+use graph::{Class, Patch, Stage, Summary};
+use itertools::Itertools;
+use problem::predictors::{Choice, Source};
+use ptg::{Form, Home};
+use tile::{BLANK, Original, PANEL, Precision, QUADS_IN_PANEL, Singles, Square, TARGET_PANELS};
+
+use super::band::{self, gathered};
+use super::columns::{announced, packed};
+use crate::context::Context;
+use crate::regress::{Regression, Regressor, Workspace};
+use crate::shape::Shape;
+
+pub(super) struct Patches(pub Arc<Context>);
+
+/// The patches in order of [rank]. All levels above level 1 wait for what that hands up, so it goes first,
+/// unless [its bands do](Shape::bands_go_first). The finest level waits for nothing, and fills the time.
+pub(super) fn in_order(shape: Shape) -> impl Iterator<Item = usize> + Send + use<> {
+    let late = if shape.bands_go_first() { 2 } else { 1 }.min(shape.levels);
+    (late..shape.levels).chain((0..late).rev()).flat_map(move |level| shape.patches_of(level))
+}
+
+/// Of a patch's regressions, and of the tasks that follow them at once.
+pub(super) fn rank(shape: &Shape, patch: usize, least: usize) -> u64 {
+    match shape.level_of(patch).0 {
+        0 => Stage::FinestPatches.rank(1, patch, least),
+        1 if shape.bands_go_first() => Stage::FinestPatches.rank(0, patch, least),
+        1 => band::rank(0, 0, patch, least),
+        _ => Stage::UpperPatches.rank(0, patch, least),
+    }
+}
+
+/// A task on such a patch needs no near pairs, so another node can do it as quickly as the patch's own.
+pub(super) fn is_finest(shape: &Shape, patch: usize) -> bool {
+    shape.level_of(patch).0 == 0
+}
+
+/// The share of its node's patches of its level that come before a patch.
+pub(super) fn progress(shape: &Shape, patch: usize) -> f64 {
+    let (level, blocks) = shape.patch(patch);
+    let own = shape.blocks_of_node(level, shape.home_of_patch(patch).node);
+    (blocks.start - own.start) as f64 / own.len() as f64
+}
+
+impl TaskClass<1> for Patches {
+    type Task = ();
+    type State = ();
+
+    const CLASS: Class = Class::Patch;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        in_order(self.0.shape).map(|patch| [patch])
+    }
+
+    fn home(&self, [patch]: [usize; 1]) -> Home {
+        self.0.shape.home_of_patch(patch)
+    }
+
+    fn rank(&self, [patch]: [usize; 1]) -> u64 {
+        rank(&self.0.shape, patch, 0)
+    }
+
+    fn progress(&self, [patch]: [usize; 1]) -> f64 {
+        progress(&self.0.shape, patch)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs(gathered(0, self.0.shape.patch(at[0]).0, self.home(at).node))
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
+        Plan::RunOn((), Reads::new())
+    }
+
+    fn may_lend(&self, [patch]: [usize; 1]) -> bool {
+        is_finest(&self.0.shape, patch)
+    }
+
+    /// Its readers live where it does, so it travels only to a node that has borrowed one of them.
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, summary: &Summary) -> u64 {
+        announced(summary).bytes
+    }
+
+    fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
+        let Context { setup, shape, budget, matrix, .. } = &*self.0;
+        let (level, blocks) = shape.patch(patch);
+        let (mut squares, mut quads, mut is_single, mut sums) =
+            (Vec::new(), Vec::new(), Vec::new(), Sums::default());
+        let mut choice = Choice { level, first_block: blocks.start, blocks: Vec::new() };
+        node.memory.workspaces().lend(|workspace: &mut Workspace| {
+            let (mut regressor, mut unexplained) = (Regressor::new(matrix, level, workspace), 0.0);
+            let each = budget / shape.blocks() as f64;
+            for block in blocks {
+                let regression = match setup.predictors.kept(level, block) {
+                    Some(kept) => regressor.regress_on(kept, block, each),
+                    None => regressor.regress(block, each),
+                };
+                let regression = regression.map_err(|_| self.0.give_up())?;
+                if matches!(setup.predictors, Source::ChosenToKeep) {
+                    choice.blocks.push(regressor.to_keep(&regression, each));
+                }
+                unexplained += regression.unexplained;
+                if unexplained > self.0.hopeless * budget {
+                    return Err(self.0.give_up());
+                }
+                self.0.is_worth_going_on()?;
+                node.memory.check()?;
+                node.count_regression(regression.cost);
+                let probes = self.whiten_and_draw(level, block, &regression);
+                squares.extend([
+                    packed(&regression.weights, regression.kept_in),
+                    packed(&probes, Precision::F64),
+                ]);
+                is_single.push(regression.kept_in == Precision::F32);
+                sums.moments.add_known_trace(regression.trace);
+                sums.by_weights += regression.logdet;
+                sums.by_checksums += regression.logdet_again;
+                sums.sensitivity.add_rounding_of_sums(level, regression.rounding);
+                sums.unmatched += regression.fingerprint;
+                sums.flops += regression.cost.flops;
+                quads.push(regression.quads);
+            }
+            Ok(())
+        })?;
+        // A node that has borrowed the patch has no later task that would.
+        matrix.check_what_was_used()?;
+        let reached: Arc<[u32]> = quads.iter().flatten().copied().sorted_unstable().dedup().collect();
+        self.0.chosen.add(level, &reached);
+        let cells = reached.iter().map(|quad| quad / QUADS_IN_PANEL as u32).dedup().collect();
+        let tile = Original::from_singles(Singles::carrying(&squares), Precision::F32);
+        node.memory.take(tile.bytes() as u64)?;
+        finish(
+            Summary::Patch(Arc::new(Patch {
+                quads,
+                is_single,
+                reached,
+                cells,
+                sums: sums.into(),
+                bytes: tile.bytes() as u64,
+                choice: Arc::new(choice),
+                checksum: tile.whole().checksum(),
+            })),
+            tile,
+        )
+    }
+}
+
+impl Patches {
+    /// A block's part of `[w G]`.
+    fn whiten_and_draw(&self, level: usize, block: usize, regression: &Regression) -> Vec<Square> {
+        let setup = &self.0.setup;
+        let mut probes = vec![BLANK; setup.panels() * TARGET_PANELS];
+        let mut draw = setup.draw(((level as u64 + 1) << 32) + block as u64);
+        for (t, weights) in regression.weights.chunks(regression.weights.len() / TARGET_PANELS).enumerate() {
+            for vector in 0..setup.vectors() {
+                let entries = match vector < setup.data_vectors() {
+                    false => std::array::from_fn(|_| draw()),
+                    true => {
+                        let values = regression
+                            .quads
+                            .iter()
+                            .flat_map(|&quad| self.0.data_in_quad(vector, level, quad as usize));
+                        values.zip(weights.as_flattened()).fold([0.0; PANEL], |sums, (value, weights)| {
+                            std::array::from_fn(|lane| sums[lane] + value * weights[lane])
+                        })
+                    }
+                };
+                let square = &mut probes[vector / PANEL * TARGET_PANELS + t];
+                square.iter_mut().zip(entries).for_each(|(column, entry)| column[vector % PANEL] = entry);
+            }
+        }
+        probes
+    }
+}

@@ -1,0 +1,248 @@
+//! `X = U [w G]`: what each patch gives to the quads that it reaches, and the sum of those on each span.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, columns_in, doubles, finish, inputs, sliced};
+use graph::{Class, Held, Patch, Seal, Stage, Summary};
+use itertools::Itertools;
+use operator::add;
+use ptg::{Form, Home, Slice};
+use tile::{BLANK, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
+
+use super::columns::{Block, announced, blocks_of_pass, inputs_of_pass, within};
+use super::patch;
+use crate::context::Context;
+use crate::wavelets;
+
+pub(super) struct OfPatch(pub Arc<Context>);
+
+impl TaskClass<1> for OfPatch {
+    type Task = Arc<Patch>;
+    type State = ();
+
+    const CLASS: Class = Class::PatchProbes;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        patch::in_order(self.0.shape).map(|patch| [patch])
+    }
+
+    fn home(&self, [patch]: [usize; 1]) -> Home {
+        self.0.shape.home_of_patch(patch)
+    }
+
+    fn rank(&self, [patch]: [usize; 1]) -> u64 {
+        patch::rank(&self.0.shape, patch, 1)
+    }
+
+    fn last_reader(&self, _: [usize; 1]) -> u64 {
+        Stage::Probes.end()
+    }
+
+    /// Which spans a patch reaches is known only once it is finished.
+    fn is_private(&self, _: [usize; 1]) -> bool {
+        self.0.shape.nodes == 1
+    }
+
+    fn progress(&self, [patch]: [usize; 1]) -> f64 {
+        patch::progress(&self.0.shape, patch)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs_of_pass(&self.0.setup, at)
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Arc<Patch>> {
+        Plan::Run(announced(inputs[0]))
+    }
+
+    fn bytes(&self, _: [usize; 1], form: Form<Precision>, summary: &Summary) -> u64 {
+        doubles(self.0.setup.vectors(), columns_in(&form, summary.parts().len() * QUAD))
+    }
+
+    fn run(&self, node: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
+        let (setup, patch) = (&self.0.setup, steps[0].task);
+        // Of most cells only the smooth quad is reached.
+        let reached = patch.reached.clone();
+        let mut product = setup.zeros(reached.len().div_ceil(QUADS_IN_PANEL));
+        let blocks = blocks_of_pass(setup, patch, steps[0].operands)?;
+        for (nth, Block { weights, probes, .. }) in blocks.enumerate() {
+            let places = patch.places_among_reached(nth);
+            for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
+                let sums = product.squares_mut(panel).as_flattened_mut().as_chunks_mut::<QUAD>().0;
+                for (j, four) in places.chunks(QUADS_IN_PANEL).enumerate() {
+                    let mut square = BLANK;
+                    tile::add_products(&mut square, probes, &weights[j..], weights.len() / TARGET_PANELS);
+                    for (&place, quad) in four.iter().zip(square.chunks(QUAD)) {
+                        add(sums[place].as_flattened_mut(), quad.as_flattened());
+                    }
+                }
+            }
+        }
+        finish(Summary::Parts { parts: reached, sums: None }, node.keep(product)?)
+    }
+}
+
+/// A step for each patch of the span's tier, then for each tile above that overlaps the span, and one to finish. A
+/// finished tile has vectors on the cells of the span's first level.
+pub(super) struct OnSpan(pub Arc<Context>);
+
+pub(super) enum Task {
+    /// Add some quads of a level, which are this slice of the input.
+    Add { level: usize, quads: Vec<u32>, slice: Slice },
+    /// Go from the wavelet basis to the first level.
+    Synthesize,
+}
+
+impl TaskClass<1> for OnSpan {
+    type Task = Task;
+    type State = Option<Dense>;
+
+    const CLASS: Class = Class::Probes;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        let shape = self.0.shape;
+        (0..shape.levels).rev().map(move |level| shape.spans_with(level)).dedup().flatten().map(|span| [span])
+    }
+
+    fn home(&self, [span]: [usize; 1]) -> Home {
+        self.0.shape.home_of_span(span)
+    }
+
+    fn rank(&self, [span]: [usize; 1]) -> u64 {
+        match self.0.shape.levels_of(span) {
+            levels if levels.start == 0 => Stage::Probes.rank(0, span, 0),
+            levels => Stage::UpperProbes.rank(self.0.shape.levels - levels.end, span, 0),
+        }
+    }
+
+    fn last_reader(&self, _: [usize; 1]) -> u64 {
+        Stage::Product.end()
+    }
+
+    fn steps(&self, [span]: [usize; 1]) -> usize {
+        self.patches(span).len() + self.above(span).1.len() + 1
+    }
+
+    fn inputs(&self, [span]: [usize; 1], step: usize) -> Inputs {
+        let patches = self.patches(span);
+        inputs(match step.checked_sub(patches.len()) {
+            None => Some(Class::PatchProbes.at([patches.start + step])),
+            Some(nth) => {
+                let (class, mut tiles) = self.above(span);
+                tiles.nth(nth).map(|tile| class.at([tile]))
+            }
+        })
+    }
+
+    fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
+        let (shape, patches) = (&self.0.shape, self.patches(span));
+        let (level, quads) = match inputs {
+            [] => return Plan::Run(Task::Synthesize),
+            [Summary::Parts { parts, .. }] => (shape.level_of(patches.start + step).0, parts.clone()),
+            _ => {
+                let (level, tile) =
+                    (shape.levels_of(span).end, self.above(span).1.start + step - patches.len());
+                let cells =
+                    if level == shape.levels { shape.coarse_cells(tile) } else { shape.cells(level, tile) };
+                (level, quads_of(cells).map(|quad| quad as u32).collect())
+            }
+        };
+        let own = within(&quads, quads_of(shape.cells(level, span)));
+        if own.is_empty() {
+            return Plan::Skip;
+        }
+        let slice = Slice::new(std::iter::once(own.start * QUAD..own.end * QUAD));
+        let reads = sliced(self.inputs([span], step)[0], &slice);
+        Plan::RunOn(Task::Add { level, quads: quads[own].to_vec(), slice }, reads)
+    }
+
+    fn bytes(&self, [span]: [usize; 1], form: Form<Precision>, _: &Summary) -> u64 {
+        let Context { setup, shape, .. } = &*self.0;
+        doubles(
+            setup.vectors(),
+            columns_in(&form, shape.cells(shape.levels_of(span).start, span).len() * PANEL),
+        )
+    }
+
+    fn run(&self, node: &Node, [span]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
+        let Context { setup, shape, .. } = &*self.0;
+        let sums = open.get_or_insert_with(|| setup.zeros(shape.squares_of(span)));
+        for step in steps {
+            match step.task {
+                Task::Add { level, quads, slice } => {
+                    self.add(span, *level, quads, (&step.operands[0], slice), sums)
+                }
+                Task::Synthesize => {
+                    if shape.levels_of(span).start == 0 {
+                        self.0.make_room();
+                    }
+                    return Seal::finish(node.keep(self.synthesize(span, sums))?);
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl OnSpan {
+    /// Those of a tier are numbered together.
+    fn patches(&self, span: usize) -> Range<usize> {
+        let all = self.0.shape.levels_of(span).map(|level| self.0.shape.patches_of(level));
+        all.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).expect("a tier has a level")
+    }
+
+    /// The tiles that have the span's smoothest variables: of the next tier, or of the coarse solution.
+    fn above(&self, span: usize) -> (Class, Range<usize>) {
+        let shape = &self.0.shape;
+        match shape.levels_of(span).end {
+            level if level == shape.levels => (Class::Back, shape.coarse_rows_of(span)),
+            level => (Class::Probes, shape.spans_over(level, shape.cells(level, span))),
+        }
+    }
+
+    fn add(
+        &self,
+        span: usize,
+        level: usize,
+        quads: &[u32],
+        (tile, slice): (&Held, &Slice),
+        sums: &mut Dense,
+    ) {
+        let Context { setup, shape, .. } = &*self.0;
+        let (own, first) = (quads_of(shape.cells(level, span)), quads_of(shape.places(level, span)).start);
+        for panel in 0..setup.panels() {
+            let (sums, mut given) = (sums.squares_mut(panel).as_flattened_mut(), tile.columns(slice, panel));
+            for &quad in quads {
+                let sums = &mut sums[(first + quad as usize - own.start) * QUAD..][..QUAD];
+                sums.iter_mut().zip(&mut given).for_each(|(sum, given)| add(sum, given));
+            }
+        }
+    }
+
+    fn synthesize(&self, span: usize, sums: &Dense) -> Dense {
+        let Context { setup, shape, basis, .. } = &*self.0;
+        let levels = shape.levels_of(span);
+        let cells = shape.cells(levels.start, span);
+        let mut x = setup.zeros(cells.len());
+        for panel in 0..setup.panels() {
+            let of_level = |level| sums.squares(panel)[shape.places(level, span)].to_vec();
+            let all = (levels.start..=levels.end).map(of_level).collect();
+            x.squares_mut(panel).copy_from_slice(&wavelets::synthesize(
+                basis,
+                levels.clone(),
+                cells.start,
+                all,
+            ));
+        }
+        x
+    }
+}
+
+fn quads_of(cells: Range<usize>) -> Range<usize> {
+    cells.start * QUADS_IN_PANEL..cells.end * QUADS_IN_PANEL
+}

@@ -1,0 +1,134 @@
+//! What one node's tasks share during an attempt.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError};
+
+use check::Term;
+use graph::{Cache, Failure};
+use operator::Entries;
+use problem::aims::Aims;
+use problem::setup::{DERIVATIVE_SLACK, Setup};
+use rustc_hash::FxHashSet;
+
+use super::basis::Basis;
+use super::data::BlockData;
+use super::difficulty::hopeless;
+use super::lazy::Lazy;
+use super::matrix::Matrix;
+use super::reach::{Chosen, Reach};
+use super::shape::Shape;
+
+pub(super) struct Context {
+    pub setup: Arc<Setup>,
+    pub basis: Arc<Basis>,
+    pub shape: Shape,
+    /// What the regressions aim to keep `|F|^2` below.
+    pub budget: f64,
+    /// How many such budgets they may leave before the method gives up.
+    pub hopeless: f64,
+    /// The error that this stands for. All matrices of one covariance must be given the same, to expand alike.
+    pub allowed: f64,
+    pub matrix: Matrix,
+    /// Those of the setup's derivatives that are generated.
+    pub derivatives: Vec<(Term, Matrix)>,
+    exact_matrix: OnceLock<Matrix>,
+    /// By level and block.
+    pub data: Lazy<BlockData>,
+    /// By node. After a loss a node stands in for another.
+    reaches: Vec<OnceLock<Reach>>,
+    pub chosen: Chosen,
+    /// Set when a patch has failed, so that the others need not be tried.
+    has_given_up: AtomicBool,
+    made_room: Once,
+    made_bands: Mutex<FxHashSet<[usize; 2]>>,
+}
+
+impl Context {
+    pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64) -> Self {
+        let Aims { expansions: allowed, far_field } = setup.aims_with(shape.n, budget);
+        // The errors of a derivative's expansions are not measured, so those are not loosened with the covariance's.
+        let for_derivatives = DERIVATIVE_SLACK * allowed.min(far_field);
+        let matrix_of = |covariance: &Arc<covariance::Covariance>, allowed| {
+            let entries = Entries { order: basis.order.clone(), covariance: covariance.clone() };
+            Matrix::new(basis.clone(), entries, &shape, [allowed, setup.noise.usual])
+        };
+        let matrix = matrix_of(setup.centred(), allowed);
+        let derivatives = setup
+            .derivatives()
+            .map(|(term, by)| (term, matrix_of(by, for_derivatives).unaudited()))
+            .collect();
+        let (exact_matrix, has_given_up) = Default::default();
+        Self {
+            hopeless: hopeless(&basis.order.sites),
+            setup,
+            basis,
+            shape,
+            budget,
+            allowed,
+            matrix,
+            derivatives,
+            exact_matrix,
+            data: Lazy::new((0..shape.levels).map(|level| shape.blocks_in(level))),
+            chosen: Chosen::new(&shape),
+            reaches: (0..shape.nodes).map(|_| OnceLock::new()).collect(),
+            has_given_up,
+            made_room: Once::new(),
+            made_bands: Mutex::default(),
+        }
+    }
+
+    /// How many matrices there are: the covariance matrix, and then its derivatives.
+    pub fn matrices(&self) -> usize {
+        1 + self.derivatives.len()
+    }
+
+    /// One of those.
+    pub fn nth_matrix(&self, nth: usize) -> &Matrix {
+        nth.checked_sub(1).map_or(&self.matrix, |derivative| &self.derivatives[derivative].1)
+    }
+
+    /// The matrix with far less rounding, for measuring again.
+    pub fn exact_matrix(&self) -> &Matrix {
+        self.exact_matrix.get_or_init(|| {
+            Matrix::new(
+                self.basis.clone(),
+                self.matrix.entries.clone(),
+                &self.shape,
+                [self.allowed, self.setup.noise.usual],
+            )
+            .made_exactly(self.setup.precise().cloned())
+        })
+    }
+
+    pub fn reach(&self, node: usize) -> &Reach {
+        self.reaches[node].get_or_init(|| Reach::new(&self.basis, &self.shape, node))
+    }
+
+    /// The bands whose pairs this node has made itself. Those of a lost node are divided between its heirs.
+    pub fn made_bands(&self) -> MutexGuard<'_, FxHashSet<[usize; 2]>> {
+        self.made_bands.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// To be called when the regressions are behind the node, so that the vectors get their memory.
+    pub fn make_room(&self) {
+        self.made_room.call_once(|| (1..=self.shape.levels).for_each(|level| self.matrix.forget(level)));
+    }
+
+    /// Stops this node's other patches, and returns the failure to announce.
+    pub fn give_up(&self) -> Failure {
+        self.has_given_up.store(true, Relaxed);
+        Failure::Crowded
+    }
+
+    /// Fails if a patch has given up.
+    pub fn is_worth_going_on(&self) -> Result<(), Failure> {
+        if self.has_given_up.load(Relaxed) { Err(Failure::Crowded) } else { Ok(()) }
+    }
+}
+
+impl Cache for Context {
+    fn evict(&self) -> bool {
+        let matrices = (0..self.matrices()).map(|nth| self.nth_matrix(nth)).chain(self.exact_matrix.get());
+        matrices.map(Matrix::evict).sum::<usize>() > 0
+    }
+}

@@ -1,0 +1,167 @@
+//! What the multiscale method is expected to cost.
+
+use geometry::SIBLINGS;
+use graph::WORKSPACE_BYTES;
+use method::Difficulty;
+use operator::ProductCost;
+use problem::request::Product;
+use tiled::Machine;
+use tiled::forecast::{Cost, USUAL_LEGS, sweep_flops};
+
+use super::difficulty::POWER;
+use super::matrix::Matrix;
+use super::shape::Shape;
+
+/// The regressions of a level take as long as this many flops for each of its variables.
+const REGRESSING: f64 = 3.9e6;
+/// Above the finest level, making and auditing their covariances takes as long as this many more.
+const EXPANDING: f64 = 2.4e6;
+/// All the arithmetic takes this many times as long if the sites are not in a plane.
+const IN_SPACE: f64 = 1.5;
+/// Each derivative that is generated adds this share to the time.
+const DERIVING: f64 = 0.45;
+/// A node's *halo* is what it reads round its own sites. For one with `m` sites, that is as much as this many times the
+/// root of `m` more sites would be.
+const HALO: f64 = 200.0;
+/// Every node is allowed the halo of this many sites, if the dataset has so many. A larger halo is charged with the sites.
+const LARGE_SHARE: f64 = 1e6;
+/// The near pairs that a node is sent, for each site of its halo.
+const BAND_BYTES: f64 = 1_100.0;
+/// A site of the halo costs this share of the regressions of one of the node's own.
+const HALO_WORK: f64 = 0.2;
+/// A pass over the matrix waits for its slowest node, which is slower by this share for each doubling of the gang.
+const STRAGGLING: f64 = 0.03;
+/// The regressions wait for their dearest patches too, by this share times the square of the doublings.
+const UNEVENNESS: f64 = 0.05;
+/// Between the stages the gang waits as long as these bytes would take, for each doubling.
+const WAITING_BYTES: f64 = 0.64e6;
+/// The columns of the inverse factor, for each site, when they are in single and a little longer than usual.
+const FACTOR_BYTES: f64 = 2_000.0;
+/// Copies of the vectors that are made with the regressions: the probes, and their products by patch, with the halos.
+const EARLY_COPIES: f64 = 3.0;
+/// Those that are made once the near pairs are freed, besides the product's: by span, and as residuals.
+const LATE_COPIES: f64 = 2.0;
+/// A lone node frees the products by patch, and each span's product as its residuals are made. So it has only these.
+const LONE_COPIES: f64 = 2.6;
+/// The near pairs that a lone node has beside its vectors: a full window of the first level, with its tables.
+const MOST_LONE_PAIRS: f64 = 565e6;
+/// What the far field keeps for a derivative, for each site.
+const DERIVATIVE_BYTES: f64 = 400.0;
+/// What the stages' notes take, for each other node.
+const NOTE_SECONDS: f64 = 0.005;
+/// The rotations and the moments of the basis, and the audit's tables, for each site. A node has those of its own sites and
+/// round them.
+const BASIS_BYTES: f64 = 1_100.0;
+/// The vectors that a node keeps for its neighbours, for each site of its halo, in copies.
+const HALO_COPIES: f64 = 1.3;
+
+/// With this many `vectors`, if the factor is `denser` times as dense as usual.
+pub(super) fn cost(
+    shape: &Shape,
+    machine: Machine,
+    vectors: usize,
+    denser: f64,
+    difficulty: Difficulty,
+    asked: Option<Product>,
+) -> Cost {
+    let product = ProductCost::new(shape.spans, machine.threads, vectors, asked);
+    let (n, copy, coarse) = (shape.n as f64, vector_bytes(shape, vectors), &shape.tiling);
+    let (late, [pairs, own_pairs]) =
+        ((LATE_COPIES + product.kept) * copy, Matrix::bytes(shape, 1..=shape.levels));
+    let shared = FACTOR_BYTES * difficulty.sizes[0] * n
+        + EARLY_COPIES * copy
+        + late.max(pairs)
+        + 16.0 * coarse.entries();
+    // By every entry a wider gang has more products, and a copy on each node more than allows for them.
+    let reached = if asked == Some(Product::EveryEntry) {
+        1.0
+    } else {
+        HALO_COPIES * HALO * n.min(LARGE_SHARE).sqrt() / n
+    };
+    // Beyond that share a root is below its tangent.
+    let shared = shared + copy * HALO / LARGE_SHARE.sqrt() * (1.0 - LARGE_SHARE / n).max(0.0);
+    Cost {
+        seconds: coarse.seconds(machine, sweep_flops(vectors), USUAL_LEGS)
+            + seconds(shape, machine, vectors, difficulty, &product),
+        bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors, &product),
+        bytes: shared * denser + BASIS_BYTES * n,
+        // The node has set aside the workspaces of any further workers.
+        bytes_per_node: copy * reached.min(1.0) + own_pairs + (WORKSPACE_BYTES as f64).min(40e3 * n),
+    }
+}
+
+/// With this many derivatives to generate. Each adds about a third to the traffic. They are taken in turn, so
+/// the near pairs of about one are there beside the vectors.
+pub(super) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost {
+    let (generated, [pairs, own_pairs]) = (generated as f64, Matrix::bytes(shape, 2..=shape.levels));
+    let pairs = if generated > 0.0 { pairs } else { 0.0 };
+    Cost {
+        seconds: cost.seconds * (1.0 + generated * DERIVING),
+        bytes_moved: cost.bytes_moved * (1.0 + generated / 3.0) + 2.0 * shape.tiling.bytes_moved(),
+        bytes: cost.bytes
+            + 8.0 * shape.tiling.entries()
+            + generated * DERIVATIVE_BYTES * shape.n as f64
+            + pairs,
+        bytes_per_node: cost.bytes_per_node + generated / 3.0 * own_pairs,
+    }
+}
+
+/// How much less memory a lone node needs than a gang's cost says. It has no halo, keeps no tile for a repair, takes the
+/// derivatives wholly in turn, and has only a window of the near pairs at a time.
+pub(super) fn spared_alone(shape: &Shape, vectors: usize, generated: usize) -> f64 {
+    let (copy, [pairs, own_pairs]) = (vector_bytes(shape, vectors), Matrix::bytes(shape, 1..=shape.levels));
+    let kept = ProductCost::new(shape.spans, 1, vectors, None).kept;
+    let in_a_gang = EARLY_COPIES * copy + ((LATE_COPIES + kept) * copy).max(pairs);
+    let alone = (LONE_COPIES + kept) * copy + pairs.min(MOST_LONE_PAIRS);
+    let of_derivatives = match generated {
+        0 => 0.0,
+        _ => {
+            Matrix::bytes(shape, 2..=shape.levels)[0]
+                + (generated - 1) as f64 * DERIVATIVE_BYTES * shape.n as f64
+        }
+    };
+    (in_a_gang - alone + own_pairs + of_derivatives).max(0.0)
+}
+
+/// One copy of the vectors on all sites.
+fn vector_bytes(shape: &Shape, vectors: usize) -> f64 {
+    (shape.padded() * vectors.next_multiple_of(tile::STRIP) * 8) as f64
+}
+
+/// The sites in all the nodes' halos, for each site.
+fn halos(shape: &Shape) -> f64 {
+    let (share, others) = (shape.n as f64 / shape.nodes as f64, shape.nodes as f64 - 1.0);
+    (HALO / share.sqrt() * others / shape.nodes as f64).min(others)
+}
+
+/// Besides what the product sends, the probes and the residuals cross the halos, and so do near pairs.
+fn bytes_moved(shape: &Shape, vectors: usize, product: &ProductCost) -> f64 {
+    let (copy, elsewhere) = (vector_bytes(shape, vectors), 1.0 - 1.0 / shape.nodes as f64);
+    halos(shape) * (copy + BAND_BYTES * shape.n as f64) + elsewhere * product.sent * copy
+}
+
+/// Besides the factor of the coarse matrix.
+fn seconds(
+    shape: &Shape,
+    machine: Machine,
+    vectors: usize,
+    Difficulty { sizes, is_in_space, .. }: Difficulty,
+    product: &ProductCost,
+) -> f64 {
+    let (Machine { threads, flops, network }, nodes) = (machine, shape.nodes as f64);
+    let (n, workers) = (shape.n as f64, shape.nodes * threads);
+    let regressing = |level: usize| {
+        let (sites, patches) = (SIBLINGS.pow(level as u32) as f64, shape.patches_in(level));
+        let size = sizes[level];
+        let variables = n / sites / patches as f64;
+        let expanding = if level > 0 { EXPANDING } else { 0.0 };
+        patches.div_ceil(workers) as f64 * variables * (REGRESSING * size.powf(POWER) + expanding)
+    };
+    let (regressions, doublings) = ((0..shape.levels).map(regressing).sum::<f64>(), nodes.log2());
+    (regressions * (1.0 + HALO_WORK * halos(shape)) * (1.0 + UNEVENNESS * doublings * doublings)
+        + product.flops * (1.0 + STRAGGLING * doublings))
+        * if is_in_space { IN_SPACE } else { 1.0 }
+        / flops
+        + (bytes_moved(shape, vectors, product) / nodes + WAITING_BYTES * doublings) / network
+        + NOTE_SECONDS * (nodes - 1.0)
+}

@@ -1,0 +1,309 @@
+//! Smooth variables from local kriging weights, for fields in which the influence of distant data fades slowly.
+//!
+//! Distant data reaches each site in proportion to the site's weight in the best local estimate of the field's mean or of a
+//! slope. If a cell's smooth variables span those weights, its details hardly depend on distant data at all. Polynomials do
+//! not span them. That matters in a layer, where the influence on the slope across it fades only with the cube of the
+//! distance, and for a rough field on a surface. `journal/layers.md` has the argument and the measurements.
+//!
+//! Nothing here is trusted: the rotations are orthogonal whatever these weights are.
+
+use std::iter::repeat_n;
+use std::ops::Range;
+use std::sync::Arc;
+
+use covariance::{Covariance, Model};
+use geometry::{Bounds, Cells, Hierarchy, Level, Preferred, SIBLINGS, Sites};
+use itertools::Itertools;
+use method::Extent;
+use problem::aims::SMALL;
+use problem::setup::Setup;
+use problem::{Cached, Ordered};
+use tile::{Dense, LastUnknowns, PANEL};
+
+use super::basis::detail_variance;
+use super::lazy::Lazy;
+
+/// A block's weights come from this many sites, its own included. With fewer, the edge of that patch shows in them.
+const PATCH: usize = 320;
+/// The same for a mixed block. Noise dominates there, so near sites screen far ones less.
+const MIXED_PATCH: usize = 512;
+/// A block keeps polynomials if its Fisher information on the slope across the layer, times the variance of that slope from
+/// one such block to the next, is below this.
+const LEAST_INFORMATION: f64 = 5e-4;
+
+// A surface has these weights only if all of the following hold at its median spacing. Otherwise they gain less than they cost.
+
+/// The field's details have at most this many times the variance at twice the spacing, as with a smoothness of 0.8.
+const SMOOTHEST: f64 = 3.03;
+/// The range is at least this many spacings.
+const LEAST_RANGE: f64 = 8.0;
+/// The size of the log-likelihood is at most this for each site. With more, the budget is so loose that distant data does
+/// not matter.
+const MOST_SIZE: f64 = 3.0;
+/// The details have at least this many times the variance of the noise: in general, and if the log-likelihood is [`SMALL`].
+const LEAST_SIGNAL: [f64; 2] = [2.5, 0.05];
+
+/// Near a block, the field's mean given distant data is about a polynomial in the offsets. Their unit of length is this
+/// many radii of the patch.
+const RADII: f64 = 1.5;
+/// The powers of the two offsets along the layer, and of the height.
+const MONOMIALS: [[u8; 3]; PANEL] = [
+    [0, 0, 0],
+    [0, 0, 1],
+    [1, 0, 1],
+    [0, 1, 1],
+    [1, 0, 0],
+    [0, 1, 0],
+    [2, 0, 0],
+    [1, 1, 0],
+    [0, 2, 0],
+    [2, 0, 1],
+    [1, 1, 1],
+    [0, 2, 1],
+    [0, 0, 2],
+    [1, 0, 2],
+    [0, 1, 2],
+    [0, 0, 3],
+];
+
+/// One model's weights. Each is a function of the sites and the model alone, with the same bits on every CPU.
+pub(super) struct Influence {
+    /// The axis along which a layer is thin. A surface has none.
+    across: Option<usize>,
+    covariance: Arc<Covariance>,
+    /// For each block of the finest level.
+    blocks: Lazy<Weights>,
+}
+
+/// The local precision matrix times the [`MONOMIALS`], on the sites of one block.
+struct Weights {
+    of_sites: Vec<Preferred>,
+    /// The monomials' origin along the layer, and their unit of length.
+    centre: [f64; 3],
+    unit: f64,
+    /// The two axes along the layer on which the block's patch is widest.
+    axes: [usize; 2],
+    /// The block's share of the patch's Fisher information on the slope across the layer.
+    information: f64,
+}
+
+impl Cached for Weights {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.of_sites)
+    }
+}
+
+impl Influence {
+    /// The weights for a model and the `finest` cells. Returns `None` if polynomials will do everywhere.
+    ///
+    /// Kept predictors decide whether a surface has these weights. In a layer they would also fix the model that the
+    /// weights are for, since another model may put a cell's variables in another order. That is not done where sites have
+    /// their own noise, as the basis then changes with the nugget in any case. At present the policy keeps no predictors in
+    /// a layer.
+    pub fn choose(sites: &Sites, setup: &Setup, finest: &Cells, blocks: usize) -> Option<Self> {
+        let kept = setup.predictors.influence();
+        let across = match Extent::of(sites) {
+            Extent::Layer { across, .. } => Some(across),
+            Extent::Surface
+                if kept.map_or_else(|| fades_slowly(setup, finest, blocks), |model| model.is_some()) =>
+            {
+                None
+            }
+            _ => return None,
+        };
+        let fixed =
+            kept.flatten().filter(|_| across.is_some() && !sites.has_own_noise() && setup.merged.is_none());
+        let covariance =
+            fixed.map_or_else(|| setup.covariance.clone(), |model| Covariance::new(model).into());
+        Some(Self { across, covariance, blocks: Lazy::new([blocks].into_iter()) })
+    }
+
+    pub fn model(&self) -> &Model {
+        self.covariance.model()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.blocks.heap_bytes()
+    }
+
+    /// The functions that the smooth variables of a block of any level should span, site by site. Empty if polynomials will
+    /// do.
+    pub fn preferred(
+        &self,
+        order: &Ordered,
+        (finest, scales): (&Level, Option<&[f64]>),
+        (level, block): (usize, usize),
+    ) -> Vec<Preferred> {
+        let each = SIBLINGS.pow(level as u32);
+        let under =
+            block * each..((block + 1) * each).min(order.rows.len().div_ceil(Hierarchy::sites_in_cell(1)));
+        let under: Vec<_> = under
+            .map(|block| self.blocks.get_or_make(0, block, || self.weights(order, (finest, scales), block)))
+            .collect();
+        if under.is_empty() {
+            return Vec::new();
+        }
+        let bounds =
+            Bounds::of(sites_under(order, level + 1, block).map(|site| self.split(&order.sites, site).0));
+        let (centre, radius) = (bounds.centre(), bounds.diagonal() / 2.0);
+        let at = |radii: f64| self.covariance.at_squared_distance((radii * radius).powi(2));
+        // From a second difference of the field.
+        let variation = (at(0.0) - at(1.0) * 4.0 / 3.0 + at(2.0) / 3.0).abs() / (radius * radius);
+        let information = variation * under.iter().map(|block| block.information).sum::<f64>();
+        if !(information.is_finite() && (information > LEAST_INFORMATION || self.across.is_none())) {
+            return Vec::new();
+        }
+        // At the finest level we offer the weights of all sixteen monomials, and the basis picks the largest four.
+        if level == 0 {
+            let size = (0..PANEL).map(|monomial| mean_size(&under[0].of_sites, monomial)).fold(0.0, f64::max);
+            return under[0].of_sites.iter().map(|site| site.map(|weight| weight / size)).collect();
+        }
+        if self.across.is_none() {
+            return under.iter().flat_map(|block| block.on_a_surface(centre, radius)).collect();
+        }
+        let mut all: Vec<_> = under.iter().flat_map(|block| block.in_a_layer(centre)).collect();
+        let slope = mean_size(&all, 1);
+        for [_, across, gradient @ ..] in &mut all {
+            *across /= slope;
+            gradient.iter_mut().for_each(|part| *part /= slope * radius);
+        }
+        all
+    }
+
+    /// A site's place along the layer, and its height. On a surface that is zero.
+    fn split(&self, sites: &Sites, site: usize) -> ([f64; 3], f64) {
+        let mut point = sites.placed(site).map(|part| part.hi);
+        point.swap(self.across.unwrap_or(3), 3);
+        ([point[0], point[1], point[2]], point[3])
+    }
+
+    /// The sites nearest to a block along the layer, and last its own.
+    fn patch(&self, order: &Ordered, finest: &Level, block: usize) -> Vec<u32> {
+        let most = if finest.is_mixed(block * SIBLINGS) { MIXED_PATCH } else { PATCH };
+        let (mut cells, mut nth) = (Vec::from_iter(block * SIBLINGS..(block + 1) * SIBLINGS), 0);
+        while nth < cells.len() && cells.len() * PANEL < 2 * most {
+            for cell in finest.neighbours(cells[nth]..cells[nth] + 1) {
+                if !cells.contains(&(cell as usize)) {
+                    cells.push(cell as usize);
+                }
+            }
+            nth += 1;
+        }
+        let round = |sites: Range<usize>| Bounds::of(sites.map(|site| self.split(&order.sites, site).0));
+        let own = sites_under(order, 1, block);
+        let bounds = round(own.clone());
+        let others = cells[SIBLINGS..].iter().flat_map(|&cell| sites_under(order, 0, cell));
+        let others = others.map(|site| (bounds.squared_gap(&round(site..site + 1)), site));
+        let nearest = others.sorted_by(|a, b| a.0.total_cmp(&b.0)).take(most - own.len());
+        nearest.map(|(_, site)| site).chain(own).map(|site| site as u32).collect()
+    }
+
+    fn weights(&self, order: &Ordered, (finest, scales): (&Level, Option<&[f64]>), block: usize) -> Weights {
+        let sites = order.sites.select(&self.patch(order, finest, block));
+        let (count, own) = (sites.len(), sites_under(order, 1, block).len());
+        let (places, heights): (Vec<_>, Vec<_>) = (0..count).map(|site| self.split(&sites, site)).unzip();
+        let centre = Bounds::of(places[count - own..].iter().copied()).centre();
+        let sides = Bounds::of(places.iter().copied()).sides();
+        let narrowest = (0..3).min_by(|&a, &b| sides[a].total_cmp(&sides[b])).expect("there are axes");
+        let axes = [1, 2].map(|turn| (narrowest + turn) % 3);
+        let unit = (RADII * sides.into_iter().fold(0.0, f64::max) / 2.0).max(f64::MIN_POSITIVE);
+        let offsets =
+            axes.map(|axis| places.iter().map(|place| (place[axis] - centre[axis]) / unit).collect());
+        let heights = match self.across {
+            Some(_) => detrended(heights, &offsets),
+            None => places.iter().map(|place| place[narrowest] - centre[narrowest]).collect(),
+        };
+        let monomials = Dense::from_fn(PANEL, count, |monomial, site| {
+            let bases = [offsets[0][site], offsets[1][site], heights[site] / unit];
+            bases
+                .into_iter()
+                .zip(MONOMIALS[monomial])
+                .flat_map(|(base, power)| repeat_n(base, power.into()))
+                .product()
+        });
+        let matrix = self.covariance.tile(&sites, 0..count, 0..count);
+        let LastUnknowns { solved: mut of_sites, squares } = LastUnknowns::of(matrix, monomials, own);
+        // A smooth variable's weight on a site is its function there, times the square of any scale.
+        for (site, scale) in
+            of_sites.iter_mut().zip(scales.map_or(&[][..], |all| &all[sites_under(order, 1, block)]))
+        {
+            *site = site.map(|weight| weight / (scale * scale));
+        }
+        let information = squares[1] * unit * unit * own as f64 / count as f64;
+        Weights { of_sites, centre, unit, axes, information }
+    }
+}
+
+impl Weights {
+    /// For a larger block round this `centre`: the weights for 1, and for the offset along each axis.
+    fn on_a_surface(&self, centre: [f64; 3], radius: f64) -> impl Iterator<Item = Preferred> {
+        let (level, [first, second]) = (mean_size(&self.of_sites, 0), self.axes);
+        self.of_sites.iter().map(move |site| {
+            let mut joined = [0.0; PANEL];
+            joined[0] = site[0] / level;
+            for (axis, own) in [(first, site[4]), (second, site[5]), (3 - first - second, site[1])] {
+                joined[1 + axis] =
+                    (own * self.unit + (self.centre[axis] - centre[axis]) * site[0]) / level / radius;
+            }
+            joined
+        })
+    }
+
+    /// For a larger block round this `centre`: the weights for 1, for the height, and for the height times the offset along
+    /// each axis. The size of the first depends on the patch's shape, so it is made 1.
+    fn in_a_layer(&self, centre: [f64; 3]) -> impl Iterator<Item = Preferred> {
+        let level = mean_size(&self.of_sites, 0);
+        self.of_sites.iter().map(move |site| {
+            let (mut joined, slope) = ([0.0; PANEL], site[1] * self.unit);
+            (joined[0], joined[1]) = (site[0] / level, slope);
+            for axis in 0..3 {
+                joined[2 + axis] = (self.centre[axis] - centre[axis]) * slope;
+            }
+            for (axis, own) in self.axes.into_iter().zip(&site[2..]) {
+                joined[2 + axis] += own * self.unit * self.unit;
+            }
+            joined
+        })
+    }
+}
+
+/// Whether distant data is likely to matter much on a surface.
+fn fades_slowly(setup: &Setup, finest: &Cells, blocks: usize) -> bool {
+    let (covariance, size) = (&setup.covariance, setup.guess.map_or(f64::INFINITY, |guess| guess.size));
+    let mut grains: Vec<_> =
+        (0..blocks).map(|block| finest.grain(block)).filter(|grain| grain.is_normal()).collect();
+    if grains.is_empty() || covariance.model().fields().count() > 1 || size > MOST_SIZE {
+        return false;
+    }
+    let middle = grains.len() / 2;
+    let grain = *grains.select_nth_unstable_by(middle, f64::total_cmp).1;
+    let signal = detail_variance(covariance, grain);
+    signal >= LEAST_SIGNAL[usize::from(size < SMALL)] * setup.noise.usual
+        && covariance.model().range() >= LEAST_RANGE * grain
+        && detail_variance(covariance, 2.0 * grain) <= SMOOTHEST * signal
+}
+
+/// The sites under a cell, without the padding.
+fn sites_under(order: &Ordered, level: usize, cell: usize) -> Range<usize> {
+    let [start, end] =
+        [cell, cell + 1].map(|cell| order.rows.len().min(cell * Hierarchy::sites_in_cell(level)));
+    start..end
+}
+
+/// The mean absolute value of one function on the sites. It is never zero.
+fn mean_size(sites: &[Preferred], function: usize) -> f64 {
+    (sites.iter().map(|site| site[function].abs()).sum::<f64>() / sites.len() as f64).max(f64::MIN_POSITIVE)
+}
+
+/// The heights above the plane that fits them best, so that a tilt or a terrain does not count as thickness.
+fn detrended(mut heights: Vec<f64>, offsets: &[Vec<f64>; 2]) -> Vec<f64> {
+    let mut trends = [vec![vec![1.0; heights.len()]], offsets.to_vec()].concat();
+    while let Some(trend) = (!trends.is_empty()).then(|| trends.remove(0)) {
+        let square = tile::dot(&trend, &trend).max(f64::MIN_POSITIVE);
+        for other in trends.iter_mut().chain([&mut heights]) {
+            let share = tile::dot(&trend, &*other) / square;
+            other.iter_mut().zip(&trend).for_each(|(entry, trend)| *entry -= share * trend);
+        }
+    }
+    heights
+}

@@ -1,0 +1,164 @@
+//! The moments of the rotated variables of the cells above the finest level. They are kept with the basis.
+
+use std::sync::Arc;
+
+use farfield::{Cuboid, Expansion, Multipole};
+use geometry::{Hierarchy, SIBLINGS};
+use graph::faults::{self, Place};
+use problem::{Cached, Ordered};
+use serde::{Deserialize, Serialize};
+use tile::{MOST_ORDER, PANEL, Sealed};
+
+use crate::basis::Basis;
+use crate::lazy::Lazy;
+
+/// At the first level an expansion competes with a mere 4,096 entries, which take as long as this many of its products.
+const ENTRIES_WORTH: usize = 9_000;
+
+/// The box round every cell, which is all that it takes to plan an expansion. They depend on the sites alone.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Cuboids {
+    /// The second is for computing each moment again.
+    expansions: [Expansion; 2],
+    /// By level from 1, and then by cell. The coarse variables are the last level.
+    levels: Vec<Vec<Cuboid>>,
+}
+
+pub(crate) struct Moments {
+    cuboids: Arc<Sealed<Cuboids>>,
+    /// By level and cell. Level 0 has none, and the coarse variables are not rotated.
+    pub(crate) cells: Lazy<OfCell>,
+}
+
+/// The moments of one cell.
+pub(crate) struct OfCell {
+    pub multipole: Multipole,
+    /// Of a second computation of them.
+    pub checksum: u64,
+}
+
+impl Cached for OfCell {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.multipole.moments)
+    }
+}
+
+impl Cuboids {
+    pub fn new(order: &Ordered, levels: usize) -> Self {
+        let expansions =
+            [(); 2].map(|()| Expansion::new(&order.sites, (1..=levels).map(Hierarchy::sites_in_cell)));
+        let expansion = &expansions[0];
+        let finest =
+            (0..order.sites.len()).step_by(PANEL).map(|first| expansion.cuboid_of_sites(&order.sites, first));
+        let above = |cells: &Vec<Cuboid>| {
+            Some(cells.as_chunks().0.iter().map(|four| expansion.cuboid_round(four)).collect())
+        };
+        let levels = std::iter::successors(Some(finest.collect()), above).skip(1).take(levels).collect();
+        Self { expansions, levels }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.levels.iter().map(|level| size_of_val(&level[..])).sum()
+    }
+}
+
+impl Moments {
+    pub fn new(cuboids: Arc<Sealed<Cuboids>>) -> Self {
+        Self { cells: Lazy::new([0].into_iter().chain(cuboids.levels.iter().map(Vec::len))), cuboids }
+    }
+
+    pub fn expansion(&self) -> &Expansion {
+        &self.cuboids.expansions[0]
+    }
+
+    pub fn cuboid(&self, level: usize, cell: usize) -> &Cuboid {
+        &self.cuboids.levels[level - 1][cell]
+    }
+
+    /// The moments of a level go up to this order.
+    pub fn most_order(&self, level: usize) -> usize {
+        order_within(self.expansion(), if level == 1 { ENTRIES_WORTH } else { usize::MAX })
+    }
+
+    /// How many moments that makes.
+    pub fn terms(&self, level: usize) -> usize {
+        self.expansion().terms(self.most_order(level))
+    }
+
+    /// Whether the node's moments of a block's cells are, and still are, what the second computation gave, in the
+    /// boxes that their expansions were planned for.
+    pub fn are_intact(&self, level: usize, block: usize) -> bool {
+        let (count, seal) = (self.cuboids.levels[level - 1].len(), self.expansion().checksum());
+        (block * SIBLINGS..count).take(SIBLINGS).all(|cell| {
+            self.cells.get(level, cell).is_none_or(|OfCell { multipole, checksum }| {
+                multipole.checksum() ^ seal == *checksum && multipole.cuboid == *self.cuboid(level, cell)
+            })
+        })
+    }
+}
+
+/// The highest order whose translation takes at most this many products.
+pub(super) fn order_within(expansion: &Expansion, products: usize) -> usize {
+    (1..=MOST_ORDER).rfind(|&order| expansion.products(order) <= products).unwrap_or(1)
+}
+
+impl Basis {
+    /// Those of one cell. If the node lacks them it makes them from the sites, with all those below.
+    #[inline]
+    pub fn moments_of(&self, level: usize, cell: usize) -> &OfCell {
+        self.moments().cells.get_or_make(level, cell, || self.make_moments(level, cell))
+    }
+
+    #[cold]
+    fn make_moments(&self, level: usize, cell: usize) -> OfCell {
+        let moments = self.moments();
+        let [first, second] = &moments.cuboids.expansions;
+        let terms: Vec<_> = (0..=level).map(|level| moments.terms(level)).collect();
+        let (mut checksums, seal) = (Vec::new(), second.checksum());
+        self.each_multipole(second, (level, cell), &terms, &mut |_, multipole| {
+            checksums.push(multipole.checksum() ^ seal);
+        });
+        let (mut checksums, mut own) = (checksums.into_iter(), None);
+        self.each_multipole(first, (level, cell), &terms, &mut |(at, cell), mut multipole| {
+            faults::expose(Place::Moment, bytemuck::cast_slice_mut(&mut multipole.moments));
+            let made = OfCell { multipole, checksum: checksums.next().expect("both visit the same cells") };
+            if at < level { moments.cells.offer(at, cell, made) } else { own = Some(made) }
+        });
+        own.expect("the cell itself is visited last")
+    }
+
+    /// Shows `each` the moments of a cell and of all those below it, cut to the `terms` of their levels. Returns the
+    /// cell's in full.
+    fn each_multipole(
+        &self,
+        expansion: &Expansion,
+        (level, cell): (usize, usize),
+        terms: &[usize],
+        each: &mut dyn FnMut((usize, usize), Multipole),
+    ) -> Multipole {
+        let mut multipole = match level.checked_sub(1) {
+            None => expansion.of_sites(&self.order.sites, cell * PANEL, self.order.rows.len()),
+            Some(below) => {
+                let children: [_; SIBLINGS] = std::array::from_fn(|nth| {
+                    self.each_multipole(expansion, (below, cell * SIBLINGS + nth), terms, each)
+                });
+                let panel = |quad| expansion.joined(&children, quad);
+                match self.rotations(below, cell).mixing.as_deref() {
+                    Some([smooth, _]) => Multipole::combined(&[panel(0), panel(1)], smooth),
+                    None => panel(0),
+                }
+            }
+        };
+        if level < self.levels.len() {
+            let rotations = &self.rotations(level, cell / SIBLINGS).cells;
+            multipole = Multipole::combined(&[multipole], &rotations[cell % SIBLINGS..][..1]);
+        }
+        if level > 0 {
+            each(
+                (level, cell),
+                Multipole { moments: multipole.moments[..terms[level]].to_vec(), ..multipole },
+            );
+        }
+        multipole
+    }
+}

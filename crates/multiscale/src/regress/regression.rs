@@ -1,0 +1,249 @@
+//! Regressing a block on its predictors.
+
+use std::num::Wrapping;
+use std::time::{Duration, Instant};
+
+use check::ByPrecision;
+use check::SumRounding;
+use geometry::SIBLINGS;
+use graph::Regressed;
+use graph::faults::{self, Place};
+use itertools::Itertools;
+use method::Pace;
+use problem::predictors::OfBlock;
+use tile::{
+    BLANK, Bordered, Fingerprint, PANEL, Pivot, Precision, QUAD, QUADS_IN_PANEL, QuadId, Sketch, Square,
+    TARGET_PANELS,
+};
+
+use super::nearby::{Member, Nearby};
+use super::selection::select;
+use super::trace;
+use super::workspace::{MOST_PREDICTORS, Workspace};
+use crate::matrix::Matrix;
+
+/// The quads of a block.
+pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
+/// The share of a block's budget that rounding to single may take, in the factor and again in the weights.
+const ROUNDING_SHARE: f64 = 0.03;
+/// A regression that chooses its predictors takes about this many times as long as one that is given as many.
+const CHOOSING: f64 = 1.5;
+
+/// A block's columns of the inverse factor.
+pub(crate) struct Regression {
+    /// The rows that they have, as numbers of quads in the level: the block's own, and then its predictors.
+    pub quads: Vec<u32>,
+    /// The columns, transposed, a panel after another.
+    pub weights: Vec<Square>,
+    /// Single if every weight is one. Otherwise each is exactly the sum of its [`split`].
+    pub kept_in: Precision,
+    pub cost: Regressed,
+    /// The block's share of `tr F`, which only rounding keeps from zero.
+    pub trace: f64,
+    /// Its share of `tr F - 2 log det U`: the log-determinant, to first order.
+    pub logdet: f64,
+    /// The same but for rounding, from the trace's [second witness](tile::Trace::again).
+    pub logdet_again: f64,
+    /// The most by which the rounding of its own sums has moved the trace.
+    pub rounding: SumRounding,
+    /// Of the entries behind each quad that the trace read, if nothing has gone wrong since they were generated.
+    pub fingerprint: Fingerprint,
+    /// A guess at its share of `|F|^2`. It is zero if the predictors were given.
+    pub unexplained: f64,
+}
+
+/// Two singles whose sum is within `2^-48` of a double, and is exact in double.
+#[inline(always)]
+pub(crate) fn split(double: f64) -> [f32; 2] {
+    let leading = double as f32;
+    [leading, (double - f64::from(leading)) as f32]
+}
+
+/// How many weights a block's targets have on later targets. With any, its diagonal would not give the determinant
+/// of `U`, and the check would see that error only by its square.
+fn strays(weights: &[Square], panels: usize) -> u64 {
+    let of_panel = |(t, own): (usize, &[Square])| {
+        let rows = own[t..TARGET_PANELS].as_flattened().iter().enumerate();
+        rows.flat_map(|(row, lanes)| &lanes[..row.min(PANEL)]).filter(|&&weight| weight != 0.0).count() as u64
+    };
+    weights.chunks(panels).enumerate().map(of_panel).sum()
+}
+
+/// Works on the blocks of one patch, one after another.
+pub(crate) struct Regressor<'a> {
+    pub(super) nearby: Nearby<'a>,
+    level: usize,
+    bordered: &'a mut Bordered,
+    /// Of the residuals, as the last call of [`Self::factor`] left them.
+    pub(super) sketch: Sketch,
+    /// The targets, and then the predictors.
+    pub(super) members: Vec<Member>,
+    rows: Vec<Vec<QuadId>>,
+}
+
+impl<'a> Regressor<'a> {
+    /// For a level of the matrix.
+    pub fn new(matrix: &'a Matrix, level: usize, Workspace { made, bordered }: &'a mut Workspace) -> Self {
+        let (sketch, members, rows) = Default::default();
+        Self { nearby: Nearby::new(matrix, level, made), level, bordered, sketch, members, rows }
+    }
+
+    /// Aims to add no more than `budget` to `|F|^2`.
+    pub fn regress(&mut self, block: usize, budget: f64) -> Result<Regression, Pivot> {
+        let began = Instant::now();
+        self.begin(block);
+        let unexplained = select(self, block, budget)?;
+        let regression = self.finish(block, budget, unexplained);
+        self.record_pace(&regression, began.elapsed());
+        Ok(regression)
+    }
+
+    fn record_pace(&self, regression: &Regression, took: Duration) {
+        if self.level == 0 {
+            let ByPrecision { f64, f32, .. } = regression.cost.flops;
+            Pace::record(f64 + f32 / 2, took);
+        }
+    }
+
+    /// On predictors that were chosen before, less those whose losses add up to `spare`. If they are not valid here, it
+    /// chooses its own.
+    pub fn regress_on(
+        &mut self,
+        (kept, spare): (&OfBlock, f64),
+        block: usize,
+        budget: f64,
+    ) -> Result<Regression, Pivot> {
+        let (began, each) = (Instant::now(), QUADS_IN_PANEL as u32);
+        let quads = kept.pruned(spare, block, self.nearby.cells().count());
+        let Some(quads) = quads.filter(|quads| SIBLINGS + quads.len() <= MOST_PREDICTORS) else {
+            return self.regress(block, budget);
+        };
+        self.begin(block);
+        let own = (block * SIBLINGS..(block + 1) * SIBLINGS).map(|cell| cell as u32 * each);
+        for quad in own.chain(quads) {
+            let member = self.nearby.member(quad / each, (quad % each) as u8);
+            self.push(member, Vec::new());
+        }
+        self.factor(budget)?;
+        let regression = self.finish(block, budget, 0.0);
+        self.record_pace(&regression, began.elapsed().mul_f64(CHOOSING));
+        Ok(regression)
+    }
+
+    /// The predictors of the latest `regression`, which had this `budget`, for later evaluations.
+    pub fn to_keep(&self, regression: &Regression, budget: f64) -> OfBlock {
+        let (weights, variables) = (regression.weights.as_flattened(), regression.quads.len() * QUAD);
+        // Without a variable, the targets' residuals would gain its weights times its own residual.
+        let loss = |variable: usize| {
+            let squares = weights[variable..].iter().step_by(variables).map(|lanes| tile::dot(lanes, lanes));
+            2.0 * squares.sum::<f64>() * self.bordered.pivot(variable) / budget
+        };
+        let others = regression.quads.iter().enumerate().skip(TARGETS + SIBLINGS);
+        OfBlock::new(others.map(|(nth, &quad)| (quad, (nth * QUAD..(nth + 1) * QUAD).map(loss).sum())))
+    }
+
+    /// The weights and the trace, once all predictors are in the factor.
+    fn finish(&mut self, block: usize, budget: f64, unexplained: f64) -> Regression {
+        // Or `U` would not be triangular, and its diagonal would say nothing of its determinant.
+        let is_earlier = |member: &Member| member.quad == 0 || (member.cell as usize) < block * SIBLINGS;
+        assert!(self.members[TARGETS..].iter().all(is_earlier));
+        let panels = self.members.len() / QUADS_IN_PANEL;
+        let mut weights = vec![BLANK; TARGET_PANELS * panels];
+        self.bordered.weights(&mut weights);
+        faults::expose(Place::Regressed, weights.as_flattened_mut().as_flattened_mut());
+        let kept_in = self.round(&mut weights, ROUNDING_SHARE * budget);
+        let (mut trace, rounding) = trace::of_block(&self.nearby, &self.members, &self.rows, &weights);
+        trace.fingerprint += Wrapping(strays(&weights, panels));
+        let diagonal =
+            || (0..TARGETS * QUAD).map(|v| weights[v / PANEL * (panels + 1)][v % PANEL][v % PANEL]);
+        let (order, of_pairs) = ((TARGETS * QUAD) as f64, diagonal().tuples().map(|(a, b)| (a * b).ln()));
+        let mut logdet = (trace.value - order) - 2.0 * diagonal().map(f64::ln).sum::<f64>();
+        faults::expose(Place::Trace, std::slice::from_mut(&mut logdet));
+        let logdet_again = (trace.again - order) - 2.0 * of_pairs.sum::<f64>();
+        Regression {
+            quads: self.members.iter().map(Member::number).collect(),
+            weights,
+            kept_in,
+            cost: self.cost(kept_in),
+            trace: trace.value - order,
+            logdet,
+            logdet_again,
+            rounding,
+            fingerprint: trace.fingerprint,
+            unexplained,
+        }
+    }
+
+    /// Rounds the weights to single, if that is expected to add no more than `allowed` to `|F|^2`, and otherwise to
+    /// the sum of two singles.
+    fn round(&self, weights: &mut [Square], allowed: f64) -> Precision {
+        let variances = self.rows.iter().enumerate().flat_map(|(nth, row)| self.nearby.variances(row[nth]));
+        let (variances, rows): (Vec<_>, _) = (variances.collect(), weights.as_flattened_mut());
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                let mut added = [0.0; PANEL];
+                for panel in rows.chunks(variances.len()) {
+                    for (weights, variance) in panel.iter().zip(&variances) {
+                        for (added, &weight) in added.iter_mut().zip(weights) {
+                            *added += variance * (weight - f64::from(weight as f32)).powi(2);
+                        }
+                    }
+                }
+                let is_single = 2.0 * added.iter().sum::<f64>() <= allowed;
+                for weight in rows.as_flattened_mut() {
+                    let [leading, rest] = split(*weight).map(f64::from);
+                    *weight = if is_single { leading } else { leading + rest };
+                }
+                if is_single { Precision::F32 } else { Precision::F64 }
+            },
+        )
+    }
+
+    /// The leading terms. Choosing the predictors is not counted, nor is a factor that was given up.
+    fn cost(&self, kept_in: Precision) -> Regressed {
+        let [order, targets, first] =
+            [self.members.len() * QUAD, TARGETS * QUAD, PANEL].map(|count| count as u64);
+        let (double, working) =
+            (order * order * (first + targets), (order - first).pow(2) * ((order - first) / 3 + targets));
+        let count = |precision, count| match precision {
+            Precision::F32 => ByPrecision { f32: count, ..ByPrecision::default() },
+            _ => ByPrecision { f64: count, ..ByPrecision::default() },
+        };
+        let mut flops = count(self.bordered.precision(), working);
+        flops.f64 += double;
+        Regressed { flops, bytes: count(kept_in, order * targets * kept_in.bytes() as u64) }
+    }
+
+    /// Starts on a block, with no predictors.
+    fn begin(&mut self, block: usize) {
+        self.nearby.make_room();
+        self.bordered.reset(Precision::F32);
+        let targets = itertools::iproduct!(1..QUADS_IN_PANEL as u8, block * SIBLINGS..(block + 1) * SIBLINGS);
+        self.members = targets.map(|(quad, cell)| self.nearby.member(cell as u32, quad)).collect();
+        self.rows = vec![Vec::new(); TARGETS];
+    }
+
+    /// Adds a predictor, with as much of its row of the matrix as is at hand.
+    pub(super) fn push(&mut self, member: Member, row: Vec<QuadId>) {
+        self.members.push(member);
+        self.rows.push(row);
+    }
+
+    /// Takes the new predictors into the factor, and sketches the residuals. If single precision fails, or would use
+    /// too much of the block's `budget`, the factor is made again in double.
+    pub(super) fn factor(&mut self, budget: f64) -> Result<(), Pivot> {
+        for (nth, (&member, row)) in self.members.iter().zip(&mut self.rows).enumerate() {
+            self.nearby.extend(member, row, &self.members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
+        }
+        loop {
+            let extended = self.bordered.extend(self.nearby.quads(), &self.rows);
+            let sketched = extended.map(|()| self.bordered.sketch(&mut self.sketch));
+            let will_do = sketched.is_ok() && self.sketch.rounding <= ROUNDING_SHARE * budget;
+            if will_do || self.bordered.precision() == Precision::F64 {
+                return sketched;
+            }
+            self.bordered.reset(Precision::F64);
+        }
+    }
+}

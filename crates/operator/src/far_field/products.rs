@@ -1,0 +1,204 @@
+//! The two classes that multiply: by the pairs of a union of spans, and by those of one span.
+
+use check::{DerivativeSums, FarFieldSums, Sums};
+use farfield::{Operator, Product, Watched};
+use graph::class::{Node, Ran, announce, doubles, finish};
+use graph::faults::{self, Place};
+use graph::{Class, Failure, Stage, Summary};
+use itertools::iproduct;
+use tile::{Dense, PANEL};
+
+use super::matrix::Phase;
+use super::sources::{Chain, Collector, Kept, Source};
+use super::{FarField, Matrices, Matrix, bytes, carry, numbers};
+use crate::add;
+
+fn watch(watched: Watched, numbers: &mut [f64]) {
+    match watched {
+        Watched::Entries => faults::expose(Place::Multiplied, numbers),
+        Watched::Weights => faults::expose(Place::Weights, numbers),
+        Watched::Values => faults::expose(Place::Values, numbers),
+    }
+}
+
+/// The chain of either class. It may read every part's packages, and the vectors on its node. That of a span also
+/// reads what is distant from the unions above it.
+struct Multiplying<'a> {
+    matrix: &'a Matrix,
+    part: usize,
+}
+
+impl Multiplying<'_> {
+    fn is_region(&self) -> bool {
+        self.part < self.matrix.field.tree().regions()
+    }
+}
+
+impl Chain for Multiplying<'_> {
+    fn matrix(&self) -> &Matrix {
+        self.matrix
+    }
+
+    fn node(&self) -> usize {
+        self.matrix.field.home(self.part).node
+    }
+
+    fn sources(&self) -> usize {
+        let field = &self.matrix.field;
+        let above = if self.is_region() { field.tree().above(self.part).count() } else { 0 };
+        field.regions_of(self.node()).len() + field.tree().parts() + above
+    }
+
+    fn source(&self, nth: usize) -> Source {
+        let (tree, mut own) = (self.matrix.field.tree(), self.matrix.field.regions_of(self.node()));
+        match nth.checked_sub(own.len()) {
+            None => Source::Probes(own.nth(nth).expect("it was counted")),
+            Some(part) if part < tree.parts() => Source::Packages(part),
+            Some(nth) => {
+                Source::Distant(tree.above(self.part).nth(nth - tree.parts()).expect("it was counted"))
+            }
+        }
+    }
+
+    fn needs(&self, operator: &Operator, source: Source) -> bool {
+        match source {
+            // The bound on rounding takes a union's own moments.
+            Source::Packages(part) | Source::Probes(part) => {
+                part == self.part || operator.reads(self.part, part)
+            }
+            Source::Distant(union) => operator.has_distant(union),
+        }
+    }
+
+    fn is_wanted(&self, operator: &Operator) -> bool {
+        self.is_region() || operator.has_distant(self.part)
+    }
+}
+
+/// For each operator, what its pairs give to a union. Its indices are the matrix and the union, and its summary says
+/// how many numbers there are.
+pub(super) struct Distant(pub Matrices);
+
+impl Collector<2> for Distant {
+    const CLASS: Class = Class::Distant;
+
+    fn matrices(&self) -> &Matrices {
+        &self.0
+    }
+
+    fn chain(&self, [matrix, part]: [usize; 2]) -> impl Chain {
+        Multiplying { matrix: &self.0[matrix], part }
+    }
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        let tree = self.0[0].field.tree();
+        iproduct!(0..self.0.len(), tree.regions()..tree.parts()).map(Into::into)
+    }
+
+    fn rank(&self, [matrix, union]: [usize; 2]) -> u64 {
+        self.0[matrix].rank(Phase::Distant, union, 0)
+    }
+
+    fn bytes(&self, _: [usize; 2], summary: &Summary) -> u64 {
+        bytes(numbers(summary)[0] as usize)
+    }
+
+    fn finish(&self, node: &Node, [matrix, union]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {
+        let operators = self.0[matrix].operators(tolerances);
+        let [rough, fine] =
+            [0, 1].map(|nth| operators[nth].distant(union, &kept.vectors(&self.0[matrix], nth), &watch));
+        carry(node, Summary::Numbers([(rough.len() + fine.len()) as f64].into()), &[&rough, &fine])
+    }
+}
+
+/// `Sigma X` on a span, with the check's sums over it; or a derivative's part of `X' D X`.
+pub(super) struct Products(pub Matrices);
+
+impl Products {
+    /// From the tree's order and layout to those of `X`.
+    fn lay_out(&self, span: usize, y: &[f64], kept: &Kept) -> Dense {
+        let (field, width) = (&self.0[0].field, self.0[0].widths()[0]);
+        let (sites, x) = (field.tree().rows(span), kept.tile(Source::Probes(span)).numbers());
+        let mut product = field.setup.zeros(field.spans.cells(span).len());
+        for (index, panel) in product.panels_mut().enumerate() {
+            for (&site, row) in sites.iter().zip(y.chunks(width)) {
+                match row[index * PANEL..].first_chunk() {
+                    Some(lanes) => panel[site as usize] = *lanes,
+                    None => panel[site as usize][..width % PANEL].copy_from_slice(&row[index * PANEL..]),
+                }
+            }
+            // A site of the padding has variance 1, and is independent of all.
+            panel[sites.len()..].copy_from_slice(&x.squares(index).as_flattened()[sites.len()..]);
+        }
+        product
+    }
+}
+
+impl Collector<2> for Products {
+    const CLASS: Class = Class::SpanProduct;
+
+    fn matrices(&self) -> &Matrices {
+        &self.0
+    }
+
+    fn chain(&self, [matrix, part]: [usize; 2]) -> impl Chain {
+        Multiplying { matrix: &self.0[matrix], part }
+    }
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        iproduct!(0..self.0.len(), self.0[0].field.regions_of(node)).map(Into::into)
+    }
+
+    fn rank(&self, [matrix, span]: [usize; 2]) -> u64 {
+        self.0[matrix].rank(Phase::Product, span, 0)
+    }
+
+    fn bytes(&self, _: [usize; 2], _: &Summary) -> u64 {
+        doubles(self.0[0].vectors[0], self.0[0].field.spans.size)
+    }
+
+    fn last_reader(&self, [_, span]: [usize; 2]) -> u64 {
+        Stage::Residual.rank(span, 0, 0)
+    }
+
+    fn is_private(&self) -> bool {
+        !self.0[0].field.keeps_terms
+    }
+
+    fn finish(&self, node: &Node, [matrix, span]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {
+        let matrix = &self.0[matrix];
+        let operators = matrix.operators(tolerances);
+        let products = [0, 1].map(|nth| {
+            let distant = |union| {
+                let first = nth * operators[0].distant_numbers(union);
+                &kept.tile(Source::Distant(union)).numbers().carried()[first..]
+            };
+            operators[nth].multiply(span, &kept.vectors(matrix, nth), &distant, &watch)
+        });
+        let [Some(Product { x, mut y, errors }), Some(fine)] = products else { return Err(Failure::Damaged) };
+        let (widths, data) = (matrix.widths(), matrix.vectors[1]);
+        if let Some(term) = matrix.derivative {
+            let halves = [(&y[..], widths[0]), (&fine.y[..], widths[1])];
+            let derivatives = DerivativeSums::of_region(term, &x, halves, matrix.vectors, fine.errors.norms);
+            return announce(Summary::of_sums(Sums { derivatives, ..Sums::default() }));
+        }
+        let mut differences = Vec::with_capacity(y.len() / widths[0] * data);
+        for (rough, fine) in y.chunks_mut(widths[0]).zip(fine.y.chunks(widths[1])) {
+            let pairs = rough.iter_mut().zip(&fine[..data]);
+            differences.extend(pairs.map(|(rough, &fine)| fine - std::mem::replace(rough, fine)));
+        }
+        let of_sill = matrix.of_sill(tolerances);
+        y.chunks_mut(widths[0]).for_each(|row| add(row, &of_sill));
+        let x = (&x[..], widths[0]);
+        let (FarField { setup, regions, .. }, probes) = (&matrix.field, matrix.vectors[0] - data);
+        let first = regions.tree.run(span).start;
+        let large_noises = regions
+            .tree
+            .rows(span)
+            .iter()
+            .map(|&place| setup.large_noise(&regions.order, first + place as usize));
+        let sums = FarFieldSums::measure(x, probes, (&differences, large_noises), [errors, fine.errors]);
+        let sums = Summary::of_sums(Sums { far_field: Some(sums), ..Sums::default() });
+        finish(sums, node.keep(self.lay_out(span, &y, kept))?)
+    }
+}

@@ -1,0 +1,256 @@
+//! How a task collects the tiles that it reads. Its chain has a step for each tile that it may read, and one to finish.
+//!
+//! Which of them it does read depends on the tolerances, which are known only once the graph is running.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use farfield::{Contents, Operator, Package, Vectors};
+use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, inputs, whole};
+use graph::{Class, Failure, Held, Summary, Tile};
+use ptg::{Form, Home, ROUTINE};
+use tile::{PANEL, Precision};
+
+use super::{Matrices, Matrix};
+
+/// A tile that a task may read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Source {
+    /// Those of a part: its own if it lives on the task's node, and otherwise its export.
+    Packages(usize),
+    /// The vectors on a span of the task's node.
+    Probes(usize),
+    /// What its pairs give to a union.
+    Distant(usize),
+}
+
+pub(super) enum Task {
+    Keep(Source, Summary),
+    /// With these tolerances.
+    Finish(Arc<[f64]>),
+}
+
+/// The tiles that a chain has been given.
+#[derive(Default)]
+pub(super) struct Kept(BTreeMap<Source, (Summary, Held)>);
+
+/// The chain of one tile.
+pub(super) trait Chain {
+    fn matrix(&self) -> &Matrix;
+
+    /// Where it lives.
+    fn node(&self) -> usize;
+
+    /// How many tiles it may read.
+    fn sources(&self) -> usize;
+
+    /// One of those.
+    fn source(&self, nth: usize) -> Source;
+
+    /// Whether it does read one.
+    fn needs(&self, operator: &Operator, source: Source) -> bool;
+
+    /// Whether the tile has anything to hold.
+    fn is_wanted(&self, operator: &Operator) -> bool;
+
+    fn source_of(&self, step: usize) -> Option<Source> {
+        (1..=self.sources()).contains(&step).then(|| self.source(step - 1))
+    }
+
+    fn tile(&self, source: Source) -> Tile {
+        let Matrix { field, index, .. } = self.matrix();
+        match source {
+            Source::Packages(part) if field.home(part).node == self.node() => {
+                Class::Package.at([*index, part])
+            }
+            Source::Packages(part) => Class::Export.at([*index, part, self.node()]),
+            Source::Probes(span) => Class::Probes.at([span]),
+            Source::Distant(union) => Class::Distant.at([*index, union]),
+        }
+    }
+
+    /// Whether a step is for a tile that the chain does not read.
+    fn skips(&self, step: usize, tolerances: &[f64]) -> bool {
+        let operators = self.matrix().operators(tolerances);
+        self.source_of(step).is_some_and(|source| !operators.iter().any(|it| self.needs(it, source)))
+    }
+
+    /// Keeps what the steps bring. Returns the tolerances once it is time to finish.
+    fn collect<'a>(&self, kept: &mut Kept, steps: &[Step<'a, Task>]) -> Result<Option<&'a [f64]>, Failure> {
+        for step in steps {
+            match step.task {
+                Task::Keep(source, summary) => {
+                    _ = kept.0.insert(*source, (summary.clone(), step.operands[0].clone()))
+                }
+                Task::Finish(tolerances) => {
+                    let operators = self.matrix().operators(tolerances);
+                    let is_missing = |source| {
+                        !kept.0.contains_key(&source) && operators.iter().any(|it| self.needs(it, source))
+                    };
+                    return match (0..self.sources()).map(|nth| self.source(nth)).any(is_missing) {
+                        true => Err(Failure::Damaged),
+                        false => Ok(Some(tolerances)),
+                    };
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// A task class whose tiles have such chains. The first index of a tile is its matrix, and the second its part.
+pub(super) trait Collector<const N: usize>: Send + Sync + 'static {
+    const CLASS: Class;
+
+    fn matrices(&self) -> &Matrices;
+
+    fn chain(&self, at: [usize; N]) -> impl Chain;
+
+    /// As in [`TaskClass`], like the next four.
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; N]> + Send + 'static;
+
+    fn rank(&self, at: [usize; N]) -> u64;
+
+    /// Of another node's copy.
+    fn bytes(&self, at: [usize; N], summary: &Summary) -> u64;
+
+    fn last_reader(&self, at: [usize; N]) -> u64 {
+        self.matrices()[at[0]].end()
+    }
+
+    fn is_private(&self) -> bool {
+        false
+    }
+
+    /// The last step, once all that the chain reads is `kept`.
+    fn finish(&self, node: &Node, at: [usize; N], tolerances: &[f64], kept: &Kept) -> Ran;
+}
+
+/// Makes a task class of a [`Collector`].
+pub(super) struct Collecting<C>(pub C);
+
+impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
+    type Task = Task;
+    type State = Kept;
+
+    const CLASS: Class = C::CLASS;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; N]> + Send + 'static {
+        self.0.range(node)
+    }
+
+    fn home(&self, at: [usize; N]) -> Home {
+        self.0.matrices()[at[0]].field.home(at[1])
+    }
+
+    fn rank(&self, at: [usize; N]) -> u64 {
+        self.0.rank(at)
+    }
+
+    /// Every span's product waits for the unions, whose small tiles go up a tree from node to node.
+    fn priority(&self, at: [usize; N], _: usize) -> u64 {
+        let is_union = at[1] >= self.0.matrices()[0].field.tree().regions();
+        self.0.rank(at) + if is_union && at[0] == 0 { 0 } else { ROUTINE }
+    }
+
+    fn last_reader(&self, at: [usize; N]) -> u64 {
+        self.0.last_reader(at)
+    }
+
+    fn is_private(&self, _: [usize; N]) -> bool {
+        self.0.is_private()
+    }
+
+    fn progress(&self, at: [usize; N]) -> f64 {
+        let own = self.0.matrices()[0].field.regions_of(self.home(at).node);
+        if C::CLASS != Class::SpanProduct {
+            return 0.0;
+        }
+        let (of_matrix, derivatives) =
+            ((at[1] - own.start) as f64 / own.len() as f64, self.0.matrices().len() - 1);
+        // All the derivatives share one stage.
+        at[0].checked_sub(1).map_or(of_matrix, |done| (done as f64 + of_matrix) / derivatives as f64)
+    }
+
+    /// The first step only looks at the tolerances, so that a tile that is not wanted waits for nothing else.
+    fn steps(&self, at: [usize; N]) -> usize {
+        self.0.chain(at).sources() + 2
+    }
+
+    fn inputs(&self, at: [usize; N], step: usize) -> Inputs {
+        let chain = self.0.chain(at);
+        inputs([Class::Tolerances.at([])].into_iter().chain(chain.source_of(step).map(|it| chain.tile(it))))
+    }
+
+    fn cancels(&self, at: [usize; N], step: usize, input: &Summary) -> bool {
+        matches!(input, Summary::Tolerances(tolerances) if self.0.chain(at).skips(step, tolerances))
+    }
+
+    fn plan(&self, at: [usize; N], step: usize, summaries: &[&Summary]) -> Plan<Task> {
+        let Summary::Tolerances(tolerances) = summaries[0] else { unreachable!("they are the first input") };
+        let chain = self.0.chain(at);
+        match chain.source_of(step) {
+            None if step > 0 => Plan::RunOn(Task::Finish(tolerances.clone()), Reads::new()),
+            None if !chain.matrix().operators(tolerances).iter().any(|it| chain.is_wanted(it)) => {
+                Plan::Conclude(Summary::Nothing)
+            }
+            Some(source) if !chain.skips(step, tolerances) => {
+                Plan::RunOn(Task::Keep(source, summaries[1].clone()), whole([chain.tile(source)]))
+            }
+            _ => Plan::Skip,
+        }
+    }
+
+    fn bytes(&self, at: [usize; N], _: Form<Precision>, summary: &Summary) -> u64 {
+        self.0.bytes(at, summary)
+    }
+
+    fn run(&self, node: &Node, at: [usize; N], kept: &mut Kept, steps: &[Step<Task>]) -> Ran {
+        match self.0.chain(at).collect(kept, steps)? {
+            Some(tolerances) => self.0.finish(node, at, tolerances, kept),
+            None => Ok(None),
+        }
+    }
+}
+
+impl Kept {
+    pub fn tile(&self, source: Source) -> &Held {
+        &self.0[&source].1
+    }
+
+    /// The vectors of a matrix's rough operator, or of its fine one.
+    pub fn vectors<'a>(&'a self, matrix: &'a Matrix, operator: usize) -> impl Vectors + 'a {
+        OfOperator { kept: self, matrix, operator }
+    }
+}
+
+/// What a tile of packages announces: the contents of the rough operator's, and then of the fine one's.
+pub(super) fn listing(summary: &Summary) -> &[Contents; 2] {
+    let Summary::Packages(listing) = summary else { unreachable!("this class announces packages") };
+    listing
+}
+
+struct OfOperator<'a> {
+    kept: &'a Kept,
+    matrix: &'a Matrix,
+    operator: usize,
+}
+
+impl Vectors for OfOperator<'_> {
+    fn package(&self, part: usize) -> Package<'_> {
+        let (summary, tile) = &self.kept.0[&Source::Packages(part)];
+        let first = self.operator * listing(summary)[0].rows() * self.matrix.widths()[0];
+        Package { contents: &listing(summary)[self.operator], numbers: &tile.numbers().carried()[first..] }
+    }
+
+    fn gather(&self, span: usize, sites: &[u32], rows: &mut [f64]) {
+        let (x, count) = (self.kept.tile(Source::Probes(span)).numbers(), self.matrix.vectors[self.operator]);
+        let panels: Vec<_> =
+            (0..count.div_ceil(PANEL)).map(|panel| x.squares(panel).as_flattened()).collect();
+        for (&site, row) in sites.iter().zip(rows.chunks_mut(self.matrix.widths()[self.operator])) {
+            let (whole, rest) = row[..count].as_chunks_mut();
+            whole.iter_mut().zip(&panels).for_each(|(lanes, panel)| *lanes = panel[site as usize]);
+            rest.iter_mut().zip(&panels[panels.len() - 1][site as usize]).for_each(|(to, from)| *to = *from);
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! How accurate the two operators must be, from the size of the data's solution `x`.
+//!
+//! These are forecasts, and only steer the work: the check is given the proved errors of the pairs that were used.
+//! They must not look at the probes, since the check's margins hold only for a matrix that does not depend on those.
+
+use std::sync::Arc;
+
+use check::INVERSE_MARGIN;
+use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
+use graph::{Class, Stage, Summary};
+use problem::setup::Setup;
+use ptg::{Form, Home};
+use tile::{PANEL, Precision};
+
+use super::{FarField, numbers};
+use crate::sampling::draws;
+use crate::{add, mean_fit};
+
+/// The usual tolerances of the two operators.
+const USUAL: [f64; 2] = [1e-6, 1e-12];
+/// The norms of the blocks of the error that a site is in add up to about this many tolerances.
+const BLOCKS_A_SITE: f64 = 40.0;
+/// The bound on the Frobenius norm of the error is about this many tolerances, times the root of the sites.
+const FROBENIUS: f64 = 0.2;
+/// The two products of `x` differ, group by group, by about this many of the rough one's tolerances, times `|x|^2`.
+const WITNESS: f64 = 2e-5;
+/// Below this the rounding of the entries is the larger error, even as a sample measures it.
+const FINEST: f64 = 2e-17;
+/// The two tolerances differ by at least this factor, so that the operators have different nodes.
+const APART: f64 = 16.0;
+/// With less noise than this, beside a variance of about 1, the closest sites may decide the norm of the inverse.
+const LITTLE_NOISE: f64 = 1e-5;
+/// Nothing is gained above this.
+const ROUGHEST: f64 = 1e-4;
+/// At its worst, the rounding of entries moves `x' Sigma x` by about this many times `|x|^2` and the error of one entry.
+const ENTRIES_A_SITE: f64 = 2e4;
+/// A derivative of a field that is not weak varies by at least this much, beside a variance of about 1.
+const USUAL_SWING: f64 = 0.1;
+
+/// What the far field should be accurate enough for.
+#[derive(Clone, Copy, Debug)]
+pub struct Aim {
+    /// The error that it may add to twice the log-likelihood.
+    pub error: f64,
+    /// What is then left for `|F|^2`.
+    pub squared_norm: f64,
+    /// A guess at the mean diagonal entry of the inverse, if the sites are in space. The cost there grows so fast with the
+    /// accuracy that the usual tolerances would not tell which product is the cheaper.
+    pub precision: Option<f64>,
+}
+
+/// The tolerances of a matrix that a gradient is taken from, given those of `Sigma`. Its rough product gives only the
+/// information, and its fine one a gradient that need be good to only a small share of a standard error.
+///
+/// Both are in proportion to the matrix, so the errors must be too. A weak field's [`swing`](covariance::Covariance::swing)
+/// is far below the diagonal of `Sigma`, which is near 1. So is that of a field whose range is far beyond the sites. Its
+/// derivatives are nearly alike, and what tells them apart is smaller again. So the margin over `Sigma` shrinks too, to none.
+pub(super) fn for_a_derivative([rough, fine]: [f64; 2], swing: f64) -> [f64; 2] {
+    let size = if swing > 0.0 { (swing / USUAL_SWING).min(1.0) } else { 1.0 };
+    [(1_000.0, rough), (100.0, fine)]
+        .map(|(margin, usual): (f64, f64)| (margin * size).max(USUAL_SWING) * size * usual)
+}
+
+/// Sums over sites of `v x`, `x^2`, `x^4` and what that is [expected](SolutionSizes::expected_fourths) to be; and then of each vector.
+#[derive(Default)]
+pub(super) struct Sizes([f64; 4], Vec<f64>);
+
+/// Announces the [`Sizes`] on one span.
+pub(super) struct SolutionSizes(pub FarField);
+
+impl SolutionSizes {
+    /// About the mean of the sum of `x^4` on a span, from each site's nearest neighbour in its cell.
+    ///
+    /// With little noise, that sum is mostly the closest pair's. The data's own is then one draw, and often far too small.
+    fn expected_fourths(&self, span: usize) -> f64 {
+        let FarField { setup, regions, .. } = &self.0;
+        if setup.noise.least > LITTLE_NOISE {
+            return 0.0;
+        }
+        let (sites, run) = (&regions.order.sites, regions.tree.run(span));
+        let of_site = |site: usize| {
+            let cell = (site - site % PANEL..run.end).take(PANEL).filter(|&other| other != site);
+            let nearest = cell.map(|other| sites.squared_distance(site, other)).reduce(f64::min)?;
+            let variogram = setup.centred().at_squared_distance(nearest).abs();
+            Some(3.0 / (2.0 * (variogram + setup.covariance.noise(sites, site).hi)).powi(2))
+        };
+        run.clone().filter_map(of_site).sum()
+    }
+}
+
+impl TaskClass<1> for SolutionSizes {
+    type Task = ();
+    type State = ();
+
+    const CLASS: Class = Class::SolutionSize;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        self.0.regions_of(node).map(|span| [span])
+    }
+
+    fn home(&self, [span]: [usize; 1]) -> Home {
+        self.0.home(span)
+    }
+
+    fn rank(&self, [span]: [usize; 1]) -> u64 {
+        Stage::Packages.rank(0, span, 0)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Probes.at(at)])
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
+        Plan::Run(())
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, [span]: [usize; 1], (): &mut (), steps: &[Step<()>]) -> Ran {
+        let (FarField { setup, regions, .. }, mut sizes) = (&self.0, Sizes::default());
+        for (site, &[x, ..]) in regions.tree.run(span).zip(steps[0].operand(0).squares(0).as_flattened()) {
+            add(&mut sizes.0, &[setup.value(&regions.order, 0, site) * x, x * x, x.powi(4)]);
+        }
+        sizes.0[3] = self.expected_fourths(span);
+        for panel in 0..setup.panels() {
+            let mut totals = [0.0; PANEL];
+            let columns = &steps[0].operand(0).squares(panel).as_flattened()[..regions.tree.run(span).len()];
+            columns.iter().for_each(|column| add(&mut totals, column));
+            sizes.1.extend(totals);
+        }
+        announce(Summary::Numbers([&sizes.0, &sizes.1[..setup.vectors()]].concat().into()))
+    }
+}
+
+/// A step for each span, and one for any [mean](mean_fit). It announces the rough tolerance and the fine one; each vector's sum; and then, if
+/// entries are to be sampled, the quantum and the combination.
+pub(super) struct Tolerances(pub FarField);
+
+impl Aim {
+    /// Each of the three terms of the error gets a third of what is allowed.
+    fn tolerances(
+        &self,
+        setup: &Setup,
+        sites: usize,
+        [quadratic, squares, fourths, expected]: [f64; 4],
+    ) -> [f64; 2] {
+        let (n, share) = (sites as f64, self.error / 3.0);
+        // If the model fits, `x^2` at a site is about the diagonal of the inverse there.
+        let inverse_norm = INVERSE_MARGIN * (fourths.sqrt() * n / quadratic.abs()).max(expected.sqrt());
+        let by_nugget = FROBENIUS * n.sqrt() / setup.noise.least;
+        // An error in `F` counts as its product with `|F|`.
+        let for_probes = share / self.squared_norm.sqrt() / by_nugget.min(BLOCKS_A_SITE * inverse_norm);
+        let rough = ROUGHEST.min(for_probes).min(share / (WITNESS * squares)).max(APART * FINEST);
+        [rough, (rough / APART).min(share / (BLOCKS_A_SITE * squares)).max(FINEST)]
+    }
+
+    /// What those are likely to be, before there is a solution.
+    pub(super) fn expected_tolerances(&self, setup: &Setup, sites: usize) -> [f64; 2] {
+        let of_normal = |precision: f64| {
+            [1.0, precision, 3.0 * precision * precision, 0.0].map(|each| each * sites as f64)
+        };
+        self.precision.map_or(USUAL, |precision| self.tolerances(setup, sites, of_normal(precision)))
+    }
+}
+
+impl Tolerances {
+    /// The quantum with which the fine operator samples its entries. Nothing if their worst case will hardly count.
+    fn quantum(&self, Sizes([_, squares, ..], _): &Sizes) -> Option<f64> {
+        let entry_error = self.0.setup.covariance.entry_error(&self.0.regions.order.sites);
+        let worst = ENTRIES_A_SITE * entry_error * squares;
+        Some(worst / draws(worst, self.0.aim.error / 3.0)?)
+    }
+}
+
+impl TaskClass<0> for Tolerances {
+    type Task = Arc<[f64]>;
+    type State = Sizes;
+
+    const CLASS: Class = Class::Tolerances;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
+        std::iter::once([])
+    }
+
+    fn home(&self, []: [usize; 0]) -> Home {
+        self.0.home(0)
+    }
+
+    fn rank(&self, []: [usize; 0]) -> u64 {
+        Stage::Packages.rank(1, 0, 0)
+    }
+
+    fn steps(&self, []: [usize; 0]) -> usize {
+        self.0.tree().regions() + mean_fit::tile(&self.0.setup).iter().len()
+    }
+
+    fn inputs(&self, []: [usize; 0], region: usize) -> Inputs {
+        let size = (region < self.0.tree().regions()).then(|| Class::SolutionSize.at([region]));
+        inputs(size.or(mean_fit::tile(&self.0.setup)))
+    }
+
+    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        Plan::RunOn(numbers(inputs[0]).clone(), Reads::new())
+    }
+
+    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, []: [usize; 0], sizes: &mut Sizes, steps: &[Step<Self::Task>]) -> Ran {
+        for step in steps {
+            let is_size = step.index < self.0.tree().regions();
+            if is_size {
+                let (own, totals) = step.task.split_at(sizes.0.len());
+                sizes.1.resize(totals.len(), 0.0);
+                add(&mut sizes.0, own);
+                add(&mut sizes.1, totals);
+            }
+            if step.index + 1 == self.steps([]) {
+                let FarField { aim, setup, regions, .. } = &self.0;
+                let mut chosen =
+                    [&aim.tolerances(setup, regions.order.rows.len(), sizes.0), &sizes.1[..]].concat();
+                if let Some(quantum) = self.quantum(sizes) {
+                    chosen.extend([quantum].iter().chain(if is_size { &[1.0] } else { &step.task[..] }));
+                }
+                return announce(Summary::Tolerances(chosen.into()));
+            }
+        }
+        Ok(None)
+    }
+}

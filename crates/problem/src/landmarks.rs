@@ -1,0 +1,175 @@
+//! Some two thousand sites that tell most of what only a few sites can tell. See `queries/information.rs` for their use.
+
+use covariance::Covariance;
+use geometry::{Paged, Sites};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tile::{Dense, Intact, PANEL, STRIP};
+
+use crate::problem::{Cached, Curve, Problem};
+
+/// Sites that are spread over the domain. They tell of the longest scales.
+const SPREAD: usize = 2048;
+/// They are pooled into so many local means.
+const POOLS: usize = 256;
+/// The closest pairs of sites. They tell of a small nugget, and of a range below the usual spacing.
+const PAIRS: usize = 96;
+/// Pairs are sought within runs of this many sites along a space-filling curve.
+const RUN: usize = STRIP;
+/// Noise below this share of the sill hardly changes a site's weight in its pool.
+const LEAST_NOISE: f64 = 1.0 / 16.0;
+/// A term of the mean is even within the pools if less than this share of its length varies there.
+const EVEN: f64 = 1e-8;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Landmarks {
+    /// Their rows in the dataset, in order.
+    rows: Paged<u32>,
+    /// They lie all over the dataset, of which a node may hold only a part. Nothing if there are no rows.
+    sites: Option<Sites>,
+}
+
+impl Cached for Landmarks {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.rows) + self.sites.as_ref().map_or(0, Sites::heap_bytes)
+    }
+}
+
+impl Intact for Landmarks {
+    fn is_intact(&self) -> bool {
+        self.rows.is_intact() && self.sites.is_intact()
+    }
+}
+
+impl Landmarks {
+    pub fn of(problem: &Problem) -> std::sync::Arc<Self> {
+        problem.cached(|_| true, || Self::choose(problem.dataset().sites(), &Curve::of(problem).0))
+    }
+
+    pub fn contains(&self, row: u32) -> bool {
+        self.rows.binary_search(&row).is_ok()
+    }
+
+    /// The sites of some of them.
+    pub fn select(&self, rows: impl Iterator<Item = u32>) -> Option<Sites> {
+        let places = rows.map(|row| self.rows.binary_search(&row).ok().map(|place| place as u32));
+        Some(self.sites.as_ref()?.select(&places.collect::<Option<Vec<_>>>()?))
+    }
+
+    /// The same landmarks, of a dataset that has these `rows` of theirs in turn.
+    pub fn reordered(&self, rows: &[u32]) -> Self {
+        let (own, places): (Vec<u32>, Vec<u32>) =
+            rows.iter().zip(0..).filter(|(row, _)| self.contains(**row)).unzip();
+        Self { rows: places.into(), sites: self.select(own.into_iter()) }
+    }
+
+    fn choose(sites: &Sites, curve: &[u32]) -> Self {
+        let count = curve.len().min(SPREAD);
+        let spread = (0..count).map(|nth| curve[nth * curve.len() / count]);
+        let rows = spread.chain(closest_pairs(sites, curve.chunks(RUN))).sorted().dedup().collect_vec();
+        Self { sites: Some(sites.select(&rows)), rows: rows.into() }
+    }
+}
+
+/// The sites of the closest pairs that lie within one of these runs.
+fn closest_pairs<'a>(sites: &Sites, runs: impl Iterator<Item = &'a [u32]>) -> impl Iterator<Item = u32> {
+    // Each site of a run, with the nearest of those in later rows.
+    let nearest = |run: &[u32]| {
+        let rows = run.iter().copied().sorted_unstable().collect_vec();
+        let own = sites.select(&rows);
+        let pair = |a: usize, b: usize| (own.squared_distance(a, b).to_bits(), [rows[a], rows[b]]);
+        let of_site = |a| (a + 1..rows.len()).map(|b| pair(a, b)).min();
+        tile::vectorized(
+            #[inline(always)]
+            || (0..rows.len()).filter_map(of_site).collect_vec(),
+        )
+    };
+    runs.flat_map(nearest).k_smallest(PAIRS).flat_map(|(_, pair)| pair)
+}
+
+/// A few hundred independent combinations of the landmarks, which tell nearly as much as all of them.
+///
+/// The closest pairs stand alone, and the others are pooled with their neighbours, since a field that is weaker than the noise
+/// shows in local means. What a covariate varies within the pools is a combination too. Without it, the pools could not tell
+/// that covariate from a field that it follows.
+pub struct Pools {
+    /// Each has a weight for some of the landmarks.
+    combinations: Vec<Vec<(usize, f64)>>,
+}
+
+impl Pools {
+    /// The most landmarks among so many `sites`, and the most combinations of them for a mean with so many `terms`.
+    pub fn most(sites: usize, terms: usize) -> [usize; 2] {
+        [SPREAD + 2 * PAIRS, POOLS + 2 * PAIRS + terms].map(|most| most.min(sites))
+    }
+
+    /// `terms` has each of the mean's terms at the `sites`.
+    pub fn new(sites: &Sites, covariance: &Covariance, terms: impl Iterator<Item = Vec<f64>>) -> Self {
+        let count = sites.len();
+        if count <= POOLS + 2 * PAIRS {
+            return Self { combinations: (0..count).map(|site| vec![(site, 1.0)]).collect() };
+        }
+        let mut others = geometry::halving_order(sites);
+        let alone = closest_pairs(sites, [&others[..]].into_iter()).sorted().dedup().collect_vec();
+        others.retain(|site| alone.binary_search(site).is_err());
+        let edge = |nth: usize| nth * others.len() / POOLS;
+        let pools = alone.chunks(1).chain((0..POOLS).map(|nth| &others[edge(nth)..edge(nth + 1)]));
+
+        // The combinations are orthonormal once each site is divided by the deviation of its noise.
+        let least = LEAST_NOISE * covariance.model().sill();
+        let scales = (0..count).map(|site| (covariance.noise(sites, site).hi + least).sqrt().recip());
+        let scales = scales.collect_vec();
+        let mean = |pool: &[u32]| {
+            let weights = pool.iter().map(|&site| (site as usize, scales[site as usize])).collect_vec();
+            divided(&weights, length(&weights))
+        };
+        let mut units = pools.map(mean).collect_vec();
+        for term in terms {
+            let mut rest = term.iter().zip(&scales).map(|(it, scale)| it * scale).enumerate().collect_vec();
+            let whole = length(&rest);
+            for unit in units.iter().chain(&units) {
+                let overlap: f64 = unit.iter().map(|&(site, weight)| weight * rest[site].1).sum();
+                unit.iter().for_each(|&(site, weight)| rest[site].1 -= overlap * weight);
+            }
+            units.extend((length(&rest) > EVEN * whole).then(|| divided(&rest, length(&rest))));
+        }
+        units.iter_mut().flatten().for_each(|(site, weight)| *weight *= scales[*site]);
+        Self { combinations: units }
+    }
+
+    /// Combines the columns of a matrix that has one for each landmark.
+    pub fn of_columns(&self, matrix: &Dense) -> Dense {
+        let panels = matrix.panels().collect_vec();
+        Dense::from_panels(matrix.rows(), self.combinations.len(), |nth, panel| {
+            for (sums, combination) in panel.iter_mut().zip(&self.combinations) {
+                *sums = combination.iter().fold([0.0; PANEL], |sums, &(site, weight)| {
+                    std::array::from_fn(|lane| sums[lane] + weight * panels[nth][site][lane])
+                });
+            }
+        })
+    }
+
+    /// A covariance or its derivative, between the combinations. Only a strip of that between the `sites` is held at a time.
+    pub fn matrix(&self, covariance: &Covariance, sites: &Sites) -> Dense {
+        let (all, count) = (0..sites.len(), self.combinations.len());
+        let mut sums = vec![vec![0.0; count]; count];
+        for first in all.clone().step_by(STRIP) {
+            let rows = first..all.end.min(first + STRIP);
+            let half = self.of_columns(&covariance.tile(sites, rows.clone(), all.clone()));
+            for (sums, combination) in sums.iter_mut().zip(&self.combinations) {
+                for &(site, weight) in combination.iter().filter(|(site, _)| rows.contains(site)) {
+                    sums.iter_mut().zip(0..).for_each(|(sum, c)| *sum += weight * half.get(site - first, c));
+                }
+            }
+        }
+        Dense::from_fn(count, count, |r, c| sums[r][c])
+    }
+}
+
+fn length(weights: &[(usize, f64)]) -> f64 {
+    weights.iter().map(|(_, weight)| weight * weight).sum::<f64>().sqrt()
+}
+
+fn divided(weights: &[(usize, f64)], by: f64) -> Vec<(usize, f64)> {
+    weights.iter().map(|&(site, weight)| (site, weight / by)).collect()
+}

@@ -1,0 +1,24 @@
+//! What an evaluation is of, whatever the method: a dataset, a request, and the matrix and the vectors that those make.
+//!
+//! Each module uses only those above it.
+//!
+//! | module          | subject                                                             |
+//! |-----------------|---------------------------------------------------------------------|
+//! | [`request`]     | what is asked for, with its [`summaries`] of predictions            |
+//! | [`stations`]    | merging the rows that were measured at one place                    |
+//! | `problem`       | a dataset and what is cached with it, such as its [`landmarks`]     |
+//! | [`transformed`] | its data for a model of logarithms                                  |
+//! | [`predictors`]  | the regressions' predictors, as a fit keeps them between its points |
+//! | [`setup`]       | one attempt's scaled matrix, data and probes, and its [`aims`]      |
+
+pub mod aims;
+pub mod landmarks;
+pub mod predictors;
+mod problem;
+pub mod request;
+pub mod setup;
+pub mod stations;
+pub mod summaries;
+pub mod transformed;
+
+pub use self::problem::{Cached, Curve, Ordered, Problem, Source, Stored};

@@ -1,0 +1,374 @@
+//! A dataset, and what is worked out from it once for all its evaluations.
+
+use std::any::{Any, TypeId};
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+
+use covariance::{Design, Extension, Mean, MeanError, Model};
+use farfield::Frame;
+use geometry::stored::Fetched;
+use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Numbering, Paged, Rotations, Sites};
+use tile::Intact;
+
+use crate::stations::Stations;
+
+/// How many mean models of one dataset are kept ready. An evaluation's memory covers only its own.
+const DESIGNS: usize = 1;
+/// The same of placements of its rows. Each takes about as much memory as the dataset itself.
+const PLACEMENTS: usize = 1;
+
+/// The sites, in some order.
+pub struct Ordered {
+    /// The dataset's row for each site.
+    pub rows: Paged<u32>,
+    /// There may be more of these than rows: an order can end with padding.
+    pub sites: Sites,
+}
+
+impl Ordered {
+    pub fn new(dataset: &Dataset, rows: Vec<u32>) -> Self {
+        Self { sites: dataset.sites().select(&rows), rows: rows.into() }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.rows.heap_bytes() + self.sites.heap_bytes()
+    }
+}
+
+impl Intact for Ordered {
+    fn is_intact(&self) -> bool {
+        self.rows.is_intact() && self.sites.is_intact()
+    }
+}
+
+/// The dataset's rows along a space-filling curve.
+pub struct Curve(pub Vec<u32>);
+
+impl Curve {
+    pub fn of(problem: &Problem) -> Arc<Self> {
+        problem.cached(|_| true, || Self(geometry::curve_order(problem.dataset().sites())))
+    }
+}
+
+impl Cached for Curve {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+}
+
+impl std::borrow::Borrow<Sites> for Ordered {
+    fn borrow(&self) -> &Sites {
+        &self.sites
+    }
+}
+
+/// Something that is kept between evaluations, and so counts against a node's memory.
+pub trait Cached: Any + Send + Sync {
+    /// About how much memory it holds now, besides its own size.
+    fn heap_bytes(&self) -> usize;
+}
+
+impl Cached for Rotations {
+    fn heap_bytes(&self) -> usize {
+        self.mixing.as_deref().map_or(0, size_of_val)
+    }
+}
+
+type Slot = Arc<Mutex<Option<Arc<dyn Cached>>>>;
+
+/// A dataset that is ready to be evaluated on.
+pub struct Problem {
+    source: Arc<Source>,
+    /// Each with the column of known noise that it was made for.
+    designs: Mutex<VecDeque<(Option<String>, Arc<Design>)>>,
+    /// The one made last comes first.
+    placements: Mutex<VecDeque<Placement>>,
+    /// One value of each type.
+    cache: Mutex<HashMap<TypeId, Slot>>,
+    /// If its sites are the stations of another problem's rows.
+    stations: Option<Arc<Stations>>,
+}
+
+/// What all else in a problem is worked out from.
+pub struct Source {
+    pub dataset: Dataset,
+    /// Only if it was loaded from its stored form.
+    stored: OnceLock<Stored>,
+    is_damaged: AtomicBool,
+}
+
+impl Source {
+    /// Notes that it, or something that was worked out from it, has changed in memory.
+    pub fn condemn(&self) {
+        self.is_damaged.store(true, Relaxed);
+    }
+}
+
+impl Intact for Source {
+    fn is_intact(&self) -> bool {
+        self.dataset.is_intact() && self.stored.is_intact()
+    }
+}
+
+impl Intact for Stored {
+    fn is_intact(&self) -> bool {
+        self.fetched.is_intact()
+            && self.rows.is_intact()
+            && self.values.is_intact()
+            && self.frames.is_intact()
+    }
+}
+
+/// The stations that the rows make under some marks, if they are few enough to merge.
+struct Merging {
+    marks: Marks,
+    has_time: bool,
+    found: Result<Option<Unplaced>, DataError>,
+}
+
+/// A design with the indicators of random effects, and what it was made from.
+struct WithLevels {
+    plain: Arc<Design>,
+    marks: Marks,
+    design: Result<Arc<Design>, MeanError>,
+}
+
+impl Cached for WithLevels {
+    fn heap_bytes(&self) -> usize {
+        self.design.iter().flat_map(|design| design.vectors()).map(Paged::heap_bytes).sum()
+    }
+}
+
+/// A problem that is yet to be placed, with the marked sites to place it by.
+type Unplaced = (Arc<MarkedSites>, Arc<Problem>);
+
+impl Cached for Merging {
+    fn heap_bytes(&self) -> usize {
+        let Ok(Some((marked, problem))) = &self.found else { return 0 };
+        let stations = problem.stations().map_or(0, |stations| stations.heap_bytes());
+        marked.sites().heap_bytes() + problem.heap_bytes() + stations
+    }
+}
+
+/// What only a problem that was loaded from its stored form has.
+pub struct Stored {
+    pub fetched: Arc<Fetched>,
+    /// Each site's row in the uploaded file, and its value there.
+    pub rows: Paged<u32>,
+    pub values: Paged<f64>,
+    /// The sites of each span, and the frame round them.
+    pub frames: Paged<(Range<usize>, Frame)>,
+}
+
+/// The same rows, as one model sees them.
+struct Placement {
+    marks: Marks,
+    metric: Metric,
+    marked: Arc<MarkedSites>,
+    problem: Arc<Problem>,
+}
+
+impl Problem {
+    /// Cheap: the sites are ordered when first needed.
+    pub fn new(dataset: Dataset) -> Self {
+        let (designs, placements, cache) = Default::default();
+        let source = Arc::new(Source { dataset, stored: OnceLock::new(), is_damaged: false.into() });
+        Self { source, designs, placements, cache, stations: None }
+    }
+
+    /// The same, once all that is stored with the dataset has been put in its cache.
+    pub fn of_stored(self, design: Arc<Design>, stored: Stored) -> Self {
+        lock(&self.designs).push_front((None, design));
+        self.source.stored.get_or_init(|| stored);
+        self
+    }
+
+    /// Whether it was loaded from its stored form. Its dataset then has no values, and a pass over its
+    /// sites fetches them all.
+    pub fn is_stored(&self) -> bool {
+        self.stored().is_some()
+    }
+
+    pub fn stored(&self) -> Option<&Stored> {
+        self.source.stored.get()
+    }
+
+    pub fn source(&self) -> &Arc<Source> {
+        &self.source
+    }
+
+    /// Whether an attempt has found that its numbers, or any that came from them, have changed in memory. Its owner should
+    /// then read it afresh.
+    pub fn is_damaged(&self) -> bool {
+        self.source.is_damaged.load(Relaxed)
+    }
+
+    /// How many of the sites are in memory.
+    pub fn sites_held(&self) -> usize {
+        self.stored().map_or(usize::MAX, |it| it.fetched.sites()).min(self.dataset().len())
+    }
+
+    /// The data, as uploaded.
+    pub fn dataset(&self) -> &Dataset {
+        &self.source.dataset
+    }
+
+    /// Which rows its sites stand for, if it is a [merged](Self::merged) problem.
+    pub fn stations(&self) -> Option<&Arc<Stations>> {
+        self.stations.as_ref()
+    }
+
+    /// The [placed](Self::placed) problem of the rows' stations. Nothing if few rows repeat, or if the model gives two
+    /// rows of a station no noise.
+    pub fn merged(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
+        let has_time = model.has(Extension::Spacetime);
+        let find = || {
+            // A dataset with many repeats is never stored.
+            if self.is_stored()
+                || !Stations::are_few(self.dataset().sites().estimate_distinct(), self.dataset().len())
+            {
+                return Ok(None);
+            }
+            let marked = MarkedSites::read(self.dataset(), marks, has_time)?;
+            Ok(Stations::find(&marked).map(|stations| {
+                let rows = Vec::from_iter((0..stations.count()).map(|station| stations.first_row(station)));
+                let problem =
+                    Self { stations: Some(stations.into()), ..Self::new(self.dataset().as_stations(&rows)) };
+                (Arc::new(marked.as_stations(&rows)), Arc::new(problem))
+            }))
+        };
+        let merging = self.cached(
+            |kept: &Merging| kept.marks == *marks && kept.has_time == has_time && kept.found.is_ok(),
+            || Merging { marks: marks.clone(), has_time, found: find() },
+        );
+        match merging.found.clone()? {
+            Some((marked, problem)) if problem.stations().is_some_and(|stations| stations.suit(model)) => {
+                Ok(problem.placed_from(model, marks, || Ok(marked))?.or(Some(problem)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The problem in which this model depends on distance alone, and whose sites carry any known noise. Nothing if
+    /// that is this one.
+    pub fn placed(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
+        let read = || MarkedSites::read(self.dataset(), marks, model.has(Extension::Spacetime)).map(Arc::new);
+        self.placed_from(model, marks, read)
+    }
+
+    fn placed_from(
+        &self,
+        model: &Model,
+        marks: &Marks,
+        read: impl FnOnce() -> Result<Arc<MarkedSites>, DataError>,
+    ) -> Result<Option<Arc<Self>>, DataError> {
+        let (metric, has_time) = (model.metric(), model.has(Extension::Spacetime));
+        let uses_reach = marks.replicate.is_some() || !metric.is_euclidean();
+        let metric = if uses_reach { metric } else { Metric { reach: 0.0, ..metric } };
+        // Only by a pole can sites as they are given be nearer than a model resolves.
+        let is_resolved = metric.resolution == 0.0 || !self.dataset().is_geographic();
+        if metric.is_euclidean() && *marks == Marks::default() && is_resolved {
+            return Ok(None);
+        }
+        let mut kept = lock(&self.placements);
+        let alike = || kept.iter().filter(|it| it.marks == *marks && it.metric.speed.is_some() == has_time);
+        if let Some(placement) = alike().find(|it| it.metric == metric) {
+            return Ok(Some(placement.problem.clone()));
+        }
+        let marked = match alike().next() {
+            Some(placement) => placement.marked.clone(),
+            None => read()?,
+        };
+        let dataset = self.dataset().placed(marked.clone(), metric)?;
+        let problem = Arc::new(Self { stations: self.stations.clone(), ..Self::new(dataset) });
+        kept.push_front(Placement { marks: marks.clone(), metric, marked, problem: problem.clone() });
+        kept.truncate(PLACEMENTS);
+        Ok(Some(problem))
+    }
+
+    pub fn design(&self, mean: &Mean, marks: &Marks) -> Result<Arc<Design>, MeanError> {
+        let mut designs = lock(&self.designs);
+        if let Some((_, design)) =
+            designs.iter().find(|(noise, design)| design.mean() == mean && *noise == marks.noise)
+        {
+            return Ok(design.clone());
+        }
+        let design = Arc::new(Design::with_noise(self.dataset(), mean, marks.noise.as_ref())?);
+        designs.push_front((marks.noise.clone(), design.clone()));
+        designs.truncate(DESIGNS);
+        Ok(design)
+    }
+
+    /// The levels of the rows' random effects under these marks.
+    pub fn levels(&self, marks: &Marks) -> Result<Numbering, DataError> {
+        Ok(MarkedSites::read(self.dataset(), &Marks { noise: None, ..marks.clone() }, false)?.levels())
+    }
+
+    /// A `plain` design with an indicator for each of those levels.
+    pub fn with_levels(&self, plain: Arc<Design>, marks: &Marks) -> Result<Arc<Design>, MeanError> {
+        let make = || {
+            let design = Design::clone(&plain).with_levels(&self.levels(marks)?)?;
+            // The copy has a new seal, which would hide damage to the original. So that takes its place, to be found out.
+            Ok(if plain.is_intact() { Arc::new(design) } else { plain.clone() })
+        };
+        let will_do = |kept: &WithLevels| {
+            Arc::ptr_eq(&kept.plain, &plain) && kept.marks == *marks && kept.design.is_ok()
+        };
+        self.cached(will_do, || WithLevels { plain: plain.clone(), marks: marks.clone(), design: make() })
+            .design
+            .clone()
+    }
+
+    /// About how much memory it holds now, without the dataset's file. That grows as evaluations work on it. This never
+    /// waits, so it leaves out what is being made at the moment.
+    pub fn heap_bytes(&self) -> usize {
+        let designs = self.designs.try_lock().map_or(0, |designs| {
+            designs.iter().flat_map(|(_, design)| design.vectors()).map(Paged::heap_bytes).sum()
+        });
+        // A placement also keeps the marked sites that it was made from.
+        let placed = |it: &Placement| it.problem.own_bytes() + it.problem.dataset().sites().heap_bytes();
+        self.own_bytes() + designs + self.placements.try_lock().map_or(0, |all| all.iter().map(placed).sum())
+    }
+
+    fn own_bytes(&self) -> usize {
+        let slots: Vec<_> = lock(&self.cache).values().cloned().collect();
+        let cached =
+            slots.iter().filter_map(|slot| slot.try_lock().ok()?.clone()).map(|kept| kept.heap_bytes());
+        let fetched = self
+            .stored()
+            .map_or(0, |it| it.fetched.heap_bytes() + it.rows.heap_bytes() + it.values.heap_bytes());
+        self.dataset().sites().heap_bytes()
+            + size_of_val(self.dataset().values())
+            + fetched
+            + cached.sum::<usize>()
+    }
+
+    /// Drops all that was worked out from the dataset, in case it has been damaged since. A stored problem cannot work
+    /// it out again, so its owner loads it afresh instead.
+    pub fn forget(&self) {
+        if self.is_stored() {
+            return;
+        }
+        lock(&self.designs).clear();
+        lock(&self.placements).clear();
+        lock(&self.cache).clear();
+    }
+
+    /// The `T` that is kept with the dataset, if it `will_do`; or else a new one, which is kept in its place.
+    /// `make` must depend on nothing but the dataset and what `will_do` looks at.
+    pub fn cached<T: Cached>(&self, will_do: impl FnOnce(&T) -> bool, make: impl FnOnce() -> T) -> Arc<T> {
+        let slot = lock(&self.cache).entry(TypeId::of::<T>()).or_default().clone();
+        let mut slot = lock(&slot);
+        let kept = slot.clone().and_then(|kept| (kept as Arc<dyn Any + Send + Sync>).downcast::<T>().ok());
+        let value = kept.filter(|kept| will_do(kept)).unwrap_or_else(|| Arc::new(make()));
+        *slot = Some(value.clone());
+        value
+    }
+}
+
+/// A panic leaves every cache whole, as values are stored only when they are complete.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

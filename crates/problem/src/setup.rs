@@ -1,0 +1,372 @@
+//! The matrix, the data and the random probes of one attempt, whatever the method.
+
+use std::f64::consts::LN_2;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use check::{DataRounding, DerivativeSums, Effects, Grams, Probes, Term, Within};
+use covariance::{Covariance, Design, Jacobian, Model, NoiseLevels, Precise, Role, Sampler, Sampling};
+use geometry::Sites;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
+use tile::{Cast, Dense, Intact, PANEL};
+
+use crate::aims::{Aims, Guess, rank};
+use crate::landmarks::Landmarks;
+use crate::predictors::Source;
+use crate::problem::{Ordered, Problem};
+use crate::request::Request;
+use crate::stations::Merged;
+
+/// The entries of a derivative may be approximated this many times as roughly as those of the covariance.
+pub const DERIVATIVE_SLACK: f64 = 100.0;
+/// With so many probes a standard error is good to about 2.5%.
+const FEWEST_FORM_PROBES: usize = 40;
+/// The multiscale method may treat noises as equal if they are below this share of the sill.
+pub const HIDDEN_NOISE: f64 = 1.0 / 16.0;
+/// The bits to which that method rounds the scales that make other noises equal.
+pub const SCALE_BITS: u32 = 20;
+
+pub struct Setup {
+    /// Scaled, see `exponent`.
+    pub covariance: Arc<Covariance>,
+    pub noise: NoiseLevels,
+    /// No entry is larger, except on the diagonal at sites with more than the usual noise: `sigma` of Lemma 25.
+    pub diagonal: f64,
+    /// On the dataset's rows, even if those are merged.
+    pub design: Arc<Design>,
+    pub effects: Effects,
+    /// If the sites are stations.
+    pub merged: Option<Merged>,
+    /// What the rows' deviations from those stations' means add to the log-likelihood.
+    pub within: Option<Arc<Within>>,
+    centred: OnceLock<Arc<Covariance>>,
+    /// The parameters that the gradient is by, as places in the model.
+    pub gradient: Vec<usize>,
+    /// By every parameter, each with tables that fill as they are used. None unless there is a gradient.
+    by_parameter: Vec<Arc<Covariance>>,
+    generated: Vec<usize>,
+    landmarks: Arc<Landmarks>,
+    /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
+    /// diagonal near 1, where every format has range to spare.
+    exponent: i32,
+    pub probes: Probes,
+    /// Whether the pilot must do without the tile kernels, to say the same on every node.
+    pub has_unlike_kernels: bool,
+    /// What the pilot said, if it has run.
+    pub guess: Option<Guess>,
+    /// Only if the attempt was tuned by an earlier evaluation.
+    pub aims: Option<Aims>,
+    pub predictors: Source,
+    /// In a second pass, the first one's vectors, whose images follow the probes. Otherwise zero.
+    pub deflated: usize,
+    seed: [u8; 32],
+    /// Which of two interleaved sets of random streams the probes come from.
+    pub has_odd_streams: bool,
+}
+
+impl Intact for Setup {
+    fn is_intact(&self) -> bool {
+        self.covariance.is_intact()
+            && self.centred.is_intact()
+            && self.by_parameter.is_intact()
+            && self.design.is_intact()
+            && self.merged.is_intact()
+            && self.landmarks.is_intact()
+    }
+}
+
+impl Setup {
+    /// With the `nth` set of probes for this model.
+    pub fn new(model: Model, design: Arc<Design>, problem: &Problem, nth: u32) -> Self {
+        let sites = problem.dataset().sites();
+        let merged = problem.stations().map(|stations| stations.merge(&design, &model));
+        let covariance = |merged: &Option<Merged>, factor: f64| match merged {
+            Some(merged) => Covariance::scaled(&model, factor).of_stations(merged.noise()),
+            None => Covariance::scaled(&model, factor),
+        };
+        let NoiseLevels { least, usual } = covariance(&merged, 1.0).noise_levels(sites);
+        let diagonal = match sites.has_own_noise() {
+            false => model.sill() + usual,
+            true => {
+                (model.sill() + usual.max(HIDDEN_NOISE * model.sill()))
+                    * (1.0 + 4.0 / f64::from(1 << SCALE_BITS))
+            }
+        };
+        let exponent = (diagonal.log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
+        let scale = 2_f64.powi(-exponent);
+        let merged = merged.map(|merged| merged.scaled(scale.recip()));
+        let [least, usual, diagonal] = [least, usual, diagonal].map(|variance| variance * scale * scale);
+        let seed = model.seed().map(|word| word.wrapping_add(nth.into()).to_le_bytes());
+        let seed = seed.as_flattened().try_into().expect("four words");
+        let (gradient, by_parameter, generated, landmarks) = Default::default();
+        Self {
+            covariance: Arc::new(covariance(&merged, scale * scale)),
+            noise: NoiseLevels { least, usual },
+            diagonal,
+            within: merged.as_ref().map(|merged| Arc::new(merged.within())),
+            merged,
+            effects: Effects {
+                levels: design.levels(),
+                variance: model.effect_variance().unwrap_or(0.0) * scale * scale,
+            },
+            design,
+            gradient,
+            by_parameter,
+            generated,
+            landmarks,
+            centred: OnceLock::new(),
+            exponent,
+            probes: Probes::FEWEST,
+            has_unlike_kernels: false,
+            guess: None,
+            aims: None,
+            predictors: Source::Chosen,
+            deflated: 0,
+            seed,
+            has_odd_streams: false,
+        }
+    }
+
+    /// For the check's second pass, which has fresh probes and takes no gradient.
+    pub fn second_pass(&self) -> Self {
+        let (gradient, by_parameter, generated, landmarks) = Default::default();
+        Self {
+            covariance: self.covariance.clone(),
+            design: self.design.clone(),
+            merged: self.merged.clone(),
+            within: self.within.clone(),
+            centred: self.centred().clone().into(),
+            predictors: self.predictors.clone(),
+            gradient,
+            by_parameter,
+            generated,
+            landmarks,
+            probes: self.probes.at_least_many(),
+            deflated: self.vectors(),
+            seed: self.seed.map(|byte| byte ^ 0x55),
+            ..*self
+        }
+    }
+
+    /// The aims that the attempt was tuned to. Otherwise both are the error in twice the log-likelihood that this `budget`
+    /// for `|F|^2` stands for, on `n` sites.
+    pub fn aims_with(&self, n: usize, budget: f64) -> Aims {
+        let allowed = budget * self.probes.spread_margin / 2.0 / rank(n as f64).sqrt();
+        self.aims.unwrap_or(Aims { expansions: allowed, far_field: allowed })
+    }
+
+    /// Makes the probes and the samples depend on `salt` too.
+    pub fn reseed(&mut self, salt: u64) {
+        self.seed.iter_mut().zip(salt.to_le_bytes()).for_each(|(byte, salt)| *byte ^= salt);
+    }
+
+    /// The covariance [less its sill](Covariance::centred), if its family has that. Otherwise the covariance itself.
+    pub fn centred(&self) -> &Arc<Covariance> {
+        self.centred
+            .get_or_init(|| self.covariance.centred().map_or_else(|| self.covariance.clone(), Arc::new))
+    }
+
+    /// The same covariance in double-double, if its family has that.
+    pub fn precise(&self) -> Option<&Arc<Precise>> {
+        self.covariance.precise()
+    }
+
+    /// Draws entries to compare with those, independently of the probes.
+    pub fn sampler(&self, quantum: f64, combination: &[f64]) -> Option<Sampler> {
+        let sampling = Sampling { quantum, combination: combination.to_vec() };
+        Some(Sampler { precise: self.precise()?.clone(), sampling, seed: self.seed.map(|byte| !byte) })
+    }
+
+    /// The matrix was divided by two to this power.
+    pub fn doublings(&self) -> i32 {
+        2 * self.exponent
+    }
+
+    /// Asks for the gradient too, if the request does.
+    pub fn with_gradient(self, problem: &Problem, request: &Request) -> Self {
+        let Some(&last) = request.gradient.iter().max() else { return self };
+        let mut generated = Vec::from_iter(request.generated());
+        // Between stations the nugget's derivative is not the identity, and the variance's may be worked out from it.
+        let is_implied = |index: &usize| {
+            !generated.contains(index) && !matches!(request.model.role(*index), Role::Effect | Role::Shift)
+        };
+        if self.merged.is_some() && request.gradient.iter().any(is_implied) {
+            generated.push(self.nugget_index());
+        }
+        let last = generated.iter().copied().fold(last, usize::max);
+        let derivative = |index: usize| match self.is_shift(index) {
+            true => self.covariance.clone(),
+            false => Arc::new(self.covariance.relative_derivative(index)),
+        };
+        let by_parameter = (0..=last).map(derivative).collect();
+        Self {
+            gradient: request.gradient.clone(),
+            generated,
+            by_parameter,
+            landmarks: Landmarks::of(problem),
+            ..self
+        }
+    }
+
+    /// The gradient's sums that take only `X` and `Y = Sigma X`, over the sites from `first` on.
+    pub fn measure_drawn(&self, order: &Ordered, first: usize, x: &Cast, y: &Cast) -> DerivativeSums {
+        let sites = order.rows.len().saturating_sub(first);
+        let mut sums =
+            DerivativeSums::of_drawn(first, sites, x, y, |c| self.landmarks.contains(order.rows[first + c]));
+        // For the data's vectors, `Sigma X` is only near what it stands for. They are read here, by a node that has their sites.
+        for (site, row) in &mut sums.landmarks {
+            for (vector, entry) in row.iter_mut().enumerate().take(self.data_vectors()) {
+                *entry = self.value(order, vector, *site as usize);
+            }
+        }
+        if let Some(merged) = &self.merged {
+            let stations = Vec::from_iter((first..first + sites.min(x.cols())).map(|site| order.rows[site]));
+            merged.measure_drift(&stations, x, &mut sums);
+        }
+        sums
+    }
+
+    /// The sites of the landmarks that have these places in an order.
+    pub fn landmarks_at(&self, order: &Ordered, places: impl Iterator<Item = u32>) -> Option<Sites> {
+        self.landmarks.select(places.map(|place| order.rows[place as usize]))
+    }
+
+    /// Nothing if the sites have no noise of their own, or if the data's vectors are exact.
+    pub fn data_rounding(&self, order: &Ordered) -> Option<DataRounding> {
+        if self.merged.is_some() || !order.sites.has_own_noise() || self.design.is_exact() {
+            return self.merged.as_ref().map(Merged::rounding);
+        }
+        let mut rounding = DataRounding::new(self.data_vectors(), self.diagonal);
+        for (vector, site) in itertools::iproduct!(0..self.data_vectors(), 0..order.rows.len()) {
+            rounding.add(
+                vector,
+                self.size(order, vector, site),
+                self.covariance.noise(&order.sites, site).hi,
+            );
+        }
+        Some(rounding)
+    }
+
+    /// The noise of a site, if it is above the [diagonal](Self::diagonal) of the usual ones.
+    pub fn large_noise(&self, order: &Ordered, site: usize) -> Option<f64> {
+        let noise = (site < order.rows.len()).then(|| self.covariance.noise(&order.sites, site).hi);
+        noise.filter(|&noise| noise > self.diagonal)
+    }
+
+    /// The place of the nugget in the model.
+    pub fn nugget_index(&self) -> usize {
+        let mut roles = self.covariance.model().parameters().map(|parameter| parameter.role);
+        roles.position(|role| role == Role::Nugget).expect("every model has one")
+    }
+
+    /// Whether the parameter at this place is a shift. The matrix does not depend on that, but its information is
+    /// [worked out](queries::ShiftSums) from that on the scale of the whole matrix. So the matrix stands in for its derivative.
+    pub fn is_shift(&self, index: usize) -> bool {
+        self.covariance.model().role(index) == Role::Shift
+    }
+
+    /// How many of the vectors the generated derivatives are multiplied by. More probes would cost more than the
+    /// information gains from them.
+    pub fn vectors_in_forms(&self) -> usize {
+        (self.data_vectors() + FEWEST_FORM_PROBES).next_multiple_of(PANEL).min(self.vectors())
+    }
+
+    /// The [relative derivative](Covariance::relative_derivative) of the matrix by one of those.
+    pub fn derivative(&self, index: usize) -> &Covariance {
+        &self.by_parameter[index]
+    }
+
+    /// Whether the derivative by this parameter is among the [generated ones](Self::derivatives).
+    pub fn is_generated(&self, index: usize) -> bool {
+        self.generated.contains(&index)
+    }
+
+    /// Whether the derivative by the variance is asked for, and is worked out from the covariance itself.
+    pub fn implies_a_derivative(&self) -> bool {
+        self.gradient
+            .iter()
+            .any(|&index| !self.is_generated(index) && self.covariance.model().role(index) == Role::Variance)
+    }
+
+    /// The derivatives whose entries must be [generated](Request::generated).
+    pub fn derivatives(&self) -> impl Iterator<Item = (Term, &Arc<Covariance>)> {
+        self.generated.iter().map(|&index| (Term::By(index), &self.by_parameter[index]))
+    }
+
+    /// What a scaled value of 1 is in the data's units.
+    pub fn unit(&self) -> f64 {
+        2_f64.powi(self.exponent)
+    }
+
+    /// The logarithm of what the matrix was divided by.
+    pub fn log_scale(&self) -> f64 {
+        f64::from(self.doublings()) * LN_2
+    }
+
+    /// The values, one more for each level of the effects and each term of the mean, and one for the gradient by a shift.
+    pub fn data_vectors(&self) -> usize {
+        self.design.vectors().len()
+    }
+
+    /// The data's vectors and the probes, and any that are deflated.
+    pub fn vectors(&self) -> usize {
+        self.data_vectors() + self.probes.count + self.deflated
+    }
+
+    /// How many panels all the vectors take.
+    pub fn panels(&self) -> usize {
+        self.vectors().div_ceil(PANEL)
+    }
+
+    /// All the vectors on this many cells, a vector to a row. So a square is a panel of vectors on one cell.
+    pub fn zeros(&self, cells: usize) -> Dense {
+        Dense::zeros(self.vectors(), cells * PANEL)
+    }
+
+    /// An entry of one of the data's vectors. The first is scaled to go with the matrix. Padding has zeros.
+    pub fn value(&self, order: &Ordered, vector: usize, site: usize) -> f64 {
+        order.rows.get(site).map_or(0.0, |&row| self.value_in_row(vector, row))
+    }
+
+    /// The same, by the row of the dataset, or by the station if rows are merged.
+    pub fn value_in_row(&self, vector: usize, row: u32) -> f64 {
+        if let Some(merged) = &self.merged {
+            return merged.mean(vector, row as usize);
+        }
+        let entry = self.design.vectors()[vector][row as usize];
+        if vector == 0 { entry / self.unit() } else { entry }
+    }
+
+    /// A bound on the error of a [value](Self::value), in roundoffs. Merged rows have [their own](Merged::rounding).
+    fn size(&self, order: &Ordered, vector: usize, site: usize) -> f64 {
+        let row = order.rows.get(site).filter(|_| self.merged.is_none());
+        let size = row.map_or(0.0, |&row| self.design.size(vector, row as usize));
+        if vector == 0 { size / self.unit() } else { size }
+    }
+
+    /// The sums for the Jacobian over these rows, or over the rows of these stations. Nothing unless the values are transformed.
+    pub fn jacobian<'a>(&'a self, rows: impl Iterator<Item = &'a u32>) -> Option<Jacobian> {
+        let members = |row: &'a u32| match &self.merged {
+            Some(merged) => merged.stations.rows(*row as usize),
+            None => std::slice::from_ref(row),
+        };
+        Some(self.design.logs()?.jacobian(rows.flat_map(members).map(|&row| row as usize)))
+    }
+
+    /// Those of the check's sums that take only the data and `X`, over some sites.
+    pub fn measure(&self, order: &Ordered, sites: Range<usize>, x: &Cast) -> Grams {
+        let value = |vector, c| self.value(order, vector, sites.start + c);
+        let size = |vector, c| self.size(order, vector, sites.start + c);
+        let jacobian = self.jacobian(sites.clone().filter_map(|site| order.rows.get(site)));
+        Grams { jacobian, ..Grams::of_solution(self.data_vectors(), x, value, size) }
+    }
+
+    /// Draws one stream of the probes' entries: the same on every node, and new for every point and attempt.
+    pub fn draw(&self, stream: u64) -> impl FnMut() -> f64 + use<> {
+        let mut rng = ChaCha8Rng::from_seed(self.seed);
+        rng.set_stream(stream << 1 | u64::from(self.has_odd_streams));
+        move || rng.sample(StandardNormal)
+    }
+}

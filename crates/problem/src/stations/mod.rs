@@ -1,0 +1,137 @@
+//! Rows at one site, time and replicate are a *station*, and are merged into their mean (Lemma 26).
+//!
+//! The mean, weighted by precision, says all that the rows do about the field. The rows' deviations from it are pure
+//! noise, and independent of all the means. So the likelihood is that of the means, which a method factors as if they were
+//! the data, times that of the deviations, which has a closed form. See `journal/unequal-noise.md`.
+
+mod means;
+mod weights;
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use covariance::{Design, Model};
+use geometry::MarkedSites;
+use itertools::Itertools;
+use tile::{Intact, Sealed, checksum_of};
+
+use self::means::Means;
+pub use self::means::{ByNugget, Merged};
+use self::weights::Weights;
+
+/// Rows are merged if the stations are at most this share of them. A few repeats do not pay for a second copy of the sites.
+const MOST_SHARE: f64 = 0.8;
+/// A station's second least noise must be above this share of the sill. Below it the matrix is as good as singular, and the
+/// rows are left unmerged, so that the refusal can name one.
+const LEAST_NOISE: f64 = 1e-30;
+
+type OfDesign = (Arc<Design>, Arc<Sealed<Means>>);
+
+/// Which rows make each station. Stations are numbered in the order of their first rows.
+pub struct Stations {
+    /// The rows of each station in turn. Within a station, the one with the least noise comes first.
+    rows: Vec<u32>,
+    /// Where each station's rows start, and where the last one's end.
+    starts: Vec<u32>,
+    /// The known noise of those rows, in the same order.
+    known: Option<Vec<f64>>,
+    /// The least known noise of a row that is not first in its station.
+    second_least: f64,
+    /// Without known noise the weights do not depend on the nugget, so the means of the last design are kept.
+    kept: Mutex<Option<OfDesign>>,
+    /// Of all the rest.
+    seal: u64,
+}
+
+impl Intact for Stations {
+    fn is_intact(&self) -> bool {
+        self.checksum() == self.seal
+    }
+}
+
+impl Stations {
+    /// Whether so few `stations` are worth merging these `rows` into.
+    pub fn are_few(stations: usize, rows: usize) -> bool {
+        stations as f64 <= MOST_SHARE * rows as f64
+    }
+
+    /// Groups the rows into stations. Returns `None` unless the stations [are few](Self::are_few).
+    pub fn find(marked: &MarkedSites) -> Option<Self> {
+        let (first, known) = (marked.first_repeats(), marked.sites().noise());
+        let count = first.iter().zip(0..).filter(|&(&first, row)| first == row).count();
+        if !Self::are_few(count, first.len()) {
+            return None;
+        }
+        // Noise is never negative, so its bits sort as its values do. The absolute value turns -0 into +0.
+        let noise = |row: u32| known.map_or(0.0, |known| known[row as usize].abs());
+        let key = |(&first, row): (&u32, u32)| (first, noise(row).to_bits(), row);
+        let keys = first.iter().zip(0..).map(key).sorted_unstable().collect_vec();
+        let (mut starts, mut second_least) = (vec![0], f64::INFINITY);
+        for station in keys.chunk_by(|a, b| a.0 == b.0) {
+            starts.push(starts[starts.len() - 1] + station.len() as u32);
+            second_least = station.get(1).map_or(second_least, |key| second_least.min(noise(key.2)));
+        }
+        let rows = keys.into_iter().map(|key| key.2).collect_vec();
+        let known = known.map(|_| rows.iter().map(|&row| noise(row)).collect());
+        let stations = Self { rows, starts, known, second_least, kept: Mutex::default(), seal: 0 };
+        Some(Self { seal: stations.checksum(), ..stations })
+    }
+
+    fn checksum(&self) -> u64 {
+        checksum_of(&(&self.rows, &self.starts, &self.known, self.second_least))
+    }
+
+    /// Whether this model leaves each station at most one row without noise.
+    pub fn suit(&self, model: &Model) -> bool {
+        model.nugget() + self.second_least > LEAST_NOISE * model.sill()
+    }
+
+    pub fn count(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    /// The dataset's rows that make one station.
+    pub fn rows(&self, station: usize) -> &[u32] {
+        &self.rows[self.range(station)]
+    }
+
+    /// The earliest of a station's rows in the dataset.
+    pub fn first_row(&self, station: usize) -> u32 {
+        self.rows(station).iter().copied().min().expect("a station has a row")
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let kept = self.kept.try_lock().ok().and_then(|kept| Some(kept.as_ref()?.1.heap_bytes()));
+        size_of_val(&*self.rows)
+            + size_of_val(&*self.starts)
+            + self.known.as_deref().map_or(0, size_of_val)
+            + kept.unwrap_or(0)
+    }
+
+    /// The means of a design's vectors, for a model that [suits](Self::suit) them.
+    pub fn merge(self: &Arc<Self>, design: &Arc<Design>, model: &Model) -> Merged {
+        let nugget = model.nugget();
+        if self.known.is_some() {
+            return Merged::new(
+                self.clone(),
+                Arc::new(Means::new(self, design, nugget, model.sill()).into()),
+                1.0,
+            );
+        }
+        let mut kept = self.kept.lock().unwrap_or_else(PoisonError::into_inner);
+        kept.take_if(|(its, _)| !Arc::ptr_eq(its, design));
+        let (_, means) = kept.get_or_insert_with(|| {
+            (design.clone(), Arc::new(Means::new(self, design, 1.0, f64::INFINITY).into()))
+        });
+        Merged::new(self.clone(), means.clone(), nugget)
+    }
+
+    fn range(&self, station: usize) -> std::ops::Range<usize> {
+        self.starts[station] as usize..self.starts[station + 1] as usize
+    }
+
+    fn weights(&self, station: usize, nugget: f64) -> Weights {
+        Weights::new(
+            self.range(station).map(|at| nugget + self.known.as_ref().map_or(0.0, |known| known[at])),
+        )
+    }
+}

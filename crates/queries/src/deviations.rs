@@ -1,0 +1,149 @@
+//! What the rows' deviations from their stations' means add to the gradient and to the information (Lemma 26).
+//!
+//! They depend on no parameter but the nugget. `Pi` is their precision matrix.
+
+use check::{Checked, DerivativeSums, Direction, Term, Within, form};
+use problem::setup::Setup;
+use problem::stations::ByNugget;
+use tile::{Cast, Dense, Original};
+
+use super::gradient::padded;
+
+pub(super) struct Deviations<'a> {
+    /// The place of the nugget among the gradient's parameters.
+    place: usize,
+    /// The nugget's [unit](covariance::Model::unit).
+    unit: f64,
+    within: &'a Within,
+    by_nugget: ByNugget,
+}
+
+impl<'a> Deviations<'a> {
+    /// Returns `None` unless rows are merged.
+    pub fn new(setup: &'a Setup, place: usize) -> Option<Self> {
+        let (within, by_nugget) = (setup.within.as_deref()?, setup.merged.as_ref()?.by_nugget());
+        Some(Self { place, unit: setup.covariance.model().variance(), within, by_nugget })
+    }
+
+    /// Turns each parameter's `X'DX` on the stations into that on the rows.
+    pub fn add_forms(&self, sums: &DerivativeSums, forms: &mut [Vec<f64>]) {
+        let (own, data) = (&mut forms[self.place], self.by_nugget.forms.len().isqrt());
+        own.iter_mut().zip(sums.form(Term::Drift)).for_each(|(sum, drift)| *sum += self.unit * drift);
+        for (sums, forms) in own.chunks_mut(sums.vectors()).zip(self.by_nugget.forms.chunks(data)) {
+            sums.iter_mut().zip(forms).for_each(|(sum, form)| *sum += self.unit * form);
+        }
+    }
+
+    /// Adds the deviations' part to the derivative of the log-determinant.
+    pub fn add_trace(&self, of_logdet: &mut [f64]) {
+        of_logdet[self.place] += self.unit * self.by_nugget.trace;
+    }
+
+    /// The nugget's place, and the information that they have on it unless REML takes some off.
+    pub fn whole_information(&self) -> (usize, f64) {
+        (self.place, self.unit * self.unit * self.by_nugget.squared_norm / 2.0)
+    }
+
+    /// Adds their part to the information. REML has `removed` some directions `w` of the mean, and the `probes` are free of those.
+    /// `forms` has each parameter's `X'DX` on the rows.
+    ///
+    /// On the rows, a probe would be that on the stations plus some `d` with the covariance `Pi`. Taking the mean out of `d`
+    /// leaves `q = d - sum u w'd`, where `u = inv(Sigma) w`. The information is half the mean square of the form between two
+    /// probes. This adds, in closed form, the terms that have one `q` or two. The mean can use up the very deviations that
+    /// tell most of the nugget, so none of them is small.
+    pub fn add_information(
+        &self,
+        sums: &DerivativeSums,
+        forms: &[Vec<f64>],
+        (removed, probes): (&[Direction], &[Vec<f64>]),
+        information: &mut [Vec<f64>],
+    ) {
+        let (vectors, terms) = (sums.vectors(), removed.len());
+        let data = self.by_nugget.forms.len().isqrt();
+        let square = |side: usize, all: &[f64]| {
+            made(vectors, vectors, |a, b| if a.max(b) < side { all[a * side + b] } else { 0.0 })
+        };
+        let [drift, second, coupled] =
+            [Term::Drift, Term::SecondDrift, Term::Coupled].map(|term| square(vectors, &sums.form(term)));
+        let gram = Vec::from_iter(self.within.gram.iter().map(|sum| sum.hi));
+        let [once, twice, thrice] =
+            [&gram, &self.by_nugget.forms, &self.by_nugget.cubes].map(|all| square(data, all));
+        // Between all vectors, each on the rows as a `u` or a probe: `w' Pi u`, `w' Pi^2 u` and `u' Pi u`.
+        let with_u = made(vectors, vectors, |a, b| twice.get(a, b) + drift.get(b, a) / 2.0);
+        let squared_with_u = made(vectors, vectors, |a, b| thrice.get(a, b) + second.get(b, a));
+        let among_u =
+            made(vectors, vectors, |a, b| squared_with_u.get(a, b) + second.get(a, b) + coupled.get(a, b));
+
+        // Each has a vector to a row. Zeros stand in if there is none.
+        let w = made(terms.max(1), vectors, |k, a| {
+            removed.get(k).and_then(|along| along.weights.get(a)).copied().unwrap_or(0.0)
+        });
+        let c = made(probes.len(), vectors, |nth, a| probes[nth][a]);
+        let between = |left: &Cast, matrix: &Cast, right: &Cast| times(left, &times(right, matrix));
+        let [g, h, r] = [&once, &twice, &with_u].map(|matrix| between(&w, matrix, &w));
+        let (r_by_probe, mean) = (between(&c, &transposed(&with_u), &w), 2.0 / probes.len() as f64);
+        let forms = forms.iter().map(|all| {
+            let form = made(vectors, vectors, |a, b| (all[a * vectors + b] + all[b * vectors + a]) / 2.0);
+            let (m, by_probe) = (between(&w, &form, &w), between(&c, &form, &w));
+            [times(&m, &g), times(&by_probe, &g), m, by_probe]
+        });
+        let forms = Vec::from_iter(forms);
+
+        let of_two = self.by_nugget.squared_norm - 4.0 * trace(&between(&w, &squared_with_u, &w))
+            + 2.0 * (g.inner_product(&between(&w, &among_u, &w)) + r.inner_product(&transposed(&r)));
+        let alone = self.unit * self.unit * (of_two + mean * trace(&between(&c, &among_u, &c)));
+        let with_nugget = |[mg, _, m, by_probe]: &[Cast; 4]| {
+            self.unit
+                * (m.inner_product(&h)
+                    - 2.0 * r.inner_product(mg)
+                    - mean * r_by_probe.inner_product(by_probe))
+        };
+        for (i, j) in (0..forms.len()).flat_map(|i| (0..=i).map(move |j| (i, j))) {
+            let ([mg, by_probe_g, ..], [other_mg, .., other_by_probe]) = (&forms[i], &forms[j]);
+            let mut sum =
+                mg.inner_product(&transposed(other_mg)) + mean * by_probe_g.inner_product(other_by_probe);
+            for (_, other) in [(i, j), (j, i)].into_iter().filter(|pair| pair.0 == self.place) {
+                sum += with_nugget(&forms[other]);
+            }
+            if [i, j] == [self.place; 2] {
+                sum = (sum + alone).max(0.0);
+            }
+            information[i][j] += sum / 2.0;
+            information[j][i] = information[i][j];
+        }
+    }
+
+    /// Bounds what the errors of the mean's coefficients do to a direction's `x'Dx / 2`, for the part of a `combination`
+    /// that is the nugget. That form is positive semidefinite, so Cauchy and Schwarz apply.
+    pub fn coefficients_effect(
+        &self,
+        checked: &Checked,
+        forms: &[Vec<f64>],
+        combination: &[f64],
+        along: &Direction,
+    ) -> f64 {
+        let square = |along: &Direction| {
+            let weights = padded(&along.weights, forms[self.place].len().isqrt());
+            form(&forms[self.place], &weights, &weights).abs()
+        };
+        let moved = checked.mean_error() * checked.basis.iter().map(square).sum::<f64>().sqrt();
+        combination[self.place].abs() * moved * (square(along).sqrt() + moved / 2.0)
+    }
+}
+
+fn made(rows: usize, cols: usize, entry: impl Fn(usize, usize) -> f64) -> Cast {
+    Original::verbatim(Dense::from_fn(rows, cols, entry)).whole().clone()
+}
+
+/// `a b'`.
+fn times(a: &Cast, b: &Cast) -> Cast {
+    Original::verbatim(Dense::product_transposed(a, b)).whole().clone()
+}
+
+fn transposed(matrix: &Cast) -> Cast {
+    made(matrix.cols(), matrix.rows(), |r, c| matrix.get(c, r))
+}
+
+fn trace(matrix: &Cast) -> f64 {
+    (0..matrix.rows()).map(|d| matrix.get(d, d)).sum()
+}

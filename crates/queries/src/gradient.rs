@@ -1,0 +1,304 @@
+//! The gradient of the log-likelihood, from the factor that its value was checked with. Its bound is Lemma 22 of
+//! `docs/method.md`.
+//!
+//! With `D` a derivative of `Sigma` and `x = inv(Sigma) v`, it is `(x'Dx - tr(inv(Sigma) D)) / 2`. Both terms take
+//! `U U'` for the inverse. Let `U' Sigma U = I + F` and `B = U'DU`. Then the trace is off by about `tr(FB)`, which is
+//! at most `|F| |B|`, and Fisher's information is `|B|^2 / 2`. So the error is small in standard errors, for every
+//! combination of the parameters at once.
+
+use check::{Checked, DerivativeSums, Direction, Sums, Term, form};
+use covariance::{Role, SmallFactor};
+use problem::Ordered;
+use problem::setup::Setup;
+use serde::{Deserialize, Serialize};
+
+use super::deviations::Deviations;
+use super::effects;
+use super::information::Probed;
+use super::shift::{self, ShiftSums};
+
+/// The root mean square of a vector's products with the probes is below its length by more than this factor with a
+/// chance under 1e-7.
+const PROBE_MARGIN: f64 = 2.5;
+/// A bound is of use up to so many standard errors, plus this share of the gradient's own length.
+const USEFUL_BOUND: (f64, f64) = (0.3, 0.01);
+/// The information is lost in rounding if the worst case of the entries' errors could move the gradient by this many standard
+/// errors. Their real effect on it is about a thousandth of that (`journal/bug-derivatives-below-rounding.md`).
+const MOST_BLUR: f64 = 100.0;
+/// It is lost too if the rounding of its own entries could change it by this share along some direction.
+const MOST_ROUNDING: f64 = 0.02;
+/// And if REML leaves less than this share of what merged rows tell of the nugget, since that is taken off by subtraction.
+const LEAST_LEFT: f64 = 1e-9;
+
+/// The derivatives of a log-likelihood by some parameters, in their own units. Saved answers keep these field names.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Gradient {
+    /// Their places in the model. The other fields are in this order.
+    pub parameters: Vec<usize>,
+    /// Of the log-determinant, with what REML and a transformation's Jacobian add to it.
+    pub of_logdet: Vec<f64>,
+    /// Of the quadratic form.
+    pub of_quadratic: Vec<f64>,
+    /// Fisher's information, row by row. It is an estimate, good to about a tenth along any direction.
+    pub information: Vec<Vec<f64>>,
+    /// A bound on `sqrt(e' inv(information) e)`, for the gradient's error `e`. Nothing if the information is singular.
+    pub error_bound: Option<f64>,
+    /// The most by which the errors of its own entries could move each derivative, for values that fit the model. The
+    /// nugget's also stands for what REML subtracts from its information. Older answers have none.
+    #[serde(default)]
+    pub roundings: Vec<f64>,
+    /// The relative deviation of the least certain standard error, as far as that comes from a few large eigenvalues that
+    /// are left to the probes. Older answers have none.
+    #[serde(default)]
+    pub scatter: f64,
+}
+
+impl Gradient {
+    /// Of the log-likelihood.
+    pub fn of_loglik(&self) -> Vec<f64> {
+        self.of_logdet
+            .iter()
+            .zip(&self.of_quadratic)
+            .map(|(logdet, quadratic)| -0.5 * (logdet + quadratic))
+            .collect()
+    }
+
+    /// Whether the information is more than rounding along some `steps`, each of which is one standard error long, and has a
+    /// change for every parameter of the model.
+    pub fn resolves(&self, steps: &[Vec<f64>]) -> bool {
+        let at_worst = |sizes: &[f64]| -> f64 {
+            let of_step = |step: &Vec<f64>| {
+                self.parameters.iter().zip(sizes).map(|(&index, size)| step[index].abs() * size).sum::<f64>()
+            };
+            steps.iter().map(|step| of_step(step).powi(2)).sum()
+        };
+        let lengths = Vec::from_iter((0..self.roundings.len()).map(|nth| self.information[nth][nth].sqrt()));
+        !(at_worst(&self.roundings) > MOST_BLUR.powi(2) || f64::EPSILON * at_worst(&lengths) > MOST_ROUNDING)
+    }
+
+    /// Whether the standard errors that its information would give are only rounding. A singular information gives none.
+    pub fn is_lost_in_rounding(&self) -> bool {
+        let (count, places) =
+            (self.parameters.len(), self.parameters.iter().max().map_or(0, |last| last + 1));
+        SmallFactor::new(count, count, |r, c| self.information[r][c]).is_some_and(|factor| {
+            let step = |nth: usize| {
+                let (mut step, unit) = (vec![0.0; places], (0..count).map(|row| f64::from(row == nth)));
+                self.parameters
+                    .iter()
+                    .zip(factor.backward(unit.collect()))
+                    .for_each(|(&at, by)| step[at] = by);
+                step
+            };
+            !self.resolves(&Vec::from_iter((0..count).map(step)))
+        })
+    }
+
+    /// How many times too wide its bound is to be of use. Nothing unless it is.
+    pub fn excess(&self) -> Option<f64> {
+        let (bound, count) = (self.error_bound?, self.parameters.len());
+        let step = SmallFactor::new(count, count, |r, c| self.information[r][c])?.forward(self.of_loglik());
+        Some(bound / (USEFUL_BOUND.0 + USEFUL_BOUND.1 * tile::dot(&step, &step).sqrt()))
+            .filter(|&it| it > 1.0)
+    }
+
+    /// By the parameters that the setup asks for.
+    pub fn new(
+        setup: &Setup,
+        order: &Ordered,
+        checked: &Checked,
+        all @ Sums { derivatives: sums, grams, .. }: &Sums,
+        restricted: bool,
+    ) -> Self {
+        if setup.gradient.is_empty() {
+            return Self::default();
+        }
+        let (model, parameters) = (setup.covariance.model(), setup.gradient.clone());
+        let roles: Vec<_> = model.parameters().map(|parameter| parameter.role).collect();
+        // These are the relative derivatives, whose entries are all about as large as those of the covariance.
+        let nugget = setup.nugget_index();
+        let terms = |index: usize| match roles[index] {
+            _ if setup.is_generated(index) => vec![(Term::By(index), 1.0)],
+            Role::Variance if setup.is_generated(nugget) => {
+                vec![(Term::Covariance, 1.0), (Term::By(nugget), -model.nugget() / model.variance())]
+            }
+            Role::Variance => vec![(Term::Covariance, 1.0), (Term::Identity, -model.nugget())],
+            Role::Shift => vec![(Term::Covariance, 1.0)],
+            _ => vec![(Term::Identity, model.variance())],
+        };
+        let by_effects = parameters
+            .iter()
+            .any(|&index| roles[index] == Role::Effect)
+            .then(|| effects::derivative(setup, all));
+        let by_effects = |index: usize| by_effects.as_ref().filter(|_| roles[index] == Role::Effect);
+        let form_of = |&index: &usize| {
+            if let Some((_, form)) = by_effects(index) {
+                return form.clone();
+            }
+            let mut sum = vec![0.0; sums.vectors().pow(2)];
+            for (term, weight) in terms(index) {
+                sum.iter_mut().zip(sums.form(term)).for_each(|(sum, entry)| *sum += weight * entry);
+            }
+            sum
+        };
+        let mut forms: Vec<_> = parameters.iter().map(form_of).collect();
+        let within = parameters
+            .iter()
+            .position(|&index| index == nugget)
+            .and_then(|place| Deviations::new(setup, place));
+        within.iter().for_each(|within| within.add_forms(sums, &mut forms));
+        let along = |direction: &Direction| -> Vec<f64> {
+            let weights = padded(&direction.weights, sums.vectors());
+            forms.iter().map(|matrix| form(matrix, &weights, &weights)).collect()
+        };
+        let trace = |&index: &usize| match by_effects(index) {
+            Some(&(trace, _)) => trace,
+            None if roles[index] == Role::Shift => 0.0,
+            None => terms(index).iter().map(|&(term, weight)| weight * sums.trace(term)).sum(),
+        };
+        let mut of_logdet: Vec<f64> = parameters.iter().map(trace).collect();
+        within.iter().for_each(|within| within.add_trace(&mut of_logdet));
+        let removed = &checked.basis[..if restricted { checked.basis.len() } else { setup.effects.levels }];
+        // A derivative can lie almost wholly in the span of the mean, which REML takes out. That part cancels only if the
+        // mean is fitted with the very inverse that gave the trace, and not with a better one. The same goes for effects.
+        let regress =
+            || grams.regress_approximately(setup.design.regressors(), setup.within.as_deref(), setup.effects);
+        let alike = (restricted || !removed.is_empty()).then(regress).flatten();
+        let (residual, basis) =
+            alike.as_ref().map_or((&checked.residual, removed), |it| (&it.0, &it.1[..removed.len()]));
+        for part in basis.iter().map(along) {
+            of_logdet.iter_mut().zip(part).for_each(|(sum, part)| *sum -= part);
+        }
+        let mut of_quadratic = Vec::from_iter(along(residual).iter().map(|form| -form));
+
+        let subtracted = within.as_ref().filter(|_| !basis.is_empty()).map(Deviations::whole_information);
+        let probed = Probed::new(setup, order, all, &forms, within);
+        let (mut information, scatter) = probed.information(basis);
+        let by_shift =
+            ShiftSums::of(setup, checked, &forms, (order.rows.len(), removed.len() - setup.effects.levels));
+        if let Some(sums) = &by_shift {
+            shift::add_deviations(setup, removed, &mut information);
+            sums.complete(&mut of_logdet, &mut of_quadratic, &mut information);
+        }
+        let (covariance, sites) = (&setup.covariance, &order.sites);
+        let of_covariance = covariance.entry_error(sites) - covariance.placement_error(sites);
+        let entry_errors = parameters.iter().map(|&index| match roles[index] {
+            _ if setup.is_generated(index) => {
+                (setup.derivative(index).derivative_error(sites) / of_covariance).max(1.0)
+            }
+            Role::Variance => 1.0,
+            _ => 0.0,
+        });
+        let entry_errors: Vec<_> = entry_errors.collect();
+        let place = parameters.iter().position(|&index| roles[index] == Role::Effect);
+        let removed = Removed {
+            effects: &basis[..setup.effects.levels],
+            mean: &removed[setup.effects.levels..],
+            place,
+        };
+        let shift_error = by_shift.map(|sums| sums.error(setup, checked));
+        let error_bound =
+            error_bound(checked, sums, &probed, removed, &information, (&entry_errors, shift_error));
+        let mut roundings: Vec<_> =
+            entry_errors.iter().map(|error| error * checked.effect_on_fitting_values(sums)).collect();
+        if let Some((place, whole)) = subtracted {
+            roundings[place] = roundings[place].max(MOST_BLUR * (LEAST_LEFT * whole).sqrt());
+        }
+        let given = model.scaled(setup.unit() * setup.unit());
+        Self { parameters, of_logdet, of_quadratic, information, error_bound, roundings, scatter }
+            .divided(|index| given.unit(index))
+    }
+
+    /// Divides each derivative by a number, as if its parameter were multiplied by that.
+    pub fn divided(mut self, by_parameter: impl Fn(usize) -> f64) -> Self {
+        let units: Vec<_> = self.parameters.iter().map(|&index| by_parameter(index)).collect();
+        for (row, unit) in units.iter().enumerate() {
+            self.of_logdet[row] /= unit;
+            self.of_quadratic[row] /= unit;
+            if let Some(rounding) = self.roundings.get_mut(row) {
+                *rounding = (*rounding / unit).min(f64::MAX);
+            }
+            self.information[row]
+                .iter_mut()
+                .zip(&units)
+                .for_each(|(entry, other)| *entry = *entry / unit / other);
+        }
+        self
+    }
+
+    /// False also for anything that is not a number.
+    pub fn is_finite(&self) -> bool {
+        let numbers = self.information.iter().chain([&self.of_logdet, &self.of_quadratic]);
+        numbers.flatten().all(|number| number.is_finite())
+    }
+}
+
+/// Weights of the data's vectors, as weights of all the vectors.
+pub(super) fn padded(weights: &[f64], vectors: usize) -> Vec<f64> {
+    weights.iter().copied().chain(std::iter::repeat(0.0)).take(vectors).collect()
+}
+
+/// The directions that the likelihood integrates out.
+struct Removed<'a> {
+    effects: &'a [Direction],
+    /// None but under REML.
+    mean: &'a [Direction],
+    /// That of the effects' variance among the gradient's parameters.
+    place: Option<usize>,
+}
+
+/// Adds up the errors along combinations of the parameters that are each one standard error long. `entry_errors` has
+/// the error of each derivative's entries, as a multiple of the covariance's. If the last parameter is a shift, `shift_error`
+/// bounds the error of the derivative by it.
+fn error_bound(
+    checked: &Checked,
+    sums: &DerivativeSums,
+    probed: &Probed,
+    Removed { effects, mean: removed, place }: Removed,
+    information: &[Vec<f64>],
+    (entry_errors, shift_error): (&[f64], Option<f64>),
+) -> Option<f64> {
+    let count = information.len();
+    let factor = SmallFactor::new(count, count, |r, c| information[r][c])?;
+    let unrestricted = if removed.is_empty() { information.to_vec() } else { probed.information(effects).0 };
+    // The effects take their span out of the error of `U U'`, but not out of that of an inverse by tiles (Lemma 30).
+    let without_effects = (!effects.is_empty()).then(|| probed.information(&[]).0.concat());
+    let (mut excess, mut squares, mut unprojected) = (0.0, 0.0, 0.0);
+    for nth in 0..count {
+        let mut combination = factor.backward((0..count).map(|row| f64::from(row == nth)).collect());
+        let of_shift =
+            shift_error.map_or(0.0, |error| error * std::mem::take(&mut combination[count - 1]).abs());
+        // `|B|^2 / 2`, which is 1 but for what REML takes off the information.
+        let half_square = form(&unrestricted.concat(), &combination, &combination).max(1.0);
+        excess += half_square - 1.0;
+        if let Some(information) = &without_effects {
+            let mut traced = combination.clone();
+            place.inspect(|&place| traced[place] = 0.0);
+            unprojected += form(information, &traced, &traced).max(1.0) - 1.0;
+        }
+        // `x` is off by `U inv(I + F) z`, so `x'Dx / 2` is off by `z'Bw` and a square.
+        let of_direction = |along: &Direction| {
+            let z = checked.solution_error(along);
+            z * PROBE_MARGIN * probed.image(&combination, along, effects)
+                + z * z * (half_square / 2.0).sqrt()
+                + probed.coefficients_effect(checked, &combination, along)
+        };
+        let interpolated: f64 = effects
+            .iter()
+            .chain(removed)
+            .chain([&checked.residual])
+            .map(|along| sums.interpolation_error(along))
+            .sum();
+        let of_parameter = |(weight, error): (&f64, &f64)| {
+            weight.abs() * (error * checked.effect_of_entries() + interpolated)
+        };
+        let rounding: f64 =
+            combination.iter().zip(entry_errors).filter(|(_, error)| **error > 0.0).map(of_parameter).sum();
+        squares +=
+            (removed.iter().chain([&checked.residual]).map(of_direction).sum::<f64>() + rounding + of_shift)
+                .powi(2);
+    }
+    let traces = checked.inverse_error(sums) * ((1.0 + excess) / 2.0).sqrt();
+    let by_tiles =
+        (checked.inverse_error(sums) - checked.factors_inverse_error()) * (unprojected / 2.0).sqrt();
+    Some(traces + by_tiles + squares.sqrt()).filter(|bound| bound.is_finite())
+}

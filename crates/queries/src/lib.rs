@@ -1,0 +1,19 @@
+//! What is read off a checked factor besides the log-likelihood, in the units of the data.
+
+mod coefficients;
+mod deviations;
+mod effects;
+mod gradient;
+pub mod information;
+mod kriging;
+pub mod map;
+mod prediction;
+mod shift;
+mod summaries;
+
+pub use self::coefficients::Coefficients;
+pub use self::gradient::Gradient;
+pub use self::kriging::Kriging;
+pub use self::prediction::Targets;
+pub use self::prediction::{MAX_NEW_SITES, Prediction};
+pub use self::shift::ShiftSums;

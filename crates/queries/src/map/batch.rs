@@ -1,0 +1,308 @@
+//! The predictions at one batch of targets.
+
+use std::sync::{Arc, OnceLock};
+
+use check::{Checked, Judge, Regressed};
+use farfield::{Rows, Sources, Treecode};
+use geometry::Half;
+use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
+use graph::{Allowance, Class, Failure, Seal, Stage, Summary};
+use operator::add;
+use ptg::{Form, Home};
+use tile::{Dense, Intact, Precision, Sealed, checksum};
+
+use super::draws::Drawn;
+use super::group::{Groups, Measured};
+use super::parcels::{Gathered, Layout, Parcels};
+use super::regression::Errors;
+use super::stations::Stations;
+use super::ties::{Tie, tie};
+use super::{Judgement, Mapping};
+
+pub(super) struct Batches {
+    mapping: Arc<Mapping>,
+    collection: Collection,
+}
+
+/// What a node's `Solutions` has, and what is worked out from that once for all its batches.
+enum Collection {
+    AllSites {
+        treecode: Box<Treecode>,
+        norms: OnceLock<Sealed<Vec<f64>>>,
+        stations: OnceLock<Sealed<Box<Stations>>>,
+    },
+    /// With a layout for each node, since one may stand in for another.
+    Parcels(Arc<Parcels>, Vec<OnceLock<Sealed<Layout>>>),
+}
+
+impl Intact for Collection {
+    fn is_intact(&self) -> bool {
+        match self {
+            Self::AllSites { treecode, norms, stations } => {
+                treecode.is_intact() && norms.is_intact() && stations.is_intact()
+            }
+            Self::Parcels(parcels, layouts) => parcels.treecode.is_intact() && layouts.is_intact(),
+        }
+    }
+}
+
+/// What a batch reads of that.
+struct Collected<'a> {
+    treecode: &'a Treecode,
+    x: &'a dyn Sources,
+    /// The 1-norm of each column of `X`.
+    norms: &'a [f64],
+    stations: &'a Stations,
+    /// `Sigma X - [v 0]` at the stations' sites.
+    residuals: &'a [f64],
+    /// See [`Mapping::simulated`].
+    simulated: &'a [f64],
+}
+
+/// One batch under way.
+struct Batch<'a> {
+    mapping: &'a Mapping,
+    groups: Groups<'a>,
+    judge: &'a Judge<'a>,
+    part: Half,
+    /// See [`Mapping::simulated`].
+    simulated: &'a [f32],
+    /// `c'X` for each target.
+    products: &'a [f64],
+    /// A bound on the Euclidean norm of the errors of any `c` in that.
+    slip: f64,
+}
+
+impl Batches {
+    pub fn on_all_sites(mapping: Arc<Mapping>) -> Self {
+        let treecode = Box::new(Treecode::new(mapping.data.sites.clone(), mapping.setup.covariance.clone()));
+        let (norms, stations) = Default::default();
+        Self { mapping, collection: Collection::AllSites { treecode, norms, stations } }
+    }
+
+    pub fn by_parcels(parcels: Arc<Parcels>) -> Self {
+        let layouts = (0..parcels.mapping.nodes).map(|_| OnceLock::new()).collect();
+        Self { mapping: parcels.mapping.clone(), collection: Collection::Parcels(parcels, layouts) }
+    }
+
+    /// The rows of a batch, from the node's `solutions`.
+    fn rows(
+        &self,
+        memory: &Allowance,
+        index: usize,
+        checked: &Checked,
+        solutions: &[f64],
+        inspect: &dyn Fn() -> Result<(), Failure>,
+    ) -> Result<Vec<f64>, Failure> {
+        let (mapping, width) = (&*self.mapping, self.mapping.width());
+        match &self.collection {
+            Collection::AllSites { treecode, norms, stations } => {
+                let (both, simulated) = solutions.split_at(2 * mapping.setting.sites * width);
+                let (x, residuals) = both.split_at(both.len() / 2);
+                let collected = Collected {
+                    treecode,
+                    x: &Rows { numbers: x, first: 0, width },
+                    norms: norms.get_or_init(|| mapping.norms(x).into()),
+                    stations: stations
+                        .get_or_init(|| Box::new(mapping.stations(mapping.data.sites.clone())).into()),
+                    residuals,
+                    simulated,
+                };
+                self.predict(memory, index, checked, collected, inspect)
+            }
+            Collection::Parcels(parcels, layouts) => {
+                let node = parcels.homes[index];
+                let layout =
+                    layouts[node].get_or_init(|| parcels.layout(&parcels.reads(node, checked)).into());
+                let gathered = Gathered { parcels, layout, solutions };
+                let (mut norms, (stations, residuals)) = (vec![0.0; width], gathered.stations(index));
+                (0..parcels.count()).for_each(|parcel| add(&mut norms, gathered.digest(parcel).norms));
+                let collected = Collected {
+                    treecode: &parcels.treecode,
+                    x: &gathered,
+                    norms: &norms,
+                    stations: &stations,
+                    residuals: &residuals,
+                    simulated: &[],
+                };
+                let mut rows = self.predict(memory, index, checked, collected, inspect)?;
+                for (row, site) in rows.chunks_mut(mapping.columns()).zip(mapping.batch(index).range()) {
+                    let [value, rounding] =
+                        if mapping.new.is_none() { mapping.value(site) } else { [0.0; 2] };
+                    (row[0], row[2]) = (row[0] + value, row[2] + rounding);
+                }
+                Ok(rows)
+            }
+        }
+    }
+
+    fn predict(
+        &self,
+        memory: &Allowance,
+        index: usize,
+        checked: &Checked,
+        collected: Collected,
+        inspect: &dyn Fn() -> Result<(), Failure>,
+    ) -> Result<Vec<f64>, Failure> {
+        let (mapping, Collected { treecode, x, norms, stations, residuals, simulated }) =
+            (&*self.mapping, collected);
+        let (Mapping { setup, setting, .. }, part) = (mapping, mapping.batch(index));
+        let simulated = bytemuck::cast_slice(simulated);
+        let all_x = if mapping.series().is_some() { x.rows(0..setting.sites) } else { &[] };
+        let (products, slip) = match mapping.new_sites() {
+            _ if let Some(sites) = mapping.series() => {
+                (sites.products(mapping, part, [all_x, residuals]), 0.0)
+            }
+            Some(sites) => treecode.multiply((x, mapping.accuracy(checked)), sites, part, index),
+            None => (x.rows(part.range()).to_vec(), 0.0),
+        };
+        let absolute = norms[setup.data_vectors()..].iter().copied().fold(0.0, f64::max);
+        let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
+        let mut rows = Vec::with_capacity(part.count() * mapping.columns());
+        let groups = Groups { mapping, memory, stations, judge, residuals, x: all_x, inspect };
+        let batch = Batch { mapping, groups, judge, part, simulated, products: &products, slip };
+        match mapping.series() {
+            Some(sites) => sites.cut(part).try_for_each(|part| batch.predict(part, &mut rows))?,
+            None => batch.predict(part, &mut rows)?,
+        }
+        Ok(rows)
+    }
+}
+
+impl TaskClass<1> for Batches {
+    type Task = (Judgement, Seal);
+    type State = ();
+
+    const CLASS: Class = Class::MapBatch;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        (0..self.mapping.batches()).map(|batch| [batch])
+    }
+
+    fn home(&self, [batch]: [usize; 1]) -> Home {
+        Mapping::home_on(match &self.collection {
+            Collection::AllSites { .. } => batch % self.mapping.working_nodes(),
+            Collection::Parcels(parcels, _) => parcels.homes[batch],
+        })
+    }
+
+    fn rank(&self, [batch]: [usize; 1]) -> u64 {
+        Stage::Map.rank(batch, 0, 0)
+    }
+
+    fn progress(&self, [batch]: [usize; 1]) -> f64 {
+        batch as f64 / self.mapping.batches() as f64
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Solutions.at([self.home(at).node]), Class::Remeasured.at([])])
+    }
+
+    fn plan(&self, at: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let solutions = whole([Class::Solutions.at([self.home(at).node])]);
+        self.mapping.checked(inputs[1]).map_or(Plan::Conclude(Summary::Nothing), |it| {
+            Plan::RunOn((it, Seal::of_last(&inputs[..1])), solutions)
+        })
+    }
+
+    fn last_reader(&self, _: [usize; 1]) -> u64 {
+        Stage::Map.end()
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        self.mapping.batch_bytes()
+    }
+
+    fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        let ((checked, seal), solutions) = (steps[0].task, steps[0].operand(0));
+        let inspect = || {
+            let is_intact =
+                checked.is_intact() && self.collection.is_intact() && self.mapping.setup.is_intact();
+            if is_intact { seal.check(solutions) } else { Err(Failure::Damaged) }
+        };
+        // No probe sees a fault in the treecode or a regression. So all is worked out twice, and what both times share is sealed.
+        let make = || self.rows(&node.memory, index, checked, solutions.carried(), &inspect);
+        let (first, rows) = (checksum(&make()?), make()?);
+        inspect()?;
+        if checksum(&rows) != first {
+            return Err(Failure::Damaged);
+        }
+        Seal::finish(node.keep_verbatim(Dense::carrying_numbers(&[&rows]))?)
+    }
+}
+
+impl Batch<'_> {
+    /// Appends a row for each target of a part, which is first cut into groups.
+    fn predict(&self, part: Half, rows: &mut Vec<f64>) -> Result<(), Failure> {
+        if self.groups.memory.workspaces().lend_room(|| self.predict_group(part, rows))? {
+            return Ok(());
+        }
+        part.halves().into_iter().try_for_each(|half| self.predict(half, rows))
+    }
+
+    /// Likewise for one group. False if the part should be taken as two.
+    fn predict_group(&self, part: Half, rows: &mut Vec<f64>) -> Result<bool, Failure> {
+        let products =
+            &self.products[(part.range().start - self.part.range().start) * self.mapping.width()..];
+        let Some(Measured { mut regression, gaps, .. }) = self.groups.regress(part, products)? else {
+            return Ok(false);
+        };
+        let Mapping { setup, draws, .. } = self.mapping;
+        let (mut ties, mut kriged) = (Vec::new(), Vec::new());
+        if draws.count > 0 {
+            ties = tie(self.mapping, self.groups.memory, part, &mut regression)?;
+            kriged = regression.predict(self.simulated, draws.count);
+        }
+        for (nth, (target, gaps)) in part.range().zip(gaps.chunks(self.mapping.width())).enumerate() {
+            let Errors { rounding, quadrature, deviation } = regression.errors[nth];
+            let site = Regressed {
+                gaps: &gaps[..setup.vectors()],
+                explained: regression.explained[nth],
+                rounding: rounding + quadrature,
+                deviation,
+                slip: self.slip,
+                length: regression.length[nth],
+                absolute: regression.absolute[nth],
+            };
+            if let Some(sites) = &self.mapping.whole_sites {
+                sites.write((self.mapping, self.judge), (target, &site), self.groups.x, rows);
+                continue;
+            }
+            if let Some(merged) = self.mapping.left_out_stations() {
+                let members = merged.members(&setup.design, self.mapping.targets.rows[target] as usize);
+                rows.extend(
+                    members.iter().flat_map(|row| self.mapping.row_of(self.judge.row_left_out(&site, row))),
+                );
+                continue;
+            }
+            let trend = self.mapping.trend(target);
+            let estimate = match &trend {
+                Some(trend) => Some(self.judge.new_site(&site, trend, self.mapping.sill_at(target))),
+                None => self.judge.left_out(&site),
+            };
+            rows.extend(self.mapping.row_of(estimate));
+            if let Some(trend) = trend.filter(|_| draws.count > 0) {
+                let innovations = &self.innovations(target, &ties[nth], &kriged[nth * draws.count..]);
+                let doubts = &Vec::from_iter(self.judge.doubts(gaps, &trend));
+                Drawn { ties: &ties[nth], innovations, doubts }.write(self.mapping, rows);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Draws of a target's [innovation](super::ties): that of the simulated field, less its regression on the simulated
+    /// data, which gave `kriged`.
+    fn innovations(&self, target: usize, ties: &[Tie], kriged: &[f64]) -> Vec<f64> {
+        let Mapping { setting, draws, .. } = self.mapping;
+        let field = |target: usize| &self.simulated[(setting.sites + target) * draws.count..][..draws.count];
+        let mut all = Vec::from_iter(field(target).iter().zip(kriged).map(|(&it, by)| f64::from(it) - by));
+        for &(earlier, weight) in ties {
+            all.iter_mut().zip(field(earlier as usize)).for_each(|(sum, &it)| *sum -= weight * f64::from(it));
+        }
+        all
+    }
+}

@@ -1,0 +1,232 @@
+//! Maps of a [stored](crate::stored) problem, in which a node collects the solution only round its own targets.
+//!
+//! A *parcel* is one span of the factor's order. Of a parcel that is far from a batch of targets, the batch reads only a
+//! [digest](super::digest). The treecode takes the moments of `X` from that, with its usual proved error. And the regressions
+//! may choose among the sample of sites in it. Any choice of predictors is valid, and the probes measure how good it is. So
+//! what counts as near affects how narrow the bounds are, and never whether they hold. It does not depend on the gang.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use check::Checked;
+use farfield::{Frame, Sources, Treecode};
+use geometry::{Half, PARTS, Sites};
+use itertools::{Itertools, izip};
+use operator::{Solution, add};
+use serde::Serialize;
+use tile::{Cast, PANEL, Twofold};
+
+use super::Mapping;
+use super::cover::roughness;
+use super::digest::Digest;
+use super::stations::Stations;
+
+/// A batch's regressions may use every site within this share of the diagonal of their batch, or of a parcel that it lies
+/// in.
+const MARGIN: f64 = 0.25;
+/// A target in a gap of the data has large weights all round the gap. So the regressions may also use every site within
+/// this many times its distance from the data.
+const RIM: f64 = 4.0;
+/// That distance is sought for this many targets of a batch, among one site in every [`STRIDE`].
+const SOUNDED: usize = 64;
+const STRIDE: usize = 4;
+/// Where noise dominates, they may use every site within this many times the width over which it averages out.
+const WIDTHS: f64 = 8.0;
+/// But not beyond where a whole parcel's covariances with a target are this share of the noise.
+const NEGLIGIBLE: f64 = 0.01;
+/// The fewest sites that they are offered of any parcel.
+const FEWEST_OFFERED: usize = 4;
+
+pub(super) struct Parcels {
+    pub mapping: Arc<Mapping>,
+    pub treecode: Treecode,
+    /// The tiles that have `X`, and the terms of `Sigma X`, by parcel.
+    pub parts: Vec<Vec<Solution>>,
+    /// The node of each batch.
+    pub homes: Vec<usize>,
+}
+
+/// The number that names one of the two things that a node may collect of a parcel: its rows of `X`, or of
+/// `Sigma X - [v 0]`.
+pub(super) fn wanted(parcel: usize, is_image: bool) -> u32 {
+    2 * parcel as u32 + u32::from(is_image)
+}
+
+/// Where everything is in a node's `Solutions`. The digests come first.
+#[derive(Serialize)]
+pub(super) struct Layout {
+    pub digests: Vec<Range<usize>>,
+    /// Indexed by the number that [`wanted`] gives.
+    rows: Vec<Range<usize>>,
+    pub numbers: usize,
+}
+
+impl Layout {
+    pub fn rows(&self, parcel: usize, is_image: bool) -> Range<usize> {
+        self.rows[wanted(parcel, is_image) as usize].clone()
+    }
+}
+
+impl Parcels {
+    pub fn count(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// Its sites, without any padding.
+    pub fn sites(&self, parcel: usize) -> Range<usize> {
+        self.mapping.frames[parcel].0.clone()
+    }
+
+    /// What the batches of a node read in full, as sorted numbers from [`wanted`].
+    pub fn reads(&self, node: usize, checked: &Checked) -> Vec<u32> {
+        let (mapping, mut all) = (&*self.mapping, BTreeSet::new());
+        for batch in self.homes.iter().positions(|&home| home == node) {
+            let solutions = match mapping.new_sites() {
+                Some(sites) => self.treecode.opened(mapping.accuracy(checked), sites, mapping.batch(batch)),
+                None => vec![batch],
+            };
+            all.extend(solutions.into_iter().map(|parcel| wanted(parcel, false)));
+            all.extend(self.offered(batch).iter().positions(Option::is_none).map(|near| wanted(near, true)));
+        }
+        all.into_iter().collect()
+    }
+
+    /// The layout for a node that [reads](Self::reads) these.
+    pub fn layout(&self, reads: &[u32]) -> Layout {
+        let mut numbers = 0;
+        let mut next = |count: usize| {
+            numbers += count;
+            numbers - count..numbers
+        };
+        let digests = (0..self.count()).map(|parcel| next(Digest::numbers(self, parcel))).collect();
+        let size = |it: u32| reads.binary_search(&it).map_or(0, |_| self.sites(it as usize / 2).len());
+        let rows = (0..2 * self.count() as u32).map(|it| next(size(it) * self.mapping.width())).collect();
+        Layout { digests, rows, numbers }
+    }
+
+    /// Adds a tile of vectors on a parcel to its rows, which have a row for each site.
+    pub fn add(&self, vectors: &Cast, rows: &mut [f64]) {
+        for (p, panel) in vectors.to_dense().panels().enumerate() {
+            for (row, column) in rows.chunks_mut(self.mapping.width()).zip(panel) {
+                add(&mut row[p * PANEL..], column);
+            }
+        }
+    }
+
+    /// Turns such rows of `Sigma X` into those of `Sigma X - [v 0]`.
+    pub fn subtract_data(&self, parcel: usize, rows: &mut [f64]) {
+        let setup = &self.mapping.setup;
+        for (row, site) in rows.chunks_mut(self.mapping.width()).zip(self.sites(parcel)) {
+            (0..setup.data_vectors()).for_each(|nth| row[nth] -= setup.value_in_row(nth, site as u32));
+        }
+    }
+
+    /// For each parcel, how many sites of its digest a batch may regress on. It is `None` for a near parcel, all of whose
+    /// sites may be used.
+    fn offered(&self, batch: usize) -> Vec<Option<usize>> {
+        let (mapping, part): (&Mapping, Half) = (&self.mapping, self.mapping.batch(batch));
+        let own = mapping
+            .new_sites()
+            .map_or_else(|| mapping.frames[batch].1, |new| Frame::around(new, part.range()));
+        let gaps = mapping.frames.iter().map(|(_, frame)| frame.gap(&own)).collect_vec();
+        let depth = mapping.new_sites().map_or(0.0, |new| self.depth(new, part));
+        let reach = self.reach(&own, &gaps).max(RIM * depth);
+        let offer = |(&gap, (_, frame)): (&f64, &(_, Frame))| {
+            let share = (diagonal(frame).max(reach) / gap).powi(2).min(1.0);
+            (gap > reach).then(|| ((share * Digest::SAMPLE as f64) as usize).max(FEWEST_OFFERED))
+        };
+        gaps.iter().zip(mapping.frames.iter()).map(offer).collect()
+    }
+
+    /// About the greatest distance of any of these new sites from the data.
+    fn depth(&self, new: &Sites, part: Half) -> f64 {
+        let Mapping { data, frames, .. } = &*self.mapping;
+        let of_target = |target: usize| {
+            let (own, point) = (Frame::around(new, target..target + 1), new.point(target));
+            let square =
+                |site| izip!(data.sites.point(site), point).map(|(a, b)| (a - b) * (a - b)).sum::<f64>();
+            let by_gap = frames.iter().map(|(sites, frame)| (frame.gap(&own), sites));
+            by_gap.sorted_by(|a, b| a.0.total_cmp(&b.0)).fold(f64::INFINITY, |least, (gap, sites)| {
+                match gap < least {
+                    true => sites.clone().step_by(STRIDE).map(square).fold(least * least, f64::min).sqrt(),
+                    false => least,
+                }
+            })
+        };
+        part.range().step_by(part.count().div_ceil(SOUNDED)).map(of_target).fold(0.0, f64::max)
+    }
+
+    /// How far from a batch in this frame the kriging weights may be too uneven for a sample of the sites to follow.
+    fn reach(&self, own: &Frame, gaps: &[f64]) -> f64 {
+        let (Mapping { setup, frames, .. }, least) =
+            (&*self.mapping, gaps.iter().copied().fold(f64::MAX, f64::min));
+        let nearest =
+            frames.iter().zip(gaps).filter(|&(_, &gap)| gap <= 2.0 * least).map(|(it, _)| diagonal(&it.1));
+        let (widest, count) = (nearest.fold(0.0, f64::max), self.sites(0).len() as f64);
+        let (covariance, noise) = (&setup.covariance, setup.covariance.model().nugget());
+        let is_enough = |&reach: &f64| {
+            let within_a_width = 2.0 * count * (reach / WIDTHS / widest).powi(2);
+            roughness(covariance, reach / WIDTHS) * within_a_width >= noise
+                || count * covariance.at_squared_distance(reach * reach).abs() <= NEGLIGIBLE * noise
+        };
+        let first = 2.0 * least + MARGIN * widest.max(diagonal(own));
+        let reaches = std::iter::successors(Some(first), |reach| Some(1.25 * reach));
+        reaches.take(64).find(is_enough).unwrap_or(f64::INFINITY)
+    }
+}
+
+/// A node's `Solutions`, once it is finished.
+pub(super) struct Gathered<'a> {
+    pub parcels: &'a Parcels,
+    pub layout: &'a Layout,
+    pub solutions: &'a [f64],
+}
+
+impl Gathered<'_> {
+    pub fn digest(&self, parcel: usize) -> Digest<'_> {
+        Digest::read(self.parcels, parcel, &self.solutions[self.layout.digests[parcel].clone()])
+    }
+
+    /// The stations that a batch may regress on, and the rows of `Sigma X - [v 0]` at their sites.
+    pub fn stations(&self, batch: usize) -> (Stations, Vec<f64>) {
+        let Self { parcels, layout, solutions } = *self;
+        let (mapping, offered) = (&*parcels.mapping, parcels.offered(batch));
+        let (mut points, mut rows) = (Vec::new(), Vec::new());
+        // Targets that are left out come first, so that their numbers are consecutive.
+        let is_own = |&parcel: &usize| mapping.new.is_none() && parcel == batch;
+        for parcel in (0..parcels.count()).sorted_by_key(|parcel| !is_own(parcel)) {
+            let Some(count) = offered[parcel] else {
+                points.extend(parcels.sites(parcel).map(|site| mapping.data.sites.precise_point(site)));
+                rows.extend_from_slice(&solutions[layout.rows(parcel, true)]);
+                continue;
+            };
+            let digest = self.digest(parcel);
+            let point = |it: &[f64; PARTS]| [0, 1, 2].map(|axis| Twofold { hi: it[axis], lo: it[axis + 3] });
+            points.extend(digest.points.iter().take(count).map(point));
+            rows.extend(digest.residuals.iter().take(count * mapping.width()));
+        }
+        let first_target = if mapping.new.is_none() { parcels.sites(batch).start } else { 0 };
+        (mapping.stations(Arc::new(Sites::from_precise_points(points))).numbered_from(first_target), rows)
+    }
+}
+
+impl Sources for Gathered<'_> {
+    fn width(&self) -> usize {
+        self.parcels.mapping.width()
+    }
+
+    fn rows(&self, sites: Range<usize>) -> &[f64] {
+        let (parcel, width) = (sites.start / self.parcels.sites(0).len(), self.width());
+        let first = sites.start - self.parcels.sites(parcel).start;
+        &self.solutions[self.layout.rows(parcel, false)][first * width..][..sites.len() * width]
+    }
+
+    fn moments(&self, parcel: usize) -> Option<&[f64]> {
+        Some(self.digest(parcel).moments)
+    }
+}
+
+fn diagonal(frame: &Frame) -> f64 {
+    2.0 * frame.half_sides().iter().map(|half| half * half).sum::<f64>().sqrt()
+}

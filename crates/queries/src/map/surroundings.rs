@@ -1,0 +1,168 @@
+//! A node's copy of `X` and of `Sigma X - [v 0]` round its targets, and of the digests of all [parcels](super::parcels).
+
+use std::sync::Arc;
+
+use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs, whole};
+use graph::{Class, Seal, Stage, Summary, Tile};
+use itertools::Itertools;
+use ptg::{Form, Home};
+use tile::{Dense, Original, Precision};
+
+use super::parcels::{Layout, Parcels, wanted};
+use super::{Judgement, Mapping};
+
+/// Announces what a node [reads](Parcels::reads) in full. Finding that out takes too long for a plan.
+pub(super) struct MapReads(pub Arc<Parcels>);
+
+fn working_nodes(parcels: &Parcels) -> impl Iterator<Item = [usize; 1]> + Send + use<> {
+    parcels.homes.clone().into_iter().dedup().map(|node| [node])
+}
+
+impl TaskClass<1> for MapReads {
+    type Task = Judgement;
+    type State = ();
+
+    const CLASS: Class = Class::MapReads;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        working_nodes(&self.0)
+    }
+
+    fn home(&self, [node]: [usize; 1]) -> Home {
+        Mapping::home_on(node)
+    }
+
+    fn rank(&self, [node]: [usize; 1]) -> u64 {
+        Stage::Solutions.rank(1, 0, node)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::Remeasured.at([])])
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Judgement> {
+        self.0
+            .mapping
+            .checked(inputs[0])
+            .map_or(Plan::Conclude(Summary::Nothing), |it| Plan::RunOn(it, Reads::new()))
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, [node]: [usize; 1], (): &mut (), steps: &[Step<Judgement>]) -> Ran {
+        announce(Summary::Parts { parts: self.0.reads(node, steps[0].task).into(), sums: None })
+    }
+}
+
+/// What one step of [`Surroundings`] may read.
+#[derive(Clone, Copy)]
+struct Source {
+    parcel: usize,
+    /// Whether the tile is a term of `Sigma X`, and not of `X`. It is `None` for the digest.
+    is_image: Option<bool>,
+    tile: Tile,
+}
+
+/// A step for what the node reads, one for each digest and each tile of the solution, and one to finish.
+pub(super) struct Surroundings {
+    parcels: Arc<Parcels>,
+    sources: Vec<Source>,
+}
+
+impl Surroundings {
+    pub fn new(parcels: Arc<Parcels>) -> Self {
+        let parts = parcels.parts.iter().enumerate().flat_map(|(parcel, parts)| {
+            parts.iter().map(move |part| Source { parcel, is_image: Some(part.is_image), tile: part.tile })
+        });
+        let digest = |parcel| Source { parcel, is_image: None, tile: Class::Digest.at([parcel]) };
+        // The digests come last, so that they can be made while the other tiles arrive.
+        Self { sources: parts.chain((0..parcels.count()).map(digest)).collect(), parcels }
+    }
+
+    fn source(&self, step: usize) -> Option<Source> {
+        self.sources.get(step.checked_sub(1)?).copied()
+    }
+}
+
+impl TaskClass<1> for Surroundings {
+    type Task = (Arc<[u32]>, Seal);
+    type State = Option<(Layout, Dense)>;
+
+    const CLASS: Class = Class::Solutions;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        working_nodes(&self.parcels)
+    }
+
+    fn home(&self, [node]: [usize; 1]) -> Home {
+        Mapping::home_on(node)
+    }
+
+    fn rank(&self, [node]: [usize; 1]) -> u64 {
+        Stage::Solutions.rank(2, 0, node)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        self.sources.len() + 2
+    }
+
+    fn inputs(&self, at: [usize; 1], step: usize) -> Inputs {
+        inputs([Class::MapReads.at(at)].into_iter().chain(self.source(step).map(|source| source.tile)))
+    }
+
+    fn plan(&self, _: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let Summary::Parts { parts: reads, .. } = inputs[0] else { return Plan::Conclude(Summary::Nothing) };
+        let task = (reads.clone(), Seal::of_last(inputs));
+        match self.source(step) {
+            None if step == 0 => Plan::Skip,
+            None => Plan::RunOn(task, Reads::new()),
+            Some(_) if matches!(inputs[1], Summary::Nothing) => Plan::Skip,
+            Some(Source { parcel, is_image: Some(it), .. }) if !reads.contains(&wanted(parcel, it)) => {
+                Plan::Skip
+            }
+            Some(source) => Plan::RunOn(task, whole([source.tile])),
+        }
+    }
+
+    /// It never travels: its readers live where it does.
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, node: &Node, _: [usize; 1], open: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran {
+        let parcels = &*self.parcels;
+        let (layout, mut tile) = match open.take() {
+            Some(open) => open,
+            None => {
+                let layout = parcels.layout(&steps[0].task.0);
+                node.memory.take((layout.numbers * size_of::<f64>()) as u64)?;
+                let tile = Dense::carrying_zeros(layout.numbers);
+                (layout, tile)
+            }
+        };
+        for step in steps {
+            let all = tile.carried_mut();
+            let Some(Source { parcel, is_image, .. }) = self.source(step.index) else {
+                (0..parcels.count())
+                    .for_each(|parcel| parcels.subtract_data(parcel, &mut all[layout.rows(parcel, true)]));
+                return Seal::finish(Original::verbatim(tile));
+            };
+            match is_image {
+                Some(is_image) => parcels.add(step.operand(0), &mut all[layout.rows(parcel, is_image)]),
+                None => {
+                    let place = &mut all[layout.digests[parcel].clone()];
+                    place.copy_from_slice(&step.operand(0).carried()[..place.len()]);
+                }
+            }
+            step.task.1.check(step.operand(0))?;
+        }
+        *open = Some((layout, tile));
+        Ok(None)
+    }
+}
