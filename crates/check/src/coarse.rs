@@ -8,8 +8,11 @@ use super::{NORM_MARGIN, ROUNDOFF};
 /// Bounds on the Frobenius norm of the error of one square in the lower half of the coarse matrix, by its source.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CoarseError {
+    /// The two cells of that square.
     pub cells: [u16; 2],
+    /// From the expansions between far cells.
     pub expansions: f64,
+    /// From rounding.
     pub rounding: f64,
     /// The mean mass of the two cells' sites (Lemma 25).
     pub density: f64,

@@ -18,10 +18,11 @@ pub enum Term {
     Identity,
     /// The [relative derivative](covariance::Covariance::relative_derivative) by the parameter at this place.
     By(usize),
-    /// Not a matrix, but what the [drift](problem::stations::Merged::measure_drift) of the stations' weights adds.
+    /// Not a matrix, but what the drift of the stations' weights adds.
     Drift,
     /// Likewise, what the information needs of it: the products with its next order, and with the couplings.
     SecondDrift,
+    /// The second of those two: the products with the couplings.
     Coupled,
 }
 
@@ -42,6 +43,7 @@ pub struct DerivativeSums {
 }
 
 impl DerivativeSums {
+    /// A term's trace, which must have been added.
     pub fn trace(&self, term: Term) -> f64 {
         self.traces[&term]
     }
@@ -52,6 +54,7 @@ impl DerivativeSums {
         form.chunks(form.len().isqrt()).take(vectors).flat_map(|row| &row[..vectors]).copied().collect()
     }
 
+    /// Adds a part of a term's trace.
     pub fn add_trace(&mut self, term: Term, trace: f64) {
         *self.traces.entry(term).or_default() += trace;
     }
@@ -125,6 +128,7 @@ impl DerivativeSums {
         accumulate(&mut self.inverse_defect, &products(weight, x, y));
     }
 
+    /// Adds the sums over other sites.
     pub fn add(&mut self, other: &Self) {
         other.traces.iter().for_each(|(&term, &trace)| self.add_trace(term, trace));
         other.forms.iter().for_each(|(&term, form)| accumulate(self.forms.entry(term).or_default(), form));

@@ -17,6 +17,7 @@ const POOLS: usize = 12;
 /// The effects of one attempt, in the units of the scaled matrix. The default has no level, and changes nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Effects {
+    /// How many levels have an effect, which may be none.
     pub levels: usize,
     /// As the model has it.
     pub variance: f64,

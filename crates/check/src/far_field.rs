@@ -80,6 +80,7 @@ impl FarFieldSums {
         }
     }
 
+    /// Adds the sums over other sites.
     pub fn add(&mut self, other: &Self) {
         self.errors.iter_mut().zip(&other.errors).for_each(|(errors, more)| errors.add(more));
         accumulate(&mut self.witness, &other.witness);

@@ -41,6 +41,7 @@ pub struct Grams {
 /// A linear combination of the data's vectors, with bounds on the lengths of what the solves made of it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Direction {
+    /// The weight of each of the data's vectors.
     pub weights: Vec<f64>,
     /// `v'x - w'z`.
     pub quadratic: Twofold,
@@ -52,6 +53,7 @@ pub struct Direction {
     pub probed: f64,
     /// A bound on `|x|`.
     pub solution: f64,
+    /// The lengths that its rounding errors are in proportion to.
     pub reach: Reach,
 }
 
@@ -95,6 +97,7 @@ impl Direction {
 }
 
 impl Grams {
+    /// Empty sums, for this many of the data's vectors.
     pub fn zeros(vectors: usize) -> Self {
         let square = vec![0.0; vectors * vectors];
         let [residual, solution] = std::array::from_fn(|_| square.clone());
@@ -113,6 +116,7 @@ impl Grams {
         }
     }
 
+    /// Adds the sums over other sites.
     pub fn add(&mut self, other: &Self) {
         accumulate(&mut self.quadratic, &other.quadratic);
         accumulate(&mut self.approximate, &other.approximate);

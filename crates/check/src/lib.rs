@@ -104,6 +104,7 @@ pub struct Sums {
     pub coarse_errors: Vec<CoarseError>,
     /// What those can have done to its trace, if they were [weighed](weigh_by_inverse).
     pub coarse_weighed: Option<[f64; 2]>,
+    /// The products among the data's vectors and their solutions.
     pub grams: Grams,
     /// Empty unless the check is of second order.
     pub moments: Moments,
@@ -111,11 +112,13 @@ pub struct Sums {
     pub trace: f64,
     /// `|Fg|^2`, over all probes.
     pub defect: f64,
+    /// How far rounding can move the factor's traces.
     pub sensitivity: Sensitivity,
     /// `None` if the product with `Sigma` took every entry.
     pub far_field: Option<FarFieldSums>,
     /// A sample of entries, if that product had one. The far field keeps its own.
     pub sample: Option<(Sampling, Sample)>,
+    /// What was measured again, if anything.
     pub remeasured: Remeasured,
     /// How many other sums have been added into these. Each addition rounds.
     pub additions: u32,
@@ -130,6 +133,7 @@ pub struct Sums {
 }
 
 impl Sums {
+    /// Adds another task's sums.
     pub fn add(&mut self, other: &Self) {
         self.log_pivots += other.log_pivots;
         self.by_weights += other.by_weights;
@@ -189,7 +193,7 @@ pub struct Setting {
     pub noise_error: f64,
     /// If the wavelet basis scales the sites.
     pub scaling: Option<Scaling>,
-    /// If sites have noise of their own. It takes the place of the data's [reach](grams::Reach::data).
+    /// If sites have noise of their own. It takes the place of the data's reach.
     pub data_rounding: Option<Arc<DataRounding>>,
     /// If rows are merged.
     pub within: Option<Arc<Within>>,
@@ -205,8 +209,11 @@ pub struct Setting {
     pub log_volume: f64,
     /// How many of the data's vectors, after the first, are regressed on.
     pub regressors: usize,
+    /// Whether the likelihood is the restricted one (REML).
     pub restricted: bool,
+    /// The model's random effects, if it has any.
     pub effects: Effects,
+    /// Whether new sites are kriged by sweeps with the factor.
     pub predicts: bool,
     /// Whether it is a prediction's last attempt. That can do without a log-likelihood which is too near zero to be vouched for.
     pub spares_loglik: bool,
@@ -516,8 +523,11 @@ impl Defects {
 /// A log-likelihood and how far off it can be.
 #[derive(Clone, Debug, Serialize)]
 pub struct Checked {
+    /// The log-likelihood, with the check's correction.
     pub loglik: f64,
+    /// The log-determinant of the covariance matrix.
     pub logdet: f64,
+    /// The log-determinant of the information on the mean's coefficients.
     pub logdet_information: f64,
     /// The direction of the values less their fitted mean.
     pub residual: Direction,
@@ -618,6 +628,7 @@ impl Checked {
         }
     }
 
+    /// The bound on the absolute error of the log-likelihood.
     pub fn error(&self) -> f64 {
         self.factor_error + self.rounding_error
     }

@@ -102,10 +102,12 @@ impl Moments {
         Self { across: product(g, &z), squares: product(&z, &z), inner, deflated, known_trace: 0.0 }
     }
 
+    /// Adds a part of the trace that was computed, and not probed.
     pub fn add_known_trace(&mut self, trace: f64) {
         self.known_trace += trace;
     }
 
+    /// Adds another task's moments.
     pub fn add(&mut self, other: &Self) {
         self.add_known_trace(other.known_trace);
         self.deflated = self.deflated.max(other.deflated);

@@ -11,6 +11,7 @@ use super::PROBES;
 /// intercept in the kernels' blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Probes {
+    /// How many probes there are.
     pub count: usize,
     /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes (Lemma 3).
     pub(super) overlap_margin: f64,
@@ -20,10 +21,15 @@ pub struct Probes {
 }
 
 impl Probes {
+    /// Those of the first-order check.
     pub const FEWEST: Self = Self { count: PROBES, overlap_margin: 18.5, spread_margin: 30.4 };
+    /// What a second-order check begins with.
     pub const USUAL: Self = Self { count: 62, overlap_margin: 5.85, spread_margin: 5.84 };
+    /// For a retry, or for dear regressions.
     pub const MANY: Self = Self { count: 126, overlap_margin: 3.11, spread_margin: 2.32 };
+    /// For regressions that can be made no better.
     pub const MOST: Self = Self { count: 254, overlap_margin: 2.13, spread_margin: 1.2 };
+    /// Every count that has margins, from the fewest.
     pub const ALL: [Self; 4] = [Self::FEWEST, Self::USUAL, Self::MANY, Self::MOST];
 
     pub(super) fn with_count(count: usize) -> Self {

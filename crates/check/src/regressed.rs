@@ -33,9 +33,13 @@ pub struct Regressed<'a> {
 /// A prediction in the units of the scaled matrix. The variance is never below the true one.
 #[derive(Clone, Copy)]
 pub struct Estimate {
+    /// The predicted value.
     pub mean: f64,
+    /// The variance of its error.
     pub variance: f64,
+    /// A bound on the numerical error of the mean.
     pub mean_error: f64,
+    /// The same for the variance.
     pub variance_error: f64,
 }
 

@@ -18,13 +18,14 @@ const INDEFINITE_MARGIN: f64 = 3.83;
 pub struct Parts(u16);
 
 impl Parts {
+    /// No part.
     pub const NONE: Self = Self(0);
     /// The quadratic forms of the data's vectors.
     pub const FORMS: Self = Self(1 << 15);
     /// The trace that goes with the whole Cholesky factor.
     pub const FACTOR: Self = Self(1 << 13);
 
-    /// The terms of second order, by a [second pass](super::deflation).
+    /// The terms of second order, by a second pass.
     pub const DEFLATED: Self = Self(1);
 
     /// The trace that goes with the regressions of one level.
@@ -32,6 +33,7 @@ impl Parts {
         Self(if level == 0 { 1 << 14 } else { 1 << (13 - level) })
     }
 
+    /// The parts that are in either.
     pub fn with(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }
@@ -40,6 +42,7 @@ impl Parts {
         Self(self.0 & !other.0)
     }
 
+    /// Whether it has all the parts of `other`.
     pub fn has(self, other: Self) -> bool {
         self.0 & other.0 == other.0
     }

@@ -108,14 +108,17 @@ impl Sensitivity {
         *self.level(level) += OfLevel { weights, roundings, ..OfLevel::default() };
     }
 
+    /// Adds to what the rounding of a level's matrix can do.
     pub fn add_rounding_of_matrix(&mut self, level: usize, rounding: f64) {
         self.level(level).matrix += rounding;
     }
 
+    /// Adds to what the rounding of a level's sums can do.
     pub fn add_rounding_of_sums(&mut self, level: usize, rounding: SumRounding) {
         self.level(level).sums += rounding;
     }
 
+    /// Adds another task's part.
     pub fn add(&mut self, other: &Self) {
         accumulate(&mut self.overlaps, &other.overlaps);
         accumulate(&mut self.levels, &other.levels);

@@ -14,7 +14,9 @@ pub struct Spending {
     pub third_order: f64,
     /// What a second pass left of those two, if there was one.
     pub deflated: Option<f64>,
+    /// The error of the expansions between far cells.
     pub expansions: f64,
+    /// The error of the far field.
     pub far_field: f64,
     /// All other terms, which are mostly rounding.
     pub others: f64,

@@ -30,6 +30,7 @@ pub trait TaskClass<const N: usize>: Send + Sync + 'static {
     /// A tile between two batches of its steps.
     type State: Default + Send + 'static;
 
+    /// Its name.
     const CLASS: Class;
     /// Whether a tile fails when an input has failed or the node is short of memory.
     const CAN_FAIL: bool = true;
@@ -118,6 +119,7 @@ pub enum Plan<T> {
 pub struct Step<'a, T> {
     /// Its number in the chain.
     pub index: usize,
+    /// As it was planned.
     pub task: &'a T,
     /// One for each planned read.
     pub operands: &'a [Held],
@@ -173,6 +175,7 @@ pub fn doubles(rows: usize, cols: usize) -> u64 {
 
 /// What one node gives the kernels of one attempt.
 pub struct Node {
+    /// The memory that this run may use on the node.
     pub memory: Arc<Allowance>,
     columns: [AtomicU64; 4],
     regressed: Mutex<Regressed>,

@@ -40,6 +40,7 @@ pub struct LikelihoodGraph {
     second_classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
     /// The second pass as a graph of its own, with its measured tiles, until the totals are added.
     pub(super) second_pass: Option<(Box<Self>, Vec<Tile>)>,
+    /// What its stages are expected to take, for reports of progress.
     pub schedule: Schedule,
     /// The tiles that may add to the check's sums after their total.
     pub(super) after_total: Vec<Tile>,
@@ -51,6 +52,7 @@ pub struct LikelihoodGraph {
     pub choices: Vec<Tile>,
     /// Whether it has a gradient or predictions.
     pub has_queries: bool,
+    /// What a method keeps that can be evicted when memory is short.
     pub cache: Option<Arc<dyn super::Cache>>,
 }
 
@@ -88,6 +90,7 @@ impl LikelihoodGraph {
         self.classes[class as usize].is_some()
     }
 
+    /// Adds a task class, which it must not have yet.
     pub fn add<const N: usize, C: TaskClass<N>>(&mut self, class: C) {
         let earlier = self.classes[C::CLASS as usize].replace(Arc::new(Erased(class)));
         assert!(earlier.is_none(), "{:?} is defined twice", C::CLASS);
@@ -100,7 +103,7 @@ impl LikelihoodGraph {
         self.add(class);
     }
 
-    /// Adds a [second pass](super::second_pass). `add_classes` returns its tiles that have a part of its sums.
+    /// Adds a second pass. `add_classes` returns its tiles that have a part of its sums.
     pub fn add_second_pass(&mut self, add_classes: impl FnOnce(&mut Self) -> Vec<Tile>) {
         let mut pass = Self::new(self.nodes);
         let measured = add_classes(&mut pass);

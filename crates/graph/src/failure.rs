@@ -18,7 +18,7 @@ pub enum Failure {
     Crowded,
     /// Some targets of a map have predictors whose covariance matrix is singular in double.
     Unpredictable,
-    /// The field is [too smooth](covariance::simulate::TooSmooth) for its draws.
+    /// The field is too smooth for its draws.
     TooSmooth,
     /// A tile is not what it was when it was finished, has not taken each of its steps once, or was
     /// made from wrong entries.

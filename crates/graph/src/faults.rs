@@ -56,6 +56,7 @@ pub fn with<T>(fault: impl FnMut(Place, &mut [f64]) + 'static, work: impl FnOnce
     result
 }
 
+/// Shows these numbers to a test's planted fault. Without the `testing` feature this does nothing.
 #[inline(always)]
 pub fn expose(_place: Place, _numbers: &mut [f64]) {
     #[cfg(feature = "testing")]

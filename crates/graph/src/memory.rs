@@ -128,6 +128,7 @@ impl Allowance {
         _ = self.cache.set(cache);
     }
 
+    /// The node's workspaces, which all its runs share.
     pub fn workspaces(&self) -> &Workspaces {
         &self.pool.workspaces
     }

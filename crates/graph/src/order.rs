@@ -3,40 +3,73 @@
 /// The stages of an attempt, in order. Each method has only some.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
+    /// The parts of the wavelet basis that nodes send each other.
     Basis,
+    /// The near pairs of cells above each patch.
     Regress,
+    /// Those pairs, collected for each node.
     Bands,
+    /// The coarse matrix.
     Coarse,
+    /// The Cholesky factor, and the forward sweep behind it.
     Factor,
+    /// The backward sweep.
     Back,
+    /// The check of the Cholesky factor.
     Check,
+    /// The sweeps for new sites.
     Krige,
+    /// The regressions above the finest level.
     UpperPatches,
+    /// The probes times their columns.
     UpperProbes,
+    /// The regressions of the finest level.
     FinestPatches,
+    /// The probes times the inverse factor, by span.
     Probes,
+    /// What a product with the matrix needs first, such as the far field's packages.
     Packages,
+    /// That product.
     Product,
+    /// Each node's share of it, if it takes every entry.
     Share,
+    /// Its sum on each span, and the residuals.
     Residual,
+    /// The residuals at the coarse level.
     CoarseResidual,
+    /// The check of each patch.
     PatchCheck,
+    /// The sweep that checks the coarse matrix.
     Defect,
+    /// The far field's packages for the derivatives.
     DerivativePackages,
+    /// The second look at the entries behind the traces.
     Audit,
+    /// The traces against the derivatives.
     Traces,
+    /// The inverse of the Cholesky factor.
     Inverse,
+    /// The fields that the probes stand for.
     Drawn,
+    /// The traces over the inverse.
     InverseTrace,
+    /// The quadratic forms in the derivatives.
     DerivativeForm,
+    /// The total of the check's sums.
     End,
-    /// The tiles of a [second pass](super::second_pass) have the stages above once more, from here on.
+    /// The tiles of a second pass have the stages above once more, from here on.
     SecondPass = 64,
+    /// Measuring parts of those again, if the total asks for it.
     Remeasure = 128,
+    /// The total with those parts.
     Remeasured,
+    /// The total with the gradient's sums.
     WithGradient,
+    /// The solutions that a map is made from.
     Solutions,
+    /// The map.
     Map,
+    /// Each node's counters, and the last tile.
     Verdict,
 }
 

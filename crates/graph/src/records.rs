@@ -31,6 +31,7 @@ impl Records {
         doubles(STRIP, columns)
     }
 
+    /// Appends a record, with its checksum.
     pub fn push(&mut self, mut record: Vec<u8>) {
         let checksum = tile::checksum(&record);
         record.resize(Self::columns(record.len()) * 2 * HALF_COLUMN - CHECKSUM, 0);

@@ -138,10 +138,12 @@ impl Patch {
 /// All that is needed for a verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ending {
+    /// The check's sums, or why the attempt stopped before it had them.
     pub sums: Result<Arc<Sealed<Sums>>, Failure>,
     /// What the check's first pass found, even if a later stage has failed.
     #[serde(skip)]
     pub first: Option<Arc<Sealed<Sums>>>,
+    /// What all nodes have spent.
     pub tally: Tally,
     /// What each node spent on tasks.
     pub seconds: Vec<f64>,

@@ -87,6 +87,7 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Adds the counts of another node or attempt.
     pub fn add(&mut self, other: &Self) {
         self.bytes.f64 += other.bytes.f64;
         self.bytes.f32 += other.bytes.f32;

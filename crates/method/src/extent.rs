@@ -14,13 +14,17 @@ pub enum Extent {
     Surface,
     /// They lie in space, and their box is flat along this axis.
     Layer {
+        /// The axis along which it is flat.
         across: usize,
+        /// Whether that side is at most a tenth of two others.
         is_thin: bool,
     },
+    /// They fill a solid.
     Cloud,
 }
 
 impl Extent {
+    /// From the box round these sites.
     pub fn of(sites: &Sites) -> Self {
         if sites.parts_used() <= 2 || sites.degrees().is_some() {
             return Self::Surface;

@@ -58,7 +58,7 @@ pub trait Factor: Send + Sync {
     /// The receive budget below which one task's inputs may not fit.
     fn least_receive_bytes(&self) -> u64;
 
-    /// What fixes its basis, if it has [predictors](crate::Predictors).
+    /// What fixes its basis, if it has [predictors](problem::predictors::Predictors).
     fn grains(&self) -> Vec<f64> {
         Vec::new()
     }

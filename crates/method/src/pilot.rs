@@ -49,8 +49,13 @@ pub struct Sample {
 pub enum Samples {
     /// They are taken from the dataset.
     Drawn(Cells),
-    /// They were stored apart, because they lie all over a dataset that has this many `cells`.
-    Stored { cells: usize, samples: Paged<Sample> },
+    /// They were stored apart, because they lie all over the dataset.
+    Stored {
+        /// How many cells the dataset has.
+        cells: usize,
+        /// Each is fetched when it is first read.
+        samples: Paged<Sample>,
+    },
 }
 
 impl Cached for Samples {
@@ -67,15 +72,18 @@ impl Cached for Samples {
 }
 
 impl Samples {
+    /// Those that are cached with the problem.
     pub fn of(problem: &Problem) -> Arc<Self> {
         problem.cached(|_| true, || Self::Drawn(Cells::new(problem.dataset(), Curve::of(problem))))
     }
 
+    /// Writes them into a dataset's stored form.
     pub fn store<'a>(&'a self, dataset: &'a Dataset, given: Given<'a>, to: &mut Writer<'a>) {
         to.value(&self.cells());
         to.apart(self.cells().min(MOST_CELLS), SAMPLES_A_PAGE, move |nth| self.get(dataset, given, nth));
     }
 
+    /// Reads them back.
     pub fn load(from: &mut Reader) -> Option<Self> {
         Some(Self::Stored { cells: from.value()?, samples: from.list()? })
     }
@@ -158,6 +166,7 @@ pub struct Singular {
     pub row: usize,
 }
 
+/// Vecchia's approximation on a sample of one problem's sites, at one model.
 pub struct Pilot<'a> {
     dataset: &'a Dataset,
     setup: &'a Setup,
@@ -165,10 +174,12 @@ pub struct Pilot<'a> {
 }
 
 impl<'a> Pilot<'a> {
+    /// Cheap, once the problem has its samples.
     pub fn new(problem: &'a Problem, setup: &'a Setup) -> Self {
         Self { dataset: problem.dataset(), setup, samples: Samples::of(problem) }
     }
 
+    /// The size of the log-likelihood, and how well the model fits.
     pub fn guess(&self) -> Result<Guess, Singular> {
         let (mut cells, all) = (0..self.samples.cells(), self.samples.cells());
         let (mut terms, mut squares) = (Vec::new(), 0.0);

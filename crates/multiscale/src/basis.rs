@@ -45,6 +45,7 @@ pub(super) struct Basis {
 
 /// What all bases of a dataset share, and the one that was used last.
 pub struct Kept {
+    /// The sites in the hierarchy's order.
     pub order: Arc<Ordered>,
     cells: Vec<Arc<Cells>>,
     cuboids: Arc<OnceLock<Arc<Sealed<Cuboids>>>>,
@@ -62,6 +63,7 @@ impl Cached for Kept {
 }
 
 impl Kept {
+    /// For a hierarchy of so many levels. It is made once, and cached with the problem.
     pub fn of(problem: &Problem, levels: usize) -> Arc<Self> {
         let make = || {
             let Hierarchy { rows, sites, levels: cells } = Hierarchy::new(problem.dataset().sites(), levels);
@@ -77,6 +79,7 @@ impl Kept {
         self.cells.iter().enumerate().for_each(|(level, cells)| cells.store(level, to));
     }
 
+    /// Reads it from a stored form, whose sites are in this order.
     pub fn load(order: Arc<Ordered>, from: &mut Reader) -> Option<Self> {
         let (levels, cuboids): (_, Cuboids) = from.value()?;
         let cells = (0..levels).map(|level| Cells::load(level, from).map(Arc::new)).collect::<Option<_>>()?;

@@ -10,7 +10,9 @@ use tile::{PANEL, Square, TwofoldColumn};
 /// whatever the parameters.
 #[derive(Clone)]
 pub struct Entries {
+    /// The sites, in the factor's order.
     pub order: Arc<Ordered>,
+    /// What generates their entries.
     pub covariance: Arc<Covariance>,
 }
 

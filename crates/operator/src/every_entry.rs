@@ -43,6 +43,7 @@ pub struct Products {
 }
 
 impl Products {
+    /// Cuts the matrix over these spans into products.
     pub fn new(spans: Spans) -> Self {
         let products = ((spans.sites as f64).powi(2) / 2.0 / PRODUCT_ENTRIES).max(FEWEST_PRODUCTS as f64);
         Self { spans, side: (products.sqrt().ceil() as usize).min(spans.count()) }
@@ -90,8 +91,11 @@ impl Products {
 /// The operator, which is also the class of its products.
 #[derive(Clone)]
 pub struct EveryEntry {
+    /// How the matrix is cut up.
     pub products: Products,
+    /// The attempt's vectors.
     pub setup: Arc<Setup>,
+    /// The matrix.
     pub entries: Entries,
     /// What the rounding of entries may add to twice the log-likelihood, if a sample can show that.
     pub rounding: f64,

@@ -40,7 +40,9 @@ pub trait Operator: Send + Sync {
 /// A tile that has a vector to a row, and a column for each of some sites in the factor's order.
 #[derive(Clone)]
 pub struct Solution {
+    /// Its name.
     pub tile: Tile,
+    /// The sites of its columns.
     pub sites: Range<usize>,
     /// Whether it is a term of `Sigma X`, and not `X`.
     pub is_image: bool,

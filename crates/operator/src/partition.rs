@@ -17,6 +17,7 @@ pub struct Partition {
 }
 
 impl Partition {
+    /// With about as many units for every node.
     pub fn even(units: usize, nodes: usize) -> Self {
         Self { units, nodes, ends: None }
     }

@@ -30,6 +30,7 @@ impl Spans {
         Self { partition: self.partition.weighed(shares, costs), ..self }
     }
 
+    /// How many spans there are.
     pub fn count(&self) -> usize {
         self.sites.div_ceil(self.size)
     }

@@ -24,7 +24,9 @@ pub struct Guess {
 /// tolerances. Each aims at a fixed share of its own.
 #[derive(Clone, Copy, Debug)]
 pub struct Aims {
+    /// For the expansions between far cells, in the regressions.
     pub expansions: f64,
+    /// For the far field, in the check's product.
     pub far_field: f64,
 }
 

@@ -21,6 +21,7 @@ const LEAST_NOISE: f64 = 1.0 / 16.0;
 /// A term of the mean is even within the pools if less than this share of its length varies there.
 const EVEN: f64 = 1e-8;
 
+/// The landmarks of one dataset.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Landmarks {
     /// Their rows in the dataset, in order.
@@ -42,10 +43,12 @@ impl Intact for Landmarks {
 }
 
 impl Landmarks {
+    /// They are chosen once, and cached with the problem.
     pub fn of(problem: &Problem) -> std::sync::Arc<Self> {
         problem.cached(|_| true, || Self::choose(problem.dataset().sites(), &Curve::of(problem).0))
     }
 
+    /// Whether this row of the dataset is one.
     pub fn contains(&self, row: u32) -> bool {
         self.rows.binary_search(&row).is_ok()
     }

@@ -72,8 +72,11 @@ impl OfBlock {
 /// The predictors of a run of blocks, on their way to the answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Choice {
+    /// The patch's level.
     pub level: usize,
+    /// Its first block, within that level.
     pub first_block: usize,
+    /// The predictors of each of its blocks.
     pub blocks: Vec<OfBlock>,
 }
 
@@ -88,6 +91,7 @@ pub struct Predictors {
 }
 
 impl Predictors {
+    /// Collects the choices of all the `patches`, with what fixes their basis.
     pub fn new(grains: Vec<f64>, influence: Option<Model>, patches: &[Arc<Choice>]) -> Self {
         let mut levels = vec![Vec::new(); grains.len()];
         for patch in patches.iter().sorted_by_key(|patch| patch.first_block) {
@@ -119,7 +123,12 @@ pub enum Source {
     ChosenToKeep,
     /// They take them from an earlier evaluation, and prune those whose losses add up to `spare` times that evaluation's
     /// budget.
-    Kept { predictors: Arc<Predictors>, spare: f64 },
+    Kept {
+        /// Those of the fit's anchor.
+        predictors: Arc<Predictors>,
+        /// The share of the anchor's budget that pruning them may add to the error.
+        spare: f64,
+    },
 }
 
 impl fmt::Display for Source {
@@ -133,6 +142,7 @@ impl fmt::Display for Source {
 }
 
 impl Source {
+    /// Whether the predictors come from an earlier evaluation.
     pub fn is_kept(&self) -> bool {
         matches!(self, Self::Kept { .. })
     }

@@ -28,10 +28,12 @@ pub struct Ordered {
 }
 
 impl Ordered {
+    /// These rows of a dataset.
     pub fn new(dataset: &Dataset, rows: Vec<u32>) -> Self {
         Self { sites: dataset.sites().select(&rows), rows: rows.into() }
     }
 
+    /// The memory that it holds now.
     pub fn heap_bytes(&self) -> usize {
         self.rows.heap_bytes() + self.sites.heap_bytes()
     }
@@ -47,6 +49,7 @@ impl Intact for Ordered {
 pub struct Curve(pub Vec<u32>);
 
 impl Curve {
+    /// It is found once, and cached with the problem.
     pub fn of(problem: &Problem) -> Arc<Self> {
         problem.cached(|_| true, || Self(geometry::curve_order(problem.dataset().sites())))
     }
@@ -93,6 +96,7 @@ pub struct Problem {
 
 /// What all else in a problem is worked out from.
 pub struct Source {
+    /// The rows as they were read, or as a model has placed them.
     pub dataset: Dataset,
     /// Only if it was loaded from its stored form.
     stored: OnceLock<Stored>,
@@ -154,9 +158,11 @@ impl Cached for Merging {
 
 /// What only a problem that was loaded from its stored form has.
 pub struct Stored {
+    /// The chunks that this node has fetched.
     pub fetched: Arc<Fetched>,
-    /// Each site's row in the uploaded file, and its value there.
+    /// Each site's row in the uploaded file.
     pub rows: Paged<u32>,
+    /// Each site's value.
     pub values: Paged<f64>,
     /// The sites of each span, and the frame round them.
     pub frames: Paged<(Range<usize>, Frame)>,
@@ -191,10 +197,12 @@ impl Problem {
         self.stored().is_some()
     }
 
+    /// What only a problem that was loaded from its stored form has.
     pub fn stored(&self) -> Option<&Stored> {
         self.source.stored.get()
     }
 
+    /// What all else in it is worked out from.
     pub fn source(&self) -> &Arc<Source> {
         &self.source
     }
@@ -288,6 +296,7 @@ impl Problem {
         Ok(Some(problem))
     }
 
+    /// The values and the basis of this mean. The last design is kept.
     pub fn design(&self, mean: &Mean, marks: &Marks) -> Result<Arc<Design>, MeanError> {
         let mut designs = lock(&self.designs);
         if let Some((_, design)) =

@@ -44,7 +44,7 @@ pub enum Places {
     /// The new sites that the request lists, if any.
     #[default]
     Listed,
-    /// The rows of another dataset. Each node [supplies](crate::Attempt::with_new_sites) them to its own attempt.
+    /// The rows of another dataset. Each node supplies them to its own attempt.
     Stored {
         /// The caller's name for it.
         dataset: u64,
@@ -96,7 +96,7 @@ pub struct Request {
     pub mean: Mean,
     /// Whether the likelihood is the restricted one (REML).
     pub restricted: bool,
-    /// New sites to predict at: up to [`MAX_NEW_SITES`](crate::MAX_NEW_SITES).
+    /// New sites to predict at: up to `MAX_NEW_SITES`.
     pub predict: Option<Arc<Columns>>,
     /// Whether to predict elsewhere instead.
     pub places: Places,

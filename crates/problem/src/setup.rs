@@ -28,14 +28,17 @@ pub const HIDDEN_NOISE: f64 = 1.0 / 16.0;
 /// The bits to which that method rounds the scales that make other noises equal.
 pub const SCALE_BITS: u32 = 20;
 
+/// One attempt's scaled matrix and its vectors: the data's, and then the probes.
 pub struct Setup {
     /// Scaled, see `exponent`.
     pub covariance: Arc<Covariance>,
+    /// The least and the usual noise of a site, scaled.
     pub noise: NoiseLevels,
     /// No entry is larger, except on the diagonal at sites with more than the usual noise: `sigma` of Lemma 25.
     pub diagonal: f64,
     /// On the dataset's rows, even if those are merged.
     pub design: Arc<Design>,
+    /// The model's random effects, scaled.
     pub effects: Effects,
     /// If the sites are stations.
     pub merged: Option<Merged>,
@@ -51,6 +54,7 @@ pub struct Setup {
     /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
     /// diagonal near 1, where every format has range to spare.
     exponent: i32,
+    /// How many probes the check takes.
     pub probes: Probes,
     /// Whether the pilot must do without the tile kernels, to say the same on every node.
     pub has_unlike_kernels: bool,
@@ -58,6 +62,7 @@ pub struct Setup {
     pub guess: Option<Guess>,
     /// Only if the attempt was tuned by an earlier evaluation.
     pub aims: Option<Aims>,
+    /// Whether the regressions choose their predictors, or take those that a fit has kept.
     pub predictors: Source,
     /// In a second pass, the first one's vectors, whose images follow the probes. Otherwise zero.
     pub deflated: usize,
@@ -262,7 +267,7 @@ impl Setup {
     }
 
     /// Whether the parameter at this place is a shift. The matrix does not depend on that, but its information is
-    /// [worked out](queries::ShiftSums) from that on the scale of the whole matrix. So the matrix stands in for its derivative.
+    /// worked out from that on the scale of the whole matrix. So the matrix stands in for its derivative.
     pub fn is_shift(&self, index: usize) -> bool {
         self.covariance.model().role(index) == Role::Shift
     }

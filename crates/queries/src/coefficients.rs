@@ -39,6 +39,7 @@ impl Coefficients {
         })
     }
 
+    /// Whether none of its numbers has overflowed.
     pub fn is_finite(&self) -> bool {
         self.covariance.iter().flatten().chain(&self.estimates).all(|number| number.is_finite())
     }

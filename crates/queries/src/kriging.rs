@@ -29,9 +29,13 @@ const BATCH: usize = 128;
 /// The sweep, and the class of the tiles that add up its results.
 #[derive(Clone)]
 pub struct Kriging {
+    /// The attempt's matrix and vectors.
     pub setup: Arc<Setup>,
+    /// The order in which the factor takes the sites.
     pub order: Arc<Ordered>,
+    /// Of the factor.
     pub tiling: Tiling,
+    /// The new sites.
     pub targets: Arc<Targets>,
 }
 
@@ -45,6 +49,7 @@ impl Kriging {
         (0..self.batches()).map(|batch| Class::Kriged.at([batch]))
     }
 
+    /// The receive budget below which one task's inputs may not fit.
     pub fn least_receive_bytes(&self) -> u64 {
         self.tiling.least_receive_bytes(self.width(0))
     }

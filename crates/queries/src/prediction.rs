@@ -21,7 +21,7 @@ pub struct Prediction {
     pub mean: Vec<f64>,
     /// Its mean squared error for the field, without the nugget. For a site that is left out, that of its measurement.
     pub variance: Vec<f64>,
-    /// The [summaries](super::Summaries) that were asked for, and those two on the scale of any transformation; by name.
+    /// The [summaries](problem::summaries::Summaries) that were asked for, and those two on the scale of any transformation; by name.
     pub further: Vec<(String, Vec<f64>)>,
     /// The draws at each site in turn, if any were asked for.
     pub draws: Vec<f64>,
@@ -73,6 +73,7 @@ impl Prediction {
 
 /// New sites, ready to predict at.
 pub struct Targets {
+    /// Placed as the dataset's are.
     pub sites: Sites,
     /// See [`Design::extend`].
     trend: Sealed<Vec<Vec<f64>>>,
@@ -87,6 +88,7 @@ impl Intact for Targets {
 }
 
 impl Targets {
+    /// Reads the new sites' columns, and checks them against the dataset and its mean.
     pub fn new(
         dataset: &Dataset,
         design: &Design,

@@ -64,8 +64,10 @@ pub enum Task {
 #[derive(Default)]
 #[expect(clippy::large_enum_variant, reason = "the graph keeps it in a box")]
 pub enum Open {
+    /// It has no entries yet.
     #[default]
     Unloaded,
+    /// It is taking its updates.
     Updating(Accumulator),
     /// With the precision that is to be tried next.
     Compressed(Unsolved, Precision),

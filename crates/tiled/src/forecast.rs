@@ -34,7 +34,9 @@ impl Machine {
 /// What a method expects an attempt to cost on one gang.
 #[derive(Clone, Copy, Debug)]
 pub struct Cost {
+    /// From start to verdict.
     pub seconds: f64,
+    /// Bytes sent between nodes.
     pub bytes_moved: f64,
     /// Memory to set aside, spread over the gang.
     pub bytes: f64,

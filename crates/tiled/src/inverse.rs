@@ -166,8 +166,11 @@ fn subtract<'a>(
 
 /// A block of `Y = A X`, whose probes are draws from the model. A last step reads that block of `X`.
 pub struct Drawn<S> {
+    /// Of the factor.
     pub tiling: Tiling,
+    /// How many vectors there are.
     pub vectors: usize,
+    /// The matrix that was factored.
     pub system: S,
 }
 

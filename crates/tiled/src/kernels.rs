@@ -147,7 +147,9 @@ pub(super) fn trsm(node: &Node, rule: &Rule, tile: Dense, diagonal: &Held, its_n
 
 /// A panel tile that has had all its updates.
 pub enum Unsolved {
+    /// With all its entries.
     Dense(Dense),
+    /// Compressed.
     LowRank(Factors),
 }
 

@@ -25,9 +25,11 @@ const CRITICAL_BAND: usize = 2;
 
 /// One solve with the factor: `L Z = B`, or `L' Z = B` if it runs backward. It may come in several batches of vectors.
 pub trait Sweep: Send + Sync + 'static {
-    /// The classes of its parts and of its blocks.
+    /// The class of its parts.
     const PART: Class;
+    /// The class of its blocks.
     const BLOCK: Class;
+    /// Whether it solves `L' Z = B`.
     const IS_BACKWARD: bool = false;
     /// Whether it runs behind the factorization, row by row. It then reads each tile of the factor exactly once,
     /// and takes the factor's checksum.
@@ -35,6 +37,7 @@ pub trait Sweep: Send + Sync + 'static {
     /// Whether `B` includes the matrix times the blocks of another sweep; see [`Self::multiply`].
     const MULTIPLIES: bool = false;
 
+    /// How many batches of vectors it has.
     fn batches(&self) -> usize {
         1
     }
@@ -120,6 +123,7 @@ impl<S: Sweep> Layout<S> {
 
 /// A part or a block that is being worked on.
 pub struct Block {
+    /// Its vectors, one to a row.
     pub vectors: Dense,
     /// Of the factor's tiles in this block's row.
     pub checksum: u64,

@@ -22,10 +22,12 @@ const STRIDE_BYTES: usize = 64 << 20;
 /// The precisions that a factor is made in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arithmetic {
+    /// Each strip of an update in the cheapest precision that will do.
     Mixed,
     /// Mixed, for a matrix of so many tiles that most vanish and the rest have low rank. Its tiles are in the
     /// [scattered](TileLevels::scattered) order, and are placed by region.
     Sparse,
+    /// Double throughout.
     Double,
 }
 
@@ -48,12 +50,14 @@ pub struct Tiling {
     pub stride: usize,
     /// A column is finished this many steps ahead of the updates of later ones.
     pub look_ahead: usize,
+    /// The precisions that the factor is made in.
     pub arithmetic: Arithmetic,
     /// Which row of the grid has each of the [`DISTRICTS`], if the factor is sparse.
     regions: Partition,
 }
 
 impl Tiling {
+    /// For a matrix of order `n`, in tiles of side `tile`.
     pub fn new(n: usize, tile: usize, nodes: usize, grid: Grid, arithmetic: Arithmetic) -> Self {
         let side = (SQUAD_BYTES / (12 * tile * tile)).isqrt().clamp(4, 8);
         let tiles = n.div_ceil(tile);

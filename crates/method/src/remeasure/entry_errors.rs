@@ -20,7 +20,9 @@ pub trait Exactly: System {
 
 /// A tile for each tile row `i`. After the total, step `1 + k` takes tile `(i, k)`.
 pub struct EntryErrors<S> {
+    /// Of the factor.
     pub tiling: Tiling,
+    /// The matrix that was factored.
     pub system: S,
 }
 

@@ -18,12 +18,15 @@ use super::{if_wanted, report};
 /// A tile for each block of `X`. After the total it takes itself, and then the half of the blocks that follow it
 /// round a ring, so that every pair is taken once.
 pub struct Forms {
+    /// The attempt's matrix and vectors.
     pub setup: Arc<Setup>,
+    /// The order in which the factor takes the sites.
     pub order: Arc<Ordered>,
     /// The class whose tiles are the blocks of `X`.
     pub solution: Class,
     /// Sites in a block.
     pub block: usize,
+    /// The width of the gang.
     pub nodes: usize,
 }
 

@@ -17,8 +17,10 @@ const COSTS: [f64; 2] = [1.6, 0.3];
 
 /// The tree whose regions are the spans of one order, less its padding. It does not depend on the gang.
 pub struct Regions {
+    /// The sites, in the factor's order.
     pub order: Arc<Ordered>,
     span: usize,
+    /// The far field's clusters of them.
     pub tree: Arc<Tree>,
 }
 

@@ -41,7 +41,7 @@ pub struct ByNugget {
     pub squared_norm: f64,
     /// `(Pi a)'(Pi b)`, for each two of the data's vectors.
     pub forms: Vec<f64>,
-    /// `(Pi a)' Pi (Pi b)`. In [`Means`] it is times their reference.
+    /// `(Pi a)' Pi (Pi b)`. In `Means` it is times their reference.
     pub cubes: Vec<f64>,
 }
 
@@ -151,6 +151,7 @@ impl Means {
 /// The stations of one attempt.
 #[derive(Clone)]
 pub struct Merged {
+    /// Which rows each station has.
     pub stations: Arc<Stations>,
     means: Arc<Sealed<Means>>,
     /// Every row's noise is this many times what `means` assumed. So means without known noise serve for any nugget.
@@ -175,6 +176,7 @@ impl Merged {
         Self { unit, ..self }
     }
 
+    /// The scaled noise of each station's mean.
     pub fn noise(&self) -> StationNoise {
         StationNoise { table: self.means.noise.clone(), factor: self.factor() }
     }
@@ -208,6 +210,7 @@ impl Merged {
         }
     }
 
+    /// What the rows' deviations from their stations' means add to the derivatives by the nugget.
     pub fn by_nugget(&self) -> ByNugget {
         let (ByNugget { trace, squared_norm, forms, cubes }, factor) = (&self.means.by_nugget, self.factor());
         ByNugget {

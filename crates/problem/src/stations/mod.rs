@@ -85,6 +85,7 @@ impl Stations {
         model.nugget() + self.second_least > LEAST_NOISE * model.sill()
     }
 
+    /// How many stations there are.
     pub fn count(&self) -> usize {
         self.starts.len() - 1
     }
@@ -99,6 +100,7 @@ impl Stations {
         self.rows(station).iter().copied().min().expect("a station has a row")
     }
 
+    /// The memory that it holds now.
     pub fn heap_bytes(&self) -> usize {
         let kept = self.kept.try_lock().ok().and_then(|kept| Some(kept.as_ref()?.1.heap_bytes()));
         size_of_val(&*self.rows)

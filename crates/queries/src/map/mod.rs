@@ -10,7 +10,7 @@
 //! | `MapBatch`  |                            | its node's `Solutions`          | a row of numbers for each target    |
 //! | `Map`       | batch                      | that batch                      | all rows, for the graph's last tile |
 //!
-//! On a stored problem a node collects only the [`parcels`] round its targets. `MapReads` lists those, and each parcel has a
+//! On a stored problem a node collects only the `parcels` round its targets. `MapReads` lists those, and each parcel has a
 //! `Digest` for the nodes that are far from it.
 //!
 //! Within a batch, `group` refines a `cover` of the `stations` by boxes. That gives `predictors`, with `quadrature` for
