@@ -14,6 +14,7 @@ pub struct ByPrecision {
 }
 
 impl std::ops::AddAssign for ByPrecision {
+    #[inline]
     fn add_assign(&mut self, Self { f64, f32, f16 }: Self) {
         *self = Self { f64: self.f64 + f64, f32: self.f32 + f32, f16: self.f16 + f16 };
     }

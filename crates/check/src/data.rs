@@ -24,6 +24,7 @@ impl DataRounding {
     }
 
     /// Counts an entry that is off by so many `roundoffs`, at a site with this `noise`.
+    #[inline]
     pub fn add(&mut self, vector: usize, roundoffs: f64, noise: f64) {
         match noise > self.most_noise {
             true => self.noisy[vector] += roundoffs * roundoffs / noise,

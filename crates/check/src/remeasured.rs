@@ -29,11 +29,13 @@ impl Parts {
     pub const DEFLATED: Self = Self(1);
 
     /// The trace that goes with the regressions of one level.
+    #[inline]
     pub fn level(level: usize) -> Self {
         Self(if level == 0 { 1 << 14 } else { 1 << (13 - level) })
     }
 
     /// The parts that are in either.
+    #[inline]
     pub fn with(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }
@@ -43,6 +45,7 @@ impl Parts {
     }
 
     /// Whether it has all the parts of `other`.
+    #[inline]
     pub fn has(self, other: Self) -> bool {
         self.0 & other.0 == other.0
     }

@@ -45,6 +45,7 @@ impl Within {
 
     /// Adds a term to `logdet`. It must be a logarithm that is good to one unit in its last place, of a number that was
     /// rounded once.
+    #[inline]
     pub fn add_logarithm(&mut self, term: f64) {
         self.logdet += term;
         self.logdet_size += 1.0 + 2.0 * term.abs();

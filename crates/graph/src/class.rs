@@ -139,6 +139,7 @@ pub type Ran = Result<Option<Finished>, Failure>;
 pub struct Finished(pub Summary, pub Option<Held>);
 
 /// Finishes a tile that is all summary.
+#[inline]
 pub fn announce(summary: Summary) -> Ran {
     Ok(Some(Finished(summary, None)))
 }
@@ -169,6 +170,7 @@ pub fn columns_in(form: &Form<Precision>, all: usize) -> usize {
 }
 
 /// The bytes of a tile in double.
+#[inline]
 pub fn doubles(rows: usize, cols: usize) -> u64 {
     Cast::size(rows, cols, Precision::F64) as u64
 }

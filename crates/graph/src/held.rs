@@ -40,6 +40,7 @@ impl Held {
     }
 
     /// The numbers, as they are held.
+    #[inline]
     pub fn numbers(&self) -> &Cast {
         match self {
             Self::Whole(original) => original.whole(),
@@ -57,6 +58,7 @@ impl Held {
     }
 
     /// The numbers in one precision, if this can give them.
+    #[inline]
     pub fn cast(&self, precision: Precision) -> Option<&Cast> {
         match self {
             Self::Whole(original) => original.cast(precision).ok(),

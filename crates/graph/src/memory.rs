@@ -227,6 +227,7 @@ thread_local! {
 
 /// For code that cannot fail, and is about to keep this much more beyond the end of its task. If the node is at its
 /// ceiling it unwinds, so call it with nothing half changed. Outside of a task it does nothing.
+#[inline]
 pub fn note_kept(bytes: usize) {
     UNNOTED.set(UNNOTED.get() + bytes as i64);
     if UNNOTED.get() >= BETWEEN_LOOKS {
@@ -238,6 +239,7 @@ pub fn note_kept(bytes: usize) {
 }
 
 /// Likewise for scratch memory, which is soon freed. All of it counts each time, as the allocator may not use it again.
+#[inline]
 pub fn note_scratch(bytes: usize) {
     if let Some(allowance) = WATCHED.with_borrow(Clone::clone) {
         allowance.check_for(bytes as u64).unwrap_or_else(|failure| resume_unwind(Box::new(failure)));
@@ -245,6 +247,7 @@ pub fn note_scratch(bytes: usize) {
 }
 
 /// The inverse of [`note_kept`].
+#[inline]
 pub fn note_freed(bytes: usize) {
     if WATCHED.with_borrow(Option::is_some) {
         UNNOTED.set(UNNOTED.get() - bytes as i64);

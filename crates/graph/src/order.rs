@@ -78,16 +78,19 @@ const WITHIN_STAGE: u32 = 52;
 
 impl Stage {
     /// A rank in this stage. The first two keys are tile indices, and the last is below `2^20`.
+    #[inline]
     pub fn rank(self, major: usize, minor: usize, least: usize) -> u64 {
         (self as u64) << WITHIN_STAGE | (major as u64) << 36 | (minor as u64) << 20 | least as u64
     }
 
     /// The rank of its first tile.
+    #[inline]
     pub fn start(self) -> u64 {
         self.rank(0, 0, 0)
     }
 
     /// The first rank after it.
+    #[inline]
     pub fn end(self) -> u64 {
         self.start() + (1 << WITHIN_STAGE)
     }

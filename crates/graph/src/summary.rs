@@ -78,6 +78,7 @@ impl Summary {
     }
 
     /// What the tile adds to the check's sums.
+    #[inline]
     pub fn sums(&self) -> Option<&Arc<Sealed<Sums>>> {
         match self {
             Self::Sums(sums) | Self::Checksummed { sums, .. } => Some(sums),
@@ -126,6 +127,7 @@ impl Patch {
     }
 
     /// For each block, where its quads are among those of the patch's cells.
+    #[inline]
     pub fn places(&self) -> impl Iterator<Item = Vec<usize>> {
         let place = |&quad: &u32| {
             let cell = self.cells.binary_search(&(quad / QUADS_IN_PANEL as u32)).expect("it is listed");

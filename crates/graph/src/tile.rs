@@ -144,11 +144,13 @@ impl Tile {
     }
 
     /// The tile with the same class and indices in the other pass.
+    #[inline]
     pub fn of_other_pass(self) -> Self {
         Self { is_second: !self.is_second, ..self }
     }
 
     /// Whether it only serves a gradient or a prediction, so that no probe vouches for what it reads.
+    #[inline]
     pub(super) fn lacks_witness(self) -> bool {
         use Class::*;
         match (self.class, self.indices()) {

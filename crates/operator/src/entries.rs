@@ -18,6 +18,7 @@ pub struct Entries {
 
 impl Entries {
     /// The squares between cell `a` and the cells from `b` on.
+    #[inline]
     pub fn generate(&self, a: usize, b: usize, squares: &mut [Square]) {
         let (panel, n) = (squares.as_flattened_mut(), self.order.rows.len());
         let (rows, columns) = (a * PANEL..(a + 1) * PANEL, b * PANEL..b * PANEL + panel.len());

@@ -49,6 +49,7 @@ impl Partition {
     }
 
     /// The node that has a unit.
+    #[inline]
     pub fn node_of(&self, unit: usize) -> usize {
         match &self.ends {
             Some(ends) => ends.partition_point(|&end| usize::from(end) <= unit),

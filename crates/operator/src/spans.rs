@@ -31,11 +31,13 @@ impl Spans {
     }
 
     /// How many spans there are.
+    #[inline]
     pub fn count(&self) -> usize {
         self.sites.div_ceil(self.size)
     }
 
     /// The sites of a span.
+    #[inline]
     pub fn range(&self, span: usize) -> Range<usize> {
         span * self.size..self.sites.min((span + 1) * self.size)
     }
@@ -48,6 +50,7 @@ impl Spans {
 
     /// A node has a stretch of spans, so that most of their neighbours are its own. If it is lost, the stretch is cut into
     /// shorter ones for its heirs. Strand 0 is left for the tiles that belong to the node as a whole.
+    #[inline]
     pub fn home(&self, span: usize) -> Home {
         let node = self.partition.node_of(span);
         let stretch = self.partition.stretch(node);

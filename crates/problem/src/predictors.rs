@@ -143,6 +143,7 @@ impl fmt::Display for Source {
 
 impl Source {
     /// Whether the predictors come from an earlier evaluation.
+    #[inline]
     pub fn is_kept(&self) -> bool {
         matches!(self, Self::Kept { .. })
     }

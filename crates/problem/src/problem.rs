@@ -62,6 +62,7 @@ impl Cached for Curve {
 }
 
 impl std::borrow::Borrow<Sites> for Ordered {
+    #[inline]
     fn borrow(&self) -> &Sites {
         &self.sites
     }
@@ -219,6 +220,7 @@ impl Problem {
     }
 
     /// The data, as uploaded.
+    #[inline]
     pub fn dataset(&self) -> &Dataset {
         &self.source.dataset
     }

@@ -255,6 +255,7 @@ impl Setup {
     }
 
     /// The noise of a site, if it is above the [diagonal](Self::diagonal) of the usual ones.
+    #[inline]
     pub fn large_noise(&self, order: &Ordered, site: usize) -> Option<f64> {
         let noise = (site < order.rows.len()).then(|| self.covariance.noise(&order.sites, site).hi);
         noise.filter(|&noise| noise > self.diagonal)
@@ -301,6 +302,7 @@ impl Setup {
     }
 
     /// What a scaled value of 1 is in the data's units.
+    #[inline]
     pub fn unit(&self) -> f64 {
         2_f64.powi(self.exponent)
     }
@@ -311,16 +313,19 @@ impl Setup {
     }
 
     /// The values, one more for each level of the effects and each term of the mean, and one for the gradient by a shift.
+    #[inline]
     pub fn data_vectors(&self) -> usize {
         self.design.vectors().len()
     }
 
     /// The data's vectors and the probes, and any that are deflated.
+    #[inline]
     pub fn vectors(&self) -> usize {
         self.data_vectors() + self.probes.count + self.deflated
     }
 
     /// How many panels all the vectors take.
+    #[inline]
     pub fn panels(&self) -> usize {
         self.vectors().div_ceil(PANEL)
     }
@@ -331,11 +336,13 @@ impl Setup {
     }
 
     /// An entry of one of the data's vectors. The first is scaled to go with the matrix. Padding has zeros.
+    #[inline]
     pub fn value(&self, order: &Ordered, vector: usize, site: usize) -> f64 {
         order.rows.get(site).map_or(0.0, |&row| self.value_in_row(vector, row))
     }
 
     /// The same, by the row of the dataset, or by the station if rows are merged.
+    #[inline]
     pub fn value_in_row(&self, vector: usize, row: u32) -> f64 {
         if let Some(merged) = &self.merged {
             return merged.mean(vector, row as usize);

@@ -79,6 +79,7 @@ impl<S> Cholesky<S> {
     }
 }
 
+#[inline]
 fn l(i: usize, j: usize) -> Tile {
     Class::Factor.at([i, j])
 }

@@ -62,6 +62,7 @@ pub fn add_to<S: Differentiable>(
     measured
 }
 
+#[inline]
 fn u(i: usize, j: usize) -> Tile {
     Class::Inverse.at([i, j])
 }

@@ -105,6 +105,7 @@ fn dense_terms<'a>(
 }
 
 /// The form that gives just this precision of a tile.
+#[inline]
 pub(super) fn form(precision: Precision, kept: Precision) -> Form<Precision> {
     if precision == kept { Form::Whole } else { Form::Narrowed(precision) }
 }
@@ -118,6 +119,7 @@ fn forms(parts: &Parts, tile: &Norms) -> impl Iterator<Item = Form<Precision>> {
     narrowed.map(Form::Narrowed).chain(whole.then_some(Form::Whole))
 }
 
+#[inline]
 fn operand(forms: &[Held], precision: Precision) -> &Cast {
     forms.iter().find_map(|held| held.cast(precision)).expect("the plan reads each precision that it uses")
 }
@@ -212,6 +214,7 @@ fn keep(node: &Node, rule: &Rule, norms: Norms, tile: Original) -> Ran {
 }
 
 /// The most that a copy of a tile of the factor takes. A whole one keeps the narrowings that its readers make of it.
+#[inline]
 pub(crate) fn copy_bytes(
     rule: &Rule,
     [rows, cols]: [usize; 2],

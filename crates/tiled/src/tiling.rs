@@ -89,11 +89,13 @@ impl Tiling {
     }
 
     /// Tiles along one side.
+    #[inline]
     pub fn tiles(&self) -> usize {
         self.n.div_ceil(self.tile)
     }
 
     /// The rows of the matrix that are in tile row `t`.
+    #[inline]
     pub fn rows(&self, t: usize) -> Range<usize> {
         t * self.tile..self.n.min((t + 1) * self.tile)
     }
@@ -109,6 +111,7 @@ impl Tiling {
     }
 
     /// Where tile `(i, j)` lives. Columns are always dealt in turn.
+    #[inline]
     pub fn home(&self, i: usize, j: usize) -> Home {
         Home { strand: i / self.grid.rows, ..self.grid.home(self.grid_row(i), j) }
     }
@@ -145,12 +148,14 @@ impl Tiling {
     }
 
     /// The rank of tile `(i, j)` of the factor. The ranks just before and after are free for tiles that go with it.
+    #[inline]
     pub fn rank(&self, [i, j]: [usize; 2]) -> u64 {
         Stage::Factor.rank(j / self.window, i, 3 * j + 1)
     }
 
     /// The oldest squad goes first, and in a squad the earliest `turn`, so that its tiles want the same copies at
     /// the same time.
+    #[inline]
     pub(crate) fn routine_priority(&self, [i, j]: [usize; 2], turn: usize) -> u64 {
         let squad = self.squad_rows * self.grid.rows;
         ROUTINE + Stage::Factor.rank(j / self.window, i / squad * squad, turn)
@@ -162,12 +167,14 @@ impl Tiling {
     }
 
     /// The share of the factorization that is done when column `j` is reached.
+    #[inline]
     pub fn progress(&self, j: usize) -> f64 {
         1.0 - (1.0 - j as f64 / self.tiles() as f64).powi(2)
     }
 }
 
 /// The indices of a range that fall to `place` of `period`.
+#[inline]
 fn cyclic(range: Range<usize>, place: usize, period: usize) -> impl Iterator<Item = usize> {
     (range.start + (place + period - range.start % period) % period..range.end).step_by(period)
 }

@@ -182,6 +182,7 @@ impl Merged {
     }
 
     /// The mean of one of the data's vectors at a station.
+    #[inline]
     pub fn mean(&self, vector: usize, station: usize) -> f64 {
         self.means.vectors[vector][station] * self.scale_of(vector)
     }
@@ -247,6 +248,7 @@ impl Merged {
     }
 
     /// What leave-one-out needs to know of each of a station's [rows](Stations::rows).
+    #[inline]
     pub fn members(&self, design: &Design, station: usize) -> Vec<Member> {
         let (rows, weights) =
             (self.stations.rows(station), self.stations.weights(station, self.means.nugget));

@@ -91,6 +91,7 @@ impl Stations {
     }
 
     /// The dataset's rows that make one station.
+    #[inline]
     pub fn rows(&self, station: usize) -> &[u32] {
         &self.rows[self.range(station)]
     }
