@@ -263,8 +263,6 @@ mod tests {
     use problem::request::Request;
 
     use super::*;
-    use crate::{Attempt, Request};
-    use problem::predictors::{Predictors, Source};
 
     /// Kept predictors fix which blocks are mixed, so one model may have two bases.
     #[test]
