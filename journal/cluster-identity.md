@@ -39,6 +39,7 @@ None of these was built.
 
 - *A recovery that was refused stays refused, since it needs its other voters.* They can all be empty nodes. The old wait for every seed had covered the next start. The objection is now kept on disk.
 - *Erasing unknown files is safe once the key is checked.* A node whose ledger cannot be opened may hold a longer log than a recovery kept. It erases only condemned files until it has read its folder.
+- *A new token file is enough.* An operator who copies only the new key leaves the old token in force. The token that `init` writes now names its cluster too. One made by hand cannot be checked.
 - *A refused start changes nothing.* It left a blank ledger, which `cholla init` then refused. A service that is started too early does just that.
 - *`cholla up` can grow its cluster before it starts the nodes.* If they then fail on a bad flag, the folder must still serve one node. A first log that has had no leader can be begun again.
 

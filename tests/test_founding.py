@@ -225,6 +225,11 @@ def test_no_key_token_or_log_is_used_for_a_second_cluster(tmp_path):
         assert files() == before and not list(tmp_path.glob("second-data/*"))
 
     assert init(**second).returncode == 0
+    node = ["node", "--data", tmp_path / "second-data", "--listen", free_address(), "--http", free_address()]
+    for key, token, complaint in ("second-key", "token", "token is of another"), ("second-token", "second-key", "whole key"):
+        done = cholla(*node, "--secret-file", tmp_path / key, "--token-file", tmp_path / token, timeout=60)
+        assert done.returncode == 1 and complaint in done.stderr
+
     key = ["key", "--data", tmp_path / "data", "--secret-file"]
     assert "the key of another cluster" in cholla(*key, tmp_path / "second-key").stderr
     printed(*key, tmp_path / "new-key")

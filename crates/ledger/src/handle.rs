@@ -111,6 +111,9 @@ impl Ledger {
     /// Waits until this node is a member, the cluster takes writes, and a vote of this node's can be counted on.
     pub async fn ready(&self) {
         drop(self.assignments().wait_for(|assignments| assignments.me.is_some()).await);
+        while self.is_taking_its_seat() {
+            sleep(self.context.config.tick() / 16).await;
+        }
         while self.read(Query::TakesWrites).await != Ok(Reply::Flag(true)) || self.is_taking_its_seat() {
             sleep(self.context.config.tick()).await;
         }

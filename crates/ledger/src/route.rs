@@ -15,9 +15,9 @@ use record::state::{Outcome, Ticket};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::Error;
 use crate::context::Context;
 use crate::wire::{Answer, Beat, Call, Request};
+use crate::{Error, seat};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 /// Some networks forget a path after half a minute, and are then slow to find it again.
@@ -110,6 +110,7 @@ impl Router {
                 tokio::select! {
                     () = sleep(jittered) => {}
                     _ = proven.changed() => {}
+                    () = seat::next_election(&self.context) => pause = FIRST_PAUSE,
                 }
                 pause = longest_pause.min(pause * 2);
             }

@@ -18,6 +18,17 @@ pub enum Error {
         "--secret-file or CHOLLA_SECRET does not hold a whole key; copy the file that `cholla init` wrote"
     )]
     BrokenKey,
+    /// Clients of one cluster would be answered by another.
+    #[error(
+        "the key is of cluster {key}, and the operator's token is of another, {token}; copy both of the files that \
+         `cholla init` or `cholla restore` wrote, or give every node a new random token"
+    )]
+    TokenOfAnother {
+        /// The key's cluster.
+        key: ledger::ClusterId,
+        /// The token's.
+        token: ledger::ClusterId,
+    },
     /// The node listens on every interface, and does not say which to dial.
     #[error("other nodes cannot dial {0}; give --advertise HOST:PORT")]
     Unadvertised(std::net::SocketAddr),

@@ -1,9 +1,11 @@
-//! A cluster's key, as it is written in a node's secret file: `cholla-key-ID-SECRET`.
+//! A cluster's key and its operator's token, as they are written in a node's files: `cholla-key-ID-SECRET` and
+//! `cholla-token-ID-SECRET`. A token may also be any secret of the operator's choice.
 
 use ledger::ClusterId;
 use transport::SHORTEST_SECRET;
 
 const PREFIX: &str = "cholla-key-";
+const TOKEN_PREFIX: &str = "cholla-token-";
 
 /// What a secret file holds.
 pub struct Key {
@@ -14,14 +16,12 @@ pub struct Key {
 }
 
 impl Key {
-    /// `None` if the text is too short for a secret, or begins like a key and is none.
+    /// `None` if the text is too short for a secret, is a token, or begins like a key and is none.
     pub fn parse(text: &str) -> Option<Self> {
         let (cluster, secret) = match text.trim().strip_prefix(PREFIX) {
+            None if cluster_of_token(text.trim()).is_some() => return None,
             None => (None, text.trim()),
-            Some(rest) => {
-                let (id, secret) = rest.split_once('-').filter(|(id, _)| id.len() == 16)?;
-                (Some(ClusterId(u64::from_str_radix(id, 16).ok()?)), secret)
-            }
+            Some(rest) => split(rest).map(|(cluster, secret)| (Some(cluster), secret))?,
         };
         (secret.trim().len() >= SHORTEST_SECRET).then(|| Self { cluster, secret: secret.to_owned() })
     }
@@ -30,6 +30,21 @@ impl Key {
     pub fn line(cluster: ClusterId, secret: &str) -> String {
         format!("{PREFIX}{cluster}-{secret}\n")
     }
+}
+
+/// An operator's token that no node of another cluster will start with.
+pub fn draw_token(cluster: ClusterId) -> String {
+    format!("{TOKEN_PREFIX}{cluster}-{}", draw_secret())
+}
+
+/// The cluster that a token was [drawn](draw_token) for.
+pub fn cluster_of_token(token: &str) -> Option<ClusterId> {
+    split(token.strip_prefix(TOKEN_PREFIX)?).map(|(cluster, _)| cluster)
+}
+
+fn split(id_and_secret: &str) -> Option<(ClusterId, &str)> {
+    let (id, secret) = id_and_secret.split_once('-').filter(|(id, _)| id.len() == 16)?;
+    Some((ClusterId(u64::from_str_radix(id, 16).ok()?), secret))
 }
 
 /// 256 random bits, for a key's secret or an operator's token.

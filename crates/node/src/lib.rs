@@ -35,7 +35,7 @@ pub(crate) use blocking::{blocking, interruptible};
 pub use error::Error;
 pub use folder::make_private;
 pub use host::{affords_huge_pages, cores, usable_memory};
-pub use key::{Key, draw_secret};
+pub use key::{Key, cluster_of_token, draw_secret, draw_token};
 pub use memory::{Budget, Excess};
 pub use options::{Options, USUAL_NETWORK_RATE, parse_size};
 pub use parts::Node;

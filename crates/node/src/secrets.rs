@@ -5,7 +5,7 @@ use std::path::Path;
 use ledger::{ClusterId, Credential, Digest};
 use transport::SHORTEST_SECRET;
 
-use super::{Error, Key, Options, draw_secret};
+use super::{Error, Key, Options, cluster_of_token, draw_secret};
 
 /// A hash of the code that nodes must agree on. It is no secret.
 pub const BUILD: &str = env!("CHOLLA_BUILD");
@@ -22,6 +22,11 @@ impl Secrets {
         let key = key.map(|text| Key::parse(&text).ok_or(Error::BrokenKey)).transpose()?;
         let token = read(options.token_file.as_deref(), "CHOLLA_TOKEN")?;
         let token = token.filter(|token| token.len() >= SHORTEST_SECRET).ok_or(Error::NoToken)?;
+        if let (Some(key), Some(token)) = (key.as_ref().and_then(|key| key.cluster), cluster_of_token(&token))
+            && key != token
+        {
+            return Err(Error::TokenOfAnother { key, token });
+        }
         let secret = key.as_ref().map_or(&token, |key| &key.secret);
         let token_key = blake3::derive_key("cholla issued tokens", secret.as_bytes());
         Ok(Self { key, operator: Self::hash(&token).into(), token_key })

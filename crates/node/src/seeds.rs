@@ -27,7 +27,12 @@ pub struct Seeds(Vec<(String, Vec<SocketAddr>)>);
 
 impl Seeds {
     /// A name that has not resolved within `patience` is left for later: a lost machine's may have gone with it.
-    pub async fn look_up(names: &[String], patience: Duration) -> Result<Self, Error> {
+    /// Neither an address nor the node's `own` name, which has been resolved already, can be late.
+    pub async fn look_up(
+        names: &[String],
+        own: (&str, SocketAddr),
+        patience: Duration,
+    ) -> Result<Self, Error> {
         let first_addresses = async |name: &String| match timeout(patience, addresses_of(name))
             .await
             .unwrap_or(Err(io::ErrorKind::TimedOut.into()))
@@ -36,7 +41,7 @@ impl Seeds {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                 Err(Error::doing(format!("resolve {name} as HOST:PORT"))(error))
             }
-            Err(_) => Ok((name.clone(), Vec::new())),
+            Err(_) => Ok((name.clone(), Vec::from_iter((name == own.0).then_some(own.1)))),
         };
         join_all(names.iter().map(first_addresses)).await.into_iter().collect::<Result<_, _>>().map(Self)
     }
@@ -94,6 +99,9 @@ pub fn address_of(name: &str) -> io::Result<SocketAddr> {
 }
 
 async fn addresses_of(name: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = name.parse() {
+        return Ok(vec![address]);
+    }
     let name = name.to_owned();
     let mut addresses = Vec::from_iter(blocking(move || name.to_socket_addrs()).await?);
     // A host with both kinds of address advertises the one of IPv4.

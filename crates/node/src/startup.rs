@@ -50,8 +50,9 @@ pub async fn start(
         return Err(Error::Unadvertised(listen));
     }
     let budget = host::budget(options.memory, options.receive_budget)?;
+    let own_name = options.advertise.as_ref().unwrap_or(&options.listen);
     // A silent name server takes longer to give up than a recovered node listens for survivors.
-    let seeds = Seeds::look_up(&options.seeds, failure_timeout / 4).await?;
+    let seeds = Seeds::look_up(&options.seeds, (own_name, address), failure_timeout / 4).await?;
     let has_distant_seeds = seeds.addresses().iter().any(|seed| !seed.ip().is_loopback());
     if listen.ip().is_unspecified() && address.ip().is_loopback() && has_distant_seeds {
         return Err(Error::AdvertisesLoopback(address));

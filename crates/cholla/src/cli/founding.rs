@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use api::Error;
 use itertools::Itertools;
 use ledger::{ClusterId, Holding, LEDGER_FILE};
-use node::{Key, draw_secret};
+use node::{Key, draw_secret, draw_token};
 use serde_json::json;
 
 use super::output::{Failure, Output, count};
@@ -131,7 +131,9 @@ impl NewCluster {
     /// overwritten, since it may hold the only key of another cluster.
     fn with_key_and_token(&self, id: ClusterId, commit: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let key = self.key_file.iter().map(|path| (path, Key::line(id, &draw_secret())));
-        let token = self.token_file.iter().map(|path| (path, draw_secret() + "\n"));
+        // A cluster of one gets another id when it grows, and keeps its token.
+        let draw = || if self.key_file.is_some() { draw_token(id) } else { draw_secret() };
+        let token = self.token_file.iter().map(|path| (path, draw() + "\n"));
         let mut made = Vec::new();
         let written = key.chain(token).try_for_each(|(path, line)| {
             let draft = draft_beside(path, &line);

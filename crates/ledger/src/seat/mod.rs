@@ -106,6 +106,21 @@ pub fn is_being_taken(context: &Context) -> bool {
     is_named && !is_seated && context.store.lock().is_some()
 }
 
+/// Returns when this node, as a voter that knows of no leader, learns of one.
+pub async fn next_election(context: &Context) {
+    let voter =
+        context.voter.subscribe().wait_for(Option::is_some).await.ok().and_then(|voter| voter.clone());
+    if let Some(voter) = voter.filter(|voter| voter.leader().is_none()) {
+        let mut metrics = voter.raft.server_metrics();
+        while metrics.changed().await.is_ok() {
+            if voter.leader().is_some() {
+                return;
+            }
+        }
+    }
+    std::future::pending().await
+}
+
 /// Keeps the seat until the node stops. The task ends when the store is closed.
 pub fn start(context: &Arc<Context>, Folder { store, .. }: Folder) -> JoinHandle<()> {
     // Before any question is answered, so that a node that remembers a cluster never says it is blank.

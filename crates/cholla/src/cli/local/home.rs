@@ -32,6 +32,9 @@ impl Home {
     /// Founds the cluster if it is new, grows it if it was one node, and gives it a key if it has none.
     pub fn make_ready(&self) -> io::Result<()> {
         let (first, others) = (&self.folders[0], &self.folders[1..]);
+        if self.seeds.is_empty() {
+            return Ok(());
+        }
         if self.folders.iter().all(|folder| is_empty(folder)) {
             return self.with_new_key()?.found(first);
         }
@@ -76,7 +79,11 @@ impl Home {
         })
     }
 
+    /// Removes the key, and a token that goes only with that key.
     fn with_new_key(&self) -> io::Result<NewCluster> {
+        if fs::read_to_string(&self.token_file).is_ok_and(|token| node::cluster_of_token(&token).is_some()) {
+            fs::remove_file(&self.token_file)?;
+        }
         remove_if_there(&self.key_file)?;
         let key_file = (self.seeds.len() > 1).then(|| self.key_file.clone());
         Ok(NewCluster { voters: self.seeds.clone(), key_file, token_file: None })

@@ -126,10 +126,12 @@ impl Cluster {
                 ("--data", data.display().to_string()),
                 ("--listen", cluster.ports.node(index).to_string()),
                 ("--http", http.to_string()),
-                ("--seeds", seeds.join(",")),
                 ("--token-file", token_file.display().to_string()),
             ] {
                 command.extend([flag.into(), value]);
+            }
+            if !seeds.is_empty() {
+                command.extend(["--seeds".into(), seeds.join(",")]);
             }
             command.extend(key_file.iter().flat_map(|file| ["--secret-file".into(), file.clone()]));
             let zone = zones.map(|zones| format!("zone-{}", index % usize::from(zones)));

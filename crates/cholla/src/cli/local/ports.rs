@@ -57,6 +57,11 @@ impl Ports {
         Ok(self)
     }
 
+    /// For a cluster that is never started again. A single node then founds itself, which is quicker.
+    pub fn without_a_sole_seed(self) -> Self {
+        Self { seeds: if self.nodes == 1 { 0 } else { self.seeds }, ..self }
+    }
+
     pub fn nodes(&self) -> usize {
         self.nodes
     }

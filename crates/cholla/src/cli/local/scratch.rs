@@ -44,7 +44,8 @@ impl ScratchCluster {
     pub async fn start(nodes: usize, flags: &[String]) -> Result<(Self, Client), Error> {
         let (keeper, lease, dir) = lease_folder().map_err(cannot("make a temporary folder"))?;
         let (tethered, tether) = io::pipe().map_err(cannot("make a pipe"))?;
-        let cluster = Cluster::spawn(&dir, Ports::default().claim(nodes)?, None, flags, |node| {
+        let ports = Ports::default().claim(nodes)?.without_a_sole_seed();
+        let cluster = Cluster::spawn(&dir, ports, None, flags, |node| {
             node.arg("--tethered").stdin(tethered.try_clone()?).stdout(lease.try_clone()?);
             Ok(())
         })?;
