@@ -42,7 +42,7 @@ pub fn grow(dir: &Path, cluster: ClusterId, voters: &[SocketAddr]) -> io::Result
                  `cholla recover` names new voters for one that has lost its own",
             ));
         }
-        applied.state.mark_unreplicated();
+        applied.state.prepare_to_grow();
         restart_history(store, applied, Lineage::new(cluster), voters).await.map(drop)
     })
 }

@@ -277,8 +277,10 @@ impl State {
         self.set_voters(voters.iter().copied().collect());
     }
 
-    /// For a record that no second node has ever had, whichever voters it names.
-    pub fn mark_unreplicated(&mut self) {
+    /// For a record that no second node has ever had, whichever voters it names. Its node was stopped on purpose, so
+    /// that is no loss.
+    pub fn prepare_to_grow(&mut self) {
+        Vec::from_iter(self.members.keys().copied()).into_iter().for_each(|member| self.depart(member));
         self.replicated = false;
     }
 
