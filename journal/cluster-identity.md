@@ -23,6 +23,19 @@ The fact is stated once, and compared.
 Gone are halting, the fingerprints of seeds, the branches of a sole voter, the descent of copies, the file `found`, and the list of forgotten files.
 [What remains impossible](../docs/promises.md#what-no-design-can-prevent) is among the promises.
 
+## What a start costs
+
+Seconds until a local cluster takes work: the median and the worst of five alternating runs, on a machine with two or three times as many busy threads as cores.
+
+| Nodes | A session's cluster: ff42fc08 | now | A new `cholla up`: ff42fc08 | now |
+|---|---|---|---|---|
+| 1 | 0.26, 0.30 | 0.25, 0.36 | 1.87, 2.03 | 0.32, 0.35 |
+| 3 | 0.65, 0.74 | 0.43, 1.12 | 2.11, 2.37 | 0.60, 1.11 |
+| 12 | 1.14, 1.38 | 0.78, 0.85 | 2.91, 3.05 | 0.96, 1.58 |
+
+`cholla up` no longer listens 1.5 s for a cluster that it has forgotten. Founding by a command takes 15 syncs, and by itself made a session's cluster 0.07 s slower.
+Three small changes, measured only together, won that back: a single scratch node founds itself, a voter joins as soon as it hears of an election, and readiness is polled more often.
+
 ## Options that lost
 
 None of these was built.
