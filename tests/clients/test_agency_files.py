@@ -161,6 +161,24 @@ def test_an_upload_is_guarded_too(name, words, cluster):
     assert cluster.request("POST", "/v1/datasets?missing=none", contents)["n"] == contents.count(b"\n") - 1
 
 
+def test_a_code_in_an_uploads_other_column_refuses_only_what_uses_that(cluster):
+    contents, mean = (FILES / "code-in-covariate.csv").read_bytes(), {"covariates": ["height"]}
+    fit = cluster.new_fit(dataset := cluster.upload(contents))
+    assert cluster.evaluate(fit, POINT)["state"] == "saved"
+    with pytest.raises(Refused, match="-9999"):
+        cluster.evaluate(fit, POINT, mean=mean)
+    with pytest.raises(Refused, match="-9999"):
+        cluster.request("POST", "/v1/fits", {"dataset": dataset, "optimize": {"mean": mean}})
+    cluster.request("POST", "/v1/datasets?missing=none", contents)
+    assert cluster.evaluate(fit, POINT, mean=mean)["loglik"] == pytest.approx(-80.4918481, rel=2e-8)
+
+
+def test_a_frame_of_sites_is_in_degrees_if_it_is_so_named(connection):
+    table = pd.read_csv(FILES / "stations.csv")
+    model = cholla.Model.from_arrays(table[["lon", "lat"]], table.value, cluster=connection)
+    assert model.loglik(POINT) == pytest.approx(STATIONS, rel=2e-8)
+
+
 def test_parquet_is_verified_and_keeps_its_microseconds(cluster, connection, run, r_library, tmp_path):
     table = pd.read_csv(FILES / "stations.csv")
     table.to_parquet(flipped := tmp_path / "flipped.parquet", compression=None, write_page_checksum=True)

@@ -11,6 +11,7 @@ from dataclasses import replace
 from datetime import datetime
 
 import openpyxl
+import pandas as pd
 import pytest
 from asking import FILES, Question, at_the_shell, in_python, in_r
 
@@ -47,6 +48,7 @@ def workbook(rows):
     for row in [["Annual report"], [], *changed(rows, r"\d{4}-.*", datetime.fromisoformat)]:
         book.active.append([None, *(float(it) if re.fullmatch(r"[\d.]+", str(it)) else it for it in row)])
     book.create_sheet("empty")
+    book.create_sheet("Read me", 0).append(["Version", 2])
     book.save(file)
     return file.getvalue()
 
@@ -109,7 +111,18 @@ def questions(tmp_path_factory):
             contents, path = save(rows), folder / f"{way} {sample.file}"
             path.write_bytes(contents if isinstance(contents, bytes) else contents.encode())
             questions[path.name] = replace(sample, file=path)
-    return questions
+    # The last sample has times of day.
+    apart = text(dates(rows, "%d-%m-%Y|%H:%M")).replace("|", ",").replace("when", "date,hour")
+    (path := folder / "apart.csv").write_text(apart)
+    return questions | {"apart": replace(sample, file=path, time="date,hour")}
+
+
+def test_the_date_and_the_time_may_be_two_columns(questions, cluster, connection, run, r_library, tmp_path):
+    question = questions["apart"]
+    question.check(at_the_shell(question, cluster))
+    for read in str, pd.read_csv, lambda path: pd.read_csv(path, parse_dates=["date"], dayfirst=True):
+        question.check(in_python(question, connection, read))
+    question.check(in_r({"apart": question}, cluster, run, r_library, tmp_path, "read.csv")["apart"])
 
 
 @pytest.mark.parametrize("way", WAYS)

@@ -167,6 +167,9 @@ pub struct Token {
     pub revoked: bool,
 }
 
+/// The columns of a dataset in which its upload found codes for gaps, each with the refusal for a request that uses it.
+pub type Doubts = Vec<(String, String)>;
+
 /// A dataset's file, already synced to the disks of `holders`.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Upload {
@@ -195,6 +198,9 @@ pub struct Upload {
     /// It is wanted only until this loan ends.
     #[serde(default)]
     pub loan: Option<LoanId>,
+    /// Nothing if the file was not read. A dataset that its owner has already can lose its doubts, but gains none.
+    #[serde(default)]
+    pub doubts: Option<Doubts>,
 }
 
 /// A recorded dataset, and where its file can be had.
@@ -222,6 +228,9 @@ pub struct Dataset {
     pub sources: Vec<Peer>,
     /// Those of them that have found their copy damaged or missing, and have not replaced it yet.
     pub unsound: Vec<Peer>,
+    /// Why some of its columns may not be used.
+    #[serde(default)]
+    pub doubts: Doubts,
 }
 
 impl Dataset {
@@ -259,6 +268,9 @@ pub struct Fit {
     /// Whether labels that may be one or two are refused. A file that an earlier release recorded is read as it was.
     #[serde(default)]
     pub checks_labels: bool,
+    /// Why some columns of its dataset may not be used.
+    #[serde(default)]
+    pub doubts: Doubts,
     /// What the optimizer is to do, or `None` if the owner submits the evaluations.
     pub spec: Option<Bytes>,
     /// The member that runs the optimizer now.

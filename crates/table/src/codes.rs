@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use crate::error::Sighting;
 
-/// Numbers are counted in bins of half an octave, from 2^-64 to 2^192, for each sign.
-const BINS: usize = 512;
+/// Numbers are counted in bins of half an octave, from 1 to 2^128, for each sign.
+const BINS: usize = 256;
 
 /// The usual codes, by bin.
 static CODES: LazyLock<Vec<Vec<f64>>> = LazyLock::new(|| {
@@ -17,7 +17,8 @@ static CODES: LazyLock<Vec<Vec<f64>>> = LazyLock::new(|| {
         let nines = |fraction| format!("{}.{}", "9".repeat(whole), "9".repeat(fraction));
         sizes.extend((0..=4).filter_map(|fraction| nines(fraction).parse::<f64>().ok()));
     }
-    let only_negative = [-9.99, -9.999, -200.0, -777.0, -888.0, -998.0, -1111.0, -6999.0, -9900.0, -9998.0];
+    let only_negative =
+        [-9.0, -9.99, -9.999, -200.0, -777.0, -888.0, -998.0, -1111.0, -6999.0, -9900.0, -9998.0];
     let mut codes = vec![Vec::new(); 2 * BINS];
     for code in sizes.into_iter().flat_map(|size| [size, -size]).chain(only_negative) {
         codes[bin(code)].push(code);
@@ -27,7 +28,7 @@ static CODES: LazyLock<Vec<Vec<f64>>> = LazyLock::new(|| {
 
 fn bin(number: f64) -> usize {
     let half_octaves = (number.abs().to_bits() >> 51) as usize;
-    half_octaves.saturating_sub(2 * (1023 - 64)).min(BINS - 1) + if number < 0.0 { BINS } else { 0 }
+    half_octaves.saturating_sub(2 * 1023).min(BINS - 1) + if number < 0.0 { BINS } else { 0 }
 }
 
 /// Whether a number is this code, which may have been stored in single precision, or printed with few digits.

@@ -6,7 +6,7 @@ use std::hash::Hash;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::cells::labels::{folded, key, tidied};
+use crate::cells::labels::{key, skeleton, tidied};
 use crate::cells::moments;
 use crate::{Dates, Options, Spelling};
 
@@ -40,7 +40,11 @@ fn worth(label: &str) -> Option<Worth> {
 pub(crate) fn instants(labels: &[&str], stated: Option<Dates>) -> Vec<Vec<Option<i128>>> {
     let orders = moments::orders(stated);
     let under = |&order: &Dates| {
-        let read = |label: &&str| moments::parse(label, order, orders.len() == 1).map(|it| it.nanoseconds);
+        // In `2024-02-27_1` and `2024-02-27-1`, the last number may count runs and not hours.
+        let is_plain = |label: &str| label.contains(':') || moments::is_bare_date(label, order);
+        let read = |label: &&str| {
+            moments::parse(label, order, true).filter(|_| is_plain(label)).map(|it| it.nanoseconds)
+        };
         Vec::from_iter(labels.iter().map(read))
     };
     orders.iter().map(under).dedup().max_set_by_key(|instants| instants.iter().flatten().count())
@@ -68,7 +72,7 @@ impl Levels {
             return new.iter().map(|label| find(worth(label))).collect();
         }
         let spelling = |label: &str| match options.spelling {
-            Some(Spelling::Ignore) => Some(folded(key(label))),
+            Some(Spelling::Ignore) => Some(skeleton(key(label))),
             _ => Some(key(label).to_owned()),
         };
         let by_text = index(own.iter().map(|level| spelling(level)));

@@ -21,7 +21,7 @@ pub struct Options {
     pub decimal: Option<Decimal>,
     /// Which sheet of a workbook, or which file of a ZIP archive, if it has several.
     pub table: Option<String>,
-    /// What to make of labels that differ only in case, width, spacing or a last full stop.
+    /// What to make of labels that differ only in case, width, accents, spaces, dashes or a last full stop.
     pub spelling: Option<Spelling>,
 }
 

@@ -5,8 +5,6 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Place, refused};
 use crate::{Error, Result};
 
-/// A part ends once it takes about this much memory.
-pub(crate) const PART_BYTES: usize = 128 << 10;
 /// The longest cell in a column that is used.
 const LONGEST_CELL: usize = 4096;
 
@@ -114,6 +112,11 @@ pub(crate) struct Part {
 }
 
 impl Part {
+    /// The fewest of its columns that are worth a thread of their own.
+    pub fn columns_a_thread(&self) -> usize {
+        1 + 16_000 / (1 + self.rows)
+    }
+
     pub fn place(&self, index: usize) -> Place {
         Place { row: self.before + index + 1, line: self.lines.get(index).copied() }
     }

@@ -140,6 +140,9 @@ impl Table {
             censuses.push(if is_thorough { census.thorough() } else { census });
         }
         let places = Vec::from_iter(places);
+        // A column that is wanted several times becomes numbers as often.
+        let repeats = request.columns.len().saturating_sub(places.len());
+        self.allowance.take((3 * self.allowance.part_bytes * repeats / places.len().max(1)) as u64)?;
         let axis = |nth: usize| {
             let name = request.sites.as_ref()?.names.get(nth)?;
             request.columns.iter().position(|it| it.name == *name && it.has(&[Use::Coordinate]))

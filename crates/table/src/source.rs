@@ -85,17 +85,27 @@ impl Seek for Cursor {
 pub struct Allowance {
     bytes: u64,
     taken: AtomicU64,
+    /// A part ends once it takes about this much memory. On a busy machine, handing one to another thread is slow.
+    pub(crate) part_bytes: usize,
     /// Called often on the caller's thread, which may unwind from it to stop the work.
     pub(crate) checkpoint: fn(),
 }
 
 impl Allowance {
-    /// The buffers that any table needs: the start of its text, and three parts.
-    const BUFFERS: u64 = 3 << 19;
+    /// The buffers that any table needs: those of the decoders, and the start of its text.
+    const BUFFERS: u64 = 1 << 19;
+    /// Three parts are in hand, in vectors that have grown, and the numbers of one.
+    const PARTS: u64 = 8;
 
     /// For a node.
     pub fn new(bytes: u64, checkpoint: fn()) -> Self {
-        Self { bytes, taken: Self::BUFFERS.into(), checkpoint }
+        let part = (bytes / 24).clamp(64 << 10, 4 << 20);
+        Self {
+            bytes,
+            taken: (Self::BUFFERS + Self::PARTS * part).into(),
+            part_bytes: part as usize,
+            checkpoint,
+        }
     }
 
     /// For the user's own machine.

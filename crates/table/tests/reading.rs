@@ -190,6 +190,7 @@ fn cells_that_leave_no_doubt_are_read() {
         ("1700000000|2023", Use::Time, &[1.7e9, 2023.0]),
         ("2024-02-27|27.02.2024|2024-02-27T00:00Z|2024-02-28", Use::Replicate, &[0.0, 0.0, 0.0, 1.0]),
         ("10|9|b|None|NULL|NA", Use::Factor, &[1.0, 0.0, 3.0, 2.0, -1.0, -1.0]),
+        ("2024-02-27_24|2024-02-28_0|1/2/24|01/02/24", Use::Factor, &[1.0, 2.0, 0.0, 0.0]),
         ("1a|2a|3a", Use::Term, &[0.0, 1.0, 2.0]),
     ];
     for &(cells, role, right) in cases {
@@ -212,6 +213,7 @@ fn cells_in_doubt_are_refused_with_what_settles_them() {
         ("2023-01-01 10:00 CET", Use::Time, "+01:00"),
         ("10:00", Use::Time, "--time DATE,TIME"),
         ("urban|urban.", Use::Factor, "--spelling ignore"),
+        ("Z\u{fc}rich Nord|Zurich-Nord", Use::Factor, "--spelling keep"),
         ("5m|10m|20m", Use::Term, "--factors"),
         ("1\n\n;\n1;?", Use::Number, "row 2 (line 5)"),
         ("1|2|3|4\nTotal;10", Use::Number, "row 5 is named as a total"),
@@ -269,6 +271,14 @@ fn the_integers_of_duckdb_are_numbers_and_its_intervals_do_no_harm() {
     .unwrap();
     assert_eq!(found[0].1, [7.0, 200.0]);
     assert!(matches!(&found[1].0, Holds::Labels(labels) if labels.levels.are_numbers));
+}
+
+#[test]
+fn a_page_cannot_unpack_to_more_than_was_reserved() {
+    // The first page's header follows `PAR1`. Its second field is the size, doubled.
+    let mut file = parquet();
+    file[7] = 126;
+    assert_refused(read(file, &[("x", Use::Number)], Options::default()), "larger than its column");
 }
 
 #[test]

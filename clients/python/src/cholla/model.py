@@ -272,6 +272,8 @@ class Model:
 
         A frame that has such a name in another place, as `table[["y", "x"]]` does, keeps its own names. So does one with its northing first, unless `coordinates` are given.
         """
+        if isinstance(sites, pd.DataFrame) and geographic is None and not options.get("crs") and "coordinates" not in options:
+            geographic = Reader(options.get("cluster")).are_degrees(sites.columns, None) or None
         frame = _frame_of_arrays(sites, GEOGRAPHIC if geographic else EUCLIDEAN, covariates, None)
         if isinstance(sites, pd.DataFrame) and (geographic or (options.get("crs") and is_geographic(options["crs"]))):
             Reader(options.get("cluster")).are_degrees(sites.columns, True)

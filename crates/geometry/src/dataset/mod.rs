@@ -49,7 +49,7 @@ impl Dataset {
     /// About one row in this many of such a file, evenly spread. The same rows are taken of any other column.
     pub fn sample(source: Arc<dyn Source>, thinning: u64) -> Result<Self, DataError> {
         let (mut points, mut values) = (Vec::new(), Vec::new());
-        let axes = each_row(Table::open(source.open())?.thinned(thinning), |point, value| {
+        let axes = each_row(Table::open(source.open())?.thinned(thinning), |point, value, _| {
             points.push(point);
             values.push(value);
         })?;
@@ -66,7 +66,7 @@ impl Dataset {
     /// Gives `visit` the value of every row of its file in turn, even if it is only a [sample](Self::sample) of those.
     pub fn each_value_of_file(&self, mut visit: impl FnMut(f64)) -> Result<(), DataError> {
         if self.is_sample() {
-            return each_row(Table::open(self.source.open())?, |_, value| visit(value)).map(drop);
+            return each_row(Table::open(self.source.open())?, |_, value, _| visit(value)).map(drop);
         }
         self.values().iter().copied().for_each(visit);
         Ok(())
@@ -113,22 +113,29 @@ impl Dataset {
 
     /// Checks a file as [`read`](Self::read) does, but keeps nothing of it.
     pub fn check(source: &dyn Source) -> Result<Census, DataError> {
-        Ok(Self::check_each(source, |_, _| ())?.0)
+        Ok(Self::check_each(source, |_, _, _| ())?.0)
     }
 
-    /// The same, and `visit` sees the coordinates and the value of each row. Says too whether the sites are degrees.
+    /// The same, with the names of its axes. `visit` sees the header, and each row's site and cells that are numbers.
     pub fn check_each(
         source: &dyn Source,
-        mut visit: impl FnMut([f64; 3], f64),
-    ) -> Result<(Census, bool), DataError> {
-        let (mut rows, mut distinct) = (0, Distinct::default());
-        let axes = each_row(Table::open(source.open())?, |point, value| {
+        mut visit: impl FnMut(&[String], [f64; 3], &mut dyn Iterator<Item = Option<f64>>),
+    ) -> Result<(Census, Vec<String>), DataError> {
+        let (mut rows, mut distinct, table) = (0, Distinct::default(), Table::open(source.open())?);
+        let axes = Self::axes_among(table.header())?;
+        let parsed =
+            |name: &String| axes.iter().position(|axis| axis == name).or((name == "value").then_some(3));
+        let parsed = Vec::from_iter(table.header().iter().map(parsed));
+        each_row(table, |point @ [x, y, z], value, table| {
             rows += 1;
             distinct.add(point.into_iter());
-            visit(point, value);
+            let number = |(column, parsed): (usize, &Option<usize>)| match parsed {
+                Some(nth) => Some([x, y, z, value][*nth]),
+                None => table.text(column).parse().ok(),
+            };
+            visit(table.header(), point, &mut parsed.iter().enumerate().map(number));
         })?;
-        let census = Census { rows, repeats: rows.saturating_sub(distinct.estimate()), checks_labels: true };
-        Ok((census, axes[0].0 == "lon"))
+        Ok((Census { rows, repeats: rows.saturating_sub(distinct.estimate()), checks_labels: true }, axes))
     }
 
     /// The [centre](Centre::of) of a file's [sample](Self::sample), without holding its rows.
@@ -139,7 +146,7 @@ impl Dataset {
             return Err(DataError::CentreInPlane);
         }
         let (mut sum, mut places) = (Directions::default(), Vec::new());
-        each_row(table, |[lon, lat, _], _| {
+        each_row(table, |[lon, lat, _], _, _| {
             if places.len() == AT_ONCE {
                 sum.add(&Sites::from_lon_lat(places.drain(..)));
             }
@@ -238,8 +245,8 @@ impl Intact for Dataset {
     }
 }
 
-/// Gives `visit` the coordinates and the value of every row.
-fn each_row(mut table: Table, mut visit: impl FnMut([f64; 3], f64)) -> Result<Axes, DataError> {
+/// Gives `visit` the coordinates and the value of every row, and the table at that row.
+fn each_row(mut table: Table, mut visit: impl FnMut([f64; 3], f64, &Table)) -> Result<Axes, DataError> {
     let axes = axes_among(table.header())?;
     let columns = axes.iter().map(|(name, _)| table.find(name)).collect::<Result<Vec<_>, _>>()?;
     let value_column = table.find("value")?;
@@ -249,7 +256,7 @@ fn each_row(mut table: Table, mut visit: impl FnMut([f64; 3], f64)) -> Result<Ax
         for (axis, (&column, &(_, domain))) in columns.iter().zip(axes).enumerate() {
             point[axis] = table.number(column, domain)?;
         }
-        visit(point, table.number(value_column, measurement)?);
+        visit(point, table.number(value_column, measurement)?, &table);
         outcome = Ok(axes);
     }
     outcome

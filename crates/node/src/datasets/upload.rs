@@ -7,7 +7,7 @@ use futures_util::future::OptionFuture;
 use geometry::Census;
 use itertools::Itertools;
 use ledger::placement::zones_required;
-use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Ledger, Member, Upload};
+use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Doubts, Ledger, Member, Upload};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -150,14 +150,16 @@ impl Datasets {
         owner: &str,
         file: Verified,
         mut screen: Option<table::Screen>,
-    ) -> Result<Census, api::Error> {
+    ) -> Result<(Census, Doubts), api::Error> {
         let files = self.files.clone();
         let check = move || {
-            let visit = |site, value| screen.iter_mut().for_each(|screen| screen.add(site, value));
-            let checked = geometry::Dataset::check_each(&file, visit);
-            let (census, is_geographic) = checked.map_err(|why| files.blame(&file, api::invalid(why)))?;
-            screen.map_or(Ok(()), |screen| screen.finish(is_geographic)).map_err(api::invalid)?;
-            Ok(census)
+            let checked = geometry::Dataset::check_each(&file, |header, [x, y, _], numbers| {
+                if let Some(screen) = &mut screen {
+                    screen.add(header, [x, y], numbers);
+                }
+            });
+            let (census, axes) = checked.map_err(|why| files.blame(&file, api::invalid(why)))?;
+            Ok((census, screen.map_or(Ok(Vec::new()), |screen| screen.finish(&axes)).map_err(api::invalid)?))
         };
         self.in_turn(owner, check).await
     }

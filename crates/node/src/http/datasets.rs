@@ -8,8 +8,10 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use covariance::{Extension, Model};
 use futures_util::stream;
-use ledger::{Caller, DatasetId, Upload};
+use geometry::Marks;
+use ledger::{Caller, DatasetId, Doubts, Upload};
 use serde::Deserialize;
 use table::Screen;
 
@@ -61,12 +63,15 @@ pub async fn upload(
         }
         app.ledger.confirm_token().await?;
         let (datasets, owner) = (&app.node.datasets, &caller.owner);
-        let check = |file: Verified| {
-            app.holding.giving_way(UPLOAD_BYTES, move || {
-                datasets.check(owner, file.clone(), is_screened.then(Screen::default))
-            })
+        let mut doubts = None;
+        let check = async |file: Verified| {
+            let check = || datasets.check(owner, file.clone(), is_screened.then(Screen::default));
+            let (census, found) = app.holding.giving_way(UPLOAD_BYTES, check).await?;
+            doubts = Some(found);
+            Ok(census)
         };
-        datasets.copy(incoming, check).await
+        let (upload, arrival) = datasets.copy(incoming, check).await?;
+        Ok::<_, Error>((Upload { doubts, ..upload }, arrival))
     };
     let (upload, _arrival) = tokio::select! {
         copied = copied => copied?,
@@ -74,6 +79,21 @@ pub async fn upload(
     };
     let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
+}
+
+/// Refuses a model that reads a column in which the upload found a code for gaps.
+pub fn refuse_doubted(
+    doubts: &Doubts,
+    model: &Model,
+    mean: Option<&api::Mean>,
+    marks: &Marks,
+) -> Result<(), Error> {
+    let is_read = |name: &String| {
+        mean.is_some_and(|mean| mean.covariates.contains(name))
+            || marks.noise.as_ref() == Some(name)
+            || name == geometry::TIME && model.has(Extension::Spacetime)
+    };
+    doubts.iter().find(|(name, _)| is_read(name)).map_or(Ok(()), |(_, refusal)| Err(invalid(refusal)))
 }
 
 /// List your datasets, or all of them for an operator.

@@ -13,6 +13,7 @@ use optimizer::{Estimate, Scale, Search, Value};
 use serde::Deserialize;
 
 use super::app::App;
+use super::datasets::refuse_doubted;
 use super::errors::{Reply, not_found};
 use super::evaluations;
 use super::extract::{Bearer, Document, Key, Path, Query};
@@ -105,6 +106,12 @@ async fn resolve_search(
     }
     let dataset = app.ledger.dataset(caller, dataset).await?;
     records::check_tile(optimize.tile, dataset.n)?;
+    refuse_doubted(
+        &dataset.doubts,
+        &optimize.model().map_err(api::invalid)?,
+        optimize.mean.as_ref(),
+        &optimize.marks(),
+    )?;
     let _turn = app.checks.take(caller, 1).await?;
     let (terms, marks) = (sizes::searched_terms(&optimize), optimize.marks());
     let what = "the search for a starting point";
@@ -341,6 +348,7 @@ mod tests {
             n: 10,
             repeats: 0,
             checks_labels: true,
+            doubts: Vec::new(),
             spec: Some(spec.to_owned().into()),
             driver: None,
             state: ledger::FitState::Open,

@@ -24,6 +24,8 @@ use crate::memory::Reservation;
 
 /// A question or an answer of up to this many bytes is not charged to the quota, so that reading needs no entry in the log.
 const UNCHARGED: u64 = 1 << 20;
+/// More memory than this makes a table no faster to read.
+const AMPLE: u64 = 64 << 20;
 /// How long a large table waits for the memory that evaluations have.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -39,7 +41,8 @@ pub async fn read_table(app: App, Bearer(caller): Bearer, body: Body) -> Result<
     while let Some(part) = body.next_part(&app.holding).await? {
         question = blocking(move || question.append(&part).map(|()| question)).await?;
     }
-    let (file, mut bytes) = (question.draft.finish(), UPLOAD_BYTES);
+    let file = question.draft.finish();
+    let mut bytes = (file.content.size() / 4).min(AMPLE).min(app.holding.largest / 4).max(UPLOAD_BYTES);
     let Spool { draft, arrival, .. } = loop {
         // What a request may hold is enough for most tables. One with very many labels, or large pages, is a chore.
         let held = if bytes <= app.holding.largest { bytes } else { UPLOAD_BYTES };

@@ -21,6 +21,8 @@ pub struct Recorded {
     pub owner: String,
     pub hash: Digest,
     pub deleted: bool,
+    #[serde(default)]
+    pub doubts: crate::record::Doubts,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -76,8 +78,11 @@ impl State {
         let is_new = !file.datasets.contains_key(&caller.owner);
         let id = *file.datasets.entry(caller.owner.clone()).or_insert(next);
         if is_new {
-            self.newer_datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false });
+            let doubts = upload.doubts.unwrap_or_default();
+            self.newer_datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false, doubts });
             self.charge(&caller.owner, &dataset_cost(size));
+        } else if upload.doubts.is_some_and(|doubts| doubts.is_empty()) {
+            self.dataset_mut(id).doubts.clear();
         }
         // A disk that came back old since it saved its copy was not yet a holder, so it had no recheck.
         for disk in new_holders {
@@ -322,7 +327,7 @@ impl State {
     }
 
     pub(super) fn show_dataset(&self, id: DatasetId) -> Dataset {
-        let Recorded { owner, hash, .. } = self.dataset(id).clone();
+        let Recorded { owner, hash, doubts, .. } = self.dataset(id).clone();
         let file = &self.files[&hash];
         let sources = self.sources(file).map(|member| member.peer).collect();
         let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk));
@@ -331,6 +336,7 @@ impl State {
             id,
             owner,
             hash,
+            doubts,
             n: file.n,
             repeats: file.repeats,
             checks_labels: file.checks_labels,

@@ -32,7 +32,7 @@ impl State {
         self.provisional.remove(&id);
         self.lent.remove(&id);
         let dataset = self.dataset_mut(id);
-        dataset.deleted = true;
+        (dataset.deleted, dataset.doubts) = (true, Vec::new());
         let (hash, owner) = (dataset.hash, dataset.owner.clone());
         let file = self.files.entry(hash).or_default();
         file.datasets.remove(&owner);

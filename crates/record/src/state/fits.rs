@@ -449,6 +449,7 @@ impl State {
             n: self.file_of(series.dataset).n,
             repeats: self.file_of(series.dataset).repeats,
             checks_labels: self.file_of(series.dataset).checks_labels,
+            doubts: self.dataset(series.dataset).doubts.clone(),
             spec: series.spec.clone(),
             driver: self.driver(id).map(|member| member.peer),
             state: series.state.clone(),

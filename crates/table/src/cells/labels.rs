@@ -31,6 +31,20 @@ pub fn folded(text: &str) -> String {
     Vec::from_iter(text.trim_end_matches('.').split_whitespace()).join(" ")
 }
 
+/// The same without accents, quotes around it, and spaces or dashes between letters: what two typists would agree on.
+pub fn skeleton(text: &str) -> String {
+    let letters = Vec::from_iter(folded(text).nfd().filter(|it| !('\u{300}'..='\u{36f}').contains(it)));
+    let joins_letters = |at: usize| {
+        " -_\u{2013}".contains(letters[at])
+            && [at.wrapping_sub(1), at + 1]
+                .iter()
+                .all(|&it| letters.get(it).is_some_and(|it| it.is_alphabetic()))
+    };
+    String::from_iter((0..letters.len()).filter(|&at| !joins_letters(at)).map(|at| letters[at]))
+        .trim_matches('"')
+        .into()
+}
+
 /// A label is its text. But programs write `7` as `7.0`, and `TRUE` as `True`, so those have one key.
 pub fn key(label: &str) -> &str {
     match label.split_once('.') {

@@ -52,6 +52,12 @@ pub fn parse(text: &str, order: Dates, has_stated: bool) -> Option<Moment> {
     rest.0.is_empty().then_some(Moment { offset, needs_order, ..moment })
 }
 
+/// Whether a text is a date and nothing more.
+pub fn is_bare_date(text: &str, order: Dates) -> bool {
+    let mut rest = Rest(text);
+    rest.date(order, true).is_some() && rest.0.is_empty()
+}
+
 /// A number whose digits are those of a date, from `202301` and `2023031` to `20230131235959`.
 pub fn of_digits(number: f64) -> Option<Moment> {
     if !(1e5..1e14).contains(&number) || number.fract() != 0.0 {
@@ -182,8 +188,8 @@ impl<'a> Rest<'a> {
             return is_named.then_some(0);
         };
         let ([hours, minutes, seconds], _) = self.sexagesimal()?;
-        let size =
-            (hours <= 18 && minutes < 60 && seconds < 60).then_some(3600 * hours + 60 * minutes + seconds)?;
+        let size = (hours <= [14, 12][is_behind] && minutes < 60 && seconds < 60)
+            .then_some(3600 * hours + 60 * minutes + seconds)?;
         _ = size == 0 && self.pass(" UTC");
         Some(if is_behind == 1 { -(size as i32) } else { size as i32 })
     }

@@ -6,7 +6,7 @@ use serde::Deserialize;
 
 use super::Format;
 use crate::error::{Place, refused};
-use crate::part::{Cells, Heading, PART_BYTES, Part, Sink};
+use crate::part::{Cells, Heading, Part, Sink};
 use crate::source::Cursor;
 use crate::{Result, Storage};
 
@@ -55,11 +55,11 @@ pub fn open(description: Description, doubles: Cursor) -> Result<(Format, Vec<He
 }
 
 impl Frame {
-    pub fn scan(&self, places: &[usize], sink: Sink) -> Result<()> {
+    pub fn scan(&self, places: &[usize], part_bytes: usize, sink: Sink) -> Result<()> {
         let (rows, columns) = (self.description.rows as usize, &self.description.columns);
         let widest =
             |&place: &usize| 12 + columns[place].labels.iter().flatten().map(String::len).max().unwrap_or(0);
-        let at_once = (PART_BYTES / (1 + places.iter().map(widest).sum::<usize>())).max(1);
+        let at_once = (part_bytes / (1 + places.iter().map(widest).sum::<usize>())).max(1);
         for before in (0..rows).step_by(at_once) {
             let count = at_once.min(rows - before);
             let columns =

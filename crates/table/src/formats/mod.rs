@@ -3,6 +3,7 @@
 pub mod frame;
 mod header;
 mod packing;
+mod pages;
 mod parquet;
 mod text;
 mod workbook;
@@ -96,7 +97,7 @@ impl Format {
         match self {
             Self::Text(text) => text.scan(places, allowance, sink),
             Self::Parquet(parquet) => parquet.scan(places, allowance, sink),
-            Self::Frame(frame) => frame.scan(places, sink),
+            Self::Frame(frame) => frame.scan(places, allowance.part_bytes, sink),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Parquet, through Arrow's reader, which verifies the checksum of each page that has one.
 
+use std::cmp::Reverse;
 use std::fmt::{Display, Write};
 use std::io::{BufReader, Read};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use arrow_cast::cast;
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_schema::{DataType, Field, Schema, TimeUnit};
 use bytes::Bytes;
+use itertools::Itertools;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
@@ -20,13 +22,13 @@ use parquet::basic::{LogicalType, Type as Physical};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
+use super::pages::Pages;
 use super::{Format, guarded};
 use crate::error::{Place, excerpt, refused};
 use crate::part::{Cells, Heading, Part, Sink};
 use crate::source::Cursor;
 use crate::{Allowance, Error, Result, Storage};
 
-const ROWS_AT_ONCE: usize = 4096;
 /// The footer takes up to this many times its length once it is parsed.
 const FOOTER_GROWTH: u64 = 32;
 
@@ -127,12 +129,27 @@ impl Parquet {
             allowance.take(bytes.saturating_sub(self.reserved.fetch_max(bytes, Ordering::Relaxed)))
         };
         reserve(pages)?;
+        let rows_at_once = 1 + allowance.part_bytes / (16 * (1 + fields.len()));
         guarded(unreadable, || {
-            let builder =
-                ParquetRecordBatchReaderBuilder::new_with_metadata(self.file.clone(), self.about.clone());
+            let chunks = self
+                .about
+                .metadata()
+                .row_groups()
+                .iter()
+                .flat_map(|group| group.columns().iter().enumerate());
+            let chunks = chunks
+                .filter(|(leaf, _)| mask.leaf_included(*leaf))
+                .map(|(_, it)| (it.byte_range().0, it.uncompressed_size()));
+            // Of chunks that claim to begin at one place, the smallest counts.
+            let chunks =
+                chunks.filter(|it| it.1 > 0).sorted_by_key(|&(first, size)| (first, Reverse(size))).collect();
+            let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(
+                Pages { file: self.file.clone(), chunks },
+                self.about.clone(),
+            );
             let mut before = 0;
             for batch in
-                builder.with_projection(mask).with_batch_size(ROWS_AT_ONCE).build().map_err(unreadable)?
+                builder.with_projection(mask).with_batch_size(rows_at_once).build().map_err(unreadable)?
             {
                 let (batch, mut columns, mut bytes) = (batch.map_err(unreadable)?, Vec::new(), pages);
                 for &field in &fields {

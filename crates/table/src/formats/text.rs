@@ -12,7 +12,7 @@ use super::packing::Packed;
 use crate::cells::gaps::Gaps;
 use crate::cells::labels::trimmed;
 use crate::error::{Place, refused};
-use crate::part::{Cells, Heading, PART_BYTES, Part, Sink};
+use crate::part::{Cells, Heading, Part, Sink};
 use crate::{Allowance, Error, Interface, Options, Result, Storage};
 
 /// The header is within this much text.
@@ -188,7 +188,7 @@ impl Text {
                 }
                 part.lines.extend(place.line);
                 (part.rows, bytes) = (part.rows + 1, bytes + 8);
-                if bytes >= PART_BYTES {
+                if bytes >= allowance.part_bytes {
                     sink(std::mem::replace(&mut part, fresh(rows.count)))?;
                     bytes = 0;
                 }

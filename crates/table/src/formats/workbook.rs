@@ -6,6 +6,7 @@ use std::io::{self, BufReader, Read};
 use bytes::Bytes;
 use calamine::{DataRef, Reader, SheetType, Xlsx};
 
+use super::header::is_datum;
 use super::{choose, guarded, packing};
 use crate::error::{excerpt, refused};
 use crate::source::Cursor;
@@ -31,15 +32,20 @@ pub fn as_text(
         let sheets = workbook.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
         let mut widths = indexmap::IndexMap::new();
         for name in Vec::from_iter(sheets.map(|sheet| sheet.name.clone())) {
-            let mut width = 0;
-            each_cell(&mut workbook, &name, allowance, |(_, column), _| {
+            let (mut width, mut has_data, mut last_datum) = (0, false, None);
+            each_cell(&mut workbook, &name, allowance, |(row, column), cell| {
                 width = width.max(column + 1);
+                has_data = has_data || is_datum(cell) && last_datum.replace(row) == Some(row);
                 Ok(())
             })?;
-            widths.extend((width > 0).then_some((name, width)));
+            widths.extend((width > 0).then_some((name, (width, has_data))));
+        }
+        // A sheet of notes has no row with two numbers, so it cannot hold sites.
+        if widths.values().any(|&(_, has_data)| has_data) {
+            widths.retain(|name, (_, has_data)| *has_data || options.table.as_ref() == Some(name));
         }
         let name = choose(widths.keys().cloned().collect(), "the Excel workbook", options, interface)?;
-        let (mut text, mut at, last) = (String::new(), (0, 0), widths[&name] - 1);
+        let (mut text, mut at, last) = (String::new(), (0, 0), widths[&name].0 - 1);
         let mut is_first = true;
         each_cell(&mut workbook, &name, allowance, |place, cell| {
             if place <= at && !std::mem::take(&mut is_first) {

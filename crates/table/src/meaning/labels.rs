@@ -6,7 +6,7 @@ use std::hash::Hash;
 use serde::Serialize;
 
 use super::{Column, Conversion, Holds, Meaning};
-use crate::cells::labels::{folded, key, tidied};
+use crate::cells::labels::{key, skeleton, tidied};
 use crate::cells::numbers::{Amount, amount};
 use crate::error::Sighting;
 use crate::levels::{INEXACT, instants};
@@ -169,7 +169,7 @@ impl Column<'_> {
                 let earlier = format!("{} in {}", self.setting.interface.cell(&earlier.text), earlier.place);
                 Err(self.refusal(&labels[at], format!("and {earlier} may be one label or two; {advice}")))
             };
-            let loosely = by(&|text| folded(key(text)));
+            let loosely = by(&|text| skeleton(key(text)));
             let same =
                 if stated == Some(Spelling::Ignore) { loosely.clone() } else { by(&|text| text.into()) };
             let [ignore, keep] = ["ignore", "keep"].map(|choice| self.option("spelling", choice));
