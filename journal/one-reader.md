@@ -34,3 +34,6 @@ A table is read twice: a census, then the conversion. One pass would have to kee
 - **The header** is the row with the most of the names that the model needs. "The first row as wide as the table" fails on spreadsheets, which pad their titles.
 - **A row is passed over only if it cannot be a measurement.** A row of totals, or a full row behind a `#`, could be one, so both are refused.
 - A stored dataset is still parsed by `geometry`'s strict reader, so it evaluates as it did. An upload passes the same histogram in that reader's one pass.
+  Which of its columns are covariates is not known then. Refusing a code in any column would break "other columns are ignored", and looking at each evaluation would change older datasets.
+  So the ledger keeps the refusal with the new dataset, for a request that uses the column.
+- **The widest header** was to tell the separator. The search among messy files found commas padded with tabs, which that splits at the tabs.

@@ -76,6 +76,7 @@ WAYS = {
     "bars": lambda rows: text(rows, delimiter="|"),
     "all in quotes": lambda rows: text(rows, quoting=csv.QUOTE_ALL),
     "spaces after commas": lambda rows: text(rows).replace(",", ", "),
+    "tabs around commas": lambda rows: text(rows).replace(",", "\t,\t") + "End\n",
     "a stated separator": lambda rows: "sep=;\n" + text(rows, delimiter=";"),
     "a German spreadsheet": lambda rows: text(commas(dates(rows, "%d.%m.%Y %H:%M")), delimiter=";"),
     "quoted decimal commas": lambda rows: text(commas(rows)),

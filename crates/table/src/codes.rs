@@ -10,7 +10,8 @@ const BINS: usize = 256;
 
 /// The usual codes, by bin.
 static CODES: LazyLock<Vec<Vec<f64>>> = LazyLock::new(|| {
-    let mut sizes = vec![7777.0, 8888.0, 32767.0, 32768.0, 65535.0, 2147483647.0, 2147483648.0, 4294967295.0];
+    let mut sizes =
+        vec![1999.9, 7777.0, 8888.0, 32767.0, 32768.0, 65535.0, 2147483647.0, 2147483648.0, 4294967295.0];
     sizes.extend([i64::MAX as f64, 1e20, 1e30, 1e31, 1e32, 1e33, 1e34, 1e35, 1e36, 1e37, 1e38]);
     sizes.extend([9.96921e36, f32::MAX.into(), f64::MAX]);
     for whole in 2..=10 {

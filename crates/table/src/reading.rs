@@ -151,7 +151,10 @@ impl Table {
         let (mut rows, mut origin) = (0, Origin::default());
         self.scan(&places, |part| {
             rows += part.rows;
-            censuses.par_iter_mut().try_for_each(|census| census.add(&part, &self.gaps, &self.allowance))?;
+            censuses
+                .par_iter_mut()
+                .with_min_len(part.columns_a_thread())
+                .try_for_each(|census| census.add(&part, &self.gaps, &self.allowance))?;
             if let Some([x, y]) = axes {
                 let sites = censuses[x].latest.iter().zip(&censuses[y].latest).enumerate();
                 sites.for_each(|(index, (&x, &y))| origin.add([x, y], || part.place(index)));
@@ -236,7 +239,8 @@ impl Reading<'_> {
         let (gaps, mut rows) = (&self.table.gaps, 0);
         self.table.scan(&self.places, |part| {
             rows += part.rows;
-            let columns = self.conversions.par_iter().zip(&self.censuses);
+            let columns =
+                self.conversions.par_iter().zip(&self.censuses).with_min_len(part.columns_a_thread());
             let mut columns: Vec<_> =
                 columns.map(|(it, census)| it.apply(census, &part, gaps)).collect::<Result<_>>()?;
             if let Some([x, y]) = self.axes.filter(|_| gaps.has_origin) {

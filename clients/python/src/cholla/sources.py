@@ -93,7 +93,7 @@ def _is_spatial(data: Any) -> bool:
     return any(hasattr(type(data), it) for it in ("crs", "__geo_interface__", "coord_system", "GetSpatialRef"))
 
 
-def read(data: Table, reader: Reader, expected: Iterable[Any]) -> Source:
+def read(data: Table, reader: Reader = Reader(), expected: Iterable[Any] = ()) -> Source:
     """The names that are `expected` help to find a file's header."""
     if isinstance(data, str | PathLike):
         return replace(_open(data, reader, expected), is_file=True, reader=reader)

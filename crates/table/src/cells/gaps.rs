@@ -5,7 +5,8 @@ use crate::Options;
 /// In any case, these are gaps in every column.
 const ANYWHERE: [&str; 10] = ["", "n/a", "#n/a", "#na", "#nv", "<na>", "n.a.", "no data", "nodata", r"\n"];
 /// In any case, these are gaps among numbers and dates.
-const AMONG_NUMBERS: [&str; 8] = ["na", "nan", "+nan", "-nan", "nat", "null", "none", "missing"];
+const AMONG_NUMBERS: [&str; 10] =
+    ["na", "nan", "+nan", "-nan", "nat", "null", "none", "missing", "unavailable", "not available"];
 /// As programs write them, these are gaps among labels too. `Nan` is a province.
 const AMONG_LABELS: [&str; 4] = ["NaN", "nan", "NaT", "NULL"];
 /// In any case, these may be gaps or labels.

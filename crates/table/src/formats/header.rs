@@ -78,12 +78,14 @@ pub fn find(start: &str, expected: &[String]) -> Result<Option<Header>> {
         let shapes = Vec::from_iter(rows().take(MOST_ROWS).map(|row| Shape::of(&row, &known)));
         let Some(above) = place_among(&shapes, usize::from(stated.is_some())) else { continue };
         let Shape { known, filled, data } = shapes[above];
-        let merit = (if known >= 2 { known } else { 0 }, filled >= 2, Reverse(above), filled);
+        let names = Vec::from_iter(rows().nth(above).iter().flat_map(names));
+        // Tabs that only pad the cells leave the true separators behind, as names.
+        let is_clean = !names.iter().any(|name| name.starts_with([',', ';', '|']));
+        let merit = (if known >= 2 { known } else { 0 }, filled >= 2, Reverse(above), is_clean, filled);
         if best.as_ref().is_none_or(|(other, ..)| merit > *other) {
             let stray =
                 shapes[..above].iter().position(|row| row.data >= 3 && row.filled >= filled && data == 0);
             let line = stray.and_then(|stray| Some(rows().nth(stray)?.position()?.line()));
-            let names = rows().nth(above).iter().flat_map(names).collect();
             best = Some((merit, Header { separator, above, names }, line));
         }
     }

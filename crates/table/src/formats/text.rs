@@ -325,9 +325,11 @@ impl<'a> Rows<'a> {
     }
 }
 
-/// Whether the only filled one of so many `cells` is a sentence, such as `Source: the city`, and not a station's name.
+/// Whether the only filled one of so many `cells` is a sentence, such as `Source: the city` or `End`, and not a station's name.
 fn is_prose(text: &str, cells: usize) -> bool {
-    text.contains(if cells == 1 { " " } else { ": " }) && !text.starts_with(|it: char| it.is_ascii_digit())
+    text.eq_ignore_ascii_case("end")
+        || text.contains(if cells == 1 { " " } else { ": " })
+            && !text.starts_with(|it: char| it.is_ascii_digit())
 }
 
 fn is_total(text: &str) -> bool {
