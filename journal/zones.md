@@ -43,6 +43,22 @@ Until now the state machine chose new holders while it applied an eviction. A pl
 as it does for admission. The old rule stays for the part of a log before the first such command. A copy is ordered up to a quarter of a second later than before.
 
 That also lets the leader wait. While a cluster starts, its ring grows at one end, and every file would be moved apart again and again. So copies that only add distance wait until the members have been the same for a failure timeout.
+In the record alone, growing from 3 nodes to 500 leaves 30 copies of each file if they are placed after every arrival, and 5 if they are placed once.
+
+Costs on 1,000 members with 20,000 files, in the record alone, in three runs on a busy machine:
+
+| | |
+|---|---|
+| choosing an upload's team, and recording it | 0.5 to 0.7 ms |
+| the leader's look at every file | 46 to 73 ms |
+| what the cluster can lose | 25 to 36 ms, beside the 28 to 37 that the status took already |
+| lining up the keepers of a gang of 1,000 | 0.1 to 0.3 ms |
+
+That look at first followed every upload, up to four times a second. It now follows only one that lacks a copy, or a change of members.
+Those files are on 436 teams, not 334, because a third of 1,000 is no whole number and so fresh teams overlap. A node in two teams has twice the mean load.
+The loss of 40 neighbours orders 2,424 copies, where they held about 2,400.
+
+**Not done:** nothing evens out the load. The files of a cluster of three stay on one team however it grows, and a surplus copy is never erased.
 
 ## Two zones before an answer
 
@@ -54,6 +70,7 @@ When no zone has half the voters, every majority spans two zones. But there are 
 | **Hold each answer until nodes in two zones have synced the log** | Chosen. With voters three and two, that is one more acknowledgement. Reads wait too, since a client learns of a saved result by reading |
 
 Only zones that could supply a voter count, or a zone of failed disks would stop the cluster. With two zones the rule is off: one cut link to the only voter of the smaller would otherwise hold every answer for good.
+With the wait taken out, `crates/ledger/tests/cluster/zones.rs` fails at once: a submission is acknowledged in one zone.
 
 ## What went wrong
 

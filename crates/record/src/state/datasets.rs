@@ -243,12 +243,12 @@ impl State {
 
     /// Has the leader look for [missing copies](Self::missing_copies), because this file may lack one, or else any.
     pub(super) fn replenish(&mut self, file: Option<Digest>) {
-        if let Some(index) = &mut self.copies_disturbed {
-            *index = self.index;
-            return;
+        if self.copies_disturbed.is_none() {
+            let files = file.map_or_else(|| self.files.keys().copied().collect(), |hash| vec![hash]);
+            files.into_iter().for_each(|hash| self.replenish_in_an_old_log(hash));
+        } else if file.is_none_or(|hash| self.lacks_a_copy(hash)) {
+            self.copies_disturbed = Some(self.index);
         }
-        let files = file.map_or_else(|| self.files.keys().copied().collect(), |hash| vec![hash]);
-        files.into_iter().for_each(|hash| self.replenish_in_an_old_log(hash));
     }
 
     /// Up to format 13 the choice of new holders was not logged, so a replay has to make it again.

@@ -40,20 +40,26 @@ impl State {
         let mut rings = BTreeMap::new();
         self.files.iter().filter(|(_, file)| !file.datasets.is_empty()).flat_map(move |(&hash, file)| {
             let ring = rings.entry(&file.stalled).or_insert_with(|| self.ring_without(&file.stalled));
-            let present = self.incumbents(file);
-            let team = match present.is_empty() {
-                true => self.team_for(hash, ring),
-                false => ring.place(None, &present),
-            };
-            let zones = |nodes: &[SocketAddr]| self.at(nodes).map(Member::zone).unique().count();
-            let is_urgent = || present.len() < team.len() || zones(&present) < zones(&team);
-            let newcomers = self.at(&team).filter(|member| !present.contains(&member.peer.address));
-            Vec::from_iter(newcomers.map(|it| MissingCopy {
-                hash,
-                member: it.peer.id,
-                is_urgent: is_urgent(),
-            }))
+            self.copies_missing_from(hash, file, ring)
         })
+    }
+
+    /// Most uploads reach their whole team, and then the leader need not look at every file again.
+    pub(super) fn lacks_a_copy(&self, hash: Digest) -> bool {
+        let file = &self.files[&hash];
+        !self.copies_missing_from(hash, file, &self.ring_without(&file.stalled)).is_empty()
+    }
+
+    fn copies_missing_from(&self, hash: Digest, file: &File, ring: &Ring) -> Vec<MissingCopy> {
+        let present = self.incumbents(file);
+        let team = match present.is_empty() {
+            true => self.team_for(hash, ring),
+            false => ring.place(None, &present),
+        };
+        let zones = |nodes: &[SocketAddr]| self.at(nodes).map(Member::zone).unique().count();
+        let is_urgent = || present.len() < team.len() || zones(&present) < zones(&team);
+        let newcomers = self.at(&team).filter(|member| !present.contains(&member.peer.address));
+        Vec::from_iter(newcomers.map(|it| MissingCopy { hash, member: it.peer.id, is_urgent: is_urgent() }))
     }
 
     /// The file's team first, then its other holders, then substitutes. Members that are leaving come last.
