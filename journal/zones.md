@@ -72,6 +72,23 @@ When no zone has half the voters, every majority spans two zones. But there are 
 Only zones that could supply a voter count, or a zone of failed disks would stop the cluster. With two zones the rule is off: one cut link to the only voter of the smaller would otherwise hold every answer for good.
 With the wait taken out, `crates/ledger/tests/cluster/zones.rs` fails at once: a submission is acknowledged in one zone.
 
+## On real nodes
+
+Twenty local nodes of ff42fc08 stored 300 datasets, and were then started with this release, once each way:
+
+| | The status said, and how soon after the start | Copies of a dataset | Then destroyed | Lost |
+|---|---|---|---|---|
+| no zones | any 2 neighbours at 3.8 s; any 8 at 7.4 s | 4.0 | the 6 lowest addresses | nothing |
+| `--zones 3` | any zone at 4.3 s | 5.0 | a zone of 7 | nothing |
+
+Nine nodes in three zones against nine of ff42fc08, alternately, on a machine with a load of 100. Each figure is the median of 30, in ms. Other changes lie between the two programs too.
+
+| | ff42fc08 | Three zones |
+|---|---|---|
+| uploading 100 sites | 45, 42, 48 | 52, 48, 50 |
+| opening a fit | 6.6, 5.6, 6.2 | 8.2, 6.7, 6.9 |
+| the status | 3.8, 3.5, 3.8 | 6.2, 3.2, 4.1 |
+
 ## What went wrong
 
 - **A stalled copy moved a whole team.** A node with a full disk stayed in the ring though it could not be chosen. On nine nodes no substitute was then far enough from both others, so all three copies were made anew. Such nodes now leave the ring.
