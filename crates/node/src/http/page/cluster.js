@@ -17,7 +17,7 @@ export async function refreshCluster() {
   const busy = sum(measured.map((node) => node.rates.busy * node.threads)) / sum(measured.map((node) => node.threads));
   fillList($("figures"), {
     "Nodes answering": `${whole(heard.length)} of ${whole(nodes.length)}`,
-    "Can lose": `${count(status.can_lose.nodes, "node")} or ${count(status.can_lose.zones, "zone")}`,
+    "Can lose": status.can_lose.zones ? count(status.can_lose.zones, "zone") : count(status.can_lose.nodes, "node"),
     "Workers idle": measured.length ? percent(1 - busy) : "–",
     "Between nodes": measured.length ? `${bytes(sum(measured.map((node) => node.rates.sent)))}/s` : "–",
     Running: whole(status.running),
