@@ -56,6 +56,7 @@ say that this is meant.}
 coordinates, \code{value}, \code{mean}, the \code{variance} of the measurement and the standardized residual \code{z}. A row that alone, or with
 its fold, determines a coefficient of the mean has no prediction, and is not scored.
 Under a \code{transform} all are in the value's own units, but \code{z} is that of its logarithm, whose \code{log_mean} and \code{log_variance} follow.
+Where sites repeat and no folds were asked for, its \code{by_site} is the same with each whole site left out, which shows how well the model maps.
 \code{cholla_regions()} returns a data frame with a row for each region.
 }
 \description{

@@ -105,6 +105,27 @@ fn the_approximation_has_the_gradient_of_its_values_at_any_scale() {
 }
 
 #[test]
+fn in_the_approximation_an_effect_for_each_row_is_a_nugget() {
+    let plain = Model::matern(1.3, 0.15, 0.8, 0.5);
+    let given = Parameters::from(&plain.with("nugget", 0.2));
+    let model =
+        Parameters::from_iter(given.iter().chain([("effect_variance", 0.3)])).model(None, None).unwrap();
+    for reml in [false, true] {
+        let mean = Some(Mean { covariates: vec!["x".into()], reml, ..Mean::default() });
+        let data = Problem::with_mean(plain, mean.as_ref());
+        let design = Design::new(&data.dataset, &Mean::model(mean.as_ref())).unwrap();
+        let blocks = Blocks::new(&data.dataset.marked(), &model, &design.into()).unwrap();
+        let found =
+            blocks.vecchia(1000, reml, vec![0, 1, 2, 4], &Default::default()).evaluate(model).unwrap();
+        let expected = data.evaluate(plain).unwrap();
+        assert!((found.loglik - expected.loglik).abs() < 1e-8, "{} for {}", found.loglik, expected.loglik);
+        for (found, expected) in found.gradient.of_loglik().into_iter().zip(expected.gradient.of_loglik()) {
+            assert!((found - expected).abs() < 1e-7, "{found} for {expected}");
+        }
+    }
+}
+
+#[test]
 fn the_estimate_is_a_peak() {
     let data = Problem::new(1.0);
     let estimate = data.maximum();

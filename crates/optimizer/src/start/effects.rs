@@ -35,6 +35,7 @@ pub(super) fn integrated(sums: Sums, levels: usize, variance: f64, place: Option
         false => f64::from(c == levels + r),
     }));
     let among_rest = |form: &[f64]| listed(&times(&rest, &times(&rest, &part(form, width, width))));
+    let among_totals = listed(&times(&totals, &totals));
 
     let of_derivative = |(trace, form): &(f64, Vec<f64>)| {
         (trace - variance * shrinkage.inner_product(&part(form, levels, levels)), among_rest(form))
@@ -48,11 +49,13 @@ pub(super) fn integrated(sums: Sums, levels: usize, variance: f64, place: Option
             (information[place * count + other], information[other * count + place]) = (entry, entry);
         }
         information[place * count + place] = precision.inner_product(&precision) / 2.0;
-        derivatives[place] = (among_levels.inner_product(&shrinkage), listed(&times(&totals, &totals)));
+        derivatives[place] = (among_levels.inner_product(&shrinkage), among_totals.clone());
     }
+    // The fitted effects count too, by their own density.
+    let gram = among_rest(&sums.gram).into_iter().zip(among_totals).map(|(rest, own)| rest + variance * own);
     Some(Sums {
         logdet,
-        gram: among_rest(&sums.gram),
+        gram: gram.collect(),
         derivatives,
         information,
         jacobian: sums.jacobian,

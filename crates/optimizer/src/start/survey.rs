@@ -106,8 +106,8 @@ impl<'a> Survey<'a> {
         }
         // With few rows, effects can take the place of a lasting field, and no grid round them would show that field's peak.
         if survey.space.axis(EFFECT_VARIANCE.name).is_some() && ground.weight == 1.0 {
-            let without = Self::new(&fixing(options, EFFECT_VARIANCE.name, 0.0), ground, &[])?.highest();
-            without.iter().for_each(|peak| survey.climb_from(peak));
+            let without = Self::new(&fixing(options, EFFECT_VARIANCE.name, 0.0), ground, &[]);
+            without.iter().flat_map(Self::highest).for_each(|peak| survey.climb_from(&peak));
         }
         ladders.extend(seeds::pairs(guess, &survey.space, scales));
         // The first climb may have ended at a range in time that hides another peak in space.
