@@ -1,5 +1,61 @@
 # Random effects, and leaving out whole sites
 
+All times are core-seconds from single runs, on a busy machine, with the `quick` profile.
+
 ## The problem
 
-In `spacetime`, nothing lasts at a station. On `pm10_germany`, 95% intervals for the annual means of held-out stations covered 21 of 69.
+In `spacetime`, nothing lasts at a station. So a year's errors seem to cancel, and a row that is left out is predicted from its own station's other days.
+`bench/annual_means.py` holds out a fifth of the stations of `pm10_germany` at a time, after
+
+    cholla fit pm10_germany.csv --covariance spacetime --time day --covariates altitude --json
+
+| | Without effects | With them, now the default |
+|---|---|---|
+| log-likelihood | −73,838.0 | −72,096.7 |
+| annual means inside their 95% intervals | 21 of 69 | 66 of 69 |
+| standard error of the slope on altitude | 0.00019 | 0.00115 |
+| the fit's time | 64 | 113 |
+
+## A regression with a ridge
+
+The levels' indicators are solved for beside the mean's terms, and integrated out as REML does with those (Lemma 30).
+So the matrix, its factor and its far field never hear of effects, both methods have them at once, and a model without them keeps its bits.
+In the entries they would spoil the multiscale basis: scattered groups need twice the predictors that a block may have.
+
+The price is a vector for each level, and sums for each pair of levels on each span. A log-likelihood with its gradient took:
+
+| Stations × times | Without effects | With them |
+|---|---|---|
+| 200 × 48 | 18, 0.9 GB | 35, 1.7 GB |
+| 500 × 24 | 9 | 125, 10 GB |
+
+Hence the limit of 500 levels. The check had three costs that grew faster still:
+
+- A bound for each pair of directions took the fourth power of the levels. The levels' directions are now pooled into twelve.
+- Forms in double-double take the third power. `wide_form` vectorizes them, and passes over the zeros of the triangular basis.
+- The second pass added up the errors of all vectors, and then failed. The worst of them is enough.
+
+In the warm start a level spans many blocks, so the indicators are whitened there too, and integrated out of the sums.
+With few rows, effects can hide the higher peak of a lasting field, so a small survey also climbs from the peaks without them.
+
+## Leaving out whole sites
+
+The exact answer needs each site's block of the inverse, which the sparse factor does not give. Instead each station is kriged by a regression that passes over its
+own site, and corrected by the solutions of all the data. The mean and the effects are then fitted again from a Gram matrix less that site's part (Lemma 32).
+
+On all of PM10 it took 127, against 293 for 69 folds. The RMSE is 5.61 by site, with a coverage of 95.0%, and 4.78 by row.
+
+## What is open
+
+- Predictions by site have no proved bound, and take a factor of their own beside that of the single rows.
+- The shell, Python and R still each compute their own folds and scores.
+- There is one set of effects: no slopes, and no crossed terms. Those would be further vectors, with a ridge for each set.
+
+## Where `separable` and `network` would fit
+
+- They are a further `method::Algorithm`, chosen by the covariance: first a Kalman filter over the times, for up to about 500 stations. `MarkedSites::series` already numbers the stations.
+- There a station's effect is one more state, or a term of the covariance in time, and costs no vector. They should keep the name `effect_variance`, and count no levels when the effects are by site.
+  Effects by another column can still ride along as vectors, since `check::Effects` needs only their Gram matrix.
+- `optimizer::effects::decided` is the one place that chooses the default, and `covariance::too_many_sites` the one message that names `network`.
+- A station's block of the inverse is cheap there, so whole sites can be left out exactly. That would also be a reference for Lemma 32.
+- Ship `separable` only with effects and drift. Alone, its range in time grows to imitate the stations' levels, and its maps get worse.
