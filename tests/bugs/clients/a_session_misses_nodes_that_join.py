@@ -10,13 +10,13 @@ from cluster import Cluster
 from verdict import verdict
 
 data, findings = survey(60), Findings()
-with tempfile.TemporaryDirectory() as name, Cluster(1, Path(name, "cluster")) as running:
+with tempfile.TemporaryDirectory() as name, Cluster(2, Path(name, "cluster")) as running:
     os.environ.update(CHOLLA_SERVER=running.urls[0], CHOLLA_TOKEN=running.token)
     cholla.Model(data)
     running.grow()
     known = len(cholla.Model(data).cluster.urls)
-    findings.note(known != 2, f"Python knows {known} of 2 nodes")
+    findings.note(known != 3, f"Python knows {known} of 3 nodes")
     # R's connection is put back to what it would have known before.
     [known] = r(Path(name), "kept <- cholla:::default_cluster(); kept$urls <- kept$urls[1]; length(cholla:::default_cluster()$urls)")
-    findings.note(known != 2, f"R knows {known:.0f}")
+    findings.note(known != 3, f"R knows {known:.0f}")
 verdict(findings.is_bug, findings.seen)
