@@ -50,7 +50,7 @@ def run(case, log):
 
 
 @pytest.mark.own_job
-@pytest.mark.parametrize("case", map(marked, cases()))
+@pytest.mark.parametrize("case", [marked(case) for case in cases()])
 def test_case(case, tmp_path):
     with open(tmp_path / "output", "w") as log:
         status = run(case, log)

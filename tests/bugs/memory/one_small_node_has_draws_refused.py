@@ -14,10 +14,11 @@ from verdict import verdict
 
 table = pd.DataFrame(np.random.default_rng(0).random((4000, 3)), columns=list("xyz")).eval("value = sin(9 * x)")
 point = {"variance": 1, "range": 0.1, "smoothness": 2.5, "nugget": 0.01}
-with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, 1, ["--memory", "192MiB"]) as cluster:
-    command = cluster.nodes[0]["command"]
-    command[[word.startswith("--memory") for word in command].index(True)] = "--memory=2GiB"
-    cluster.grow(), cluster.grow()
+with tempfile.TemporaryDirectory() as folder, Cluster(3, folder, 1, ["--memory", "192MiB"]) as cluster:
+    for large in 1, 2:
+        cluster.nodes[large]["command"].append("--memory=2GiB")
+        cluster.kill(large)
+        cluster.restart(large)
     data, new = (cluster.upload(part.to_csv(index=False), 1) for part in (table[:300], table[300:]))
     fit, gangs, start = cluster.new_fit(data, 1), set(), time.monotonic()
     seq = cluster.submit(fit, point, 1, predict_at=new, draws=2, seed=1)
