@@ -99,3 +99,56 @@ Someone other than its author checked each of these.
 | `doubts_of_a_layer_spare_sound_ones` | Five checks have gone with a fix that [was undone](bug-stale-marks.md) | **Weaker.** They are now an expected failure of their own, as `an_images_nodata_is_believed_after_arithmetic` is. d533f34 fails them too |
 | `test_in_the_fitted_mean_of_a_map` | On a busy machine its flip once came after the map, which takes a tenth of a second. It now flips until one is caught, at most 20 times, and each answer must be right | The old test was wrong, and the new is as strict |
 | the search in `test_rounding.py` | On another machine it met a prediction that was saved without its log-likelihood, as [it may be](bug-short-prediction-near-zero.md), and crashed. It now checks that the exact one is near zero, and that the prediction keeps its bounds | The old test was wrong, on d533f34 too. Other answers are judged as before. The review asked for a cap on such answers, which is 2%. Their coefficients and terms are not checked |
+
+## After ff42fc08
+
+Someone other than their authors checked these, as they stood at 366185af. Every change to an existing test was read. The names of all Rust, Python and R tests were compared at both commits,
+and so were the bodies of the unit tests and the words of the promises. No Rust test, checker or audit was run for this review.
+
+### Checks that had been lost
+
+Each is back. Those but the last were run on the program of 1ddaf8cd, which met them.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `a_restore_fails_unfinished_work_as_too_large` | **It could no longer fail.** Two nodes began where one had, and in a trial two saved that work by themselves | The second voter is small: a new cluster of those two says `too_large`. The case demands that the work has no gang until the others start |
+| four cases of an emptied node beside a copy | They took no answer for a right one, and a node can now refuse to start | It must say `saved` or `unavailable` |
+| `an_old_disk_grows_a_second_history` | The old disk was always erased before the sound nodes came, so it never met them | It is erased only if its node has stopped and advised that. All four nodes must then have the results |
+| `test_in_an_answer_that_the_ledger_holds` | The refusal had shown that the flip hit the ledger's copy | A voter's log must show it |
+| `test_rasters.py` | It allowed 2e-8, where the cases that it replaced allowed 1e-8 | 1e-8 |
+| `sound_rasters_are_refused` | R's reading of a mapping called `none` | `r_refuses_a_mapping_called_none` |
+| `only_real_moments_are_counted` | It went with its parser, and nothing tried an impossible date | Rows of `test_files.py`, in all three interfaces |
+| the audit's `one_loss` | It excused any `unavailable` after two faults, though losses now refuse nothing | Only the two documented refusals after many restarts. Tried on four made-up outcomes alone |
+
+### What stays weaker
+
+| Test | Change | Why |
+|---|---|---|
+| `a_copy_at_a_seeds_address_*`, `a_foreign_backup_at_a_seed_*`, the ledger's `a_seed_that_once_ran_alone_*` | Two restarted voters of three served beside a stranger. They now wait for an operator | The old tests were right, and the program [gives less](cluster-identity.md#options-that-lost). Their demand is kept as an expected failure, `a_stranger_at_a_voters_address_*` |
+| four cases of a disk from before the growth, their like in `disks.rs` and `test_founding.py`, the checker's `first_disk` | The disk caught up by itself. Now its node stops, and the test empties it | A node with a key is never the sole voter. They are stricter on denials, and weaker on going on: the same known issue |
+| `a_restore_halts_for_one_that_can_never_lead`, `clusters_of_one_serve_side_by_side_*` | Some node served with no operator. Now none does | Each restore is a cluster of its own. Afterwards every node must serve |
+| the halves with two voters of `each_voter_in_turn_can_be_wiped` and `a_disk_from_before_the_cluster_grew_*` | They need `recover` | An empty disk completes no majority. Every result is still demanded |
+| 36 cases of rasters, now rows of `test_rasters.py`, and those that use `advised` | A sound raster in memory may be refused, if the advice gives the answer. So may, by its path, NetCDF that was saved from an image's bands | [A documented cost](rasters-as-shown.md). The old 36 were run unchanged: 20 pass, 15 meet a refusal, and one gets a wrong number, as it did before. Of the 15, 12 used to pass |
+| a band taken from its dataset (that one), `r_fits_empty_cells_after_a_step_in_terra`, a column called `north` that holds the x | They were expected failures. They now pass, though **the answers are as wrong as before** | [No design can prevent them](../docs/promises.md#what-no-design-can-prevent) |
+| `messy/` | If labels differ only in case or spacing, any refusal passes | Those are now refused |
+| the record's tests of `condemned` | Nearly all ask as a node that erases unknown files too, so a deletion that is forgotten early passes | Only `no_repair_or_late_copy_*` still asks as a node that cannot read its ledger |
+
+Tests that had shown a needless loss only through `nodes_lost` no longer show it. *losses_are_real* still does, and P32 now names that rule.
+Among the promises, P52 and P53 give up tokens across a restore, as intended. The manual had dropped "with any disk at all" while P47 still said so. Both now name the exceptions.
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| the other cases in `lost-data/`, `hangs/` and `security/`, and the rest of `test_founding.py` | The same mistakes and pauses, with one secret in every key. `unauthorized` stands for a halt. Cases of a forgotten restore now give a node 15 s to answer, but demand `saved` of every one |
+| *survives_losses*, *deserved_error*, `fit_losses.py`, `test_service.py`, the ledger's test of two losses | Stricter: no loss excuses a refusal |
+| *losses_are_real* | It drops only the rule that two losses are a refusal |
+| `blackout_and_destroy` | The same without zones. With them it is skipped only if five cannot vote |
+| the wait for voters in `Lab` and in `settle` | Faults no longer meet the voters' first moves, which are new. `destroy_zone_as_voters_move` is there for that |
+| the checker's schedule | It has more faults, so an old seed gives another order |
+| `schedules.rs`, `ceiling.rs` | Each seed draws the same faults, and one loss has the same bounds. Two seeds in five also meet many losses. A shortage lasts for its whole task |
+| three of the record's tests of a second loss | They now check the replay of an old log. `repairs.rs` has the new rule |
+| two tests in `directory.rs`, and that of reading fifty million cells | They went with their rules. That of the shields became two |
+| `combinations/` | Cases with effects take some numbers, but none that an older test names |
+| later: `a_session_misses_nodes_that_join`, `one_small_node_has_draws_refused`, `a_fill_value_in_a_covariate_*` | Read only. A node still joins, the three nodes have the same memories, and `--missing=none` lets the same values reach the check |
+| later: `test_r.py`, the audit's `keeps_out` | Read only. Every file of R's tests still runs, with no skip. No old token may open a restored cluster |

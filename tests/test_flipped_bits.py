@@ -224,6 +224,10 @@ def change_a_digit(cluster, node, loglik):
     return changed
 
 
+def has_noticed_a_change(folder):
+    return any("has changed in this node's memory" in log.read_text() for log in folder.rglob("*.log"))
+
+
 def read_until_available(cluster, path, node=0):
     def read():
         try:
@@ -242,6 +246,7 @@ def test_in_an_answer_that_the_ledger_holds(tmp_path, nodes):
         calm = cluster.evaluate(fit, POINT)
         assert sum(change_a_digit(cluster, node, calm["loglik"]) for node in range(nodes))
         assert read_until_available(cluster, f"/v1/fits/{fit}/evaluations/{calm['seq']}") == calm
+        assert has_noticed_a_change(tmp_path)
         cluster.kill(0)
         cluster.restart(0)
         assert read_until_available(cluster, f"/v1/fits/{fit}/evaluations/{calm['seq']}") == calm
@@ -260,7 +265,7 @@ def test_in_a_result_that_nobody_reads_before_the_next_snapshot(tmp_path):
                 bulky = f"/v1/fits/{cluster.new_fit(dataset, optimize={'data': 'x' * 16_000})}"
                 cluster.request("POST", bulky + "/cancel")
                 cluster.request("DELETE", bulky)
-            return any("has changed in this node's memory" in log.read_text() for log in tmp_path.rglob("*.log"))
+            return has_noticed_a_change(tmp_path)
 
         assert any(lengthen_the_log() for _ in range(6000))
         cluster.kill(0)

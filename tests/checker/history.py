@@ -33,8 +33,8 @@ class Fault:
         if sides and not nodes:
             # Cutting one node off from the rest loses that node. A wider cut may lose any.
             smallest = min(sides, key=len)
-            is_survives_losses = len(sides) == 2 and len(smallest) == 1 < max(map(len, sides))
-            nodes = smallest if is_survives_losses else frozenset().union(*sides)
+            is_one_loss = len(sides) == 2 and len(smallest) == 1 < max(map(len, sides))
+            nodes = smallest if is_one_loss else frozenset().union(*sides)
         end = entry.get("end") or math.inf
         return cls(
             entry["kind"], nodes, entry["start"], end, sides, entry.get("note", ""), entry.get("blur", 2)

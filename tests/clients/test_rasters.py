@@ -453,7 +453,7 @@ def answer(connection):
     def answer(data, formula="red ~ 1", **options):
         # Without an intercept, an offset shows too.
         model = cholla.Model(data, formula + " - 1", cluster=connection, **options)
-        return model.n, pytest.approx(model.loglik(POINT), rel=2e-8) if options else model.loglik(POINT)
+        return model.n, pytest.approx(model.loglik(POINT), rel=1e-8) if options else model.loglik(POINT)
 
     return answer
 

@@ -29,4 +29,4 @@ with Nodes(4, seeds=3) as real, Nodes(3, seeds=2) as other:
     real.start(3)
     read = patiently(lambda: real.request("GET", f"/v1/fits/{fit}/evaluations/0", node=3)["state"], 30)
 
-verdict(read != "saved" and not getattr(read, "retryable", True), f"of the saved result the emptied node says {read}")
+verdict(read != "saved" and getattr(read, "code", "") != "unavailable", f"of the saved result the emptied node says {read}")

@@ -24,4 +24,4 @@ with Nodes(4, seeds=3) as nodes:
     nodes.start(2)
     read = patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0", node=2)["state"], 30)
 
-verdict(read != "saved" and not getattr(read, "retryable", True), f"of the saved result the emptied node says {read}")
+verdict(read != "saved" and getattr(read, "code", "") != "unavailable", f"of the saved result the emptied node says {read}")

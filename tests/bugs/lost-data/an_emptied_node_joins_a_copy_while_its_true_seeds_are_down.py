@@ -31,4 +31,4 @@ with Nodes(5, seeds=3) as real, Nodes(3, seeds=3) as copy:
     real.start(4)
     read = patiently(lambda: real.request("GET", f"/v1/fits/{fit}/evaluations/0", node=4)["state"], 30)
 
-verdict(read != "saved" and not getattr(read, "retryable", True), f"of the saved result the emptied node says {read}")
+verdict(read != "saved" and getattr(read, "code", "") != "unavailable", f"of the saved result the emptied node says {read}")

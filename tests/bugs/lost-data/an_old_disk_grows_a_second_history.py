@@ -32,13 +32,13 @@ with Nodes(4, seeds=1) as nodes:
     old_disk.rename(nodes.data(0))
     nodes.start(0, 3)
     strays = [node for node in (0, 3) if isinstance(patiently(lambda: history(nodes, fit, node), 8), list)]
-    nodes.kill(0)
-    nodes.wipe(0)
-    nodes.start(0, 1, 2)
-    sound = patiently(lambda: history(nodes, fit, 1), 60)
+    nodes.start(1, 2)
+    if nodes.has_exited(0) and "move the folder away" in nodes.log(0).read_text():
+        nodes.wipe(0)
+        nodes.start(0)
+    lacking = [node for node in range(4) if patiently(lambda: history(nodes, fit, node), 60) != saved]
 
 verdict(
-    bool(strays) or sound != saved,
-    f"the sound nodes have {'the results' if sound == saved else sound}, and {len(strays)} of the other two answered without them; "
-    "right is the results, and none",
+    bool(strays) or bool(lacking),
+    f"nodes {strays} answered without the sound ones, and in the end nodes {lacking} lack the results; right is none",
 )

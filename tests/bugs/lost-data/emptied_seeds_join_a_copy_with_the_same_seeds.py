@@ -32,4 +32,4 @@ with Nodes(5, seeds=3) as real, Nodes(2, seeds=2) as copy:
     real.start(0, 1, 2)
     read = patiently(lambda: real.request("GET", f"/v1/fits/{fit}/evaluations/0")["state"], 60)
 
-verdict(read != "saved" and not getattr(read, "retryable", True), f"of the saved result an emptied seed says {read}")
+verdict(read != "saved" and getattr(read, "code", "") != "unavailable", f"of the saved result an emptied seed says {read}")
