@@ -61,7 +61,7 @@ The rest of the shift's row comes from the data at hand. With a zero mean that d
 Those entries have an expectation near zero, so now they are shrunk instead.
 
 In 60 simulations of 300 sites, with a deviation of 0.5 in the logarithms, the shift's errors had a deviation of 1.1 standard errors, and 95% were within 1.96. With a deviation of 1.5 on 150 sites only 80% were, and with 4 on 100 sites 14%:
-the shift is then a threshold that the least value alone decides. The profile interval covered 29 of 30 at 1.5.
+the shift is then a threshold that the least value alone decides. The profile interval covered 29 of 30 at 1.5. At 4 it covered only 11 of 20, and 11 of its ends were not found.
 
 **REML has the whole Jacobian.** Scaling it by `(n − p)/n` would make it level off for a large shift, where ours falls by `p log(shift)`. But then `loglik` would not be the restricted likelihood of the logarithms plus one plain term, which anyone can check.
 Tests by maximum likelihood compare the coefficients' covariance at two models, to see whether the mean absorbs the field. That took a change of shift for absorption, and warned of it on PM10. The covariance is now compared in like units.
@@ -70,7 +70,7 @@ Tests by maximum likelihood compare the coefficients' covariance at two models, 
 
 **The field is `exp(f) − shift`,** without the nugget. Then draws average to the mean, and limits and quantiles map directly. A measurement's mean is a little higher.
 
-**What stays in the clients.** The cluster makes means, variances, draws, intervals and chances. Python's `exceedance`, both clients' regions, and validation's scores work on a finished prediction, with no cluster,
+**What stays in the clients.** The cluster makes means, variances, draws, intervals, chances and regions' figures; a shell that has fetched the draws reduces them by the same code. Python's `exceedance` and `regions`, R's `cholla_regions`, and validation's scores work on a finished prediction, with no cluster,
 and R's limit must allow for an offset. So each of those has its own lognormal case, and tests hold each against the definitions.
 
 **A formula's transform is refused, and not undone.** A formula may hold any function, so it cannot be inverted in general, and its predictions are right on their own scale. Only limits and regions mislead.

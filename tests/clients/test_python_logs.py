@@ -61,3 +61,19 @@ def test_under_a_formulas_own_transform_limits_and_regions_must_say_their_scale(
         assert found.regions(["all"] * 5, scale="formula")["mean"].item() == pytest.approx(found.mean.mean())
     for response in "value", "Q('value')", "I((value - 2 * height) / 1000)":
         assert (predicted(response).exceedance(-1e3) == 1).all()
+
+
+@pytest.mark.parametrize("transform", [None, "log"])
+def test_the_clusters_regions_are_those_of_a_predictions_draws(skewed, connection, transform):
+    fit = cholla.Model(skewed, "I(value + 1) ~ height", transform=transform, cluster=connection).fit(fixed=POINT)
+    new = fit.model.grid(4).assign(height=np.linspace(-1, 1, 16), town=["b", "a", "a", None] * 4, people=range(16))
+    sites = fit.predict(new.dropna(), draws=200, seed=1)
+    for labels, weights in ("town", "people"), (new.town[::-1], list(new.people)):
+        found = fit.predict_regions(new, labels, weights, limit=3, percentile=100, seed=1)
+        expected = sites.regions(new.dropna().town, new.dropna().people, limit=3)
+        assert list(found.index) == ["a", "b"] and list(found.sites) == [8, 4]
+        np.testing.assert_allclose(found[list(expected)], expected, atol=1e-12)
+        assert found.sites_above["b"] == pytest.approx(sites.exceedance(3)[::3].sum())
+        assert found.percentile["b"] == pytest.approx(sites.draws[3::3].max(axis=0).mean())
+    with pytest.raises(cholla.InvalidInput, match="region's mean"):
+        cholla.Model(skewed, "log(value + 1) ~ 1", cluster=connection).predict_regions(POINT, new, "town")

@@ -181,17 +181,11 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale
   table <- as.data.frame(prediction, na.rm = FALSE)
   errors <- as.matrix(table[grep("^draw[0-9]+$", names(table))]) - table$mean
   if (!ncol(errors)) invalid("a region's standard error needs joint draws; predict with `nsim = 200`")
-  regions <- with_all_digits(of_integer64(by_site(regions, prediction), TRUE))
-  weights <- of_integer64(by_site(weights, prediction))
-  if (length(regions) != nrow(table) || !length(weights) %in% c(1, nrow(table))) invalid("give a region and a weight for each site")
-  weights <- rep_len(weights, nrow(table))
-  inside <- !is.na(regions)
-  if (!all(is.finite(weights[inside]) & weights[inside] >= 0)) invalid("every weight must be 0 or more")
-  inside <- inside & !is.na(table$mean)
-  regions <- as.factor(regions)
-  totals <- c(tapply(weights[inside], regions[inside], sum, default = 0))
-  if (!length(totals)) invalid("no site is in a region")
-  if (any(totals == 0)) invalid("region ", names(totals)[totals == 0][1], " is empty: it has no predicted site with a weight")
+  members <- region_members(regions, weights, prediction, !is.na(table$mean))
+  regions <- members$regions
+  weights <- members$weights
+  inside <- members$inside
+  totals <- members$totals
   means <- rowsum((weights * cbind(table$mean, errors))[inside, , drop = FALSE], regions[inside]) / totals
   found <- data.frame(mean = means[, 1], standard_error = sqrt(rowMeans(means[, -1, drop = FALSE]^2)), row.names = names(totals))
   if (isTRUE(attr(prediction, "withholds_period_errors"))) {
@@ -207,4 +201,20 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale
     stats::pnorm(limit, found$mean, found$standard_error, lower.tail = FALSE)
   }
   found
+}
+
+# The regions of some `sites` as a factor, with the weights, which sites are `inside` a region, and each region's total weight.
+region_members <- function(regions, weights, sites, is_predicted) {
+  regions <- with_all_digits(of_integer64(by_site(regions, sites), TRUE))
+  weights <- of_integer64(by_site(weights, sites))
+  if (length(regions) != length(is_predicted) || !length(weights) %in% c(1, length(is_predicted))) invalid("give a region and a weight for each site")
+  weights <- rep_len(weights, length(is_predicted))
+  inside <- !is.na(regions)
+  if (!all(is.finite(weights[inside]) & weights[inside] >= 0)) invalid("every weight must be 0 or more")
+  inside <- inside & is_predicted
+  regions <- as.factor(regions)
+  totals <- c(tapply(weights[inside], regions[inside], sum, default = 0))
+  if (!length(totals)) invalid("no site is in a region")
+  if (any(totals == 0)) invalid("region ", names(totals)[totals == 0][1], " is empty: it has no predicted site with a weight")
+  list(regions = regions, weights = weights, inside = inside, totals = totals)
 }

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use super::statistics::distinct_columns;
 use super::{
     Derivatives, Effects, Error, Estimates, GradientBy, IntervalOf, Mean, Method, NewSites, Parameters,
-    Precision, Prediction, Product, Report, Transform, covariance_of, invalid,
+    Precision, Prediction, Product, Regions, Report, Transform, covariance_of, invalid,
 };
 
 /// A request for one log-likelihood.
@@ -81,6 +81,10 @@ pub struct NewEvaluation {
     /// Add the column `exceedance` to the prediction: the chance of being above this, which is in the value's own units.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<f64>,
+    /// Reduce the prediction to a row for each region of the new sites. It then has 200 `draws` unless told otherwise, or as
+    /// many as the sites allow, and does not return them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub regions: Option<Regions>,
     // Saves an optimizer its finite differences. Off for its cost: 65% more at 100,000 sites, measured before
     // the far field, and about 130% by the whole factor at 9,000. Turn it on for an optimizer of your own; the
     // cluster's search does so itself. See journal/gradient.md.
@@ -138,6 +142,7 @@ impl NewEvaluation {
             interval: None,
             level: None,
             limit: None,
+            regions: None,
             gradient: None,
             noise,
             replicate,

@@ -164,6 +164,26 @@ fn is_no_bound(bound: &f64) -> bool {
     *bound == no_bound()
 }
 
+/// Sets of new sites, such as the cells of a town or the days of one cell.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Regions {
+    /// New sites that have the same number in this column are one region. Those with a negative one are in none.
+    pub column: String,
+    /// A column with each site's weight, such as its population; all are 1 unless given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weights: Option<String>,
+    /// Also predict this weighted percentile, from 0 to 100, of each region's values.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub percentile: Option<f64>,
+}
+
+impl From<Regions> for likelihood::Regions {
+    fn from(Regions { column, weights, percentile }: Regions) -> Self {
+        Self { column, weights, percentile }
+    }
+}
+
 /// Kriging at new sites, in their order. It is in the value's own units, also under a transform.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Prediction {
@@ -196,6 +216,9 @@ pub struct Prediction {
     /// For a client that has read that file: the draws at each site in turn, which are its further columns.
     #[serde(skip)]
     pub draws: Vec<f64>,
+    /// Likewise the columns that only regions have, by name.
+    #[serde(skip)]
+    pub others: Vec<(String, Vec<f64>)>,
     /// No mean is further than this from the exact one. With `leave_sites_out` there is no such bound.
     #[serde(default = "no_bound", skip_serializing_if = "is_no_bound")]
     pub mean_error_bound: f64,
@@ -228,11 +251,15 @@ impl Prediction {
         ]
     }
 
-    /// One of those, or else the draws.
+    /// One of those, or else one of the [others](Self::others), which is added if it is new.
     pub fn column_mut(&mut self, name: &str) -> &mut Vec<f64> {
-        match self.columns_mut().iter().position(|column| column.0 == name) {
-            Some(nth) => self.columns_mut().into_iter().nth(nth).expect("it was just found").1,
-            None => &mut self.draws,
+        if let Some(nth) = self.columns_mut().iter().position(|column| column.0 == name) {
+            return self.columns_mut().into_iter().nth(nth).expect("it was just found").1;
         }
+        let nth = self.others.iter().position(|column| column.0 == name).unwrap_or_else(|| {
+            self.others.push((name.into(), Vec::new()));
+            self.others.len() - 1
+        });
+        &mut self.others[nth].1
     }
 }

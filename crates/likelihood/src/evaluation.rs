@@ -61,6 +61,10 @@ impl Evaluation {
             .map(|new| Targets::new(problem.dataset(), &setup.design, new, attempt.request.draws));
         let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
         let targets = targets.map(Arc::new);
+        if let Some((regions, sites)) = attempt.request.regions.as_ref().zip(attempt.request.predict.as_ref())
+        {
+            regions.members(sites).map_err(|why| Refusal::Input(format!("in `regions`: {why}")))?;
+        }
         let (algorithm, job) = (attempt.algorithm(), attempt.job(problem.dataset().len(), gang.nodes));
         let budget =
             budget::choose(problem, &mut setup, &attempt, &job).map_err(|why| in_rows(why, &setup))?;
@@ -259,6 +263,14 @@ impl Evaluation {
                  the variances are on the scale of the transform"
             )));
         }
+        let prediction = prediction.map(|it| match request.regions.as_ref().zip(request.predict.as_ref()) {
+            Some((regions, sites)) => it.over(regions, sites, request.summaries.limit),
+            None => Ok(it),
+        });
+        let prediction = match prediction.transpose() {
+            Ok(prediction) => prediction,
+            Err(why) => return Verdict::Refused(Refusal::Input(why)),
+        };
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
         if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
             return Verdict::Refused(Refusal::Input(

@@ -13,7 +13,7 @@ use geometry::{Census, Columns, Marks, TIME};
 use ledger::{DatasetId, Demand, FitId, Ledger, Submission};
 use likelihood::{
     Attempt, CentralInterval, Draws, Experience, Forecast, MAX_NEW_SITES, Machine, Method, Mode, Places,
-    Product, Request, Summaries,
+    Product, Regions, Request, Summaries,
 };
 use optimizer::{Correction, DEFAULT_LEVEL, Leads, chi_squared};
 use serde::de::DeserializeOwned;
@@ -31,6 +31,8 @@ const MOST_TILES_ACROSS: usize = 4096;
 /// These bound a result's file to about a gigabyte, and a batch's tile to about 128 MiB.
 const MOST_DRAWN: usize = 50_000_000;
 const MOST_DRAWS: usize = 10_000;
+/// Regions get no fewer draws than this unasked, however many sites they have.
+const FEWEST_DRAWS: usize = 10;
 /// Listed new sites with more numbers than this are stored as a file. The attempt then keeps only one of their
 /// columns, which tells how many they are.
 const MOST_LISTED_NUMBERS: usize = 3 * MAX_NEW_SITES;
@@ -224,7 +226,9 @@ pub fn submission(
     mean.validate(n).map_err(api::invalid)?;
     let mut marks = request.marks();
     marks.checks_labels = census.checks_labels && (marks.replicate.is_some() || marks.effects.is_some());
-    let predict = predict.map(|columns| check_new_sites(columns, &mean, &marks)).transpose()?;
+    let regions = request.regions.clone().map(Regions::from);
+    let predict =
+        predict.map(|columns| check_new_sites(columns, &mean, &marks, regions.as_ref())).transpose()?;
     let places = match (&predict, predict_at, [request.leave_one_out, request.leave_sites_out]) {
         (_, None, [false, false]) => Places::Listed,
         (None, Some(sites), [false, false]) => Places::Stored { dataset: sites.id, rows: sites.n },
@@ -236,14 +240,18 @@ pub fn submission(
             ));
         }
     };
-    let draws = Draws { count: request.draws.unwrap_or(0), seed: request.seed.unwrap_or(0) };
-    check_draws(draws, predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())))?;
+    let new_sites = predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows()));
+    let count =
+        if regions.is_some() { draws_for_regions(request, new_sites)? } else { request.draws.unwrap_or(0) };
+    let draws = Draws { count, seed: request.seed.unwrap_or(0) };
+    check_draws(draws, new_sites)?;
     let product = request.product.map(Product::from);
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
-    let rows = predict_at.map(|sites| sites.n).or(predict.as_ref().map(|sites| sites.rows())).unwrap_or(n);
+    let rows = new_sites.unwrap_or(n);
     let summaries = summaries(request, &model, predict.is_some() || places != Places::Listed)?;
-    let result_bytes = (places != Places::Listed || draws.count > 0)
-        .then(|| sizes::map_file(rows, summaries.count(&model) + draws.count));
+    let further =
+        if regions.is_some() { Regions::MOST_COLUMNS } else { summaries.count(&model) + draws.count };
+    let result_bytes = (places != Places::Listed || draws.count > 0).then(|| sizes::map_file(rows, further));
     let apart = predict.clone().filter(|columns| is_too_long(columns));
     let first = Attempt::first_on(
         Request {
@@ -261,6 +269,7 @@ pub fn submission(
             places,
             draws,
             summaries,
+            regions,
             gradient,
         },
         census,
@@ -368,6 +377,24 @@ fn summaries(request: &NewEvaluation, model: &Model, predicts: bool) -> Result<S
     )
 }
 
+/// Checks a request that has `regions`, and chooses how many draws it makes.
+fn draws_for_regions(request: &NewEvaluation, new_sites: Option<usize>) -> Result<usize, api::Error> {
+    let percentile = request.regions.as_ref().and_then(|regions| regions.percentile);
+    Err(api::invalid(match new_sites {
+        None => "`regions` needs new sites, in `predict` or `predict_at`",
+        _ if request.interval.is_some() => "regions get standard errors, and no `interval`; drop that",
+        _ if request.draws.is_some_and(|count| count < 2) => "`regions` needs at least 2 draws",
+        _ if percentile.is_some_and(|it| !(0.0..=100.0).contains(&it)) => {
+            "`percentile` must be from 0 to 100"
+        }
+        Some(sites) => {
+            return Ok(request
+                .draws
+                .unwrap_or((MOST_DRAWN / sites).clamp(FEWEST_DRAWS, Regions::USUAL_DRAWS)));
+        }
+    }))
+}
+
 fn check_draws(Draws { count, .. }: Draws, new_sites: Option<usize>) -> Result<(), api::Error> {
     match new_sites.map(|sites| (sites, MOST_DRAWS.min(MOST_DRAWN / sites))) {
         None if count > 0 => Err(api::invalid("`draws` needs new sites, in `predict` or `predict_at`")),
@@ -383,11 +410,13 @@ fn check_new_sites(
     columns: api::NewSites,
     mean: &covariance::Mean,
     marks: &Marks,
+    regions: Option<&Regions>,
 ) -> Result<Arc<Columns>, api::Error> {
     let is_used = |name: &String| {
         ["x", "y", "z", "lon", "lat", TIME].contains(&&**name)
             || marks.replicate.iter().chain(&marks.effects).any(|labels| labels == name)
             || mean.covariates.contains(name)
+            || regions.is_some_and(|it| it.columns().any(|column| column == name))
     };
     let mut columns = Columns(columns);
     columns.0.retain(|name, _| is_used(name));

@@ -4,7 +4,7 @@
 //!
 //! | module          | subject                                                             |
 //! |-----------------|---------------------------------------------------------------------|
-//! | [`request`]     | what is asked for, with its [`summaries`] of predictions            |
+//! | [`request`]     | what is asked for, with its [`summaries`] and [`regions`]           |
 //! | [`stations`]    | merging the rows that were measured at one place                    |
 //! | `problem`       | a dataset and what is cached with it, such as its [`landmarks`]     |
 //! | [`transformed`] | its data for a model of logarithms                                  |
@@ -15,6 +15,7 @@ pub mod aims;
 pub mod landmarks;
 pub mod predictors;
 mod problem;
+pub mod regions;
 pub mod request;
 pub mod setup;
 pub mod stations;

@@ -6,6 +6,7 @@ use covariance::{Extension, Mean, Model, Role};
 use geometry::{Columns, Dataset, Marks, TIME};
 use serde::{Deserialize, Serialize};
 
+use crate::regions::Regions;
 use crate::summaries::Summaries;
 
 /// Which precisions an evaluation may use.
@@ -104,6 +105,8 @@ pub struct Request {
     pub draws: Draws,
     /// What else to say of each prediction.
     pub summaries: Summaries,
+    /// If given, the prediction has a row for each of these, and not for each new site.
+    pub regions: Option<Regions>,
     /// The parameters to differentiate by, as places in the model.
     pub gradient: Vec<usize>,
 }
@@ -127,6 +130,7 @@ impl Request {
             places: Places::Listed,
             draws: Draws::default(),
             summaries: Summaries::default(),
+            regions: None,
             gradient: Vec::new(),
         }
     }
@@ -156,7 +160,13 @@ impl Request {
     pub fn columns_of_new_sites(&self, dataset: &Dataset) -> Vec<String> {
         let time = self.model.has(Extension::Spacetime).then(|| TIME.into());
         let beside = time.into_iter().chain(self.marks.replicate.clone()).collect();
-        [dataset.axes(), beside, self.mean.covariates.clone()].concat()
+        [
+            dataset.axes(),
+            beside,
+            self.mean.covariates.clone(),
+            self.regions.iter().flat_map(Regions::columns).cloned().collect(),
+        ]
+        .concat()
     }
 
     /// Whether its predictions, if any, are only means and variances at a few listed sites.

@@ -8,6 +8,7 @@ pub mod information;
 mod kriging;
 pub mod map;
 mod prediction;
+mod regions;
 mod shift;
 mod summaries;
 
@@ -16,4 +17,5 @@ pub use self::gradient::Gradient;
 pub use self::kriging::Kriging;
 pub use self::prediction::Targets;
 pub use self::prediction::{MAX_NEW_SITES, Prediction};
+pub use self::regions::AtSites;
 pub use self::shift::ShiftSums;

@@ -122,6 +122,10 @@ class Fit:
             progress=progress,
         )
 
+    def predict_regions(self, sites: Table, labels: str | ArrayLike, weights: str | ArrayLike = 1, **options: Any) -> pd.DataFrame:
+        """Means, days over a limit and percentiles at the estimates; see `Model.predict_regions`."""
+        return self.model.predict_regions(self.parameters, sites, labels, weights, **options)
+
     def validate(self, folds: int | None = None, **options: Any) -> Validation:
         """Cross-validation at the estimates; see `Model.validate`."""
         return self.model.validate(self.parameters, folds, **options)

@@ -44,7 +44,7 @@ def krige(placement: Placement, request: dict[str, Any], sites: pd.DataFrame | N
         with placement.cluster.loan() as loan:
             return _krige(placement, request, sites, progress, loan)
     except errors.Inaccurate:
-        if sites is None or len(sites) <= _most_listed(sites) or "draws" in request:
+        if sites is None or len(sites) <= _most_listed(sites) or "draws" in request or "regions" in request:
             raise
     # Only listed sites can be kriged in double-double.
     most = _most_listed(sites)
@@ -78,7 +78,7 @@ def _krige(
     if "file" in found:
         file = io.BytesIO(placement.cluster.download(found["file"]))
         names, rows = file.readline().decode().strip().split(","), np.loadtxt(file, delimiter=",", ndmin=2)
-        further = {name: rows[:, names.index(name)].copy() for name in FURTHER if name in names}
+        further = {name: rows[:, names.index(name)].copy() for name in names[2:] if not name.startswith("draw")}
         rows = np.delete(rows, slice(2, 2 + len(further)), axis=1) if further else rows
     else:
         rows = np.column_stack([found["mean"], found["variance"]])

@@ -15,7 +15,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import cells, errors, extras, layers, longitudes, sources
+from . import cells, errors, extras, layers, longitudes, regions, scales, sources
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Parameters, Point
 from .data import Data, choose_terms, prepare
@@ -482,13 +482,7 @@ class Model:
         An `interval` for the "field", or for a new "measurement", adds `lower` and `upper` with the probability `level`.
         `missing` and `reading` are by default those of the model.
         """
-        reader = Reader(self.cluster, (self._spec.reading or {}) | options_of(missing, reading))
-        if not sources.is_table(sites):
-            source = Source(_frame_of_arrays(sites, self._data.axes.names, covariates, self._data.terms.predictors), reader=reader)
-        elif covariates is None:
-            source = self._data.axes.with_system(sources.read(sites, reader, [*self._data.axes.names, *self._data.frame]))
-        else:
-            raise errors.InvalidInput("a table of new sites holds its own covariates; put them in it, or give two arrays")
+        source = self._source(sites, covariates, options_of(missing, reading))
         with naming_rows(source.is_counted):
             (located, marks, columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
         if interval is not None:
@@ -525,6 +519,46 @@ class Model:
             _is_east_first=source.sites is not None or self._data.axes.has_roles,
             **further,
         )
+
+    def _source(self, sites: Table | ArrayLike, covariates: ArrayLike | None, reading: dict[str, Any]) -> Source:
+        reader = Reader(self.cluster, (self._spec.reading or {}) | reading)
+        if not sources.is_table(sites):
+            return Source(_frame_of_arrays(sites, self._data.axes.names, covariates, self._data.terms.predictors), reader=reader)
+        if covariates is not None:
+            raise errors.InvalidInput("a table of new sites holds its own covariates; put them in it, or give two arrays")
+        return self._data.axes.with_system(sources.read(sites, reader, [*self._data.axes.names, *self._data.frame]))
+
+    def predict_regions(
+        self,
+        parameters: Point,
+        sites: Table,
+        labels: str | ArrayLike,
+        weights: str | ArrayLike = 1,
+        *,
+        limit: float | None = None,
+        percentile: float | None = None,
+        draws: int | None = None,
+        seed: int | None = None,
+        scale: scales.Scale | None = None,
+        progress: bool | None = None,
+    ) -> pd.DataFrame:
+        """As `Prediction.regions`, but reduced on the cluster. A region may be a town's cells, or one cell's days.
+
+        Args:
+            labels, weights: A column of the new sites by name, or one for each of them.
+            limit: Adds the chance that a region's mean is above it, the expected number of its sites that are, and
+                their share of its weight.
+            percentile: From 0 to 100. Adds the expectation of that weighted percentile of a region's values.
+            draws: What the errors are from; by default 200, or as many as the sites allow.
+        """
+        scales.check(self._data.terms.transformed_response, scale, scales.OF_REGIONS)
+        source = self._source(sites, None, {})
+        with naming_rows(source.is_counted):
+            new, uses = self._data.new_sites(source), [(labels, cells.Use.FACTOR), (weights, cells.Use.NUMBER)]
+            names, shares = (regions.by_site(*it, source, new, isinstance(sites, pd.DataFrame)) for it in uses)
+        request = self._request(parameters, "mixed") | {"regions": regions.COLUMNS | {"percentile": percentile}}
+        request |= {"limit": limit, "draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
+        return regions.predict(lambda rows: self._with_data(lambda it: krige(it, request, rows, progress)), new, names, shares)
 
     def validate(
         self,

@@ -90,7 +90,7 @@ class Prediction:
         Labels and weights in a raster are matched with the sites by their coordinates, and in a series by its index.
         Standard errors come from the K draws, and so are good to one part in sqrt(2K). `scale` is as for `exceedance`.
         """
-        scales.check(self._transformed_response, scale, "a region's mean of it cannot be turned into the mean value")
+        scales.check(self._transformed_response, scale, scales.OF_REGIONS)
         if self.draws is None:
             raise InvalidInput("a region's standard error needs joint draws; predict with `draws=200`")
         names, shares = self._by_site(labels), self._by_site(weights).to_numpy(float, na_value=np.nan)

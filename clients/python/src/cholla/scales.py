@@ -6,6 +6,7 @@ from typing import Literal, TypeAlias
 from .errors import InvalidInput
 
 Scale: TypeAlias = Literal["formula"]
+OF_REGIONS = "a region's mean of it cannot be turned into the mean value"
 
 
 def is_linear(node: ast.expr) -> bool:

@@ -70,3 +70,18 @@ test_that("under a formula's own transform, limits and regions must say their sc
   expect_equal(transformed_response(I(value^2) ~ 1), "I(value^2)")
   expect_error(cholla(value ~ offset(height), skewed, transform = "log", cluster = cluster), "offset")
 })
+
+test_that("the cluster's regions are those of a prediction's draws", {
+  towns <- rep(c("b", "a", "a", NA), 5)
+  inside <- which(!is.na(towns))
+  set.seed(1)
+  sites <- predict(fit, new[inside, ], limit = 3, nsim = 200)
+  set.seed(1)
+  found <- cholla_predict_regions(fit, new, towns, 1:20, limit = 3, percentile = 100)
+  expected <- cholla_regions(sites, towns[inside], inside, limit = 3)
+  expect_equal(found[names(expected)], expected)
+  expect_equal(found$sites, c(10, 5))
+  expect_equal(found$sites_above, as.vector(tapply(sites$exceedance, towns[inside], sum)))
+  expect_equal(found["b", "percentile"], mean(vapply(sites[towns[inside] == "b", paste0("draw", 1:200)], max, 0)))
+  expect_error(cholla_predict_regions(by_formula, new, towns), "region's mean")
+})

@@ -42,6 +42,12 @@ pub struct FileOptions {
 }
 
 impl FileOptions {
+    /// For cells typed in a flag. Only their dates are in the order of the file's.
+    pub fn as_typed(&self) -> Self {
+        let missing = vec!["none".into()];
+        Self { missing, dates: self.dates, decimal: Some(table::Decimal::Point), ..Self::default() }
+    }
+
     pub fn is_default(&self) -> bool {
         *self == Self::default()
     }

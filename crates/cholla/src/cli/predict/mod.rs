@@ -20,9 +20,6 @@ use super::picture::{self, Ground, Map};
 use super::session::{ClusterOptions, Interrupts, Keeping, Session};
 use super::{invalid, normal};
 
-/// Unless told otherwise, a region's standard error is from this many draws, and so is good to 5%.
-const DRAWS_FOR_REGIONS: usize = 200;
-
 #[derive(clap::Args)]
 #[group(skip)]
 #[command(allow_negative_numbers = true)]
@@ -73,11 +70,23 @@ pub struct Options {
     #[arg(long, value_name = "COLUMN", requires = "regions")]
     weights: Option<String>,
 
+    /// Also predict this weighted percentile of each region's values: 90.4 is the 36th highest of 365 days
+    #[arg(long, value_name = "P", value_parser = percent, requires = "regions")]
+    percentile: Option<f64>,
+
+    /// Write the regions as CSV. Without --out or --map, the sites' own rows then stay on the cluster
+    #[arg(long, value_name = "FILE", requires = "regions")]
+    regions_out: Option<PathBuf>,
+
     #[command(flatten)]
     how: request::Options,
 
     #[command(flatten)]
     cluster: ClusterOptions,
+}
+
+fn percent(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|number| (0.0..=100.0).contains(number)).ok_or("it must be from 0 to 100")
 }
 
 fn finite(text: &str) -> Result<f64, &'static str> {
@@ -113,8 +122,9 @@ type Column = (String, Vec<f64>);
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (out, map) =
         (Destination::of(&options.out, Format::Csv)?, Destination::of(&options.map, Format::Png)?);
+    let regions_out = Destination::of(&options.regions_out, Format::Csv)?;
     let Given { data, model, mean } = options.given.load()?;
-    let places = Places::new(&options.places, &data, mean.as_ref())?;
+    let mut places = Places::new(&options.places, &data, mean.as_ref())?;
     if options.map.is_some() && places.axes.len() > 2 {
         return Err(invalid("a map needs sites in a plane or on the sphere; drop --map").into());
     }
@@ -125,18 +135,34 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (mut kept, mut regions) = (Vec::new(), None);
     if let Some(rows) = &places.rows {
         kept = rows.texts(&options.keep)?;
-        let read = |labels| Regions::read(rows, labels, options.weights.as_deref());
+        let read = |labels| {
+            Regions::read((rows, &mut places.columns), labels, options.weights.as_deref(), options.percentile)
+        };
         regions = options.regions.as_deref().map(read).transpose()?;
     }
-    let draws = options.draws.map(usize::from).or(regions.as_ref().map(|_| DRAWS_FOR_REGIONS));
-    let seed = draws.map(|_| options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
+    let shows_sites =
+        out.is_some() || map.is_some() || matches!(output, Output::Json) && regions_out.is_none();
+    let reduced =
+        regions.as_ref().filter(|_| !shows_sites && options.draws != Some(1)).map(|it| it.asked.clone());
+    let is_reduced = reduced.is_some();
+    let usual = (regions.is_some() && !is_reduced).then_some(likelihood::Regions::USUAL_DRAWS);
+    let draws = options.draws.map(usize::from).or(usual);
+    let seed =
+        (draws.is_some() || is_reduced).then(|| options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
 
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data, Keeping::Nothing)).await?;
-    let Options { interval, limit, .. } = options;
+    let (interval, limit) = (options.interval.filter(|_| !is_reduced), options.limit);
     let level = interval.map(|_| options.level);
-    let request =
-        NewEvaluation { draws, seed, interval, level, limit, ..options.how.request(&model, &data, mean) };
+    let request = NewEvaluation {
+        draws,
+        seed,
+        interval,
+        level,
+        limit,
+        regions: reduced,
+        ..options.how.request(&model, &data, mean)
+    };
     let mut predictor = Predictor::new(request, session.dataset.id.clone());
     let outcome =
         session.attend(&mut interrupts, async |client| predictor.at(client, &places.columns).await).await;
@@ -144,31 +170,38 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     session.tidy(&outcome).await;
     let (mut all, _) = outcome?;
 
-    let columns = columns(&mut all, options.draws.map_or(0, usize::from));
+    let columns = columns(&mut all, options.draws.filter(|_| !is_reduced).map_or(0, usize::from));
+    let regions = match regions {
+        Some(regions) if is_reduced => regions.results(&columns),
+        Some(regions) => {
+            regions.reduce(&places.columns, &all, limit).map(|columns| regions.results(&columns))?
+        }
+        None => Vec::new(),
+    };
     let write = |file: &mut dyn Write| write_csv(file, &places, &columns, &kept);
     let written = out.map_or(Ok(()), |out| out.write(write));
     let written = written.and(map.map_or(Ok(()), |map| map.write(|file| draw(file, &places, &all))));
+    let written =
+        written.and(regions_out.map_or(Ok(()), |out| out.write(|file| regions::write_csv(file, &regions))));
     let Prediction { mean_error_bound, variance_error_bound, .. } = all;
     let mut summary = Summary {
         covariance: api::covariance_of(&model),
         transform: api::Transform::of(&model),
         parameters: (&model).into(),
-        sites: all.mean.len(),
+        sites: places.columns.rows(),
         mean_error_bound,
         variance_error_bound,
         warnings: all.warnings.clone(),
         seed,
-        regions: regions.map_or(Vec::new(), |regions| {
-            regions.summarize(&all, places.columns.0.get(geometry::TIME), options.limit)
-        }),
+        regions,
         prediction: None,
     };
     match (output, &options.out, &options.map) {
         (Output::Text, None, None) if summary.regions.is_empty() => {
-            output::note(readable(&summary, &all));
+            output::note(readable(&summary, &all, &options));
             return Ok(output::print(write).map_err(|error| rescue(error, write))?);
         }
-        (Output::Json, None, _) => {
+        (Output::Json, None, _) if !is_reduced => {
             let bounds =
                 [("mean_error_bound", mean_error_bound), ("variance_error_bound", variance_error_bound)];
             let bounds = bounds.map(|(name, bound)| (name.into(), bound.into()));
@@ -181,7 +214,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         }
         _ => {}
     }
-    output.result_after(written, &summary, |summary| readable(summary, &all))?;
+    output.result_after(written, &summary, |summary| readable(summary, &all, &options))?;
     Ok(())
 }
 
@@ -191,10 +224,10 @@ fn columns(all: &mut Prediction, draws: usize) -> Vec<Column> {
     let named = Vec::from_iter(filled.map(|(name, numbers)| (name.into(), numbers.clone())));
     let draw =
         |nth: usize| (format!("draw{}", nth + 1), all.draws[nth..].iter().step_by(draws).copied().collect());
-    named.into_iter().chain((0..draws).map(draw)).collect()
+    named.into_iter().chain(all.others.clone()).chain((0..draws).map(draw)).collect()
 }
 
-fn readable(summary: &Summary, all: &Prediction) -> String {
+fn readable(summary: &Summary, all: &Prediction, options: &Options) -> String {
     let (Summary { mean_error_bound, variance_error_bound, .. }, (low, high)) =
         (summary, picture::extent(&all.mean));
     let mut text = format!(
@@ -205,25 +238,8 @@ fn readable(summary: &Summary, all: &Prediction) -> String {
         figure(high)
     );
     text.extend(summary.seed.map(|seed| format!("\nThe draws are from --seed {seed}")));
-    if !summary.regions.is_empty() {
-        let row = |it: &Region| {
-            let exceedance = it.exceedance.map_or(String::new(), |chance| format!("{chance:.3}"));
-            [
-                it.name.clone(),
-                it.sites.to_string(),
-                figure(it.mean),
-                it.standard_error.map_or("-".into(), output::rough),
-                exceedance,
-            ]
-        };
-        let titles = [
-            "region",
-            "sites",
-            "mean",
-            "standard error",
-            summary.regions.iter().find_map(|it| it.exceedance).map_or("", |_| "exceedance"),
-        ];
-        text += &format!("\n\n{}", output::titled(titles, summary.regions.iter().map(row)));
+    if !summary.regions.is_empty() && options.regions_out.is_none() {
+        text += &format!("\n\n{}", regions::readable(&summary.regions));
     }
     text
 }

@@ -30,6 +30,14 @@ pub struct Options {
         allow_hyphen_values = true
     )]
     bounds: Vec<f64>,
+
+    /// Give every point of the grid this time, replicate, height or covariate, as in day=2005-03-01,soil=clay
+    #[arg(long, value_name = "COLUMN=CELL,...", value_delimiter = ',', value_parser = assignment, conflicts_with = "at")]
+    set: Vec<(String, String)>,
+}
+
+fn assignment(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, cell)| (name.trim().into(), cell.into())).ok_or("it must be like day=3")
 }
 
 pub struct Places {
@@ -48,7 +56,7 @@ pub struct Places {
 impl Places {
     pub fn new(options: &Options, data: &Data, mean: Option<&Mean>) -> Result<Self, Error> {
         let Some(path) = &options.at else {
-            return Self::grid(options.grid.as_deref().unwrap_or(""), &options.bounds, data, mean);
+            return Self::grid(options, data, mean);
         };
         let (columns, rows) =
             data.new_sites(path).map_err(|error| invalid(format!("in {}: {error}", path.display())))?;
@@ -62,10 +70,14 @@ impl Places {
     }
 
     /// Row by row from the bottom left, with the edges included.
-    fn grid(size: &str, bounds: &[f64], data: &Data, mean: Option<&Mean>) -> Result<Self, Error> {
+    fn grid(
+        Options { grid, bounds, set, .. }: &Options,
+        data: &Data,
+        mean: Option<&Mean>,
+    ) -> Result<Self, Error> {
         let (dataset, axes) = (&data.dataset, data.dataset.axes());
         let (own, is_on_sphere) = (dataset.columns(&axes).map_err(invalid)?, axes[0] == "lon");
-        let edges = match *bounds {
+        let edges = match bounds[..] {
             [] if is_on_sphere => [extent(&longitudes::contiguous(&own[0], &own[1])), extent(&own[1])],
             [] => [extent(&own[0]), extent(&own[1])],
             [x0, x1, y0, y1] if is_on_sphere => [longitudes::eastwards(x0, x1), (y0, y1)],
@@ -75,7 +87,7 @@ impl Places {
         if !edges.iter().all(|(low, high)| low < high && (high - low).is_finite()) {
             return Err(invalid("the grid has no area; give --bounds X0,X1,Y0,Y1 with X0 < X1 and Y0 < Y1"));
         }
-        let counts = counts(size, shape(&axes, edges)).ok_or_else(|| {
+        let counts = counts(grid.as_deref().unwrap_or(""), shape(&axes, edges)).ok_or_else(|| {
             invalid(format!(
                 "--grid must be like 200 or 200x150: at least 2 a side, and at most {MAX_ROWS} in all"
             ))
@@ -92,9 +104,7 @@ impl Places {
             let (least, most) = extent(&own[0]);
             coordinates[0].iter_mut().for_each(|lon| *lon = longitudes::nearest(*lon, least.midpoint(most)));
         }
-        let columns = data.sites_at(&coordinates).map_err(|name| {
-            invalid(format!("a grid has no values of `{name}`; list the sites in a file, for --at"))
-        })?;
+        let columns = data.sites_at(&coordinates, set)?;
         dataset.locate(&columns).map_err(|error| invalid(format!("in the new sites: {error}")))?;
         Ok(Self { columns, axes, labels: data.axis_names(), spacing: Some(spacing), rows: None })
     }

@@ -1,98 +1,178 @@
-//! Weighted means of the field over regions. Their uncertainty is read off the joint draws.
+//! The regions of `cholla predict`: reading their labels and weights, and showing their figures.
 
-use std::collections::BTreeMap;
+use std::io::{self, Write};
 
 use api::{Error, Prediction};
-use covariance::Marginal;
+use geometry::Columns;
 use itertools::Itertools;
+use likelihood::AtSites;
 use serde::Serialize;
+use serde::ser::SerializeMap;
 use table::Use;
 
+use super::Column;
 use crate::cli::data::Rows;
 use crate::cli::invalid;
-use crate::cli::output::note;
+use crate::cli::output::{self, figure, note};
 
-/// Each region's name, and its sites with weights that add up to 1.
-pub struct Regions(BTreeMap<String, Vec<(usize, f64)>>);
+/// The cluster's names for the columns of the regions' numbers and of the weights.
+const SENT: [&str; 2] = ["(region)", "(weight)"];
 
-#[derive(Serialize)]
+/// The regions of some new sites.
+pub struct Regions {
+    /// In the order of their numbers.
+    names: Vec<String>,
+    pub asked: api::Regions,
+}
+
+/// One region's results.
 pub struct Region {
-    pub name: String,
-    pub sites: usize,
-    /// Within the bound on the error of a site's mean.
-    pub mean: f64,
-    /// From `K` draws, so itself uncertain by one part in `sqrt(2K)`. Nothing if it is [withheld](Prediction::withholds_period_errors).
-    pub standard_error: Option<f64>,
-    /// The chance that the mean is above the limit. Under a transform, it is the share of the draws in which it is.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub exceedance: Option<f64>,
+    name: String,
+    sites: usize,
+    /// By name. One that is [withheld](Prediction::withholds_period_errors) is not a number.
+    figures: Vec<(String, f64)>,
 }
 
 impl Regions {
-    /// From these `rows` of a file. A row with no label is in no region.
-    pub fn read(rows: &Rows, labels: &str, weights: Option<&str>) -> Result<Self, Error> {
-        let numbers = weights.map(|column| rows.numbers(column)).transpose()?;
-        let (names, mut regions) = (rows.labels(labels, Use::Region)?, BTreeMap::<_, Vec<_>>::new());
-        if let outside @ 1.. = names.iter().filter(|name| name.is_none()).count() {
+    /// From these `rows` of a file, to whose `sites` it adds its columns. A row with no label is in no region.
+    pub fn read(
+        (rows, sites): (&Rows, &mut Columns),
+        labels: &str,
+        weights: Option<&str>,
+        percentile: Option<f64>,
+    ) -> Result<Self, Error> {
+        let mut numbers = weights.map_or(Ok(vec![1.0; sites.rows()]), |column| rows.numbers(column))?;
+        let of_site = rows.labels(labels, Use::Region)?;
+        if let outside @ 1.. = of_site.iter().filter(|name| name.is_none()).count() {
             note(format_args!(
                 "{outside} of {} new sites are in no region, as `{labels}` has a gap",
-                names.len()
+                of_site.len()
             ));
         }
-        for (site, label) in names.into_iter().enumerate() {
-            let Some(label) = label else { continue };
-            let weight = numbers.as_ref().map_or(1.0, |numbers| numbers[site]);
-            if weight.is_nan() || weight < 0.0 {
+        let names = of_site.iter().flatten().unique().cloned().sorted_unstable().collect_vec();
+        let (mut places, mut totals) = (vec![-1.0; of_site.len()], vec![0.0; names.len()]);
+        for (site, (label, weight)) in of_site.iter().zip(&mut numbers).enumerate() {
+            let Some(place) = label.as_ref().and_then(|label| names.binary_search(label).ok()) else {
+                *weight = 0.0;
+                continue;
+            };
+            if weight.is_nan() || *weight < 0.0 {
                 let (row, column) = (rows.number(site), weights.unwrap_or_default());
                 let cell = if weight.is_nan() { "a gap".into() } else { format!("\"{weight}\"") };
                 return Err(invalid(format!(
                     "row {row}, column `{column}`: {cell} is not a weight; it must be 0 or more"
                 )));
             }
-            regions.entry(label).or_default().push((site, weight));
+            places[site] = place as f64;
+            totals[place] += *weight;
         }
-        for (name, sites) in &mut regions {
-            let total: f64 = sites.iter().map(|&(_, weight)| weight).sum();
-            if total == 0.0 {
-                return Err(invalid(format!(
-                    "region {name:?} is empty, as all its weights are 0; clear its labels"
-                )));
-            }
-            sites.iter_mut().for_each(|(_, weight)| *weight /= total);
+        if let Some((name, _)) = names.iter().zip(totals).find(|&(_, total)| total == 0.0) {
+            return Err(invalid(format!(
+                "region {name:?} is empty, as all its weights are 0; clear its labels"
+            )));
+        } else if names.is_empty() {
+            return Err(invalid(format!("no new site is in a region: the column `{labels}` is empty")));
         }
-        match regions.is_empty() {
-            true => Err(invalid(format!("no new site is in a region: the column `{labels}` is empty"))),
-            false => Ok(Self(regions)),
-        }
+        sites.0.extend(SENT.map(String::from).into_iter().zip([places, numbers]));
+        Ok(Self {
+            names,
+            asked: api::Regions { column: SENT[0].into(), weights: Some(SENT[1].into()), percentile },
+        })
     }
 
-    /// The new sites may have `times`.
-    pub fn summarize(&self, all: &Prediction, times: Option<&Vec<f64>>, limit: Option<f64>) -> Vec<Region> {
-        let count = all.draws.len() / all.mean.len();
-        let region = |(name, sites): (&String, &Vec<(usize, f64)>)| {
-            let (mut mean, mut errors) = (0.0, vec![0.0; count]);
-            for &(site, weight) in sites {
-                mean += weight * all.mean[site];
-                let draws = errors.iter_mut().zip(&all.draws[site * count..]);
-                draws.for_each(|(error, draw)| *error += weight * (draw - all.mean[site]));
-            }
-            let variance = errors.iter().map(|error| error * error).sum::<f64>() / count as f64;
-            // A mean of lognormal values has no distribution in closed form.
-            let exceedance = limit.map(|limit| match all.log_mean.is_empty() {
-                true => Marginal { location: mean, spread: variance, shift: None }.exceedance(limit),
-                false => errors.iter().filter(|&error| mean + error > limit).count() as f64 / count as f64,
-            });
-            let is_period = times
-                .is_some_and(|times| !sites.iter().filter(|it| it.1 > 0.0).map(|it| times[it.0]).all_equal());
-            let is_shown = !(is_period && all.withholds_period_errors);
-            Region {
-                name: name.clone(),
-                sites: sites.len(),
-                mean,
-                standard_error: is_shown.then(|| variance.sqrt()),
-                exceedance: exceedance.filter(|_| is_shown),
-            }
+    /// Does what the cluster would have done, if it had not been asked for `all` that it has predicted at the `sites`.
+    pub fn reduce(
+        &self,
+        sites: &Columns,
+        all: &Prediction,
+        limit: Option<f64>,
+    ) -> Result<Vec<Column>, Error> {
+        let found = AtSites {
+            means: &all.mean,
+            draws: &all.draws,
+            limit: limit.map(|limit| (limit, &all.exceedance[..])),
+            is_normal: all.log_mean.is_empty(),
+            withholds_period_errors: all.withholds_period_errors,
         };
-        self.0.iter().map(region).collect()
+        found.reduce(&self.asked.clone().into(), sites).map_err(invalid)
     }
+
+    /// Each region, from the `columns` that the sites were reduced to.
+    pub fn results(self, columns: &[Column]) -> Vec<Region> {
+        let region = |(nth, name)| {
+            let mut region = Region { name, sites: 0, figures: Vec::new() };
+            for (column, number) in
+                columns.iter().map(|(column, numbers): &Column| (column.as_str(), numbers[nth]))
+            {
+                match column {
+                    "region" => {}
+                    "sites" => region.sites = number as usize,
+                    "variance" => region.figures.push(("standard_error".into(), f64::sqrt(number))),
+                    _ => region.figures.push((column.into(), number)),
+                }
+            }
+            region
+        };
+        self.names.into_iter().enumerate().map(region).collect()
+    }
+}
+
+impl Region {
+    /// One of its figures, unless that was not asked for or is withheld.
+    fn get(&self, name: &str) -> Option<f64> {
+        self.figures.iter().find(|it| it.0 == name && !it.1.is_nan()).map(|it| it.1)
+    }
+}
+
+/// A chance that is withheld is left out, and an error is null.
+impl Serialize for Region {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("name", &self.name)?;
+        map.serialize_entry("sites", &self.sites)?;
+        for (name, number) in self.figures.iter().filter(|it| it.0 != "exceedance" || !it.1.is_nan()) {
+            map.serialize_entry(name, number)?;
+        }
+        map.end()
+    }
+}
+
+/// A table for people. There is at least one region.
+pub fn readable(all: &[Region]) -> String {
+    let row = |it: &Region| {
+        let error = |name: &str| it.get(name).map_or("-".into(), output::rough);
+        let with_error = |name: &str| {
+            it.get(name)
+                .map_or(String::new(), |it| format!("{} ± {}", figure(it), error(&format!("{name}_error"))))
+        };
+        [
+            it.name.clone(),
+            it.sites.to_string(),
+            it.get("mean").map_or(String::new(), figure),
+            error("standard_error"),
+            it.get("exceedance").map_or(String::new(), |chance| format!("{chance:.3}")),
+            with_error("sites_above"),
+            with_error("share_above"),
+            with_error("percentile"),
+        ]
+    };
+    let [chance, sites, share, percentile] =
+        ["exceedance", "sites above", "share above", "percentile"].map(|title| {
+            if all.iter().any(|it| it.get(&title.replace(' ', "_")).is_some()) { title } else { "" }
+        });
+    output::titled(
+        ["region", "sites", "mean", "standard error", chance, sites, share, percentile],
+        all.iter().map(row),
+    )
+}
+
+/// Likewise for programs.
+pub fn write_csv(file: impl Write, all: &[Region]) -> io::Result<()> {
+    let mut file = csv::Writer::from_writer(file);
+    file.write_record(["region", "sites"].into_iter().chain(all[0].figures.iter().map(|it| it.0.as_str())))?;
+    for Region { name, sites, figures } in all {
+        let numbers = Vec::from_iter(figures.iter().map(|it| Some(it.1).filter(|number| !number.is_nan())));
+        file.serialize((table::for_spreadsheet(name), sites, numbers))?;
+    }
+    file.flush()
 }

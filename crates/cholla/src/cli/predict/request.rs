@@ -75,7 +75,10 @@ impl Predictor {
         if sites.rows() > most {
             let predict_at = Some(upload(client, sites).await?);
             match self.run(client, NewEvaluation { predict_at, ..self.request.clone() }).await {
-                Err(error) if error.code == Code::Inaccurate && self.request.draws.is_none() => {}
+                Err(error)
+                    if error.code == Code::Inaccurate
+                        && self.request.draws.is_none()
+                        && self.request.regions.is_none() => {}
                 outcome => return outcome,
             }
         }
@@ -89,6 +92,7 @@ impl Predictor {
                 .await?;
             part.columns_mut().into_iter().for_each(|(name, more)| all.column_mut(name).append(more));
             all.draws.extend(part.draws);
+            all.others = part.others;
             all.mean_error_bound = all.mean_error_bound.max(part.mean_error_bound);
             all.variance_error_bound = all.variance_error_bound.max(part.variance_error_bound);
             all.withholds_period_errors |= part.withholds_period_errors;
