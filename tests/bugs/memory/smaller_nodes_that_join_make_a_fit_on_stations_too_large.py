@@ -21,7 +21,7 @@ table = "x,y,time,value\n" + "".join(f"{places[row % 500]},{row // 500},{row * 7
 with Mixed(3, seeds=1) as nodes:
     nodes.found()
     fit = nodes.new_fit(nodes.upload(table))
-    nodes.restart(1, 2)
+    nodes.grow_to(0, 1, 2)
     after = nodes.evaluate(fit, POINT | {"time_range": 2}, covariance="spacetime", precision="double")
 
 verdict(after["state"] != "saved", f"the evaluation gives {after.get('error', after['state'])}")
