@@ -77,6 +77,8 @@ pub struct Census<'a> {
     pub calendar: Calendar,
     /// The numbers of the last part, with NaN for any other cell.
     pub latest: Vec<f64>,
+    /// The places among the `spellings` of those cells of the last part that are noted there.
+    pub latest_spellings: Vec<u32>,
 }
 
 impl<'a> Census<'a> {
@@ -113,6 +115,7 @@ impl<'a> Census<'a> {
             word: None,
             calendar: Calendar::default(),
             latest: Vec::new(),
+            latest_spellings: Vec::new(),
         }
     }
 
@@ -130,6 +133,7 @@ impl<'a> Census<'a> {
         let (known, is_time) = (self.spellings.len(), self.wanted.has(&[Use::Time]));
         let may_be_dates = self.wanted.has(&[Use::Time, Use::Term]);
         self.latest.clear();
+        self.latest_spellings.clear();
         each_cell(part, (self.column, self.clock), gaps, |index, cell| {
             let sighting = || Sighting { place: part.place(index), text: cell.shown() };
             let content = Content::of(cell, gaps);
@@ -152,9 +156,10 @@ impl<'a> Census<'a> {
             self.latest.push(number);
             if if matches!(content, Content::Number(_)) { self.spells.0 } else { self.spells.1 } {
                 let text = cell.spelt();
-                if !self.spellings.contains_key(&*text) {
-                    self.spellings.insert(text.into(), part.place(index));
-                }
+                let known = self.spellings.get_index_of(&*text);
+                let place =
+                    known.unwrap_or_else(|| self.spellings.insert_full(text.into(), part.place(index)).0);
+                self.latest_spellings.push(place as u32);
             }
         });
         if self.may_overflow && self.word.is_none() && self.spellings.len() > MOST_EVIDENT {

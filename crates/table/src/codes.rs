@@ -27,13 +27,18 @@ static CODES: LazyLock<Vec<Vec<f64>>> = LazyLock::new(|| {
     codes
 });
 
+#[inline]
 fn bin(number: f64) -> usize {
     let half_octaves = (number.abs().to_bits() >> 51) as usize;
     half_octaves.saturating_sub(2 * 1023).min(BINS - 1) + if number < 0.0 { BINS } else { 0 }
 }
 
 /// Whether a number is this code, which may have been stored in single precision, or printed with few digits.
+#[inline]
 pub fn is_written_for(number: f64, code: f64) -> bool {
+    if (number - code).abs() > 1e-3 * code.abs() {
+        return false;
+    }
     let tolerance = match code.abs() {
         1e18.. => 1e-3,
         size if size < 1e5 && code.fract() != 0.0 && number.fract() != 0.0 => 1e-7,

@@ -46,6 +46,7 @@ impl Cells {
     }
 
     /// Adds a cell to a column of text, and returns the memory that it takes.
+    #[inline]
     pub fn push(&mut self, cell: &str, place: Place, column: usize) -> Result<usize> {
         let Self::Text(text, ends) = self else { unreachable!("a format keeps to one kind of cells") };
         if cell.len() > LONGEST_CELL {
@@ -56,6 +57,7 @@ impl Cells {
         Ok(cell.len() + 12)
     }
 
+    #[inline]
     pub fn get(&self, index: usize) -> Cell<'_> {
         match self {
             Self::Doubles(numbers) => Cell::Double(numbers[index]),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use rayon::prelude::*;
 use serde::Deserialize;
 
@@ -16,10 +16,14 @@ use crate::meaning::{Column, Conversion, Setting, changed};
 use crate::part::{Heading, Part};
 use crate::sites::{Degrees, Origin};
 use crate::source::Cursor;
-use crate::{Allowance, Holds, Interface, Options, Result, SiteChoice, Sites, Source, Storage, Use, Wanted};
+use crate::{
+    Allowance, Decimal, Holds, Interface, Options, Result, SiteChoice, Sites, Source, Storage, Use, Wanted,
+};
 
 /// The most rows that a table may have.
 const MOST_ROWS: usize = u32::MAX as usize;
+
+type Note<'a> = &'a mut (dyn FnMut(&[Census]) + Send);
 
 /// The columns to read.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -123,14 +127,49 @@ impl Table {
 
     /// The first pass, which decides what each of the wanted columns holds.
     pub fn survey<'a>(&'a self, request: &'a Request) -> Result<Reading<'a>> {
-        let reading = self.survey_once(request, &vec![false; request.columns.len()])?;
+        self.survey_and(request, &mut |_| ())
+    }
+
+    /// All of the wanted columns at once, with what each holds. Plain numbers and labels then need no second pass.
+    pub fn collect(&self, request: &Request) -> Result<Vec<(Holds, Vec<f64>)>> {
+        let mut noted = vec![(Vec::new(), Vec::new()); request.columns.len()];
+        let reading = self.survey_and(request, &mut |censuses| {
+            for ((numbers, spellings), census) in noted.iter_mut().zip(censuses) {
+                numbers.extend_from_slice(&census.latest);
+                spellings.extend_from_slice(&census.latest_spellings);
+            }
+        })?;
+        let known = izip!(noted, &reading.conversions, &reading.censuses).map(
+            |((numbers, spellings), conversion, census)| {
+                let column = match conversion {
+                    Conversion::Numbers(mark)
+                        if census.ambiguous.is_none()
+                            || *mark == Decimal::Point && self.options.missing.is_empty() =>
+                    {
+                        numbers
+                    }
+                    Conversion::Labels(codes) => {
+                        spellings.iter().map(|&place| codes[place as usize]).collect()
+                    }
+                    _ => return None,
+                };
+                (column.len() == reading.rows && !self.gaps.has_origin).then_some(column)
+            },
+        );
+        let columns = known.collect::<Option<_>>().map_or_else(|| reading.collect(), Ok)?;
+        Ok(reading.columns.into_iter().zip(columns).collect())
+    }
+
+    /// `note` sees the censuses after each part.
+    fn survey_and<'a>(&'a self, request: &'a Request, note: Note) -> Result<Reading<'a>> {
+        let reading = self.survey_once(request, &vec![false; request.columns.len()], note)?;
         let lacks_spellings =
             |(census, holds): (&Census, &Holds)| census.has_overflowed && matches!(holds, Holds::Labels(_));
         let thorough = Vec::from_iter(reading.censuses.iter().zip(&reading.columns).map(lacks_spellings));
-        if thorough.contains(&true) { self.survey_once(request, &thorough) } else { Ok(reading) }
+        if thorough.contains(&true) { self.survey_once(request, &thorough, &mut |_| ()) } else { Ok(reading) }
     }
 
-    fn survey_once<'a>(&'a self, request: &'a Request, thorough: &[bool]) -> Result<Reading<'a>> {
+    fn survey_once<'a>(&'a self, request: &'a Request, thorough: &[bool], note: Note) -> Result<Reading<'a>> {
         self.allowance.take(Census::BYTES * request.columns.len() as u64)?;
         let (mut places, mut censuses) = (indexmap::IndexSet::new(), Vec::new());
         for (wanted, &is_thorough) in request.columns.iter().zip(thorough) {
@@ -155,6 +194,7 @@ impl Table {
                 .par_iter_mut()
                 .with_min_len(part.columns_a_thread())
                 .try_for_each(|census| census.add(&part, &self.gaps, &self.allowance))?;
+            note(&censuses);
             if let Some([x, y]) = axes {
                 let sites = censuses[x].latest.iter().zip(&censuses[y].latest).enumerate();
                 sites.for_each(|(index, (&x, &y))| origin.add([x, y], || part.place(index)));

@@ -24,7 +24,10 @@ fn read(
     let (table, request) =
         (open(bytes, options, Allowance::unlimited())?, Request { columns, ..Request::default() });
     let reading = table.survey(&request)?;
-    Ok(reading.columns.iter().cloned().zip(reading.collect()?).collect())
+    let (in_parts, at_once) = (reading.collect()?, table.collect(&request)?);
+    let bits = |number: &f64| number.to_bits();
+    assert!(at_once.iter().flat_map(|it| &it.1).map(bits).eq(in_parts.iter().flatten().map(bits)));
+    Ok(at_once)
 }
 
 /// One column, from its cells with bars between them. A gap comes back as -1.

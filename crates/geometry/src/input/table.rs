@@ -109,9 +109,15 @@ impl<'a> Table<'a> {
     }
 
     pub(crate) fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
+        // This gives the same bits as the standard parser below, and needs no check of the encoding.
+        if let Ok(number) = fast_float2::parse::<f64, _>(&self.record[column])
+            && number.is_finite()
+            && domain(number).is_none()
+        {
+            return Ok(number);
+        }
         let text = self.text(column);
         let problem = match text.parse::<f64>() {
-            Ok(number) if number.is_finite() && domain(number).is_none() => return Ok(number),
             _ if is_gap(&text) => CellProblem::Missing,
             Ok(number) if number.is_infinite() => CellProblem::TooLarge,
             Ok(number) => match domain(number) {

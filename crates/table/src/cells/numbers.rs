@@ -1,29 +1,37 @@
 //! Numbers, with either decimal mark.
 
+use std::io::{Cursor, Write};
+
 use crate::Decimal;
 
 /// What a cell is worth with a decimal point, and with a decimal comma. A [`Decimal`] is the index.
 pub type Readings = [Option<f64>; 2];
 
+/// The most bytes in a number that has a decimal comma, or marks between its thousands.
+const LONGEST: usize = 96;
 /// Between thousands, whichever the decimal mark is.
 const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 
 pub fn readings(text: &str) -> Readings {
-    match text.parse::<f64>() {
-        Ok(number) if number.is_nan() => [None; 2],
-        Ok(number) => match text.bytes().position(|byte| byte == b'.') {
-            None => [Some(number); 2],
-            Some(point) if point + 4 == text.len() => [Some(number), with_mark(text, Decimal::Comma)],
-            Some(_) => [Some(number), None],
-        },
-        Err(_)
+    let mark = text.bytes().position(|byte| matches!(byte, b'.' | b','));
+    // Three digits after the only mark may be thousands. Nearly all other cells need no closer look.
+    let may_be_grouped = mark.is_some_and(|mark| mark + 4 == text.len());
+    match (plain(text.as_bytes()), mark) {
+        (Some(number), None) => [Some(number); 2],
+        (Some(number), _) if may_be_grouped => [Some(number), with_mark(text, Decimal::Comma)],
+        (Some(number), _) => [Some(number), None],
+        (None, _)
             if text.starts_with(|it: char| it.is_ascii_digit() || "+-,\u{2212}".contains(it))
                 && !text.contains([':', '/']) =>
         {
             [Decimal::Point, Decimal::Comma].map(|mark| with_mark(text, mark))
         }
-        Err(_) => [None; 2],
+        (None, _) => [None; 2],
     }
+}
+
+fn plain(text: &[u8]) -> Option<f64> {
+    fast_float2::parse(text).ok().filter(|number: &f64| !number.is_nan())
 }
 
 fn with_mark(text: &str, mark: Decimal) -> Option<f64> {
@@ -34,19 +42,16 @@ fn with_mark(text: &str, mark: Decimal) -> Option<f64> {
     };
     let (whole, fraction) = size.split_once(mark).map_or((size, None), |(whole, rest)| (whole, Some(rest)));
     // Without a fraction, `1 000` may as well be two numbers.
-    let groups = Vec::from_iter(whole.split(|it| it == other || fraction.is_some() && SPACERS.contains(&it)));
-    if let [first, rest @ ..] = &groups[..]
-        && !rest.is_empty()
-        && (!(1..=3).contains(&first.len())
-            || first.starts_with('0')
-            || rest.iter().any(|group| group.len() != 3)
-            || !groups.iter().all(|group| are_digits(group)))
-    {
-        return None;
+    let mut groups = whole.split(|it| it == other || fraction.is_some() && SPACERS.contains(&it));
+    let (first, mut digits) = (groups.next()?, Cursor::new([0; LONGEST]));
+    let mut add = |piece: &str| digits.write_all(piece.as_bytes()).ok();
+    add(sign).and(add(first))?;
+    for group in groups {
+        let is_first_sound = first.len() <= 3 && !first.starts_with('0') && are_digits(first);
+        add(group).filter(|()| is_first_sound && group.len() == 3 && are_digits(group))?;
     }
-    let plain =
-        format!("{sign}{}{}{}", groups.concat(), fraction.map_or("", |_| "."), fraction.unwrap_or(""));
-    plain.parse().ok().filter(|number: &f64| !number.is_nan())
+    fraction.map_or(Some(()), |fraction| add(".").and(add(fraction)))?;
+    plain(&digits.get_ref()[..digits.position() as usize])
 }
 
 pub fn are_digits(text: &str) -> bool {

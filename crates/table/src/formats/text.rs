@@ -333,5 +333,6 @@ fn is_prose(text: &str, cells: usize) -> bool {
 }
 
 fn is_total(text: &str) -> bool {
-    TOTALS.iter().any(|word| text.strip_suffix(':').unwrap_or(text).eq_ignore_ascii_case(word))
+    text.starts_with(|it: char| it.is_ascii_alphabetic())
+        && TOTALS.iter().any(|word| text.strip_suffix(':').unwrap_or(text).eq_ignore_ascii_case(word))
 }

@@ -104,18 +104,12 @@ impl File {
     }
 
     pub fn read(&self, request: &Request) -> Result<Vec<Cells>, Error> {
-        let reading = self.table.survey(request).map_err(invalid)?;
+        let columns = self.table.collect(request).map_err(invalid)?;
         for column in request.columns.iter().filter(|it| self.table.storage(&it.name) == Ok(Storage::Seconds))
         {
             note(format_args!("`{}` holds durations, which are read in seconds", column.name));
         }
-        let numbers = reading.collect().map_err(invalid)?;
-        Ok(reading
-            .columns
-            .into_iter()
-            .zip(numbers)
-            .map(|(holds, numbers)| Cells { holds, numbers })
-            .collect())
+        Ok(columns.into_iter().map(|(holds, numbers)| Cells { holds, numbers }).collect())
     }
 
     /// All of it, if the cluster would find the same header in it, and the same numbers or none.
