@@ -37,3 +37,20 @@ A table is read twice: a census, then the conversion. One pass would have to kee
   Which of its columns are covariates is not known then. Refusing a code in any column would break "other columns are ignored", and looking at each evaluation would change older datasets.
   So the ledger keeps the refusal with the new dataset, for a request that uses the column.
 - **The widest header** was to tell the separator. The search among messy files found commas padded with tabs, which that splits at the tabs.
+
+## What it costs
+
+`bench/reading.py` times both versions in turn. These runs shared a machine whose load was 2 to 7 times its cores, and the new program was an incremental build, so they are rough.
+
+| Seconds, ff42fc08 and then this | Rows | Plain CSV | With a factor | Parquet |
+|---|---|---|---|---|
+| Python, a file (one run) | 1 million | 13.4, 5.2 | 16.0, 8.1 | 9.5, 5.4 |
+| Python, a frame (one run) | 1 million | 5.2, 2.0 | 8.7, 4.9 | |
+| R, a file (one run) | 1 million | 27.4, 16.3 | 30.1, 12.5 | 36.4, 22.6 |
+| R, a frame (one run) | 1 million | 30.8, 17.4 | 22.8, 15.9 | |
+| the shell's reading alone (two runs) | 10 million | 12.2 and 12.3, 13.3 and 10.9 | | |
+| a plain upload (two runs) | 10 million | 5.2 and 4.8, 5.0 and 4.3 | | |
+
+Frames make a further trip to the node, and gain only because the clients now write the dataset's CSV faster.
+I had guessed that a second thread would hide the second pass. It did not: the shell first took 15.8 s against 11.5, and an upload 6.2 against 5.3.
+The shell holds all columns anyway, so it now keeps plain numbers and labels from the first pass, and both parsers use `fast-float2`. The two changes were measured only together.

@@ -66,7 +66,7 @@ def serving(handler, count):
 @contextlib.contextmanager
 def lossy_proxies(target, count):
     """They pass every request on, but hang up instead of answering a POST whose key is new."""
-    keys = []
+    keys = {}
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def relay(self):
@@ -75,7 +75,7 @@ def lossy_proxies(target, count):
                 self.command, target + self.path, body=body, headers=dict(self.headers), timeout=60
             )
             if self.command == "POST" and self.headers["Idempotency-Key"] not in keys:
-                return keys.append(self.headers["Idempotency-Key"])
+                return keys.update({self.headers["Idempotency-Key"]: self.path})
             self.send_response(answer.status)
             self.end_headers()
             self.wfile.write(answer.data)
@@ -108,7 +108,8 @@ def test_a_lost_answer_has_its_effect_once(session, tmp_path):
     # Told of five servers, a client looks for no others, so it cannot get round the proxies.
     with Cluster(2, tmp_path / "cluster") as cluster, lossy_proxies(cluster.urls[0], 5) as (servers, keys):
         session(cluster, servers)
-    assert len(keys) == 6
+    # Reading a table has no effect, but its answers are lost too.
+    assert sum(path != "/v1/tables" for path in keys.values()) == 6 < len(keys)
 
 
 def test_a_node_that_is_at_work_on_a_request_is_waited_for(session, tmp_path):

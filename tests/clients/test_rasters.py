@@ -503,9 +503,12 @@ def test_a_nodata_that_the_file_lacks_is_masked_by_hand(how, answer, right, tmp_
     assert answer(cholla.as_is(own.where(own != 0))) == right(truth)
 
 
-def test_a_band_that_has_left_its_marks_behind_shows_its_range(answer, tmp_path, capsys):
-    """Nothing tells it from an array that was made by hand."""
-    assert answer(split(stack(SIGNED.write(tmp_path)[0])).red)[0] == 180
+def test_a_band_that_has_left_its_marks_behind_shows_its_range(connection, tmp_path, capsys):
+    """Nothing tells it from an array that was made by hand, but that its nodata is a usual code."""
+    band = split(stack(SIGNED.write(tmp_path)[0])).red
+    with pytest.raises(cholla.InvalidInput, match="'-9999' is a usual code"):
+        cholla.Model(band, cluster=connection)
+    assert cholla.Model(band, missing="none", cluster=connection).n == 180
     assert "'red' runs from -9999 to 249; 0 of its 180 cells are empty" in capsys.readouterr().err
 
 

@@ -22,7 +22,7 @@ LABELS = (
     lambda k: 7.5 * k - 9,
     lambda k: 20240131 - k,
     lambda k: 2024013100000001 + k,
-    lambda k: ["mon", "tue", "a b", "Mon", "é"][k],
+    lambda k: ["mon", "tue", "a b", "Wed", "é"][k],
 )
 FACTOR_LEVELS = ["clay", "sand", "peat"], ["z", "none", "A"], [30, 4, 100]
 

@@ -109,7 +109,9 @@ exchange <- function(cluster, method, path, headers, body, seconds) {
     cause <- conditionMessage(response)
     return(refusal("unavailable", "no answer from ", server, " (", cause, "); check that the cluster is up"))
   }
-  if (response$status_code == 200 && identical(response$type, "application/octet-stream")) return(list(json = response$content))
+  # A proxy may drop the type.
+  is_binary <- path == "/v1/tables" || identical(response$type, "application/octet-stream")
+  if (response$status_code == 200 && is_binary) return(list(json = response$content))
   json <- tryCatch(from_json(rawToChar(response$content)), error = function(error) NULL)
   if (is.list(json) && response$status_code < 300) return(list(json = json))
   if (is.list(json) && is.list(json[["error"]]) && is.logical(json$error$retryable)) {

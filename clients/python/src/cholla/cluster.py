@@ -264,7 +264,9 @@ class Cluster:
             response = self._own.pool.request(method, server + path, headers=headers, body=parts, timeout=timeout)
         except urllib3.exceptions.HTTPError as cause:
             raise errors.Unavailable(f"no answer from {server} ({cause}); check that the cluster is up") from None
-        if response.status == 200 and response.headers.get("Content-Type") == "application/octet-stream":
+        # A proxy may drop the type.
+        is_binary = path == "/v1/tables" or response.headers.get("Content-Type") == "application/octet-stream"
+        if response.status == 200 and is_binary:
             return response.data
         try:
             answer = json.loads(response.data)

@@ -9,7 +9,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from .cluster import Cluster, default_cluster
-from .errors import InvalidInput
+from .errors import InvalidInput, Unavailable
 
 Codes: TypeAlias = str | float | Sequence[str | float] | None
 """Cells that are gaps, or "none"."""
@@ -39,6 +39,8 @@ class Reader:
         body = (self.cluster or default_cluster()).request("POST", "/v1/tables", b"".join([line, b"\n", *contents]))
         answer = json.loads(body[: (start := body.index(b"\n") + 1)])
         changed = [column for column in answer["columns"] if not column["unchanged"]]
+        if len(body) - start != 8 * len(changed) * (answer["rows"] or 0):
+            raise Unavailable("the table was cut short on its way back from the cluster; try again")
         for place, column in enumerate(changed):
             column["numbers"] = np.frombuffer(body, "<f8", offset=start)[place :: len(changed)].copy()
         return answer
