@@ -205,6 +205,7 @@ fn cells_that_leave_no_doubt_are_read() {
 fn cells_in_doubt_are_refused_with_what_settles_them() {
     for (cells, role, words) in [
         ("1,234|987", Use::Number, "--decimal comma"),
+        ("1.234|987|2.500", Use::Number, "--decimal point"),
         ("1,5|2.5", Use::Number, "one decimal mark"),
         ("1|-|3", Use::Number, "--missing -"),
         ("01/02/2024|03/02/2024", Use::Time, "--dates dmy"),

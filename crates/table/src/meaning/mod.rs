@@ -279,7 +279,7 @@ impl Column<'_> {
             (None, None, Some(cell)) => match (cell.text.contains(','), options.decimal) {
                 (false, _) if *points > 0 && *commas == 0 => Ok(Decimal::Point),
                 (_, Some(stated)) => Ok(stated),
-                (false, None) if *commas <= usize::from(!spares_the_comma) => Ok(Decimal::Point),
+                (false, None) if !spares_the_comma && *commas < 2 => Ok(Decimal::Point),
                 (true, None) if *commas > 0 && *points == 0 => Ok(Decimal::Comma),
                 _ => Err(self.refusal(
                     cell,
