@@ -7,7 +7,7 @@ use farfield::Errors;
 use serde::{Deserialize, Serialize};
 use tile::{Strided, add_matrix_product, dot};
 
-use super::grams::Direction;
+use super::direction::Direction;
 use super::sampled::EntryRounding;
 use super::{Grams, PROBES, Sensitivity, Setting, accumulate};
 

@@ -7,6 +7,7 @@ use covariance::Jacobian;
 use serde::{Deserialize, Serialize};
 use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
 
+use super::direction::{Direction, Reach};
 use super::{Effects, NORM_MARGIN, PROBES, ROUNDOFF, Within, accumulate};
 
 /// Only random effects make more of the data's vectors than this.
@@ -36,64 +37,6 @@ pub struct Grams {
     /// `z'Fg`, a column for each probe, which measures `|Fz|` (Lemma 16). Only the second-order check fills it in, after
     /// all sums have been added up.
     pub probed: Vec<f64>,
-}
-
-/// A linear combination of the data's vectors, with bounds on the lengths of what the solves made of it.
-#[derive(Clone, Debug, Serialize)]
-pub struct Direction {
-    /// The weight of each of the data's vectors.
-    pub weights: Vec<f64>,
-    /// `v'x - w'z`.
-    pub quadratic: Twofold,
-    /// A bound on `|z|`.
-    pub residual: f64,
-    /// A bound on the error that the solves left in `z`: `delta` of Lemma 5.
-    pub z_error: f64,
-    /// The root mean square of `z'Fg` over the probes, as their images were computed. Zero at first order.
-    pub probed: f64,
-    /// A bound on `|x|`.
-    pub solution: f64,
-    /// The lengths that its rounding errors are in proportion to.
-    pub reach: Reach,
-}
-
-/// The lengths of a direction's `w`, `z`, `x` and `v` by the triangle inequality, as if nothing in the combination
-/// cancelled. Rounding errors are in proportion to these, and not to the true lengths.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Reach {
-    pub whitened: f64,
-    pub residual: f64,
-    /// In the 1-norm.
-    pub solution: f64,
-    /// That of the error in `v`, in roundoffs. Zero if the values are exactly as given.
-    pub data: f64,
-}
-
-impl Direction {
-    /// One that stands for `some` in a bound. Each of its numbers is the root of the sum of their squares, so a bound that adds up
-    /// products of such numbers is at least the Frobenius norm of their own bounds (Lemma 30).
-    pub(super) fn pooled(some: &[Self]) -> Self {
-        let length = |of: &dyn Fn(&Self) -> f64| some.iter().map(|it| of(it).powi(2)).sum::<f64>().sqrt();
-        Self {
-            weights: (0..some[0].weights.len()).map(|at| length(&|it| it.weights[at])).collect(),
-            quadratic: some.iter().map(|it| it.quadratic.hi.abs()).sum(),
-            residual: length(&|it| it.residual),
-            z_error: length(&|it| it.z_error),
-            probed: length(&|it| it.probed),
-            solution: length(&|it| it.solution),
-            reach: Reach {
-                whitened: length(&|it| it.reach.whitened),
-                residual: length(&|it| it.reach.residual),
-                solution: length(&|it| it.reach.solution),
-                data: length(&|it| it.reach.data),
-            },
-        }
-    }
-
-    /// Bounds its length in any norm by the triangle inequality, from the squared length of each of the data's vectors.
-    pub(super) fn reach_of(&self, squares: impl Iterator<Item = f64>) -> f64 {
-        self.weights.iter().zip(squares).map(|(weight, square)| weight.abs() * square.abs().sqrt()).sum()
-    }
 }
 
 impl Grams {

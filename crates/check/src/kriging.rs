@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tile::dot;
 
-use super::grams::Direction;
+use super::direction::Direction;
 use super::{Checked, Defects, NORM_MARGIN, PROBES, ROUNDOFF};
 
 /// The error allowed in a prediction's variance, as a share of the variance before any data.

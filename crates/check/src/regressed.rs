@@ -6,7 +6,7 @@
 
 use tile::dot;
 
-use super::grams::Direction;
+use super::direction::Direction;
 use super::{Checked, Defects, Member, ROUNDOFF};
 
 /// The probes understate an excess by more than their margin with a chance below `exp(-CONFIDENCE)`, or 6e-16.

@@ -11,6 +11,7 @@ use super::failure::Failure;
 use super::held::Held;
 use super::memory::Allowance;
 use super::order::Stage;
+use super::seal::Seal;
 use super::summary::Summary;
 use super::tally::{Regressed, Tally};
 use super::tile::{Class, Tile};
@@ -147,6 +148,18 @@ pub fn announce(summary: Summary) -> Ran {
 /// Finishes a tile with these numbers.
 pub fn finish(summary: Summary, numbers: Original) -> Ran {
     Ok(Some(Finished(summary, Some(Held::Whole(Arc::new(numbers))))))
+}
+
+impl Seal {
+    /// Finishes a tile, and announces its seal.
+    pub fn finish(numbers: Original) -> Ran {
+        finish(Summary::Sealed(Self(Some(numbers.checksum()))), numbers)
+    }
+
+    /// That of the last of a step's inputs.
+    pub fn of_last(inputs: &[&Summary]) -> Self {
+        if let Some(&&Summary::Sealed(seal)) = inputs.last() { seal } else { Self(None) }
+    }
 }
 
 /// Lists a step's inputs.

@@ -12,8 +12,7 @@ use super::class::{Finished, Inputs, Node, Plan, Reads, Step, TaskClass, whole};
 use super::held::Held;
 use super::memory::Allowance;
 use super::order::Stage;
-use super::progress::Schedule;
-use super::second_pass::Second;
+use super::schedule::Schedule;
 use super::summary::Summary;
 use super::tally::Tally;
 use super::tile::{Class, Tile};
@@ -35,9 +34,9 @@ pub struct LikelihoodGraph {
     nodes: usize,
     /// The node that stands for each one that the classes name. Empty if each stands for itself.
     seats: Vec<usize>,
-    classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
+    pub(super) classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
     /// Those of the second pass.
-    second_classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
+    pub(super) second_classes: [Option<Arc<dyn AnyClass>>; Class::COUNT],
     /// The second pass as a graph of its own, with its measured tiles, until the totals are added.
     pub(super) second_pass: Option<(Box<Self>, Vec<Tile>)>,
     /// What its stages are expected to take, for reports of progress.
@@ -108,12 +107,6 @@ impl LikelihoodGraph {
         let mut pass = Self::new(self.nodes);
         let measured = add_classes(&mut pass);
         self.second_pass = Some((Box::new(pass), measured));
-    }
-
-    /// Takes over the classes of the second pass.
-    pub(super) fn join(&mut self, pass: Self) {
-        let has = pass.classes.each_ref().map(Option::is_some);
-        self.second_classes = pass.classes.map(|class| Some(Arc::new(Second { class: class?, has }) as _));
     }
 
     /// Lists tiles whose sums only the gradient needs. An attempt that fails its check does not wait for them.

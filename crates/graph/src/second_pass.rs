@@ -16,8 +16,16 @@ use super::order::Stage;
 use super::summary::Summary;
 use super::tile::{Class, Tile};
 
+impl LikelihoodGraph {
+    /// Takes over the classes of the second pass.
+    pub(super) fn join(&mut self, pass: Self) {
+        let has = pass.classes.each_ref().map(Option::is_some);
+        self.second_classes = pass.classes.map(|class| Some(Arc::new(Second { class: class?, has }) as _));
+    }
+}
+
 /// One class of the second pass.
-pub(super) struct Second {
+struct Second {
     pub class: Arc<dyn AnyClass>,
     /// By class, whether the second pass has it.
     pub has: [bool; Class::COUNT],

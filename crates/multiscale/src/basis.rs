@@ -10,14 +10,15 @@ use covariance::Covariance;
 use geometry::stored::{Reader, Writer};
 use geometry::{Cells, Hierarchy, Level, Rotations, SIBLINGS};
 use graph::faults::{self, Place};
-use method::{Extent, fourth_difference};
+use method::Extent;
 use problem::setup::Setup;
 use problem::{Cached, Ordered, Problem};
 use tile::{Intact, Sealed};
 
+use super::detail::detail_variance;
 use super::influence::Influence;
 use super::lazy::Lazy;
-use super::matrix::{Cuboids, Moments};
+use super::moments::{Cuboids, Moments};
 use super::scales::{BLOCK, Scales};
 
 /// A block is mixed if the field's details have at most this many times the variance of the noise. Near this ratio
@@ -226,12 +227,6 @@ impl Basis {
             + self.scales.as_deref().map_or(0, Scales::heap_bytes)
             + self.moments.get().map_or(0, |moments| moments.cells.heap_bytes())
     }
-}
-
-/// About the variance of the field's details among variables that are this far apart. It is that of a fourth
-/// difference, which is blind to what the smooth variables carry.
-pub(super) fn detail_variance(covariance: &Covariance, grain: f64) -> f64 {
-    fourth_difference(|apart| covariance.at_squared_distance(apart.powi(2)), grain)
 }
 
 /// The widest spacing of a level's smooth variables at which noise still outweighs the field's details. Beside a

@@ -4,19 +4,30 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError};
 
 use check::Term;
+use geometry::SIBLINGS;
 use graph::{Cache, Failure};
 use operator::Entries;
+use problem::Cached;
 use problem::aims::Aims;
 use problem::setup::{DERIVATIVE_SLACK, Setup};
 use rustc_hash::FxHashSet;
+use tile::PANEL;
 
 use super::basis::Basis;
-use super::data::BlockData;
-use super::difficulty::hopeless;
+use super::hopeless::hopeless;
 use super::lazy::Lazy;
 use super::matrix::Matrix;
 use super::reach::{Chosen, Reach};
 use super::shape::Shape;
+
+/// The rotated variables of one block: by vector, and then by cell.
+pub(super) struct BlockData(pub Vec<[[f64; PANEL]; SIBLINGS]>);
+
+impl Cached for BlockData {
+    fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+}
 
 pub(super) struct Context {
     pub setup: Arc<Setup>,

@@ -1,19 +1,9 @@
 //! The data's vectors in the wavelet basis, block by block as a node reads them.
 
 use geometry::SIBLINGS;
-use problem::Cached;
 use tile::{PANEL, QUAD, QUADS_IN_PANEL};
 
-use super::context::Context;
-
-/// The rotated variables of one block: by vector, and then by cell.
-pub(super) struct BlockData(pub Vec<[[f64; PANEL]; SIBLINGS]>);
-
-impl Cached for BlockData {
-    fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.0)
-    }
-}
+use super::context::{BlockData, Context};
 
 impl Context {
     /// If the node lacks a block it works it out from the sites, with all those below.

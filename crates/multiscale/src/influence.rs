@@ -20,7 +20,7 @@ use problem::setup::Setup;
 use problem::{Cached, Ordered};
 use tile::{Dense, LastUnknowns, PANEL};
 
-use super::basis::detail_variance;
+use super::detail::detail_variance;
 use super::lazy::Lazy;
 
 /// A block's weights come from this many sites, its own included. With fewer, the edge of that patch shows in them.

@@ -11,11 +11,7 @@ use geometry::Hierarchy;
 use ptg::Home;
 
 use super::basis::Basis;
-use super::reach::FIRST_SHARED;
-use super::shape::Shape;
-
-/// The first level that is nearly all within reach of each of its hosts.
-pub(super) const FIRST_TOP: usize = 3;
+use super::shape::{FIRST_SHARED, FIRST_TOP, MOST_CHOSEN, Shape};
 
 /// A host of an upper level has at least this many of its blocks.
 const FEWEST_BLOCKS: usize = 16;
@@ -27,21 +23,8 @@ const SHARE_OF_NEAR: f64 = 0.4;
 const LEAST_COST: f64 = 0.8;
 /// Near pairs are counted at the finest level that has at most this many cells.
 const MOST_COUNTED: usize = 4_096;
-/// In a wider gang the hosts are not chosen by their speed.
-const MOST_CHOSEN: usize = 64;
 /// With this many sites a node has about 100 MB of near pairs at level 1.
 const MOST_FOR_EARLY_BANDS: usize = 50_000;
-
-/// The gang is cut into groups of consecutive nodes, and one node of each group hosts a part of the top levels. This
-/// says which one, counted from the group's first.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Hosts([u8; MOST_CHOSEN]);
-
-impl Default for Hosts {
-    fn default() -> Self {
-        Self([0; MOST_CHOSEN])
-    }
-}
 
 impl Shape {
     /// Gives each node spans in proportion to its share, or equally if there are no shares. The fastest node of each

@@ -13,11 +13,8 @@ use tile::QUADS_IN_PANEL;
 
 use super::basis::Basis;
 use super::matrix::Extent;
-use super::placement::FIRST_TOP;
-use super::shape::Shape;
+use super::shape::{FIRST_SHARED, FIRST_TOP, Shape};
 
-/// Below this level a node makes all that it reads, which takes about as long as receiving it would.
-pub(super) const FIRST_SHARED: usize = 2;
 /// Two cells are near, so that their pair is put together from their children, up to about this many hops apart.
 const NEAR_HOPS: u8 = 6;
 

@@ -13,7 +13,7 @@ use problem::setup::{HIDDEN_NOISE, SCALE_BITS, Setup};
 use serde::Serialize;
 use tile::{PANEL, Twofold};
 
-use super::basis::detail_variance;
+use super::detail::detail_variance;
 
 /// The sites in a block of the finest level.
 pub(super) const BLOCK: usize = PANEL * SIBLINGS;

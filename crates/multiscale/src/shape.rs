@@ -8,8 +8,6 @@ use operator::Spans;
 use tile::PANEL;
 use tiled::{Arithmetic, Tiling, grid};
 
-use super::placement::Hosts;
-
 /// Levels are added until the coarse matrix has at most this many rows. Up to twice as many would take no longer,
 /// but would have a larger inverse to magnify errors, and keep a gang waiting (`journal/upper-levels.md`).
 const MOST_COARSE: usize = 1_200;
@@ -30,6 +28,23 @@ const COARSE_TILE: usize = 128;
 const MOST_COARSE_TILES: usize = 1_000;
 /// The coarse matrix is small, and with fewer tiles a side on each node its factor would only wait for them.
 const COARSE_TILES_A_NODE: usize = 7;
+/// Below this level a node makes all that it reads, which takes about as long as receiving it would.
+pub(super) const FIRST_SHARED: usize = 2;
+/// The first level that is nearly all within reach of each of its hosts.
+pub(super) const FIRST_TOP: usize = 3;
+/// In a wider gang the hosts are not chosen by their speed.
+pub(super) const MOST_CHOSEN: usize = 64;
+
+/// The gang is cut into groups of consecutive nodes, and one node of each group hosts a part of the top levels. This
+/// says which one, counted from the group's first.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Hosts(pub [u8; MOST_CHOSEN]);
+
+impl Default for Hosts {
+    fn default() -> Self {
+        Self([0; MOST_CHOSEN])
+    }
+}
 
 /// The shape of one attempt by the multiscale method.
 #[derive(Clone, Copy, Debug)]

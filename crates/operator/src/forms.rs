@@ -12,7 +12,7 @@ use ptg::{Form, Home};
 use tile::{BLANK, Cast, Dense, Original, PANEL, Precision, Sealed};
 
 use super::entries::Entries;
-use super::every_entry::{Products, SIDE};
+use super::products::{Products, SIDE};
 
 pub(super) struct Forms {
     pub products: Products,

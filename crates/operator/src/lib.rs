@@ -10,6 +10,7 @@ mod forecast;
 mod forms;
 mod mean_fit;
 mod partition;
+mod products;
 mod sampling;
 mod spans;
 
@@ -19,10 +20,11 @@ use std::sync::Arc;
 use graph::{LikelihoodGraph, Summary, Tile};
 
 pub use self::entries::Entries;
-pub use self::every_entry::{EveryEntry, Products};
+pub use self::every_entry::EveryEntry;
 pub use self::far_field::{Aim, FarField, Regions};
 pub use self::forecast::ProductCost;
 pub use self::partition::Partition;
+pub use self::products::Products;
 pub use self::spans::{Spans, add};
 
 /// One way to multiply by the covariance matrix.

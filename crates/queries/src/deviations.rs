@@ -7,7 +7,7 @@ use problem::setup::Setup;
 use problem::stations::ByNugget;
 use tile::{Cast, Dense, Original};
 
-use super::gradient::padded;
+use super::weights::padded;
 
 pub(super) struct Deviations<'a> {
     /// The place of the nugget among the gradient's parameters.

@@ -16,6 +16,7 @@ use super::deviations::Deviations;
 use super::effects;
 use super::information::Probed;
 use super::shift::{self, ShiftSums};
+use super::weights::padded;
 
 /// The root mean square of a vector's products with the probes is below its length by more than this factor with a
 /// chance under 1e-7.
@@ -230,11 +231,6 @@ impl Gradient {
         let numbers = self.information.iter().chain([&self.of_logdet, &self.of_quadratic]);
         numbers.flatten().all(|number| number.is_finite())
     }
-}
-
-/// Weights of the data's vectors, as weights of all the vectors.
-pub(super) fn padded(weights: &[f64], vectors: usize) -> Vec<f64> {
-    weights.iter().copied().chain(std::iter::repeat(0.0)).take(vectors).collect()
 }
 
 /// The directions that the likelihood integrates out.

@@ -17,7 +17,7 @@ use tile::{Dense, Original, dot};
 
 use super::deviations::Deviations;
 use super::effects::prior_rows;
-use super::gradient::padded;
+use super::weights::padded;
 
 /// A direction of the mean, of length 1, has no part at the landmarks if what is left of it there is shorter than this.
 const UNSEEN: f64 = 1e-10;

@@ -6,11 +6,13 @@ mod effects;
 mod gradient;
 pub mod information;
 mod kriging;
+mod loose;
 pub mod map;
 mod prediction;
 mod regions;
 mod shift;
 mod summaries;
+mod weights;
 
 pub use self::coefficients::Coefficients;
 pub use self::gradient::Gradient;

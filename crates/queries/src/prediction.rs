@@ -9,7 +9,7 @@ use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 use tile::{Intact, Sealed};
 
-use super::map::allowed_error;
+use super::loose::allowed_error;
 
 /// The most new sites that a request may list. More are stored as a dataset.
 pub const MAX_NEW_SITES: usize = 4096;

@@ -14,7 +14,7 @@ use covariance::{Jacobian, Role, SmallFactor};
 use problem::setup::Setup;
 use tile::dot;
 
-use super::gradient::padded;
+use super::weights::padded;
 
 /// If the model fits badly, the other parameters may seem to explain more than all of the information in `r`. On average they
 /// explain little of it, and with a constant mean none. So what they share with it is shrunk until they explain at most this.

@@ -18,8 +18,8 @@ use tile::Precision;
 use crate::context::Context;
 use crate::matrix::band::Smooth;
 use crate::matrix::{Extent, Matrix, Pair};
-use crate::reach::{Chosen, FIRST_SHARED, extent_of_pair};
-use crate::shape::Shape;
+use crate::reach::{Chosen, extent_of_pair};
+use crate::shape::{FIRST_SHARED, Shape};
 
 /// The most pairs that a band's tile carries, which is several times the usual.
 const MOST_SENT: usize = 3_500;

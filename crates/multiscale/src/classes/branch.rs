@@ -13,10 +13,9 @@ use graph::{Class, Records, Stage, Summary};
 use ptg::{Form, Home, Slice};
 use tile::{Lanes, Mixing, PANEL, Precision, Square, TwofoldColumn};
 
-use crate::context::Context;
-use crate::data::BlockData;
-use crate::matrix::OfCell;
-use crate::reach::FIRST_SHARED;
+use crate::context::{BlockData, Context};
+use crate::moments::OfCell;
+use crate::shape::FIRST_SHARED;
 
 /// One record of a branch's tile, by its level and its block or cell.
 #[derive(Clone, Copy)]

@@ -12,8 +12,9 @@ use operator::Entries;
 use tile::{PANEL, QUAD, Quad};
 
 use super::Purpose;
-use super::moments::order_within;
-use crate::basis::{Basis, detail_variance};
+use crate::basis::Basis;
+use crate::detail::detail_variance;
+use crate::moments::order_within;
 
 // An entry's tolerance is the variance of the two cells' details, times the error allowed for each site, times one of these.
 

@@ -16,7 +16,6 @@ pub(crate) mod band;
 mod errors;
 mod far;
 mod mixed;
-mod moments;
 mod store;
 mod table;
 
@@ -36,12 +35,9 @@ use self::audit::{Witness, Witnessed};
 pub(crate) use self::errors::Errors;
 use self::far::{DEAR, Far};
 pub(crate) use self::mixed::transposed;
-pub(crate) use self::moments::{Cuboids, Moments, OfCell};
 use self::store::Store;
 use super::basis::Basis;
-use super::placement::FIRST_TOP;
-use super::reach::FIRST_SHARED;
-use super::shape::Shape;
+use super::shape::{FIRST_SHARED, FIRST_TOP, Shape};
 
 /// A rotation is wrong if it misses its sums by more than this many times the [mass](Basis::mass) of its cells. In practice
 /// rounding does under a quarter of that.

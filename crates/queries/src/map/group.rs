@@ -11,11 +11,11 @@ use itertools::{Itertools, izip};
 
 use super::Mapping;
 use super::cover::{Cover, flops};
-use super::loose::{LEAST_VARIANCE, TOLERANCE};
 use super::predictors::Predictors;
 use super::regression::{Errors, Group, Regression};
 use super::stations::{Stations, point};
 use super::uses::uses;
+use crate::loose::{LEAST_VARIANCE, TOLERANCE};
 
 /// The share of the tolerance that is aimed at. The rest is for errors that more predictors would not lower.
 const AIM: f64 = 0.95;

@@ -8,8 +8,8 @@ use check::Estimate;
 use itertools::{Itertools, izip};
 use tile::Twofold;
 
-use super::loose::TOLERANCE;
 use super::{Mapping, UNDETERMINED};
+use crate::loose::TOLERANCE;
 
 /// The rows times the square of the terms. This takes a few seconds.
 const MOST_WORK: usize = 200_000_000;

@@ -24,7 +24,6 @@ mod digest;
 mod draws;
 mod group;
 mod lone;
-mod loose;
 mod parcels;
 mod predictors;
 mod quadrature;
@@ -58,12 +57,11 @@ use tiled::Machine;
 use tiled::forecast::Cost;
 
 use self::draws::Drawn;
-use self::loose::Loose;
-pub(crate) use self::loose::allowed_error;
 use self::parcels::Parcels;
 use self::stations::Stations;
 use self::whole_sites::{Kriged, WholeSites};
 use super::prediction::{Prediction, Targets};
+use crate::loose::Loose;
 
 /// A target's row has its mean, its variance, and the bounds on their errors. What is [`Drawn`] follows.
 const ESTIMATES: usize = 4;
@@ -341,7 +339,8 @@ impl Mapping {
         }
         all.warnings.extend(loose.warning(self.new.is_some()));
         if self.new.is_none() {
-            all.warnings.extend(loose::unresolved(has_design.then_some(&*self.setup.design), &all.variance));
+            all.warnings
+                .extend(crate::loose::unresolved(has_design.then_some(&*self.setup.design), &all.variance));
         }
         Some(Prediction { sites_repeat: self.sites_repeat, ..all })
     }

@@ -8,10 +8,10 @@ use covariance::SmallFactor;
 use itertools::{Itertools, izip};
 use tile::{Dense, Original, Strided, add_matrix_product, dot};
 
-use super::loose::TOLERANCE;
 use super::whole_sites::{Kriged, WholeSites};
 use super::{Mapping, lone};
 use crate::Prediction;
+use crate::loose::TOLERANCE;
 
 /// The other sites do not determine a coefficient if they leave less than this share of its term's square.
 const UNDETERMINED: f64 = 1e-9;

@@ -9,9 +9,9 @@ use rand_chacha::ChaCha8Rng;
 use tile::{PANEL, Strided, add_matrix_product, dot};
 
 use super::cover::{Cover, MISSED, Piece, Use, roughness};
-use super::loose::TOLERANCE;
 use super::predictors::{covariances, linear_functions};
 use super::regression::{Group, Regression};
+use crate::loose::TOLERANCE;
 
 /// The share of the tolerance that may come of leaving stations out of the predictors.
 const UNSAMPLED: f64 = 0.2;
