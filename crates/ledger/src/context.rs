@@ -7,9 +7,11 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use record::DiskId;
 use record::admission::Health;
+use record::state::Outcome;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -18,11 +20,12 @@ use transport::Endpoint;
 
 use crate::Config;
 use crate::directory::{Directory, Lineage};
+use crate::disk::folder::Folder;
+use crate::disk::store::Store;
+use crate::dissent::Dissent;
 use crate::identity::ClusterId;
-use crate::leader::Office;
-use crate::seat::dissent::{self, Dissent};
-use crate::seat::{Folder, Store, Voter};
-use crate::wire::{Service, decode, encode};
+use crate::voter::Voter;
+use crate::wire::{Request, Service, decode, encode};
 
 const WARNING_EVERY: Duration = Duration::from_secs(60);
 
@@ -47,6 +50,15 @@ struct Greeting {
     refused: Option<Lineage>,
 }
 
+/// What the rest of a node asks of it while it leads.
+pub trait Leading: Send + Sync {
+    /// Nothing if the node has ceased to lead.
+    fn answer(&self, request: Request) -> BoxFuture<'_, Option<Outcome>>;
+
+    /// Whether a quorum still follows it, as a fresh commit shows.
+    fn is_followed(&self) -> BoxFuture<'_, bool>;
+}
+
 pub struct Context {
     pub config: Config,
     pub endpoint: Endpoint,
@@ -64,7 +76,7 @@ pub struct Context {
     /// Present once the node has passed the gate.
     pub voter: watch::Sender<Option<Arc<Voter>>>,
     /// Present while the node leads a quorum.
-    pub office: watch::Sender<Option<Arc<Office>>>,
+    pub office: watch::Sender<Option<Arc<dyn Leading>>>,
     /// Why this node cannot pass the gate.
     pub held_up: Mutex<Option<crate::Error>>,
     /// Rung when Raft calls on a node that is not yet running it.
@@ -125,10 +137,10 @@ impl Context {
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
     fn meet(&self, theirs: &Greeting) -> bool {
-        if !dissent::refuses(self, &theirs.directory) {
+        if !self.dissent.refuses(self.address, &self.directory, &theirs.directory) {
             self.learn(&theirs.directory);
         }
-        dissent::hear(self, theirs.from, theirs.directory.lineage, theirs.refused);
+        self.dissent.hear(&self.directory, theirs.from, theirs.directory.lineage, theirs.refused);
         theirs.directory.lineage.is_none() || theirs.directory.lineage == self.directory.borrow().lineage
     }
 

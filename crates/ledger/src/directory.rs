@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::ClusterId;
-use crate::seat::LogId;
+use crate::raft::LogId;
 
 /// Names a cluster, and one unbroken history of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -142,7 +142,7 @@ mod tests {
     #[test]
     fn no_number_of_recoveries_hides_an_entry_that_one_of_them_lacked() {
         let address = ([127, 0, 0, 1], 0).into();
-        let entry = |index| LogId::new(crate::seat::Vote::new(1, address).leader_id, index);
+        let entry = |index| LogId::new(crate::raft::Vote::new(1, address).leader_id, index);
         let mut all = vec![Lineage::new(ClusterId(1))];
         (1..9).for_each(|count| all.push(all[count - 1].recovered(Some(entry(10 * count as u64)))));
         for (old, survivor) in all.iter().enumerate() {

@@ -40,8 +40,6 @@ macro_rules! expect {
 
 /// An answer of up to this many bytes needs no [`Room`].
 const BRIEF: u64 = 8 << 10;
-/// The longest page of a listing: two stored pages, each a mebibyte and the answer that fills it.
-pub const LONGEST_PAGE: u64 = 3 << 20;
 
 /// A client's request, as the ledger sees it. It reserves the memory for long answers, before the leader sends them.
 pub trait Room: Send + Sync {

@@ -7,30 +7,39 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `identity` | which cluster a node is of, from its key and its folder |
-//! | `seat` | a voter's disk, its Raft, and the gate that keeps a stale disk from voting |
 //! | `directory` | the lineage and the voters, and which of two histories is the cluster's |
+//! | `disk` | the folder, the log and the state machine |
+//! | `dissent` | refusing a recovery that lacks saved results |
+//! | `context` | what all that follows shares, such as the `voter`, and calls between nodes |
+//! | `survey` | the gate that keeps a stale disk from voting |
 //! | `leader` | answering calls, detecting failures, replacing voters |
+//! | `seat` | opening the disk, passing the gate and running Raft, again after any failure |
 //! | `route`, `presence` | finding the leader, and staying a member |
 
 mod arrival;
 mod config;
 mod context;
 mod directory;
+mod disk;
+mod dissent;
 mod handle;
 mod identity;
 mod leader;
 mod presence;
+mod raft;
 mod route;
 mod seat;
+mod survey;
+mod voter;
 #[expect(hidden_glob_reexports, reason = "the encoding in `record::wire` is not for users of the ledger")]
 mod wire;
 
 pub use arrival::Arrival;
 pub use config::Config;
-pub use handle::{LONGEST_PAGE, Ledger, Room};
+pub use disk::folder::{Folder, examine};
+pub use disk::founding::{Recovered, force_recovery, found, grow};
+pub use handle::{Ledger, Room};
 pub use identity::{ClusterId, Credential, Holding, Launch, Seeds};
+pub use leader::LONGEST_PAGE;
 pub use record::*;
-pub use seat::{
-    Folder, Inventory, LEDGER_FILE, Recovered, examine, force_recovery, found, grow, inspect_backup,
-    restore_backup,
-};
+pub use seat::{Inventory, LEDGER_FILE, inspect_backup, restore_backup};

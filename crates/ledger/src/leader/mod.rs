@@ -35,9 +35,12 @@ use tokio_util::sync::CancellationToken;
 
 use self::complaints::Complaints;
 use self::detector::Detector;
+pub use self::requests::LONGEST_PAGE;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::seat::{Proposal, Voter, is_within_reach, knock};
+use crate::raft::Proposal;
+use crate::survey::{is_within_reach, knock};
+use crate::voter::Voter;
 
 /// Addresses of lost members, and of late ones, that are called at in one round.
 const KNOCKS: usize = 8;

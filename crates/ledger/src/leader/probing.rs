@@ -16,8 +16,8 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 use transport::Peer;
 
 use super::Office;
-use crate::seat::reached_by;
 use crate::state::Command;
+use crate::survey::reached_by;
 
 /// Members that are probed at once.
 const MOST_PROBES: usize = 64;

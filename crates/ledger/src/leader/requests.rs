@@ -2,13 +2,28 @@
 
 use std::time::{Duration, Instant};
 
+use futures_util::future::BoxFuture;
 use record::state::{Command, KeyPages, Lookup, Outcome, Query, Reply, Ticket, Topic};
 use record::{Digest, Hindrance, MemberId};
 use tokio::time::timeout;
 
 use super::Office;
+use crate::Error;
+use crate::context::Leading;
 use crate::wire::{self, Beat, Request};
-use crate::{Error, LONGEST_PAGE};
+
+/// The longest page of a listing: two stored pages, each a mebibyte and the answer that fills it.
+pub const LONGEST_PAGE: u64 = 3 << 20;
+
+impl Leading for Office {
+    fn answer(&self, request: Request) -> BoxFuture<'_, Option<Outcome>> {
+        Box::pin(self.answer(request))
+    }
+
+    fn is_followed(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { self.commit_afresh().await.is_some() })
+    }
+}
 
 impl Office {
     /// Settles a request, or returns `None` if this node turns out not to lead.

@@ -9,11 +9,12 @@ use std::{fs, io};
 use record::{DatasetId, Digest};
 use tokio::task::spawn_blocking;
 
-use super::founding::{offline, replay, restart_history, skip_lost_ids};
-use super::store::{FILE, Store, Write};
-use super::{Voter, archive};
 use crate::directory::{Directory, Lineage};
+use crate::disk::archive;
+use crate::disk::founding::{offline, replay, restart_history, skip_lost_ids};
+use crate::disk::store::{FILE, Store, Write};
 use crate::identity::ClusterId;
+use crate::voter::Voter;
 
 /// The name of the ledger's file, in a data folder and in a backup.
 pub const LEDGER_FILE: &str = FILE;

@@ -4,8 +4,8 @@
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
-use super::Voter;
 use crate::Config;
+use crate::voter::Voter;
 
 /// Takes a snapshot after every [`Config::snapshot_bytes`]. Returns when Raft has stopped.
 pub async fn keep_compacting(config: &Config, voter: &Voter) -> Option<()> {

@@ -3,101 +3,36 @@
 //! Every node has a store, for its identity. Raft starts only on one that is called to vote, and only after
 //! the gate. When the disk fails the node gives up its seat, goes on computing, and tries again later.
 
-mod archive;
 mod backup;
-mod checked;
 mod compaction;
-pub mod dissent;
-mod fence;
-mod folder;
-mod founding;
-mod gate;
-mod log;
-mod machine;
 mod network;
 mod outdated;
-mod pulse;
-mod raft;
-mod seals;
-mod store;
-mod survey;
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use record::state::{Page, PageId};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 pub use self::backup::{Inventory, LEDGER_FILE, inspect_backup, restore_backup};
-pub use self::folder::{Folder, examine};
-pub use self::founding::{Recovered, force_recovery, found, grow};
-use self::gate::Floor;
-use self::machine::Machine;
-pub use self::machine::Record;
-pub use self::raft::{LogId, Proposal, Raft, Vote};
-pub use self::store::Store;
-use self::store::Write;
-use self::survey::Survey;
-pub use self::survey::{is_within_reach, knock, reached_by};
 use crate::context::Context;
 use crate::directory::Lineage;
+use crate::disk::folder::{self, Folder};
+use crate::disk::machine::Machine;
+use crate::disk::store::{Store, Write};
 use crate::leader;
+use crate::raft::{self, Vote};
+use crate::survey::gate::Floor;
+use crate::survey::{self, Survey, fence, knock};
+use crate::voter::{Raft, Voter};
 use crate::wire::Service;
 
 /// The pause after the first survey that leaves the gate shut. It doubles up to a tick.
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
-
-/// A node that has passed the gate and runs Raft.
-pub struct Voter {
-    pub raft: Raft,
-    pub record: Arc<Record>,
-    pub lineage: Lineage,
-    store: Store,
-    /// The log that this node may once have had, until it has it again.
-    owed: Mutex<Option<LogId>>,
-    incoming: Mutex<network::Incoming>,
-    backing_up: tokio::sync::Mutex<()>,
-    /// Whether it has applied entries that the cluster never had.
-    is_astray: AtomicBool,
-}
-
-impl Voter {
-    pub fn leader(&self) -> Option<SocketAddr> {
-        self.raft.server_metrics().borrow_watched().current_leader
-    }
-
-    pub async fn until_deposed(&self, leader: SocketAddr) {
-        let mut metrics = self.raft.server_metrics();
-        while self.leader() == Some(leader) && metrics.changed().await.is_ok() {}
-    }
-
-    pub async fn pages(&self, ids: &[PageId]) -> io::Result<Vec<Page>> {
-        archive::read(&self.store, ids).await
-    }
-
-    /// Fails if one of the records has changed in memory. The voter then reads its disk again.
-    pub async fn check_seals(&self, records: Vec<&bytes::Bytes>) -> io::Result<()> {
-        let checked = seals::check(records);
-        if checked.is_err() {
-            self.store.close().await;
-        }
-        checked
-    }
-
-    fn is_caught_up(&self) -> bool {
-        self.owed.lock().is_none()
-    }
-
-    fn may_elect(&self, candidates_log: Option<LogId>) -> bool {
-        candidates_log >= *self.owed.lock()
-    }
-}
 
 /// Whether the node should vote and cannot yet. One whose disk has failed is not trying to.
 pub fn is_being_taken(context: &Context) -> bool {
@@ -140,7 +75,7 @@ fn publish(context: &Context, store: &Store) {
     }
     let objector = contents.objector;
     drop(contents);
-    dissent::guard(context, store, &remembered);
+    context.dissent.guard(&context.directory, store, &remembered);
     context.learn(&remembered);
     if !context.has_read_folder.swap(true, Ordering::AcqRel) && !is_superseded(context, store) {
         context.dissent.recall(objector);
@@ -160,7 +95,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 Err(error) = sit_unopposed(&context, &store) => tracing::error!(%error, "giving up the vote for now"),
                 () = store.pulse.keep_watching() => {}
                 () = remember(&context, &store) => {}
-                () = dissent::keep_calling(&context, &store) => {}
+                () = keep_calling(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
             }
             let is_astray =
@@ -222,6 +157,19 @@ async fn remember(context: &Context, store: &Store) {
         }
         // A later commit is not announced as a change.
         drop(timeout(context.config.beat(), directory.changed()).await);
+    }
+}
+
+/// While no leader answers a node with a log, it calls at its seeds, where a recovered node may be, and at one that it refuses.
+/// Its heartbeats would get there too late, if they first try the voters at addresses that they no longer have.
+async fn keep_calling(context: &Context, store: &Store) {
+    loop {
+        let mut doors = Vec::new();
+        if !context.is_led() && store.contents().last_log_id().is_some() {
+            doors.clone_from(&context.seeds.lock());
+            doors.extend(context.dissent.refused_voters());
+        }
+        knock(context, &doors).await;
     }
 }
 

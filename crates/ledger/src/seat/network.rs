@@ -13,10 +13,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
-use super::{Store, Voter, archive, fence};
 use crate::context::Context;
 use crate::directory::Lineage;
+use crate::disk::archive;
+use crate::disk::store::Store;
+use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
+use crate::survey::fence;
+use crate::voter::Voter;
 use crate::wire::{Service, decode, encode};
 
 const CHUNK_BYTES: usize = 4 << 20;
@@ -70,13 +73,6 @@ impl Message {
 enum Rejection {
     Conflict(LogId, Option<Vec<LogId>>),
     HigherVote(Vote),
-}
-
-/// A snapshot on its way in.
-#[derive(Default)]
-pub struct Incoming {
-    of: Option<(Vote, SnapshotMeta)>,
-    bytes: Vec<u8>,
 }
 
 #[derive(Clone)]
@@ -255,18 +251,4 @@ async fn seated(context: &Context) -> Option<Arc<Voter>> {
         context.summons.notify_one();
     }
     timeout(context.config.tick() * 2, voter.wait_for(Option::is_some)).await.ok()?.ok()?.clone()
-}
-
-impl Incoming {
-    /// Returns the snapshot after its last part, and `None` for a part that is out of turn.
-    fn add(&mut self, vote: Vote, meta: &SnapshotMeta, offset: usize, bytes: &[u8]) -> Option<Option<Bytes>> {
-        let of = Some((vote, meta.clone()));
-        if offset == 0 {
-            *self = Self { of, bytes: Vec::new() };
-        } else if self.of != of || self.bytes.len() != offset {
-            return None;
-        }
-        self.bytes.extend_from_slice(bytes);
-        Some(bytes.is_empty().then(|| std::mem::take(self).bytes.into()))
-    }
 }

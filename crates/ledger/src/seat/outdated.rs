@@ -7,9 +7,9 @@
 
 use openraft::async_runtime::WatchReceiver;
 
-use super::Voter;
-use super::raft::LogId;
 use crate::context::Context;
+use crate::raft::LogId;
+use crate::voter::Voter;
 
 impl Voter {
     /// The log index of the last change of voters that this node has, committed or not.

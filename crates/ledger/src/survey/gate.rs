@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::raft::{LogId, Vote};
+use crate::raft::{LogId, Vote};
 
 /// What one node's disk says.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

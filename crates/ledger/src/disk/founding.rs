@@ -13,10 +13,10 @@ use openraft::EntryPayload;
 use super::archive;
 use super::folder::holding;
 use super::machine::Applied;
-use super::raft::{Entry, LogId, Vote};
 use super::store::{Store, Write};
 use crate::directory::{Directory, Lineage};
 use crate::identity::{ClusterId, Holding};
+use crate::raft::{Entry, LogId, Vote};
 
 /// Writes the first log of a new cluster into a folder that has no ledger. Blocks.
 pub fn found(dir: &Path, cluster: ClusterId, voters: &[SocketAddr]) -> io::Result<()> {
@@ -47,7 +47,7 @@ pub fn grow(dir: &Path, cluster: ClusterId, voters: &[SocketAddr]) -> io::Result
     })
 }
 
-pub(super) async fn begin_history(
+pub(crate) async fn begin_history(
     store: &Store,
     cluster: ClusterId,
     voters: &[SocketAddr],
@@ -97,12 +97,12 @@ pub fn force_recovery(dir: impl AsRef<Path>, voters: &[SocketAddr]) -> io::Resul
 }
 
 /// For a record that has gone back in time, while clients may hold ids from its future.
-pub(super) fn skip_lost_ids(applied: &mut Applied) {
+pub(crate) fn skip_lost_ids(applied: &mut Applied) {
     applied.state.skip_ids(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as u64));
 }
 
 /// Works on the ledger's file of a folder that no node is using.
-pub(super) fn offline<T: Send>(
+pub(crate) fn offline<T: Send>(
     dir: &Path,
     work: impl AsyncFnOnce(&Store) -> io::Result<T> + Send,
 ) -> io::Result<T> {
@@ -122,7 +122,7 @@ pub(super) fn offline<T: Send>(
     outcome.map_err(|_| io::Error::other("the log cannot be replayed"))?
 }
 
-pub(super) async fn restart_history(
+pub(crate) async fn restart_history(
     store: &Store,
     mut applied: Applied,
     lineage: Lineage,
@@ -146,7 +146,7 @@ pub(super) async fn restart_history(
 }
 
 /// Applies the whole log. Its tail may not have been committed, but then again it may.
-pub(super) fn replay(store: &Store) -> io::Result<(Applied, Lineage)> {
+pub(crate) fn replay(store: &Store) -> io::Result<(Applied, Lineage)> {
     let contents = store.contents();
     if store.scarred && contents.directory.lineage.is_none() {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the ledger's file is damaged"));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use openraft::EntryPayload;
 use parking_lot::Mutex;
 
-use super::raft::Entry;
+use crate::raft::Entry;
 
 /// Each broken record that this process has met. Memory faults belong to a process, and outlast its seat.
 static MET: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());

@@ -10,7 +10,6 @@ use record::Stamp;
 use record::state::{Command, Outcome, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::machine::Machine;
 use crate::Config;
 
 openraft::declare_raft_types!(
@@ -22,7 +21,6 @@ openraft::declare_raft_types!(
         Node = (),
 );
 
-pub type Raft = openraft::Raft<Types, Machine>;
 pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;

@@ -18,9 +18,9 @@ use tokio::sync::futures::Notified;
 use tokio::task::spawn_blocking;
 
 use super::archive;
-use super::raft::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types};
 use super::seals;
 use super::store::Store;
+use crate::raft::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types};
 
 /// Long polls wait on one of this many bells, so that a commit wakes few that it does not concern.
 const BELLS: usize = 1024;

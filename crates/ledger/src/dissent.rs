@@ -10,12 +10,10 @@ use openraft::EntryPayload;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::knock;
-use super::raft::Entry;
-use super::store::{Contents, Store};
 use crate::Error;
-use crate::context::Context;
 use crate::directory::{Directory, Lineage};
+use crate::disk::store::{Contents, Store};
+use crate::raft::Entry;
 
 #[derive(Default)]
 pub struct Dissent {
@@ -30,6 +28,11 @@ pub struct Dissent {
 impl Dissent {
     pub fn refused(&self) -> Option<Lineage> {
         self.refused.lock().as_ref().map(|(recovery, _)| *recovery)
+    }
+
+    /// The voters of the recovery that it refuses.
+    pub fn refused_voters(&self) -> Vec<SocketAddr> {
+        self.refused.lock().as_ref().map(|(_, voters)| voters.clone()).unwrap_or_default()
     }
 
     pub fn objector(&self) -> Option<SocketAddr> {
@@ -59,67 +62,60 @@ impl Dissent {
     pub async fn until_unopposed(&self) {
         drop(self.objector.subscribe().wait_for(Option::is_none).await);
     }
-}
 
-/// Stands up for the log of a store that has just been opened, and is of the `remembered` lineage.
-///
-/// A node that could not open it was blank meanwhile, and took any recovery's word. That is taken back, unless this log would
-/// have given way to it too.
-pub fn guard(context: &Context, store: &Store, remembered: &Directory) {
-    *context.dissent.store.lock() = Some(store.clone());
-    let heard = context.directory.borrow().clone();
-    if remembered.gives_way_to(&heard) && has_more(&store.contents(), remembered, &heard) {
-        context.directory.send_replace(remembered.clone());
-    }
-}
-
-/// While no leader answers a node with a log, it calls at its seeds, where a recovered node may be, and at one that it refuses.
-/// Its heartbeats would get there too late, if they first try the voters at addresses that they no longer have.
-pub async fn keep_calling(context: &Context, store: &Store) {
-    loop {
-        let mut doors = Vec::new();
-        if !context.is_led() && store.contents().last_log_id().is_some() {
-            doors.clone_from(&context.seeds.lock());
-            doors.extend(context.dissent.refused.lock().iter().flat_map(|(_, voters)| voters));
+    /// Stands up for the log of a store that has just been opened, and is of the `remembered` lineage.
+    ///
+    /// A node that could not open it was blank meanwhile, and took any recovery's word. That is taken back, unless this log would
+    /// have given way to it too.
+    pub fn guard(&self, directory: &watch::Sender<Directory>, store: &Store, remembered: &Directory) {
+        *self.store.lock() = Some(store.clone());
+        let heard = directory.borrow().clone();
+        if remembered.gives_way_to(&heard) && has_more(&store.contents(), remembered, &heard) {
+            directory.send_replace(remembered.clone());
         }
-        knock(context, &doors).await;
     }
-}
 
-/// Whether this node must keep its log, although the other's lineage would replace it.
-pub fn refuses(context: &Context, theirs: &Directory) -> bool {
-    let ours = context.directory.borrow().clone();
-    let store = ours.gives_way_to(theirs).then(|| context.dissent.store.lock().clone()).flatten();
-    if !store.is_some_and(|store| has_more(&store.contents(), &ours, theirs)) {
-        return false;
+    /// Whether this node must keep its log, although the other's lineage would replace it.
+    pub fn refuses(&self, me: SocketAddr, directory: &watch::Sender<Directory>, theirs: &Directory) -> bool {
+        let ours = directory.borrow().clone();
+        let store = ours.gives_way_to(theirs).then(|| self.store.lock().clone()).flatten();
+        if !store.is_some_and(|store| has_more(&store.contents(), &ours, theirs)) {
+            return false;
+        }
+        let recovery = theirs.lineage.map(|lineage| (lineage, theirs.voters.clone()));
+        let before = std::mem::replace(&mut *self.refused.lock(), recovery);
+        if before.map(|(recovery, _)| recovery) != theirs.lineage {
+            tracing::error!(recovered_by = ?theirs.voters, "{}", Error::LongerLog(me));
+        }
+        true
     }
-    let recovery = theirs.lineage.map(|lineage| (lineage, theirs.voters.clone()));
-    let before = std::mem::replace(&mut *context.dissent.refused.lock(), recovery);
-    if before.map(|(recovery, _)| recovery) != theirs.lineage {
-        tracing::error!(recovered_by = ?theirs.voters, "{}", Error::LongerLog(context.address));
-    }
-    true
-}
 
-/// Takes in what the node at `from` refuses. Its objection stands until it has joined, or has lost its log.
-pub fn hear(context: &Context, from: SocketAddr, theirs: Option<Lineage>, refused: Option<Lineage>) {
-    let ours = context.directory.borrow().clone();
-    let store = context.dissent.store.lock().clone();
-    // Until a recovery has had a leader, only the node that it was made on has a log, and only that one can be elected.
-    let has_log = || store.is_some_and(|store| store.contents().last_log_id().is_some());
-    let can_stop = ours.is_unused() && !has_worked_since(theirs, &ours) && has_log();
-    let objects = refused.is_some() && refused == ours.lineage;
-    context.dissent.objector.send_if_modified(|objector| match *objector {
-        None if objects && can_stop => {
-            tracing::error!("{}", Error::LongerLog(from));
-            objector.replace(from).is_none()
-        }
-        Some(node) if node == from && (theirs.is_none() || theirs == ours.lineage) => {
-            objector.take().is_some()
-        }
-        Some(_) if !ours.is_unused() => objector.take().is_some(),
-        _ => false,
-    });
+    /// Takes in what the node at `from` refuses. Its objection stands until it has joined, or has lost its log.
+    pub fn hear(
+        &self,
+        directory: &watch::Sender<Directory>,
+        from: SocketAddr,
+        theirs: Option<Lineage>,
+        refused: Option<Lineage>,
+    ) {
+        let ours = directory.borrow().clone();
+        let store = self.store.lock().clone();
+        // Until a recovery has had a leader, only the node that it was made on has a log, and only that one can be elected.
+        let has_log = || store.is_some_and(|store| store.contents().last_log_id().is_some());
+        let can_stop = ours.is_unused() && !has_worked_since(theirs, &ours) && has_log();
+        let objects = refused.is_some() && refused == ours.lineage;
+        self.objector.send_if_modified(|objector| match *objector {
+            None if objects && can_stop => {
+                tracing::error!("{}", Error::LongerLog(from));
+                objector.replace(from).is_none()
+            }
+            Some(node) if node == from && (theirs.is_none() || theirs == ours.lineage) => {
+                objector.take().is_some()
+            }
+            Some(_) if !ours.is_unused() => objector.take().is_some(),
+            _ => false,
+        });
+    }
 }
 
 /// Whether work has gone on under an earlier recovery than this one, which was also later than the `survivor`'s history.

@@ -1,5 +1,8 @@
 //! Asking the other nodes what their disks say, for the gate.
 
+pub mod fence;
+pub mod gate;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
@@ -13,11 +16,10 @@ use record::Error;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::fence;
-use super::gate::{self, Finding, Floor, Testimony, weigh};
-use super::raft::Vote;
-use super::store::{Contents, Store};
+use self::gate::{Finding, Floor, Testimony, weigh};
 use crate::context::Context;
+use crate::disk::store::{Contents, Store};
+use crate::raft::Vote;
 use crate::wire::Service;
 
 #[derive(Serialize, Deserialize)]
@@ -89,7 +91,7 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
                 fence::raise(&store, context.address, &unheard).await.ok()?;
             }
             let office = context.office.borrow().clone();
-            let confirmed = async { office?.commit_afresh().await };
+            let confirmed = async { office?.is_followed().await.then_some(()) };
             let leads = timeout(context.config.tick() * 2, confirmed).await.ok().flatten().is_some();
             let lineage = store.contents().directory.lineage;
             if lineage.is_some() && lineage != context.directory.borrow().lineage {
@@ -211,7 +213,7 @@ mod tests {
     use openraft::EntryPayload;
 
     use super::*;
-    use crate::seat::raft::{Entry, LogId};
+    use crate::raft::{Entry, LogId};
 
     fn address(node: u16) -> SocketAddr {
         ([127, 0, 0, 1], node).into()

@@ -6,8 +6,8 @@ use std::ops::RangeBounds;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 
-use super::raft::{Entry, LogId, Types, Vote};
 use super::store::{Store, Write};
+use crate::raft::{Entry, LogId, Types, Vote};
 use crate::wire::encode;
 
 /// Roughly the most that one message to a follower carries.

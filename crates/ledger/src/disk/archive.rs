@@ -10,8 +10,8 @@ use record::state::{Manifest, Page, PageId};
 use record::stored::decode;
 use tokio::task::spawn_blocking;
 
-use super::raft::SnapshotMeta;
 use super::store::{Store, Write};
+use crate::raft::SnapshotMeta;
 
 /// The writes that keep these pages.
 pub async fn pack(pages: Vec<Page>) -> io::Result<Vec<Write>> {

@@ -20,7 +20,7 @@ pub struct Folder {
     dir: PathBuf,
     cluster: Option<ClusterId>,
     /// A member whose disk is full or failing starts without one.
-    pub(super) store: Option<Store>,
+    pub(crate) store: Option<Store>,
 }
 
 impl Folder {
@@ -72,7 +72,7 @@ impl Folder {
 }
 
 /// Opens the file of a running node again. It may not have been readable at the start, and so gets the same scrutiny.
-pub(super) async fn reopen(dir: &Path, cluster: Option<ClusterId>, address: SocketAddr) -> io::Result<Store> {
+pub(crate) async fn reopen(dir: &Path, cluster: Option<ClusterId>, address: SocketAddr) -> io::Result<Store> {
     let store = open_store(dir).await?;
     let credential = cluster.map_or(Credential::None, Credential::Key);
     let launch = Launch { credential, seeds: Seeds::Itself, address };
@@ -106,7 +106,7 @@ async fn close_if_refused(
     decision.map_err(io::Error::other)
 }
 
-pub(super) fn holding(dir: &Path, store: &Store) -> Holding {
+pub(crate) fn holding(dir: &Path, store: &Store) -> Holding {
     if dir.join(HALTED).exists() {
         return Holding::Halted;
     }

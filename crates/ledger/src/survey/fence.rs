@@ -12,19 +12,14 @@ use std::net::SocketAddr;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use super::raft::Vote;
-use super::store::{Store, Write};
-use super::survey::{Question, Statement, ask, testify};
+use super::{Question, Statement, ask, testify};
 use crate::context::Context;
+use crate::disk::store::{Store, Write};
+use crate::raft::Vote;
 
 /// Rounds between questions to a fenced node that is no voter by this log. It is probably gone, but this log may
 /// be behind or empty.
 const OTHERS_ASKED_EVERY: u64 = 16;
-
-/// Tells one raising of a fence from the next.
-pub type Raising = u64;
-/// The voters that this node promises nothing.
-pub type Fences = BTreeMap<SocketAddr, Raising>;
 
 /// Returns once the fences are on disk.
 pub async fn raise(store: &Store, me: SocketAddr, unheard: &BTreeSet<SocketAddr>) -> io::Result<()> {

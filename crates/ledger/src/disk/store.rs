@@ -20,10 +20,9 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
 use super::checked::CheckedFile;
-use super::fence::{Fences, Raising};
 use super::pulse::Pulse;
-use super::raft::{Entry, LogId, SnapshotMeta, Vote};
 use crate::directory::Directory;
+use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
 use crate::wire;
 
 pub const FILE: &str = "ledger.redb";
@@ -37,6 +36,11 @@ const PAGES: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("pages");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
 const QUEUED_WRITES: usize = 1024;
+
+/// Tells one raising of a fence from the next.
+pub type Raising = u64;
+/// The voters that this node promises nothing.
+pub type Fences = BTreeMap<SocketAddr, Raising>;
 
 #[derive(Default)]
 pub struct Contents {

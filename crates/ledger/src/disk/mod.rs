@@ -1,0 +1,12 @@
+//! A node's folder and the ledger's file in it: the log, the snapshots, and the state machine that is replayed from them.
+//! Nothing here calls another node.
+
+pub mod archive;
+mod checked;
+pub mod folder;
+pub mod founding;
+mod log;
+pub mod machine;
+mod pulse;
+pub mod seals;
+pub mod store;
