@@ -3,7 +3,7 @@
 //! | file          | subject                                                                    |
 //! |---------------|----------------------------------------------------------------------------|
 //! | `space`       | the coordinates and their bounds, from the `scales` of the data            |
-//! | `effects`     | whether a fit has random effects, and the axis of their variance           |
+//! | `components`  | the starts and the bounds that each part of a richer model states          |
 //! | `shift`       | the start, the bounds and the axis of the shift of a model of logarithms   |
 //! | `start`       | the warm start: a survey of the peaks, on Vecchia's approximation          |
 //! | `peaks`       | the exact climbs to those that may be the highest                          |
@@ -22,8 +22,8 @@
 
 pub mod chi_squared;
 mod closer;
+mod components;
 mod correction;
-mod effects;
 mod ending;
 mod hypothesis;
 mod intervals;
@@ -201,7 +201,7 @@ impl Search {
         }
         let marked = marked(dataset, options)?;
         let unbounded = unbounded(dataset, options);
-        let (options, lacks_effects) = &effects::decided(options, &marked)?;
+        let (options, lacks_effects) = &components::effects::decided(options, &marked)?;
         let levels = options.model()?.effect_variance().map_or(0, |_| marked.levels().count);
         if levels > MAX_LEVELS {
             return Err(invalid(MeanError::TooManyLevels(levels)));

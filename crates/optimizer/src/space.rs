@@ -11,19 +11,17 @@
 //! `libm` gives the same bits on every machine, which the platform's functions do not.
 
 use api::{Error, Optimize, invalid};
-use covariance::{EFFECT_VARIANCE, Extension, Model, Parameter, Role, Search, Transform};
+use covariance::{Extension, Model, Parameter, Role, Search, Transform};
 use geometry::Anisotropy;
 use itertools::{Itertools, izip};
 use libm::{exp, log, pow};
 
-use super::effects;
+use super::components::{self, Freedom, LONGEST_RANGE};
 use super::quadratic::{Quadratic, Room};
 use super::scales::Scales;
 use super::shift::Shifts;
 use super::value::{Scale, Value};
 
-/// In diameters. Values that were not centred have their maximum far out, or at no finite range.
-const LONGEST_RANGE: f64 = 1e6;
 /// The likelihood is about this much more sensitive to the logarithm of a shape than to the rest.
 pub const LOG_SHAPE_WEIGHT: f64 = 2.0;
 /// The length of the axis of a shape that is searched on its own scale.
@@ -118,23 +116,18 @@ fn larger_share(angle: f64) -> f64 {
     sin.abs().max(cos.abs())
 }
 
-/// A first model, from the scales of the data. Two fields start apart, the second with the longer range.
-fn first_guess(model: Model, scales: &Scales) -> Model {
-    let mut guess = model.with("variance", scales.mean_square).with("range", scales.diameter / 15.0);
-    if model.has(Extension::Nested) {
-        let (half, long) = (scales.mean_square / 2.0, scales.diameter / 5.0);
-        let short = (2.0 * scales.spacing.median).clamp(long / 100.0, long / 4.0);
-        guess =
-            guess.with("variance", half).with("range", short).with("variance2", half).with("range2", long);
+impl Freedom for Space {
+    fn is_free(&self, name: &str) -> bool {
+        self.axis(name).is_some()
     }
-    if model.has(Extension::Spacetime) {
-        let step = scales.time_step.median;
-        guess = guess.with("time_range", (scales.duration / 15.0 * step).sqrt().max(step));
+
+    fn holding(&self, other: &Model) -> Model {
+        self.holding(other)
     }
-    if model.effect_variance().is_some() {
-        guess = guess.with(EFFECT_VARIANCE.name, effects::search(scales).start);
+
+    fn stretch(&self, model: &Model) -> f64 {
+        self.stretch(model)
     }
-    guess
 }
 
 impl Space {
@@ -153,17 +146,9 @@ impl Space {
                 "all rows are at one site, which shows no range; fix the range, or add sites",
             ));
         }
-        let guess = options.model()?;
-        if guess.has(Extension::Spacetime) && scales.duration == 0.0 && fixed.get("time_range").is_none() {
-            return Err(invalid("all rows are at one time, which shows no time_range; drop `spacetime`"));
-        }
-        let mut guess = first_guess(guess, scales);
-        if let Some(shifts) = &scales.shifts {
-            let shift = fixed.get("shift").unwrap_or(shifts.start);
-            shifts.check(shift)?;
-            guess = guess.with("shift", shift);
-            guess = guess.scaled(shifts.stretch(&guess));
-        }
+        let plain =
+            options.model()?.with("variance", scales.mean_square).with("range", scales.diameter / 15.0);
+        let guess = components::of(&plain).try_fold(plain, |guess, it| it.start(guess, scales, fixed))?;
         let guess = guess.with_some(start.iter().chain(fixed.iter())).map_err(invalid)?;
         guess.validate().map_err(invalid)?;
 
@@ -192,33 +177,26 @@ impl Space {
         for (parameter, (its, &value)) in
             all.filter(|(_, (its, _))| fixed.get(its.name).is_none() && !is_idle(its))
         {
-            let by_logarithm = |least, most| Search { start: value, least, most, transform: Transform::Log };
             let as_shape = |it: Search| {
                 let it = Search { least: it.least.min(value), most: it.most.max(value), ..it };
                 (Role::Shape(it), [it.least, it.most].map(|end| weight(it) * it.transform.forward(end)))
             };
             let (role, [lower, upper]) = match its.role {
-                Role::Variance if parameter > 0 => {
-                    as_shape(by_logarithm(scales.least_variance(), scales.greatest_variance()))
-                }
-                Role::TimeRange => {
-                    as_shape(by_logarithm(scales.time_step.least_range(), scales.duration * LONGEST_RANGE))
-                }
-                Role::Variance => (its.role, [f64::NEG_INFINITY, f64::INFINITY]),
+                Role::Variance if parameter == 0 => (its.role, [f64::NEG_INFINITY, f64::INFINITY]),
                 Role::Range => {
-                    let mut least = scales.spacing.least_range();
-                    // The ratio of two fields' ranges is also that of their ranges in time, even below the spacing.
-                    let sets_a_time = guess.has(Extension::Nested) && guess.has(Extension::Spacetime);
-                    if sets_a_time && scales.duration > 0.0 {
-                        least *= scales.time_step.least_range() / (scales.duration * LONGEST_RANGE);
-                    }
+                    let shares = components::of(&guess).map(|it| it.share_of_least_range(&guess, scales));
+                    let least = scales.spacing.least_range() * shares.product::<f64>();
                     let ends = [value.min(least), value.max(scales.diameter * LONGEST_RANGE)];
                     (its.role, ends.map(log))
                 }
-                Role::Shape(it) | Role::Ratio(it) | Role::Angle(it) => as_shape(it),
-                Role::Effect => as_shape(effects::search(scales)),
                 Role::Nugget => (its.role, [log(nugget / 5.0), f64::INFINITY]),
                 Role::Shift => (its.role, space.shifts().bounds(value)),
+                role => {
+                    let stated = || components::of(&guess).find_map(|it| it.search(role, value, scales));
+                    as_shape(
+                        role.search().or_else(stated).expect("a component has bounds for its parameters"),
+                    )
+                }
             };
             space.axes.push(Axis { parameter, role, lower, upper });
         }
@@ -533,17 +511,19 @@ impl Space {
                     "the ratio is at its lower bound: the field hardly varies along one direction".into(),
                 );
             }
-            let meaning = match axis.role {
-                Role::Range if self.guess.has(Extension::Nested) => ": one field may be enough",
+            let role = self.guess.role(axis.parameter);
+            let meaning = match role {
+                _ if let Some(its) =
+                    components::of(&self.guess).find_map(|it| it.meaning_of_bound(role, is_low)) =>
+                {
+                    its
+                }
                 Role::Range if is_low => ": the sites look uncorrelated",
                 Role::Range => ": the data may have a trend or an offset",
                 Role::Nugget if self.floor_in_errors(value) > 1.0 => {
                     ": the search could try no smaller one beside so large a variance"
                 }
                 Role::Nugget => ": the data show no measurement error, or repeat rows",
-                _ if is_low && self.guess.role(axis.parameter) == Role::Effect => {
-                    ": the data show no effects"
-                }
                 Role::Shift => self.shifts().meaning_of_bound(is_low),
                 _ => "",
             };

@@ -7,9 +7,9 @@ use covariance::Model;
 use itertools::{Itertools, iproduct};
 use libm::{exp, log};
 
-use super::seeds::{Ladder, reaching, shaped};
 use super::survey::Ground;
 use super::vecchia::Row;
+use crate::components::seeds::{Ladder, reaching, shaped};
 use crate::space::Space;
 
 /// The ratios that are tried. Each is raised to the least that the space has at the angle.

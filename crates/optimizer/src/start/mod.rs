@@ -3,7 +3,6 @@
 
 mod alignments;
 mod effects;
-mod seeds;
 mod survey;
 pub(super) mod vecchia;
 

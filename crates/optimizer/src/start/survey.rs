@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 
 use api::Optimize;
-use covariance::{EFFECT_VARIANCE, Extension, Model, Role};
+use covariance::{Extension, Model, Role};
 use itertools::Itertools;
 
 use super::alignments;
-use super::seeds::{self, Ladder};
 use super::vecchia::Vecchia;
+use crate::components;
+use crate::components::seeds::{self, Ladder};
 use crate::hypothesis::describing;
 use crate::intervals::{End, State};
 use crate::scales::Scales;
@@ -97,23 +98,17 @@ impl<'a> Survey<'a> {
         let mut survey = Self { space, ground, peaks: Vec::new(), faint: Vec::new() };
         let (guess, mut ladders) = (survey.space.guess, Vec::new());
         [guess].iter().chain(seeds).for_each(|seed| survey.climb_from(seed));
-        if survey.space.axis("ratio").is_some() {
-            let isotropic = Self::new(&fixing(options, "ratio", 1.0), ground, &[])?.highest();
-            isotropic.iter().for_each(|peak| survey.climb_from(peak));
-            ladders.extend(
-                isotropic.iter().take(1).flat_map(|&peak| seeds::metrics(peak, &survey.space, scales)),
-            );
+        for case in components::of(&guess).filter_map(|it| it.special_case()) {
+            if survey.space.axis(case.parameter).is_some() && (ground.weight == 1.0 || !case.needs_all_rows) {
+                let simpler = Self::new(&fixing(options, case.parameter, case.value), ground, &[]);
+                let peaks = simpler.map(|it| it.highest()).unwrap_or_default();
+                peaks.iter().for_each(|peak| survey.climb_from(peak));
+                if let Some(&peak) = peaks.first().filter(|_| case.has_ladders) {
+                    ladders.extend(components::ladders(peak, &survey.space, scales));
+                }
+            }
         }
-        // With few rows, effects can take the place of a lasting field, and no grid round them would show that field's peak.
-        if survey.space.axis(EFFECT_VARIANCE.name).is_some() && ground.weight == 1.0 {
-            let without = Self::new(&fixing(options, EFFECT_VARIANCE.name, 0.0), ground, &[]);
-            without.iter().flat_map(Self::highest).for_each(|peak| survey.climb_from(&peak));
-        }
-        ladders.extend(seeds::pairs(guess, &survey.space, scales));
-        // The first climb may have ended at a range in time that hides another peak in space.
-        if survey.space.axis("time_range").is_some() {
-            ladders.extend(seeds::fields(guess, &survey.space, scales));
-        }
+        ladders.extend(components::of(&guess).flat_map(|it| it.first_ladders(guess, &survey.space, scales)));
         survey.climb_ladders(ladders);
         // The grid of a single isotropic field is the same round any base.
         let is_plain = !guess.has(Extension::Nested)
@@ -127,7 +122,7 @@ impl<'a> Survey<'a> {
             let base = survey.highest().first().copied().unwrap_or(guess);
             survey.faint = survey.climb_ladders(seeds::fields(base, &survey.space, scales));
             let base = survey.highest().first().copied().unwrap_or(guess);
-            survey.climb_ladders(seeds::metrics(base, &survey.space, scales));
+            survey.climb_ladders(components::ladders(base, &survey.space, scales));
             if survey.height() <= before + PASSES.1 * ground.weight {
                 break;
             }
@@ -139,7 +134,7 @@ impl<'a> Survey<'a> {
         if let Some(&base) = survey.highest().first().filter(|_| survey.may_hide_narrow_peaks()) {
             survey.climb_ladders(alignments::ladders(base, &survey.space, ground));
             if let Some(&narrow) = survey.highest().first().filter(|&&peak| peak != base) {
-                survey.climb_ladders(seeds::metrics(narrow, &survey.space, scales));
+                survey.climb_ladders(components::ladders(narrow, &survey.space, scales));
             }
         }
         Some(survey)
@@ -148,7 +143,7 @@ impl<'a> Survey<'a> {
     /// Whether a peak of chance at a tiny ratio could be the highest, and the approximation would show it.
     fn may_hide_narrow_peaks(&self) -> bool {
         self.space.axis("angle").is_some()
-            && self.space.least_ratio(0.0) < seeds::NARROW.0
+            && self.space.least_ratio(0.0) < components::NARROW.0
             && self.ground.likelihood.is_exact()
             && !self.space.guess.has(Extension::Nested)
             && self.faint.iter().any(|(_, loglik)| *loglik > self.height() - BEYOND_CHANCE)

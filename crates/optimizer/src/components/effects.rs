@@ -1,0 +1,59 @@
+//! Whether a fit has random effects, and where it looks for their variance.
+
+use api::{Effects, Error, Optimize, Parameters};
+use covariance::{EFFECT_VARIANCE, MAX_LEVELS, Model, Role, Search, Transform, too_many_sites};
+use geometry::MarkedSites;
+
+use super::{Component, SpecialCase};
+use crate::scales::Scales;
+
+/// The first guess at their variance, as a share of the values' mean square.
+const FIRST_SHARE: f64 = 0.1;
+
+/// The options with [automatic](Effects::Automatic) effects decided, and a warning if the data need effects that it cannot have.
+pub fn decided(options: &Optimize, marked: &MarkedSites) -> Result<(Optimize, Option<String>), Error> {
+    let is_open = options.effects == Some(Effects::Automatic) && options.model()?.effect_variance().is_none();
+    Ok(match is_open.then(|| marked.series_in_panel()).flatten() {
+        // The level of a lone site could not be told from the mean.
+        None | Some(..=1) => (options.clone(), None),
+        Some(..=MAX_LEVELS) => (Optimize { effects: Some(Effects::Sites), ..options.clone() }, None),
+        Some(series) => (options.clone(), Some(too_many_sites(series))),
+    })
+}
+
+pub struct RandomEffects;
+
+impl Component for RandomEffects {
+    fn is_in(&self, model: &Model) -> bool {
+        model.effect_variance().is_some()
+    }
+
+    fn start(&self, guess: Model, scales: &Scales, _: &Parameters) -> Result<Model, Error> {
+        Ok(guess.with(EFFECT_VARIANCE.name, FIRST_SHARE * scales.mean_square))
+    }
+
+    /// The data show their variance only together with the error of a level's mean, so that is its offset.
+    fn search(&self, role: Role, start: f64, scales: &Scales) -> Option<Search> {
+        let transform = Transform::Offset(scales.mean_square * scales.levels_a_row);
+        (role == Role::Effect).then_some(Search {
+            start,
+            least: 0.0,
+            most: scales.greatest_variance(),
+            transform,
+        })
+    }
+
+    /// With few rows, effects can take the place of a lasting field, and no grid round them would show that field's peak.
+    fn special_case(&self) -> Option<SpecialCase> {
+        Some(SpecialCase {
+            parameter: EFFECT_VARIANCE.name,
+            value: 0.0,
+            needs_all_rows: true,
+            has_ladders: false,
+        })
+    }
+
+    fn meaning_of_bound(&self, role: Role, is_low: bool) -> Option<&'static str> {
+        (role == Role::Effect && is_low).then_some(": the data show no effects")
+    }
+}
