@@ -25,15 +25,17 @@ mod reading;
 mod screen;
 mod sites;
 mod source;
+mod uses;
 pub mod wire;
 
 pub use cells::labels::for_spreadsheet;
 pub use error::{Error, Result};
 pub use levels::Levels;
-pub use meaning::{Holds, Labels, Use, Wanted};
+pub use meaning::{Holds, Labels};
 pub use options::{Dates, Decimal, Interface, Options, Spelling};
 pub use part::Storage;
 pub use reading::{Reading, Request, Table};
 pub use screen::Screen;
 pub use sites::{SiteChoice, Sites};
 pub use source::{Allowance, Cursor, Source};
+pub use uses::{Use, Wanted};
