@@ -87,6 +87,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [fixes](fixes.md) | the fixes up to ff42fc08, as users saw them |
 | [separate-machines](separate-machines.md) | runs of earlier commits on 16 to 1,000 machines; [`results`](results) has the raw figures. The commits f32db99, 62a2222, c188dbd and fad3ac0 were squashed, and are not in the history |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |
+| [methods as plug-ins](methods-as-plug-ins.md) | one trait for a method, a crate for each floor, and no circles of imports |
 
 | Statistics | |
 |---|---|
