@@ -5,8 +5,8 @@ use std::array::from_fn;
 use tile::Twofold;
 
 use super::descent::Descent;
-use crate::octave::{GROUP, GROUP_TERMS, Octave, Piece, Series, group_middle, piece_offset, pieces};
 use crate::family::{Curve, NEGLIGIBLE, Scaled};
+use crate::octave::{GROUP, GROUP_TERMS, Octave, Piece, Series, group_middle, piece_offset, pieces};
 
 /// The derivative by the smoothness is a central difference in double-double, with this relative step. The error of
 /// that is below a third of a roundoff (Lemma 23 of `docs/method.md`).
