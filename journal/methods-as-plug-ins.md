@@ -47,7 +47,7 @@ Nor does the test see circles within a folder, except in `node`.
 
 ## What it cost
 
-- **Bits.** The programs before and after gave the same JSON, but for times and traffic, in 14 evaluations and predictions, 7 fits and 24 plans. Those took every method and fallback, and the stored form.
+- **Bits.** The programs before and after gave the same answers, checksums and retries in 14 evaluations and predictions and 7 fits, and the same 24 plans. Those took every method and fallback, and the stored form.
   A fit that an older release began may take one more attempt at its next point, since a saved detour now names its method and the old form is done without.
 - **Speed.** Rust inlines across crates only what is marked, generic or trivial. Link-time optimization would lift that, but would slow the link of every test. Instead we listed the calls that cross a border, by `nm -u`,
   and marked the 40 or so that are made for each site or task. On a busy machine, three alternating runs varied by 30% either way, which showed nothing. So we profiled the `quick` build, and added up the time in all floors below the methods:
