@@ -12,7 +12,8 @@ In `spacetime`, nothing lasts at a station. So a year's errors seem to cancel, a
 | | Without effects | With them, now the default |
 |---|---|---|
 | log-likelihood | −73,838.0 | −72,096.7 |
-| annual means inside their 95% intervals | 21 of 69 | 66 of 69 |
+| annual means inside their 95% intervals | 10 of 69 | 66 of 69 |
+| their stated error, and their true one | 0.17 and 2.37 | 2.50 and 2.55 |
 | standard error of the slope on altitude | 0.00019 | 0.00115 |
 | the fit's time | 64 | 113 |
 
@@ -43,12 +44,15 @@ With few rows, effects can hide the higher peak of a lasting field, so a small s
 The exact answer needs each site's block of the inverse, which the sparse factor does not give. Instead each station is kriged by a regression that passes over its
 own site, and corrected by the solutions of all the data. The mean and the effects are then fitted again from a Gram matrix less that site's part (Lemma 32).
 
-On all of PM10 it took 127, against 293 for 69 folds. The RMSE is 5.61 by site, with a coverage of 95.0%, and 4.78 by row.
+Against dense algebra on 5,904 rows of PM10, with ranges in time of 1 and 40 days, the means were off by at most 0.085 standard errors, and 0.004 in the root mean square.
+The variances were within 0.5%. Refining by the probes' bound, and not by their estimate, made those ten times smaller, but took longer.
+On all of PM10 that stricter version took 127, against 293 for 69 folds. The RMSE is 5.61 by site, with a coverage of 95.0%, and 4.78 by row.
 
 ## What is open
 
 - Predictions by site have no proved bound, and take a factor of their own beside that of the single rows.
 - The shell, Python and R still each compute their own folds and scores.
+- At 500 levels the forecast of memory is too low. Given 4 GiB, that evaluation was admitted, and began again near its end.
 - There is one set of effects: no slopes, and no crossed terms. Those would be further vectors, with a ridge for each set.
 
 ## Where `separable` and `network` would fit

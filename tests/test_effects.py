@@ -5,7 +5,7 @@ import io
 import numpy as np
 import pandas as pd
 import pytest
-from cluster import refusal
+from cluster import Cluster, refusal
 from dense_effects import Mixed
 
 MEAN = {"covariates": ["height"]}
@@ -153,6 +153,23 @@ def test_whole_sites_are_left_out_of_a_model_without_effects(cluster, features, 
     assert evaluate(cluster, dense, fields | {"leave_one_out": True})["prediction"]["sites_repeat"]
 
 
+def test_many_levels_and_more_rows_than_a_regression_can_have(cluster):
+    dense, _, fields = case({"time"}, REML, 0.5, sites=150, times=14)
+    answer = evaluate(cluster, dense, fields | METHODS["multiscale"])
+    assert abs(answer["loglik"] / dense.loglik() - 1) <= answer["error_bound"] + 1e-12 <= 1e-8
+    assert_sites_are_left_out(cluster, dense, fields | METHODS["multiscale"], 0.02)
+
+
+def test_whole_sites_are_left_out_of_a_model_of_logarithms(cluster):
+    dense, _, fields = case({"time"}, None, 0.5)
+    means, variances = dense.leave_out(dense.data.x.to_numpy())
+    dense.data["value"] = np.exp(dense.data.value)
+    found = evaluate(cluster, dense, fields | {"leave_sites_out": True, "transform": "log"})["prediction"]
+    rows = rows_of(cluster, found)
+    assert rows.log_mean.to_numpy() == pytest.approx(means, abs=1e-3)
+    assert rows["mean"].to_numpy() == pytest.approx(np.exp(means + variances / 2), rel=0.01)
+
+
 def test_a_site_that_alone_determines_a_coefficient_is_not_predicted(cluster):
     dense, _, fields = case(*CASES["sites in time"])
     is_alone = (dense.data.x == dense.data.x.iloc[0]).to_numpy()
@@ -216,6 +233,16 @@ def test_too_many_sites_are_fitted_without_effects_and_without_errors_of_periods
     assert "510 levels" in str(refusal(opened, cluster, dense.data, optimize=fields | {"effects": "(site)"}))
     failed = cluster.evaluate(opened(cluster, dense.data), dense.parameters | {"effect_variance": 1}, **fields)
     assert failed["error"]["code"] == "invalid_input" and "510 levels" in failed["error"]["message"]
+
+
+def test_a_fit_whose_effects_take_too_much_memory_says_so(tmp_path):
+    dense, _, fields = case({"time"}, None, None, sites=490, times=4)
+    with Cluster(1, tmp_path, flags=["--memory", "200MiB"]) as small:
+        path = f"/v1/fits/{opened(small, dense.data, optimize=fields | {'fixed': dense.parameters})}"
+        while (fit := small.request("GET", f"{path}?wait=20"))["state"] == "running":
+            pass
+        assert fit["error"]["code"] == "too_large" and "`effects` set to `none`" in fit["error"]["message"]
+        fitted(small, dense.data, fixed=dense.parameters, effects="none", **fields)
 
 
 def test_the_field_and_the_parameter_must_agree(cluster):

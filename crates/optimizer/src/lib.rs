@@ -289,7 +289,10 @@ impl Search {
             if wanted.is_empty() && best.is_none() {
                 let error = &self.peaks.first().refusals()[0];
                 let message = format!("every starting point was refused; the first because {error}");
-                return Step::Failed(Error { message, ..error.clone() });
+                return Step::Failed(components::effects::advised(
+                    Error { message, ..error.clone() },
+                    &self.space().guess,
+                ));
             } else if let Some(model) = wanted.is_empty().then(|| self.closing_in()).flatten() {
                 wanted.push((Purpose::Closer, model));
             } else if wanted.is_empty() {

@@ -1,6 +1,6 @@
 //! Whether a fit has random effects, and where it looks for their variance.
 
-use api::{Effects, Error, Optimize, Parameters};
+use api::{Code, Effects, Error, Optimize, Parameters};
 use covariance::{EFFECT_VARIANCE, MAX_LEVELS, Model, Role, Search, Transform, too_many_sites};
 use geometry::MarkedSites;
 
@@ -56,4 +56,12 @@ impl Component for RandomEffects {
     fn meaning_of_bound(&self, role: Role, is_low: bool) -> Option<&'static str> {
         (role == Role::Effect && is_low).then_some(": the data show no effects")
     }
+}
+
+/// The error that ends a fit of this model. A user may not know that it has effects, or that they take memory.
+pub fn advised(mut error: Error, model: &Model) -> Error {
+    if error.code == Code::TooLarge && model.effect_variance().is_some() {
+        error.message += ". Each level of the random effects takes memory, so a fit with `effects` set to `none` needs less";
+    }
+    error
 }
