@@ -48,8 +48,17 @@ These are fresh seeds, with 160 rows. Unless a row says otherwise, the range is 
 
 Two of these 760 flat datasets had p < 0.001. The test stays cautious: one more dataset like the tester's, in degrees, had p = 0.13. Test: `anova_misses_a_plain_effect_of_the_day`.
 
-**Still open.** That dataset has the same p-value in the plane, so degrees are not the cause. Its range is not shown to be short, and without the stretched views p is 0.0011, just too large to be withheld.
-A higher limit would withhold this one, and leave the next such dataset as it is. Expected to fail: `anova_misses_an_effect_of_the_day_in_degrees`.
+**A cautious p-value is only a bound.** That dataset had p = 0.0011 without the stretched views, just too large to be withheld. We first guessed that this second p-value is a lower bound, and raised the limit to 0.05.
+But it is cautious too. The p-value that takes the fitted covariance as known errs the other way. So now there is none if that one is under 0.05, and the cautious one is over 0.05 and three times as large.
+These are 40 fresh datasets a row, of 20 days and 160 rows. With the true covariance, a test finds an effect of 1.5 in 119 of the 120.
+
+| Range; time range | It is found | It was missed | Missed with a limit of 0.05 | Missed now | Flat datasets with a p-value: before; now |
+|---|---|---|---|---|---|
+| 0.05; 5 | 9 | 3 | 2 | 0 | 40; 35 |
+| 0.12; 1 | 0 | 10 | 5 | 0 | 27; 18 |
+| 0.3; 0.2 | 0 | 27 | 22 | 0 | 32; 3 |
+
+In the last design the test had no power, so its large p-values said nothing. Test: `anova_misses_an_effect_of_the_day_in_degrees`.
 
 Cost: power, in spacetime and anisotropic models. With 8 sites a day these tests are far below their level, and an effect of 3 was found in 35 of 66 datasets, where it had been in 45. More of these fits are run again by REML, and some twice.
 Of the tester's plain effects, two in three get no p-value unless the range is fixed.

@@ -20,10 +20,11 @@ ROWS_A_COEFFICIENT <- 4
 # If REML makes the variance of a term's errors so many times larger, its field has run off to where it can mimic any effect.
 MOST_GROWTH <- 100
 MIMICKED <- "a field of very long range fits the data as well, and cannot be told from such an effect"
-# An effect that is missed at the first level only for fear of a stretched field, and is otherwise found at the second, is undecided.
-MISSED <- 0.05
-FOUND <- 0.001
-UNDECIDED <- "its levels differ plainly, but the data do not rule out a field that is stretched along them and would do the same"
+# If the field may be stretched, a p-value is only an upper bound, and that for a known covariance is a lower one. It is withheld
+# if they lie on either side of this level, and so many times apart. See journal/bug-days-and-strips.md.
+DECISIVE <- 0.05
+FAR_APART <- 3
+UNDECIDED <- "its levels differ, but the data do not rule out a field that is stretched along them and would do the same"
 
 # For the contrasts of the mean that are orthogonal to the columns of `others`: Wald's statistic, times `scale` and
 # divided by their number, is taken to have an F distribution with `df` degrees of freedom below. There may be a reason
@@ -50,10 +51,8 @@ reference <- function(fit, others, restricted = by_reml(fit)) {
     list(scale = min(own$scale, theirs$scale / grown), df = min(own$df, theirs$df, df), withheld = if (grown > MOST_GROWTH) MIMICKED)
   }
   levels <- Filter(function(level) !isTRUE(level$is_stretched), cells(fit))
-  unstretched <- against(levels)
-  if (length(levels) == length(cells(fit))) return(unstretched)
   # Rows that are near in time alone share nothing of a field whose range is short.
-  if (isTRUE(restricted$has_short_range)) unstretched else c(against(cells(fit)), list(unstretched = unstretched))
+  c(against(if (isTRUE(restricted$has_short_range)) levels else cells(fit)), is_bound = length(levels) < length(cells(fit)))
 }
 
 # The same from the fit's own estimates. It also says whether the field `is_plain`, and how many independent `units` there are.
@@ -90,9 +89,9 @@ reference_as_fitted <- function(fit, others, levels = cells(fit)) {
 # This, `wald_tail` and `ratio_tail` give a p-value, or else why there is none.
 tail_against <- function(against, statistic, df) {
   if (!is.null(against$withheld)) return(against$withheld)
-  tail <- function(against) stats::pf(statistic * against$scale / df, df, against$df, lower.tail = FALSE)
-  is_undecided <- !is.null(against$unstretched) && isTRUE(tail(against) > MISSED && tail(against$unstretched) < FOUND)
-  if (is_undecided) UNDECIDED else tail(against)
+  tail <- stats::pf(statistic * against$scale / df, df, against$df, lower.tail = FALSE)
+  least <- stats::pchisq(statistic, df, lower.tail = FALSE)
+  if (isTRUE(against$is_bound) && isTRUE(tail > DECISIVE && least < min(DECISIVE, tail / FAR_APART))) UNDECIDED else tail
 }
 
 wald_tail <- function(fit, at, statistic, ...) {

@@ -13,6 +13,8 @@ use super::{Error, Parameters, invalid};
 
 /// Why there are no standard errors, for an evaluation or a fit.
 pub const LOST_IN_ROUNDING: &str = "what tells the parameters apart here is lost in rounding";
+const SCATTERED: &str = "one evaluation cannot estimate it well enough, as happens with a very weak field; \
+    a fit's standard errors take the mean of several";
 
 /// Which derivatives of the log-likelihood are wanted.
 #[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
@@ -74,7 +76,7 @@ pub struct Derivatives {
     /// information is singular.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gradient_error_bound: Option<f64>,
-    /// Why the information is left out, and with it the bound, if it is.
+    /// Why the information is left out, if it is. If it is lost in rounding, so is the bound.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub information_withheld: Option<String>,
 }
@@ -87,12 +89,14 @@ impl Derivatives {
         let named = |values: &[f64]| names().zip(values.iter().copied()).collect();
         let rows = names().zip(&gradient.information).map(|(name, row)| (name.into(), named(row)));
         let is_lost = gradient.is_lost_in_rounding();
+        let withheld = is_lost
+            .then(|| format!("{LOST_IN_ROUNDING}; ask for the gradient by fewer of them"))
+            .or_else(|| (gradient.scatter > likelihood::Gradient::MOST_SCATTER).then(|| SCATTERED.into()));
         Self {
             gradient: Some(named(&gradient.of_loglik())),
-            information: (!is_lost).then(|| rows.collect()),
+            information: withheld.is_none().then(|| rows.collect()),
             gradient_error_bound: gradient.error_bound.filter(|_| !is_lost),
-            information_withheld: is_lost
-                .then(|| format!("{LOST_IN_ROUNDING}; ask for the gradient by fewer of them")),
+            information_withheld: withheld,
         }
     }
 }

@@ -17,7 +17,7 @@ const ON_A_RIDGE: f64 = 0.01;
 /// But it stays this many times the bound on the gradient's error.
 const ABOVE_ERROR: f64 = 5.0;
 /// The expected information is estimated again until a standard error's scatter is about this, but at most so often.
-const REPEATS: (f64, usize) = (0.03, 48);
+const REPEATS: (f64, usize) = (likelihood::Gradient::MOST_SCATTER, 48);
 /// Those estimates are this share of a short step apart, which gives each its own probes.
 const APART: f64 = 1e-6;
 

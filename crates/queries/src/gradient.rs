@@ -55,6 +55,10 @@ pub struct Gradient {
 }
 
 impl Gradient {
+    /// With more [scatter](Self::scatter) than this, one estimate of the information can put a standard error over a
+    /// tenth off. See journal/bug-scattered-information.md.
+    pub const MOST_SCATTER: f64 = 0.03;
+
     /// Of the log-likelihood.
     pub fn of_loglik(&self) -> Vec<f64> {
         self.of_logdet

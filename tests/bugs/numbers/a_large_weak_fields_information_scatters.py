@@ -1,7 +1,7 @@
 """Where a field is so weak that only many thousands of sites show it, a standard error from one evaluation's information can be a fifth off.
 
 The information is estimated from random probes, which the model seeds. Twelve models that agree to eight digits show the scatter.
-A right program gives them the same standard errors, within 10%.
+A right program gives them the same standard errors, within 10%, or withholds the information and says why. That of a plain field it gives.
 """
 
 import numpy as np
@@ -18,6 +18,8 @@ with fitter() as program:
     for nth in range(12):
         model = {"variance": VARIANCE * (1 + nth * 1e-10), "range": 2, "smoothness": 2.5, "nugget": 1}
         found = program.evaluate(table, model, mean={"reml": True}, gradient=["variance"])
-        errors.append(found["information"]["variance"]["variance"] ** -0.5)
+        assert "gradient_error_bound" in found and ("information" in found) != ("weak field" in found.get("information_withheld", ""))
+        errors += [found["information"]["variance"]["variance"] ** -0.5] if "information" in found else []
+    assert "information" in program.evaluate(table, model | {"variance": 1, "range": 0.1}, mean={"reml": True}, gradient=["variance"])
 
-verdict(bool(max(errors) > 1.1 * min(errors)), f"the variance's standard error is from {min(errors):.3g} to {max(errors):.3g}")
+verdict(bool(errors and max(errors) > 1.1 * min(errors)), f"{12 - len(errors)} are withheld, and the other standard errors are {errors}")

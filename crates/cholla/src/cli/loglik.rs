@@ -135,7 +135,9 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
         let rows = gradient.iter().map(|(name, value)| model::row(name, value, None));
         text += &format!("\n\nThe gradient{bound}:\n\n{}", output::table(rows));
     }
-    if let Some(why) = &evaluation.derivatives.information_withheld {
+    if let api::Derivatives { information_withheld: Some(why), gradient_error_bound: None, .. } =
+        &evaluation.derivatives
+    {
         text += &format!("\n\nIt has no bound in standard errors: {why}.");
     }
     text
