@@ -546,3 +546,25 @@ def test_a_mapping_called_none_is_no_missing_variable(connection, tmp_path):
     path, truth = NetCDF("f8", {"grid_mapping": "none"}).write(tmp_path)
     model = cholla.Model(truth, "red", crs=UTM, cluster=connection)
     assert model.predict(POINT, path).mean == pytest.approx(model.predict(POINT, truth).mean, abs=1e-4)
+
+
+@pytest.mark.parametrize("is_projected", [False, True], ids=["from 355 to 2 degrees", "as the Met Office names them"])
+def test_a_forecasts_axes_are_known_by_their_attributes(is_projected, cluster, connection, run, r_library, tmp_path):
+    lines = {"y": 50 - np.arange(12) / 2, "x": np.arange(15) / 2 - 5}
+    axes = {
+        "Breite": ("Breite", lines["y"], {"units": "degrees_north"}),
+        "Laenge": ("Laenge", lines["x"] % 360, {"units": "degrees_east"}),
+    }
+    if is_projected:
+        axes = {f"{it}c": (f"{it}c", lines[it], {"standard_name": f"projection_{it}_coordinate"}) for it in PLANE}
+    layers = {"value": (tuple(axes), ELEVATION % 7), "hourly": (("time", *axes), [ELEVATION] * 2)}
+    xarray.Dataset(layers, axes).to_netcdf(path := tmp_path / "forecast.nc")
+    table = xarray.Dataset({"value": (PLANE, ELEVATION % 7)}, lines).to_dataframe().reset_index()
+    point, model = POINT | {"range": 3 if is_projected else 90}, cholla.Model(path, cluster=connection)
+    right = pytest.approx(cholla.Model(table, geographic=not is_projected, cluster=connection).loglik(point), rel=2e-8)
+    assert model.loglik(point) == right
+    model.predict(point, path).save(tmp_path / "map.tif")
+    assert list(cholla.read(tmp_path / "map.tif").x) == list(lines["x"])
+    code = f'cat(sprintf("%.17g", cholla::cholla_likelihood(value ~ 1, "{path}")(c{tuple(point.values())})))'
+    server = {"CHOLLA_SERVER": cluster.urls[0], "CHOLLA_TOKEN": cluster.token}
+    assert float(run("Rscript", "-e", code, R_LIBS=r_library, **server)) == right

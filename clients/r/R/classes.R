@@ -63,3 +63,17 @@ refuse_unused_dimensions <- function(source, used) {
 like_stars <- function(cube, columns) {
   stars::st_as_stars(lapply(columns, array, dim(cube)), dimensions = stars::st_dimensions(cube))
 }
+
+# A map on a `stars` grid, as it would be for a table of its cells.
+stars_as_table <- function(map) {
+  cells <- stars_source(map)
+  table <- data.frame(x = cells$sites[, 1], y = cells$sites[, 2], cells$frame, check.names = FALSE)
+  structure(table, crs = cells$crs, class = c("cholla_prediction", "data.frame"))
+}
+
+# Regions or weights for a map on the same grid.
+stars_cells <- function(cube, map) {
+  is_alike <- inherits(map, "stars") && isTRUE(all.equal(stars_source(cube)$sites, stars_source(map)$sites))
+  if (!is_alike || length(cube) != 1) invalid("a grid of regions or weights needs one layer, with the map's cells")
+  as.data.frame(cube)[[length(dim(cube)) + 1]]
+}

@@ -66,8 +66,8 @@ read_netcdf <- function(path, layers = NULL, limits = NULL) {
   for (package in c("terra", "ncdf4")) need(package)
   file <- reading(ncdf4::nc_open(path))
   on.exit(ncdf4::nc_close(file))
-  x <- netcdf_axis(file, c("x", "lon", "longitude", "easting"), "degrees_east")
-  y <- netcdf_axis(file, c("y", "lat", "latitude", "northing"), "degrees_north")
+  x <- netcdf_axis(file, c("x", "lon", "longitude", "easting", "projection_x_coordinate"), "degrees_east")
+  y <- netcdf_axis(file, c("y", "lat", "latitude", "northing", "projection_y_coordinate"), "degrees_north")
   plane <- function(variable) match(c(x$name, y$name), vapply(variable$dim, `[[`, "", "name"))
   variables <- Filter(function(it) !anyNA(plane(it)) && !it$prec %in% c("char", "string"), file$var)
   if (is.null(x) || is.null(y) || !length(variables)) {
@@ -95,11 +95,15 @@ read_netcdf <- function(path, layers = NULL, limits = NULL) {
 }
 
 netcdf_axis <- function(file, names, units) {
-  axis <- Find(function(it) it$create_dimvar && (tolower(it$name) %in% names || it$units == units), file$dim)
+  is_named <- function(it) any(tolower(c(it$name, ncdf4::ncatt_get(file, it$name, "standard_name")$value)) %in% names)
+  axis <- Find(function(it) it$create_dimvar && (it$units == units || is_named(it)), file$dim)
   if (is.null(axis)) return(NULL)
   # ncdf4 does not unpack an axis.
   packing <- stated_packing(ncdf4::ncatt_get(file, axis$name))
-  `[[<-`(axis, "vals", as.double(axis$vals) * packing[1] + packing[2])
+  lines <- as.double(axis$vals) * packing[1] + packing[2]
+  # A map of Europe may run from 335 to 45.
+  is_longitude <- (axis$units == "degrees_east" | startsWith(tolower(axis$name), "lon")) & all(abs(lines) <= 360)
+  `[[<-`(axis, "vals", if (isTRUE(is_longitude)) contiguous_longitudes(cbind(lines, 0)) else lines)
 }
 
 axis_edges <- function(axis, path) {

@@ -80,11 +80,13 @@ with_dates_as_labels <- function(data, uses) {
 cholla_raster <- function(prediction) {
   need("terra")
   if (inherits(prediction, "SpatRaster")) return(prediction)
+  if (inherits(prediction, "stars")) prediction <- stars_as_table(prediction)
   if (!inherits(prediction, "cholla_prediction")) invalid("give what predict() returned for a grid or a raster")
   table <- as.data.frame(prediction)
   variables <- names(table)[match("mean", names(table)):ncol(table)]
   require_roles(names(table), attr(prediction, "east_and_north"))
   sites <- as.matrix(table[1:2])
+  if (isTRUE(attr(prediction, "geographic"))) sites[, 1] <- contiguous_longitudes(sites)
   x <- grid_lines(sites[, 1])
   y <- grid_lines(sites[, 2])
   layers <- layer_rows(table)

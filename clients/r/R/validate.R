@@ -161,6 +161,7 @@ narrowed <- function(fit, held) {
 
 # A raster lists its cells row by row, and a matrix column by column.
 by_site <- function(given, prediction) {
+  if (inherits(given, "stars")) return(stars_cells(given, prediction))
   is_raster <- inherits(prediction, "SpatRaster")
   if (inherits(given, "SpatRaster")) {
     if (!is_raster || terra::nlyr(given) != 1 || !terra::compareGeom(given, prediction, crs = nzchar(terra::crs(given)), stopOnError = FALSE)) {

@@ -25,6 +25,6 @@ fewer than 200 independent observations of it, such as a linear trend over ten r
 Other tests of the mean are from F distributions, which allow for the covariance being estimated. They are cautious for a
 smooth term if the field is weak. The cluster may run the larger fit again: to check a test of the covariance, or by REML
 if the mean can absorb much of the field, as a factor of regions does. A term gets no p-value if REML then finds a field
-that could mimic any effect of it. Nor does it if its levels differ plainly, but so they would in a field that is stretched
+that could mimic any effect of it. Nor does it if its levels differ, but so they would in a field that is stretched
 along them, such as one that is new each day, and the data cannot rule that out. Then fix the \code{range}, if you know it.
 }

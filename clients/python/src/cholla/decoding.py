@@ -9,13 +9,25 @@ from typing import Any, Literal, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from . import extras, systems
+from . import extras, longitudes, systems
 from .errors import InvalidInput
-from .layers import NODATA, PACKING, UNDECIDED, UNWRITTEN, UNWRITTEN_FLOAT, axes_of, stated, without_marks
+from .layers import (
+    NODATA,
+    PACKING,
+    UNDECIDED,
+    UNWRITTEN,
+    UNWRITTEN_FLOAT,
+    axes_of,
+    stated,
+    with_usual_axes,
+    without_marks,
+)
 
 POINTS = (".gpkg", ".shp", ".geojson", ".fgb")
 NETCDF = (".nc", ".nc4", ".cdf")
 ENDINGS = (*POINTS, *NETCDF, ".tif", ".tiff", ".asc", ".img", ".jp2", ".vrt")
+# GDAL would take some of these for lists of cells.
+TABLES = (".csv", ".tsv", ".txt", ".gz", ".parquet", ".xlsx")
 SAY_LIMITS = 'say which with `cholla.read(path, limits="stored")` or `limits="true"`'
 
 Limits: TypeAlias = Literal["stored", "true"] | None
@@ -61,6 +73,8 @@ def opened(
         if layers or select or group:
             raise InvalidInput("`layers`, `select` and `group` are for rasters; use `geopandas.read_file`")
         return extras.geographic("geopandas").read_file(path)
+    if ending in TABLES:
+        raise InvalidInput(f"`cholla.read` is for rasters and points; give {path} to `Model` itself")
     extras.geographic("rioxarray")
     try:
         return _netcdf(path, layers, select, group, limits) if ending in NETCDF else _image(path, layers, select)
@@ -130,6 +144,9 @@ def _netcdf(
         layer = {name: (raster[name].dims, cells, without_marks(marks[name]) | note)}
         raster = raster.assign_coords(layer) if name in raster.coords else raster.assign(layer)
     raster.attrs = without_marks(raster.attrs)
+    raster = with_usual_axes(raster)
+    if (axes := axes_of(raster)) and axes[0].startswith("lon"):
+        raster = longitudes.joined(raster, axes[0])
     # A system that cannot be read is refused when it is needed. Until then the user can name another.
     with suppress(InvalidInput):
         return _with_system(raster)

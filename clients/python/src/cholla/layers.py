@@ -16,6 +16,12 @@ from . import extras
 from .errors import InvalidInput
 
 RASTER_AXES = [("lon", "lat"), ("longitude", "latitude"), ("x", "y"), ("easting", "northing")]
+# An attribute, its value on each axis, and their usual names.
+CF_AXES = [
+    ("units", "degrees_east", "degrees_north", ("lon", "lat")),
+    ("standard_name", "longitude", "latitude", ("lon", "lat")),
+    ("standard_name", "projection_x_coordinate", "projection_y_coordinate", ("x", "y")),
+]
 NODATA = ("_FillValue", "missing_value", "nodata", "nodatavals")
 LIMITS = ("valid_range", "valid_min", "valid_max")
 # Each with the value that changes nothing. An image has the plural ones if its bands are packed unlike.
@@ -51,6 +57,16 @@ def without_marks(about: Mapping[str, Any]) -> dict[str, Any]:
 def axes_of(raster: Any) -> tuple[str, str] | None:
     """The names of its x and y."""
     return next((pair for pair in RASTER_AXES if set(pair) <= set(raster.dims) & set(raster.coords)), None)
+
+
+def with_usual_axes(raster: Any) -> Any:
+    """Axes under other names are renamed, if CF's attributes say what they are."""
+    if axes_of(raster) is None:
+        for key, x, y, names in CF_AXES:
+            told = {raster[it].attrs.get(key): it for it in raster.dims if it in raster.coords}
+            if x in told and y in told and not set(names) & {*raster.coords, *getattr(raster, "data_vars", ())}:
+                return raster.rename({told[x]: names[0], told[y]: names[1]})
+    return raster
 
 
 def stated(about: Mapping[str, Any], *keys: str) -> NDArray[np.float64]:

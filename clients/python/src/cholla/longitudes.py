@@ -28,6 +28,14 @@ def contiguous(lons: NDArray[np.float64], lats: NDArray[np.float64]) -> NDArray[
     return np.asarray(nearest(lons, east - width / 2).clip(east - width, east))
 
 
+def joined(raster: Any, axis: str) -> Any:
+    """A raster whose longitudes do not jump, as those of a map of Europe from 335 to 45 do."""
+    own = raster[axis].values.astype(float)
+    if (abs(own) > 360).any() or np.array_equal(lons := contiguous(own, np.zeros_like(own)), own):
+        return raster
+    return raster.assign_coords({axis: (axis, lons, raster[axis].attrs)}).sortby(axis)
+
+
 def eastwards(west: float, east: float) -> tuple[float, float]:
     """A box's edges. As in GeoJSON, one from 176 to -176 crosses the date line."""
     if west <= east:

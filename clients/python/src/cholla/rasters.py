@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from . import extras
+from . import extras, longitudes
 from .errors import InvalidInput
 
 if TYPE_CHECKING:
@@ -63,6 +63,7 @@ def write_geotiff(raster: Any, path: str | PathLike[str]) -> None:
     """A band for each variable and layer, with a name such as `mean` or `mean day=3`."""
     y, x = raster["mean"].dims[-2:]
     raster = raster.rename({x: "x", y: "y"})
+    raster = longitudes.joined(raster, "x") if raster.rio.crs and raster.rio.crs.is_geographic else raster
     # A GeoTIFF's cells are evenly spaced, so lines that the raster lacks are put back, empty.
     for axis in "x", "y":
         lines, places = _grid_lines(raster[axis].values)

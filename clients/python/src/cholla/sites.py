@@ -12,7 +12,7 @@ import pandas as pd
 from . import extras
 from .cells import Use, of_data
 from .errors import InvalidInput
-from .layers import RASTER_AXES, at_sites
+from .layers import RASTER_AXES, at_sites, with_usual_axes
 from .sources import DEGREES, Source
 from .systems import SAME_UNIT, WGS84
 
@@ -263,6 +263,7 @@ def without_roles(names: Sequence[Any]) -> InvalidInput:
 
 def cells_at(layer: Any, sites: pd.DataFrame, has_roles: bool) -> Any:
     """A raster's cell at each site. Axes that are named as the coordinates are go by name."""
+    layer = layer if set(sites.columns[:2]) <= set(layer.dims) else with_usual_axes(layer)
     if not has_roles and any(it in pair and it not in sites.columns[:2] for it in layer.dims for pair in RASTER_AXES):
         raise without_roles(list(sites.columns))
     return at_sites(layer, sites)

@@ -14,7 +14,7 @@ from pandas.api.types import infer_dtype
 
 from . import decoding, extras, files, systems
 from .errors import InvalidInput
-from .layers import axes_of, refusal
+from .layers import axes_of, refusal, with_usual_axes
 from .reader import File, Reader, as_text
 from .table import require
 
@@ -159,8 +159,9 @@ def _cells(raster: Any) -> Source:
     extras.geographic("rioxarray")
     if not hasattr(raster, "data_vars"):
         raster = raster.to_dataset(name=raster.name or "value")
+    raster = with_usual_axes(raster)
     if (axes := axes_of(raster)) is None:
-        raise InvalidInput(f"a raster needs the coordinates x and y, or lon and lat; this has {list(raster.coords)}")
+        raise InvalidInput(f"a raster needs the coordinates x and y, or lon and lat; this has {list(raster.coords)}. Rename them, or give a table, from `.to_dataframe().reset_index()`")
     x, y = axes
     crs, lost = systems.of_raster(raster, x, y)
     raster = raster.drop_vars([name for name in raster.data_vars if not {x, y} <= set(raster[name].dims)])
@@ -169,14 +170,19 @@ def _cells(raster: Any) -> Source:
         draws = {f"draw{nth + 1}": raster["draws"].isel(draw=nth, drop=True) for nth in range(raster.sizes["draw"])}
         raster = raster.drop_vars("draws").assign(draws)
     layers = raster.squeeze([name for name, size in raster.sizes.items() if size == 1 and name not in (x, y)])
+    refusals = {}
+    for name, layer in list(layers.items()):
+        if further := [it for it in layer.dims if it not in (x, y)]:
+            layers = layers.assign({name: layer.isel(dict.fromkeys(further, 0), drop=True)})
+            refusals[name] = f"the layer {name!r} also varies along {further[0]!r}; choose one, with `.sel` or `cholla.read(path, select=...)`"
     layers = layers.drop_dims(
         [name for name in layers.dims if not any(name in it.dims for it in layers.values())] if layers else []
     )
-    if further := set(layers.dims) - {x, y}:
-        raise InvalidInput(f"the raster also varies along {further.pop()!r}; choose one layer, with `.sel` or `cholla.read(path, select=...)`")
+    if further_axes := set(layers.dims) - {x, y}:
+        raise InvalidInput(f"the raster also varies along {further_axes.pop()!r}; choose one layer, with `.sel` or `.isel`")
     # Each cell's longitude and latitude, beside axes in another system, are columns like any other.
     layers = layers.reset_coords([name for name in DEGREES if name in layers.coords and layers[name].ndim == 2])
-    refusals = {name: reason for name, layer in layers.items() if (reason := refusal(layer, raster.attrs))}
+    refusals = {name: reason for name, layer in layers.items() if (reason := refusal(layer, raster.attrs))} | refusals
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
     source = _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))
     source = replace(source, is_transposed=any(it.dims == (x, y) for it in layers.values()))

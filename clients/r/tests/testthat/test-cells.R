@@ -104,6 +104,7 @@ test_that("a validation can be plotted", {
   found <- cholla_validate(fitted_to(value ~ 1))
   expect_identical(plot(found), found)
   expect_output(print(found), "rmse")
+  expect_lt(length(utils::capture.output(found)), 12)
 })
 
 test_that("what a formula finds outside the data is kept as it was", {

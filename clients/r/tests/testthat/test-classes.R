@@ -32,3 +32,12 @@ test_that("a spatial class that is not known is refused", {
   expect_error(fitted_to(sf::as_Spatial(sf::st_buffer(points, 9))), "must be points")
   expect_error(fitted_to(stats::setNames(stars::st_as_stars(grid), "value"), value ~ 1), "varies along `band`")
 })
+
+test_that("a map on a stars grid is written and averaged as one on terra's is", {
+  maps <- lapply(list(others$stars, grid), function(it) suppressMessages(predict(fitted_to(points), it, nsim = 2)))
+  written <- cholla_write(maps[[1]], tempfile(fileext = ".tif"))
+  expect_true(terra::compareGeom(written, grid))
+  expect_equal(written$mean[], maps[[2]]$mean[], tolerance = 1e-6)
+  regions <- cholla_regions(maps[[1]], others$stars["height"] > 0)
+  expect_equal(regions$mean, cholla_regions(maps[[2]], grid$height > 0)$mean, tolerance = 1e-6)
+})
