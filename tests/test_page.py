@@ -1,5 +1,6 @@
 """The web page, in headless Chromium against a running cluster."""
 
+import datetime
 import shutil
 
 import pytest
@@ -74,6 +75,25 @@ def test_a_fit_is_seen_to_converge(browser, cluster):
     assert len(browser.find_elements("css selector", "#convergence circle")) == saved
     # The page's own policy makes an error of any outside asset.
     assert browser.get_log("browser") == []
+
+
+def test_fits_are_told_apart_and_their_maps_are_offered(browser, cluster, tmp_path):
+    browser.set_window_size(1300, 1100)
+    browser.execute_cdp_cmd("Page.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)})
+    token = cluster.request("POST", "/v1/tokens", {"name": "cleo"})["token"]
+    dataset, name = cluster.request("POST", "/v1/datasets", sites(200), token=token)["id"], "<b>no2</b> " * 30
+    search = {"name": name, "fixed": {"smoothness": 1.5}, "mean": {"covariates": ["x"]}}
+    cluster.request("POST", "/v1/fits", {"dataset": dataset, "optimize": search}, token=token)
+    fit = cluster.request("POST", "/v1/fits", {"dataset": dataset}, token=token)["id"]
+    cluster.request("POST", f"/v1/fits/{fit}/evaluations", {"parameters": POINT, "predict_at": dataset}, token=token)
+    sign_in(browser, cluster.urls[0], token)
+    for shown in name[:199], "200 rows", "matern, x", str(datetime.date.today().year):
+        await_text(browser, "#fits", shown)
+    assert browser.execute_script("return fits.offsetWidth <= fits.parentNode.clientWidth")
+    await_text(browser, "#maps", "Download CSV")
+    browser.execute_script("document.querySelector('#maps button').click()")
+    wait_until((path := tmp_path / f"map-{fit}-0.csv").exists, "the download")
+    wait_until(lambda: len(path.read_text().splitlines()) == 201, "a row for each site")
 
 
 def test_a_deleted_fit_leaves_the_page(browser, cluster):

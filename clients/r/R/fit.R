@@ -74,6 +74,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   covariance <- with_effects(describe_covariance(cluster, covariance, transform), TRUE)
   optimize <- list(
     covariance = covariance$name, mean = model[["mean"]],
+    name = iconv(enc2utf8(deparse1(stats::formula(model$terms))), "UTF-8", "UTF-8", sub = "byte"),
     fixed = some_parameters(fixed, covariance), start = some_parameters(start, covariance),
     standard_errors = standard_errors, max_evaluations = max_evaluations, precision = match.arg(precision),
     method = as_method(method), information = match.arg(information), intervals = I(as.character(intervals)),

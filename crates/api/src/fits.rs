@@ -83,6 +83,9 @@ pub struct Optimize {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<[f64; 2]>)]
     pub centre: Option<Centre>,
+    /// What to call it in lists, such as its file or its formula. Only the first 200 characters are kept.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
     /// How the client made the dataset from its user's file. The cluster does not read this, but shows it with the fit.
     /// It may be nested 32 deep.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -141,6 +144,12 @@ pub struct Fit {
     pub n: u64,
     /// The name on the token that opened it.
     pub owner: String,
+    /// What the request had as `optimize.name`. Only a list has this, and `created`: neither is part of a result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// When it was opened, in seconds since 1970 on the cluster's clock. That never goes back, so it may be ahead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created: Option<u64>,
     /// Where it stands.
     pub state: FitState,
     /// How many evaluations were submitted.

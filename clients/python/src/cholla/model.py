@@ -411,6 +411,7 @@ class Model:
         optimize = self._mean | {
             **self._marks,
             "covariance": self.covariance.name,
+            "name": str(self._spec.value),
             "fixed": {name: float(value) for name, value in (fixed or {}).items()},
             "start": {name: float(value) for name, value in (start or {}).items()},
             "standard_errors": standard_errors,

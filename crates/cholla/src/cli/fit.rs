@@ -102,6 +102,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         replicate: data.marks.replicate.clone(),
         effects: data.effects(),
         centre: data.marks.centre,
+        name: options.data.file_name().map(|name| name.to_string_lossy().into()),
         data: Some(api::Opaque::of(&Reading {
             columns: data.columns.clone(),
             terms,

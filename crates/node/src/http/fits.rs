@@ -23,6 +23,9 @@ use super::loans::Loan;
 use crate::memory::sizes;
 use crate::records;
 
+/// In characters.
+const LONGEST_NAME: usize = 200;
+
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
 #[utoipa::path(post, path = "/v1/fits", tag = "fits", params(Loan), request_body = NewFit,
     responses((status = OK, body = Fit)))]
@@ -45,6 +48,9 @@ pub async fn open_fit(
     }
     if let Some(Optimize { data: Some(data), .. }) = &mut optimize {
         *data = data.vetted("optimize.data")?;
+    }
+    if let Some(Optimize { name: Some(name), .. }) = &mut optimize {
+        *name = name.chars().take(LONGEST_NAME).collect();
     }
     // The key comes first: the dataset may have been deleted since the request took effect.
     if let (Some(key), Some(optimize)) = (key.clone(), &optimize)
@@ -157,7 +163,7 @@ pub async fn list_fits(
     Bearer(caller): Bearer,
     Query(range): Query<Range>,
 ) -> Result<Response, Error> {
-    let shown = |page: Vec<(u64, ledger::Fit)>| page.iter().map(|(id, fit)| (*id, listed(fit))).collect();
+    let shown = |page: Vec<(u64, ledger::Fit)>| page.iter().map(|(id, fit)| (*id, labelled(fit))).collect();
     let pages = pages(&app, &caller, range.from.unwrap_or(1)).map_ok(shown);
     listing::json::<Fit>(&app, "fits", range, pages).await
 }
@@ -267,6 +273,12 @@ pub fn listed(fit: &ledger::Fit) -> Fit {
     show(fit).unwrap_or_else(|error| Fit { state: FitState::Failed, error: Some(error), ..outline(fit) })
 }
 
+/// With what tells it from the others in a list.
+fn labelled(fit: &ledger::Fit) -> Fit {
+    let name = fit.spec.as_ref().and_then(|spec| records::decode::<Optimize>(spec).ok()?.name);
+    Fit { name, created: Some(fit.created / 1000), ..listed(fit) }
+}
+
 /// What the ledger itself knows of a fit.
 fn outline(fit: &ledger::Fit) -> Fit {
     Fit {
@@ -274,6 +286,8 @@ fn outline(fit: &ledger::Fit) -> Fit {
         dataset: fit.dataset.to_string(),
         n: fit.n as u64,
         owner: fit.owner.clone(),
+        name: None,
+        created: None,
         state: FitState::Open,
         evaluations: fit.submitted,
         ended: fit.settled,

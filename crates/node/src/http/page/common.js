@@ -6,10 +6,10 @@ export const $ = (id) => document.getElementById(id);
 const PATIENCE_MS = 15000;
 
 /** The answer to a GET, as JSON or text. A refusal is thrown, with its `code`. */
-export async function get(path) {
+export async function get(path, signal = AbortSignal.timeout(PATIENCE_MS)) {
   const response = await fetch(`v1/${path}`, {
     headers: { Authorization: `Bearer ${sessionStorage.token}` },
-    signal: AbortSignal.timeout(PATIENCE_MS),
+    signal,
   });
   const body = await (response.headers.get("Content-Type") === "application/json" ? response.json() : response.text());
   if (!response.ok) throw body.error ?? new Error(response.statusText);

@@ -3,10 +3,12 @@
 import { $, count, element, fillList, fillTable, get, getIfThere, mark, whole } from "./common.js";
 
 const MOST_LISTED = 200;
+/** Maps are looked for among so many of a fit's last evaluations. */
+const LATEST = 10;
 const MOODS = { running: "wary", open: "idle", done: "good", failed: "bad", cancelled: "idle" };
 /** Differences in log-likelihood below this mean nothing to an inference, and are drawn at it. */
 const FLOOR = 1e-3;
-const PLOT = { left: 50, right: 668, top: 10, bottom: 290 };
+const PLOT = { left: 58, right: 668, top: 10, bottom: 290 };
 
 let fits = [];
 let chosen = new URLSearchParams(location.hash.slice(1)).get("fit");
@@ -22,13 +24,26 @@ export async function refreshFits() {
 
 const isActive = (fit) => fit.state === "running" || fit.ended < fit.evaluations;
 
+const clipped = (text) => element("span", { className: "clipped", title: text }, text);
+
+/** Known once the fit is done. */
+function modelOf({ parameters, covariance = "matern", transform, coefficients }) {
+  if (!parameters) return "";
+  const covariates = (coefficients?.names ?? []).filter((name) => name !== "intercept");
+  const parts = [covariance, "effect_variance" in parameters && "effects", transform, covariates.join(" + ")];
+  return parts.filter(Boolean).join(", ");
+}
+
 async function showFits() {
   const shown = fits.find((fit) => fit.id === chosen) ?? fits.find((fit) => fit.state === "running") ?? fits[0];
   const row = (fit) => ({
     cells: [
       fit.id,
+      clipped(fit.name ?? ""),
       fit.owner,
-      fit.dataset,
+      `${count(fit.n, "row")} of dataset ${fit.dataset}`,
+      clipped(modelOf(fit)),
+      new Date(1000 * fit.created).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" }),
       mark(MOODS[fit.state], fit.converged ? "converged" : fit.state),
       `${whole(fit.ended)} of ${whole(fit.evaluations)}`,
       fit.loglik?.toFixed(3) ?? "",
@@ -36,7 +51,7 @@ async function showFits() {
     chosen: fit === shown,
     choose: () => ((chosen = fit.id), showFits()),
   });
-  const titles = ["Fit", "Owner", "Dataset", "State", "Evaluations", "Log-likelihood"];
+  const titles = ["Fit", "Name", "Owner", "Data", "Model", "Opened", "State", "Evaluations", "Log-likelihood"];
   fillTable($("fits"), titles, fits.map(row), "There are no fits yet. Start one with: cholla fit data.csv --server URL");
 
   const version = shown && `${shown.id} ${shown.ended} ${shown.state}`;
@@ -44,6 +59,9 @@ async function showFits() {
   if (!shown) return clearFit();
   const [fit, csv] = await Promise.all([getIfThere(`fits/${shown.id}`), getIfThere(`fits/${shown.id}/history`)]);
   if (fit === undefined || csv === undefined) return;
+  // Only a single evaluation shows its prediction, and a search makes none.
+  const latest = Array.from({ length: fit.state === "open" ? Math.min(fit.ended, LATEST) : 0 }, (_, nth) => fit.ended - 1 - nth);
+  showMaps(fit, await Promise.all(latest.map((seq) => getIfThere(`fits/${fit.id}/evaluations/${seq}`))));
   charted = version;
   showFit(fit, csv);
 }
@@ -51,7 +69,7 @@ async function showFits() {
 /** The last fit has been deleted. */
 function clearFit() {
   charted = undefined;
-  ["estimate", "convergence", "fit-title", "fit-note"].forEach((id) => $(id).replaceChildren());
+  ["estimate", "convergence", "fit-title", "fit-note", "maps"].forEach((id) => $(id).replaceChildren());
   $("export").hidden = true;
 }
 
@@ -68,11 +86,24 @@ function showFit(fit, csv) {
   const waiting = fit.waiting_for ? ` Waiting for ${fit.waiting_for}.` : "";
   $("fit-note").textContent = remark ?? `How far each log-likelihood is below the best. The line is the best up to then.${waiting}`;
   $("export").hidden = false;
-  $("export").onclick = () => {
-    const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
-    element("a", { href, download: `fit-${fit.id}.csv` }).click();
-    URL.revokeObjectURL(href);
+  $("export").onclick = () => save(csv, `fit-${fit.id}.csv`);
+}
+
+function showMaps(fit, evaluations) {
+  const row = ({ seq, prediction: { file, mean_error_bound } }) => {
+    const button = element("button", {}, "Download CSV");
+    const saved = (csv) => save(csv, `map-${fit.id}-${seq}.csv`);
+    button.onclick = () => get(`datasets/${file}/content`, null).then(saved, (error) => button.replaceWith(error.message));
+    return { cells: [seq, `dataset ${file}`, mean_error_bound.toExponential(1), button] };
   };
+  const none = "None is kept here. The shell, Python and R take their maps with them.";
+  fillTable($("maps"), ["Evaluation", "File", "Means within", ""], evaluations.filter((it) => it?.prediction?.file).map(row), none);
+}
+
+function save(csv, download) {
+  const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
+  element("a", { href, download }).click();
+  URL.revokeObjectURL(href);
 }
 
 /** The gap to the best log-likelihood, on a logarithmic scale, against `seq`. */
