@@ -1,6 +1,5 @@
 """Points and rasters, which say where their rows are and in what coordinate system."""
 
-import cholla
 import geopandas
 import netCDF4
 import numpy as np
@@ -69,8 +68,10 @@ def _kind(part, layers):
 
 def _as_advised(raster, path):
     """A raster as the user opened it, unless its refusal says to use the reader."""
+    import cholla  # The search chooses whose clients these are once it has started.
+
     try:
-        source = cholla.sources.read(raster)
+        source = cholla.sources._held(raster)
         source.columns(source.frame.columns)
     except cholla.InvalidInput as refusal:
         if "`cholla.read`" in str(refusal):
