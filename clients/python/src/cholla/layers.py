@@ -159,4 +159,4 @@ def check_layout(labels: Any, raster: tuple[Any, Any], is_transposed: bool) -> N
     if np.shape(labels)[-2:] != shape:
         raise InvalidInput(f"an array for the raster's cells needs the shape {shape}, with a row for each y")
     if is_transposed and shape[0] == shape[1]:
-        raise InvalidInput("an array for the raster's cells may have a row for each x or for each y; give it as a DataArray")
+        raise InvalidInput("an array of cells may have a row for each x or for each y; give it as a DataArray")
