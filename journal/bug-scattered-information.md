@@ -28,6 +28,8 @@ These are models that agree to eight digits: 40 for each weak field, and 10 for 
 | the same, 3,000 | 3.6 to 8.1% | 5.1%; 12% | 40 | 28, and 12% gets through |
 | seven others, from a twentieth of the nugget, 1,000 to 8,000 sites | 0.1 to 2.2% | up to 3.1%; 6.5% | 0 | 0 |
 
+The limit can also withhold a good estimate. It did for eleven parameters on 70 stations under REML, by one method of three, where the errors were about 1%.
+
 Log-likelihoods, profile intervals and the observed information do not take their values from this estimate.
 
 **Tests.** `test_the_information_of_a_few_stations_is_exact_under_reml` in `tests/test_gradient.py`, and `an_information_that_scatters_is_estimated_again` in `optimizer/tests.rs`. In `tests/bugs/numbers`,

@@ -82,7 +82,7 @@ def test_likelihood_gradient_and_information_of_every_model(cluster, nth, is_mer
     for terms, reml in MEANS[(nth + is_merged) % 2 :: 2]:
         dense = DenseLogs(data, parameters, terms, reml)
         loglik, (gradient, information) = dense.loglik(), dense.score()
-        root = np.linalg.inv(np.linalg.cholesky(information))
+        root, withheld = np.linalg.inv(np.linalg.cholesky(information)), 0
         for how in {"method": "cholesky"}, {"method": "multiscale"}, {"method": "multiscale", "product": "far_field"}:
             found = evaluate(cluster, data, parameters, mean=mean_of(terms, reml), gradient=True, **fields, **how)
             assert abs(found["loglik"] / loglik - 1) <= found["error_bound"] + 1e-15 <= 1e-8
@@ -91,6 +91,11 @@ def test_likelihood_gradient_and_information_of_every_model(cluster, nth, is_mer
                 assert found["coefficients"]["estimates"] == pytest.approx(dense.coefficients, abs=1e-6)
             gap = [found["gradient"][name] for name in parameters] - gradient
             assert np.linalg.norm(root @ gap) <= min(found["gradient_error_bound"], 0.01) + 1e-5
+            if "information" not in found:
+                # Under REML, the scatter of eleven parameters on few stations is near the limit.
+                withheld += 1
+                assert reml and is_merged and withheld == 1 and "well enough" in found["information_withheld"]
+                continue
             estimate = pd.DataFrame(found["information"]).loc[list(parameters), list(parameters)].to_numpy()
             assert np.linalg.eigvalsh(root @ estimate @ root.T) == pytest.approx(1, abs=0.3)
 
