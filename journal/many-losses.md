@@ -71,6 +71,10 @@ Counting losses cannot tell such work from a cluster of preemptible machines, or
 Tiles that have outlived eight owners restart their run, and a restart weighs half as much as the owners that it cost. Admission already refused an evaluation after eight restarts. So one piece of work
 kills 8 to 16 nodes, where it used to kill two for each submission. Work that kills its whole gang at once can do so eight times.
 
+That rule refused two innocent evaluations in a run of the checker on three nodes (seed 281726), after five minutes of steady replacement and other faults, on a machine with eight busy threads to a core.
+A gang only shrank, since no node was idle. And an evaluation shunned the last two nodes that it had lost, so six of nine restarts had a gang of one, whose every death was another restart.
+It now shuns a minority at most, and a run's last member takes any node with room as a joiner. The rule can still blame work that lasts longer than the machines under it do.
+
 ## One loss and `too_large`
 
 A gradient of 130,000 sites on a sphere, on nodes of 1,000 MiB, ended as `too_large` in 2 of 4 runs on 11 nodes that lost one, and in 7 of 8 calm runs on 8.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use ptg::{Handover, USUAL_STRANDS};
 
 use super::decision::Decision;
-use super::{Node, Tenant};
+use super::{MOST_RUNS_PER_NODE, Node, Tenant};
 use crate::record::{DatasetId, MemberId};
 
 /// More heirs than these would each have too little to matter, and every member is told of all of them.
@@ -78,18 +78,22 @@ impl Damaged {
         USUAL_STRANDS * usize::from(place < self.width) + dealt.filter(|&&heir| heir == place).count()
     }
 
-    /// An idle node that could begin soon enough to be of use.
+    /// An idle node that could begin soon enough to be of use. A run that is left with one member
+    /// takes any node with room, since it would lose all the work at the next loss.
     fn joiner(&self, nodes: &BTreeMap<MemberId, &mut Node>) -> Option<MemberId> {
         let is_warm = |node: &Node| node.datasets.contains(&self.dataset);
+        let is_alone = self.gang.iter().flatten().count() == 1;
         let suits = |node: &Node| {
             let is_sound = node.answering && !node.is_sick && !node.is_distant && node.speed == 1.0;
-            let has_room = node.occupied.saturating_add(self.tenant.memory) <= node.memory;
-            is_sound
-                && has_room
-                && node.runs.is_empty()
-                && (is_warm(node) || self.share >= WORTH_A_COLD_START)
+            let taken = node.runs.iter().map(|it| it.memory).fold(node.occupied, u64::saturating_add);
+            let has_room = taken.saturating_add(self.tenant.memory) <= node.memory
+                && node.runs.len() < MOST_RUNS_PER_NODE;
+            let is_quick = node.runs.is_empty() && (is_warm(node) || self.share >= WORTH_A_COLD_START);
+            is_sound && has_room && (is_quick || is_alone)
         };
         let suited = self.eligible.iter().filter_map(|id| nodes.get(id)).filter(|node| suits(node));
-        suited.min_by_key(|node| Reverse((is_warm(node), node.threads))).map(|node| node.peer.id)
+        suited
+            .min_by_key(|node| (node.runs.len(), Reverse((is_warm(node), node.threads))))
+            .map(|node| node.peer.id)
     }
 }

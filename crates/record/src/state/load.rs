@@ -78,8 +78,9 @@ impl State {
         let running = Vec::from_iter(backlog.running.iter().map(running));
         let want = Want::total(jobs.iter().chain(running.iter().map(|it| &it.job)).map(Job::want));
         let harmed = jobs.iter().map(|job| (job.place.1, &self.step(job.place).losses));
-        // After a long time among machines that come and go, it may have lost nearly all of them once.
-        let most_shunned = self.members.len().div_ceil(2);
+        // After a long time among machines that come and go, it may have lost nearly all of them once. It shuns only a
+        // minority, since a gang of the last one could not be repaired.
+        let most_shunned = self.members.len().saturating_sub(1) / 2;
         let lost_before = harmed
             .flat_map(|(seq, losses)| losses.iter().rev().take(most_shunned).map(move |loss| (seq, loss)))
             .flat_map(|(seq, loss)| {

@@ -21,7 +21,7 @@ impl State {
 
 #[test]
 fn a_run_goes_on_until_its_last_member_is_lost_and_is_then_queued_again() {
-    let mut state = State::sample(6);
+    let mut state = State::sample(7);
     let run = state.launch(&[1, 2, 3, 4, 5]);
     state.take(Command::Evict(vec![2, 3])).unwrap();
     assert_eq!(state.repair(run), [1, 2]);
@@ -32,9 +32,11 @@ fn a_run_goes_on_until_its_last_member_is_lost_and_is_then_queued_again() {
     assert_eq!((state.repair(run), state.shown(0).1), (vec![1, 2, 0, 3], 3));
     assert_eq!(state.succeed(4, run), Err(Error::Superseded));
     state.take(Command::Evict(vec![1, 4, 5])).unwrap();
-    assert_eq!((state.run_of((1, 0)), state.shown(0).1), (None, 5));
-    let run = state.place(0, &[6]);
-    state.succeed(6, run).unwrap();
+    assert!(state.takes_part(6, run), "it joined the last member");
+    state.take(Command::Evict(vec![6])).unwrap();
+    assert_eq!((state.run_of((1, 0)), state.shown(0).1), (None, 6));
+    let run = state.place(0, &[7]);
+    state.succeed(7, run).unwrap();
 }
 
 #[test]
@@ -49,6 +51,25 @@ fn an_idle_node_that_has_the_data_inherits_first_and_a_silent_one_never() {
     let shown = state.assignments(5).unwrap().runs.remove(0);
     assert_eq!((shown.width, &shown.handovers[..]), (3, &[ptg::Handover { from: 0, heirs: vec![3, 2] }][..]));
     state.succeed(5, run).unwrap();
+}
+
+#[test]
+fn a_busy_node_joins_a_run_that_has_one_member_left() {
+    let mut state = State::sample(3);
+    let [run, _] = [&[1, 2][..], &[3]].map(|gang| state.launch(gang));
+    state.take(Command::Evict(vec![1])).unwrap();
+    state.repair(run);
+    state.take(Command::Evict(vec![2])).unwrap();
+    assert_eq!(state.repair(run), [0, 1]);
+    state.succeed(3, run).unwrap();
+}
+
+#[test]
+fn an_evaluation_that_has_lost_every_node_shuns_only_the_last() {
+    let mut state = State::sample(3);
+    state.launch(&[1, 2, 3]);
+    [11, 12, 13].into_iter().for_each(|id| drop(state.take(Command::Join(member(id)))));
+    assert_eq!(state.queues(state.now)[0].lost_before, [(0, 13)]);
 }
 
 #[test]
