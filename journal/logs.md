@@ -74,3 +74,9 @@ Tests by maximum likelihood compare the coefficients' covariance at two models, 
 and R's limit must allow for an offset. So each of those has its own lognormal case, and tests hold each against the definitions.
 
 **A formula's transform is refused, and not undone.** A formula may hold any function, so it cannot be inverted in general, and its predictions are right on their own scale. Only limits and regions mislead.
+
+## When the shift's standard error misleads
+
+In 37 simulated fits, the error's share of the gap told the two cases apart. Where the logarithms' deviation was 0.5 it was 0.25 to 0.37, and every estimate was within two errors of the truth.
+At deviations of 1.5, 0.05 and 4 it was 0.48 or more, with estimates up to 567 errors off. A fit now warns from 0.45. We first tried 0.25, which warned of nine sound fits in ten.
+The threshold was chosen on those same fits.

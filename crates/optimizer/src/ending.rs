@@ -256,6 +256,11 @@ impl Ending {
         }
         let uncertainty = wants_errors.then(|| self.uncertainty(options).map_err(|why| warnings.push(why)));
         let uncertainty = uncertainty.and_then(Result::ok).filter(|some| !some.names.is_empty());
+        if let Some(Estimates { names, estimates, standard_errors, .. }) = &uncertainty
+            && let Some(at) = names.iter().position(|name| name == "shift")
+        {
+            warnings.extend(self.space.shifts().doubt(estimates[at], standard_errors[at]));
+        }
         let freedom = self.space.parameters().len() + Mean::model(options.mean.as_ref()).terms();
         let inference = Inference {
             mean: options.mean.clone(),

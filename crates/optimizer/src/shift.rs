@@ -24,6 +24,8 @@ const RESOLVED: f64 = 1e-8;
 const MOST_GAP: [f64; 2] = [100.0, 3.0];
 /// A search starts from at least this many times the least gap.
 const CLEAR_OF_BOUND: f64 = 2.0;
+/// Beyond this share of the gap, two standard errors below the estimate come close to the pole.
+const SYMMETRIC: f64 = 0.45;
 
 /// What the values say of the shift.
 #[derive(Clone, Debug)]
@@ -114,6 +116,13 @@ impl Shifts {
         let shift = model.shift().unwrap_or(self.start);
         let logs = self.quantiles.iter().map(|value| log((value + self.start) / (value + shift)));
         exp(2.0 * logs.sum::<f64>() / QUANTILES as f64)
+    }
+
+    /// A warning if the standard `error` of this estimate is too large a part of the gap to describe the likelihood.
+    pub fn doubt(&self, shift: f64, error: f64) -> Option<String> {
+        let warning = "the likelihood of the shift is lopsided, so its standard error can be far too small; ask for its \
+                       profile interval, or fix it";
+        (error > SYMMETRIC * (self.lowest.least + shift)).then(|| warning.into())
     }
 
     /// What it means that an estimate is on the lower bound, or else on the upper.

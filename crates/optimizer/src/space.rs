@@ -289,7 +289,8 @@ impl Space {
         model.with_values(&values)
     }
 
-    fn shifts(&self) -> &Shifts {
+    /// Only a model of logarithms has them.
+    pub fn shifts(&self) -> &Shifts {
         self.shifts.as_ref().expect("only a model of logarithms has a shift")
     }
 
