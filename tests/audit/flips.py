@@ -43,7 +43,7 @@ def outcome(answer, calm):
         return "WRONG loglik"
     if "gradient" in calm:
         gap = np.subtract(*(list(it["gradient"].values()) for it in (answer, calm)))
-        allowed = sum(it["gradient_error_bound"] or np.inf for it in (answer, calm))
+        allowed = sum(it.get("gradient_error_bound", 0) for it in (answer, calm))
         if gap @ np.linalg.solve(pd.DataFrame(calm["information"]), gap) > allowed**2:
             return "WRONG gradient"
     if "prediction" in calm:
@@ -60,6 +60,7 @@ def one_round(cluster, rng, route, counts):
     fields = fields | {"nodes": len(cluster.nodes)}
     calm = cluster.evaluate(fit, point, **fields)
     assert calm["state"] == "saved", calm
+    assert ("information" in calm) == ("gradient" in fields), "only a very weak field may have its information withheld"
     seq, began = cluster.submit(fit, point, **fields), time.monotonic()
     for moment in np.sort(rng.uniform(0, calm["report"]["seconds"], 8)):
         time.sleep(max(0, began + moment - time.monotonic()))

@@ -118,6 +118,8 @@ def test_a_forged_record_is_caught(honest):
     step = 3 * (answer["gradient_error_bound"] + extras.REFERENCE_ERROR)
     answer["gradient"]["range"] += step * answer["information"]["range"]["range"] ** 0.5
     assert len(list(extras.right_gradient(history, reference))) == 1
+    del answer["information"]
+    assert ["withholds" in found for found in extras.right_gradient(history, reference)] == [True]
 
     # One row of one file is off: first in one download, and then in all.
     prediction = next(it["prediction"] for it in asked if "prediction" in it)

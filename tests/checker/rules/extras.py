@@ -28,6 +28,9 @@ def right_gradient(history, reference):
         names = [name for name in NAMES if asked is True or name in asked]
         if set(answer.get("gradient", [])) != set(names):
             yield f"{where} has the gradient {answer.get('gradient')}, for {request}"
+        elif names and ("information" not in answer or "information_withheld" in answer):
+            # That is allowed for a very weak field, or a range far beyond the sites. The load has neither.
+            yield f"{where} withholds the information of a plain field: {answer.get('information_withheld')}"
         elif names:
             gradient, information = reference.score(history.file_of(view.fit), answer["parameters"], "mean" in request)
             rows = [NAMES.index(name) for name in names]
