@@ -8,10 +8,11 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
-from cluster import BINARY, as_flags, cholla, wait_until
+from cluster import BINARY, Cluster, as_flags, cholla, free_address, history, printed, wait_until
 from lone_node import KEYS, lone_node
 from samples import POINT, sites
 
@@ -142,6 +143,75 @@ def test_the_unit_is_sound(tmp_path):
     unit.write_text((DEPLOY / "cholla.service").read_text().replace("/usr/local/bin/cholla", BINARY))
     verified = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert verified.returncode == 0 and "cholla.service" not in verified.stderr
+
+
+class UnitMachines(Cluster):
+    """Three fresh machines, each a folder, whose nodes get the user, the state folder and the credentials of the unit."""
+
+    USER = 54321
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.roots = [directory / name for name in "abc"]
+        self.addresses = [free_address() for _ in self.roots]
+        self.urls = [f"http://{free_address()}" for _ in self.roots]
+        directory.chmod(0o755)
+        self.program = shutil.copy(BINARY, directory / "cholla")
+        for root in self.roots:
+            for folder in "etc", "var/lib", "run":
+                (root / folder).mkdir(parents=True)
+
+    def as_root(self, root, script):
+        script = re.sub(r"/(etc|var/lib)/cholla", lambda path: f"{root}{path[0]}", script)
+        script = script.replace("a:7400,b:7400,c:7400", ",".join(self.addresses))
+        script = script.replace(" cholla: ", f" {self.USER}:{self.USER} ")
+        subprocess.run(["sh", "-ec", script], check=True, env={"PATH": f"{self.directory}:{os.defpath}"})
+
+    @contextlib.contextmanager
+    def serving(self):
+        self.token = (self.roots[0] / "etc/cholla/token").read_text().strip()
+        for root in self.roots[1:]:
+            shutil.copytree(self.roots[0] / "etc/cholla", root / "etc/cholla", dirs_exist_ok=True)
+        with contextlib.ExitStack() as stack:
+            for root, address, url in zip(self.roots, self.addresses, self.urls, strict=True):
+                data = root / "var/lib/cholla"
+                command = [self.program, "node", "--data", data, "--seeds", ",".join(self.addresses), "--threads=1"]
+                command += ["--listen", address, "--http", url.removeprefix("http://")]
+                if not data.exists():
+                    data.mkdir(0o700)
+                    os.chown(data, self.USER, self.USER)
+                for name in "secret", "token":
+                    credential = shutil.copy(root / "etc/cholla" / name, root / "run")
+                    os.chown(credential, self.USER, self.USER)
+                    command += [f"--{name}-file", credential]
+                node = stack.enter_context(subprocess.Popen(command, user=self.USER, group=self.USER, extra_groups=[]))
+                stack.callback(node.kill)
+            for node in range(3):
+                self.await_ready(node)
+            yield
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_the_manuals_founding_and_restore_work_as_written_for_the_units_user():
+    blocks = re.findall(r"```sh\n(.*?)```", (DEPLOY.parent / "docs/operations.md").read_text(), re.DOTALL)
+    found, move, restore = (next(it for it in blocks if word in it) for word in ["init --data", "mv ", "cholla restore"])
+    assert found in (DEPLOY / "cholla.service").read_text().replace("#   ", "")
+    # The folders above tmp_path are closed to other users.
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        machines = UnitMachines(Path(directory))
+        first = machines.roots[0]
+        machines.as_root(first, found)
+        settings = (first / "etc/cholla").stat()
+        assert (settings.st_uid, settings.st_mode & 0o777) == (0, 0o700)
+        with machines.serving():
+            fit = machines.new_fit(machines.upload(sites(100)))
+            saved = machines.evaluate(fit, POINT)
+            printed("backup", f"{directory}/backup", "--server", machines.urls[0], env={"CHOLLA_TOKEN": machines.token})
+        for root in machines.roots:
+            machines.as_root(root, move)
+        machines.as_root(first, re.sub(r"/backups/\S+", f"{directory}/backup", restore))
+        with machines.serving():
+            assert saved["state"] == "saved" and history(machines, fit, 2) == [saved]
 
 
 def test_a_node_takes_the_cores_of_its_cgroup(tmp_path):

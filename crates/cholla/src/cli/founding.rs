@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use api::Error;
@@ -274,8 +274,9 @@ pub fn require_no_ledger(data: &Path) -> io::Result<()> {
     }
 }
 
-/// A synced file that only its owner can read, and that is removed unless it is given a name.
+/// A synced file that only its owner can read, and that is removed unless it is given a name. A missing folder is made.
 fn draft_beside(path: &Path, line: &str) -> io::Result<tempfile::NamedTempFile> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(parent(path))?;
     let mut draft = tempfile::NamedTempFile::new_in(parent(path))?;
     draft.write_all(line.as_bytes())?;
     draft.as_file().sync_all().map(|()| draft)
