@@ -88,3 +88,16 @@ def test_uploading_again_repairs_unnoticed_damage_although_the_quota_is_full(tmp
         assert wait_until(upload, "the second upload") == dataset
         assert sum(map(is_sound, paths)) >= 2
         assert refusal(cluster.request, "POST", "/v1/datasets", sites(1500), token=token).code == "over_quota"
+
+
+def test_a_file_that_the_ledger_does_not_name_is_erased_though_nothing_was_ever_deleted(stored):
+    cluster, _, paths = stored
+    strays = [path.with_name("a" * 64) for path in paths]
+    # A copy that was erased and fetched again would have a later time.
+    written = [path.stat().st_mtime_ns for path in paths]
+    for node, stray in enumerate(strays):
+        cluster.kill(node)
+        stray.write_bytes(b"x,y,value")
+        cluster.restart(node)
+    wait_until(lambda: not any(stray.exists() for stray in strays), "the strays to be erased")
+    assert all(map(is_sound, paths)) and [path.stat().st_mtime_ns for path in paths] == written

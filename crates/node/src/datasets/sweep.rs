@@ -1,4 +1,4 @@
-//! Erasing the files of deleted datasets.
+//! Erasing the files that the ledger does not name, such as those of deleted datasets.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,16 +12,16 @@ const RETRY: Duration = Duration::from_millis(500);
 const ROUTINE: Duration = Duration::from_secs(600);
 
 impl Datasets {
-    /// Sweeps on joining and after each deletion, but never in a cluster that has had none. It also sweeps after saving
-    /// a file, which may have been condemned while it was on its way.
+    /// Sweeps on joining and after each deletion, and otherwise every ten minutes. Once there has been a deletion it also
+    /// sweeps after saving a file, which may have been condemned while it was on its way.
     pub async fn keep_sweeping(self: Arc<Self>) {
         let mut assignments = self.ledger.assignments();
         loop {
             let seen = assignments.borrow_and_update().condemnations;
-            let pause = if seen == 0 || self.sweep().await { ROUTINE } else { RETRY };
+            let pause = if self.sweep().await { ROUTINE } else { RETRY };
             tokio::select! {
                 changed = assignments.wait_for(|now| now.condemnations != seen) => if changed.is_err() { return },
-                () = self.files.saved.notified() => {}
+                () = self.files.saved.notified(), if seen > 0 => {}
                 () = sleep(pause) => {}
             }
         }
