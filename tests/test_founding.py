@@ -6,7 +6,7 @@ import time
 from urllib.error import HTTPError
 
 import pytest
-from cluster import DIRECT, Cluster, Refused, cholla, free_address, history, printed, refusal, wait_until
+from cluster import DIRECT, Cluster, Refused, cholla, copies, free_address, history, printed, refusal, wait_until
 from lone_node import KEYS, lone_node
 from samples import point, sites
 
@@ -271,3 +271,22 @@ def test_a_disk_from_before_cholla_up_was_given_more_nodes_is_refused(tmp_path):
     shutil.rmtree(cluster.nodes[0]["data"])
     with Cluster(3, home, flags=QUICK) as cluster:
         assert history(cluster, fit) == saved
+
+
+def test_cholla_up_brings_two_nodes_back_from_either_folder(tmp_path):
+    csv = sites(300)
+    with Cluster(2, tmp_path, flags=QUICK) as cluster:
+        dataset = cluster.upload(csv)
+        fit = cluster.new_fit(dataset)
+        saved = [cluster.evaluate(fit, point(2))]
+    for lost in (1, 0):
+        shutil.rmtree(cluster.nodes[lost]["data"])
+        with Cluster(2, tmp_path, flags=QUICK) as cluster:
+            assert history(cluster, fit, lost) == saved
+            assert cluster.request("GET", f"/v1/datasets/{dataset}/content", node=lost).encode() == csv
+            saved.append(cluster.evaluate(fit, point(lost)))
+            wait_until(lambda: all(copies(cluster)), "the second copy")
+    assert [evaluation["state"] for evaluation in saved] == ["saved"] * 3
+    with Cluster(2, tmp_path, flags=QUICK) as cluster:
+        assert history(cluster, fit) == saved
+    assert (tmp_path / "up.log").read_text().count("has lost its ledger") == 2

@@ -20,7 +20,7 @@ use node::{cores, parse_size, usable_memory};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
-use super::output::count;
+use super::output::{count, note};
 use super::progress;
 use super::{cannot, invalid};
 use home::Home;
@@ -28,6 +28,8 @@ use ports::Ports;
 
 /// Generous, because a thousand processes may be starting on a few cores.
 const STARTUP: Duration = Duration::from_secs(180);
+/// After this long, a start says what it is waiting for.
+const SLOW_START: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(10);
 /// The nodes that vote at first, and at which the others look for the cluster.
 const SEEDS: usize = 3;
@@ -155,10 +157,18 @@ impl Cluster {
         let _spinner = progress::spinner(format!("starting {}", count(nodes as u64, "node")));
         let client = Client::new(&self.urls(), &self.token)?;
         let voters = if nodes < SEEDS { 1 } else { SEEDS as u64 };
-        let start = Instant::now();
+        let (start, mut has_explained) = (Instant::now(), false);
         for index in 0..nodes {
             let whole = |ready: api::Ready| ready.nodes >= nodes as u64 && ready.voters >= voters;
-            while !client.ready(index).await.is_ok_and(whole) {
+            loop {
+                match client.ready(index).await.map(whole) {
+                    Ok(true) => break,
+                    Err(reason) if !has_explained && start.elapsed() > SLOW_START => {
+                        note(format!("node {index} is not ready yet: {}", reason.message));
+                        has_explained = true;
+                    }
+                    _ => {}
+                }
                 if let Some(death) = self.deaths().into_iter().next() {
                     return Err(invalid(death));
                 }
