@@ -52,11 +52,22 @@ None of these was built.
 
 - *A recovery that was refused stays refused, since it needs its other voters.* They can all be empty nodes. The old wait for every seed had covered the next start. The objection is now kept on disk.
 - *Erasing unknown files is safe once the key is checked.* A node whose ledger cannot be opened may hold a longer log than a recovery kept. It erases only condemned files until it has read its folder.
+- *The ledger's answer is all that erasing unknown files needs.* A node never asked until its cluster's first deletion. It now asks when it joins, and every ten minutes.
 - *A new token file is enough.* An operator who copies only the new key leaves the old token in force. The token that `init` writes now names its cluster too. One made by hand cannot be checked.
 - *A refused start changes nothing.* It left a blank ledger, which `cholla init` then refused. A service that is started too early does just that.
 - *`cholla up` can grow its cluster before it starts the nodes.* If they then fail on a bad flag, the folder must still serve one node. A first log that has had no leader can be begun again.
 
 Stored lineages lose their branch. Two branches of one old cluster that had each gained voters, and never met under the earlier release, are now one lineage, and are handled as a quorum that went back in time.
+
+## Two voters and an empty disk
+
+One written disk beside an empty one is no majority, so two voters that lose a disk wait. An independent check found two plain ways there that ff42fc08 had survived.
+
+- **`cholla up --nodes 2` after one folder was removed** waited three minutes and gave no reason. A node waits because the votes may have passed to nodes that are down, and `up` knows that it has no others.
+  So it now recovers from the other folder, if that log names just these two voters and has all that its node knew to be committed. It cannot tell if that folder is also an old copy, but then no disk of its own has the later results.
+  Any other start that takes 15 s prints the node's reason.
+- **Of three nodes, one is down for 16 s and a second is wiped.** This is a known issue. If the lost voter kept its seat, a restart of either other node would wait for all three, until the lost machine was replaced.
+  A restart is far commoner than a second lost disk. The third node's log could vouch that it got no vote since, but that changes the gate's proof, and was not tried.
 
 ## What became of each test
 
