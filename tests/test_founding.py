@@ -6,7 +6,7 @@ import time
 from urllib.error import HTTPError
 
 import pytest
-from cluster import DIRECT, Cluster, Refused, cholla, copies, free_address, history, printed, refusal, wait_until
+from cluster import DIRECT, Cluster, Refused, cholla, free_address, history, printed, refusal, wait_until
 from lone_node import KEYS, lone_node
 from samples import point, sites
 
@@ -285,7 +285,8 @@ def test_cholla_up_brings_two_nodes_back_from_either_folder(tmp_path):
             assert history(cluster, fit, lost) == saved
             assert cluster.request("GET", f"/v1/datasets/{dataset}/content", node=lost).encode() == csv
             saved.append(cluster.evaluate(fit, point(lost)))
-            wait_until(lambda: all(copies(cluster)), "the second copy")
+            # As the manual asks before the next disk is wiped. A copy counts only once the ledger has recorded it.
+            wait_until(lambda: cluster.request("GET", "/v1/datasets")["datasets"][0]["copies"] == 2, "the second copy")
     assert [evaluation["state"] for evaluation in saved] == ["saved"] * 3
     with Cluster(2, tmp_path, flags=QUICK) as cluster:
         assert history(cluster, fit) == saved
