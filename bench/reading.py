@@ -17,9 +17,9 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pyarrow  # type: ignore[import-untyped]
-import pyarrow.csv  # type: ignore[import-untyped]
-import pyarrow.parquet  # type: ignore[import-untyped]
+import pyarrow
+import pyarrow.csv
+import pyarrow.parquet
 
 # Each table's file, and the covariate of its model.
 TABLES = {"plain": ("plain.csv", "1"), "labels": ("labels.csv", "area"), "parquet": ("labels.parquet", "area")}

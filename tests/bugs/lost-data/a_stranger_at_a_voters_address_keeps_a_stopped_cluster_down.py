@@ -1,5 +1,5 @@
-"""While a cluster of three is down, a backup is tried out on one of its machines. The other two return on sound disks, and wait
-until an operator has emptied the third's folder and given it the cluster's key again.
+"""While a cluster of three is down, a backup is tried out on one of its machines. The other two return on sound disks,
+and wait until an operator has emptied the third's folder and given it the cluster's key again.
 
 A right cluster goes on by itself, as it does beside an empty disk.
 """
