@@ -66,6 +66,7 @@ One written disk beside an empty one is no majority, so two voters that lose a d
 - **`cholla up --nodes 2` after one folder was removed** waited three minutes and gave no reason. A node waits because the votes may have passed to nodes that are down, and `up` knows that it has no others.
   So it now recovers from the other folder, if that log names just these two voters and has all that its node knew to be committed. It cannot tell if that folder is also an old copy, but then no disk of its own has the later results.
   Any other start that takes 15 s prints the node's reason.
+  That recovery (4c6b7d7a) was taken out again: an old copy beside an empty folder would have denied saved results in silence. `up` says what it waits for, and the operator runs `cholla recover`.
 - **Of three nodes, one is down for 16 s and a second is wiped.** This is a known issue. If the lost voter kept its seat, a restart of either other node would wait for all three, until the lost machine was replaced.
   A restart is far commoner than a second lost disk. The third node's log could vouch that it got no vote since, but that changes the gate's proof, and was not tried.
 

@@ -273,7 +273,7 @@ def test_a_disk_from_before_cholla_up_was_given_more_nodes_is_refused(tmp_path):
         assert history(cluster, fit) == saved
 
 
-def test_cholla_up_brings_two_nodes_back_from_either_folder(tmp_path):
+def test_two_nodes_of_cholla_up_are_recovered_from_either_folder(tmp_path):
     csv = sites(300)
     with Cluster(2, tmp_path, flags=QUICK) as cluster:
         dataset = cluster.upload(csv)
@@ -281,6 +281,8 @@ def test_cholla_up_brings_two_nodes_back_from_either_folder(tmp_path):
         saved = [cluster.evaluate(fit, point(2))]
     for lost in (1, 0):
         shutil.rmtree(cluster.nodes[lost]["data"])
+        voters = ",".join(node["command"][node["command"].index("--listen") + 1] for node in cluster.nodes)
+        printed("recover", "--data", cluster.nodes[1 - lost]["data"], "--voters", voters, "--accept-loss")
         with Cluster(2, tmp_path, flags=QUICK) as cluster:
             assert history(cluster, fit, lost) == saved
             assert cluster.request("GET", f"/v1/datasets/{dataset}/content", node=lost).encode() == csv
@@ -290,4 +292,3 @@ def test_cholla_up_brings_two_nodes_back_from_either_folder(tmp_path):
     assert [evaluation["state"] for evaluation in saved] == ["saved"] * 3
     with Cluster(2, tmp_path, flags=QUICK) as cluster:
         assert history(cluster, fit) == saved
-    assert (tmp_path / "up.log").read_text().count("has lost its ledger") == 2

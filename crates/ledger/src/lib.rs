@@ -37,7 +37,7 @@ mod wire;
 pub use arrival::Arrival;
 pub use config::Config;
 pub use disk::folder::{Folder, examine};
-pub use disk::founding::{Recovered, force_recovery, found, grow, has_log, has_whole_log_of};
+pub use disk::founding::{Recovered, force_recovery, found, grow};
 pub use handle::{Ledger, Room};
 pub use identity::{ClusterId, Credential, Holding, Launch, Seeds};
 pub use leader::LONGEST_PAGE;

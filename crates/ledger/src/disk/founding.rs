@@ -3,7 +3,6 @@
 //! Each works on the folder of a stopped node, and ends its log with an entry that names the first voters. The
 //! [gate](super::gate) opens on such a log only when all of them have answered.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::SystemTime;
@@ -94,29 +93,6 @@ pub fn force_recovery(dir: impl AsRef<Path>, voters: &[SocketAddr]) -> io::Resul
         };
         skip_lost_ids(&mut applied);
         restart_history(store, applied, lineage, voters).await
-    })
-}
-
-/// Whether a stopped node's folder has any part of a log. Blocks.
-pub fn has_log(dir: &Path) -> io::Result<bool> {
-    let has_any = |store: &Store| {
-        let contents = store.contents();
-        contents.snapshot.is_some() || !contents.log.is_empty()
-    };
-    Ok(Store::exists(dir) && offline(dir, async |store| Ok(has_any(store)))?)
-}
-
-/// Whether a stopped member's log has all that the member knows to be committed, and leaves just these `voters`. Blocks.
-pub fn has_whole_log_of(dir: &Path, voters: &[SocketAddr]) -> io::Result<bool> {
-    let voters = BTreeSet::from_iter(voters.iter().copied());
-    offline(dir, async |store| {
-        let is_member = matches!(holding(dir, store), Holding::Member(_));
-        let last = replay(store)?.0.last.map_or(0, |last| last.index);
-        let contents = store.contents();
-        let directory = &contents.directory;
-        let latest = contents.memberships().next().filter(|(since, _)| *since >= directory.as_of);
-        let are_latest = latest.is_some_and(|(since, it)| since <= last && it.voter_ids().eq(voters));
-        Ok(is_member && are_latest && last >= directory.witnessed)
     })
 }
 

@@ -10,7 +10,6 @@ use node::Key;
 
 use super::{Ports, data_folder, is_empty};
 use crate::cli::founding::{NewCluster, require_no_ledger, write_key};
-use crate::cli::output::note;
 
 pub struct Home {
     pub key_file: PathBuf,
@@ -30,8 +29,7 @@ impl Home {
         }
     }
 
-    /// Founds the cluster if it is new, grows it if it was one node, recovers it if it is a pair that has lost a folder,
-    /// and gives it a key if it has none.
+    /// Founds the cluster if it is new, grows it if it was one node, and gives it a key if it has none.
     pub fn make_ready(&self) -> io::Result<()> {
         let (first, others) = (&self.folders[0], &self.folders[1..]);
         if self.seeds.is_empty() {
@@ -49,7 +47,6 @@ impl Home {
         if others.iter().all(|folder| require_no_ledger(folder).is_ok()) && self.needs_new_voters(first)? {
             return self.with_new_key()?.grow(first);
         }
-        self.recover_a_pair()?;
         if has_key {
             return Ok(());
         }
@@ -71,23 +68,6 @@ impl Home {
             &NewCluster { token_file: Some(self.token_file.clone()), ..self.with_new_key()? },
             &self.folders[0],
         )
-    }
-
-    /// Each of two voters has all that was saved. Its node would wait beside an empty one all the same, since the votes
-    /// might have passed to nodes that are down. This cluster has no others.
-    fn recover_a_pair(&self) -> io::Result<()> {
-        let [first, second] = &self.folders[..] else { return Ok(()) };
-        // A folder that cannot be read is left for its node to report.
-        let (kept, lost) = match (ledger::has_log(first), ledger::has_log(second)) {
-            (Ok(true), Ok(false)) => (first, second),
-            (Ok(false), Ok(true)) => (second, first),
-            _ => return Ok(()),
-        };
-        if ledger::has_whole_log_of(kept, &self.seeds).unwrap_or(false) {
-            ledger::force_recovery(kept, &self.seeds)?;
-            note(format!("{} has lost its ledger; going on from {}", lost.display(), kept.display()));
-        }
-        Ok(())
     }
 
     fn needs_new_voters(&self, first: &Path) -> io::Result<bool> {
