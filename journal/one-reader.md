@@ -54,3 +54,17 @@ A table is read twice: a census, then the conversion. One pass would have to kee
 Frames make a further trip to the node, and gain only because the clients now write the dataset's CSV faster.
 I had guessed that a second thread would hide the second pass. It did not: the shell first took 15.8 s against 11.5, and an upload 6.2 against 5.3.
 The shell holds all columns anyway, so it now keeps plain numbers and labels from the first pass, and both parsers use `fast-float2`. The two changes were measured only together.
+
+## What a second set of inputs found
+
+Fresh inputs of the same kinds got past the guards in five ways, and each now has a row in `table/tests/reading.rs`, but for the names.
+
+| Input | Was | Now |
+|---|---|---|
+| three -999 beside one -995 | fitted, since one neighbour excused four codes | one neighbour excuses two large codes |
+| -9990, -999000 | fitted | listed as codes |
+| `230131`, `31012023` | plain numbers | refused, unless `--dates none` |
+| `--lon-lat LATDD,LONGDD` | accepted | refused |
+| a last row `Mean of all`; `300 m above sea level` | a row; a factor | refused |
+
+One guard went too far. It took a known noise of 1e20 for a code, though that is the documented way to set a row aside. The noise is now exempt.

@@ -1,6 +1,6 @@
 # Columns as the types of R. The cluster decides what their cells mean, by the rules of docs/data.md.
 
-# A column is used as a "number", as a "coordinate", as a "time", as a "term" by itself, as an "operand" of an expression, or for its labels: as a
+# A column is used as a "number", as "noise", as a "coordinate", as a "time", as a "term" by itself, as an "operand" of an expression, or for its labels: as a
 # "factor", as one whose "levels" the formula may name as numbers, as the "replicate", or as "text" within an expression.
 LABELS <- c("factor", "levels", "replicate", "text")
 MAKES_LABELS <- c("factor", "as.factor", "ordered", "as.ordered", "as.character", "interaction", "joint_label", "paste", "paste0")
@@ -25,7 +25,7 @@ uses_of_terms <- function(formula, data, use) {
 }
 
 uses_of_marks <- function(marks) {
-  unlist(unname(Map(function(mark, role) uses_in(mark[[2]], switch(role, noise = "number", effects = "text", role)), marks, names(marks))))
+  unlist(unname(Map(function(mark, role) uses_in(mark[[2]], switch(role, effects = "text", role)), marks, names(marks))))
 }
 
 # The data, with numbers, moments or labels in the columns that are used.

@@ -46,6 +46,8 @@ pub struct Calendar {
     pub other_number: Option<Sighting>,
     /// The first that has, but may as well be a count.
     pub doubtful_digits: Option<Sighting>,
+    /// How many have the digits of a date [in another order](moments::are_another_date).
+    pub other_dates: usize,
 }
 
 pub struct Census<'a> {
@@ -249,6 +251,7 @@ impl<'a> Content<'a> {
 
 impl Calendar {
     fn add_number(&mut self, number: f64, sighting: &impl Fn() -> Sighting) {
+        self.other_dates += usize::from(moments::are_another_date(number));
         if moments::of_digits(number).is_none() {
             self.other_number.get_or_insert_with(sighting);
             return;

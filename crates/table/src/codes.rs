@@ -18,8 +18,10 @@ static CODES: LazyLock<Vec<Vec<f64>>> = LazyLock::new(|| {
         let nines = |fraction| format!("{}.{}", "9".repeat(whole), "9".repeat(fraction));
         sizes.extend((0..=4).filter_map(|fraction| nines(fraction).parse::<f64>().ok()));
     }
-    let only_negative =
-        [-9.0, -9.99, -9.999, -200.0, -777.0, -888.0, -998.0, -1111.0, -6999.0, -9900.0, -9998.0];
+    let only_negative = [
+        -9.0, -9.99, -9.999, -200.0, -777.0, -888.0, -998.0, -1111.0, -6999.0, -9900.0, -9990.0, -9998.0,
+        -99900.0, -99990.0, -999000.0,
+    ];
     let mut codes = vec![Vec::new(); 2 * BINS];
     for code in sizes.into_iter().flat_map(|size| [size, -size]).chain(only_negative) {
         codes[bin(code)].push(code);
@@ -81,9 +83,9 @@ impl Spread {
         let total = |counts: &[u32]| counts.iter().map(|&count| u64::from(count)).sum::<u64>();
         let is_apart = |code: f64, count: u64| {
             // Small codes are likelier to be measurements, so they must be further from the rest.
-            let (bin, reach) = (bin(code), if code.abs() <= 200.0 { 3 } else { 1 });
+            let (bin, (reach, odds)) = (bin(code), if code.abs() <= 200.0 { (3, 4) } else { (1, 2) });
             let neighbours = total(&self.counts[bin - reach..=(bin + reach).min(bin | (BINS - 1))]);
-            count > 4 * neighbours && (!(-200.0..1e3).contains(&code) || total(&self.counts) >= 5)
+            count > odds * neighbours && (!(-200.0..1e3).contains(&code) || total(&self.counts) >= 5)
         };
         let apart = self.codes.iter().filter(|(code, (count, _))| is_apart(f64::from_bits(**code), *count));
         let mut apart = Vec::from_iter(apart.map(|(_, (count, first))| (first, *count)));

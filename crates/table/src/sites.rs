@@ -57,10 +57,11 @@ pub(crate) fn degrees(name: &str) -> Option<Degrees> {
     let words = words(name);
     let ends_in = |ends: &[&str]| words.iter().any(|word| ends.iter().any(|end| word.ends_with(end)));
     let last = words.iter().rfind(|word| !["deg", "degrees", "dd", "wgs", "e"].contains(&word.as_str()));
-    let is_longitude = has_word(&words, &["lon", "lng", "xlong"])
+    let is_longitude = has_word(&words, &["lon", "lng", "xlong", "londd", "longdd"])
         || ends_in(&["longitude", "longitud", "l\u{e4}ngengrad", "laengengrad"])
         || last.is_some_and(|word| word == "long");
-    let is_latitude = has_word(&words, &["lat", "xlat"]) || ends_in(&["latitude", "latitud", "breitengrad"]);
+    let is_latitude =
+        has_word(&words, &["lat", "xlat", "latdd"]) || ends_in(&["latitude", "latitud", "breitengrad"]);
     match (is_longitude, is_latitude) {
         _ if has_word(&words, &["m", "km", "utm", "rad"]) => None,
         (true, false) => Some(Degrees::Longitude),

@@ -6,8 +6,10 @@ use serde::Deserialize;
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Use {
-    /// It is the value, the noise or a weight.
+    /// It is the value or a weight.
     Number,
+    /// It is the known noise, where a huge number such as 1e20 is no code: it sets its row aside.
+    Noise,
     /// It is a coordinate.
     Coordinate,
     /// It holds numbers, or else dates.

@@ -186,6 +186,7 @@ fn cells_that_leave_no_doubt_are_read() {
             Use::Number,
             &[1013.0, 999.0, 999.0, 1002.0, 985.0, 1020.0, 990.0],
         ),
+        ("1|2|1e20", Use::Noise, &[1.0, 2.0, 1e20]),
         ("1.234,5|1.234|\u{2212}2", Use::Number, &[1234.5, 1234.0, -2.0]),
         ("1,234.5|1,234|missing", Use::Term, &[1234.5, 1234.0, -1.0]),
         ("1970-01-01 24:00|19700103|1970-01-01T01:00", Use::Time, &[86_400.0, 172_800.0, 3600.0]),
@@ -221,6 +222,12 @@ fn cells_in_doubt_are_refused_with_what_settles_them() {
         ("5m|10m|20m", Use::Term, "--factors"),
         ("1\n\n;\n1;?", Use::Number, "row 2 (line 5)"),
         ("1|2|3|4\nTotal;10", Use::Number, "row 5 is named as a total"),
+        ("1|2|3|4\nMean of all;10", Use::Number, "row 5 is named as a total"),
+        ("1|2|-999|-999|-999|-995", Use::Number, "--missing -999"),
+        ("120 m above sea level|300 m above sea level", Use::Term, "--factors"),
+        ("1|2|-9990", Use::Number, "--missing -9990"),
+        ("230130|230131|230201", Use::Time, "--dates none"),
+        ("31012023|01022023", Use::Time, "--dates none"),
         ("1\n# 1;2", Use::Number, "row 2 begins with #"),
     ] {
         assert_refused(column(cells, role, Options::default()), words);

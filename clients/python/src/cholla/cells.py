@@ -32,6 +32,7 @@ class Use(Enum):
     """What a model does with a column."""
 
     NUMBER = "number"
+    NOISE = "noise"
     COORDINATE = "coordinate"
     TIME = "time"
     """It holds numbers, or else dates."""
@@ -181,7 +182,7 @@ def _received(found: Any, native: "Column | None", name: str, index: "pd.Index[A
         return pd.Series((found["numbers"] * 1e6).round().astype("datetime64[us]"), index, name=name)
     if native is not None and (is_numeric_dtype(native) or not _is_text(native)):
         is_code = numbers.isna().to_numpy() & native.notna().to_numpy()
-        return native.convert_dtypes(convert_floating=False, convert_integer=is_integer_dtype(native)).mask(is_code) if is_code.any() else native
+        return (native.convert_dtypes() if is_integer_dtype(native) else native).mask(is_code) if is_code.any() else native
     if found["holds"] == "numbers":
         return numbers
     places = numbers.fillna(-1).to_numpy(int)

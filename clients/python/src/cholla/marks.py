@@ -11,7 +11,7 @@ from .table import numeric
 
 # The cluster's names for the columns.
 SENT = {"time": "time", "replicate": "(replicate)", "effects": "(effects)", "noise": "(noise)"}
-USES = {"time": Use.TIME, "replicate": Use.REPLICATE, "effects": Use.REPLICATE, "noise": Use.NUMBER}
+USES = {"time": Use.TIME, "replicate": Use.REPLICATE, "effects": Use.REPLICATE, "noise": Use.NOISE}
 
 
 @dataclass(frozen=True)

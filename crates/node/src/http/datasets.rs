@@ -10,7 +10,6 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use covariance::{Extension, Model};
 use futures_util::stream;
-use geometry::Marks;
 use ledger::{Caller, DatasetId, Doubts, Upload};
 use serde::Deserialize;
 use table::Screen;
@@ -81,16 +80,11 @@ pub async fn upload(
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
 
-/// Refuses a model that reads a column in which the upload found a code for gaps.
-pub fn refuse_doubted(
-    doubts: &Doubts,
-    model: &Model,
-    mean: Option<&api::Mean>,
-    marks: &Marks,
-) -> Result<(), Error> {
+/// Refuses a model that reads a column in which the upload found a code for gaps. The known noise is exempt, since a
+/// huge variance is the way to set a row aside.
+pub fn refuse_doubted(doubts: &Doubts, model: &Model, mean: Option<&api::Mean>) -> Result<(), Error> {
     let is_read = |name: &String| {
         mean.is_some_and(|mean| mean.covariates.contains(name))
-            || marks.noise.as_ref() == Some(name)
             || name == geometry::TIME && model.has(Extension::Spacetime)
     };
     doubts.iter().find(|(name, _)| is_read(name)).map_or(Ok(()), |(_, refusal)| Err(invalid(refusal)))

@@ -76,6 +76,22 @@ pub fn of_digits(number: f64) -> Option<Moment> {
     Some(Moment::new(date?, since_midnight([8, 10, 12].map(|from| part(from, 2).unwrap_or(0)), 0)?))
 }
 
+/// Whether a number has the digits of a date with a short year or with its year last, as `230131` and `31012023` do.
+pub fn are_another_date(number: f64) -> bool {
+    if !(1e5..1e8).contains(&number) || number.fract() != 0.0 {
+        return false;
+    }
+    let (digits, exists) = (number as u32, |month, day| NaiveDate::from_ymd_opt(2000, month, day).is_some());
+    let [first, second, third, fourth] = [1_000_000, 10_000, 100, 1].map(|unit| digits / unit % 100);
+    match first {
+        0 => exists(third, fourth),
+        _ => {
+            USUAL_YEARS.contains(&(digits as i32 % 10_000))
+                && (exists(first, second) || exists(second, first))
+        }
+    }
+}
+
 /// Whether such digits are a date beyond doubt. Six, seven or ten may well be a count, such as Unix time.
 pub fn are_plainly_a_date(number: f64) -> bool {
     (1e7..1e8).contains(&number) || number >= 1e11

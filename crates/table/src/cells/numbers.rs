@@ -88,5 +88,6 @@ pub fn amount(text: &str) -> Option<Amount> {
             && (unit.len() < suffix.len() || unit.contains('/') || UNITS.contains(&&*unit.to_lowercase()));
     // More digits than those of an exponent make it a date or an address.
     let is_short = unit.chars().count() <= 12 && unit.bytes().filter(u8::is_ascii_digit).count() <= 1;
-    (is_unit && is_short).then_some(Amount::Qualified)
+    let is_known = unit.split(' ').next().is_some_and(|word| UNITS.contains(&word));
+    (is_unit && (is_short || is_known)).then_some(Amount::Qualified)
 }

@@ -333,6 +333,10 @@ fn is_prose(text: &str, cells: usize) -> bool {
 }
 
 fn is_total(text: &str) -> bool {
-    text.starts_with(|it: char| it.is_ascii_alphabetic())
-        && TOTALS.iter().any(|word| text.strip_suffix(':').unwrap_or(text).eq_ignore_ascii_case(word))
+    let is_named = |word: &&str| {
+        text.split_at_checked(word.len()).is_some_and(|(first, rest)| {
+            first.eq_ignore_ascii_case(word) && (matches!(rest, "" | ":") || rest.starts_with(" of "))
+        })
+    };
+    text.starts_with(|it: char| it.is_ascii_alphabetic()) && TOTALS.iter().any(is_named)
 }

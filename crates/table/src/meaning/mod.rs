@@ -108,7 +108,7 @@ impl Column<'_> {
             self.evident()
         } else if wanted.has(&[Use::Time]) {
             self.times()
-        } else if wanted.has(&[Use::Number, Use::Coordinate]) {
+        } else if wanted.has(&[Use::Number, Use::Noise, Use::Coordinate]) {
             self.numbers()
         } else if wanted.has(&[Use::Term, Use::Operand]) && has_numbers {
             self.refuse_digits_of_dates()?;
@@ -134,7 +134,7 @@ impl Column<'_> {
 
     /// The advice to declare a factor, where that would help.
     fn or_declare(&self) -> String {
-        let is_open = !self.census.wanted.has(&[Use::Number, Use::Coordinate, Use::Time]);
+        let is_open = !self.census.wanted.has(&[Use::Number, Use::Noise, Use::Coordinate, Use::Time]);
         if is_open { format!(", or {}", self.setting.interface.declare_factor()) } else { String::new() }
     }
 
@@ -154,7 +154,8 @@ impl Column<'_> {
         let mark = self.mark()?;
         let tally = &census.tallies[mark as usize];
         // New sites may be anywhere, and their coordinates are in the answer for all to see.
-        let is_free = setting.of_new_sites && census.wanted.has(&[Use::Coordinate, Use::Time]);
+        let is_free = setting.of_new_sites && census.wanted.has(&[Use::Coordinate, Use::Time])
+            || census.wanted.uses == [Use::Noise];
         let codes =
             if setting.gaps.others_are_meant || is_free { Vec::new() } else { tally.spread.codes_apart() };
         if let [(first, count), ..] = codes[..] {

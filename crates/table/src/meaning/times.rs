@@ -12,6 +12,17 @@ impl Column<'_> {
         let are_dates =
             calendar.first.is_some() || census.numbers == 0 && census.word.is_some() || has_digits;
         if !census.wanted.dated.unwrap_or(are_dates) {
+            if let Some(number) = &calendar.other_number
+                && calendar.other_dates == census.numbers
+                && census.wanted.dated.is_none()
+                && stated != Some(Dates::None)
+            {
+                let as_numbers = self.option("dates", "none");
+                let reason = format!(
+                    "may be a date; write such dates as 2023-01-31, or say {as_numbers} if all are plain numbers"
+                );
+                return Err(self.refusal(number, reason));
+            }
             return match &calendar.first {
                 Some(date) => Err(self
                     .refusal(date, "is a date, but the data has numbers, so the new sites need numbers too")),

@@ -78,7 +78,7 @@ impl Column {
 
     /// Standard deviations, which become variances.
     pub fn squared(source: &str) -> Self {
-        Self { kind: Kind::Squared, ..Self::new(source, &format!("{source}^2"), Use::Number) }
+        Self { kind: Kind::Squared, ..Self::new(source, &format!("{source}^2"), Use::Noise) }
     }
 
     /// Its name in the user's file.

@@ -330,7 +330,7 @@ impl ColumnOptions {
         }
         let mut time = Column::new(&names[0], TIME, Use::Time);
         time.wanted.clock = names.get(1).cloned();
-        let variances = self.noise.as_deref().map(|source| Column::beside(source, Use::Number, &[]));
+        let variances = self.noise.as_deref().map(|source| Column::beside(source, Use::Noise, &[]));
         let noise = variances.or(self.noise_sd.as_deref().map(Column::squared));
         Ok([has_time.then_some(time), self.replicate.as_deref().map(Column::replicate), noise])
     }
