@@ -224,7 +224,7 @@ fn cells_in_doubt_are_refused_with_what_settles_them() {
         ("1|2|3|4\nTotal;10", Use::Number, "row 5 is named as a total"),
         ("1|2|3|4\nMean of all;10", Use::Number, "row 5 is named as a total"),
         ("1|2|-999|-999|-999|-995", Use::Number, "--missing -999"),
-        ("120 m above sea level|300 m above sea level", Use::Term, "--factors"),
+        ("1 m above sea level|2 m above sea level|3 m above sea level", Use::Term, "--factors"),
         ("1|2|-9990", Use::Number, "--missing -9990"),
         ("230130|230131|230201", Use::Time, "--dates none"),
         ("31012023|01022023", Use::Time, "--dates none"),
