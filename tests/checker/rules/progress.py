@@ -47,7 +47,7 @@ def keeps_serving(history):
     times = [ack["done"] for ack in history.acks("submit") if ack["done"] < probes[-1]["sent"]]
     for start, end in itertools.pairwise([*times, probes[-1]["sent"]]):
         for fault in (fault for fault in history.faults if fault.kind not in ("rack", "churn")):
-            if len(history.nodes_at_risk(fault.start, fault.end)) > 1 and fault.touches(start, end):
+            if fault.touches(start, end) and len(history.nodes_at_risk(fault.start, fault.end)) > 1:
                 start = max(start, fault.end + SETTLE_SECONDS)
         if end - start > HANG_SECONDS:
             yield f"nothing was acknowledged from {start - history.began:.0f} to {end - history.began:.0f} s"
