@@ -1,7 +1,53 @@
 # Earlier audits
 
-The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. [The audit](audit-of-740725f4.md) has the latest check.
-All but the first eight were made before [the list of promises](../docs/promise-list.md) was drawn up.
+The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. That of 740725f4 has [its own page](audit-of-740725f4.md).
+All but the first nine were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## At 1ddaf8cd and 926ff327
+
+The first check since keys, zones, seals and the repair of any number of losses. No run lost a saved result or gave a wrong answer.
+**On three nodes, steady replacement broke `work_goes_on` at both commits.** Each seed was drawn at random and run once, on 32 cores with a load of 30 to 280. So no time here is a measurement.
+
+    F=destroy_zone,destroy_zone_as_voters_move,destroy_zones_in_turn,zone_power_loss,isolate_zone,kill_several,kill_in_repair,churn,kill,leave,pause,stutter,wipe,old_disk,torn,kill_all,mute,split,cut_leader,amnesia,full_disk,blackout_and_wipe,storm,roll_back,late_count,retire,retire_in_outage,terminate_some,rolling_restart,any_old_disk,former_voters,recover,hung_disk
+    python -m checker --seed S --minutes 30 --nodes N --zones 3 --wide-sites 6000 --faults $F
+    python -m audit --seed S --minutes 8 --nodes 5
+    python -m checker --seed S --nodes 3 --zones 3 --wide-sites 6000 --faults churn,terminate_some,kill_all,pause,storm
+
+| Run | Commit | Nodes | Seed | Exchanges | Saved | After a loss | Zones lost | Rules kept |
+|---|---|---|---|---|---|---|---|---|
+| checker, 30 minutes | 1ddaf8cd | 3 | 281726 | 197,625 | 51,948 | 667 | 12 | **20 of 23** |
+| checker, 30 minutes | 1ddaf8cd | 12 | 665073 | 247,434 | 56,921 | 570 | 11 | 23 of 23 |
+| audit, 8 kinds of fault | 1ddaf8cd | 5 | 123402 | 34,571 | 2,418 | 33 | | 20 of 20 |
+| checker, five faults | 926ff327 | 3 | 802176 | 12,190 | 2,795 | 136 | | **22 of 23** |
+
+The two long records were judged rule by rule, side by side, since `keeps_serving` took too long. It now tests its cheaper condition first.
+
+**What broke.** At 1ddaf8cd three evaluations were refused as `unavailable` after many restarts, which broke `survives_losses` and `deserved_error`. A restart shunned two of the three nodes, and a gang of one cannot be repaired.
+5f3eab1f mended that. Five evaluations, and four at 926ff327, did not end within a minute while a node was replaced every five seconds. At 926ff327 a gang of two lost half its work before it had made up for the last loss,
+and ended once the replacement stopped. Nothing keeps a lost node's finished tiles, so that happens whenever a share takes longer than the time between deaths. The rule was left as it is.
+
+The audit now has random effects, logarithms and tables. It demands that no old token opens a restored cluster, and reads each account there through a token that inherits it.
+Its run noted the four restored backups under a wrong name, so two rules passed over them. The record was judged again with the right names, and those rules held.
+
+| By separate scripts, at 1ddaf8cd but for the first | Result |
+|---|---|
+| a fit of 800,000 sites (seed 432589) under `cholla up --nodes 28 --threads 1` at 926ff327, with the leader killed at 30% of the first evaluation | converged in 4 evaluations; the harmed one had its calm twin's bits |
+| an upgrade of 7 nodes from ff42fc08 with two fits and five evaluations unfinished, and then a zone killed | everything was kept, and all the work ended |
+| four slow uploads beside steady deletions, three with the leader paused | each had three copies or more |
+| `init`, `key`, `restore` and `recover`; as an ordinary user, zones given by a rolling restart, and a zone that leaves | nothing was lost |
+| 60 extreme models with effects and logarithms (seed 179035), against long double | worst error 1.8e-11 |
+| five such models in one fit, on 3,000 and 82,000 sites, against the same levels as covariates | worst difference 1.8e-10 |
+| a gradient, whole sites left out, and a map with draws, each through two kills and a pause; 47 maps with kills at random moments | their twins' bits |
+
+Those scripts also found these at 1ddaf8cd:
+
+- Stop one node of three for 25 s, wipe a second, and start both: the cluster waits for `cholla recover`. So does `cholla up --nodes 2` with one folder gone, which did not say why. ff42fc08 went on by itself in both.
+- No file was swept before a cluster's first deletion.
+- The first step of founding failed if `/etc/cholla` did not exist.
+- Between semicolons, `1.234` beside `987` was read as a fraction, in silence.
+
+**Not tried:** a quiet machine; separate machines; the long runs on a later commit; the checker on 24 nodes, on stored datasets, or without named zones; the checker's other faults; `audit.corners`, `flips` and `stalls`;
+systemd itself, Slurm and Kubernetes; Python, R and rasters.
 
 ## At 88c540f8
 
