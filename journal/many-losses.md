@@ -6,7 +6,7 @@ At ff42fc08 a run had one `lost: Option<usize>`, and a second loss ended its eva
 replaced every 10 to 20 s, 7 of 8 evaluations of a fit ended as `nodes_lost`. Even one loss turned 7.7 s into 16.6: it took 3.9 s to notice a dead
 process, and then one heir redid the whole share. A node that was stopped for 3 s of every 3.15 was never lost at all.
 
-All times below are from a 32-core machine that other work kept at a load of 45 to 70. So they are rough, and core-seconds are given where they say more.
+All times below, but those of the last section, are from a 32-core machine that other work kept at a load of 45 to 70. So they are rough, and core-seconds are given where they say more.
 
 ## Who owns what
 
@@ -92,3 +92,36 @@ Those pairs are a cache. An attempt at its node's ceiling now drops the older ha
 | 11 nodes, one killed after 2 s | saved at the third attempt | saved at the first, by the repaired gang |
 
 All saved answers had the same log-likelihood to the last bit. The forecast for a sphere is still too low for a node that never evicts. Raising it would refuse work that now completes.
+
+## At full size
+
+926ff327 on 32 AMD EPYC cores that ran nothing else: `bench/losses.py --nodes 28 --sites 800000 --repeats 1 --seed SEED kill leader zone term`, with the data simulated beforehand.
+These are all the runs. Each answer came at the first attempt, with its twin's bits.
+
+| Fault | Seed | Calm, s | Harmed, s | Added, s | Busiest node's core-seconds, calm and harmed | Lost |
+|---|---|---|---|---|---|---|
+| `kill` | 640351 | 9.6 | 10.4 | 0.7 | 10.2, 11.1 | 1 |
+| | 640352 | 9.7 | 10.6 | 0.9 | 10.3, 11.6 | 1 |
+| | 640353 | 9.3 | 11.0 | 1.6 | 10.2, 10.4 | 1 |
+| `leader` | 640351 | 8.9 | 12.8 | 3.9 | 9.3, 10.6 | 1 |
+| | 640352 | 9.5 | 12.4 | 2.9 | 10.2, 11.3 | 1 |
+| | 640353 | 8.8 | 13.9 | **5.1** | 9.5, 11.1 | 1 |
+| `zone` | 640351 | 9.6 | 15.3 | 5.8 | 10.0, 15.9 | 8 |
+| | 640352 | 10.1 | 16.0 | 5.9 | 10.6, 16.6 | 8 |
+| | 640353 | 8.9 | 14.6 | 5.7 | 9.4, 15.4 | 8 |
+| `term` | 640351 | 9.7 | 9.8 | 0.1 | 10.5, 10.6 | 0 |
+| | 640352 | 10.2 | 9.5 | -0.7 | 11.0, 9.8 | 0 |
+| | 640353 | 9.1 | 8.3 | -0.9 | 9.9, 8.9 | 0 |
+
+The leader's death once missed its target of 5 s. The busiest node worked only 1.6 s more, so the rest was waiting, presumably for the election. A zone's cost is all work. `churn` and `pause` were not run at this size.
+
+What the changes cost a calm gang, by one run each of `bench/scale.py --nodes 28 --threads 1 --seed 640351 --repeats 2 --move 0.05 --opinions 0 medium:800000:28`:
+
+| Build | Evaluation | Seconds | Core-seconds | Idle | GB moved | Peak MB of a node |
+|---|---|---|---|---|---|---|
+| ff42fc08 | first | 17.87 | 387.5 | 9.0% | 4.17 | 896 |
+| 926ff327 | first | 14.94 | 319.3 | 8.8% | 4.25 | 950 |
+| ff42fc08 | later | 9.02 | 229.4 | 7.3% | 1.89 | 896 |
+| 926ff327 | later | 8.97 | 216.0 | 12.2% | 1.84 | 951 |
+
+Both builds gave the same log-likelihoods to the last digit. Memory is up by 6%. The first row was the machine's first large run, so its time shows no gain.

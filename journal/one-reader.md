@@ -68,3 +68,41 @@ Fresh inputs of the same kinds got past the guards in five ways, and each now ha
 | a last row `Mean of all`; `300 m above sea level` | a row; a factor | refused |
 
 One guard went too far. It took a known noise of 1e20 for a code, though that is the documented way to set a row aside. The noise is now exempt.
+
+## On a machine of its own
+
+Had the new reader, or the split of the numerical crates, slowed anything? Release builds took turns on 32 AMD EPYC cores, with seeds 918271 to 918273 and the commands of [the manual](../docs/performance.md).
+e1b8e4ee still lacks the shell's single pass, `fast-float2` and the last moves within crates. The host was shared: the cores waited for it 63, 18 and 39 s in all in the old build's runs, and 30, 119 and 11 s in the new one's.
+
+| Three runs, in order | ff42fc08 | e1b8e4ee |
+|---|---|---|
+| `medium`, 200,000 sites, first evaluation, core-s | 102.9, 61.8, 67.0 | 63.2, 69.6, 58.8 |
+| the next two | 54.6, 50.5; 41.0, 43.2; 44.5, 46.6 | 42.8, 43.2; 47.0, 44.5; 42.2, 39.9 |
+| `cities`, first | 64.6, 61.9, 64.5 | 63.0, 63.3, 58.8 |
+| the next two | 44.6, 46.7; 45.8, 46.1; 46.3, 45.8 | 45.6, 43.6; 45.8, 46.0; 40.2, 42.2 |
+| a fit of 500 sites, s | 1.49, 1.39, 1.36 | 1.69, 2.08, 1.44 |
+| a fit of 20,000, s | 3.94, 2.39, 2.72 | 4.00, 6.69, 3.16 |
+| its core-s | 41.4, 35.8, 39.5 | 38.5, 41.5, 41.0 |
+| 10 million rows, s: shell, plain | 13.5, 14.9, 15.0 | 9.5, 12.7, 13.1 |
+| shell, a factor | 29.6, 25.8, 29.3 | 12.4, 14.9, 12.1 |
+| shell, Parquet | stopped | 12.2, 16.4, 10.4 |
+| HTTP, plain | not reached | 4.0, 5.1, 3.2 |
+| HTTP, a factor | not reached | 5.7, 6.5, 4.4 |
+| Python, plain | stopped | 9.9, 13.7, 13.2 |
+| Python, a factor | not reached | 30.1, 36.2, 22.8 |
+| Python, Parquet | not reached | 22.2, stopped, 22.6 |
+| R, plain and a factor | stopped | stopped |
+
+Every log-likelihood was the same in both builds, to the last digit. The reading ran as four benchmarks on eight cores each, all stopped after 85 s, which was too little: no frame was reached.
+
+The fits were slower in every pair, so the small one was timed again, and R and Python on a table that both builds could finish. Each had four cores, and the reading 45 s.
+
+| Seconds | ff42fc08 | 926ff327 |
+|---|---|---|
+| a fit of 500 sites, seeds 640361 to 640368 | 1.43, 1.59, 1.40, 1.49, 1.39, 1.27, 1.38, 1.39 | 1.43, 1.58, 1.35, 1.48, 1.39, 1.32, 1.38, 1.37 |
+| 500,000 rows: HTTP, plain | 0.17, 0.19, 0.23 | 0.19, 0.15, 0.17 |
+| Python, plain | 2.79, 2.53, 2.53 | 0.54, 0.49, 0.51 |
+| R, plain | 7.40, 7.69, 7.86 | 3.67, 3.73 |
+| R, a factor | 9.85, 9.65 | 4.44, 4.40 |
+
+So evaluations and the small fit are no slower, and reading is quicker or the same. The fit of 20,000 sites was not timed again. Its worst run was in the round that waited longest for the host, but a slowdown is not ruled out.
