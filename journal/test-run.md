@@ -1,6 +1,32 @@
 # The test run: its time, and a bare machine
 
-## Under fifteen minutes
+## One queue
+
+**Problem.** By ff42fc08 `scripts/test` took 43 to 55 minutes on 32 cores. Cargo, pytest's files and the cases of bugs ran in turn, the last two on five workers.
+
+**Chosen.** `tests/runner` starts each job as a process: a lint, a build, a test binary of Rust, a file of pytest's, or one long test. Jobs go longest first, and start when the cores and memory in
+`demands.tsv` are free. Each has its own session, and Linux divides the cores evenly between sessions, so a build cannot starve a fault test's nodes. No fault test's limit, workload or seed was changed for this.
+
+**The floor.** All jobs together take about 19,900 core-seconds, a quarter of it in the two builds. That is 620 s on 32 cores.
+
+| Run, on a shared machine | Load average | Seconds |
+|---|---|---|
+| with guessed demands | 80 to 350 | 1,624 |
+| with measured demands, the longest jobs divided, and part of the program already built | 30 to 170 | 858 |
+
+These differ in too much to say what each change gained by itself. Two are known: R's tests took 682 s in one job, and at most 348 by file. The 41 fits of the test of isotropy took 627 s in turn, and 276 four at a time.
+
+**Options that lost.** Neither was built.
+
+- *A scheduler inside pytest-xdist.* A worker must be given its next test before it runs the present one, so admission would be a step late. Cargo's jobs would have needed a second queue.
+- *`cargo nextest`.* It is one more tool to install, and would not know what pytest's jobs hold.
+
+**Wrong guesses.** We measured the first demands on a busy machine. A job then gets fewer cores than it would use, so the table understates it: we multiplied the cores by 1.2, or 1.8 for Rust's tests, and set those of the builds and the lints by hand.
+We also took the processor for the only limit. The longest job is now the 30,000 uploads and deletions of `deleted_datasets_fill_a_voters_memory_for_good`, which wait for the disk: 627 s beside the builds, where a thousand take 2.6 s alone.
+
+**Not shown.** Three runs in a row on a quiet machine, and a run on two cores.
+
+## Under fifteen minutes, the first time
 
 **Problem.** `.ci/run` took 1,102 s on 32 cores, and the aim is 900. The Python tests' times add up to about 830 s, and most of
 that is waiting: for failure timeouts in `test_links.py` (157 s) and the checker (124 s), and for SciPy's dense references in
