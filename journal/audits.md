@@ -1,7 +1,29 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. That of 740725f4 has [its own page](audit-of-740725f4.md).
-All but the first nine were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first ten were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## At 9049ab5e
+
+The repeat after the fixes of the next section, side by side on 32 cores that did little else. Each seed was drawn at random and run once. No run lost a saved result or gave a wrong answer.
+
+    F=churn,destroy_zone,destroy_zone_as_voters_move,destroy_zones_in_turn,zone_power_loss,isolate_zone,kill_several,kill_in_repair
+    python -m checker --seed S --nodes N --zones 3 --wide-sites 6000 --faults $F
+    python -m audit --seed S --minutes 4 --nodes 5
+
+| Run | Nodes | Seed | Exchanges | Saved | After a loss | Zones lost | Rules kept |
+|---|---|---|---|---|---|---|---|
+| checker, each of those faults once | 3 | 234663 | 55,317 | 15,067 | 210 | 7 | 23 of 23 |
+| the same | 12 | 935910 | 95,530 | 21,109 | 196 | 7 | 23 of 23 |
+| audit, 7 kinds of fault | 5 | 815767 | 22,695 | 2,229 | 41 | | **19 of 20** as run; 20 of 20 with one rule replaced |
+
+The audit's `never_changes` complained 1,809 times, and the rule was wrong. Since 9aed79fe the list of fits has `created`, as api.md says, and a single fit does not. No complaint had any other difference.
+The rule now holds `name` and `created` against earlier lists, and the rest as before. The same record keeps it, and it finds a planted change of a file, a date and a log-likelihood.
+
+`work_goes_on` held here because the machine was quiet. What broke it under load is unchanged, and is a known issue.
+
+Of the scripts below, those for the upgrade, the operator's commands and the tables were repeated, with no deletion beforehand. Nothing was lost. Their findings are mended, except that two voters still wait for `cholla recover`.
+The runs of 30 minutes and the fit of 800,000 sites were not repeated.
 
 ## At 1ddaf8cd and 926ff327
 
@@ -46,7 +68,7 @@ Those scripts also found these at 1ddaf8cd:
 - The first step of founding failed if `/etc/cholla` did not exist.
 - Between semicolons, `1.234` beside `987` was read as a fraction, in silence.
 
-**Not tried:** a quiet machine; separate machines; the long runs on a later commit; the checker on 24 nodes, on stored datasets, or without named zones; the checker's other faults; `audit.corners`, `flips` and `stalls`;
+**Not tried:** separate machines; the long runs on a later commit; the checker on 24 nodes, on stored datasets, or without named zones; the checker's other faults; `audit.corners`, `flips` and `stalls`;
 systemd itself, Slurm and Kubernetes; Python, R and rasters.
 
 ## At 88c540f8
@@ -162,7 +184,7 @@ These were [known issues](../docs/known-issues.md) at that commit:
 | P6, P9, P67 | refusals: a mean with too few sound rows, smooth draws with next to no nugget, a loop of 1,000 fits | yes |
 | P74 | one analyst went unanswered on 512 machines, which is unexplained | |
 
-Testers of the latest fixes found the first nine of these, and the audit the last. It ran a script for each on 88ac407, and each showed its bug. *New* means that 4f559c5 did not have it.
+Testers of the latest fixes found the first ten of these, and the audit the last. It ran a script for each on 88ac407, and each showed its bug. *New* means that 4f559c5 did not have it.
 
 | Rows | What | Is the user told? |
 |---|---|---|
