@@ -9,10 +9,11 @@
 
 **The floor.** All jobs together take about 19,900 core-seconds, a quarter of it in the two builds. That is 620 s on 32 cores.
 
-| Run, on a shared machine | Load average | Seconds |
+| Run, on 32 cores | Load average | Seconds |
 |---|---|---|
 | with guessed demands | 80 to 350 | 1,624 |
 | with measured demands, the longest jobs divided, and part of the program already built | 30 to 170 | 858 |
+| in a new clone, with the build of all dependencies, and little else running | 20 to 65 | 694 |
 
 These differ in too much to say what each change gained by itself. Two are known: R's tests took 682 s in one job, and at most 348 by file. The 41 fits of the test of isotropy took 627 s in turn, and 276 four at a time.
 
@@ -24,7 +25,7 @@ These differ in too much to say what each change gained by itself. Two are known
 **Wrong guesses.** We measured the first demands on a busy machine. A job then gets fewer cores than it would use, so the table understates it: we multiplied the cores by 1.2, or 1.8 for Rust's tests, and set those of the builds and the lints by hand.
 We also took the processor for the only limit. The longest job is now the 30,000 uploads and deletions of `deleted_datasets_fill_a_voters_memory_for_good`, which wait for the disk: 627 s beside the builds, where a thousand take 2.6 s alone.
 
-**Not shown.** Three runs in a row on a quiet machine, and a run on two cores.
+**Not shown.** A run on two cores.
 
 ## Under fifteen minutes, the first time
 
