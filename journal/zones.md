@@ -94,3 +94,9 @@ Nine nodes in three zones against nine of ff42fc08, alternately, on a machine wi
 - **A stalled copy moved a whole team.** A node with a full disk stayed in the ring though it could not be chosen. On nine nodes no substitute was then far enough from both others, so all three copies were made anew. Such nodes now leave the ring.
 - **A dead node could be taught the log.** A rack's nodes are missed one by one, so the first eviction can give a vote to a neighbour that is as dead. Teaching it could block every other change for 12 s. It now ends when any of the wanted voters goes.
 - **Five voters are no longer the final five.** A test read them while they moved, and cut a voter's link in place of a worker's. The status now says when they have come to rest, and `cholla up` and the test harnesses wait for that.
+
+## The status ran ahead of a change of voters
+
+`nothing_is_acknowledged_in_one_zone_while_the_voters_move_out_of_it` failed once on a busy machine. The status said that any zone could go, the first was destroyed, and the rest never elected a leader.
+Sixty further runs of the same program passed, so the cause comes from reading the code. The status took the voters from the leader's newest entry, committed or not, but asked only whether they had the last
+applied command. Two newcomers that still held the joint configuration needed the destroyed zone's majority. A voter now counts only once it has that newest entry too. The test is unchanged.

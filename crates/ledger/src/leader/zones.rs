@@ -97,6 +97,8 @@ impl Office {
         self.confirm().await?;
         let (index, mut metrics) = (self.voter.record.state().index(), self.voter.raft.data_metrics());
         let sets = self.voter.raft.server_metrics().borrow_watched().membership_config.clone();
+        // The leader's newest change of voters may not be committed yet. A voter that lacks it still needs the former ones.
+        let index = index.max(sets.log_id().map_or(0, |change| change.index));
         let sets = sets.membership().get_joint_config();
         let (voters, mut current) =
             (self.sound_among(&sets.iter().flatten().copied().collect()), BTreeSet::new());
