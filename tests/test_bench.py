@@ -39,6 +39,17 @@ def test_every_point_of_a_path_gets_a_second_opinion_with_known_noise_too(tmp_pa
     assert status == 0 and [len(found["gaps"]) for found in runs] == [1, 1, 1]
 
 
+def test_a_stretch_of_a_path_is_counted_and_checked(tmp_path):
+    arguments = "sphere --sites 1000 --points 2 --gradient"
+    status, [result] = run("paths.py", tmp_path, arguments)
+    assert status == 0 and result["compared"] == 3 and result["runs"][0]["points"] == 2
+    [answers] = (tmp_path / "answers").iterdir()
+    answer = json.loads(answers.read_text().splitlines()[-1])
+    answers.write_text(json.dumps(answer | {"loglik": answer["loglik"] * (1 + 3e-8)}) + "\n")
+    status, [result] = run("paths.py", tmp_path, f"{arguments} --against {BINARY}")
+    assert status == 1 and len(result["wrong"]) == 2
+
+
 def test_the_referee_notices_a_wrong_answer_in_saved_figures(tmp_path):
     status, figures = run("scale.py", tmp_path, "medium:1000:2 --nodes 2 --move 0.2 --opinions 1", "--datasets")
     assert status == 0 and [answer["gap"] is None for answer in figures["answers"]] == [True, False]
