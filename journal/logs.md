@@ -78,5 +78,5 @@ and R's limit must allow for an offset. So each of those has its own lognormal c
 ## When the shift's standard error misleads
 
 In 37 simulated fits, the error's share of the gap told the two cases apart. Where the logarithms' deviation was 0.5 it was 0.25 to 0.37, and every estimate was within two errors of the truth.
-At deviations of 1.5, 0.05 and 4 it was 0.48 or more, with estimates up to 567 errors off. A fit now warns from 0.45. We first tried 0.25, which warned of nine sound fits in ten.
+At deviations of 1.5, 0.05 and 4 it was 0.48 or more, with estimates up to 567 errors off. A fit withholds the error from 0.45. At first it only warned, and left the misleading number in the table. We first tried 0.25, which warned of nine sound fits in ten.
 The threshold was chosen on those same fits.

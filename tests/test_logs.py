@@ -312,7 +312,8 @@ def test_simulated_values_are_the_exponentials_of_those_without_a_transform():
     assert np.allclose(logs.value, np.exp(plain.value) - 2, rtol=1e-12)
 
 
-def test_a_lopsided_shift_has_a_warning(shell):
+def test_a_lopsided_shift_has_no_standard_error(shell):
     data = scattered(3, 100, SHIFTED | {"variance": 9.0, "nugget": 0.9})
     fit = shell("fit", data, "--transform=log", "--fix=smoothness=0.5")
     assert any("lopsided" in warning for warning in fit["warnings"]), fit
+    assert "shift" not in fit["uncertainty"]["names"] and "range" in fit["uncertainty"]["names"]

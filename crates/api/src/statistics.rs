@@ -60,6 +60,15 @@ impl Estimates {
         let standard_errors = covariance.iter().enumerate().map(|(index, row)| row[index].sqrt()).collect();
         Self { names, estimates, standard_errors, covariance }
     }
+
+    /// All but the one in this place.
+    pub fn without(&self, place: usize) -> Self {
+        fn others<T: Clone>(all: &[T], place: usize) -> Vec<T> {
+            [&all[..place], &all[place + 1..]].concat()
+        }
+        let covariance = others(&self.covariance, place).iter().map(|row| others(row, place)).collect();
+        Self::new(others(&self.names, place), others(&self.estimates, place), covariance)
+    }
 }
 
 /// The curvature of the log-likelihood that standard errors are taken from.

@@ -255,12 +255,15 @@ impl Ending {
             ));
         }
         let uncertainty = wants_errors.then(|| self.uncertainty(options).map_err(|why| warnings.push(why)));
-        let uncertainty = uncertainty.and_then(Result::ok).filter(|some| !some.names.is_empty());
-        if let Some(Estimates { names, estimates, standard_errors, .. }) = &uncertainty
-            && let Some(at) = names.iter().position(|name| name == "shift")
+        let mut uncertainty = uncertainty.and_then(Result::ok);
+        if let Some(all) = &uncertainty
+            && let Some(at) = all.names.iter().position(|name| name == "shift")
+            && let Some(doubt) = self.space.shifts().doubt(all.estimates[at], all.standard_errors[at])
         {
-            warnings.extend(self.space.shifts().doubt(estimates[at], standard_errors[at]));
+            warnings.push(doubt);
+            uncertainty = Some(all.without(at));
         }
+        let uncertainty = uncertainty.filter(|some| !some.names.is_empty());
         let freedom = self.space.parameters().len() + Mean::model(options.mean.as_ref()).terms();
         let inference = Inference {
             mean: options.mean.clone(),

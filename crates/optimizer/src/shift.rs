@@ -118,9 +118,9 @@ impl Shifts {
         exp(2.0 * logs.sum::<f64>() / QUANTILES as f64)
     }
 
-    /// A warning if the standard `error` of this estimate is too large a part of the gap to describe the likelihood.
+    /// Why the standard `error` of this estimate is withheld, if it is too large a part of the gap to describe the likelihood.
     pub fn doubt(&self, shift: f64, error: f64) -> Option<String> {
-        let warning = "the likelihood of the shift is lopsided, so its standard error can be far too small; ask for its \
+        let warning = "the likelihood of the shift is lopsided, so it has no standard error; ask for its \
                        profile interval, or fix it";
         (error > SYMMETRIC * (self.lowest.least + shift)).then(|| warning.into())
     }
