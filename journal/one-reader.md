@@ -27,6 +27,9 @@ A table is read twice: a census, then the conversion. One pass would have to kee
 - **Codes.** The first idea, "further from the other numbers than their range", fails on the case that matters: concentrations up to 1,500 have a range above 999.
   Quantiles need a sample, and refuse a pressure of 999 in a low. So a usual code is refused if it is over four times as common as all other numbers within about half an octave of it.
   That takes a histogram of 4 kB. It misses a few 999s among many true values near 999, which nothing can tell apart.
+- **Codes in no list.** -1 among concentrations was fitted at first, and no list will have 985 or -555. They show by their place: the only negative number of a column, or a repeated greatest one with nothing within a factor of about three.
+  A true -1 comes with at least as many zeros and ones. Stations repeat their covariates, so a summit's altitude is a repeated greatest number: only -1 is doubted there.
+  A listed code among true values of its size shows as a spike, over twice as common as all numbers within 2% of it. A code that lies among true values and is no commoner than they are cannot be told from them.
 - **0,0** needed a word of its own, `0/0`: `--missing 0,0` would have made every zero concentration a gap.
 - **`NA`** is R's gap, and Naples. It is a label in a column of regions, where a further row of output harms nothing. In a factor it is refused if all other labels are pairs of capitals.
 - **The decimal mark** was first taken from the wanted columns. R asks for the sites and the value in separate calls, so one file then meant two things.

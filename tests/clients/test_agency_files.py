@@ -173,6 +173,20 @@ def test_a_code_in_an_uploads_other_column_refuses_only_what_uses_that(cluster):
     assert cluster.evaluate(fit, POINT, mean=mean)["loglik"] == pytest.approx(-80.4918481, rel=2e-8)
 
 
+@pytest.mark.parametrize("label, words", [("Urban", "one label or two"), ("#N/A", "a gap or a label")])
+def test_a_doubtful_label_in_an_upload_refuses_only_what_groups_by_it(label, words, cluster):
+    rows = [f"{row},{row % 3},{row % 5},{label if row == 7 else ['urban', 'rural'][row % 2]}\n" for row in range(20)]
+    contents = "".join(["x,y,value,kind\n", *rows]).encode()
+    fit = cluster.new_fit(dataset := cluster.upload(contents))
+    assert cluster.evaluate(fit, POINT)["state"] == "saved"
+    with pytest.raises(Refused, match=f"row 8.*{words}"):
+        cluster.evaluate(fit, POINT, replicate="kind")
+    with pytest.raises(Refused, match=words):
+        cluster.request("POST", "/v1/fits", {"dataset": dataset, "optimize": {"effects": "kind"}})
+    cluster.request("POST", "/v1/datasets?missing=none", contents)
+    assert cluster.evaluate(fit, POINT, replicate="kind")["state"] == "saved"
+
+
 def test_a_frame_of_sites_is_in_degrees_if_it_is_so_named(connection):
     table = pd.read_csv(FILES / "stations.csv")
     model = cholla.Model.from_arrays(table[["lon", "lat"]], table.value, cluster=connection)

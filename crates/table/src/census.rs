@@ -85,7 +85,7 @@ pub struct Census<'a> {
 
 impl<'a> Census<'a> {
     /// About what one takes without its spellings.
-    pub const BYTES: u64 = 12 << 10;
+    pub const BYTES: u64 = 16 << 10;
 
     pub fn new(
         wanted: &'a Wanted,

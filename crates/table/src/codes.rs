@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use crate::Use;
 use crate::error::Sighting;
+use crate::strays::Ends;
 
 /// Numbers are counted in bins of half an octave, from 1 to 2^128, for each sign.
 const BINS: usize = 256;
+/// Numbers within this share of a code are its close neighbours.
+const CLOSE: f64 = 0.02;
 
 /// The usual codes, by bin.
 static CODES: LazyLock<Vec<Vec<f64>>> = LazyLock::new(|| {
@@ -50,46 +54,92 @@ pub fn is_written_for(number: f64, code: f64) -> bool {
 }
 
 /// What a refusal says of a code that a column has so many times.
-pub fn stands_apart(count: u64) -> String {
-    format!("is a usual code for a gap, and stands far from the column's other numbers ({count} in all)")
+pub fn stands_apart(code: &Apart) -> String {
+    let what = if code.is_usual { "is a usual code" } else { "may be a code" };
+    format!("{what} for a gap, and stands far from the column's other numbers ({} in all)", code.count)
+}
+
+/// A number that stands apart from its column.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Apart<'a> {
+    pub seen: &'a Sighting,
+    count: u64,
+    is_usual: bool,
 }
 
 /// How a column's numbers are spread.
 pub struct Spread {
     /// Of the numbers that are no code.
     counts: Vec<u32>,
+    /// Of those among them that are [close](CLOSE) to a code in their bin.
+    close: Vec<u32>,
+    ends: Ends,
     /// How often each code came, and where it first did.
     codes: BTreeMap<u64, (u64, Sighting)>,
 }
 
 impl Default for Spread {
     fn default() -> Self {
-        Self { counts: vec![0; 2 * BINS], codes: BTreeMap::new() }
+        Self {
+            counts: vec![0; 2 * BINS],
+            close: vec![0; 2 * BINS],
+            ends: Ends::default(),
+            codes: BTreeMap::new(),
+        }
     }
 }
 
 impl Spread {
     pub fn add(&mut self, number: f64, sighting: impl FnOnce() -> Sighting) {
         let bin = bin(number);
-        match CODES[bin].iter().find(|&&code| is_written_for(number, code)) {
-            Some(code) => self.codes.entry(code.to_bits()).or_insert_with(|| (0, sighting())).0 += 1,
-            None => self.counts[bin] += 1,
+        if CODES[bin].iter().any(|code| (number - code).abs() <= CLOSE * code.abs()) {
+            match CODES[bin].iter().find(|&&code| is_written_for(number, code)) {
+                Some(code) => {
+                    return self.codes.entry(code.to_bits()).or_insert_with(|| (0, sighting())).0 += 1;
+                }
+                None => self.close[bin] += 1,
+            }
         }
+        self.counts[bin] += 1;
+        self.ends.add(number, sighting);
     }
 
-    /// The codes that are far more common than all other numbers of about their size, each with its count, in the
-    /// order of their rows. A pressure of 999 has many neighbours; a concentration of -999 has none.
-    pub fn codes_apart(&self) -> Vec<(&Sighting, u64)> {
-        let total = |counts: &[u32]| counts.iter().map(|&count| u64::from(count)).sum::<u64>();
+    /// The codes that are far more common than all other numbers of about their size, in the order of their rows.
+    /// A pressure of 999 has many neighbours; a concentration of -999 has none.
+    pub fn codes_apart(&self, role: Use) -> Vec<Apart<'_>> {
         let is_apart = |code: f64, count: u64| {
             // Small codes are likelier to be measurements, so they must be further from the rest.
             let (bin, (reach, odds)) = (bin(code), if code.abs() <= 200.0 { (3, 4) } else { (1, 2) });
             let neighbours = total(&self.counts[bin - reach..=(bin + reach).min(bin | (BINS - 1))]);
-            count > odds * neighbours && (!(-200.0..1e3).contains(&code) || total(&self.counts) >= 5)
+            let is_spike =
+                role == Use::Number && code.abs() > 900.0 && count > 4 + 2 * u64::from(self.close[bin]);
+            is_spike
+                || count > odds * neighbours && (!(-200.0..1e3).contains(&code) || total(&self.counts) >= 5)
         };
         let apart = self.codes.iter().filter(|(code, (count, _))| is_apart(f64::from_bits(**code), *count));
-        let mut apart = Vec::from_iter(apart.map(|(_, (count, first))| (first, *count)));
+        let usual = apart.map(|(_, (count, seen))| Apart { seen, count: *count, is_usual: true });
+        let mut apart = Vec::from_iter(usual.chain(self.strays(role)));
         apart.sort();
         apart
     }
+
+    /// The codes that are in no list. A station's coordinates and covariates come again in each of its rows, however
+    /// extreme they are, so only -1 is doubted in a covariate, and nothing in a coordinate.
+    fn strays(&self, role: Use) -> impl Iterator<Item = Apart<'_>> {
+        let (is_measured, near_zero) = (role == Use::Number, u64::from(self.counts[0]));
+        // The tail of true numbers would have passed through 0 and 1, and through any other negative number on its way.
+        let lowest = self.ends.lowest().filter(|it| {
+            (is_measured || role == Use::Term && it.number == -1.0)
+                && (it.count > near_zero || it.count > 1 && (self.ends.has_fractions || it.number < -1.0))
+        });
+        let highest = self.ends.highest().filter(|it| {
+            let bin = bin(it.number);
+            is_measured && it.count > 2 && bin > 3 && total(&self.counts[bin - 3..=bin]) == it.count
+        });
+        lowest.into_iter().chain(highest).map(|it| Apart { seen: &it.seen, count: it.count, is_usual: false })
+    }
+}
+
+fn total(counts: &[u32]) -> u64 {
+    counts.iter().map(|&count| u64::from(count)).sum()
 }

@@ -25,6 +25,8 @@ mod reading;
 mod screen;
 mod sites;
 mod source;
+mod spellings;
+mod strays;
 mod uses;
 pub mod wire;
 
@@ -35,7 +37,7 @@ pub use meaning::{Holds, Labels};
 pub use options::{Dates, Decimal, Interface, Options, Spelling};
 pub use part::Storage;
 pub use reading::{Reading, Request, Table};
-pub use screen::Screen;
+pub use screen::{Screen, as_labels};
 pub use sites::{SiteChoice, Sites};
 pub use source::{Allowance, Cursor, Source};
 pub use uses::{Use, Wanted};

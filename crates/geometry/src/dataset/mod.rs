@@ -1,5 +1,6 @@
 //! Measurements read from CSV. Every row is used, or the file is refused.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use tile::{Intact, Sealed};
@@ -116,10 +117,10 @@ impl Dataset {
         Ok(Self::check_each(source, |_, _, _| ())?.0)
     }
 
-    /// The same, with the names of its axes. `visit` sees the header, and each row's site and cells that are numbers.
+    /// The same, with the names of its axes. `visit` sees the header, and each row's site and cells, as numbers or else as text.
     pub fn check_each(
         source: &dyn Source,
-        mut visit: impl FnMut(&[String], [f64; 3], &mut dyn Iterator<Item = Option<f64>>),
+        mut visit: impl FnMut(&[String], [f64; 3], &mut dyn Iterator<Item = Result<f64, Cow<str>>>),
     ) -> Result<(Census, Vec<String>), DataError> {
         let (mut rows, mut distinct, table) = (0, Distinct::default(), Table::open(source.open())?);
         let axes = Self::axes_among(table.header())?;
@@ -130,8 +131,8 @@ impl Dataset {
             rows += 1;
             distinct.add(point.into_iter());
             let number = |(column, parsed): (usize, &Option<usize>)| match parsed {
-                Some(nth) => Some([x, y, z, value][*nth]),
-                None => table.text(column).parse().ok(),
+                Some(nth) => Ok([x, y, z, value][*nth]),
+                None => table.text(column).parse().map_err(|_| table.text(column)),
             };
             visit(table.header(), point, &mut parsed.iter().enumerate().map(number));
         })?;

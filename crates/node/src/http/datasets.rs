@@ -30,7 +30,7 @@ pub const DOWNLOAD_BYTES: u64 = 4 * PART as u64;
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Codes {
-    /// `none`, if numbers such as -999 and sites at 0,0 are meant. Otherwise those are refused where they stand apart.
+    /// `none`, if numbers such as -999 and sites at 0,0 are meant, and labels as they are spelt. Otherwise those that are in doubt are refused.
     missing: Option<String>,
 }
 
@@ -80,11 +80,20 @@ pub async fn upload(
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
 
-/// Refuses a model that reads a column in which the upload found a code for gaps. The known noise is exempt, since a
+/// Refuses a model that reads a column in which the upload found a code for gaps, or a doubtful label. The known noise is exempt, since a
 /// huge variance is the way to set a row aside.
-pub fn refuse_doubted(doubts: &Doubts, model: &Model, mean: Option<&api::Mean>) -> Result<(), Error> {
+pub fn refuse_doubted(
+    doubts: &Doubts,
+    model: &Model,
+    mean: Option<&api::Mean>,
+    marks: &geometry::Marks,
+) -> Result<(), Error> {
     let is_read = |name: &String| {
         mean.is_some_and(|mean| mean.covariates.contains(name))
+            || [&marks.replicate, &marks.effects]
+                .into_iter()
+                .flatten()
+                .any(|it| *name == table::as_labels(it))
             || name == geometry::TIME && model.has(Extension::Spacetime)
     };
     doubts.iter().find(|(name, _)| is_read(name)).map_or(Ok(()), |(_, refusal)| Err(invalid(refusal)))

@@ -41,7 +41,7 @@ pub async fn submit(
         let is_same = first.fit == id && records::agree::<Asked>(&first.request, &asked);
         return if is_same { show(&first).map(Json) } else { Err(ledger::Error::KeyReused.into()) };
     }
-    refuse_doubted(&fit.doubts, &request.model()?, request.mean.as_ref())?;
+    refuse_doubted(&fit.doubts, &request.model()?, request.mean.as_ref(), &request.marks())?;
     let predict_at = match request.predict_at.as_ref().map(|id| id.parse()) {
         Some(Ok(id)) => Some(app.ledger.dataset(&caller, id).await?),
         Some(Err(_)) => return Err(api::invalid("`predict_at` must be the id of a dataset")),

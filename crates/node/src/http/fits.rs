@@ -112,7 +112,12 @@ async fn resolve_search(
     }
     let dataset = app.ledger.dataset(caller, dataset).await?;
     records::check_tile(optimize.tile, dataset.n)?;
-    refuse_doubted(&dataset.doubts, &optimize.model().map_err(api::invalid)?, optimize.mean.as_ref())?;
+    refuse_doubted(
+        &dataset.doubts,
+        &optimize.model().map_err(api::invalid)?,
+        optimize.mean.as_ref(),
+        &optimize.marks(),
+    )?;
     let _turn = app.checks.take(caller, 1).await?;
     let (terms, marks) = (sizes::searched_terms(&optimize), optimize.marks());
     let what = "the search for a starting point";

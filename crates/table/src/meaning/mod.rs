@@ -156,15 +156,23 @@ impl Column<'_> {
         // New sites may be anywhere, and their coordinates are in the answer for all to see.
         let is_free = setting.of_new_sites && census.wanted.has(&[Use::Coordinate, Use::Time])
             || census.wanted.uses == [Use::Noise];
-        let codes =
-            if setting.gaps.others_are_meant || is_free { Vec::new() } else { tally.spread.codes_apart() };
-        if let [(first, count), ..] = codes[..] {
+        let role = match &census.wanted {
+            wanted if wanted.has(&[Use::Coordinate, Use::Time]) => Use::Coordinate,
+            wanted if wanted.has(&[Use::Number]) && !setting.of_new_sites => Use::Number,
+            _ => Use::Term,
+        };
+        let codes = if setting.gaps.others_are_meant || is_free {
+            Vec::new()
+        } else {
+            tally.spread.codes_apart(role)
+        };
+        if let Some(first) = codes.first() {
             let value = |code: &Sighting| match crate::cells::numbers::readings(&code.text) {
                 readings if code.text.parse().ok() == readings[mark as usize] => code.text.clone(),
                 readings => format!("{:?}", readings[mark as usize].unwrap_or_default()),
             };
-            let advice = self.gap_or_meant(&codes.iter().map(|it| value(it.0)).join(","));
-            return Err(self.refusal(first, format!("{}; {advice}", crate::codes::stands_apart(count))));
+            let advice = self.gap_or_meant(&codes.iter().map(|it| value(it.seen)).join(","));
+            return Err(self.refusal(first.seen, format!("{}; {advice}", crate::codes::stands_apart(first))));
         }
         match (&tally.beyond, self.degrees) {
             ([.., Some(cell)], _) if !census.wanted.has(&[Use::Operand]) => {
