@@ -1,5 +1,6 @@
 """This release opens the folders of every earlier one, with every result, dataset and token."""
 
+import hashlib
 import itertools
 import shutil
 import signal
@@ -7,7 +8,7 @@ import subprocess
 
 import pytest
 from cluster import Cluster, history, printed, refusal, wait_until
-from old_folders import ARCHIVES, BACKUPS, FixedCluster, unpack
+from old_folders import ARCHIVES, BACKUPS, FixedCluster, download, unpack
 from samples import point
 
 each_archive = pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
@@ -31,7 +32,16 @@ def assert_still_says(now, before, where):
         assert now == before, where
 
 
+def assert_files_are_unchanged(cluster, answers):
+    for dataset in answers["got"]["/v1/datasets"]["datasets"]:
+        content = download(cluster, dataset["id"], node=len(cluster.nodes) - 1)
+        assert len(content) == dataset["bytes"]
+        if "contents" in answers:
+            assert hashlib.sha256(content).hexdigest() == answers["contents"][dataset["id"]]
+
+
 def assert_nothing_is_lost(cluster, answers):
+    assert_files_are_unchanged(cluster, answers)
     for path, answer in answers["got"].items():
         assert_still_says(cluster.request("GET", path), answer, path)
     for analyst in answers["analysts"]:
@@ -64,6 +74,8 @@ def test_old_folders_open_and_their_work_goes_on(archive, tmp_path):
 
         optimized = wait_until(ended, "the optimizer", 300)
         assert optimized["state"] == "done" or optimized["error"]["retryable"], optimized
+        if "anchored" in answers:
+            assert cluster.result(answers["anchored"], 2)["state"] == "saved"
 
         # The folders now hold both what was converted and what this release wrote.
         cluster.kill_all()
@@ -85,6 +97,7 @@ def test_old_backups_are_restored_and_their_work_goes_on(archive, tmp_path):
         wait_until(lambda: copies() == {3}, "three copies of each dataset")
         assert cluster.request("GET", "/v1/tokens")["tokens"] == []
         del answers["got"]["/v1/tokens"]
+        assert_files_are_unchanged(cluster, answers)
         for name, analyst in zip(("ann", "bob"), answers["analysts"]):
             assert refusal(cluster.request, "GET", "/v1/datasets", token=analyst["token"]).code == "unauthorized"
             token = cluster.request("POST", "/v1/tokens", {"name": name, "inherit": True})["token"]

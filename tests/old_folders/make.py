@@ -7,7 +7,11 @@ Each kind of record is made twice, once to end up in the snapshot and once in th
 in the middle of their work.
 """
 
+import gzip
+import hashlib
 import json
+import math
+import random
 import sys
 import tarfile
 import tempfile
@@ -17,7 +21,7 @@ from pathlib import Path
 from cluster import history, printed, refusal, wait_until
 from samples import POINT, SLOW, point, sites
 
-from . import FixedCluster
+from . import FixedCluster, download
 
 # The ledger takes a snapshot after this many commands.
 SNAPSHOT_EVERY = 8192
@@ -59,6 +63,41 @@ def finished_work(cluster, name, seed, answers):
     answers["open"].append(fit)
 
 
+def lattice(side):
+    """Many rows that compress well."""
+    draw = random.Random(3)
+    value = lambda x, y: round(3 * math.sin(x / 40) * math.cos(y / 50) + draw.gauss(0, 0.4))
+    rows = (f"{x},{y},{value(x, y)},{'-' * 40}\n" for x in range(side) for y in range(side))
+    return ("x,y,value,note\n" + "".join(rows)).encode()
+
+
+def richer_work(cluster, answers):
+    """Effects, logarithms and a map. Returns a fit that keeps its predictors, on a dataset in its stored form."""
+    rows = sites(80, 4).decode().splitlines()[1:]
+    grouped = "x,y,value,group\n" + "".join(f"{row},site {nth % 7}\n" for nth, row in enumerate(rows))
+    dataset = cluster.upload(gzip.compress(grouped.encode()))
+    fit = cluster.new_fit(dataset)
+    for parameters, fields in [
+        (POINT | {"effect_variance": 0.2}, {"effects": "group", "gradient": True}),
+        (POINT | {"shift": 4}, {"transform": "log", "mean": {}}),
+        (POINT, {"predict_at": cluster.upload(sites(30, 5)), "draws": 2}),
+    ]:
+        assert cluster.evaluate(fit, parameters, **fields)["state"] == "saved"
+    optimize = {"effects": "group", "transform": "log", "fixed": {"smoothness": 0.5, "shift": 4}}
+    optimized = cluster.new_fit(dataset, optimize=optimize)
+    wait_until(lambda: cluster.request("GET", f"/v1/fits/{optimized}")["state"] == "done", "the optimizer")
+    answers["ended"] += [fit, optimized]
+
+    anchored = cluster.new_fit(cluster.upload(lattice(284)))
+    reports = [cluster.evaluate(anchored, point_on_lattice(step))["report"] for step in range(2)]
+    assert reports[1]["predictors_from"] == 0
+    return anchored
+
+
+def point_on_lattice(step):
+    return {"variance": 2.0, "range": 30.0 + step, "smoothness": 0.5, "nugget": 0.2}
+
+
 def make(cluster):
     answers = {"keyed": [], "analysts": [], "ended": [], "open": []}
     finished_work(cluster, "ann", 1, answers)
@@ -71,6 +110,7 @@ def make(cluster):
     cluster.request("POST", f"/v1/fits/{endless}/evaluations/0/cancel")
     answers["ended"].append(endless)
     finished_work(cluster, "bob", 2, answers)
+    anchored = richer_work(cluster, answers)
 
     answers["backed_up_busy"] = cluster.new_fit(large)
     for step in range(24):
@@ -79,21 +119,25 @@ def make(cluster):
     assert history(cluster, answers["backed_up_busy"])[-1]["state"] != "saved"
     cluster.result(answers["backed_up_busy"], 23)
 
-    optimizing = cluster.new_fit(large, optimize=SLOW | {"max_evaluations": 12})
+    ids = [dataset["id"] for dataset in cluster.request("GET", "/v1/datasets")["datasets"]]
+    answers["contents"] = {id: hashlib.sha256(download(cluster, id)).hexdigest() for id in ids}
+    optimizing = cluster.new_fit(large, optimize=SLOW | {"max_evaluations": 12, "intervals": ["range"]})
     wait_until(lambda: any(it["state"] == "saved" for it in history(cluster, optimizing)), "a first evaluation")
     busy = cluster.new_fit(large)
     paths = ["/v1/tokens", "/v1/datasets"] + [f"/v1/fits/{fit}" for fit in answers["ended"]]
     paths += [f"/v1/fits/{fit}/evaluations" for fit in answers["ended"]]
     paths += [f"/v1/fits/{fit}/evaluations/{seq}" for fit in answers["open"] for seq in range(12)]
     paths += [f"/v1/fits/{optimizing}/evaluations/0"]
+    paths += [f"/v1/fits/{anchored}/evaluations/{seq}" for seq in range(2)]
     answers["got"] = {path: cluster.request("GET", path) for path in paths}
     for step in range(12):
         cluster.submit(busy, point(step), **SLOW)
     cluster.submit(busy, POINT, predict={"x": [0.5], "y": [0.5]}, **SLOW)
+    cluster.submit(anchored, point_on_lattice(2))
     assert cluster.request("GET", f"/v1/fits/{optimizing}")["state"] == "running"
     assert [it["state"] for it in history(cluster, busy)[-2:]] == ["queued"] * 2
     cluster.kill_all()
-    return answers | {"busy": busy, "optimizing": optimizing}
+    return answers | {"busy": busy, "optimizing": optimizing, "anchored": anchored}
 
 
 def anonymous(member):
@@ -112,6 +156,6 @@ for nodes, kind in (1, "node"), (3, "cluster"):
         cluster.found()
         cluster.start_all()
         Path(directory, "answers.json").write_text(json.dumps(make(cluster)))
-        pack(kind, directory, [f"node-{node}" for node in range(nodes)])
+        pack(kind, directory, ["secret", "token", *(f"node-{node}" for node in range(nodes))])
         if nodes > 1:
             pack("backup", directory, ["backup"])
