@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Twelve analysts with 50,000 to 150,000 sites each: how many correct evaluations an hour? Exits with 1 if an answer is wrong.
 
+The headline is the geometric mean of the analysts' rates. Their total could be raised by starving those with the dearest data.
+
 The seed draws eight datasets, one of each layout that is a surface, with their models, units and sizes. A ninth is real.
 Each analyst asks for the points of an optimizer's path, one at a time, and the analysts are evenly spread along their paths.
 With --fits, the cluster optimizes instead, and whole fits are counted; give those a longer window.
@@ -201,14 +203,15 @@ def show(f, analysts, unit):
         "run": f"seed {f['seed']}, {f['nodes']} nodes, {f['seconds']:.0f} s; {f['outcomes']}",
         "wrong answers": f"{len(f['wrong'])}; {len(gaps)} of {len(f['gaps'])} had a second opinion, at most {max(gaps, default=math.nan):.1g} of the bounds away",
         "methods": f"{f['methods']}; {f['survived_a_loss']} survived a loss; {f['requests_resent']} requests sent again",
-        "by analyst": f"geometric mean {f['typical_analyst']:.0f} an hour, least {min(f['per_analyst']):.0f}; median wait {f['median_seconds']:.1f} s",
+        "by analyst": f"{min(f['per_analyst']):.0f} to {max(f['per_analyst']):.0f} an hour; median wait {f['median_seconds']:.1f} s",
+        "in all": f"{f['per_hour']:.0f} {unit} an hour ({low:.0f} to {high:.0f})",
         "weighted by n": f"{f['sites_per_hour'] / 1e5:.0f} {unit} of 100,000 sites an hour",
     }
     for name, text in rows.items():
         print(f"{name:15}{text}")
     refused = sum(count for outcome, count in f["outcomes"].items() if outcome not in ("answered", "unfinished"))
     print(
-        f"{f['per_hour']:.0f} {unit}/hour ({low:.0f} to {high:.0f}); {refused} refused; attempts {f['attempts']}; idle {f['idle_fraction']:.0%};"
+        f"{f['typical_analyst']:.1f} {unit}/hour for the typical analyst; {refused} refused; attempts {f['attempts']}; idle {f['idle_fraction']:.0%};"
         f" moved {f['bytes_moved'] / 1e9:.1f} GB; peak {f['peak_rss_bytes'] / 1e9:.1f} GB a node;"
         f" slowest {'over ' * ('unfinished' in f['outcomes'])}{f['slowest_seconds']:.0f} s"
     )
