@@ -81,11 +81,13 @@ impl Capacities {
         has_spare
     }
 
-    /// If no gang can hold it: what one of all the members would need, and what they have.
+    /// If no gang can hold it: what the gang with the most memory would need, and what it has. Of each member, a gang
+    /// can use only as much as its smallest has.
     fn shortfall(&self, demand: &Demand) -> Option<(u64, u64)> {
-        let all = self.0.len();
-        let sizes = || (super::footprint(demand, all).saturating_mul(all as u64), self.0.iter().sum());
-        (!self.could_hold(demand)).then(sizes)
+        let usable = |width: usize| self.0[width - 1].saturating_mul(width as u64);
+        let sizes = |width| (super::footprint(demand, width).saturating_mul(width as u64), usable(width));
+        let most = || (1..=self.0.len()).max_by_key(|&width| usable(width)).map_or((u64::MAX, 0), sizes);
+        (!self.could_hold(demand)).then(most)
     }
 
     fn could_hold(&self, demand: &Demand) -> bool {
