@@ -107,7 +107,7 @@ def test_a_file_holds_what_its_name_says_or_is_refused_before_any_work(data, tmp
     # The data is not even read.
     absent = tmp_path / "absent.csv"
     for *arguments, name, ending in [
-        ("predict", absent, *POINT, "--grid", 3, "--out", "x.tif", ".csv"),
+        ("predict", absent, *POINT, "--grid", 3, "--out", "x.nc", ".csv"),
         ("predict", absent, *POINT, "--grid", 3, "--map", "x.jpg", ".png"),
         ("validate", absent, *POINT, "--out", "x.parquet", ".csv"),
         ("validate", absent, *POINT, "--sheet", "x.pdf", ".png"),

@@ -16,6 +16,8 @@ use super::{cannot, invalid};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Format {
     Csv,
+    /// Either, by the ending.
+    CsvOrTiff,
     Png,
     Json,
 }
@@ -25,6 +27,7 @@ impl Format {
     fn endings(self) -> &'static [&'static str] {
         match self {
             Self::Csv => &["csv", "csv.gz", "txt"],
+            Self::CsvOrTiff => &["csv", "csv.gz", "txt", "tif", "tiff"],
             Self::Png => &["png"],
             Self::Json => &["json", "json.gz"],
         }
@@ -38,8 +41,8 @@ impl Format {
         }
         let (usual, all) = (self.endings()[0], self.endings().join(" or ."));
         let elsewhere = match self {
-            Self::Csv => ". For GeoTIFF or NetCDF, use `save` in Python or `cholla_write` in R",
-            Self::Png | Self::Json => "",
+            Self::CsvOrTiff => ". For NetCDF, use `save` in Python or `cholla_write` in R",
+            Self::Csv | Self::Png | Self::Json => "",
         };
         Err(invalid(format!(
             "{} would hold {}, which is not what its name says; end the name in .{all}{elsewhere}",
@@ -52,6 +55,7 @@ impl Format {
 pub struct Destination {
     path: PathBuf,
     is_gzipped: bool,
+    pub is_tiff: bool,
 }
 
 impl Destination {
@@ -62,9 +66,11 @@ impl Destination {
 
     fn new(path: &Path, format: Format) -> Result<Self, Error> {
         format.check(path)?;
-        let is_gzipped = path.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("gz"));
+        let ends_in = |text| path.extension().is_some_and(|ending| ending.eq_ignore_ascii_case(text));
+        let (is_gzipped, is_tiff) = (ends_in("gz"), ends_in("tif") || ends_in("tiff"));
         // Through a link, it is the file that is replaced.
-        let destination = Self { path: path.canonicalize().unwrap_or_else(|_| path.into()), is_gzipped };
+        let destination =
+            Self { path: path.canonicalize().unwrap_or_else(|_| path.into()), is_gzipped, is_tiff };
         let tried = match destination.is_special() {
             true if path.is_dir() => Err(io::ErrorKind::IsADirectory.into()),
             true => Ok(()),

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use api::client::Client;
 use api::{Code, Error, Fit, FitState};
+use covariance::Model;
 use serde::Serialize;
 
 use super::data::{ColumnOptions, Data};
 use super::evaluation::MethodOptions;
-use super::given::Reading;
+use super::given::{Reading, SavedFit};
 use super::invalid;
 use super::model::{self, CovarianceOption, MeanOptions, settings};
 use super::output::{self, Failure, Output, count};
@@ -28,8 +29,9 @@ pub struct Options {
     #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
     fix: Vec<String>,
 
-    /// Start the search here [default: guessed from the data]
-    #[arg(long, value_name = "NAME=VALUE,...", value_delimiter = ',')]
+    /// Start the search here, or at what `cholla fit --json` printed. That file also gives the covariance, the transform,
+    /// the mean and the columns, unless flags do [default: guessed from the data]
+    #[arg(long, value_name = "NAME=VALUE,...|FILE", value_delimiter = ',')]
     start: Vec<String>,
 
     /// Give up after this many evaluations [default: 400]
@@ -78,15 +80,48 @@ pub struct Options {
     cluster: ClusterOptions,
 }
 
-pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+impl Options {
+    /// If `--start` is a saved fit: fills in the flags that were not given, and returns its model.
+    fn follow_saved_fit(&mut self) -> Result<Option<Model>, Error> {
+        let path = PathBuf::from(self.start.join(","));
+        if self.start.is_empty() || self.start[0].contains('=') && !path.is_file() {
+            return Ok(None);
+        } else if !path.exists() {
+            return Err(invalid(format!("`{}` is not NAME=NUMBER, nor a saved fit", path.display())));
+        }
+        let SavedFit { model, columns, terms, mean } = SavedFit::read(&path)?;
+        self.start.clear();
+        self.columns = self.columns.or(columns);
+        self.covariance.covariance = self.covariance.covariance.take().or(api::covariance_of(&model));
+        self.covariance.transform = self.covariance.transform.or(api::Transform::of(&model));
+        if !self.mean.any() {
+            self.mean = MeanOptions::of(terms, mean.as_ref());
+        }
+        Ok(Some(model))
+    }
+}
+
+pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
+    let saved = options.follow_saved_fit()?;
     let terms = options.mean.terms();
     let model = options.covariance.model()?;
     let data = Data::read(&options.data, &options.columns, &terms, &model)?;
+    let fixed = settings(&options.fix)?;
+    let applies = |&(name, value): &(&str, f64)| match name {
+        _ if fixed.get(name).is_some() => false,
+        "shift" => model::check_shift(&data, Some(value)).is_ok(),
+        _ if name == covariance::EFFECT_VARIANCE.name => data.effects() != Some(api::Effects::None),
+        _ => model.index(name).is_ok(),
+    };
+    let start = match saved {
+        Some(saved) => api::Parameters::from(&saved).iter().filter(applies).collect(),
+        None => settings(&options.start)?,
+    };
     let optimize = api::Optimize {
         covariance: options.covariance.covariance,
         transform: options.covariance.transform,
-        start: settings(&options.start)?,
-        fixed: settings(&options.fix)?,
+        start,
+        fixed,
         max_evaluations: options.max_evaluations,
         precision: options.how.precision,
         method: options.how.method,

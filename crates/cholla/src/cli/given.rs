@@ -1,6 +1,6 @@
 //! Data with a model whose parameters are known: from flags, or from what `cholla fit --json` printed.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use api::{Error, Mean};
 use covariance::Model;
@@ -68,24 +68,8 @@ impl GivenOptions {
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
         }
-        let unfinished = || {
-            invalid(format!("{} is not a finished fit; save what `cholla fit --json` prints", path.display()))
-        };
-        let fit: api::Fit = serde_json::from_slice(&read(path)?).map_err(|_| unfinished())?;
-        let (api::FitState::Done, Some(parameters)) = (fit.state, &fit.parameters) else {
-            return Err(unfinished());
-        };
-        let covariates = Mean::model(fit.inference.mean.as_ref()).covariates;
-        let (columns, terms) = match fit.data.as_ref().map(api::Opaque::read) {
-            Some(Ok(Reading { columns, terms, .. })) => (columns, terms),
-            Some(Err(error)) => {
-                return Err(invalid(format!("the fit's `data` is not as `cholla fit` writes it: {error}")));
-            }
-            None => {
-                (ColumnOptions::of_fit(&fit), Terms { covariates: covariates.clone(), ..Terms::default() })
-            }
-        };
-        let model = parameters.model(fit.covariance.as_deref(), fit.transform)?;
+        let SavedFit { model, columns, terms, mean } = SavedFit::read(path)?;
+        let covariates = Mean::model(mean.as_ref()).covariates;
         let data = Data::read(&self.data, &self.columns.or(columns), &terms, &model)?;
         if data.covariates() != covariates {
             let found = data.covariates();
@@ -94,6 +78,38 @@ impl GivenOptions {
             )));
         }
         check_shift(&data, model.shift())?;
-        Ok(Given { data, model, mean: fit.inference.mean })
+        Ok(Given { data, model, mean })
+    }
+}
+
+/// What `cholla fit --json` printed.
+pub struct SavedFit {
+    pub model: Model,
+    pub columns: ColumnOptions,
+    pub terms: Terms,
+    pub mean: Option<Mean>,
+}
+
+impl SavedFit {
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let unfinished = || {
+            invalid(format!("{} is not a finished fit; save what `cholla fit --json` prints", path.display()))
+        };
+        let fit: api::Fit = serde_json::from_slice(&read(path)?).map_err(|_| unfinished())?;
+        let (api::FitState::Done, Some(parameters)) = (fit.state, &fit.parameters) else {
+            return Err(unfinished());
+        };
+        let (columns, terms) = match fit.data.as_ref().map(api::Opaque::read) {
+            Some(Ok(Reading { columns, terms, .. })) => (columns, terms),
+            Some(Err(error)) => {
+                return Err(invalid(format!("the fit's `data` is not as `cholla fit` writes it: {error}")));
+            }
+            None => {
+                let covariates = Mean::model(fit.inference.mean.as_ref()).covariates;
+                (ColumnOptions::of_fit(&fit), Terms { covariates, ..Terms::default() })
+            }
+        };
+        let model = parameters.model(fit.covariance.as_deref(), fit.transform)?;
+        Ok(Self { model, columns, terms, mean: fit.inference.mean })
     }
 }

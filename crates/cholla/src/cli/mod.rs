@@ -65,7 +65,7 @@ enum Command {
     /// Evaluate one log-likelihood
     Loglik(loglik::Options),
     /// Krige at new sites or on a grid, to CSV and as a map
-    Predict(predict::Options),
+    Predict(Box<predict::Options>),
     /// Score a model on measurements that are left out: each alone, or in folds
     Validate(validate::Options),
     /// Forecast the time, traffic and memory of one evaluation
@@ -143,7 +143,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
     match command {
         Command::Fit(options) => block_on(fit::run(options, output)),
         Command::Loglik(options) => block_on(loglik::run(options, output)),
-        Command::Predict(options) => block_on(predict::run(options, output)),
+        Command::Predict(options) => block_on(predict::run(*options, output)),
         Command::Validate(options) => block_on(validate::run(options, output)),
         Command::Plan(options) => Ok(plan::run(&options, output)?),
         Command::Simulate(options) => Ok(simulate::run(&options, output)?),

@@ -149,6 +149,18 @@ pub struct MeanOptions {
 }
 
 impl MeanOptions {
+    /// The flags that gave this `mean`.
+    pub fn of(Terms { covariates, factors, .. }: Terms, mean: Option<&Mean>) -> Self {
+        let intercept = mean.is_some_and(|mean| mean.intercept);
+        Self {
+            intercept,
+            no_intercept: !intercept,
+            covariates,
+            factors,
+            reml: mean.is_some_and(|mean| mean.reml),
+        }
+    }
+
     /// Whether any of the flags was given.
     pub fn any(&self) -> bool {
         self.intercept

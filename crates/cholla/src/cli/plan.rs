@@ -10,6 +10,7 @@ use node::{Budget, parse_size, records};
 use serde::Serialize;
 
 use super::data::{ColumnOptions, Data, Terms};
+use super::given::SavedFit;
 use super::invalid;
 use super::model::ParameterOptions;
 use super::output::{self, Output, count, rough};
@@ -65,6 +66,10 @@ pub struct Options {
     /// How the matrix is factored [default: multiscale for a large dataset]
     #[arg(long, value_enum)]
     method: Option<Method>,
+
+    /// Take the parameters and the columns from what `cholla fit --json` printed
+    #[arg(long, value_name = "FILE", conflicts_with_all = ParameterOptions::FLAGS)]
+    fit: Option<PathBuf>,
 
     #[command(flatten, next_help_heading = "The point")]
     parameters: ParameterOptions,
@@ -144,8 +149,16 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
 
 /// The number of sites, the first attempt and the one that is likely to answer, and how hard that is.
 fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Error> {
-    let model = options.parameters.or(covariance::simulate::Case::Medium.model())?;
-    let read = |path| Data::read(path, &options.columns, &Terms::default(), &model);
+    let SavedFit { model, columns, terms, .. } = match &options.fit {
+        Some(path) => SavedFit::read(path)?,
+        None => SavedFit {
+            model: options.parameters.or(covariance::simulate::Case::Medium.model())?,
+            columns: ColumnOptions::default(),
+            terms: Terms::default(),
+            mean: None,
+        },
+    };
+    let read = |path| Data::read(path, &options.columns.or(columns), &terms, &model);
     let dataset = options.data.as_deref().map(read).transpose()?.map(|data| data.dataset);
     let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
     let precision = Mode::from(options.precision);
@@ -156,10 +169,10 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
         Attempt::first_on(request, geometry::Census { rows: sites, repeats, checks_labels: true })
     };
     let first = by(options.method.map(Into::into));
-    if !options.parameters.any() {
+    if !options.parameters.any() && (options.fit.is_none() || dataset.is_none()) {
         return Ok((sites, [first.clone(), first], Difficulty::USUAL));
     }
-    let (Some(dataset), Ok(_)) = (dataset, options.parameters.all()) else {
+    let Some(dataset) = dataset.filter(|_| options.fit.is_some() || options.parameters.all().is_ok()) else {
         return Err(invalid("to plan for a point, give the dataset and all the parameters"));
     };
     let _spinner = progress::spinner("trying a few regressions");

@@ -2,6 +2,7 @@
 
 mod columns;
 mod file;
+mod new_sites;
 mod rows;
 
 use std::path::Path;
@@ -211,63 +212,6 @@ impl Data {
         );
         Columns::from_csv(&self.csv, &names).map_err(invalid)
     }
-
-    /// New sites, from a file with the same coordinates and covariates.
-    pub fn new_sites(&self, path: &Path) -> Result<(Columns, Rows), Error> {
-        self.read_sites(path, &self.columns.reading)
-    }
-
-    fn read_sites(&self, path: &Path, reading: &FileOptions) -> Result<(Columns, Rows), Error> {
-        let mut columns = [&self.axes[..], &self.beside, &self.terms].concat();
-        let wanted = columns.iter().chain(&self.effects).map(|column| &column.wanted);
-        let expected = wanted.flat_map(|it| [Some(it.name.clone()), it.clock.clone()]).flatten();
-        let file = File::open(path, &Vec::from_iter(expected), reading)?;
-        columns.extend(self.effects.clone().filter(|it| file.table.header().contains(&it.wanted.name)));
-        let request = Request { of_new_sites: true, ..request(&columns, &self.sites) };
-        let (rows, cells) = Rows::read(file, &request, self.columns.drop_missing)?;
-        rows.report.iter().for_each(|report| note(format_args!("In the new sites: {report}")));
-        let converted = converted(&columns, cells, &rows)?;
-        let sites = Columns(
-            Sent::all(&columns, &converted).iter().map(|it| (it.name.clone(), it.numbers())).collect(),
-        );
-        self.dataset.locate(&sites).map_err(|error| rows.locate(error, &columns))?;
-        Ok((sites, rows))
-    }
-
-    /// New sites from their first two coordinates. Each other column that they need has the one cell that is `set` for it.
-    pub fn sites_at(&self, coordinates: &[Vec<f64>; 2], set: &[(String, String)]) -> Result<Columns, Error> {
-        let (mut sites, mut constant) = (Columns::default(), Vec::new());
-        for column in self.axes.iter().chain(&self.beside).chain(&self.terms) {
-            match self.axes[..2]
-                .iter()
-                .position(|axis| axis.source() == column.source() && !column.is_factor())
-            {
-                Some(axis) => _ = sites.0.insert(column.names().remove(0), coordinates[axis].clone()),
-                None => constant.extend([column.source()].into_iter().chain(column.wanted.clock.as_deref())),
-            }
-        }
-        if let Some(name) = constant.iter().find(|&name| set.iter().all(|given| given.0 != *name)) {
-            let remedy = format!("give it one with --set {name}=CELL, or list the sites in a file, for --at");
-            return Err(invalid(format!("a grid has no values of `{name}`; {remedy}")));
-        }
-        constant.extend(self.effects.as_ref().map(Column::source));
-        if let Some((name, _)) = set.iter().find(|(name, _)| !constant.contains(&name.as_str())) {
-            return Err(invalid(format!("the grid needs no cell for `{name}`; drop it from --set")));
-        } else if !set.is_empty() {
-            // One site is read from a file, so that dates, labels and factors mean what they do in any other.
-            let place = (0..2)
-                .map(|axis| (self.axes[axis].source().to_owned(), format!("{:?}", coordinates[axis][0])));
-            let file =
-                one_row(place.chain(set.iter().cloned())).map_err(super::cannot("write a temporary file"))?;
-            let (first, _) = self
-                .read_sites(file.path(), &self.columns.reading.as_typed())
-                .map_err(|why| invalid(format!("in --set: {why}")))?;
-            for (name, cell) in first.0 {
-                sites.0.entry(name).or_insert_with(|| cell.repeat(coordinates[0].len()));
-            }
-        }
-        Ok(sites)
-    }
 }
 
 impl ColumnOptions {
@@ -413,12 +357,4 @@ fn parsed(csv: Bytes) -> Result<(Bytes, Dataset), DataError> {
         }
     }
     Ok((csv.clone(), Dataset::read(Arc::new(Shared(csv)))?))
-}
-
-/// A CSV file with these cells, by their columns' names.
-fn one_row(cells: impl Iterator<Item = (String, String)>) -> std::io::Result<tempfile::NamedTempFile> {
-    let (header, row): (Vec<_>, Vec<_>) = cells.unzip();
-    let mut file = csv::Writer::from_writer(tempfile::NamedTempFile::with_suffix(".csv")?);
-    [header, row].into_iter().try_for_each(|record| file.write_record(record))?;
-    file.into_inner().map_err(|error| error.into_error())
 }

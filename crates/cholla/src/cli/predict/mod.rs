@@ -1,16 +1,23 @@
 //! `cholla predict`: kriging at new sites, as one evaluation.
 
+mod geotiff;
+mod lattice;
+mod period;
 mod places;
+mod polygons;
 mod regions;
 pub mod request;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use api::{NewEvaluation, Parameters, Prediction};
+use api::{Error, NewEvaluation, Parameters, Prediction};
 use serde::Serialize;
 
+use self::geotiff::Raster;
+use self::period::Period;
 use self::places::Places;
+use self::polygons::Polygons;
 use self::regions::{Region, Regions};
 use self::request::Predictor;
 use super::destination::{Destination, Format, csv_header, rescue};
@@ -22,7 +29,7 @@ use super::{invalid, normal};
 
 #[derive(clap::Args)]
 #[group(skip)]
-#[command(allow_negative_numbers = true)]
+#[command(allow_negative_numbers = true, group = clap::ArgGroup::new("means").multiple(true))]
 pub struct Options {
     #[command(flatten)]
     given: GivenOptions,
@@ -30,9 +37,16 @@ pub struct Options {
     #[command(flatten, next_help_heading = "The prediction")]
     places: places::Options,
 
-    /// Write the coordinates, mean and variance as CSV [default: standard output, without --map, --regions or --json]
+    #[command(flatten)]
+    period: period::Options,
+
+    /// Write the coordinates, mean and variance as CSV, or as a GeoTIFF if it ends in .tif [default: standard output, without --map, --regions or --json]
     #[arg(long, short, alias = "output", value_name = "FILE")]
     out: Option<PathBuf>,
+
+    /// The system of projected coordinates, east first and in its own unit, for the GeoTIFF
+    #[arg(long, value_name = "EPSG:CODE", value_parser = geotiff::system, requires = "out")]
+    crs: Option<u16>,
 
     /// Draw the mean and its standard error as a PNG image
     #[arg(long, value_name = "FILE")]
@@ -63,15 +77,19 @@ pub struct Options {
     keep: Vec<String>,
 
     /// Average the field over the new sites that agree in this column; standard errors are from 200 draws, or --draws
-    #[arg(long, value_name = "COLUMN", conflicts_with = "grid")]
+    #[arg(long, value_name = "COLUMN", group = "means")]
     regions: Option<String>,
 
+    /// A GeoJSON file in the data's coordinates. A grid keeps to its polygons, and --regions names their property
+    #[arg(long, value_name = "FILE")]
+    polygons: Option<PathBuf>,
+
     /// Weigh those sites by this column: their population, say
-    #[arg(long, value_name = "COLUMN", requires = "regions")]
+    #[arg(long, value_name = "COLUMN", requires = "regions", conflicts_with = "grid")]
     weights: Option<String>,
 
-    /// Also predict this weighted percentile of each region's values: 90.4 is the 36th highest of 365 days
-    #[arg(long, value_name = "P", value_parser = percent, requires = "regions")]
+    /// Also predict this weighted percentile of each region's or period's values: 90.4 is the 36th highest of 365 days
+    #[arg(long, value_name = "P", value_parser = percent, requires = "means")]
     percentile: Option<f64>,
 
     /// Write the regions as CSV. Without --out or --map, the sites' own rows then stay on the cluster
@@ -121,10 +139,11 @@ type Column = (String, Vec<f64>);
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (out, map) =
-        (Destination::of(&options.out, Format::Csv)?, Destination::of(&options.map, Format::Png)?);
+        (Destination::of(&options.out, Format::CsvOrTiff)?, Destination::of(&options.map, Format::Png)?);
     let regions_out = Destination::of(&options.regions_out, Format::Csv)?;
     let Given { data, model, mean } = options.given.load()?;
-    let mut places = Places::new(&options.places, &data, mean.as_ref())?;
+    let period = Period::new(&options.period, &data)?;
+    let mut places = Places::new(&options.places, &data, mean.as_ref(), period.as_ref())?;
     if options.map.is_some() && places.axes.len() > 2 {
         return Err(invalid("a map needs sites in a plane or on the sphere; drop --map").into());
     }
@@ -132,19 +151,27 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         let remedy = "list the sites of one, or drop --map";
         return Err(invalid(format!("a map shows one time or replicate at each place; {remedy}")).into());
     }
-    let (mut kept, mut regions) = (Vec::new(), None);
-    if let Some(rows) = &places.rows {
-        kept = rows.texts(&options.keep)?;
-        let read = |labels| {
-            Regions::read((rows, &mut places.columns), labels, options.weights.as_deref(), options.percentile)
-        };
-        regions = options.regions.as_deref().map(read).transpose()?;
-    }
-    let shows_sites =
-        out.is_some() || map.is_some() || matches!(output, Output::Json) && regions_out.is_none();
-    let reduced =
-        regions.as_ref().filter(|_| !shows_sites && options.draws != Some(1)).map(|it| it.asked.clone());
+    let kept = places.rows.as_ref().map_or(Ok(Vec::new()), |rows| rows.texts(&options.keep))?;
+    let regions = options.regions(&mut places)?;
+    let raster = options.raster(out.as_ref(), &places, !kept.is_empty())?;
+    let writes_sites = out.is_some() || map.is_some();
+    let shows_sites = writes_sites || matches!(output, Output::Json) && regions_out.is_none();
+    let reduced = match (&regions, &period) {
+        (Some(_), Some(_)) if writes_sites => {
+            return Err(invalid(
+                "a period's map and its regions take a command each; drop --out and --map, or --regions",
+            )
+            .into());
+        }
+        (Some(regions), Some(_)) => Some(regions.asked.clone()),
+        (Some(regions), None) => (!shows_sites && options.draws != Some(1)).then(|| regions.asked.clone()),
+        (None, Some(_)) => Some(regions::one_for_each(&mut places.columns, options.percentile)),
+        (None, None) => None,
+    };
     let is_reduced = reduced.is_some();
+    let spread =
+        period.as_ref().map(|it| it.spread(&regions::members(places.columns.clone()))).transpose()?;
+    let sent = spread.as_ref().unwrap_or(&places.columns);
     let usual = (regions.is_some() && !is_reduced).then_some(likelihood::Regions::USUAL_DRAWS);
     let draws = options.draws.map(usize::from).or(usual);
     let seed =
@@ -164,13 +191,12 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         ..options.how.request(&model, &data, mean)
     };
     let mut predictor = Predictor::new(request, session.dataset.id.clone());
-    let outcome =
-        session.attend(&mut interrupts, async |client| predictor.at(client, &places.columns).await).await;
+    let outcome = session.attend(&mut interrupts, async |client| predictor.at(client, sent).await).await;
     predictor.finish();
     session.tidy(&outcome).await;
     let (mut all, _) = outcome?;
 
-    let columns = columns(&mut all, options.draws.filter(|_| !is_reduced).map_or(0, usize::from));
+    let mut columns = columns(&mut all, options.draws.filter(|_| !is_reduced).map_or(0, usize::from));
     let regions = match regions {
         Some(regions) if is_reduced => regions.results(&columns),
         Some(regions) => {
@@ -178,7 +204,13 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
         }
         None => Vec::new(),
     };
-    let write = |file: &mut dyn Write| write_csv(file, &places, &columns, &kept);
+    if period.is_some() && regions.is_empty() {
+        columns = of_period(columns);
+    }
+    let write = |file: &mut dyn Write| match &raster {
+        Some(raster) => raster.write(file, &columns),
+        None => write_csv(file, &places, &columns, &kept),
+    };
     let written = out.map_or(Ok(()), |out| out.write(write));
     let written = written.and(map.map_or(Ok(()), |map| map.write(|file| draw(file, &places, &all))));
     let written =
@@ -201,7 +233,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
             output::note(readable(&summary, &all, &options));
             return Ok(output::print(write).map_err(|error| rescue(error, write))?);
         }
-        (Output::Json, None, _) if !is_reduced => {
+        (Output::Json, None, _) if !is_reduced || summary.regions.is_empty() => {
             let bounds =
                 [("mean_error_bound", mean_error_bound), ("variance_error_bound", variance_error_bound)];
             let bounds = bounds.map(|(name, bound)| (name.into(), bound.into()));
@@ -216,6 +248,67 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
     output.result_after(written, &summary, |summary| readable(summary, &all, &options))?;
     Ok(())
+}
+
+impl Options {
+    /// The regions of the `places`, if any are asked for. A grid loses the points that are outside the polygons.
+    fn regions(&self, places: &mut Places) -> Result<Option<Regions>, Error> {
+        let mut labels = match (&self.polygons, &self.regions, &places.rows) {
+            (Some(_), None, Some(_)) => {
+                return Err(invalid("say which property names the polygons, with --regions"));
+            }
+            (Some(path), property, _) => Polygons::read(path, property.as_deref(), places.axes[0] == "lon")?
+                .label([0, 1].map(|axis| places.coordinates(axis)))?,
+            (None, Some(column), Some(rows)) => rows.labels(column, table::Use::Region)?,
+            (None, Some(_), None) => {
+                return Err(invalid("a grid has no columns; give --polygons for its regions"));
+            }
+            (None, None, _) => return Ok(None),
+        };
+        if places.rows.is_none() {
+            places::retain(&mut places.columns, &Vec::from_iter(labels.iter().map(Option::is_some)));
+            labels.retain(Option::is_some);
+        }
+        let Some(name) = &self.regions else { return Ok(None) };
+        match (labels.iter().filter(|label| label.is_none()).count(), labels.len()) {
+            (0, _) => {}
+            (outside, all) if outside == all => {
+                return Err(invalid(format!("no new site is in a region: the column `{name}` is empty")));
+            }
+            (outside, all) => {
+                let why =
+                    if self.polygons.is_some() { String::new() } else { format!(", as `{name}` has a gap") };
+                output::note(format_args!("{outside} of {all} new sites are in no region{why}"));
+            }
+        }
+        Regions::new(places, &labels, self.weights.as_deref(), self.percentile).map(Some)
+    }
+
+    /// The cells of the `places`, if they go to a GeoTIFF.
+    fn raster(
+        &self,
+        out: Option<&Destination>,
+        places: &Places,
+        keeps: bool,
+    ) -> Result<Option<Raster>, Error> {
+        match out.is_some_and(|out| out.is_tiff) {
+            true if keeps => Err(invalid("a GeoTIFF holds only the results; drop --keep, or write CSV")),
+            true => {
+                let bands = 2 + likelihood::Regions::MOST_COLUMNS + self.draws.map_or(0, usize::from);
+                Raster::of(places, self.crs, bands).map(Some)
+            }
+            false if self.crs.is_some() => {
+                Err(invalid("only a GeoTIFF has a system; end --out in .tif, or drop --crs"))
+            }
+            false => Ok(None),
+        }
+    }
+}
+
+/// The columns of regions that are each one place's times.
+fn of_period(columns: Vec<Column>) -> Vec<Column> {
+    let shown = columns.into_iter().filter(|(name, _)| name != "region" && name != "sites");
+    shown.map(|(name, numbers)| (name.replace("sites_", "times_"), numbers)).collect()
 }
 
 /// Those that the cluster has filled in, and then so many of the `draws`.

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use api::{Error, Mean};
 use geometry::{Columns, MAX_ROWS, longitudes};
 
+use super::period::Period;
 use crate::cli::data::{Data, Rows};
 use crate::cli::invalid;
 use crate::cli::picture::{extent, shape};
@@ -31,8 +32,8 @@ pub struct Options {
     )]
     bounds: Vec<f64>,
 
-    /// Give every point of the grid this time, replicate, height or covariate, as in day=2005-03-01,soil=clay
-    #[arg(long, value_name = "COLUMN=CELL,...", value_delimiter = ',', value_parser = assignment, conflicts_with = "at")]
+    /// Give every new site this time, replicate, height or covariate, as in day=2005-03-01,soil=clay
+    #[arg(long, value_name = "COLUMN=CELL,...", value_delimiter = ',', value_parser = assignment)]
     set: Vec<(String, String)>,
 }
 
@@ -54,12 +55,21 @@ pub struct Places {
 }
 
 impl Places {
-    pub fn new(options: &Options, data: &Data, mean: Option<&Mean>) -> Result<Self, Error> {
+    /// With a `period`, they are at its first time.
+    pub fn new(
+        options: &Options,
+        data: &Data,
+        mean: Option<&Mean>,
+        period: Option<&Period>,
+    ) -> Result<Self, Error> {
+        let mut given = data.constants(&options.set)?;
+        period.iter().try_for_each(|period| period.start(&mut given))?;
         let Some(path) = &options.at else {
-            return Self::grid(options, data, mean);
+            return Self::grid(options, data, mean, &given);
         };
-        let (columns, rows) =
-            data.new_sites(path).map_err(|error| invalid(format!("in {}: {error}", path.display())))?;
+        let (columns, rows) = data
+            .new_sites(path, &given)
+            .map_err(|error| invalid(format!("in {}: {error}", path.display())))?;
         Ok(Self {
             axes: data.dataset.axes(),
             labels: data.axis_names(),
@@ -71,9 +81,10 @@ impl Places {
 
     /// Row by row from the bottom left, with the edges included.
     fn grid(
-        Options { grid, bounds, set, .. }: &Options,
+        Options { grid, bounds, .. }: &Options,
         data: &Data,
         mean: Option<&Mean>,
+        given: &Columns,
     ) -> Result<Self, Error> {
         let (dataset, axes) = (&data.dataset, data.dataset.axes());
         let (own, is_on_sphere) = (dataset.columns(&axes).map_err(invalid)?, axes[0] == "lon");
@@ -104,13 +115,22 @@ impl Places {
             let (least, most) = extent(&own[0]);
             coordinates[0].iter_mut().for_each(|lon| *lon = longitudes::nearest(*lon, least.midpoint(most)));
         }
-        let columns = data.sites_at(&coordinates, set)?;
+        let columns = data.sites_at(&coordinates, given)?;
         dataset.locate(&columns).map_err(|error| invalid(format!("in the new sites: {error}")))?;
         Ok(Self { columns, axes, labels: data.axis_names(), spacing: Some(spacing), rows: None })
     }
 
     pub fn coordinates(&self, axis: usize) -> &[f64] {
         &self.columns.0[&self.axes[axis]]
+    }
+
+    /// What each site counts for in a region, unless the user says. A grid's cells on the sphere shrink to the poles.
+    pub fn areas(&self) -> Vec<f64> {
+        let is_uneven = self.spacing.is_some() && self.axes[0] == "lon";
+        self.coordinates(1)
+            .iter()
+            .map(|lat| if is_uneven { libm::cos(lat.to_radians()) } else { 1.0 })
+            .collect()
     }
 
     /// Whether two rows at one place in the plane differ in this column.
@@ -120,6 +140,14 @@ impl Places {
         itertools::izip!(self.coordinates(0), self.coordinates(1), &self.columns.0[name]).any(
             |(x, y, layer)| *layers.entry([x, y].map(|it| (it + 0.0).to_bits())).or_insert(layer) != layer,
         )
+    }
+}
+
+/// Keeps the rows that these flags say.
+pub fn retain(columns: &mut Columns, are_kept: &[bool]) {
+    for numbers in columns.0.values_mut() {
+        let mut are_kept = are_kept.iter();
+        numbers.retain(|_| are_kept.next() == Some(&true));
     }
 }
 

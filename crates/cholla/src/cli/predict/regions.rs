@@ -8,12 +8,11 @@ use itertools::Itertools;
 use likelihood::AtSites;
 use serde::Serialize;
 use serde::ser::SerializeMap;
-use table::Use;
 
 use super::Column;
-use crate::cli::data::Rows;
+use super::places::{self, Places};
 use crate::cli::invalid;
-use crate::cli::output::{self, figure, note};
+use crate::cli::output::{self, figure};
 
 /// The cluster's names for the columns of the regions' numbers and of the weights.
 const SENT: [&str; 2] = ["(region)", "(weight)"];
@@ -34,21 +33,17 @@ pub struct Region {
 }
 
 impl Regions {
-    /// From these `rows` of a file, to whose `sites` it adds its columns. A row with no label is in no region.
-    pub fn read(
-        (rows, sites): (&Rows, &mut Columns),
-        labels: &str,
+    /// From a label for each of the `places`, to which it adds its columns. A place with no label is in no region.
+    pub fn new(
+        places: &mut Places,
+        of_site: &[Option<String>],
         weights: Option<&str>,
         percentile: Option<f64>,
     ) -> Result<Self, Error> {
-        let mut numbers = weights.map_or(Ok(vec![1.0; sites.rows()]), |column| rows.numbers(column))?;
-        let of_site = rows.labels(labels, Use::Region)?;
-        if let outside @ 1.. = of_site.iter().filter(|name| name.is_none()).count() {
-            note(format_args!(
-                "{outside} of {} new sites are in no region, as `{labels}` has a gap",
-                of_site.len()
-            ));
-        }
+        let weighed = places.rows.as_ref().zip(weights);
+        let mut numbers =
+            weighed.map_or_else(|| Ok(places.areas()), |(rows, column)| rows.numbers(column))?;
+        let (rows, sites) = (&places.rows, &mut places.columns);
         let names = of_site.iter().flatten().unique().cloned().sorted_unstable().collect_vec();
         let (mut places, mut totals) = (vec![-1.0; of_site.len()], vec![0.0; names.len()]);
         for (site, (label, weight)) in of_site.iter().zip(&mut numbers).enumerate() {
@@ -57,7 +52,8 @@ impl Regions {
                 continue;
             };
             if weight.is_nan() || *weight < 0.0 {
-                let (row, column) = (rows.number(site), weights.unwrap_or_default());
+                let (row, column) =
+                    (rows.as_ref().map_or(site, |rows| rows.number(site)), weights.unwrap_or_default());
                 let cell = if weight.is_nan() { "a gap".into() } else { format!("\"{weight}\"") };
                 return Err(invalid(format!(
                     "row {row}, column `{column}`: {cell} is not a weight; it must be 0 or more"
@@ -70,14 +66,9 @@ impl Regions {
             return Err(invalid(format!(
                 "region {name:?} is empty, as all its weights are 0; clear its labels"
             )));
-        } else if names.is_empty() {
-            return Err(invalid(format!("no new site is in a region: the column `{labels}` is empty")));
         }
         sites.0.extend(SENT.map(String::from).into_iter().zip([places, numbers]));
-        Ok(Self {
-            names,
-            asked: api::Regions { column: SENT[0].into(), weights: Some(SENT[1].into()), percentile },
-        })
+        Ok(Self { names, asked: asked(percentile) })
     }
 
     /// Does what the cluster would have done, if it had not been asked for `all` that it has predicted at the `sites`.
@@ -115,6 +106,24 @@ impl Regions {
         };
         self.names.into_iter().enumerate().map(region).collect()
     }
+}
+
+fn asked(percentile: Option<f64>) -> api::Regions {
+    api::Regions { column: SENT[0].into(), weights: Some(SENT[1].into()), percentile }
+}
+
+/// Makes each of some `sites` a region by itself, for a period.
+pub fn one_for_each(sites: &mut Columns, percentile: Option<f64>) -> api::Regions {
+    let columns = [(0..sites.rows()).map(|site| site as f64).collect(), vec![1.0; sites.rows()]];
+    sites.0.extend(SENT.map(String::from).into_iter().zip(columns));
+    asked(percentile)
+}
+
+/// Those of the `sites` that are in some region.
+pub fn members(mut sites: Columns) -> Columns {
+    let are_inside = Vec::from_iter(sites.0[SENT[0]].iter().map(|&region| region >= 0.0));
+    places::retain(&mut sites, &are_inside);
+    sites
 }
 
 impl Region {

@@ -1,0 +1,127 @@
+//! New sites, which are read as the data was.
+
+use std::path::Path;
+
+use api::Error;
+use geometry::{Columns, TIME};
+use itertools::Itertools;
+use table::Request;
+
+use super::columns::{Column, Sent};
+use super::file::{File, FileOptions};
+use super::{Data, Rows, converted, request};
+use crate::cli::output::note;
+use crate::cli::{cannot, invalid};
+
+impl Data {
+    /// New sites, from a file with the same coordinates and covariates. It need not have those that are `given`, by
+    /// one row for all sites.
+    pub fn new_sites(&self, path: &Path, given: &Columns) -> Result<(Columns, Rows), Error> {
+        let is_open = |column: &&Column| !is_among(column, given);
+        let mut columns = Vec::from_iter(self.needed().filter(is_open).cloned());
+        let wanted = columns.iter().chain(&self.effects).map(|column| &column.wanted);
+        let expected = wanted.flat_map(|it| [Some(it.name.clone()), it.clock.clone()]).flatten();
+        let file = File::open(path, &Vec::from_iter(expected), &self.columns.reading)?;
+        let effects = self.effects.iter().filter(is_open);
+        columns.extend(effects.filter(|it| file.table.header().contains(&it.wanted.name)).cloned());
+        let request = Request { of_new_sites: true, ..request(&columns, &self.sites) };
+        let (rows, cells) = Rows::read(file, &request, self.columns.drop_missing)?;
+        rows.report.iter().for_each(|report| note(format_args!("In the new sites: {report}")));
+        let sites = with_constants(sent(&columns, &converted(&columns, cells, &rows)?), given);
+        self.dataset.locate(&sites).map_err(|error| rows.locate(error, &columns))?;
+        Ok((sites, rows))
+    }
+
+    /// New sites from their first two coordinates. Each other column that they need must be `given`.
+    pub fn sites_at(&self, coordinates: &[Vec<f64>; 2], given: &Columns) -> Result<Columns, Error> {
+        let mut sites = Columns::default();
+        for column in self.needed() {
+            if let Some(axis) = self.axis_of(column) {
+                sites.0.insert(column.names().remove(0), coordinates[axis].clone());
+            } else if !is_among(column, given) {
+                let name = column.source();
+                let remedy =
+                    format!("give it one with --set {name}=CELL, or list the sites in a file, for --at");
+                return Err(invalid(format!("a grid has no values of `{name}`; {remedy}")));
+            }
+        }
+        Ok(with_constants(sites, given))
+    }
+
+    /// One row, from the cells that are `set` by the names of the user's columns.
+    pub fn constants(&self, set: &[(String, String)]) -> Result<Columns, Error> {
+        let is_set = |column: &&Column| set.iter().any(|(name, _)| name == column.source());
+        let free = self.needed().filter(|column| self.axis_of(column).is_none());
+        let columns = Vec::from_iter(free.chain(&self.effects).filter(is_set).cloned());
+        let is_read = |name: &String| {
+            columns.iter().any(|it| it.source() == name || it.wanted.clock.as_ref() == Some(name))
+        };
+        if let Some((name, _)) = set.iter().find(|(name, _)| !is_read(name)) {
+            return Err(invalid(format!("the new sites need no cell for `{name}`; drop it from --set")));
+        } else if set.is_empty() {
+            return Ok(Columns::default());
+        }
+        self.read_cells(&columns, set).map_err(|why| invalid(format!("in --set: {why}")))
+    }
+
+    /// The cluster's names for the time, and for any covariate that is the time. None unless the model is in time.
+    pub fn time_names(&self) -> Vec<String> {
+        let Some(time) = self.time() else { return Vec::new() };
+        let trends = self.terms.iter().filter(|it| it.source() == time.source() && !it.is_factor());
+        trends.chain([time]).flat_map(Column::names).unique().collect()
+    }
+
+    /// A time as the user typed it, in the model's unit; and whether the times are dates. The model must be in time.
+    pub fn time_of(&self, text: &str) -> Result<(f64, bool), Error> {
+        let mut time = self.time().expect("the model is in time").clone();
+        time.wanted.clock = None;
+        let (cell, is_dated) = ((time.source().into(), text.into()), time.wanted.dated == Some(true));
+        Ok((self.read_cells(&[time], &[cell])?.0[TIME][0], is_dated))
+    }
+
+    fn time(&self) -> Option<&Column> {
+        self.beside.iter().find(|column| column.wanted.dated.is_some())
+    }
+
+    fn needed(&self) -> impl Iterator<Item = &Column> {
+        self.axes.iter().chain(&self.beside).chain(&self.terms)
+    }
+
+    /// Which of the first two coordinates a column is, if either.
+    fn axis_of(&self, column: &Column) -> Option<usize> {
+        self.axes[..2].iter().position(|axis| axis.source() == column.source() && !column.is_factor())
+    }
+
+    /// The cells are read from a file, so that dates, labels and factors mean what they do in any other.
+    fn read_cells(&self, columns: &[Column], cells: &[(String, String)]) -> Result<Columns, Error> {
+        let row = one_row(cells).map_err(cannot("write a temporary file"))?;
+        let (names, reading): (Vec<_>, FileOptions) =
+            (cells.iter().map(|(name, _)| name.clone()).collect(), self.columns.reading.as_typed());
+        let request = Request { sites: None, of_new_sites: true, ..request(columns, &self.sites) };
+        let (rows, cells) = Rows::read(File::open(row.path(), &names, &reading)?, &request, false)?;
+        Ok(sent(columns, &converted(columns, cells, &rows)?))
+    }
+}
+
+fn is_among(column: &Column, given: &Columns) -> bool {
+    column.names().iter().all(|name| given.0.contains_key(name))
+}
+
+fn sent(columns: &[Column], converted: &[Vec<f64>]) -> Columns {
+    Columns(Sent::all(columns, converted).iter().map(|it| (it.name.clone(), it.numbers())).collect())
+}
+
+fn with_constants(mut sites: Columns, given: &Columns) -> Columns {
+    let rows = sites.rows();
+    sites.0.extend(given.0.iter().map(|(name, cell)| (name.clone(), cell.repeat(rows))));
+    sites
+}
+
+/// A CSV file with these cells, by their columns' names. A further column keeps the separator and the header plain.
+fn one_row(cells: &[(String, String)]) -> std::io::Result<tempfile::NamedTempFile> {
+    let (header, row): (Vec<_>, Vec<_>) =
+        cells.iter().cloned().chain([("(row)".into(), "0.5".into())]).unzip();
+    let mut file = csv::Writer::from_writer(tempfile::NamedTempFile::with_suffix(".csv")?);
+    [header, row].into_iter().try_for_each(|record| file.write_record(record))?;
+    file.into_inner().map_err(|error| error.into_error())
+}

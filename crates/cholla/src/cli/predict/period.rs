@@ -1,0 +1,105 @@
+//! A period: the times at which each place is predicted, for its mean and its days over a limit.
+
+use api::Error;
+use geometry::{Columns, MAX_ROWS, TIME};
+
+use super::lattice::{Lattice, distinct};
+use crate::cli::data::Data;
+use crate::cli::invalid;
+use crate::cli::output::{count, note};
+
+/// Times that differ by less than this share of a step are one.
+const ROUNDING: f64 = 1e-6;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// Average each new site, or each region, over these times, as in 2005-01-01,2005-12-31; both ends count
+    #[arg(
+        long,
+        value_name = "FIRST,LAST",
+        allow_hyphen_values = true,
+        conflicts_with = "interval",
+        group = "means"
+    )]
+    period: Option<String>,
+
+    /// Between those times, in their unit, which for dates is a day [default: the data's own]
+    #[arg(long, requires = "period")]
+    step: Option<f64>,
+}
+
+pub struct Period {
+    /// Of the cluster's columns that hold the time.
+    names: Vec<String>,
+    times: Vec<f64>,
+}
+
+impl Period {
+    pub fn new(Options { period, step }: &Options, data: &Data) -> Result<Option<Self>, Error> {
+        let Some(period) = period else { return Ok(None) };
+        let names = data.time_names();
+        if names.is_empty() {
+            return Err(invalid(
+                "the model has no time; fit one with `--covariance network`, or drop --period",
+            ));
+        }
+        let ends =
+            period.split_once(',').ok_or_else(|| invalid("--period must be like 2005-01-01,2005-12-31"))?;
+        let read = |text| data.time_of(text).map_err(|why| invalid(format!("in --period: {why}")));
+        let ((first, _), (last, is_dated)) = (read(ends.0)?, read(ends.1)?);
+        let own = distinct(&data.dataset.columns(&[TIME.into()]).map_err(invalid)?[0]);
+        let (origin, step) = match (*step, Lattice::through(&own)) {
+            (Some(step), _) if step > 0.0 && step.is_finite() => (first, step),
+            (Some(_), _) => return Err(invalid("--step must be above 0")),
+            (None, Some(lattice)) => (lattice.first, lattice.step),
+            (None, None) => return Err(invalid("the data's times are not evenly spaced; give --step")),
+        };
+        let steps_to = |time: f64| (time - origin) / step;
+        // A last date without a time of day is that whole day.
+        let end = if is_dated && !ends.1.contains(':') {
+            steps_to(last + 1.0) - ROUNDING
+        } else {
+            steps_to(last) + ROUNDING
+        };
+        let start = (steps_to(first) - ROUNDING).ceil();
+        let steps = end.floor() - start + 1.0;
+        if !(1.0..=MAX_ROWS as f64).contains(&steps) {
+            return Err(invalid(format!(
+                "--period must hold from 1 to {MAX_ROWS} times, a step of {step} apart"
+            )));
+        }
+        let time = |nth: usize| {
+            let time = origin + (start + nth as f64) * step;
+            let next = own.get(own.partition_point(|&it| it < time - ROUNDING * step));
+            next.copied().filter(|it| (it - time).abs() <= ROUNDING * step).unwrap_or(time)
+        };
+        note(format_args!("The period has {}", count(steps as u64, "time")));
+        Ok(Some(Self { names, times: (0..steps as usize).map(time).collect() }))
+    }
+
+    /// Gives a row its first time.
+    pub fn start(&self, row: &mut Columns) -> Result<(), Error> {
+        if row.0.contains_key(TIME) {
+            return Err(invalid("--period says what the times are; drop the time from --set"));
+        }
+        row.0.extend(self.names.iter().map(|name| (name.clone(), vec![self.times[0]])));
+        Ok(())
+    }
+
+    /// Each of the `places` at every time.
+    pub fn spread(&self, places: &Columns) -> Result<Columns, Error> {
+        let (rows, times) = (places.rows(), self.times.len());
+        if rows.saturating_mul(times) > MAX_ROWS {
+            let remedy = "take fewer places, or a longer --step";
+            return Err(invalid(format!(
+                "{rows} places at {times} times are over {MAX_ROWS} new sites; {remedy}"
+            )));
+        }
+        let spread = |(name, numbers): (&String, &Vec<f64>)| match self.names.contains(name) {
+            true => (name.clone(), self.times.repeat(rows)),
+            false => (name.clone(), numbers.iter().flat_map(|&it| std::iter::repeat_n(it, times)).collect()),
+        };
+        Ok(Columns(places.0.iter().map(spread).collect()))
+    }
+}
