@@ -41,7 +41,7 @@ pub use buffer::Doubles;
 pub use cast::Cast;
 pub use dense::{Dense, Pivot};
 pub use format::as_kept;
-pub use kernels::bordered::{Bordered, Sketch, TARGET_PANELS};
+pub use kernels::bordered::{Bordered, Covariances, Sketch, TARGET_PANELS};
 pub use kernels::expansion::{Axis, Fit, Lanes, MOST_ORDER, Monomials, Polynomial};
 pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use kernels::fingerprint::{Fingerprint, fingerprint, fingerprints};
@@ -54,7 +54,7 @@ pub use kernels::quads::{
 pub use kernels::ragged::{LaneSums, Strided, add_matrix_product, multiply_both_ways};
 pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
-pub use kernels::trace::{Trace, trace_of_form, unchecked_trace_of_form};
+pub use kernels::trace::Trace;
 pub use kernels::twofold::vectorized;
 pub use kernels::update::Term;
 pub use low_rank::{Factors, Leading, Profile};

@@ -2,7 +2,6 @@
 
 use std::array::from_fn;
 
-use arrayvec::ArrayVec;
 use geometry::{Level, SIBLINGS};
 use graph::faults::{self, Place};
 use graph::{note_freed, note_kept};
@@ -12,9 +11,6 @@ use tile::{BLOCK_QUADS, Fingerprint, PANEL, QUADS_IN_PANEL, Quad, QuadId, Quads}
 use super::workspace::Workspace;
 use crate::matrix::audit::mark;
 use crate::matrix::{Extent, Matrix, Pair};
-
-/// A variable with a smaller total is blind to the sill, as far as choosing weights goes.
-const NEGLIGIBLE_TOTAL: f64 = 1e-11;
 
 /// Four variables of a cell: its smooth ones, or a third of its details.
 #[derive(Clone, Copy, Debug)]
@@ -93,8 +89,6 @@ pub(super) struct Made {
     quads: Quads,
     /// For each quad of an audited matrix, with its [`mark`].
     balances: Vec<Fingerprint>,
-    /// For each quad of a centred matrix, the index of a copy that was taken before the sill was put into it, or else its own.
-    originals: Vec<u32>,
     slots: FxHashMap<u32, u32>,
     /// By slot.
     totals: Vec<[f64; PANEL]>,
@@ -120,7 +114,6 @@ impl Made {
         let mut made = Self::default();
         made.quads.reserve(bytes);
         made.balances.reserve_exact(bytes / size_of::<Quad>());
-        made.originals.reserve_exact(bytes / size_of::<Quad>());
         made
     }
 
@@ -142,17 +135,13 @@ impl Made {
     fn forget(&mut self) {
         self.quads.clear();
         self.balances.clear();
-        self.originals.clear();
         self.slots.clear();
         self.totals.clear();
         self.known.clear();
     }
 }
 
-/// One level's matrix, by quads.
-///
-/// A regression needs covariances, so the sill is put back into a centred matrix. With polynomials for smooth variables, that
-/// changes only the smooth quads, since no detail has a total to speak of. A trace is taken [without it](Self::centred).
+/// One level's centred matrix, by quads.
 pub(super) struct Nearby<'a> {
     matrix: &'a Matrix,
     level: usize,
@@ -243,52 +232,6 @@ impl<'a> Nearby<'a> {
         self.matrix.sill
     }
 
-    /// The same quad as it was made, without the sill.
-    #[inline]
-    pub fn centred(&self, id: QuadId) -> QuadId {
-        self.made
-            .originals
-            .get(id.index())
-            .map_or(id, |&index| QuadId::new(index as usize, id.is_transposed()))
-    }
-
-    /// Whether any of a member's totals is more than rounding.
-    #[inline]
-    pub fn has_total(&self, member: Member) -> bool {
-        self.totals(member).iter().any(|total| total.abs() > NEGLIGIBLE_TOTAL)
-    }
-
-    /// Keeps new quads, and returns the first.
-    fn keep(&mut self, count: usize) -> QuadId {
-        let first = self.made.quads.keep(count);
-        if self.matrix.sill > 0.0 {
-            self.made.originals.extend((first.index() as u32..).take(count));
-        }
-        first
-    }
-
-    /// Takes note of the new quads of two cells, and puts the sill into those that need it.
-    fn adopt(&mut self, a: Member, b: Member, first: QuadId, extent: u32) {
-        let quads = if extent == Known::SMOOTH { 1 } else { QUADS_IN_PANEL as u8 };
-        let with_totals = |cell: Member| {
-            let members = (0..quads).map(|quad| Member { quad, ..cell });
-            members.filter(|&member| self.has_total(member)).collect::<ArrayVec<_, QUADS_IN_PANEL>>()
-        };
-        for (row, column) in itertools::iproduct!(with_totals(a), with_totals(b)) {
-            let (id, [rows, columns]) =
-                (first.at(row.quad.into(), column.quad.into()), [row, column].map(|it| self.totals(it)));
-            let original = self.made.quads.get(id);
-            *self.made.quads.spare() = original;
-            self.made.originals[id.index()] = self.keep(1).index() as u32;
-            if self.matrix.is_audited() {
-                self.made.balances.push(Fingerprint::default());
-            }
-            let sill = self.matrix.sill;
-            self.made.quads.set(id, from_fn(|c| from_fn(|r| original[c][r] + sill * (rows[r] * columns[c]))));
-        }
-        self.note(a, b, first, extent);
-    }
-
     /// What a quad's fingerprint lacks of that of its entries and its [`mark`].
     #[inline]
     pub fn balance(&self, id: QuadId) -> Fingerprint {
@@ -352,8 +295,8 @@ impl<'a> Nearby<'a> {
             balances.extend((0..count).map(|quad| pair.balances[quad] + mark(cells, quad, false)));
         }
         faults::expose(Place::Kept, pair.quads[..count].as_flattened_mut().as_flattened_mut());
-        let first = self.keep(count);
-        self.adopt(a, b, first, extent);
+        let first = self.made.quads.keep(count);
+        self.note(a, b, first, extent);
     }
 
     /// A mixed variable has weight in all of its block, so the pairs of cells of two blocks are made together.
@@ -371,9 +314,9 @@ impl<'a> Nearby<'a> {
                 faults::expose(Place::Kept, made.as_flattened_mut().as_flattened_mut());
             }
         }
-        let first = self.keep(N).index();
+        let first = self.made.quads.keep(N).index();
         for (nth, (a, b)) in pairs.into_iter().enumerate().filter(|(_, (a, b))| a.cell >= b.cell) {
-            self.adopt(a, b, QuadId::new(first + nth * each, false), extent);
+            self.note(a, b, QuadId::new(first + nth * each, false), extent);
         }
     }
 

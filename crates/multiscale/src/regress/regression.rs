@@ -12,8 +12,8 @@ use itertools::Itertools;
 use method::Pace;
 use problem::predictors::OfBlock;
 use tile::{
-    BLANK, Bordered, Fingerprint, PANEL, Pivot, Precision, QUAD, QUADS_IN_PANEL, QuadId, Sketch, Square,
-    TARGET_PANELS,
+    BLANK, Bordered, Covariances, Fingerprint, PANEL, Pivot, Precision, QUAD, QUADS_IN_PANEL, QuadId, Sketch,
+    Square, TARGET_PANELS,
 };
 
 use super::nearby::{Member, Nearby};
@@ -74,18 +74,31 @@ pub(crate) struct Regressor<'a> {
     pub(super) nearby: Nearby<'a>,
     level: usize,
     bordered: &'a mut Bordered,
-    /// Of the residuals, as the last call of [`Self::factor`] left them.
+    /// Of the residuals, as the last call of [`Self::sketch`] left them.
     pub(super) sketch: Sketch,
     /// The targets, and then the predictors.
     pub(super) members: Vec<Member>,
     rows: Vec<Vec<QuadId>>,
+    /// Of the members' variables.
+    totals: Vec<f64>,
+    /// What the next factor begins in. Blocks that follow each other are alike, so this is what the last one needed.
+    precision: Precision,
 }
 
 impl<'a> Regressor<'a> {
     /// For a level of the matrix.
     pub fn new(matrix: &'a Matrix, level: usize, Workspace { made, bordered }: &'a mut Workspace) -> Self {
-        let (sketch, members, rows) = Default::default();
-        Self { nearby: Nearby::new(matrix, level, made), level, bordered, sketch, members, rows }
+        let (sketch, members, rows, totals) = Default::default();
+        Self {
+            nearby: Nearby::new(matrix, level, made),
+            level,
+            bordered,
+            sketch,
+            members,
+            rows,
+            totals,
+            precision: Precision::F32,
+        }
     }
 
     /// Aims to add no more than `budget` to `|F|^2`.
@@ -93,7 +106,8 @@ impl<'a> Regressor<'a> {
         let began = Instant::now();
         self.begin(block);
         let unexplained = select(self, block, budget)?;
-        let regression = self.finish(block, budget, unexplained);
+        let weights = self.weights(budget)?;
+        let regression = self.finish(block, weights, budget, unexplained);
         self.record_pace(&regression, began.elapsed());
         Ok(regression)
     }
@@ -124,8 +138,8 @@ impl<'a> Regressor<'a> {
             let member = self.nearby.member(quad / each, (quad % each) as u8);
             self.push(member, Vec::new());
         }
-        self.factor(budget)?;
-        let regression = self.finish(block, budget, 0.0);
+        let weights = self.weights(budget)?;
+        let regression = self.finish(block, weights, budget, 0.0);
         self.record_pace(&regression, began.elapsed().mul_f64(CHOOSING));
         Ok(regression)
     }
@@ -142,17 +156,26 @@ impl<'a> Regressor<'a> {
         OfBlock::new(others.map(|(nth, &quad)| (quad, (nth * QUAD..(nth + 1) * QUAD).map(loss).sum())))
     }
 
-    /// The weights and the trace, once all predictors are in the factor.
-    fn finish(&mut self, block: usize, budget: f64, unexplained: f64) -> Regression {
+    /// Rounds the weights, and takes their trace.
+    fn finish(
+        &mut self,
+        block: usize,
+        mut weights: Vec<Square>,
+        budget: f64,
+        unexplained: f64,
+    ) -> Regression {
         // Or `U` would not be triangular, and its diagonal would say nothing of its determinant.
         let is_earlier = |member: &Member| member.quad == 0 || (member.cell as usize) < block * SIBLINGS;
         assert!(self.members[TARGETS..].iter().all(is_earlier));
         let panels = self.members.len() / QUADS_IN_PANEL;
-        let mut weights = vec![BLANK; TARGET_PANELS * panels];
-        self.bordered.weights(&mut weights);
         faults::expose(Place::Regressed, weights.as_flattened_mut().as_flattened_mut());
         let kept_in = self.round(&mut weights, ROUNDING_SHARE * budget);
-        let (mut trace, rounding) = trace::of_block(&self.nearby, &self.members, &self.rows, &weights);
+        let (mut trace, rounding) = trace::of_block(
+            (&self.nearby, self.bordered),
+            &self.members,
+            covariances(&self.nearby, &self.rows, &self.totals),
+            &weights,
+        );
         trace.fingerprint += Wrapping(strays(&weights, panels));
         let diagonal =
             || (0..TARGETS * QUAD).map(|v| weights[v / PANEL * (panels + 1)][v % PANEL][v % PANEL]);
@@ -178,6 +201,8 @@ impl<'a> Regressor<'a> {
     /// the sum of two singles.
     fn round(&self, weights: &mut [Square], allowed: f64) -> Precision {
         let variances = self.rows.iter().enumerate().flat_map(|(nth, row)| self.nearby.variances(row[nth]));
+        let variances =
+            variances.zip(&self.totals).map(|(centred, total)| centred + self.nearby.sill() * total * total);
         let (variances, rows): (Vec<_>, _) = (variances.collect(), weights.as_flattened_mut());
         tile::vectorized(
             #[inline(always)]
@@ -218,32 +243,62 @@ impl<'a> Regressor<'a> {
     /// Starts on a block, with no predictors.
     fn begin(&mut self, block: usize) {
         self.nearby.make_room();
-        self.bordered.reset(Precision::F32);
+        self.bordered.reset(self.precision);
         let targets = itertools::iproduct!(1..QUADS_IN_PANEL as u8, block * SIBLINGS..(block + 1) * SIBLINGS);
-        self.members = targets.map(|(quad, cell)| self.nearby.member(cell as u32, quad)).collect();
-        self.rows = vec![Vec::new(); TARGETS];
+        (self.members, self.rows, self.totals) = Default::default();
+        for (quad, cell) in targets {
+            let member = self.nearby.member(cell as u32, quad);
+            self.push(member, Vec::new());
+        }
     }
 
     /// Adds a predictor, with as much of its row of the matrix as is at hand.
     pub(super) fn push(&mut self, member: Member, row: Vec<QuadId>) {
         self.members.push(member);
         self.rows.push(row);
+        self.totals.extend(self.nearby.totals(member));
     }
 
-    /// Takes the new predictors into the factor, and sketches the residuals. If single precision fails, or would use
-    /// too much of the block's `budget`, the factor is made again in double.
-    pub(super) fn factor(&mut self, budget: f64) -> Result<(), Pivot> {
+    /// Takes the new predictors into the factor, and sketches the residuals.
+    pub(super) fn sketch(&mut self, budget: f64) -> Result<(), Pivot> {
+        let mut sketch = std::mem::take(&mut self.sketch);
+        let result = self.solve(budget, |bordered, matrix| {
+            bordered.sketch(matrix, &mut sketch);
+            sketch.rounding
+        });
+        self.sketch = sketch;
+        result
+    }
+
+    /// Takes any new predictors into the factor, and solves for the weights.
+    fn weights(&mut self, budget: f64) -> Result<Vec<Square>, Pivot> {
+        let mut weights = vec![BLANK; TARGET_PANELS * self.members.len() / QUADS_IN_PANEL];
+        self.solve(budget, |bordered, _| bordered.weights(&mut weights)).map(|()| weights)
+    }
+
+    /// Completes the factor, and gives it to `solve`, which returns the [rounding](Sketch::rounding). If single precision
+    /// fails, or would use too much of the block's `budget`, both are done again in double.
+    fn solve(
+        &mut self,
+        budget: f64,
+        mut solve: impl FnMut(&mut Bordered, Covariances) -> f64,
+    ) -> Result<(), Pivot> {
         for (nth, (&member, row)) in self.members.iter().zip(&mut self.rows).enumerate() {
             self.nearby.extend(member, row, &self.members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
         }
+        let matrix = covariances(&self.nearby, &self.rows, &self.totals);
         loop {
-            let extended = self.bordered.extend(self.nearby.quads(), &self.rows);
-            let sketched = extended.map(|()| self.bordered.sketch(&mut self.sketch));
-            let will_do = sketched.is_ok() && self.sketch.rounding <= ROUNDING_SHARE * budget;
-            if will_do || self.bordered.precision() == Precision::F64 {
-                return sketched;
+            let rounding = self.bordered.extend(matrix).map(|()| solve(self.bordered, matrix));
+            let single_will_do = rounding.as_ref().is_ok_and(|&rounding| rounding <= ROUNDING_SHARE * budget);
+            self.precision = if single_will_do { Precision::F32 } else { Precision::F64 };
+            if single_will_do || self.bordered.precision() == Precision::F64 {
+                return rounding.map(drop);
             }
             self.bordered.reset(Precision::F64);
         }
     }
+}
+
+fn covariances<'a>(nearby: &'a Nearby, rows: &'a [Vec<QuadId>], totals: &'a [f64]) -> Covariances<'a> {
+    Covariances { quads: nearby.quads(), rows, totals, sill: nearby.sill() }
 }

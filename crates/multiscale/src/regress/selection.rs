@@ -5,6 +5,8 @@
 //! what is still unexplained, until all of them together would explain less than the budget. The neighbours of a
 //! predictor that proves useful become candidates in turn. `journal/regressions.md` has what each constant costs.
 
+use std::array::from_fn;
+
 use geometry::{Level, SIBLINGS};
 use rustc_hash::FxHashMap;
 use tile::{Pivot, QUAD, QUADS_IN_PANEL, Quad, QuadId};
@@ -92,7 +94,7 @@ impl Selection<'_, '_> {
         // Gains are guesses. Each round shows how far to trust them.
         let (mut judged, mut expected, mut trust) = (TARGETS + SIBLINGS, 0.0, 2.0);
         loop {
-            self.regressor.factor(whole_budget)?;
+            self.regressor.sketch(whole_budget)?;
             let members = self.regressor.members.len();
             let budget = whole_budget * USUAL / members as f64;
             let gained: f64 = (judged..members).map(|nth| self.follow(nth, budget)).sum();
@@ -193,8 +195,11 @@ impl Selection<'_, '_> {
     fn propose(&mut self, cell: u32, quad: u8, by: Member) {
         let nearby = &mut self.regressor.nearby;
         let member = nearby.member(cell, quad);
-        let ids = [nearby.between(member, member), nearby.between(member, by), nearby.between(by, by)];
-        let variances = conditional_variances(ids.map(|id| nearby.quads().get(id)));
+        let variances = conditional_variances([[member, member], [member, by], [by, by]].map(|[a, b]| {
+            let (id, [rows, columns]) = (nearby.between(a, b), [a, b].map(|it| nearby.totals(it)));
+            let centred = nearby.quads().get(id);
+            from_fn(|c| from_fn(|r| centred[c][r] + nearby.sill() * (rows[r] * columns[c])))
+        }));
         let row = Vec::with_capacity(USUAL as usize);
         self.candidates.push(Candidate { member, row, variances, gain: 0.0 });
     }
@@ -206,9 +211,12 @@ impl Selection<'_, '_> {
             nearby.extend(*member, row, members);
         }
         let mut rest = &mut self.candidates[..];
-        while let Some(Candidate { row, variances, gain, .. }) = rest.split_off_first_mut() {
-            let covariances =
+        while let Some(Candidate { member, row, variances, gain }) = rest.split_off_first_mut() {
+            let mut covariances =
                 nearby.quads().times(row, &sketch.weights, rest.first().map_or(&[], |next| &next.row));
+            for (sums, total) in covariances.iter_mut().zip(nearby.totals(*member)) {
+                sums.iter_mut().zip(sketch.sills).for_each(|(sum, sill)| *sum += total * sill);
+            }
             let shares =
                 covariances.iter().zip(variances).map(|(sums, variance)| tile::dot(sums, sums) / *variance);
             *gain = 2.0 * shares.sum::<f64>();
@@ -226,7 +234,7 @@ fn place(member: Member) -> (u32, u32) {
 
 /// Of one quad given another, from the covariances of the one, of the two, and of the other.
 fn conditional_variances([own, mut across, mut given]: [Quad; 3]) -> [f64; QUAD] {
-    let mut variances: [f64; QUAD] = std::array::from_fn(|v| own[v][v]);
+    let mut variances: [f64; QUAD] = from_fn(|v| own[v][v]);
     for k in 0..QUAD {
         let (column, covariances) = (given[k], across[k]);
         let inverse = if column[k] > 0.0 { column[k].recip() } else { 0.0 };
@@ -239,7 +247,7 @@ fn conditional_variances([own, mut across, mut given]: [Quad; 3]) -> [f64; QUAD]
         }
     }
     // Less than this share is mere rounding.
-    std::array::from_fn(|v| variances[v].max(1e-12 * own[v][v].abs()).max(f64::MIN_POSITIVE))
+    from_fn(|v| variances[v].max(1e-12 * own[v][v].abs()).max(f64::MIN_POSITIVE))
 }
 
 fn whole_panels(quads: usize) -> usize {

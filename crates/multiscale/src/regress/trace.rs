@@ -5,7 +5,10 @@
 //! (Lemma 28).
 
 use check::SumRounding;
-use tile::{Fingerprint, PANEL, QUAD, QUADS_IN_PANEL, QuadId, Square, TARGET_PANELS, Trace, dot};
+use tile::{
+    Bordered, Covariances, Fingerprint, PANEL, QUAD, QUADS_IN_PANEL, QuadId, Square, TARGET_PANELS, Trace,
+    dot,
+};
 
 use super::nearby::{Member, Nearby};
 use super::regression::TARGETS;
@@ -17,22 +20,19 @@ type Columns = [f64; TARGET_PANELS * PANEL];
 
 /// The `members` are the targets, then the block's own smooth quads, and then the other predictors.
 pub(super) fn of_block(
-    nearby: &Nearby,
+    (nearby, bordered): (&Nearby, &Bordered),
     members: &[Member],
-    rows: &[Vec<QuadId>],
+    Covariances { rows, totals, sill, .. }: Covariances,
     weights: &[Square],
 ) -> (Trace, SumRounding) {
-    let centred = centred_rows(nearby, members, rows);
-    let mut trace = tile::trace_of_form(weights, nearby.quads(), &centred);
-    let (totals, sill): (Vec<_>, _) =
-        (members.iter().flat_map(|&member| nearby.totals(member)).collect(), nearby.sill());
-    let [deviations, couplings] = bounds_on_entries(nearby, &centred, &totals);
+    let mut trace = bordered.trace(weights);
+    let [deviations, couplings] = bounds_on_entries(nearby, rows, totals);
     for (nth, row) in rows.iter().enumerate() {
         let read = &row[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)];
         trace.fingerprint += read.iter().map(|&id| nearby.balance(id)).sum::<Fingerprint>();
     }
 
-    let sums = weighted(weights, &totals, |term| term);
+    let sums = weighted(weights, totals, |term| term);
     // The second sum reads the totals from the basis itself, so that a fault in their copies shows.
     let fresh: Vec<_> = members.iter().flat_map(|&member| nearby.fresh_totals(member)).collect();
     let again = weighted(weights, &fresh, |term| term);
@@ -40,7 +40,7 @@ pub(super) fn of_block(
     trace.again += sill * dot(&again, &again);
 
     let [totals, deviations, couplings] =
-        [totals, deviations, couplings].map(|it| weighted(weights, &it, f64::abs));
+        [totals, &deviations, &couplings].map(|it| weighted(weights, it, f64::abs));
     let (in_form, in_sum) =
         ((trace.roundings + 1) as f64 * ROUNDOFF, (members.len() * QUAD + sums.len() + 4) as f64 * ROUNDOFF);
     let mut rounding = SumRounding::default();
@@ -51,19 +51,6 @@ pub(super) fn of_block(
         rounding.plain += in_form * (deviation + sill.sqrt() * total).powi(2);
     }
     (trace, rounding)
-}
-
-/// The rows of the matrix without the sill.
-fn centred_rows(nearby: &Nearby, members: &[Member], rows: &[Vec<QuadId>]) -> Vec<Vec<QuadId>> {
-    let with_totals: Vec<_> = (0..members.len()).filter(|&nth| nearby.has_total(members[nth])).collect();
-    let mut rows = rows.to_vec();
-    for &nth in &with_totals {
-        let (row, length) = (&mut rows[nth], (nth + 1).next_multiple_of(QUADS_IN_PANEL));
-        for &column in with_totals.iter().take_while(|&&column| column < length) {
-            row[column] = nearby.centred(row[column]);
-        }
-    }
-    rows
 }
 
 /// Returns `s` and `g`, such that no entry of the centred matrix is larger than `s_i s_j + |m_i| g_j + g_i |m_j|`.

@@ -1,23 +1,23 @@
 //! The trace of a finished regression against another matrix than the one that it was made for.
 
-use tile::{QUADS_IN_PANEL, Square};
+use tile::{Bordered, QUADS_IN_PANEL, Square};
 
 use super::Workspace;
 use super::nearby::Nearby;
 use crate::matrix::Matrix;
 
 /// Works on the blocks of one patch, one after another.
-pub(crate) struct Tracer<'a>(Nearby<'a>);
+pub(crate) struct Tracer<'a>(Nearby<'a>, &'a mut Bordered);
 
 impl<'a> Tracer<'a> {
     /// For a level of the matrix `D`.
     pub fn new(matrix: &'a Matrix, level: usize, workspace: &'a mut Workspace) -> Self {
-        Self(Nearby::new(matrix, level, &mut workspace.made))
+        Self(Nearby::new(matrix, level, &mut workspace.made), &mut workspace.bordered)
     }
 
     /// `tr(U' D U)`, for the `quads` and `weights` of a [`Regression`](super::Regression).
     pub fn trace(&mut self, quads: &[u32], weights: &[Square]) -> f64 {
-        let (Self(nearby), each) = (self, QUADS_IN_PANEL as u32);
+        let (Self(nearby, bordered), each) = (self, QUADS_IN_PANEL as u32);
         nearby.make_room();
         let members: Vec<_> =
             quads.iter().map(|quad| nearby.member(quad / each, (quad % each) as u8)).collect();
@@ -25,6 +25,7 @@ impl<'a> Tracer<'a> {
         for (nth, (&member, row)) in members.iter().zip(&mut rows).enumerate() {
             nearby.extend(member, row, &members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
         }
-        tile::unchecked_trace_of_form(weights, nearby.quads(), &rows)
+        bordered.gather(nearby.quads(), &rows);
+        bordered.trace(weights).value
     }
 }

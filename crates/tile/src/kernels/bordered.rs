@@ -9,24 +9,56 @@
 use std::array::from_fn;
 
 use super::family::{Family, Job};
-use super::prefetch::Ahead;
+use super::prefetch::{Ahead, into_l2};
 use super::quads::{QUADS_IN_PANEL, QuadId, Quads, SKETCHES};
 use super::real::{Real, SquareOf, dot};
-use super::rows::{MOST_ROWS, Rows};
-use super::simd::Isa;
+use super::rows::{BAND, Rows, accumulate, squares_in};
+use super::simd::{Isa, Solving, Vector};
 use super::squares::multiply;
+use super::trace::{Trace, trace_of_form};
 use super::triangular::{factor, substitute};
-use crate::buffer::Scratch;
+use crate::buffer::{LINE, Scratch};
 use crate::{Aligned, BLANK, PANEL, Pivot, Precision, Square};
 
 /// The targets fill this many panels.
 pub const TARGET_PANELS: usize = 3;
 
-/// The factor of a regression.
-///
-/// The matrix is given as rows of quads: the targets' and then the predictors', each with its columns in
-/// that same order, and long enough to reach past the diagonal square. Lists of *variables* have that order too.
+/// The matrix of a regression, `A + sill m m'`. Lists of its *variables* have the targets first, and then the predictors.
+#[derive(Clone, Copy)]
+pub struct Covariances<'a> {
+    /// Where the entries of `A` are.
+    pub quads: &'a Quads,
+    /// The rows of `A`, each long enough to reach past the diagonal square.
+    pub rows: &'a [Vec<QuadId>],
+    /// `m`, by variables.
+    pub totals: &'a [f64],
+    /// The factor on `m m'`.
+    pub sill: f64,
+}
+
+impl Covariances<'_> {
+    #[inline(always)]
+    fn totals_of(&self, panel: usize) -> &[f64; PANEL] {
+        &self.totals.as_chunks().0[panel]
+    }
+
+    #[inline(always)]
+    fn add_sill(&self, [a, b]: [usize; 2], square: &mut Square) {
+        for (column, total) in square.iter_mut().zip(self.totals_of(b)) {
+            column
+                .iter_mut()
+                .zip(self.totals_of(a))
+                .for_each(|(entry, own)| *entry += self.sill * total * own);
+            // Or the compiler would take one entry of each column at a time.
+            std::hint::black_box(column);
+        }
+    }
+}
+
+/// The factor of a regression. Its memory grows with the largest that it has had.
 pub struct Bordered {
+    /// The squares of `A` on and below the diagonal, row after row. Quads lie scattered, so each is read only once.
+    lower: Scratch,
     /// In the working precision. A panel of predictors in each of the first `capacity` rows, of which the first is
     /// idle; then the targets; then what the predictors leave of the targets' covariance; then the weights being solved for.
     squares: Scratch,
@@ -49,7 +81,9 @@ pub struct Sketch {
     /// For each variable, about how much it took off the targets' log-determinant when it came after those before it.
     /// It is an overestimate where that was much, and zero for the targets and the first panel.
     pub gains: Vec<f64>,
-    /// About how much the factor's rounding leaves unexplained: the order of magnitude only.
+    /// The sill, times each sum's total.
+    pub sills: [f64; SKETCHES],
+    /// About how much the rounding of a factor in single leaves unexplained: the order of magnitude only.
     pub rounding: f64,
 }
 
@@ -57,8 +91,12 @@ impl Bordered {
     /// With room for this many panels of predictors.
     pub fn new(capacity: usize) -> Self {
         let side = capacity + TARGET_PANELS;
+        let [mut lower, mut squares] = [(); 2].map(|()| Scratch::default());
+        lower.reserve(side * (side + 1) / 2 * size_of::<Square>() + 4_096);
+        squares.reserve(squares_in(capacity, capacity) * size_of::<Square>() + 4_096);
         Self {
-            squares: Scratch::zeros::<Square>((side + 2 * TARGET_PANELS) * side),
+            lower,
+            squares,
             first: Scratch::zeros::<Square>(side),
             reciprocals: vec![[0.0; PANEL]; side],
             variances: vec![[0.0; PANEL]; side],
@@ -84,24 +122,55 @@ impl Bordered {
         self.reciprocals.as_flattened()[variable].powi(-2)
     }
 
-    /// Takes in the rows that are new since the last call: at least one panel.
-    pub fn extend(&mut self, quads: &Quads, rows: &[Vec<QuadId>]) -> Result<(), Pivot> {
-        let panels = rows.len() / QUADS_IN_PANEL - TARGET_PANELS;
-        assert!(self.panels < panels && panels <= self.capacity);
-        self.run(Extend { quads, rows, panels })?;
+    /// Takes in the rows that are new since the last call. There must be a panel of predictors in all.
+    pub fn extend(&mut self, matrix: Covariances) -> Result<(), Pivot> {
+        let panels = self.make_room(matrix.rows) - TARGET_PANELS;
+        assert!(self.panels.max(1) <= panels && panels <= self.capacity);
+        if panels == self.panels {
+            return Ok(());
+        }
+        self.squares.grow_to(squares_in(self.capacity, panels) * PANEL * PANEL * self.precision.bytes());
+        self.run(Extend { matrix, panels })?;
         self.panels = panels;
         Ok(())
     }
 
-    /// Writes the targets' rows of the inverse factor, a panel after another.
-    pub fn weights(&mut self, weights: &mut [Square]) {
+    /// Takes in a whole `A` for its [trace](Self::trace) alone, and forgets any factor.
+    pub fn gather(&mut self, quads: &Quads, rows: &[Vec<QuadId>]) {
+        self.panels = 0;
+        self.make_room(rows);
+        Family::current().run(Gather { quads, rows, lower: self.lower.entries_mut() });
+    }
+
+    /// Returns the panels of those rows.
+    fn make_room(&mut self, rows: &[Vec<QuadId>]) -> usize {
+        let panels = rows.len() / QUADS_IN_PANEL;
+        self.lower.grow_to(panels * (panels + 1) / 2 * size_of::<Square>());
+        panels
+    }
+
+    /// Writes the targets' rows of the inverse factor, a panel after another. Returns their [`Sketch::rounding`].
+    pub fn weights(&mut self, weights: &mut [Square]) -> f64 {
         assert_eq!(weights.len(), TARGET_PANELS * (TARGET_PANELS + self.panels));
-        self.run(Weights(weights));
+        self.run(Weights(weights))
     }
 
     /// Writes a sketch of the residuals, at a third of the arithmetic.
-    pub fn sketch(&mut self, sketch: &mut Sketch) {
-        self.run(sketch);
+    pub fn sketch(&mut self, matrix: Covariances, sketch: &mut Sketch) {
+        self.run(&mut *sketch);
+        sketch.sills = [0.0; SKETCHES];
+        for (Aligned(weights), total) in sketch.weights.iter().zip(matrix.totals) {
+            sketch
+                .sills
+                .iter_mut()
+                .zip(weights)
+                .for_each(|(sum, weight)| *sum += matrix.sill * total * weight);
+        }
+    }
+
+    /// The trace of `U A U'`, for any `weights`. It does not read the factor.
+    pub fn trace(&self, weights: &[Square]) -> Trace {
+        trace_of_form(weights, self.lower.entries())
     }
 
     fn run<S: Step>(&mut self, step: S) -> S::Output {
@@ -127,16 +196,18 @@ impl<S: Step, T: Real> Job for Working<'_, S, T> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> S::Output {
-        let Self(Bordered { squares, first, reciprocals, variances, capacity, panels, .. }, step, _) = self;
-        let l = Rows::new(squares.entries_mut(), *capacity + TARGET_PANELS);
-        let (first, capacity, panels) = (first.entries_mut(), *capacity, *panels);
-        step.run(Factor::<I, T> { isa, l, first, reciprocals, variances, capacity, panels })
+        let Self(Bordered { lower, squares, first, reciprocals, variances, capacity, panels, .. }, step, _) =
+            self;
+        let l = Rows::new(squares.entries_mut(), *capacity);
+        let (lower, first, capacity, panels) = (lower.entries_mut(), first.entries_mut(), *capacity, *panels);
+        step.run(Factor::<I, T> { isa, lower, l, first, reciprocals, variances, capacity, panels })
     }
 }
 
 /// A [`Bordered`], as its steps see it.
 struct Factor<'a, I, T> {
     isa: I,
+    lower: &'a mut [Square],
     l: Rows<'a, T>,
     first: &'a mut [Square],
     reciprocals: &'a mut [[f64; PANEL]],
@@ -158,11 +229,36 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
         from_fn(|t| self.capacity + nth * TARGET_PANELS + t)
     }
 
-    /// Makes the first square of a panel's row of the factor.
+    /// Reads the square of `A` between two panels, and keeps it. The factor has the targets last, so it may want the
+    /// transpose of one that is kept, and that goes into `spare`.
     #[inline(always)]
-    fn eliminate_first(&mut self, quads: &Quads, rows: &[Vec<QuadId>], panel: usize) {
+    fn gather<'s>(
+        isa: I,
+        (matrix, lower): (Covariances, &'s mut [Square]),
+        [a, b]: [usize; 2],
+        spare: &'s mut Square,
+    ) -> &'s Square {
+        let (row, column) = (a.max(b), a.min(b));
+        let kept = &mut lower[row * (row + 1) / 2 + column];
+        matrix.quads.gather::<I, false>(isa, &matrix.rows[row * QUADS_IN_PANEL..], column, kept);
+        if a >= b {
+            return kept;
+        }
+        matrix.quads.gather::<I, true>(isa, &matrix.rows[row * QUADS_IN_PANEL..], column, spare);
+        spare
+    }
+
+    /// Makes the first square of a panel's row of the factor, but for the solve.
+    #[inline(always)]
+    fn load_first(&mut self, matrix: Covariances, panel: usize, spare: &mut Square) {
+        self.first[panel] = *Self::gather(self.isa, (matrix, self.lower), [panel, TARGET_PANELS], spare);
+        matrix.add_sill([panel, TARGET_PANELS], &mut self.first[panel]);
+    }
+
+    #[inline(always)]
+    fn eliminate_first(&mut self, matrix: Covariances, panel: usize, spare: &mut Square) {
+        self.load_first(matrix, panel, spare);
         let [square, pivot] = self.first.get_disjoint_mut([panel, TARGET_PANELS]).expect("they differ");
-        quads.gather_any(self.isa, rows, [panel, TARGET_PANELS], square);
         substitute::<I, f64, true>(self.isa, square, pivot, &self.reciprocals[TARGET_PANELS]);
     }
 
@@ -170,18 +266,23 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
     #[inline(always)]
     fn load(
         &mut self,
-        (quads, rows): (&Quads, &[Vec<QuadId>]),
+        matrix: Covariances,
         [a, b]: [usize; 2],
         [i, j]: [usize; 2],
-        square: &mut Square,
+        [spare, left]: &mut [Square; 2],
     ) {
-        quads.gather_any(self.isa, rows, [a, b], square);
-        let (left, right) = (&self.first[a..=a], &self.first[b..=b]);
-        multiply::<I, true>(self.isa, (square, -1.0), left, (right, 1), &mut Ahead::default());
-        if a == b {
-            self.variances[a] = from_fn(|d| square[d][d]);
+        let given = Self::gather(self.isa, (matrix, self.lower), [a, b], spare);
+        let mut sills = *matrix.totals_of(b);
+        sills.iter_mut().for_each(|total| *total *= -matrix.sill);
+        let sides = [(&self.first[a], matrix.totals_of(a)), (&self.first[b], &sills)];
+        match I::Double::COLUMNS {
+            8 => subtract_product::<I, 8>(self.isa, given, sides, left),
+            _ => subtract_product::<I, 4>(self.isa, given, sides, left),
         }
-        for (to, from) in self.l.at(i, j).as_flattened_mut().iter_mut().zip(square.as_flattened()) {
+        if a == b {
+            self.variances[a] = from_fn(|d| left[d][d]);
+        }
+        for (to, from) in self.l.at(i, j).as_flattened_mut().iter_mut().zip(left.as_flattened()) {
             *to = T::nearest(*from).flushed();
         }
     }
@@ -190,19 +291,15 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
     /// its diagonal square is factored.
     #[inline(always)]
     fn eliminate(&mut self, rows: &[usize], from: usize, j: usize) -> Result<(), Pivot> {
-        self.l.subtract::<I, true>(self.isa, rows, (j, j), from..j);
         let (panel, is_new) = (self.panel(j), rows[0] == j);
         if is_new {
+            self.l.update::<I, true>(self.isa, &[j], j, from..j, None);
             let pivots =
                 factor(self.l.at(j, j), PANEL).map_err(|row| Pivot { index: panel * PANEL + row })?;
             self.reciprocals[panel] = pivots.map(Into::into);
         }
-        self.l.solve::<I, true>(
-            self.isa,
-            &rows[usize::from(is_new)..],
-            j,
-            &narrowed(&self.reciprocals[panel]),
-        );
+        let reciprocals = narrowed(&self.reciprocals[panel]);
+        self.l.update::<I, true>(self.isa, &rows[usize::from(is_new)..], j, from..j, Some(&reciprocals));
         Ok(())
     }
 
@@ -212,20 +309,27 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
     fn express(&mut self, rows: &[usize], mut see: impl FnMut(usize, &SquareOf<T>)) {
         let (isa, corner) = (self.isa, self.capacity..self.capacity + TARGET_PANELS);
         for j in corner.clone().rev().chain((1..self.panels).rev()) {
-            let (panel, is_target) = (self.panel(j), j >= self.capacity);
-            if !is_target {
+            let (panel, end) = (self.panel(j), if j < self.capacity { self.panels } else { corner.end });
+            if j < self.capacity {
                 rows.iter().for_each(|&row| *self.l.at(row, j) = [[T::ZERO; PANEL]; PANEL]);
+                self.l.update::<I, false>(isa, rows, j, corner.clone(), None);
+                see(panel, self.l.at(rows[0], j));
             }
-            for (is_corner, terms) in
-                [(true, corner.start.max(j + 1)..corner.end), (false, j + 1..self.panels)]
-            {
-                self.l.subtract::<I, false>(isa, rows, (j, j), terms);
-                if is_corner && !is_target {
-                    see(panel, self.l.at(rows[0], j));
-                }
-            }
-            self.l.solve::<I, false>(isa, rows, j, &narrowed(&self.reciprocals[panel]));
+            self.l.update::<I, false>(isa, rows, j, j + 1..end, Some(&narrowed(&self.reciprocals[panel])));
         }
+    }
+
+    /// Each covariance is off by about a roundoff of the two deviations. Some weights add up those errors, to this
+    /// `spread`, and the inverse magnifies them.
+    #[inline(always)]
+    fn rounding_in_single(&self, spread: impl Fn(usize) -> f64) -> f64 {
+        let (mut spread_of_all, mut magnified) = (0.0, 0.0);
+        for panel in (0..TARGET_PANELS + self.panels).filter(|&panel| panel != TARGET_PANELS) {
+            spread_of_all += spread(panel);
+            let precisions = self.reciprocals[panel].map(|it| it * it);
+            magnified += dot(&self.variances[panel], &precisions);
+        }
+        spread_of_all * magnified * f32::ROUNDOFF.powi(2)
     }
 
     /// Shows `see` the weights in a row, in double, and last those that follow for the first panel.
@@ -258,9 +362,78 @@ fn narrowed<T: Real>(doubles: &[f64; PANEL]) -> [T; PANEL] {
     narrowed
 }
 
-struct Extend<'a> {
+/// `left = given - a b' - x y'`, for the `sides` `(a, x)` and `(b, y)`, `N` columns at a time.
+#[inline(always)]
+#[allow(clippy::needless_range_loop, reason = "the indices are those of the formula")]
+fn subtract_product<I: Isa, const N: usize>(
+    _: I,
+    given: &Square,
+    [(a, x), (b, y)]: [(&Square, &[f64; PANEL]); 2],
+    left: &mut Square,
+) {
+    let lanes = I::Double::LANES;
+    for r in (0..PANEL).step_by(2 * lanes) {
+        for c in (0..PANEL).step_by(N) {
+            // SAFETY: the first argument proves the features, and both two vectors and `N` divide a panel.
+            unsafe {
+                let (mut sums, rows) = ([[I::Double::zero(); 2]; N], [r, r + lanes]);
+                for n in 0..N {
+                    for m in 0..2 {
+                        sums[n][m] = I::Double::load(x.as_ptr().add(rows[m])).mul(I::Double::splat(y[c + n]));
+                    }
+                }
+                let a = a.as_ptr().cast::<f64>().cast_mut();
+                let (a, b) = ([a.add(r), a.add(r + lanes)], b.as_ptr().cast::<f64>().add(c));
+                accumulate::<_, 2, N, true>(&mut sums, (a, 0), b, PANEL);
+                for n in 0..N {
+                    for m in 0..2 {
+                        let given = I::Double::load(given[c + n].as_ptr().add(rows[m]));
+                        sums[n][m]
+                            .mul_add(I::Double::splat(-1.0), given)
+                            .store(left[c + n].as_mut_ptr().add(rows[m]));
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Asks for the quads between two panels, and for the square that will keep them.
+#[inline(always)]
+fn prefetch((quads, rows): (&Quads, &[Vec<QuadId>]), lower: &[Square], [a, b]: [usize; 2]) {
+    quads.prefetch_any(rows, [a, b]);
+    let square = lower.as_ptr().wrapping_add(a.max(b) * (a.max(b) + 1) / 2 + a.min(b));
+    (0..size_of::<Square>() / LINE).for_each(|line| into_l2(square.wrapping_byte_add(line * LINE)));
+}
+
+struct Gather<'a> {
     quads: &'a Quads,
     rows: &'a [Vec<QuadId>],
+    lower: &'a mut [Square],
+}
+
+impl Job for Gather<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<I: Isa>(self, isa: I) {
+        let Self { quads, rows, lower } = self;
+        for a in 0..rows.len() / QUADS_IN_PANEL {
+            for b in 0..=a {
+                prefetch((quads, rows), lower, if b + 2 <= a { [a, b + 2] } else { [a + 1, b + 1 - a] });
+                quads.gather::<I, false>(
+                    isa,
+                    &rows[a * QUADS_IN_PANEL..],
+                    b,
+                    &mut lower[a * (a + 1) / 2 + b],
+                );
+            }
+        }
+    }
+}
+
+struct Extend<'a> {
+    matrix: Covariances<'a>,
     panels: usize,
 }
 
@@ -269,31 +442,38 @@ impl Step for Extend<'_> {
 
     #[inline(always)]
     fn run<I: Isa, T: Real>(self, mut f: Factor<I, T>) -> Self::Output {
-        let (Self { quads, rows, panels }, Aligned(square)) = (self, &mut Aligned(BLANK));
+        let (Self { matrix, panels }, Aligned(spare)) = (self, &mut Aligned([BLANK; 2]));
         let (targets, remainder, done) = (f.targets(0), f.targets(1), f.panels.max(1));
         if f.panels == 0 {
-            quads.gather_any(f.isa, rows, [TARGET_PANELS; 2], &mut f.first[TARGET_PANELS]);
+            f.load_first(matrix, TARGET_PANELS, &mut spare[0]);
             let failed = |row| Pivot { index: TARGET_PANELS * PANEL + row };
             f.reciprocals[TARGET_PANELS] = factor(&mut f.first[TARGET_PANELS], PANEL).map_err(failed)?;
             for (t, &row) in remainder.iter().enumerate() {
-                f.eliminate_first(quads, rows, t);
+                f.eliminate_first(matrix, t, &mut spare[0]);
                 for (s, &column) in targets[..=t].iter().enumerate() {
-                    f.load((quads, rows), [t, s], [row, column], square);
+                    f.load(matrix, [t, s], [row, column], spare);
                 }
             }
         }
-        for start in (done..panels).step_by(MOST_ROWS - TARGET_PANELS) {
-            let (end, mut band) = (panels.min(start + MOST_ROWS - TARGET_PANELS), [0; MOST_ROWS]);
-            band.iter_mut().zip((start..end).chain(targets)).for_each(|(to, row)| *to = row);
-            let band = &band[..end - start + TARGET_PANELS];
-            for i in start..end {
-                f.eliminate_first(quads, rows, TARGET_PANELS + i);
+        // Bands of new predictors, the short one first, and last the targets in the new columns.
+        let ends = (done + 1..=panels).filter(|end| (panels - end) % BAND == 0);
+        for end in ends.map(Some).chain([None]) {
+            let start = end.map_or(done, |end| end.saturating_sub(BAND).max(done));
+            let (band, columns) = match end {
+                Some(end) => (&from_fn::<_, BAND, _>(|nth| start + nth)[..end - start], 1..end),
+                None => (&targets[..], done..panels),
+            };
+            for &i in band.iter().filter(|_| end.is_some()) {
+                f.eliminate_first(matrix, TARGET_PANELS + i, &mut spare[0]);
             }
-            for j in 1..end {
-                let band = j.checked_sub(start).map_or(&band[..end - start], |above| &band[above..]);
+            for j in columns {
+                let band = &band[j.saturating_sub(band[0])..];
                 for &i in band {
-                    quads.prefetch_any(rows, [f.panel(i), f.panel(j + 1)]);
-                    f.load((quads, rows), [f.panel(i), f.panel(j)], [i, j], square);
+                    // The next square of this row, or else the first of the next band.
+                    let next =
+                        if j < i { [f.panel(i), f.panel(j + 1)] } else { [f.panel(i) + BAND, TARGET_PANELS] };
+                    prefetch((matrix.quads, matrix.rows), f.lower, next);
+                    f.load(matrix, [f.panel(i), f.panel(j)], [i, j], spare);
                 }
                 f.eliminate(band, 1, j)?;
             }
@@ -303,7 +483,7 @@ impl Step for Extend<'_> {
             for (&i, &kept) in targets[s..].iter().zip(&remainder[s..]) {
                 *f.l.at(i, j) = *f.l.at(kept, j);
             }
-            f.l.subtract::<I, true>(f.isa, &targets[s..], (j, j), done..panels);
+            f.l.update::<I, true>(f.isa, &targets[s..], j, done..panels, None);
             for (&i, &kept) in targets[s..].iter().zip(&remainder[s..]) {
                 *f.l.at(kept, j) = *f.l.at(i, j);
             }
@@ -316,10 +496,10 @@ impl Step for Extend<'_> {
 struct Weights<'a>(&'a mut [Square]);
 
 impl Step for Weights<'_> {
-    type Output = ();
+    type Output = f64;
 
     #[inline(always)]
-    fn run<I: Isa, T: Real>(self, mut f: Factor<I, T>) {
+    fn run<I: Isa, T: Real>(self, mut f: Factor<I, T>) -> f64 {
         let (targets, rows) = (f.targets(0), f.targets(2));
         for (t, &row) in rows.iter().enumerate() {
             for (s, &column) in targets.iter().enumerate() {
@@ -335,6 +515,21 @@ impl Step for Weights<'_> {
                 |panel, square| weights[panel] = *square,
             );
         }
+        f.rounding_in_single(
+            #[inline(always)]
+            |panel| {
+                let mut sums = [0.0; PANEL];
+                for weights in self.0.chunks(TARGET_PANELS + f.panels) {
+                    for (lanes, variance) in weights[panel].iter().zip(&f.variances[panel]) {
+                        sums.iter_mut()
+                            .zip(lanes)
+                            .for_each(|(sum, weight)| *sum += variance * weight * weight);
+                    }
+                    std::hint::black_box(&mut sums);
+                }
+                sums.iter().sum()
+            },
+        )
     }
 }
 
@@ -344,7 +539,7 @@ impl Step for &mut Sketch {
     /// Each residual goes, with a scrambled sign, into one of the first [`SKETCHES`] lanes and one of the others.
     #[inline(always)]
     fn run<I: Isa, T: Real>(self, mut f: Factor<I, T>) {
-        let (Sketch { weights, gains, rounding }, row) = (self, f.targets(2)[0]);
+        let (Sketch { weights, gains, rounding, .. }, row) = (self, f.targets(2)[0]);
         let variables = (TARGET_PANELS + f.panels) * PANEL;
         weights.resize(variables, Aligned([0.0; SKETCHES]));
         gains.clear();
@@ -366,23 +561,24 @@ impl Step for &mut Sketch {
                 }
             },
         );
-        // Each covariance is off by about a roundoff of the two deviations. The weights add up those errors, and
-        // the inverse magnifies them.
-        let (mut spread, mut magnified) = (0.0, 0.0);
-        let (variances, reciprocals) = (std::mem::take(&mut f.variances), f.reciprocals.to_vec());
         f.widen(
             row,
             #[inline(always)]
             |panel, square| {
-                for (v, (to, lanes)) in weights[panel * PANEL..].iter_mut().zip(square).enumerate() {
+                for (to, lanes) in weights[panel * PANEL..].iter_mut().zip(square) {
                     to.0 = lanes.as_chunks().0[0];
-                    if panel != TARGET_PANELS {
-                        spread += variances[panel][v] * dot(lanes, lanes) / 2.0;
-                        magnified += variances[panel][v] * reciprocals[panel][v].powi(2);
-                    }
                 }
             },
         );
-        *rounding = spread * magnified * T::ROUNDOFF.powi(2);
+        *rounding = f.rounding_in_single(
+            #[inline(always)]
+            |panel| {
+                let mut sums = [0.0; SKETCHES];
+                for (Aligned(lanes), variance) in weights[panel * PANEL..].iter().zip(&f.variances[panel]) {
+                    sums.iter_mut().zip(lanes).for_each(|(sum, weight)| *sum += variance * weight * weight);
+                }
+                sums.iter().sum()
+            },
+        );
     }
 }

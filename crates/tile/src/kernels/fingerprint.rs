@@ -31,14 +31,6 @@ pub(super) fn sum(numbers: &[f64]) -> Fingerprint {
     numbers.iter().map(of_one).sum()
 }
 
-/// Adds the fingerprint of each entry to its own sum, which saves adding up lanes for every quad.
-#[inline(always)]
-pub(super) fn add_by_lane(sums: &mut [Fingerprint; PANEL], quad: &Quad) {
-    for (sum, number) in sums.iter_mut().zip(quad.as_flattened()) {
-        *sum += of_one(number);
-    }
-}
-
 /// The upper half is added again at the bottom, or a wrong sign that is counted twice would overflow away.
 #[inline(always)]
 fn of_one(number: &f64) -> Fingerprint {

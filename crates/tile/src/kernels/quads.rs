@@ -147,37 +147,26 @@ impl Quads {
         Family::current().run(Times { quads: self, row, weights, next })
     }
 
-    /// The square between two panels of a matrix that is given by the `rows` of its lower half.
-    #[inline(always)]
-    pub(super) fn gather_any<I: Isa>(
-        &self,
-        isa: I,
-        rows: &[Vec<QuadId>],
-        [a, b]: [usize; 2],
-        square: &mut Square,
-    ) {
-        match a >= b {
-            true => self.gather::<I, false>(isa, &rows[a * QUADS_IN_PANEL..], b, square),
-            false => self.gather::<I, true>(isa, &rows[b * QUADS_IN_PANEL..], a, square),
-        }
-    }
-
     /// Square `j` of the panel that has these four rows of quads. It is transposed if `TRANSPOSED`.
     #[inline(always)]
-    fn gather<I: Isa, const TRANSPOSED: bool>(
+    pub(super) fn gather<I: Isa, const TRANSPOSED: bool>(
         &self,
         isa: I,
         rows: &[Vec<QuadId>],
         j: usize,
         square: &mut Square,
     ) {
-        for (r, row) in rows[..QUADS_IN_PANEL].iter().enumerate() {
-            for (c, id) in row[j * QUADS_IN_PANEL..][..QUADS_IN_PANEL].iter().enumerate() {
-                let quad = isa.transposed_if(id.is_transposed() != TRANSPOSED, self.stored(*id));
-                let (r, c) = if TRANSPOSED { (c, r) } else { (r, c) };
-                for v in 0..QUAD {
-                    square[c * QUAD + v].as_chunks_mut().0[r] = quad[v];
-                }
+        let of_row = |r: usize| &rows[r].as_chunks::<QUADS_IN_PANEL>().0[j];
+        let ids = [of_row(0), of_row(1), of_row(2), of_row(3)];
+        for (c, columns) in square.as_chunks_mut().0.iter_mut().enumerate() {
+            for half in 0..2 {
+                let id = |r: usize| if TRANSPOSED { ids[c][r].transposed() } else { ids[r][c] };
+                let (upper, lower) = (id(2 * half), id(2 * half + 1));
+                let quads = [
+                    (upper.is_transposed(), self.stored(upper)),
+                    (lower.is_transposed(), self.stored(lower)),
+                ];
+                isa.stack(quads, half, columns);
             }
         }
     }
@@ -185,9 +174,9 @@ impl Quads {
     /// Asks for the quads between two panels, if there are such.
     #[inline(always)]
     pub(super) fn prefetch_any(&self, rows: &[Vec<QuadId>], [a, b]: [usize; 2]) {
-        let j = a.min(b);
-        for row in rows.iter().skip(a.max(b) * QUADS_IN_PANEL).take(QUADS_IN_PANEL) {
-            for &id in row.get(j * QUADS_IN_PANEL..(j + 1) * QUADS_IN_PANEL).unwrap_or_default() {
+        let (first, j) = (a.max(b) * QUADS_IN_PANEL, a.min(b));
+        for row in rows.get(first..first + QUADS_IN_PANEL).into_iter().flatten() {
+            for &id in &row.as_chunks::<QUADS_IN_PANEL>().0[j] {
                 self.prefetch(id);
             }
         }

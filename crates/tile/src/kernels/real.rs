@@ -25,6 +25,8 @@ pub(super) trait Real:
     const ZERO: Self;
     const ONE: Self;
     const ROUNDOFF: f64;
+    /// Anything smaller is [flushed](Self::flushed).
+    const FLOOR: Self;
 
     /// The nearest to a double.
     fn nearest(double: f64) -> Self;
@@ -40,6 +42,7 @@ macro_rules! real {
             const ZERO: Self = 0.0;
             const ONE: Self = 1.0;
             const ROUNDOFF: f64 = Self::EPSILON as f64 / 2.0;
+            const FLOOR: Self = $floor as Self;
 
             #[inline(always)]
             fn nearest(double: f64) -> Self {
@@ -48,7 +51,7 @@ macro_rules! real {
 
             #[inline(always)]
             fn flushed(self) -> Self {
-                if self.abs() < $floor as Self { 0.0 } else { self }
+                if self.abs() < Self::FLOOR { 0.0 } else { self }
             }
 
             #[inline(always)]

@@ -1,7 +1,7 @@
 //! The little that the kernels ask of an instruction set, and a portable way to do it.
 
 use crate::format::{from_f16, to_f16};
-use crate::{PANEL, Quad};
+use crate::{PANEL, QUAD, Quad};
 
 /// A register of sums, or of operands.
 ///
@@ -31,6 +31,8 @@ pub(super) trait AddTo<T>: Vector {
 pub(super) trait Solving: Vector {
     unsafe fn store(self, to: *mut Self::Word);
     unsafe fn mul(self, b: Self) -> Self;
+    /// Zero in each lane that is smaller in size than `floor`.
+    unsafe fn zero_below(self, floor: Self::Word) -> Self;
 }
 
 /// An instruction set. A value proves that the CPU has it.
@@ -46,6 +48,17 @@ pub(super) trait Isa: Copy {
     fn add_multiple(self, sum: [f64; 4], four: [f64; 4], factor: f64) -> [f64; 4];
     /// Without a branch, since the flag follows no pattern.
     fn transposed_if(self, flag: bool, quad: &Quad) -> Quad;
+
+    /// Writes two quads, each [transposed if](Self::transposed_if) its flag is set, one above the other into the upper or
+    /// the lower `half` of four columns.
+    #[inline(always)]
+    fn stack(self, quads: [(bool, &Quad); 2], half: usize, columns: &mut [[f64; PANEL]; QUAD]) {
+        for (nth, (flag, quad)) in quads.into_iter().enumerate() {
+            for (column, entries) in columns.iter_mut().zip(self.transposed_if(flag, quad)) {
+                column.as_chunks_mut().0[2 * half + nth] = entries;
+            }
+        }
+    }
 }
 
 /// Plain arrays, which the compiler maps to 128-bit registers. Products are rounded before they are added.
@@ -123,8 +136,9 @@ where
     }
 }
 
-impl<T: Copy + std::ops::Mul<Output = T>, const N: usize> Solving for [T; N]
+impl<T, const N: usize> Solving for [T; N]
 where
+    T: Copy + Default + PartialOrd + std::ops::Mul<Output = T> + std::ops::Neg<Output = T>,
     Self: Vector<Word = T>,
 {
     #[inline(always)]
@@ -136,5 +150,10 @@ where
     #[inline(always)]
     unsafe fn mul(self, b: Self) -> Self {
         std::array::from_fn(|i| self[i] * b[i])
+    }
+
+    #[inline(always)]
+    unsafe fn zero_below(self, floor: T) -> Self {
+        std::array::from_fn(|i| if -floor < self[i] && self[i] < floor { T::default() } else { self[i] })
     }
 }

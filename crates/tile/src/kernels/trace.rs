@@ -1,22 +1,21 @@
-//! The trace of a quadratic form in a matrix of quads, in double.
+//! The trace of a quadratic form in a symmetric matrix, in double.
 
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
-use super::quads::{QUAD, QUADS_IN_PANEL, QuadId, Quads};
 use super::real::folded;
-use super::simd::{AddTo, Isa, Solving, Vector};
-use super::unroll;
-use crate::{Aligned, BLANK, PANEL, Square, TARGET_PANELS};
+use super::rows::accumulate;
+use super::simd::{Isa, Solving, Vector};
+use crate::{Aligned, PANEL, Square, TARGET_PANELS};
 
-/// The quads of a row that are multiplied at once. Their columns of `U` stay in the first cache for the next three rows.
-const RUN: usize = 16;
+/// The panels of columns that are multiplied at once. Their part of `U` stays in the first cache for all the rows below.
+const RUN: usize = 4;
 
 /// The trace of `U A U'`, and what vouches for it.
 pub struct Trace {
     /// The trace.
     pub value: f64,
     /// The same but for rounding, added up in another order. It also takes on whatever the products miss of their
-    /// checksums, times the most that this could move the trace. So no one fault spoils both alike.
+    /// checksum, which is at least what a wrong one has moved the trace by. So no one fault spoils both alike.
     pub again: f64,
     /// The most roundings that a term of the trace has gone through.
     pub roundings: usize,
@@ -24,228 +23,182 @@ pub struct Trace {
     pub fingerprint: Fingerprint,
 }
 
-/// For the [`TARGET_PANELS`] of `U` one after another, and an `A` given as for [`Bordered`](crate::Bordered).
-pub fn trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> Trace {
-    Family::current().run(Checked(Form::new(u, quads, rows)))
-}
-
-/// The [value](Trace::value) alone, but for rounding.
-pub fn unchecked_trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> f64 {
-    Family::current().run(Form::new(u, quads, rows))
+/// For the [`TARGET_PANELS`] of `U` one after another, and the `lower` squares of `A`, row after row.
+pub(super) fn trace_of_form(u: &[Square], lower: &[Square]) -> Trace {
+    let panels = u.len() / TARGET_PANELS;
+    let u = std::array::from_fn(|t| u[t * panels..][..panels].as_flattened());
+    Family::current().run(Form { u, lower: &lower[..panels * (panels + 1) / 2] })
 }
 
 type Lanes = [f64; PANEL];
 
 /// The lower half of `A`, with its diagonal squares halved, gives half of the trace.
-#[derive(Clone, Copy)]
 struct Form<'a> {
     /// For each panel, by variables.
     u: [&'a [Lanes]; TARGET_PANELS],
-    quads: &'a Quads,
-    rows: &'a [Vec<QuadId>],
+    lower: &'a [Square],
 }
 
-impl<'a> Form<'a> {
-    fn new(u: &'a [Square], quads: &'a Quads, rows: &'a [Vec<QuadId>]) -> Self {
-        let panels = rows.len() / QUADS_IN_PANEL;
-        assert_eq!(u.len(), TARGET_PANELS * panels);
-        Self { u: std::array::from_fn(|t| u[t * panels..][..panels].as_flattened()), quads, rows }
-    }
+/// Sums over some entries of `P = U A`, by lane. Let `z` have the largest weight of each variable, and `w` their sum.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Sums {
+    /// Of their products with those of `U`.
+    value: Lanes,
+    again: Lanes,
+    /// `1' P z`, and its checksum `w' A z`, after Huang and Abraham.
+    weighed: Lanes,
+    checksum: Lanes,
+}
 
-    /// `U` times panel `i` of that half. Then shows `see` each run of quads that it has read, with the place of their
-    /// row in the panel, their first column, and their share.
+impl Sums {
     #[inline(always)]
-    fn product<I: Isa>(
-        self,
-        isa: I,
-        i: usize,
-        mut see: impl FnMut(&[QuadId], usize, usize, f64),
-    ) -> Aligned<[Square; TARGET_PANELS]> {
-        let (mut products, diagonal) = (Aligned([BLANK; TARGET_PANELS]), i * QUADS_IN_PANEL);
-        let mut first = 0;
-        while first <= diagonal {
-            let (end, share) = match first < diagonal {
-                true => (diagonal.min(first + RUN), 1.0),
-                false => (diagonal + QUADS_IN_PANEL, 0.5),
-            };
-            for r in 0..QUADS_IN_PANEL {
-                let run = &self.rows[diagonal + r][first..end];
-                let next = self.rows.get(diagonal + QUADS_IN_PANEL + r).map_or(run, |next| &next[first..]);
-                match I::Double::COLUMNS {
-                    8 => self.add_run::<I, 2>(isa, [run, next], (r, first, share), &mut products.0),
-                    _ => self.add_run::<I, 1>(isa, [run, next], (r, first, share), &mut products.0),
-                }
-                see(run, r, first, share);
-            }
-            first = end;
-        }
-        for next in self.rows.iter().skip(diagonal + QUADS_IN_PANEL).take(QUADS_IN_PANEL) {
-            next[first..][..QUADS_IN_PANEL].iter().for_each(|&id| self.quads.prefetch(id));
-        }
-        products
-    }
-
-    /// Multiplies straight from the stored quads, with `N` vectors of each panel of `U` at a time. The same run of the
-    /// `next` panel is fetched meanwhile.
-    #[inline(always)]
-    #[allow(clippy::needless_range_loop, reason = "the indices are those of the formula")]
-    fn add_run<I: Isa, const N: usize>(
-        self,
-        _: I,
-        [run, next]: [&[QuadId]; 2],
-        (r, first, share): (usize, usize, f64),
-        products: &mut [Square; TARGET_PANELS],
-    ) {
-        let (lanes, mut u) = (I::Double::LANES, [std::ptr::null::<f64>(); TARGET_PANELS]);
-        for t in 0..TARGET_PANELS {
-            u[t] = self.u[t][first * QUAD..][..run.len() * QUAD].as_ptr().cast();
-        }
-        for lane in (0..PANEL).step_by(N * lanes) {
-            // SAFETY: the argument proves the features, and `N` vectors divide a panel. Each panel of `u` has four
-            // columns for each quad of the run, and no entry of a quad is past the sixteenth.
-            unsafe {
-                let mut sums = [[[I::Double::zero(); N]; TARGET_PANELS]; QUAD];
-                for (nth, (&id, &next)) in run.iter().zip(next).enumerate() {
-                    if lane == 0 {
-                        self.quads.prefetch(next);
-                    }
-                    let quad = self.quads.stored(id).as_flattened().as_ptr();
-                    let (down, across) = id.strides();
-                    unroll!(c in [0 1 2 3] {
-                        let mut columns = [[I::Double::zero(); N]; TARGET_PANELS];
-                        for t in 0..TARGET_PANELS {
-                            for n in 0..N {
-                                columns[t][n] = I::Double::load(u[t].add((nth * QUAD + c) * PANEL + lane + n * lanes));
-                            }
-                        }
-                        for v in 0..QUAD {
-                            let entry = I::Double::splat(*quad.add(v * down + c * across));
-                            for t in 0..TARGET_PANELS {
-                                for n in 0..N {
-                                    sums[v][t][n] = columns[t][n].mul_add(entry, sums[v][t][n]);
-                                }
-                            }
-                        }
-                    });
-                }
-                for v in 0..QUAD {
-                    for t in 0..TARGET_PANELS {
-                        for n in 0..N {
-                            sums[v][t][n]
-                                .add_to(products[t][r * QUAD + v].as_mut_ptr().add(lane + n * lanes), share);
-                        }
-                    }
-                }
-            }
-        }
+    fn add(&mut self, other: &Self, share: f64) {
+        add_scaled(&mut self.value, &other.value, share);
+        add_scaled(&mut self.again, &other.again, share);
+        add_scaled(&mut self.weighed, &other.weighed, share);
+        add_scaled(&mut self.checksum, &other.checksum, share);
     }
 }
 
 impl Job for Form<'_> {
-    type Output = f64;
-
-    #[inline(always)]
-    fn run<I: Isa>(self, isa: I) -> f64 {
-        let mut by_lane = [0.0; PANEL];
-        for i in 0..self.rows.len() / QUADS_IN_PANEL {
-            let Aligned(products) = &self.product(isa, i, |_, _, _, _| {});
-            for (product, u) in products.iter().zip(self.u) {
-                add_products_by_lane(isa, &mut by_lane, product, &u[i * PANEL..]);
-            }
-        }
-        2.0 * by_lane.iter().sum::<f64>()
-    }
-}
-
-struct Checked<'a>(Form<'a>);
-
-impl Job for Checked<'_> {
     type Output = Trace;
 
-    /// The checksums are those of Huang and Abraham: the rows of `U A` must add up to the sum of those of `U`, times `A`.
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Trace {
-        let Self(form @ Form { u, quads, rows }) = self;
-        let (panels, mut fingerprints) = (rows.len() / QUADS_IN_PANEL, [Fingerprint::default(); PANEL]);
-        let (mut by_lane, mut again) = ([0.0; PANEL], 0.0);
-        let mut totals = vec![0.0; panels * PANEL];
-        for (v, total) in totals.iter_mut().enumerate() {
-            let mut lanes = [0.0; PANEL];
-            for u in u {
-                add_scaled(&mut lanes, &u[v], 1.0);
+        let panels = self.u[0].len() / PANEL;
+        let (mut totals, mut largest) = (vec![0.0; panels * PANEL], vec![0.0; panels * PANEL]);
+        for (v, (total, largest)) in totals.iter_mut().zip(&mut largest).enumerate() {
+            let [a, b, c] = [&self.u[0][v], &self.u[1][v], &self.u[2][v]];
+            let Aligned([sums, sizes]) = &mut Aligned([[0.0; PANEL]; 2]);
+            for lane in 0..PANEL {
+                sums[lane] = a[lane] + b[lane] + c[lane];
+                sizes[lane] = larger(larger(a[lane].abs(), b[lane].abs()), c[lane].abs());
             }
-            *total = folded(std::hint::black_box(lanes), |a, b| a + b);
+            // Or the compiler would take one lane of many variables at a time.
+            let (sums, sizes) = std::hint::black_box((sums, sizes));
+            (*total, *largest) = (folded(*sums, |a, b| a + b), folded(*sizes, larger));
         }
-        for i in 0..panels {
-            let mut checksums = [[0.0; QUAD]; QUADS_IN_PANEL];
-            let Aligned(products) = &form.product(
-                isa,
-                i,
-                #[inline(always)]
-                |run, r, first, share| {
-                    let mut sums = [[0.0; QUAD]; QUAD];
-                    for (&id, totals) in run.iter().zip(&totals.as_chunks::<QUAD>().0[first..]) {
-                        let stored = quads.stored(id);
-                        fingerprint::add_by_lane(&mut fingerprints, stored);
-                        let quad = isa.transposed_if(id.is_transposed(), stored);
-                        for c in 0..QUAD {
-                            sums[c] = isa.add_multiple(sums[c], quad[c], totals[c]);
-                        }
+        let (mut all, mut fingerprint) = (Sums::default(), Fingerprint::default());
+        for first in (0..panels).step_by(RUN) {
+            let mut of_run = Sums::default();
+            for i in first..panels {
+                let (row, largest) = (&self.lower[i * (i + 1) / 2..], &largest.as_chunks().0[i]);
+                let is_diagonal = i < first + RUN;
+                let parts = [(first..i.min(first + RUN), 1.0), (i..i + usize::from(is_diagonal), 0.5)];
+                for (run, share) in parts.into_iter().filter(|(run, _)| !run.is_empty()) {
+                    let (start, columns) = (run.start * PANEL, row[run].as_flattened());
+                    let mut sums = Sums::default();
+                    fingerprint += fingerprint::sum(columns.as_flattened());
+                    add_checksum(isa, columns, &totals[start..], largest, &mut sums.checksum);
+                    match I::Double::COLUMNS {
+                        8 => self.multiply::<I, 8>(isa, columns, [i * PANEL, start], largest, &mut sums),
+                        _ => self.multiply::<I, 4>(isa, columns, [i * PANEL, start], largest, &mut sums),
                     }
-                    for sum in sums {
-                        checksums[r] = isa.add_multiple(checksums[r], sum, share);
-                    }
-                },
-            );
-            let Aligned([sums, dots, sizes]) = &mut Aligned([BLANK; 3]);
-            let mut of_panel = [0.0; PANEL];
-            for (product, u) in products.iter().zip(u) {
-                for (v, (product, u)) in product.iter().zip(&u[i * PANEL..]).enumerate() {
-                    for lane in 0..PANEL {
-                        of_panel[lane] += product[lane] * u[lane];
-                    }
-                    // Or the compiler would share the loads and the products between the two sums.
-                    let (product, u) = std::hint::black_box((product, u));
-                    for lane in 0..PANEL {
-                        sums[v][lane] += product[lane];
-                        dots[v][lane] += product[lane] * u[lane];
-                        sizes[v][lane] = larger(sizes[v][lane], u[lane].abs());
-                    }
+                    of_run.add(&sums, share);
                 }
             }
-            add_scaled(&mut by_lane, &of_panel, 1.0);
-            for (v, checksum) in checksums.as_flattened().iter().enumerate() {
-                let missed = (checksum - folded(sums[v], |a, b| a + b)).abs();
-                again += folded(dots[v], |a, b| a + b) + 2.0 * missed * folded(sizes[v], larger);
-            }
+            all.add(&of_run, 1.0);
         }
-        // A term is rounded in its run, among the runs, among the panels of rows, and within one of those and among the lanes.
-        let in_run = (RUN * QUAD).min(PANEL * panels);
-        let runs = (panels * QUADS_IN_PANEL).div_ceil(RUN) + 1;
-        let roundings = in_run + runs + panels + PANEL * (TARGET_PANELS + 2);
-        let fingerprint = fingerprints.iter().sum();
-        Trace { value: 2.0 * by_lane.iter().sum::<f64>(), again: 2.0 * again, roundings, fingerprint }
+        let [value, again, weighed, checksum] =
+            [all.value, all.again, all.weighed, all.checksum].map(|lanes| 2.0 * folded(lanes, |a, b| a + b));
+        // A term is rounded in its run, within its panel of rows, among those panels, among the runs, and among the lanes.
+        let roundings =
+            RUN.min(panels) * PANEL + (PANEL + 4 * TARGET_PANELS) + (panels + RUN) + panels.div_ceil(RUN) + 4;
+        Trace { value, again: again + 2.0 * (weighed - checksum).abs(), roundings, fingerprint }
     }
 }
 
-/// Adds up the products of each column of a square with one of `columns`.
+impl Form<'_> {
+    /// Adds the sums over some `columns` of a panel of `A`, whose first entry is at `[row, column]`, `N` rows at a time.
+    #[inline(always)]
+    #[allow(clippy::needless_range_loop, reason = "the indices are those of the formula")]
+    fn multiply<I: Isa, const N: usize>(
+        &self,
+        _: I,
+        columns: &[Lanes],
+        [row, column]: [usize; 2],
+        largest: &Lanes,
+        all: &mut Sums,
+    ) {
+        assert!(row + PANEL <= self.u[0].len() && column + columns.len() <= self.u[0].len());
+        for lane in (0..PANEL).step_by(I::Double::LANES) {
+            let mut u = [std::ptr::null_mut::<f64>(); TARGET_PANELS];
+            for t in 0..TARGET_PANELS {
+                u[t] = self.u[t].as_ptr().cast::<f64>().cast_mut().wrapping_add(lane);
+            }
+            for first in (0..PANEL).step_by(N) {
+                // SAFETY: the argument proves the features, a vector divides a panel, and the panels of `u` are equally long.
+                unsafe {
+                    let mut products = [[I::Double::zero(); TARGET_PANELS]; N];
+                    let a = columns.as_ptr().cast::<f64>().add(first);
+                    accumulate::<_, TARGET_PANELS, N, true>(&mut products, (u, column), a, columns.len());
+                    let weights =
+                        |u: [*mut f64; TARGET_PANELS], n, t: usize| u[t].add((row + first + n) * PANEL);
+                    // The second sum's pointers are hidden from the compiler, or it would share their loads.
+                    for (sums, u, is_reversed) in
+                        [(&mut all.value, u, false), (&mut all.again, std::hint::black_box(u), true)]
+                    {
+                        let mut dots = [I::Double::zero(); TARGET_PANELS];
+                        for step in 0..N {
+                            let n = if is_reversed { N - 1 - step } else { step };
+                            for t in 0..TARGET_PANELS {
+                                dots[t] = products[n][t].mul_add(I::Double::load(weights(u, n, t)), dots[t]);
+                            }
+                        }
+                        add_all(&dots, sums.as_mut_ptr().add(lane));
+                    }
+                    let mut weighed = [I::Double::zero(); TARGET_PANELS];
+                    for n in 0..N {
+                        for t in 0..TARGET_PANELS {
+                            weighed[t] =
+                                products[n][t].mul_add(I::Double::splat(largest[first + n]), weighed[t]);
+                        }
+                    }
+                    add_all(&weighed, all.weighed.as_mut_ptr().add(lane));
+                }
+            }
+        }
+    }
+}
+
+/// Adds some columns' part of the checksum.
 #[inline(always)]
-fn add_products_by_lane<I: Isa>(_: I, sums: &mut Lanes, square: &Square, columns: &[Lanes]) {
+fn add_checksum<I: Isa>(_: I, columns: &[Lanes], totals: &[f64], largest: &Lanes, checksum: &mut Lanes) {
     for lane in (0..PANEL).step_by(I::Double::LANES) {
         // SAFETY: the first argument proves the features, and a vector divides a panel.
         unsafe {
-            let mut sum = I::Double::load(sums.as_ptr().add(lane));
-            for (a, b) in square.iter().zip(columns) {
-                sum =
-                    I::Double::load(a.as_ptr().add(lane)).mul_add(I::Double::load(b.as_ptr().add(lane)), sum);
+            let mut sums = [I::Double::zero(); 4];
+            for (columns, totals) in columns.as_chunks::<4>().0.iter().zip(totals.as_chunks::<4>().0) {
+                for k in 0..4 {
+                    sums[k] = I::Double::load(columns[k].as_ptr().add(lane))
+                        .mul_add(I::Double::splat(totals[k]), sums[k]);
+                }
             }
-            sum.store(sums.as_mut_ptr().add(lane));
+            for sum in &mut sums {
+                *sum = sum.mul(I::Double::load(largest.as_ptr().add(lane)));
+            }
+            add_all(&sums, checksum.as_mut_ptr().add(lane));
         }
     }
 }
 
+/// # Safety
+/// The CPU has the features of `V`, and there is a vector's room at `sums`.
 #[inline(always)]
-fn add_scaled(sums: &mut [f64; PANEL], lanes: &[f64; PANEL], factor: f64) {
+unsafe fn add_all<V: Solving<Word = f64>>(terms: &[V], sums: *mut f64) {
+    // SAFETY: as the caller vouches.
+    unsafe {
+        let mut sum = V::load(sums);
+        for term in terms {
+            sum = term.mul_add(V::splat(1.0), sum);
+        }
+        sum.store(sums);
+    }
+}
+
+#[inline(always)]
+fn add_scaled(sums: &mut Lanes, lanes: &Lanes, factor: f64) {
     for lane in 0..PANEL {
         sums[lane] += lanes[lane] * factor;
     }

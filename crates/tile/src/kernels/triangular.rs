@@ -173,11 +173,14 @@ pub(super) fn factor<T: Real>(square: &mut SquareOf<T>, order: usize) -> Result<
             *entry = if r == k { root } else { below };
         }
         square[k] = column;
-        for (later, multiplier) in square[k + 1..order].iter_mut().zip(&column[k + 1..]) {
-            for (entry, factor) in later.iter_mut().zip(column) {
-                *entry = *entry - factor * *multiplier;
+        // Unrolled, or the compiler would take one entry of each column at a time.
+        unroll!(later in [1 2 3 4 5 6 7 8 9 10 11 12 13 14 15] {
+            if k < later && later < order {
+                for (entry, factor) in square[later].iter_mut().zip(column) {
+                    *entry = *entry - factor * column[later];
+                }
             }
-        }
+        });
     }
     square[order..].fill([T::ZERO; PANEL]);
     Ok(reciprocals)

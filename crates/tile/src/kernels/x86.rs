@@ -5,7 +5,7 @@ use std::mem::transmute;
 
 use super::family::Job;
 use super::simd::{AddTo, Isa, Solving, Vector};
-use crate::{PANEL, Quad};
+use crate::{Aligned, PANEL, QUAD, Quad};
 
 const TO_NEAREST: i32 = _MM_FROUND_TO_NEAREST_INT;
 
@@ -105,6 +105,35 @@ impl Isa for Avx512 {
     }
 
     #[inline(always)]
+    fn stack(self, quads: [(bool, &Quad); 2], half: usize, columns: &mut [[f64; PANEL]; QUAD]) {
+        static ORDERS: Aligned<[[i64; PANEL]; 2]> = Aligned([
+            [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15],
+            [0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15],
+        ]);
+        // SAFETY: `self` proves AVX-512. A quad, an order and a column are each two vectors long.
+        unsafe {
+            let mut pairs = [[_mm512_setzero_pd(); 2]; 2];
+            for (pairs, (flag, quad)) in pairs.iter_mut().zip(quads) {
+                let (entries, order) = (quad.as_ptr().cast::<f64>(), ORDERS.0[usize::from(flag)].as_ptr());
+                let (low, high) = (_mm512_loadu_pd(entries), _mm512_loadu_pd(entries.add(8)));
+                pairs[0] = _mm512_permutex2var_pd(low, _mm512_loadu_epi64(order), high);
+                pairs[1] = _mm512_permutex2var_pd(low, _mm512_loadu_epi64(order.add(8)), high);
+            }
+            for (k, [even, odd]) in columns.as_chunks_mut().0.iter_mut().enumerate() {
+                let (upper, lower) = (pairs[0][k], pairs[1][k]);
+                _mm512_storeu_pd(
+                    even[8 * half..][..8].as_mut_ptr(),
+                    _mm512_shuffle_f64x2::<0x44>(upper, lower),
+                );
+                _mm512_storeu_pd(
+                    odd[8 * half..][..8].as_mut_ptr(),
+                    _mm512_shuffle_f64x2::<0xee>(upper, lower),
+                );
+            }
+        }
+    }
+
+    #[inline(always)]
     fn widen_f16(self, halves: &[u16; PANEL]) -> [f32; PANEL] {
         // SAFETY: `self` proves AVX-512, and any 64 bytes are 16 singles.
         unsafe { transmute::<__m512, [f32; PANEL]>(_mm512_cvtph_ps(bytemuck::cast(*halves))) }
@@ -147,6 +176,17 @@ macro_rules! vector {
             methods! {
                 fn store(self, to: *mut $word) { $store(to, self) }
                 fn mul(self, b: Self) -> Self { $mul(self, b) }
+            }
+
+            #[inline(always)]
+            unsafe fn zero_below(self, floor: $word) -> Self {
+                // SAFETY: a register is its lanes, and any bits will do for both.
+                let mut lanes = unsafe { transmute::<Self, [$word; Self::LANES]>(self) };
+                for lane in &mut lanes {
+                    *lane = if lane.abs() < floor { 0.0 } else { *lane };
+                }
+                // SAFETY: likewise.
+                unsafe { transmute::<[$word; Self::LANES], Self>(lanes) }
             }
         }
 
@@ -202,6 +242,11 @@ impl Solving for Fused {
     #[inline(always)]
     unsafe fn mul(self, b: Self) -> Self {
         Self(self.0 * b.0)
+    }
+
+    #[inline(always)]
+    unsafe fn zero_below(self, floor: f64) -> Self {
+        Self(if self.0.abs() < floor { 0.0 } else { self.0 })
     }
 
     methods! {

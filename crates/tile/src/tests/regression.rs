@@ -4,8 +4,8 @@ use std::array::from_fn;
 
 use super::*;
 use crate::{
-    Aligned, BLANK, BLOCK_QUADS, BlockBasis, Bordered, Mixing, PANEL, QUAD, Quad, QuadId, Quads, SKETCHES,
-    Sketch, Square, TARGET_PANELS,
+    Aligned, BLANK, BLOCK_QUADS, BlockBasis, Bordered, Covariances, Mixing, PANEL, QUAD, Quad, QuadId, Quads,
+    SKETCHES, Sketch, Square, TARGET_PANELS,
 };
 
 fn squares(count: usize, seed: usize) -> Vec<Square> {
@@ -200,10 +200,14 @@ fn the_trace_of_a_form_matches_plain_sums() {
             let form = |t| {
                 pairs(whole.rows()).map(|(r, c)| entry(&u, t, r) * whole.get(r, c) * entry(&u, t, c)).sum()
             };
-            let trace = crate::trace_of_form(&u, &quads, &rows);
+            let mut bordered = Bordered::new(9);
+            bordered.gather(&quads, &rows);
+            let trace = bordered.trace(&u);
             assert_near(trace.value, sum(TARGET_PANELS * PANEL, form));
             assert_near(trace.again, trace.value);
-            assert_near(crate::unchecked_trace_of_form(&u, &quads, &rows), trace.value);
+            let read =
+                positions(&whole).filter(|(r, c)| r / PANEL >= c / PANEL).map(|(r, c)| whole.get(r, c));
+            assert_eq!(trace.fingerprint, crate::fingerprint(&read.collect::<Vec<_>>()));
         }
     });
 }
@@ -212,7 +216,11 @@ fn the_trace_of_a_form_matches_plain_sums() {
 fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
     const TARGETS: usize = TARGET_PANELS * PANEL;
     for_each_family(|| {
-        let ((whole, quads, rows), mut bordered) = (matrix(TARGET_PANELS + 8), Bordered::new(8));
+        let ((centred, quads, rows), mut bordered) = (matrix(TARGET_PANELS + 8), Bordered::new(8));
+        let (totals, sill): (Vec<_>, _) = ((0..centred.rows()).map(|v| (v as f64).sin()).collect(), 0.7);
+        let whole = Dense::from_fn(totals.len(), totals.len(), |r, c| {
+            centred.get(r, c) + sill * totals[r] * totals[c]
+        });
         let growths = [&[8][..], &[1, 2, 7, 8], &[3]];
         for (growth, precision) in
             growths.into_iter().flat_map(|it| [(it, Precision::F64), (it, Precision::F32)])
@@ -222,7 +230,9 @@ fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
             bordered.reset(precision);
             let (mut sketch, mut before) = (Sketch::default(), None);
             for panels in growth.iter().map(|predictors| TARGET_PANELS + predictors) {
-                bordered.extend(&quads, &rows[..panels * PANEL / QUAD]).unwrap();
+                let (rows, totals) = (&rows[..panels * PANEL / QUAD], &totals[..panels * PANEL]);
+                let matrix = Covariances { quads: &quads, rows, totals, sill };
+                bordered.extend(matrix).unwrap();
                 let (order, mut u) = (panels * PANEL, vec![BLANK; TARGET_PANELS * panels]);
                 bordered.weights(&mut u);
                 let image =
@@ -233,9 +243,15 @@ fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
                     assert!(s <= t || entry(&u, t, s) == 0.0);
                 }
                 assert!(positions(&image).all(|(t, c)| c < TARGETS || is_near(image.get(t, c), 0.0)));
+                let of_sill = sum(TARGETS, |t| sill * sum(order, |r| entry(&u, t, r) * totals[r]).powi(2));
+                assert_near(
+                    bordered.trace(&u).value + of_sill,
+                    sum(TARGETS, |t| sum(order, |c| image.get(t, c) * entry(&u, t, c))),
+                );
 
                 // Each residual is in one sum of the sketch, whose gains add up to about what was gained.
-                bordered.sketch(&mut sketch);
+                bordered.sketch(matrix, &mut sketch);
+                assert_near(sketch.sills[5], sill * sum(order, |v| totals[v] * sketch.weights[v].0[5]));
                 for t in 0..TARGETS {
                     let share = |v| sum(order, |c| image.get(t, c) * sketch.weights[c].0[v]).powi(2);
                     assert!(is_near(sum(SKETCHES, share) / 4.0, 0.25));
@@ -265,7 +281,11 @@ fn a_bordered_factor_refuses_what_is_not_positive_definite() {
             for precision in [Precision::F64, Precision::F32] {
                 let mut bordered = Bordered::new(2);
                 bordered.reset(precision);
-                assert!(bordered.extend(&quads, &rows).is_err());
+                assert!(
+                    bordered
+                        .extend(Covariances { quads: &quads, rows: &rows, totals: &[0.0; 80], sill: 0.0 })
+                        .is_err()
+                );
             }
         }
     });
