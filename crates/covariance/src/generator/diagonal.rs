@@ -93,7 +93,7 @@ impl Covariance {
     }
 
     /// The generated entry of one site with itself.
-    pub(super) fn diagonal_at(&self, sites: &Sites, index: usize) -> f64 {
+    pub fn diagonal_at(&self, sites: &Sites, index: usize) -> f64 {
         match (&self.own, sites.station(index)) {
             (Diagonal::Slopes(noise), Some(station)) => self.diagonal * noise.table[station][1],
             (Diagonal::Known(_) | Diagonal::Stations(_), _) if sites.has_own_noise() => {

@@ -5,7 +5,10 @@
 //! on the way down a wrong start is forgotten (Miller's method). The Wronskian with the equation's other solution then
 //! gives `p_0` itself. No transcendental function is needed.
 
-use tile::{Twofold, vectorized};
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+use tile::{Intact, Sealed, Twofold, vectorized};
 
 use crate::expansions::{Expansions, expansion_middle};
 
@@ -13,6 +16,17 @@ use crate::expansions::{Expansions, expansion_middle};
 const FAR: f64 = 8192.0;
 /// A series ends at a term that is this small a share of its sum.
 const LAST_TERM: f64 = 1e-33;
+
+/// Two fields with their derivatives by the smoothness take six trails.
+const KEPT_TRAILS: usize = 8;
+
+/// The smoothness and the `t` that a descent began with, and the ratio after each step.
+type Trail = Sealed<((f64, Twofold), Vec<Twofold>)>;
+
+thread_local! {
+    /// The latest first. The octaves of one model all lie on one way down, so each begins where another has ended.
+    static TRAILS: RefCell<VecDeque<Trail>> = RefCell::default();
+}
 
 /// The correlation over one octave.
 pub(super) struct Descent {
@@ -25,23 +39,12 @@ pub(super) struct Descent {
 impl Descent {
     /// To the octave from `t = start`.
     pub fn to(smoothness: f64, start: Twofold) -> Self {
+        let (top, mut terms) = (start * 2.0, Vec::new());
+        let ratio = ratio_at(smoothness, top);
         vectorized(
             #[inline(always)]
             || {
-                let (top, mut terms) = (start * 2.0, Vec::new());
-                let mut t = top * 4.0;
-                while t.hi < FAR {
-                    t = t * 2.0;
-                }
-                let mut ratio = t.sqrt() * 0.5;
-                loop {
-                    expand_to_half(smoothness, t, ratio, &mut terms);
-                    if t.hi <= top.hi {
-                        break;
-                    }
-                    let [value, fall] = sum_series(&terms, 0.5);
-                    (t, ratio) = (t * 0.5, fall / value);
-                }
+                expand_to_half(smoothness, top, ratio, &mut terms);
                 let value = from_wronskian(smoothness, top, ratio);
                 terms.iter_mut().for_each(|term| *term = *term * value);
                 Self { smoothness, start, terms }
@@ -60,18 +63,64 @@ impl Descent {
     /// The Taylor series of `f(start (middle + x))` in `x`.
     pub fn series<const TERMS: usize>(&self, middle: f64) -> [Twofold; TERMS] {
         let (mut terms, mut scale) = (self.at(middle), Twofold::from(1.0));
-        std::array::from_fn(|k| {
-            let coefficient = terms[0] * scale;
-            terms = [terms[1], next_term(self.smoothness, self.start * middle, k + 1, terms)];
-            scale = scale / -middle;
-            coefficient
-        })
+        let mut series = [Twofold::ZERO; TERMS];
+        vectorized(
+            #[inline(always)]
+            || {
+                for (k, coefficient) in series.iter_mut().enumerate() {
+                    *coefficient = terms[0] * scale;
+                    terms = [terms[1], next_term(self.smoothness, self.start * middle, k + 1, terms)];
+                    scale = scale / -middle;
+                }
+            },
+        );
+        series
     }
 
     /// That series about the middle of each part of the octave.
     pub fn expansions(&self) -> Box<Expansions> {
         Box::new(std::array::from_fn(|index| self.series(expansion_middle(index))))
     }
+}
+
+/// `p_1 / p_0` at this `t`.
+fn ratio_at(smoothness: f64, t: Twofold) -> Twofold {
+    let (mut far, mut steps) = (t * 4.0, 2);
+    while far.hi < FAR {
+        (far, steps) = (far * 2.0, steps + 1);
+    }
+    let known = TRAILS.with_borrow_mut(|trails| {
+        let place = trails.iter().position(|trail| trail.0 == (smoothness, far))?;
+        trails.remove(place).filter(Intact::is_intact)
+    });
+    let mut trail = known.unwrap_or_else(|| ((smoothness, far), vec![far.sqrt() * 0.5]).into());
+    if trail.1.len() <= steps {
+        trail.change(|(_, ratios)| descend(smoothness, far, steps, ratios));
+    }
+    let ratio = trail.1[steps];
+    TRAILS.with_borrow_mut(|trails| {
+        trails.truncate(KEPT_TRAILS - 1);
+        trails.push_front(trail);
+    });
+    ratio
+}
+
+/// Carries the `ratios` on, until they reach so many halvings of `t`.
+fn descend(smoothness: f64, mut t: Twofold, steps: usize, ratios: &mut Vec<Twofold>) {
+    vectorized(
+        #[inline(always)]
+        || {
+            let mut terms = Vec::new();
+            for step in 0..steps {
+                if step + 1 == ratios.len() {
+                    expand_to_half(smoothness, t, ratios[step], &mut terms);
+                    let [value, fall] = sum_series(&terms, 0.5);
+                    ratios.push(fall / value);
+                }
+                t = t * 0.5;
+            }
+        },
+    )
 }
 
 /// `p_(k+1)` from `p_(k-1)` and `p_k`, by `4t f'' + 4(1 - nu) f' = f`.

@@ -141,7 +141,7 @@ unsafe fn at_squares<P: Passes>(covariance: &Covariance, panel: &mut [Column]) {
         // SAFETY: the caller vouches for the features, and `locate` writes the offsets.
         unsafe {
             let ends = P::locate(block, &mut offsets);
-            look_up::<P>(covariance, ends, block, &offsets);
+            look_up::<P>(covariance, ends, block, &mut offsets);
         }
     }
 }
@@ -152,6 +152,37 @@ unsafe fn at_squares<P: Passes>(covariance: &Covariance, panel: &mut [Column]) {
 /// The CPU has the features of `P`, whose first pass wrote the block's offsets and returned `least` and `most`.
 #[inline(always)]
 unsafe fn look_up<P: Passes>(
+    covariance: &Covariance,
+    (least, most): (u32, u32),
+    block: &mut [Column],
+    offsets: &mut [Offsets],
+) {
+    // Sites that coincide have no piece in the table. They take the largest distance, and are mended afterwards.
+    if least == 0 && most > 0 {
+        let (mut zeros, largest) = ([0_u16; BLOCK_COLUMNS], f64::from_bits(u64::from(most) << 32));
+        for (column, zeros) in block.iter_mut().zip(&mut zeros) {
+            for (lane, square) in column.iter_mut().enumerate() {
+                *zeros |= u16::from(*square == 0.0) << lane;
+                *square = if *square == 0.0 { largest } else { *square };
+            }
+        }
+        // SAFETY: the caller vouches for the features, and `locate` writes the offsets.
+        unsafe { from_table::<P>(covariance, P::locate(block, offsets), block, offsets) };
+        let at_zero = covariance.at_squared_distance(0.0);
+        for (column, zeros) in block.iter_mut().zip(zeros) {
+            for (lane, entry) in column.iter_mut().enumerate() {
+                *entry = if zeros >> lane & 1 == 1 { at_zero } else { *entry };
+            }
+        }
+    } else {
+        // SAFETY: the caller vouches for all of it.
+        unsafe { from_table::<P>(covariance, (least, most), block, offsets) }
+    }
+}
+
+/// As [`look_up`], with the same terms of safety. It is slow if two sites coincide.
+#[inline(always)]
+unsafe fn from_table<P: Passes>(
     covariance: &Covariance,
     (least, most): (u32, u32),
     block: &mut [Column],
