@@ -121,8 +121,8 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
         let dataset = latest.ok_or(ledger::Error::Superseded)?.dataset;
         let options = spec.clone();
         let chore = move |dataset: &geometry::Dataset, stop: &CancellationToken| {
-            let search = Search::new(dataset, &options)?;
-            let first = earlier.clone().unwrap_or_else(|| search.warm_start(dataset, threads, stop));
+            let (search, data) = Search::with_data(dataset, &options)?;
+            let first = earlier.clone().unwrap_or_else(|| search.warm_start(data, threads, stop));
             Ok((search.over(rows), first, seq))
         };
         let need = (bytes, what);

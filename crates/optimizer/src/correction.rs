@@ -3,6 +3,7 @@
 //! The two agree only if the covariance suits the data. On real data they differ twofold or more in some direction, and
 //! Fisher scoring then overshoots. An approximation of the likelihood shows nearly the same difference, at little cost.
 
+use api::Error;
 use covariance::{Model, SmallFactor};
 use serde::{Deserialize, Serialize};
 use tile::dot;
@@ -24,15 +25,21 @@ pub struct Correction {
 }
 
 impl Correction {
-    /// Measures the correction near `model`, on which the space is centred. It takes differences of the gradient of
-    /// `likelihood`, with one further point for each axis.
-    pub fn measure(space: &Space, model: Model, likelihood: impl Fn(Model) -> Option<Value>) -> Option<Self> {
-        let centre = space.point(likelihood(model)?);
+    /// Measures the correction near a value, on which the space is centred. It takes differences of the `gradients`, at one
+    /// further point for each axis.
+    pub fn measure(
+        space: &Space,
+        centre: Value,
+        gradients: impl Fn(&[Model]) -> Vec<Result<Value, Error>>,
+    ) -> Option<Self> {
+        let centre = space.point(centre);
         let directions = Directions::new(space, &centre, &centre.x)?;
-        let beside = |model| {
-            Some(space.point(likelihood(model)?)).filter(|it: &Point| !space.straddles_tip(&centre.x, &it.x))
+        let beside = |outcome: Result<Value, Error>| {
+            Some(space.point(outcome.ok()?)).filter(|it: &Point| !space.straddles_tip(&centre.x, &it.x))
         };
-        let matrix = directions.bends(space, &centre, beside)?;
+        let ends: Vec<_> =
+            gradients(&directions.ends(space, &centre)).into_iter().map(beside).collect::<Option<_>>()?;
+        let matrix = directions.bends(space, &centre, &ends);
         let is_definite = |multiple: f64, sign: f64| {
             let entry = |r: usize, c: usize| sign * (matrix[r][c] - multiple * f64::from(r == c));
             SmallFactor::new(matrix.len(), matrix.len(), entry).is_some()

@@ -44,7 +44,7 @@ mod value;
 use std::collections::VecDeque;
 
 use api::{Code, Error, Inference, Information, Optimize, Parameters, invalid};
-use covariance::{Extension, MAX_LEVELS, MeanError, Model};
+use covariance::{Design, Extension, MAX_LEVELS, MeanError, Model};
 use geometry::MarkedSites;
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +97,12 @@ pub struct Estimate {
     /// Coefficients, standard errors and AIC.
     #[serde(default)]
     pub inference: Inference,
+}
+
+/// The columns of a dataset that a search reads.
+pub struct Data {
+    marked: MarkedSites,
+    design: Design,
 }
 
 /// Where a search begins.
@@ -194,6 +200,11 @@ enum Purpose {
 impl Search {
     /// Checks the options, and guesses the start and the bounds from the data.
     pub fn new(dataset: &geometry::Dataset, options: &Optimize) -> Result<Self, Error> {
+        Ok(Self::with_data(dataset, options)?.0)
+    }
+
+    /// The same, with what it has read of the dataset, for a [warm start](Self::warm_start).
+    pub fn with_data(dataset: &geometry::Dataset, options: &Optimize) -> Result<(Self, Data), Error> {
         let budget = options.max_evaluations.unwrap_or(DEFAULT_EVALUATIONS);
         if !(2..=MOST_EVALUATIONS).contains(&budget) {
             let message = format!("max_evaluations is {budget}; it must be from 2 to {MOST_EVALUATIONS}");
@@ -218,7 +229,7 @@ impl Search {
         let goes_on = !options.intervals.is_empty()
             || !options.test.is_empty()
             || options.information == Some(Information::Observed);
-        Ok(Self {
+        let search = Self {
             options: Optimize { centre, ..options.clone() },
             scales,
             unbounded,
@@ -231,7 +242,8 @@ impl Search {
             ending: None,
             asked: VecDeque::new(),
             failure: None,
-        })
+        };
+        Ok((search, Data { marked, design }))
     }
 
     /// Its options, with the centre filled in if the model has one.

@@ -1,10 +1,12 @@
 //! The scales of a dataset, from which a search takes its start and bounds.
 
-use std::collections::HashMap;
+use std::cmp::Ordering;
+use std::collections::{HashMap, HashSet};
 
 use api::Optimize;
 use covariance::{Design, SHOW_SPREAD};
 use geometry::{Dataset, MarkedSites, Sites};
+use itertools::Itertools;
 
 use super::shift::Shifts;
 
@@ -16,6 +18,8 @@ const PAIRS: usize = 1 << 25;
 const UNCORRELATED: f64 = 30.0;
 /// That search can be interrupted after each so many sites.
 const SITES_A_CHECKPOINT: usize = 1 << 16;
+/// An odd number whose bits have no pattern, for a hash.
+const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// A second field's variance is sought within this factor of the values' mean square.
 const VARIANCES: f64 = 1e8;
 
@@ -111,10 +115,17 @@ pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
     if options.noise.is_some() {
         return None;
     }
-    let mut first = HashMap::with_capacity(dataset.len());
-    let mut rows = dataset.sites().points().zip(dataset.values());
-    let all_agree = rows.all(|(site, value)| *first.entry(site.map(f64::to_bits)).or_insert(value) == value);
-    let repeats = dataset.len() - first.len();
+    // Sorting hashes is ten times quicker than a table of all the sites.
+    let hash = |site: [f64; 3]| {
+        site.iter().fold(0_u64, |hash, it| (hash.rotate_left(29) ^ it.to_bits()).wrapping_mul(MIXER))
+    };
+    let hashes = dataset.sites().points().map(hash).sorted_unstable();
+    let shared: HashSet<u64> = hashes.tuple_windows().filter_map(|(a, b)| (a == b).then_some(a)).collect();
+    let rows = dataset.sites().points().zip(dataset.values());
+    let (mut first, mut candidates) = (HashMap::new(), 0);
+    let all_agree = (rows.filter(|row| shared.contains(&hash(row.0))).inspect(|_| candidates += 1))
+        .all(|(site, value)| *first.entry(site.map(f64::to_bits)).or_insert(value) == value);
+    let repeats = candidates - first.len();
     (all_agree && repeats > 0 && options.fixed.get("nugget").is_none()).then(|| {
         format!(
             "the site and the value of an earlier row recur in {repeats} of the rows, so the likelihood grows \
@@ -123,24 +134,23 @@ pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
     })
 }
 
-/// The sites of these `rows` at evenly spaced ranks, by their coordinates. The order of the rows does not change them.
-fn quantiles(sites: &Sites, rows: &mut [u32], halvings: u32) -> Vec<[f64; 3]> {
-    if halvings == 0 || rows.is_empty() {
+/// Those of these `points` that have evenly spaced ranks, by their coordinates. Their order does not change them.
+fn quantiles(points: &mut [[f64; 3]], halvings: u32) -> Vec<[f64; 3]> {
+    if halvings == 0 || points.is_empty() {
         return Vec::new();
     }
     geometry::checkpoint();
-    let point = |&row: &u32| sites.point(row as usize);
-    let (below, middle, above) = rows.select_nth_unstable_by(rows.len() / 2, |a, b| {
-        point(a).partial_cmp(&point(b)).expect("coordinates are finite")
+    let (below, middle, above) = points.select_nth_unstable_by(points.len() / 2, |a, b| match a[0] == b[0] {
+        true => a.partial_cmp(b).expect("coordinates are finite"),
+        false => std::hint::select_unpredictable(a[0] < b[0], Ordering::Less, Ordering::Greater),
     });
-    [quantiles(sites, below, halvings - 1), vec![point(middle)], quantiles(sites, above, halvings - 1)]
-        .concat()
+    [quantiles(below, halvings - 1), vec![*middle], quantiles(above, halvings - 1)].concat()
 }
 
 /// All are 1 if there is only one site.
 fn spacing(sites: &Sites) -> Gaps {
     let halvings = (PAIRS / sites.len()).max(1).ilog2().max(HALVINGS);
-    let sample = quantiles(sites, &mut Vec::from_iter(0..sites.len() as u32), halvings);
+    let sample = quantiles(&mut sites.points().collect_vec(), halvings);
     let [xs, ys, zs] = [0, 1, 2].map(|axis| Vec::from_iter(sample.iter().map(|point| point[axis])));
     let mut gaps = vec![f64::INFINITY; sample.len()];
     // One pass over the sites, with the sample in vector lanes.

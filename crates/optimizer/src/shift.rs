@@ -147,7 +147,7 @@ pub fn design(dataset: &Dataset, options: &Optimize) -> Result<(Design, Option<S
 }
 
 /// The first of those, given the second.
-pub fn design_at_start(
+fn design_at_start(
     dataset: &Dataset,
     options: &Optimize,
     shifts: Option<&Shifts>,

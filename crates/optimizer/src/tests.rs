@@ -8,7 +8,8 @@ use covariance::Design;
 use covariance::simulate::{Case, Simulation};
 use geometry::Dataset;
 
-use super::start::vecchia::{Blocks, Vecchia};
+use super::start::blocks::Blocks;
+use super::start::vecchia::Vecchia;
 use super::*;
 
 const SITES: usize = 300;
@@ -29,8 +30,8 @@ impl Problem {
         let (design, restricted) =
             (Design::new(&dataset, &Mean::model(mean)).unwrap(), mean.is_some_and(|it| it.reml));
         let marked = geometry::MarkedSites::at_times(dataset.sites().clone(), None);
-        let blocks = Blocks::new(&marked, &Model::matern(1.0, 1.0, 1.0, 0.0), &design.into()).unwrap();
-        let likelihood = blocks.vecchia(1000, restricted, vec![0, 1, 2, 3], &Default::default());
+        let blocks = Blocks::new(&marked, &Model::matern(1.0, 1.0, 1.0, 0.0), &design).unwrap();
+        let likelihood = Vecchia::new(&blocks, 1000, restricted, vec![0, 1, 2, 3], &Default::default());
         Self { dataset, likelihood }
     }
 
@@ -45,6 +46,10 @@ impl Problem {
 
     fn search(&self, options: &Optimize) -> Search {
         Search::new(&self.dataset, options).unwrap()
+    }
+
+    fn read(&self, search: &Search) -> Data {
+        Search::with_data(&self.dataset, search.options()).unwrap().1
     }
 
     fn fit(&self, options: &Optimize) -> Estimate {
@@ -104,6 +109,30 @@ fn the_approximation_has_the_gradient_of_its_values_at_any_scale() {
     }
 }
 
+/// The two come from different formulas. There are enough sites for neighbours to be chosen, and the last block is ragged.
+#[test]
+fn the_approximation_has_one_gradient_with_its_information_and_without() {
+    let model = Model::matern(1.3, 0.15, 0.8, 0.2);
+    let simulation = Simulation { layout: Case::Cities.layout(), model, sites: 1_003, seed: 2 };
+    let dataset = Dataset::from_csv(&simulation.draw().unwrap().to_csv()).unwrap();
+    let mean = Mean { covariates: vec!["x".into()], ..Mean::default() };
+    let design = Design::new(&dataset, &Mean::model(Some(&mean))).unwrap();
+    let blocks = Blocks::new(&dataset.marked(), &model, &design).unwrap();
+    let likelihood = Vecchia::new(&blocks, 1000, true, vec![0, 1, 2, 3], &Default::default());
+    let [with, without] = [likelihood.without_information(), likelihood.clone()]
+        .map(|it| it.evaluate(model).unwrap().gradient.of_loglik());
+    for (nth, (name, at)) in model.names().zip(model.values()).enumerate() {
+        let [down, up] =
+            [-1e-5, 1e-5].map(|step| likelihood.evaluate(model.with(name, at + step)).unwrap().loglik);
+        assert!(((up - down) / 2e-5 - with[nth]).abs() < 1e-3, "by {name}");
+        assert!((with[nth] - without[nth]).abs() < 1e-9, "by {name}");
+    }
+    let alike = [model, model.with("variance", 0.01), model.with("nugget", 1e-4), model.with("range", 0.1)];
+    for (together, alone) in likelihood.by(Vec::new()).evaluate_all(&alike).into_iter().zip(alike) {
+        assert!((together.unwrap().loglik / likelihood.evaluate(alone).unwrap().loglik - 1.0).abs() < 1e-10);
+    }
+}
+
 #[test]
 fn in_the_approximation_an_effect_for_each_row_is_a_nugget() {
     let plain = Model::matern(1.3, 0.15, 0.8, 0.5);
@@ -114,9 +143,9 @@ fn in_the_approximation_an_effect_for_each_row_is_a_nugget() {
         let mean = Some(Mean { covariates: vec!["x".into()], reml, ..Mean::default() });
         let data = Problem::with_mean(plain, mean.as_ref());
         let design = Design::new(&data.dataset, &Mean::model(mean.as_ref())).unwrap();
-        let blocks = Blocks::new(&data.dataset.marked(), &model, &design.into()).unwrap();
+        let blocks = Blocks::new(&data.dataset.marked(), &model, &design).unwrap();
         let found =
-            blocks.vecchia(1000, reml, vec![0, 1, 2, 4], &Default::default()).evaluate(model).unwrap();
+            Vecchia::new(&blocks, 1000, reml, vec![0, 1, 2, 4], &Default::default()).evaluate(model).unwrap();
         let expected = data.evaluate(plain).unwrap();
         assert!((found.loglik - expected.loglik).abs() < 1e-8, "{} for {}", found.loglik, expected.loglik);
         for (found, expected) in found.gradient.of_loglik().into_iter().zip(expected.gradient.of_loglik()) {
@@ -141,7 +170,8 @@ fn the_estimate_is_a_peak() {
 fn a_warm_start_saves_evaluations_and_does_not_depend_on_the_threads() {
     let data = Problem::new(1e6);
     let search = data.search(&Optimize::default());
-    let [first, again] = [1, 3].map(|threads| search.warm_start(&data.dataset, threads, &Default::default()));
+    let [first, again] =
+        [1, 3].map(|threads| search.warm_start(data.read(&search), threads, &Default::default()));
     let (estimate, path) = run(search.starting_at(first.clone()), |model| data.evaluate(model));
     assert!(first == again && path[0] == first.model && path.len() <= 2);
     assert!((estimate.unwrap().loglik - data.maximum().loglik).abs() < 0.01);
@@ -271,7 +301,7 @@ fn a_search_stopped_by_refusals_has_not_converged() {
 fn a_maximum_of_zero_is_found_without_an_evaluation_near_zero() {
     let data = Problem::new((2.0 * Problem::new(1.0).maximum().loglik / SITES as f64).exp());
     let search = data.search(&Optimize::default());
-    let first = search.warm_start(&data.dataset, 1, &Default::default());
+    let first = search.warm_start(data.read(&search), 1, &Default::default());
     let objective =
         |point| data.evaluate(point).map(|value| Value { error: 1e-9 * value.loglik.abs(), ..value });
     let (estimate, path) = run(search.starting_at(first), objective);
@@ -297,7 +327,7 @@ fn a_survey_is_not_misled_by_a_start_at_quite_another_scale() {
     let data = Problem::new(1e60);
     let start = Parameters::from_iter([("variance", 1.0), ("range", 0.02), ("nugget", 0.5)]);
     let search = data.search(&Optimize { start, ..Optimize::default() });
-    let first = search.warm_start(&data.dataset, 1, &Default::default());
+    let first = search.warm_start(data.read(&search), 1, &Default::default());
     assert!((data.loglik(first.model) - data.maximum().loglik).abs() < 0.01, "{first:?}");
 }
 
@@ -462,8 +492,10 @@ fn misinformed(data: &Problem, multiple: f64, is_corrected: bool) -> (Estimate, 
     let model = peak.with("smoothness", 1.01 * peak.shape()[0]);
     let mut space = search.space().clone();
     space.centre_on(&objective(model).unwrap());
-    let correction =
-        Correction::measure(&space, model, |model| objective(model).ok()).filter(|_| is_corrected);
+    let correction = Correction::measure(&space, objective(model).unwrap(), |all| {
+        all.iter().map(|&it| objective(it)).collect()
+    })
+    .filter(|_| is_corrected);
     search = search.starting_at(Start { model, correction, leads: None });
     let (mut all, mut plain) = (0, 0);
     loop {

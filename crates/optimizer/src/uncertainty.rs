@@ -111,22 +111,20 @@ impl Directions {
         })
     }
 
-    /// The observed information between the directions, roughly: from one point `beside` the peak along each.
-    pub fn bends(
-        &self,
-        space: &Space,
-        peak: &Point,
-        beside: impl Fn(Model) -> Option<Point>,
-    ) -> Option<Vec<Vec<f64>>> {
-        let along = |step: &Vec<f64>| {
-            let share = share(space, peak, step);
-            let end = beside(space.model(&moved(&peak.x, step, share)))?;
+    /// One model beside the peak along each direction.
+    pub fn ends(&self, space: &Space, peak: &Point) -> Vec<Model> {
+        self.steps.iter().map(|step| space.model(&moved(&peak.x, step, share(space, peak, step)))).collect()
+    }
+
+    /// The observed information between the directions, roughly: from the gradients at those [`ends`](Self::ends).
+    pub fn bends(&self, space: &Space, peak: &Point, ends: &[Point]) -> Vec<Vec<f64>> {
+        let along = |(step, end): (&Vec<f64>, &Point)| {
             let change = moved(&peak.local.gradient, &end.local.gradient, -1.0);
-            Some(self.steps.iter().map(|other| dot(&change, other) / share).collect())
+            self.steps.iter().map(|other| dot(&change, other) / share(space, peak, step)).collect()
         };
-        let rows: Vec<Vec<f64>> = self.steps.iter().map(along).collect::<Option<_>>()?;
+        let rows: Vec<Vec<f64>> = self.steps.iter().zip(ends).map(along).collect();
         let all = || 0..rows.len();
-        Some(all().map(|a| all().map(|b| (rows[a][b] + rows[b][a]) / 2.0).collect()).collect())
+        all().map(|a| all().map(|b| (rows[a][b] + rows[b][a]) / 2.0).collect()).collect()
     }
 
     /// The standard error of one coordinate.

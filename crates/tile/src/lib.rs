@@ -45,6 +45,7 @@ pub use kernels::bordered::{Bordered, Covariances, Sketch, TARGET_PANELS};
 pub use kernels::expansion::{Axis, Fit, Lanes, MOST_ORDER, Monomials, Polynomial};
 pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use kernels::fingerprint::{Fingerprint, fingerprint, fingerprints};
+pub use kernels::lower::{Lower, Squares};
 pub use kernels::mixing::{
     BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, review_blocks, rotate_blocks,
 };

@@ -6,7 +6,7 @@
 use itertools::iproduct;
 use tile::{Cast, Dense, Original};
 
-use super::vecchia::Sums;
+use super::sums::Sums;
 
 /// The sums for the matrix with effects of this `variance`, from those whose first vectors are the indicators of so many `levels`.
 /// One of the derivatives may have its `place` kept for that variance. Nothing if rounding has spoilt them.

@@ -2,25 +2,27 @@
 //! which shows about where the peaks are. See `journal/scoring.md` and `journal/bug-lesser-peaks.md`.
 
 mod alignments;
+pub(super) mod blocks;
 mod effects;
+mod sums;
 mod survey;
+mod terms;
 pub(super) mod vecchia;
-
-use std::sync::Arc;
 
 use api::Optimize;
 use covariance::{Design, Model};
-use geometry::{Dataset, MarkedSites};
+use geometry::MarkedSites;
 use itertools::Itertools;
 use rayon::ThreadPoolBuilder;
 use tokio_util::sync::CancellationToken;
 
+use self::blocks::Blocks;
 use self::survey::{Ground, Survey};
-use self::vecchia::{Blocks, Vecchia};
+use self::vecchia::Vecchia;
 use super::hypothesis::Hypothesis;
 use super::scoring::{Climb, Next};
 use super::space::Space;
-use super::{Correction, Leads, Search, Start, ending, marked, shift};
+use super::{Correction, Data, Leads, Search, Start, ending};
 
 /// One climb on the approximation.
 struct Round {
@@ -57,7 +59,7 @@ const TIED: f64 = 0.01;
 /// What the approximation is made from.
 struct Approximation<'a> {
     marked: &'a MarkedSites,
-    design: Arc<Design>,
+    design: Design,
     blocks: Blocks,
     restricted: bool,
     has_few_stations: bool,
@@ -75,11 +77,14 @@ struct Finds {
 impl Search {
     /// A model near the highest peak, and leads to others. Once `stop` is cancelled it returns soon, with a model that is
     /// no better than a guess.
-    pub fn warm_start(&self, dataset: &Dataset, threads: usize, stop: &CancellationToken) -> Start {
+    pub fn warm_start(
+        &self,
+        Data { marked, design }: Data,
+        threads: usize,
+        stop: &CancellationToken,
+    ) -> Start {
         let (space, mean) = (self.space(), self.options.mean.as_ref());
         let explore = || {
-            let design = shift::design_at_start(dataset, &self.options, self.scales.shifts.as_ref());
-            let (design, marked) = (Arc::new(design.ok()?), marked(dataset, &self.options).ok()?);
             let approximation = Approximation {
                 blocks: Blocks::new(&marked, &space.guess, &design).ok()?,
                 has_few_stations: has_few_stations(&marked),
@@ -99,20 +104,23 @@ impl Search {
     fn explore(&self, mut approximation: Approximation) -> Option<Start> {
         let (options, space, scales) = (&self.options, self.space(), &self.scales);
         if !space.guess.metric().is_euclidean() && !approximation.blocks.are_exact() {
-            let climb = Climb::from(&space.guess, space.clone(), FIRST_ROUND.tolerance);
-            let climb = FIRST_ROUND.climb(climb, &approximation.likelihood(SURVEYED_BLOCKS, space));
-            let model = peak(&climb).unwrap_or(space.guess);
+            let climbs =
+                FIRST_ROUND.climb(&[space.guess], space, &approximation.likelihood(SURVEYED_BLOCKS, space));
+            let model = peak(&climbs[0]).unwrap_or(space.guess);
             let tempered = |it: geometry::Anisotropy| model.with("ratio", it.ratio.max(SURVEYED_RATIO));
             approximation.suit(&space.holding(&model.metric().anisotropy.map_or(model, tempered)));
         }
         let (likelihood, weight) =
             (approximation.likelihood(SURVEYED_BLOCKS, space), approximation.weight(SURVEYED_BLOCKS));
-        let ground = Ground { scales, likelihood, weight };
+        let has_glance = !approximation.blocks.are_exact() && !approximation.has_few_stations;
+        let glance = has_glance
+            .then(|| likelihood.of(approximation.blocks.glancing_terms(SURVEYED_BLOCKS, approximation.stop)));
+        let ground = Ground { scales, likelihood, glance, weight };
         let mut whole = Survey::new(options, &ground, &[])?;
         let mut under = |options: Option<Optimize>| {
             let held = Hypothesis::new(&options?, scales, space).ok()?.held;
             let survey = Survey::new(&held, &ground, &whole.highest())?;
-            survey.highest().iter().for_each(|peak| whole.climb_from(peak));
+            whole.climb_from(&survey.highest());
             Some(approximation.finds(survey))
         };
         let tests = ending::tests(options, space).map(&mut under);
@@ -132,7 +140,8 @@ impl Search {
         // A sample may miss what all the sites show.
         if weight > 1.0 && !doubtful.is_empty() {
             let likelihood = approximation.likelihood(LAST_ROUND.blocks, space);
-            let ground = Ground { scales, likelihood, weight: approximation.weight(LAST_ROUND.blocks) };
+            let ground =
+                Ground { scales, likelihood, glance: None, weight: approximation.weight(LAST_ROUND.blocks) };
             doubtful = ground.doubtful(options, best.model);
         }
         let correction = (!approximation.has_few_stations).then(|| {
@@ -140,7 +149,8 @@ impl Search {
                 approximation.suit(&best.model);
             }
             let likelihood = approximation.likelihood(CORRECTION_BLOCKS, space);
-            Correction::measure(&climbs[0].space, best.model, |model| likelihood.evaluate(model).ok())
+            let beside = |models: &[Model]| likelihood.without_information().evaluate_all(models);
+            Correction::measure(&climbs[0].space, likelihood.evaluate(best.model).ok()?, beside)
         });
         let correction = correction.flatten();
         climbs[0].correct(correction.clone());
@@ -155,7 +165,7 @@ impl Search {
 impl Approximation<'_> {
     /// From at most so many blocks, with its gradient in this space.
     fn likelihood(&self, blocks: usize, space: &Space) -> Vecchia {
-        self.blocks.vecchia(blocks, self.restricted, space.parameters(), self.stop)
+        Vecchia::new(&self.blocks, blocks, self.restricted, space.parameters(), self.stop)
     }
 
     /// How many blocks each of those stands for.
@@ -222,16 +232,13 @@ impl Approximation<'_> {
             rounds.truncate(1);
         }
         for (nth, round) in rounds.iter().enumerate() {
-            let mut starts = climbs.iter().filter_map(peak).map(|model| (model, round)).collect_vec();
+            let mut all = self.climb(round, &climbs.iter().filter_map(peak).collect_vec(), &space);
             // No sample would show these.
             if nth + 1 == rounds.len() && count > FEW_BLOCKS {
-                starts.extend(faint.drain(..).map(|model| (model, &LAST_ROUND)));
+                all.extend(self.climb(&LAST_ROUND, &std::mem::take(&mut faint), &space));
             }
             let mut ends: Vec<Climb> = Vec::new();
-            for (start, round) in starts {
-                self.suit(&start);
-                let climb = Climb::from(&start, space.clone(), round.tolerance);
-                let climb = round.climb(climb, &self.likelihood(round.blocks, &space));
+            for climb in all {
                 if climb.best().is_some() && !ends.iter().any(|other| climb.joins(other)) {
                     ends.push(climb);
                 }
@@ -242,6 +249,15 @@ impl Approximation<'_> {
             }
         }
         (climbs, faint)
+    }
+
+    /// From each start, with the neighbours that suit it. Where those are the same for all, the climbs go side by side.
+    fn climb(&mut self, round: &Round, starts: &[Model], space: &Space) -> Vec<Climb> {
+        let together = |starts: &[Model]| {
+            self.suit(&starts[0]);
+            round.climb(starts, space, &self.likelihood(round.blocks, space))
+        };
+        starts.chunk_by(|start, _| start.metric().is_euclidean()).flat_map(together).collect()
     }
 }
 
@@ -256,12 +272,11 @@ impl Round {
         }
     }
 
-    fn climb(&self, mut climb: Climb, likelihood: &Vecchia) -> Climb {
-        for _ in 0..self.most_evaluations {
-            let &Next::Try(model) = climb.next() else { break };
-            climb.tell(likelihood.evaluate_sharply(model, &climb.space.scale));
-        }
-        climb
+    fn climb(&self, starts: &[Model], space: &Space, likelihood: &Vecchia) -> Vec<Climb> {
+        let mut climbs =
+            starts.iter().map(|start| Climb::from(start, space.clone(), self.tolerance)).collect_vec();
+        likelihood.climb(&mut climbs, self.most_evaluations, |_, _| false);
+        climbs
     }
 }
 

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use api::Optimize;
 use covariance::{Extension, Model, Role};
 use itertools::Itertools;
+use rayon::prelude::*;
 
 use super::alignments;
 use super::vecchia::Vecchia;
@@ -16,7 +17,7 @@ use crate::intervals::{End, State};
 use crate::scales::Scales;
 use crate::scoring::{Climb, Next};
 use crate::space::Space;
-use crate::{Doubtful, TOLERANCE, Value};
+use crate::{Doubtful, Scale, TOLERANCE, Value};
 
 /// The most evaluations of one climb.
 const MOST_EVALUATIONS: usize = 60;
@@ -29,6 +30,8 @@ const PASSES: (usize, f64) = (3, 0.05);
 const LEVEL: f64 = 1e-5;
 /// The data are weak if a field that is hardly there comes within this much of the peak.
 const WEAK: f64 = 60.0;
+/// That, and what the approximation may misjudge. Further below, a rung's height only tells whether a climb starts there.
+const FAR_BELOW: f64 = 80.0;
 /// Sites that line up by chance give noise alone no peak as high as this.
 const BEYOND_CHANCE: f64 = 20.0;
 /// A field is doubtful if it is worth less than this. Chance gives noise alone such a peak in about 1% of datasets.
@@ -42,11 +45,32 @@ const ABOVE_FLOOR: f64 = 0.03;
 pub struct Ground<'a> {
     pub scales: &'a Scales,
     pub likelihood: Vecchia,
+    /// The same with fewer neighbours, unless that is no cheaper or no guide.
+    pub glance: Option<Vecchia>,
     /// How many blocks each term of the likelihood stands for.
     pub weight: f64,
 }
 
 impl Ground<'_> {
+    /// The value at the best multiple of each model. A glance will do for one that is far below another, or below the `peak`.
+    fn heights(&self, models: &[Model], peak: Option<Model>, scale: &Scale) -> Vec<Option<Value>> {
+        let measure = |likelihood: &Vecchia, models: &[Model]| {
+            let outcomes = likelihood.by(Vec::new()).evaluate_all(models);
+            outcomes.into_iter().map(|outcome| Some(scale.best(outcome.ok()?))).collect_vec()
+        };
+        let Some(glance) = self.glance.as_ref().filter(|_| !models.is_empty()) else {
+            return measure(&self.likelihood, models);
+        };
+        let mut values = measure(glance, &[models, peak.as_slice()].concat());
+        let top = values.iter().flatten().map(|value| value.loglik).fold(f64::NEG_INFINITY, f64::max);
+        values.truncate(models.len());
+        let is_near = |value: &Value| value.loglik > top - FAR_BELOW * self.weight;
+        let near = values.iter().positions(|value| value.as_ref().is_some_and(is_near)).collect_vec();
+        let again = measure(&self.likelihood, &near.iter().map(|&nth| models[nth]).collect_vec());
+        near.into_iter().zip(again).for_each(|(nth, value)| values[nth] = value);
+        values
+    }
+
     /// The fields of a `peak` that are doubtful on these terms, of those whose variance and range or shape are free.
     pub fn doubtful(&self, options: &Optimize, peak: Model) -> Vec<Doubtful> {
         let is_free = |name: &str| options.fixed.get(name).is_none();
@@ -97,12 +121,12 @@ impl<'a> Survey<'a> {
         let (scales, space) = (ground.scales, Space::new(ground.scales, options).ok()?);
         let mut survey = Self { space, ground, peaks: Vec::new(), faint: Vec::new() };
         let (guess, mut ladders) = (survey.space.guess, Vec::new());
-        [guess].iter().chain(seeds).for_each(|seed| survey.climb_from(seed));
+        survey.climb_from(&[&[guess], seeds].concat());
         for case in components::of(&guess).filter_map(|it| it.special_case()) {
             if survey.space.axis(case.parameter).is_some() && (ground.weight == 1.0 || !case.needs_all_rows) {
                 let simpler = Self::new(&fixing(options, case.parameter, case.value), ground, &[]);
                 let peaks = simpler.map(|it| it.highest()).unwrap_or_default();
-                peaks.iter().for_each(|peak| survey.climb_from(peak));
+                survey.climb_from(&peaks);
                 if let Some(&peak) = peaks.first().filter(|_| case.has_ladders) {
                     ladders.extend(components::ladders(peak, &survey.space, scales));
                 }
@@ -129,7 +153,7 @@ impl<'a> Survey<'a> {
         }
         // With few rows, the smoothest field can have a peak of its own beyond a shallow dip.
         if let Some(base) = survey.highest().first().filter(|_| ground.likelihood.is_exact()) {
-            seeds::smoothest(*base, &survey.space).iter().for_each(|seed| survey.climb_from(seed));
+            survey.climb_from(seeds::smoothest(*base, &survey.space).as_slice());
         }
         if let Some(&base) = survey.highest().first().filter(|_| survey.may_hide_narrow_peaks()) {
             survey.climb_ladders(alignments::ladders(base, &survey.space, ground));
@@ -192,7 +216,7 @@ impl<'a> Survey<'a> {
             let lead = lead.or((!doubtful.is_empty()).then(|| end.last()));
             if matches!(end.state, State::Found(_)) { lead } else { Some(end.inside) }
         };
-        let ends = End::all(options, &top.space, peak, doubtful).into_iter().map(further).enumerate();
+        let ends = End::all(options, &top.space, peak, doubtful).into_par_iter().map(further).enumerate();
         ends.filter_map(|(nth, lead)| Some((nth, lead?))).collect()
     }
 
@@ -207,44 +231,54 @@ impl<'a> Survey<'a> {
         self.peaks.first().map_or(f64::NEG_INFINITY, Climb::height)
     }
 
-    /// Adds the peak above `seed`, if it is a new one.
-    pub fn climb_from(&mut self, seed: &Model) {
-        let Some(mut climb) = self.climb(&self.space.exchanged(seed).unwrap_or(*seed)) else { return };
-        if let Some(exchanged) = climb.best().and_then(|best| self.space.exchanged(&best.value.model)) {
-            let Some(again) = self.climb(&exchanged) else { return };
-            climb = again;
-        }
-        self.peaks.retain(|peak| !peak.joins(&climb));
-        insert_by_height(&mut self.peaks, climb, Climb::height);
-    }
-
-    /// Nothing if it is refused everywhere, or would end on a known peak.
-    fn climb(&self, seed: &Model) -> Option<Climb> {
-        let mut climb = Climb::from(seed, self.space.clone(), TOLERANCE * self.ground.weight);
-        let likelihood = self.ground.likelihood.by(self.space.parameters());
-        while let (&Next::Try(model), true) = (climb.next(), climb.evaluations < MOST_EVALUATIONS) {
-            climb.tell(likelihood.evaluate_sharply(model, &self.space.scale));
-            if self.peaks.iter().any(|peak| climb.joins(peak)) {
-                return None;
+    /// Adds the peaks above the `seeds` that are new.
+    pub fn climb_from(&mut self, seeds: &[Model]) {
+        let in_order = |seed: &Model| self.space.exchanged(seed).unwrap_or(*seed);
+        let exchanged = |climb: &Climb| self.space.exchanged(&climb.best()?.value.model);
+        let mut climbs = self.climb(seeds.iter().map(in_order));
+        let again = climbs.extract_if(.., |climb| exchanged(climb).is_some()).collect_vec();
+        climbs.extend(self.climb(again.iter().filter_map(exchanged)));
+        for climb in climbs {
+            if !self.peaks.iter().any(|peak| climb.joins(peak)) {
+                self.peaks.retain(|peak| !peak.joins(&climb));
+                insert_by_height(&mut self.peaks, climb, Climb::height);
             }
         }
-        climb.best().is_some().then_some(climb)
+    }
+
+    /// Side by side. A climb is dropped if it is refused everywhere, or as soon as it would end on a known peak.
+    fn climb(&self, seeds: impl Iterator<Item = Model>) -> Vec<Climb> {
+        let from = |seed| Climb::from(&seed, self.space.clone(), TOLERANCE * self.ground.weight);
+        let has_ended =
+            |climb: &Climb| !matches!(climb.next(), Next::Try(_)) || climb.evaluations == MOST_EVALUATIONS;
+        let is_known = |climb: &Climb, all: &[Climb]| {
+            self.peaks.iter().chain(all.iter().filter(|other| has_ended(other))).any(|peak| climb.joins(peak))
+        };
+        let mut climbs = seeds.map(from).collect_vec();
+        self.ground.likelihood.by(self.space.parameters()).climb(&mut climbs, MOST_EVALUATIONS, is_known);
+        climbs.retain(|climb| has_ended(climb) && climb.best().is_some() && !is_known(climb, &[]));
+        climbs
     }
 
     /// Climbs from the highest rungs that are above both their neighbours. Returns those whose first model is their best.
     fn climb_ladders(&mut self, ladders: Vec<Ladder>) -> Vec<(Model, f64)> {
-        let (plain, space) = (self.ground.likelihood.by(Vec::new()), self.space.clone());
+        let space = self.space.clone();
         let held = |rung: Vec<Model>| rung.iter().map(|model| space.holding(model)).dedup().collect_vec();
         let ladders = ladders.into_iter().map(|ladder| ladder.into_iter().map(held).dedup().collect_vec());
-        let measure = |(choice, &model): (usize, &Model)| {
-            model.validate().ok()?;
-            let Value { model, loglik, .. } = space.scale.best(plain.evaluate(model).ok()?);
-            Some(Rung { choice, model, loglik })
+        let ladders = ladders.dedup().collect_vec();
+        let is_valid = |model: &Model| model.validate().is_ok();
+        let all = ladders.iter().flatten().flatten().copied().filter(is_valid).collect_vec();
+        let mut values = self.ground.heights(&all, self.highest().first().copied(), &space.scale).into_iter();
+        let mut best = |choices: &Vec<Model>| {
+            let measured = |(choice, _)| {
+                let Value { model, loglik, .. } = values.next()??;
+                Some(Rung { choice, model, loglik })
+            };
+            choices.iter().enumerate().filter(|it| is_valid(it.1)).filter_map(measured).reduce(Rung::higher)
         };
-        let best = |choices: &Vec<Model>| choices.iter().enumerate().filter_map(measure).reduce(Rung::higher);
-        let mut faint = BTreeMap::new();
-        for ladder in ladders.dedup() {
-            let (rungs, mut tops) = (ladder.iter().filter_map(best).collect_vec(), Vec::new());
+        let (mut faint, mut seeds) = (BTreeMap::new(), Vec::new());
+        for ladder in &ladders {
+            let (rungs, mut tops) = (ladder.iter().filter_map(&mut best).collect_vec(), Vec::new());
             for (nth, rung) in rungs.iter().enumerate() {
                 // Of a level stretch, only the last counts.
                 let is_top = !rungs[..nth].last().is_some_and(|before| before.loglik > rung.loglik + LEVEL)
@@ -256,8 +290,9 @@ impl<'a> Survey<'a> {
                     faint.entry(nth).and_modify(|it: &mut Rung| *it = it.higher(*rung)).or_insert(*rung);
                 }
             }
-            tops.iter().take(MOST_CLIMBS).for_each(|top| self.climb_from(&top.model));
+            seeds.extend(tops.iter().take(MOST_CLIMBS).map(|top| top.model));
         }
+        self.climb_from(&seeds);
         faint.into_values().rev().map(|it| (it.model, it.loglik)).collect()
     }
 }

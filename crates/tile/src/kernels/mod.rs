@@ -13,6 +13,7 @@ pub(crate) mod convert;
 pub(crate) mod expansion;
 pub(crate) mod family;
 pub(crate) mod fingerprint;
+pub(crate) mod lower;
 pub(crate) mod mixing;
 mod prefetch;
 pub(crate) mod product;
