@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use crate::buffer::{Buffer, LINE, Shape};
 use crate::format::{from_bf16_pair, from_f16};
-use crate::pairs::{FORMATS, bytes_of_pairs};
-use crate::wire::{Header, WireError, dense_size};
+use crate::pairs::bytes_of_pairs;
+use crate::wire::{Header, WireError, Zeros, dense_size};
 use crate::{Intact, PANEL, Precision, Square};
 
 /// An immutable tile in one precision. Clones share their memory.
@@ -67,14 +67,15 @@ impl Cast {
     /// Whether it is kept as [`Factors`](crate::Factors). It then has no entries to read, and can only be multiplied.
     #[inline(always)]
     pub fn is_low_rank(&self) -> bool {
-        self.header.formats != [0; 3]
+        self.header.is_low_rank()
     }
 
-    /// Its bytes [on the wire](Self::to_wire), by the format of the numbers in them.
+    /// Its bytes [on the wire](Self::to_wire), by the narrowest format that is as wide as the numbers in them.
     pub fn bytes_by_precision(&self) -> impl Iterator<Item = (Precision, usize)> {
         let pairs = bytes_of_pairs(self.header.shape, self.header.formats);
-        let rest = (self.precision(), self.header.size_on_wire() - pairs.iter().sum::<usize>());
-        FORMATS.into_iter().zip(pairs).chain([rest]).filter(|&(_, bytes)| bytes > 0)
+        let rest =
+            (self.precision(), self.header.size_on_wire() - pairs.iter().map(|it| it.1).sum::<usize>());
+        pairs.into_iter().chain([rest]).filter(|&(_, bytes)| bytes > 0)
     }
 
     /// The bytes that such a dense tile takes, in memory, and at most on the wire.
@@ -83,7 +84,7 @@ impl Cast {
         dense_size(Shape { rows, cols }, precision)
     }
 
-    /// The format of the entries, or of the first pair.
+    /// The format of the entries, or the one that the pairs are as accurate as.
     pub fn precision(&self) -> Precision {
         self.header.precision
     }
@@ -158,7 +159,7 @@ impl Cast {
         (self.precision() == Precision::F32).then(|| self.buffer().entries())
     }
 
-    /// The tile as bytes that any CPU can read. Only a triangular tile is copied for this.
+    /// The tile as bytes that any CPU can read. It is copied only if it leaves zeros behind.
     pub fn to_wire(&self) -> Bytes {
         struct Shared(Arc<Buffer>);
         impl AsRef<[u8]> for Shared {
@@ -166,13 +167,10 @@ impl Cast {
                 self.0.bytes()
             }
         }
-        if self.header.lower {
+        if self.header.zeros != Zeros::None {
             let mut bytes = Vec::with_capacity(self.header.size_on_wire());
             bytes.extend(self.header.encode());
-            let panels = self.body().chunks(self.header.shape.stride(self.precision()));
-            panels
-                .zip(self.header.travelling())
-                .for_each(|(panel, len)| bytes.extend_from_slice(&panel[..len]));
+            self.header.travelling().for_each(|run| bytes.extend_from_slice(&self.body()[run]));
             return bytes.into();
         }
         Bytes::from_owner(Shared(Arc::clone(&self.buffer)))
@@ -181,14 +179,15 @@ impl Cast {
     /// Copies a tile out of what [`Self::to_wire`] gave.
     pub fn from_wire(bytes: &[u8]) -> Result<Self, WireError> {
         let header = Header::decode(bytes)?;
-        if !header.lower {
+        if header.zeros == Zeros::None {
             return Ok(Self::new(header, Buffer::copy_of(bytes)));
         }
         let (mut buffer, mut rest) = (Buffer::with_capacity::<u8>(header.size() - LINE), &bytes[LINE..]);
-        for len in header.travelling() {
-            buffer.append(rest.split_off(..len).expect("the length has been checked"));
-            buffer.grow::<u8>(header.shape.stride(header.precision) - len);
+        for run in header.travelling() {
+            buffer.grow::<u8>(LINE + run.start - buffer.bytes().len());
+            buffer.append(rest.split_off(..run.len()).expect("the length has been checked"));
         }
+        buffer.grow::<u8>(header.size() - buffer.bytes().len());
         Ok(Self::new(header, buffer))
     }
 }

@@ -9,7 +9,7 @@ use crate::buffer::{Buffer, Shape};
 use crate::format::Scale;
 use crate::kernels::convert;
 use crate::low_rank::stored;
-use crate::wire::{Header, WireError};
+use crate::wire::{Header, WireError, Zeros};
 use crate::{Cast, Dense, Factors, Intact, PANEL, Precision, STRIP, Singles};
 
 /// A tile was asked for in more precision than it was kept in.
@@ -63,10 +63,30 @@ impl Original {
     pub fn lower(tile: Dense) -> Self {
         let Dense { shape, mut buffer } = tile;
         assert_eq!(shape.rows, shape.cols, "a triangular tile is square");
-        let header = Header { lower: true, ..Header::dense(shape, Precision::F64, Scale::default()) };
         convert::flush_doubles(buffer.entries_mut());
-        let mut panels = buffer.entries::<u64>().chunks(shape.width() * PANEL).zip(header.travelling());
-        assert!(panels.all(|(panel, bytes)| panel[bytes / size_of::<f64>()..].iter().all(|&bits| bits == 0)));
+        Self::with_zeros(Zeros::AboveDiagonal, Dense { shape, buffer })
+    }
+
+    /// Finishes a few vectors in double, one to a row. If they do not fill a panel, they travel without its padding.
+    pub fn of_vectors(tile: Dense) -> Self {
+        if tile.rows() >= PANEL {
+            return tile.into();
+        }
+        let mut tile = Dense::from_fn(tile.rows(), tile.cols(), |r, c| tile.get(r, c));
+        convert::flush_doubles(tile.buffer.entries_mut());
+        Self::with_zeros(Zeros::Padding, tile)
+    }
+
+    fn with_zeros(zeros: Zeros, Dense { shape, buffer }: Dense) -> Self {
+        let header = Header { zeros, ..Header::dense(shape, Precision::F64, Scale::default()) };
+        let (bytes, mut end) = (buffer.entries::<u8>(), 0);
+        for run in header.travelling().chain(std::iter::once(bytes.len()..bytes.len())) {
+            assert!(
+                bytes[end..run.start].iter().fold(0, |bits, byte| bits | byte) == 0,
+                "only zeros stay behind"
+            );
+            end = run.end;
+        }
         Self::holding(Cast::new(header, buffer))
     }
 
@@ -98,10 +118,10 @@ impl Original {
         Self::holding(Cast::new(Header { precision, scale, ..header }, buffer))
     }
 
-    /// Finishes a tile of low rank. Each pair is rounded once, to the precision that `format` gives for the norm of that
-    /// pair and all later ones. Binary16 stands in for bfloat16.
-    pub fn from_factors(factors: &Factors, format: impl Fn(f64) -> Precision) -> Self {
-        Self::holding(stored::keep(factors, format))
+    /// Finishes a tile of low rank. Each pair is rounded once, in as few bytes as should keep the error of the whole near
+    /// `tolerance`. The tile's precision is the narrowest floating format that would have done as well, but for bfloat16.
+    pub fn from_factors(factors: &Factors, tolerance: f64) -> Self {
+        Self::holding(stored::keep(factors, tolerance))
     }
 
     fn holding(whole: Cast) -> Self {
@@ -137,7 +157,9 @@ impl Original {
                 return stored::narrowed(&self.whole, precision);
             }
             let (buffer, scale) = convert::recast(&self.whole, precision);
-            Cast::new(Header { precision, scale, whole: false, ..self.whole.header }, buffer)
+            let zeros =
+                if self.whole.header.zeros == Zeros::Padding { Zeros::None } else { self.whole.header.zeros };
+            Cast::new(Header { precision, scale, whole: false, zeros, ..self.whole.header }, buffer)
         }))
     }
 

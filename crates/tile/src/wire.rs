@@ -1,5 +1,7 @@
 //! The header that makes a tile's memory self-describing.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 
 use crate::buffer::{LINE, Shape};
@@ -30,6 +32,16 @@ pub enum WireError {
     Narrowed(Precision),
 }
 
+/// Which entries of a dense tile are known to be zero, and so do not travel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Zeros {
+    None,
+    /// The end of each panel of a lower triangular tile.
+    AboveDiagonal,
+    /// The padding of a tile that has fewer rows than a panel.
+    Padding,
+}
+
 /// All that is known of a finished tile besides its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Header {
@@ -38,8 +50,7 @@ pub(crate) struct Header {
     pub scale: Scale,
     /// Whether this is the original itself, and not a narrowed copy.
     pub whole: bool,
-    /// Whether the tile is lower triangular. The zeros at the end of each panel then do not travel.
-    pub lower: bool,
+    pub zeros: Zeros,
     /// All zero, unless the tile has low rank.
     pub formats: Formats,
 }
@@ -54,38 +65,54 @@ struct Encoded {
     rows: u32,
     cols: u32,
     formats: Formats,
-    lower: u8,
-    unused: [u8; LINE - 23],
+    zeros: u8,
+    unused: [u8; LINE - 17 - size_of::<Formats>()],
 }
 
 impl Header {
     /// Of a dense original.
     pub fn dense(shape: Shape, precision: Precision, scale: Scale) -> Self {
-        Self { shape, precision, scale, whole: true, lower: false, formats: [0; 3] }
+        Self { shape, precision, scale, whole: true, zeros: Zeros::None, formats: Formats::default() }
     }
 
     /// The bytes of the tile, with this header.
     pub fn size(self) -> usize {
-        match self.formats {
-            [0, 0, 0] => dense_size(self.shape, self.precision),
-            formats => pairs::size(self.shape, formats),
+        if self.is_low_rank() {
+            pairs::size(self.shape, self.formats)
+        } else {
+            dense_size(self.shape, self.precision)
         }
     }
 
-    /// Likewise.
+    #[inline(always)]
+    pub fn is_low_rank(self) -> bool {
+        self.formats != Formats::default()
+    }
+
+    /// The bytes that travel, with this header.
     pub fn size_on_wire(self) -> usize {
-        if !self.lower {
-            return self.size();
-        }
         let side = self.shape.rows.div_ceil(STRIP);
-        LINE + side * (side + 1) / 2 * STRIP * STRIP * self.precision.bytes()
+        match self.zeros {
+            Zeros::None => self.size(),
+            Zeros::AboveDiagonal => LINE + side * (side + 1) / 2 * STRIP * STRIP * self.precision.bytes(),
+            Zeros::Padding => LINE + self.shape.rows * self.shape.cols * self.precision.bytes(),
+        }
     }
 
-    /// For each panel of a lower triangular tile, how many of its bytes travel.
-    pub fn travelling(self) -> impl Iterator<Item = usize> {
-        let columns = move |panel: usize| ((panel + 1) * PANEL).next_multiple_of(STRIP);
-        let panels = self.shape.rows.next_multiple_of(STRIP) / PANEL;
-        (0..panels).map(move |panel| columns(panel) * PANEL * self.precision.bytes())
+    /// The runs of bytes after the header that travel.
+    pub fn travelling(self) -> impl Iterator<Item = Range<usize>> {
+        let (Shape { rows, cols }, word) = (self.shape, self.precision.bytes());
+        let (count, stride) = match self.zeros {
+            Zeros::None => (1, 0),
+            Zeros::AboveDiagonal => (rows.next_multiple_of(STRIP) / PANEL, self.shape.stride(self.precision)),
+            Zeros::Padding => (cols, PANEL * word),
+        };
+        let length = move |nth: usize| match self.zeros {
+            Zeros::None => self.size() - LINE,
+            Zeros::AboveDiagonal => ((nth + 1) * PANEL).next_multiple_of(STRIP) * PANEL * word,
+            Zeros::Padding => rows * word,
+        };
+        (0..count).map(move |nth| nth * stride..nth * stride + length(nth))
     }
 
     pub fn encode(self) -> [u8; LINE] {
@@ -97,7 +124,7 @@ impl Header {
             rows: self.shape.rows as u32,
             cols: self.shape.cols as u32,
             formats: self.formats,
-            lower: self.lower.into(),
+            zeros: self.zeros as u8,
             unused: [0; _],
         })
     }
@@ -105,14 +132,19 @@ impl Header {
     /// Reads the header of a tile, and checks that exactly its entries follow.
     pub fn decode(tile: &[u8]) -> Result<Self, WireError> {
         let line = tile.get(..LINE).ok_or(WireError::Header)?;
-        let Encoded { precision, scale, whole, rows, cols, formats, lower, .. } =
+        let Encoded { precision, scale, whole, rows, cols, formats, zeros, .. } =
             bytemuck::pod_read_unaligned(line);
         let header = Self {
             shape: Shape { rows: rows as usize, cols: cols as usize },
             precision: *Precision::ALL.get(usize::from(precision)).ok_or(WireError::Header)?,
             scale: Scale(scale),
             whole: whole != 0,
-            lower: lower != 0 && formats == [0; 3] && rows == cols,
+            zeros: match zeros {
+                _ if pairs::rank(formats) > 0 => Zeros::None,
+                1 if rows == cols => Zeros::AboveDiagonal,
+                2 if (rows as usize) < PANEL && precision == Precision::F64 as u8 => Zeros::Padding,
+                _ => Zeros::None,
+            },
             formats,
         };
         if header.encode() != line || ![rows, cols].iter().all(|side| (1..=LONGEST_SIDE).contains(side)) {

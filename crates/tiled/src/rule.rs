@@ -29,8 +29,8 @@ const SOLVED_IN_SINGLE: f64 = 0.1;
 const SOLVED_WITH: f64 = 2.0;
 /// What compressing a tile to low rank may leave out.
 const COMPRESSED: f64 = 0.8;
-/// The rounding of a low-rank tile counts this much more than a dense one's: both factors round, in up to three formats.
-const PAIRS_KEPT: f64 = 2.5;
+/// What rounding the pairs of one width may lose, by the tile's [`exposure`].
+const PAIRS_KEPT: f64 = 0.18;
 /// A tile stays dense if it would need more pairs than this share of its side.
 const MOST_RANK: f64 = 0.75;
 /// What an update may lose by reading only the leading pairs of one tile, by the product of their norms.
@@ -148,17 +148,20 @@ impl Rule {
     }
 
     /// What `a b'` needs of each tile, where one has low rank. Nothing if the product is skipped.
+    ///
+    /// `a` is in the row of the tile that is updated. Some other tile of that row nearly always needs all of it, so a
+    /// narrowed copy would only be sent as well.
     pub(crate) fn needs(&self, a: &Norms, b: &Norms) -> Option<[Need; 2]> {
         let bands = a.bands.iter().zip(b.bands).filter(|&(a, b)| a * b >= self.skip_below);
         let [most_a, most_b] = bands.map(|(&a, b)| [a, b]).reduce(|x, y| [x[0].max(y[0]), x[1].max(y[1])])?;
-        let need = |tile: &Norms, other: f32| {
+        let need = |tile: &Norms, other: f32, may_narrow: bool| {
             let share = UNREAD * self.budget / (norm(tile) * f64::from(other));
-            let precision = narrowest_within(share).min(tile.kept);
+            let precision = if may_narrow { narrowest_within(share).min(tile.kept) } else { tile.kept };
             // A narrowed tile has only the pairs above its roundoff.
             let share = if precision < tile.kept { share.max(precision.unit_roundoff()) } else { share };
             Need { precision, rank: tile.low_rank.map_or(0, |profile| profile.rank_within(share)) }
         };
-        Some([need(a, most_b), need(b, most_a)])
+        Some([need(a, most_b, false), need(b, most_a, true)])
     }
 
     /// What such a product may leave out, once its pairs are known.
@@ -174,8 +177,8 @@ impl Rule {
     /// Finishes a panel tile of low rank.
     pub(crate) fn keep_factors(&self, factors: &Factors, diagonal: &Norms) -> (Norms, Original) {
         let norms = self.measure(&factors.strip_squares());
-        let weight = PAIRS_KEPT * exposure(&norms, diagonal) / norm(&norms);
-        let tile = Original::from_factors(factors, |tail| self.cheapest((weight * tail) as f32));
+        let weight = exposure(&norms, diagonal) / norm(&norms);
+        let tile = Original::from_factors(factors, PAIRS_KEPT * self.budget / weight);
         (Norms { kept: tile.precision(), low_rank: tile.whole().profile(), ..norms }, tile)
     }
 

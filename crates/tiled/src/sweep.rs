@@ -133,7 +133,7 @@ pub struct Block {
 
 impl Block {
     fn finish(self) -> Ran {
-        finish(Summary::Vectors { checksum: self.checksum }, Original::new(self.vectors, Precision::F64))
+        finish(Summary::Vectors { checksum: self.checksum }, Original::of_vectors(self.vectors))
     }
 
     /// Counts `L_tk` towards the factor's checksum.

@@ -105,18 +105,6 @@ vectorized! {
     }
 }
 
-vectorized! {
-    /// Sets `wide` to `unit` times some binary16s.
-    fn widen_halves<'a>(isa, halves: &'a [[u16; PANEL]], unit: f64, wide: &'a mut [f64]) -> () {
-        for (entries, halves) in wide.as_chunks_mut::<PANEL>().0.iter_mut().zip(halves) {
-            for (entry, single) in entries.iter_mut().zip(isa.widen_f16(halves)) {
-                *entry = f64::from(single) * unit;
-            }
-            keep_lanes_together();
-        }
-    }
-}
-
 /// Rounds a tile of doubles.
 pub(crate) fn narrowed(doubles: &Buffer, precision: Precision) -> (Buffer, Scale) {
     let scale = if precision == Precision::F16 { scale_of(doubles) } else { Scale::default() };

@@ -4,10 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::Precision;
 use crate::buffer::Shape;
-use crate::pairs::{self, Formats};
+use crate::pairs::{self, Formats, WIDEST};
 
 /// Each grade is four times as accurate as the one before.
 const GRADES: usize = 20;
+/// Fixed point loses about this many of its bits to the sign, and to a vector's largest entry being above its usual one.
+const BITS_LOST: usize = 3;
 
 /// What a reader must know of a low-rank tile to decide how much of it to fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,18 +46,19 @@ impl Profile {
     /// A narrowed tile is as accurate as its precision's roundoff, relative to its norm. So it leaves out the pairs below
     /// that, and its small pairs are narrower still.
     pub(super) fn formats_in(&self, precision: Precision) -> Formats {
-        let ([doubles, singles, _], rank) =
-            (self.formats, self.rank_within(precision.unit_roundoff()) as u16);
-        match precision {
-            Precision::F32 if doubles > 0 => {
-                let finer = self.rank_within(precision.unit_roundoff() / Precision::F16.unit_roundoff());
-                let singles = (finer as u16).min(doubles + singles).min(rank);
-                [0, singles, rank - singles]
-            }
-            Precision::F16 if doubles + singles == 0 => self.formats,
-            Precision::F16 | Precision::Bf16 => [0, 0, rank],
-            Precision::F32 | Precision::F64 => self.formats,
+        if precision == Precision::F64 {
+            return self.formats;
         }
+        // Each width takes the pairs that the next would round too coarsely, as far as the whole tile has them so wide.
+        let (mut formats, mut kept, mut taken) = (Formats::default(), 0, 0);
+        for (nth, narrower) in (0..WIDEST).rev().enumerate() {
+            let gain = (1_u64 << (8 * narrower).saturating_sub(BITS_LOST)) as f64;
+            let share = precision.unit_roundoff() * gain;
+            kept += self.formats[nth];
+            let end = if share < 1.0 { kept.min(self.rank_within(share) as u16) } else { 0 };
+            (formats[nth], taken) = (end - taken, end);
+        }
+        formats
     }
 }
 

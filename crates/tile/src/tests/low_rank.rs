@@ -10,13 +10,9 @@ fn smooth(rows: usize, gap: f64) -> Dense {
     Dense::from_fn(rows, COLS, |r, c| 1.0 / (1.0 + gap + r as f64 + c as f64))
 }
 
-/// With pairs in all three formats.
+/// With pairs of many widths.
 fn compressed(tile: &Dense) -> Original {
-    let format =
-        |tail: f64| [Precision::F16, Precision::F32].into_iter().find(|it| tail * it.unit_roundoff() < 1e-12);
-    Original::from_factors(&Factors::of(tile, 1e-12, COLS).unwrap(), |tail| {
-        format(tail).unwrap_or(Precision::F64)
-    })
+    Original::from_factors(&Factors::of(tile, 1e-12, COLS).unwrap(), 5e-13)
 }
 
 fn identity(side: usize) -> Cast {
@@ -38,8 +34,7 @@ fn compression_keeps_within_its_tolerance_or_gives_up() {
     for_each_family(|| {
         for (rows, tolerance) in itertools::iproduct!([1, 40, 130], [1e-2, 1e-7, 1e-13]) {
             let tile = smooth(rows, 0.0);
-            let kept =
-                Original::from_factors(&Factors::of(&tile, tolerance, 30).unwrap(), |_| Precision::F64);
+            let kept = Original::from_factors(&Factors::of(&tile, tolerance, 30).unwrap(), 0.0);
             assert!(distance(&expanded(kept.whole()), |r, c| tile.get(r, c)) <= tolerance + 1e-14);
             assert_close(
                 &Dense::product_transposed(&identity(COLS), kept.whole()),
@@ -50,6 +45,21 @@ fn compression_keeps_within_its_tolerance_or_gives_up() {
         assert!(Factors::of(&random(64, 64, 1), 1e-3, 48).is_none());
         assert!(Factors::of(&Dense::from_fn(40, 40, |_, _| f64::NAN), 1.0, 30).is_none());
     });
+}
+
+#[test]
+fn pairs_take_fewer_bytes_for_a_looser_tolerance_and_stay_near_it() {
+    let tile = smooth(130, 0.0);
+    let factors = Factors::of(&tile, 1e-15, COLS).unwrap();
+    let kept = [1e-14, 1e-12, 1e-10, 1e-8, 1e-6, 1e-4, 1e-2].map(|tolerance| {
+        let kept = Original::from_factors(&factors, tolerance);
+        assert!(distance(&expanded(kept.whole()), |r, c| tile.get(r, c)) < 2.5 * tolerance);
+        for_each_family(|| {
+            assert_eq!(Original::from_factors(&factors, tolerance).checksum(), kept.checksum())
+        });
+        kept.bytes()
+    });
+    assert!(kept.is_sorted_by(|finer, coarser| finer > coarser), "{kept:?}");
 }
 
 #[test]

@@ -56,3 +56,18 @@ fn a_triangular_tile_travels_without_its_zeros() {
         }
     }
 }
+
+#[test]
+fn a_few_vectors_travel_without_their_padding() {
+    for rows in [1, 5, 15, 16, 31] {
+        let owner = Original::of_vectors(random(rows, 70, 1));
+        let wire = owner.to_wire();
+        assert_eq!(wire.len(), if rows < 16 { 64 + rows * 70 * 8 } else { owner.whole().bytes() });
+        assert_close(&Original::from_wire(&wire).unwrap().whole().to_dense(), 0.0, |r, c| {
+            owner.whole().get(r, c)
+        });
+        for sent in Precision::ALL.map(|precision| owner.cast(precision).unwrap()) {
+            assert_eq!(Cast::from_wire(&sent.to_wire()).unwrap().checksum(), sent.checksum());
+        }
+    }
+}
