@@ -37,6 +37,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [precision-rule](precision-rule.md) † | from the tolerance to the precision of each strip |
 | [low-rank](low-rank.md) † | tiles as `U V'` in three precisions, against sending only the strips that are read |
 | [sparse-factor](sparse-factor.md) † | the scattered order, shields, regions, and a model of a gang |
+| [listed-updates](listed-updates.md) | outlines, pairs in fixed point and sweeps in three parts; why placement and the far field did not help |
 | [scouting](scouting.md) † | the former way not to compute the tiles that will vanish; shields have replaced it |
 | [ordering](ordering.md) † | coarse to fine |
 | [families](families.md) | a covariance in one file, with named parameters |

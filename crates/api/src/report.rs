@@ -65,7 +65,7 @@ pub struct Retry {
     pub message: String,
 }
 
-/// Bytes by the precision that they carried; `f16` counts both 16-bit formats.
+/// Bytes by the precision that they carried; `f16` counts both 16-bit formats. Numbers in fixed point count under the narrowest format that is as wide.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[expect(missing_docs, reason = "named after the formats")]
 pub struct BytesMoved {

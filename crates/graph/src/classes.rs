@@ -183,6 +183,10 @@ impl Graph for LikelihoodGraph {
         self.class(tile).cancels(tile, step as usize, input)
     }
 
+    fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>> {
+        self.class(tile).listed(tile, inputs)
+    }
+
     fn plan(&self, tile: Tile, step: u32, inputs: &[&Summary]) -> ptg::Plan<Self> {
         if let (0, [Summary::Sums(total)]) = (step, inputs)
             && (tile.is_second() || self.reads_total[tile.class as usize] || tile.class == Class::Remeasured)
@@ -268,6 +272,7 @@ pub(super) trait AnyClass: Send + Sync {
     fn steps(&self, tile: Tile) -> usize;
     fn inputs(&self, tile: Tile, step: usize) -> Inputs;
     fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool;
+    fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>>;
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph>;
     fn bytes(&self, tile: Tile, form: Form<Precision>, summary: &Summary) -> u64;
     fn run(&self, node: &Node, stint: Stint<Kernels>) -> Outcome<Kernels>;
@@ -320,6 +325,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
 
     fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool {
         self.0.cancels(tile.indices(), step, input)
+    }
+
+    fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>> {
+        self.0.listed(tile.indices(), inputs)
     }
 
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph> {

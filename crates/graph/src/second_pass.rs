@@ -93,6 +93,11 @@ impl AnyClass for Second {
         step > 1 && self.class.cancels(tile, step - 1, input)
     }
 
+    /// The first step reads only the total, so all are taken.
+    fn listed(&self, _: Tile, _: &[&Summary]) -> Option<Vec<u32>> {
+        None
+    }
+
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph> {
         let mut plan = match (step.checked_sub(1), inputs) {
             (Some(step), _) => self.class.plan(tile, step, inputs),

@@ -23,6 +23,8 @@ pub enum Summary {
     Something,
     /// A tile of the factor.
     Factor(Norms),
+    /// How large each tile in a row of the factor is expected to be.
+    Outline(Arc<[u8]>),
     /// A block of vectors.
     Vectors {
         /// Of the factor's tiles that went into it, in the first sweep.

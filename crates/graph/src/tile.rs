@@ -40,6 +40,7 @@ macro_rules! classes {
 // The class, its indices, the kind of work that a timeline shows, and how a tile of it is described.
 classes! {
     Factor [i, j] "panel" "tile ({i}, {j})";
+    Outline [i, phase] "panel" "the outline of tile row {i} for phase {phase}";
     WhitenPart [t, part] "whiten" "part {part} of block {t} of the whiten sweep";
     Whiten [t] "whiten" "block {t} of the whiten sweep";
     BackPart [t, part] "back" "part {part} of block {t} of the back sweep";

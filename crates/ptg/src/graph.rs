@@ -81,6 +81,13 @@ pub trait Graph: Sized + 'static {
         false
     }
 
+    /// The only later steps that may run, in order, given the summaries of the first step's inputs. `None` stands for all.
+    /// The engine skips the others without a look at their inputs. The list must have every step that finishes the tile or
+    /// is jumped to.
+    fn listed(&self, _tile: Self::Tile, _inputs: &[&Self::Summary]) -> Option<Vec<u32>> {
+        None
+    }
+
     /// Decides what a step does, from the summaries of its inputs. Must depend on nothing else.
     fn plan(&self, tile: Self::Tile, step: u32, inputs: &[&Self::Summary]) -> Plan<Self>;
 

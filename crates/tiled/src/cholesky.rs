@@ -9,7 +9,10 @@
 //!
 //! In a sparse factor most panel tiles are tiny beside `L_jj`, which would be most of the traffic. So there TRSM has two
 //! parts. COMPRESS, at step `1 + j`, drops `T` or brings it to low rank. It then jumps to one of three SOLVE steps, which
-//! read `L_jj` in half, single and double. A SOLVE that turns out too coarse leaves the tile to the next.
+//! read `L_jj` in half, single and double. A SOLVE that turns out too coarse leaves the tile to the next. And LOAD
+//! waits for the [outlines](outline) of rows `i` and `j`, which drop the tile or list the updates that it may need.
+
+use std::sync::Arc;
 
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs, whole};
 use graph::{Class, Failure, Norms, Summary, Tile};
@@ -17,7 +20,9 @@ use ptg::{Form, Home};
 use tile::{Accumulator, Cast, Dense, Precision};
 
 use super::kernels::{self, Unsolved, Update};
+use super::outline::{self, VANISHES};
 use super::rule::Rule;
+use super::shields::Shields;
 use super::tiling::{Arithmetic, Tiling};
 
 /// Tiles this near the diagonal are on the critical path.
@@ -27,13 +32,17 @@ const SOLVES: [Precision; 3] = [Precision::F16, Precision::F32, Precision::F64];
 
 /// Where the tiles of the matrix come from.
 pub trait Source: Send + Sync + 'static {
-    /// Whether [`Self::load`] needs the numbers of its one input, or only waits for summaries.
-    const READS_INPUT: bool;
+    /// The tile that `A_ij` is loaded from, if any.
+    fn input(&self, _at: [usize; 2]) -> Option<Tile> {
+        None
+    }
 
-    /// The tiles that must be finished before `A_ij` is loaded. If there are any and all come to nothing, so does `L_ij`.
-    fn inputs(&self, at: [usize; 2]) -> Inputs;
+    /// Without these every tile is computed, and waits for every update. A source that has them has no inputs.
+    fn shields(&self) -> Option<&Arc<Shields>> {
+        None
+    }
 
-    /// `A_ij`, given that input's summary and, if it is read, its numbers.
+    /// `A_ij`, given that input's summary and numbers.
     fn load(&self, at: [usize; 2], input: Option<(&Summary, &Cast)>) -> Result<Dense, Failure>;
 }
 
@@ -125,11 +134,20 @@ impl<S: Source> TaskClass<2> for Cholesky<S> {
 
     fn inputs(&self, [i, j]: [usize; 2], step: usize) -> Inputs {
         match step.checked_sub(1) {
-            None => self.source.inputs([i, j]),
+            None => match self.source.shields().and_then(|shields| shields.phase(j)) {
+                Some(phase) => [i, j].map(|row| Class::Outline.at([row, phase])).into(),
+                None => inputs(self.source.input([i, j])),
+            },
             Some(k) if k < j => [l(i, k), l(j, k)].into(),
             Some(k) if k == j && self.is_compressed([i, j]) => Inputs::new(),
             Some(_) => inputs((i > j).then(|| l(j, j))),
         }
+    }
+
+    fn listed(&self, at @ [_, j]: [usize; 2], inputs: &[&Summary]) -> Option<Vec<u32>> {
+        let [Summary::Outline(row), Summary::Outline(column)] = inputs else { return None };
+        let updates = (0..j).filter(|&k| !self.rule.rules_out([row[k], column[k]].map(outline::bound)));
+        Some(updates.chain(j..self.steps(at) - 1).map(|k| k as u32 + 1).collect())
     }
 
     fn needs_both(&self, _: [usize; 2], _: usize) -> bool {
@@ -138,10 +156,8 @@ impl<S: Source> TaskClass<2> for Cholesky<S> {
 
     fn plan(&self, [i, j]: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Task> {
         match (step.checked_sub(1), inputs) {
-            (None, [Summary::Nothing] | [Summary::Nothing, Summary::Nothing]) => {
-                Plan::Conclude(Summary::Nothing)
-            }
-            (None, &[input]) if S::READS_INPUT => Plan::Run(Task::Load(Some(input.clone()))),
+            (None, [Summary::Outline(row), _]) if row[j] == VANISHES => Plan::Conclude(Summary::Nothing),
+            (None, &[input]) => Plan::Run(Task::Load(Some(input.clone()))),
             (None, _) => Plan::RunOn(Task::Load(None), whole([])),
             (Some(k), _) if k < j => Update::plan(&self.rule, [l(i, k), l(j, k)], inputs, Task::Update),
             (Some(_), []) if i == j => Plan::Run(Task::Potrf),

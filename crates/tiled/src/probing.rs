@@ -15,6 +15,7 @@ use problem::setup::Setup;
 use tile::{Cast, Dense, Original, Precision};
 
 use super::cholesky::{Cholesky, Source};
+use super::outline::Outlines;
 use super::rule::Rule;
 use super::sweep::{self, Block, Sweep};
 use super::tiling::Tiling;
@@ -46,6 +47,9 @@ pub fn add_to(
     setup: &Arc<Setup>,
     system: impl System,
 ) {
+    if let Some(shields) = system.shields() {
+        graph.add(Outlines { tiling, shields: shields.clone() });
+    }
     graph.add(Cholesky { tiling, rule, source: system.clone() });
     sweep::add_to(graph, tiling, Whiten { tiling, setup: setup.clone(), system: system.clone() });
     sweep::add_to(graph, tiling, Back { tiling, setup: setup.clone() });
@@ -88,6 +92,7 @@ struct Whiten<S> {
 impl<S: System> Sweep for Whiten<S> {
     const PART: Class = Class::WhitenPart;
     const BLOCK: Class = Class::Whiten;
+    const MAY_SPLIT: bool = true;
     const FOLLOWS_FACTOR: bool = true;
 
     fn width(&self, _: usize) -> usize {
@@ -120,6 +125,7 @@ struct Back {
 impl Sweep for Back {
     const PART: Class = Class::BackPart;
     const BLOCK: Class = Class::Back;
+    const MAY_SPLIT: bool = true;
     const IS_BACKWARD: bool = true;
 
     fn width(&self, _: usize) -> usize {
@@ -152,6 +158,7 @@ struct Check<S> {
 impl<S: System> Sweep for Check<S> {
     const PART: Class = Class::CheckPart;
     const BLOCK: Class = Class::Check;
+    const MAY_SPLIT: bool = true;
     const MULTIPLIES: bool = true;
 
     fn width(&self, _: usize) -> usize {

@@ -116,6 +116,11 @@ impl Rule {
         parts
     }
 
+    /// Whether a product is skipped for certain, if no band of its two tiles has a norm above these.
+    pub(crate) fn rules_out(&self, [a, b]: [f32; 2]) -> bool {
+        a == 0.0 || b == 0.0 || a * b < self.skip_below
+    }
+
     /// Whether an updated tile of this norm is too small to be worth solving for.
     pub(crate) fn vanishes(&self, norm: f64) -> bool {
         norm < VANISHED * self.budget

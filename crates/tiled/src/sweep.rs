@@ -4,13 +4,16 @@
 //! is stored transposed, a vector to a row.
 //!
 //! One chain sums a part, and fetches the tiles of the factor that its node lacks. Summing them where they lie would move less,
-//! but the order of the sum, and so the answer's last bits, would then depend on the gang.
+//! but the order of the sum, and so the answer's last bits, would then depend on the gang. So with a sparse factor a block has
+//! [three parts](SPARSE_PARTS) on any gang, and the usual gang has three columns of nodes to match.
 //!
 //! | tile    | steps                                                                       |
 //! |---------|-----------------------------------------------------------------------------|
 //! | a part  | MULTIPLY by each tile in its row of the matrix, if the sweep does; ELIMINATE with each block solved before; CLOSE |
-//! | a block | START from the right-hand side; GATHER its part; SOLVE; MEASURE, if the sweep does |
+//! | a block | START from the right-hand side; GATHER each part; SOLVE; MEASURE, if the sweep does |
 
+use std::iter::StepBy;
+use std::ops::Range;
 use std::sync::Arc;
 
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish, inputs};
@@ -18,10 +21,12 @@ use graph::{Class, Failure, Held, LikelihoodGraph, Seal, Summary, Tile};
 use ptg::{Form, Home, ROUTINE};
 use tile::{Cast, Dense, Original, Precision};
 
-use super::tiling::Tiling;
+use super::tiling::{Arithmetic, Tiling, cyclic};
 
 /// A part's eliminations with blocks this near its own are on the critical path.
 const CRITICAL_BAND: usize = 2;
+/// Part `p` takes the blocks whose numbers are `p` modulo this. A node then reads only that share of all the blocks.
+const SPARSE_PARTS: usize = 3;
 
 /// One solve with the factor: `L Z = B`, or `L' Z = B` if it runs backward. It may come in several batches of vectors.
 pub trait Sweep: Send + Sync + 'static {
@@ -36,6 +41,8 @@ pub trait Sweep: Send + Sync + 'static {
     const FOLLOWS_FACTOR: bool = false;
     /// Whether `B` includes the matrix times the blocks of another sweep; see [`Self::multiply`].
     const MULTIPLIES: bool = false;
+    /// Whether its blocks are small enough to have several parts each.
+    const MAY_SPLIT: bool = false;
 
     /// How many batches of vectors it has.
     fn batches(&self) -> usize {
@@ -101,6 +108,15 @@ impl<S: Sweep> Layout<S> {
         itertools::iproduct!(0..self.sweep.batches(), 0..count).map(block)
     }
 
+    /// How many parts a block has.
+    fn parts(&self) -> usize {
+        if S::MAY_SPLIT && self.tiling.arithmetic == Arithmetic::Sparse { SPARSE_PARTS } else { 1 }
+    }
+
+    fn rank_of_block(&self, t: usize, batch: usize) -> u64 {
+        self.sweep.rank(t, batch, self.parts())
+    }
+
     fn progress(&self, t: usize, batch: usize) -> f64 {
         let share = t as f64 / self.tiling.tiles() as f64;
         match (S::FOLLOWS_FACTOR, S::IS_BACKWARD) {
@@ -145,7 +161,7 @@ impl Block {
     }
 }
 
-/// What the other blocks contribute to one. Its indices are the block and the batch.
+/// What some other blocks contribute to one. Its indices are the block, the part and the batch.
 struct Parts<S>(Arc<Layout<S>>);
 
 #[derive(Clone, Copy)]
@@ -162,46 +178,51 @@ enum PartTask {
 }
 
 impl<S: Sweep> Parts<S> {
-    /// How many products, and then how many eliminations, a part has.
-    fn counts(&self, t: usize) -> (usize, usize) {
+    /// The blocks that a part multiplies, and those that it eliminates.
+    fn blocks(&self, t: usize, part: usize) -> [StepBy<Range<usize>>; 2] {
         let all = self.0.tiling.tiles();
-        (if S::MULTIPLIES { all } else { 0 }, if S::IS_BACKWARD { all - 1 - t } else { t })
+        let blocks = [0..if S::MULTIPLIES { all } else { 0 }, if S::IS_BACKWARD { t + 1..all } else { 0..t }];
+        blocks.map(|range| cyclic(range, part, self.0.parts()))
     }
 
     /// A chain takes its inputs in the order in which they are finished.
-    fn task(&self, [t, _]: [usize; 2], step: usize) -> PartTask {
-        let (products, eliminations) = self.counts(t);
-        let downwards = |nth: usize| self.0.tiling.tiles() - 1 - nth;
-        match step.checked_sub(products) {
-            None => PartTask::Multiply { k: downwards(step) },
-            // The engine also asks for the priority of a chain that is planned to its end.
-            Some(nth) if nth >= eliminations => PartTask::Close,
-            Some(nth) => PartTask::Eliminate { k: if S::IS_BACKWARD { downwards(nth) } else { nth } },
-        }
+    fn task(&self, [t, part, _]: [usize; 3], step: usize) -> PartTask {
+        let [mut products, mut eliminations] = self.blocks(t, part);
+        let Some(nth) = step.checked_sub(products.len()) else {
+            return PartTask::Multiply { k: products.nth_back(step).expect("there are so many") };
+        };
+        let k = if S::IS_BACKWARD { eliminations.nth_back(nth) } else { eliminations.nth(nth) };
+        // The engine also asks for the priority of a chain that is planned to its end.
+        k.map_or(PartTask::Close, |k| PartTask::Eliminate { k })
     }
 }
 
-impl<S: Sweep> TaskClass<2> for Parts<S> {
+impl<S: Sweep> TaskClass<3> for Parts<S> {
     type Task = PartTask;
     type State = Option<Block>;
 
     const CLASS: Class = S::PART;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
-        self.0.blocks()
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 3]> + Send + 'static {
+        let parts = self.0.parts();
+        self.0.blocks().flat_map(move |[t, batch]| (0..parts).map(move |part| [t, part, batch]))
     }
 
     /// The nodes that have its row of the factor take turns.
-    fn home(&self, [t, _]: [usize; 2]) -> Home {
-        self.0.tiling.home(t, t / self.0.tiling.grid.rows)
+    fn home(&self, [t, part, _]: [usize; 3]) -> Home {
+        self.0.tiling.home(t, part + self.0.parts() * (t / self.0.tiling.grid.rows))
     }
 
-    fn rank(&self, [t, batch]: [usize; 2]) -> u64 {
-        self.0.sweep.rank(t, batch, 0)
+    fn rank(&self, [t, part, batch]: [usize; 3]) -> u64 {
+        self.0.sweep.rank(t, batch, part)
+    }
+
+    fn is_private(&self, at @ [t, ..]: [usize; 3]) -> bool {
+        self.home(at) == self.0.tiling.home(t, t)
     }
 
     /// A step is critical if the next block waits for it as soon as the last is solved.
-    fn priority(&self, at: [usize; 2], step: usize) -> u64 {
+    fn priority(&self, at: [usize; 3], step: usize) -> u64 {
         let is_critical = match self.task(at, step) {
             PartTask::Multiply { .. } => false,
             PartTask::Eliminate { k } => !S::FOLLOWS_FACTOR && k.abs_diff(at[0]) <= CRITICAL_BAND,
@@ -210,20 +231,19 @@ impl<S: Sweep> TaskClass<2> for Parts<S> {
         self.rank(at) + if is_critical { 0 } else { ROUTINE }
     }
 
-    fn last_reader(&self, [t, batch]: [usize; 2]) -> u64 {
-        self.0.sweep.rank(t, batch, 1)
+    fn last_reader(&self, [t, _, batch]: [usize; 3]) -> u64 {
+        self.0.rank_of_block(t, batch)
     }
 
-    fn progress(&self, [t, batch]: [usize; 2]) -> f64 {
+    fn progress(&self, [t, _, batch]: [usize; 3]) -> f64 {
         self.0.progress(t, batch)
     }
 
-    fn steps(&self, [t, _]: [usize; 2]) -> usize {
-        let (products, eliminations) = self.counts(t);
-        products + eliminations + 1
+    fn steps(&self, [t, part, _]: [usize; 3]) -> usize {
+        self.blocks(t, part).iter().map(ExactSizeIterator::len).sum::<usize>() + 1
     }
 
-    fn inputs(&self, at @ [t, batch]: [usize; 2], step: usize) -> Inputs {
+    fn inputs(&self, at @ [t, _, batch]: [usize; 3], step: usize) -> Inputs {
         match self.task(at, step) {
             PartTask::Multiply { k } => self.0.sweep.product_inputs(t, k),
             PartTask::Eliminate { k } => {
@@ -233,22 +253,22 @@ impl<S: Sweep> TaskClass<2> for Parts<S> {
         }
     }
 
-    fn needs_both(&self, at: [usize; 2], step: usize) -> bool {
+    fn needs_both(&self, at: [usize; 3], step: usize) -> bool {
         matches!(self.task(at, step), PartTask::Eliminate { .. })
     }
 
-    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<PartTask> {
+    fn plan(&self, at: [usize; 3], step: usize, inputs: &[&Summary]) -> Plan<PartTask> {
         if let [Summary::Nothing, ..] = inputs { Plan::Skip } else { Plan::Run(self.task(at, step)) }
     }
 
-    fn bytes(&self, [_, batch]: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
+    fn bytes(&self, [.., batch]: [usize; 3], _: Form<Precision>, _: &Summary) -> u64 {
         doubles(self.0.sweep.width(batch), self.0.tiling.tile)
     }
 
     fn run(
         &self,
         node: &Node,
-        [t, batch]: [usize; 2],
+        [t, _, batch]: [usize; 3],
         open: &mut Self::State,
         steps: &[Step<PartTask>],
     ) -> Ran {
@@ -305,7 +325,7 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
     }
 
     fn rank(&self, [t, batch]: [usize; 2]) -> u64 {
-        self.0.sweep.rank(t, batch, 1)
+        self.0.rank_of_block(t, batch)
     }
 
     fn priority(&self, at: [usize; 2], _: usize) -> u64 {
@@ -321,14 +341,14 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
     }
 
     fn steps(&self, [t, _]: [usize; 2]) -> usize {
-        3 + usize::from(self.0.sweep.measured_with(t).is_some())
+        2 + self.0.parts() + usize::from(self.0.sweep.measured_with(t).is_some())
     }
 
     fn inputs(&self, [t, batch]: [usize; 2], step: usize) -> Inputs {
         match step {
             0 => inputs(self.0.sweep.right_hand_input(t)),
-            1 => inputs([S::PART.at([t, batch])]),
-            2 => inputs([Class::Factor.at([t, t])]),
+            _ if step <= self.0.parts() => inputs([S::PART.at([t, step - 1, batch])]),
+            _ if step == self.0.parts() + 1 => inputs([Class::Factor.at([t, t])]),
             _ => self.0.sweep.measured_with(t).unwrap_or_default(),
         }
     }
@@ -341,8 +361,8 @@ impl<S: Sweep> TaskClass<2> for Blocks<S> {
         };
         Plan::Run(match step {
             0 => BlockTask::Start,
-            1 => BlockTask::Gather { checksum },
-            2 => BlockTask::Solve,
+            _ if step <= self.0.parts() => BlockTask::Gather { checksum },
+            _ if step == self.0.parts() + 1 => BlockTask::Solve,
             _ => BlockTask::Measure { checksum, seal: Seal::of_last(inputs) },
         })
     }

@@ -4,6 +4,7 @@
 //! exists in double only while it is open, and the dense trailing matrix never does. In all double on a
 //! two-dimensional grid that would save nothing, so there one window covers the matrix.
 
+use std::iter::StepBy;
 use std::ops::Range;
 
 use geometry::TileLevels;
@@ -175,7 +176,7 @@ impl Tiling {
 
 /// The indices of a range that fall to `place` of `period`.
 #[inline]
-fn cyclic(range: Range<usize>, place: usize, period: usize) -> impl Iterator<Item = usize> {
+pub(crate) fn cyclic(range: Range<usize>, place: usize, period: usize) -> StepBy<Range<usize>> {
     (range.start + (place + period - range.start % period) % period..range.end).step_by(period)
 }
 

@@ -128,7 +128,7 @@ fn for_each_tile(tiling: &Tiling, loglik: f64, precision: f64, predicts: bool) -
     if budget > f64::EPSILON { budget } else { 0.0 }
 }
 
-/// Whether a sparse factor may leave out the tiles behind its shields. Rounding seldom misses the tolerance by much,
+/// Whether a sparse factor may leave out the tiles and updates behind its shields. Rounding seldom misses the tolerance by much,
 /// so a wide miss is put down to them.
 fn trusts_shields(widest_miss: f64) -> bool {
     widest_miss <= WIDE_MISS * TOLERANCE

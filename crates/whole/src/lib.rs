@@ -7,7 +7,6 @@ mod algorithm;
 mod derivatives;
 mod forecast;
 mod matrix;
-mod shields;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -55,7 +54,7 @@ impl Whole {
         self
     }
 
-    /// With `false`, every tile is computed, even if its shields have vanished.
+    /// With `false`, every tile is computed and waits for every update, whatever its shields suggest.
     pub fn shielded(self, is_shielded: bool) -> Self {
         Self { matrix: Generated { is_shielded, ..self.matrix }, ..self }
     }

@@ -4,28 +4,25 @@ use std::sync::Arc;
 
 use check::Sums;
 use geometry::TileLevels;
-use graph::class::{Inputs, inputs};
-use graph::{Class, Failure, Summary, Tile};
+use graph::{Failure, Summary, Tile};
 use method::remeasure::Exactly;
 use problem::setup::Setup;
 use problem::{Cached, Ordered, Problem};
 use tile::{Cast, Dense, PANEL, TwofoldColumn};
 use tiled::probing::System;
-use tiled::{Arithmetic, Source, Tiling};
-
-use super::shields::Shields;
+use tiled::{Arithmetic, Shields, Source, Tiling};
 
 /// The sites from coarse to fine, in tiles of one size.
 pub(super) struct TileOrder {
     tile: usize,
     pub order: Arc<Ordered>,
     /// If the factor is sparse. The tiles of each level are then scattered.
-    shields: Option<Shields>,
+    shields: Option<Arc<Shields>>,
 }
 
 impl Cached for TileOrder {
     fn heap_bytes(&self) -> usize {
-        self.order.heap_bytes() + self.shields.as_ref().map_or(0, Shields::heap_bytes)
+        self.order.heap_bytes() + self.shields.as_deref().map_or(0, Shields::heap_bytes)
     }
 }
 
@@ -42,7 +39,7 @@ impl TileOrder {
                 rows = tiles.flat_map(|t| &rows[tiling.rows(t)]).copied().collect();
             }
             let order = Arc::new(Ordered::new(problem.dataset(), rows));
-            Self { tile, shields: is_sparse.then(|| Shields::new(&order.sites, tiling)), order }
+            Self { tile, shields: is_sparse.then(|| Shields::new(&order.sites, tiling).into()), order }
         };
         problem.cached(|kept: &Self| kept.tile == tile && kept.shields.is_some() == is_sparse, make)
     }
@@ -57,12 +54,8 @@ pub(super) struct Generated {
 }
 
 impl Source for Generated {
-    const READS_INPUT: bool = false;
-
-    fn inputs(&self, at @ [i, _]: [usize; 2]) -> Inputs {
-        let shields =
-            self.sites.shields.as_ref().filter(|_| self.is_shielded).and_then(|shields| shields.of(at));
-        inputs(shields.into_iter().flatten().map(|k| Class::Factor.at([i, k])))
+    fn shields(&self) -> Option<&Arc<Shields>> {
+        self.sites.shields.as_ref().filter(|_| self.is_shielded)
     }
 
     fn load(&self, [i, j]: [usize; 2], _: Option<(&Summary, &Cast)>) -> Result<Dense, Failure> {

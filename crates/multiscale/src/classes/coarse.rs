@@ -121,10 +121,8 @@ fn with_sill(square: &Square, sill: f64, [rows, columns]: [[f64; PANEL]; 2]) -> 
 }
 
 impl Source for Coarse {
-    const READS_INPUT: bool = true;
-
-    fn inputs(&self, at: [usize; 2]) -> Inputs {
-        inputs([Class::Coarse.at(at)])
+    fn input(&self, at: [usize; 2]) -> Option<Tile> {
+        Some(Class::Coarse.at(at))
     }
 
     /// The check takes these tiles on trust, so the factor must not.

@@ -36,6 +36,8 @@ pub(super) struct Chain<K: Kernel> {
     /// A borrowed tile is in none.
     pub lane: Option<usize>,
     pub steps: u32,
+    /// See [`Graph::listed`]. It is known once the first step is planned.
+    pub listed: Option<Vec<u32>>,
     /// Every step before this one has been skipped or handed to a worker, and never is again.
     pub applied: u32,
     /// The next step to plan.
@@ -56,6 +58,7 @@ impl<K: Kernel> Chain<K> {
         Self {
             lane,
             steps,
+            listed: None,
             applied: 0,
             next: 0,
             branch: None,
@@ -65,6 +68,12 @@ impl<K: Kernel> Chain<K> {
             planning: false,
             busy: false,
         }
+    }
+
+    /// The first step after this one that may run, or else the length of the chain.
+    pub fn after(&self, step: u32) -> u32 {
+        let Some(listed) = &self.listed else { return step + 1 };
+        listed.get(listed.partition_point(|&other| other <= step)).copied().unwrap_or(self.steps)
     }
 
     /// Takes back the steps that no worker has, and yields their pins.

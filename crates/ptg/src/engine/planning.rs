@@ -65,7 +65,9 @@ impl<K: Kernel> Engine<K> {
         }
         let chain = &self.chains[&tile];
         let is_gated = chain.next == 0 && !self.graph.inputs(tile, 0).is_empty();
-        for step in chain.next..if is_gated { 1 } else { chain.steps } {
+        let steps = std::iter::successors(Some(chain.next), |&step| Some(chain.after(step)));
+        let end = if is_gated { 1 } else { chain.steps };
+        for step in Vec::from_iter(steps.take_while(|&step| step < end)) {
             let inputs = self.graph.inputs(tile, step);
             if self.is_cancelled(tile, step, &inputs) {
                 continue;
@@ -110,7 +112,7 @@ impl<K: Kernel> Engine<K> {
             let is_cancelled = self.is_cancelled(tile, index, &inputs);
             let chain = self.chains.get_mut(&tile).expect("looked up above");
             if is_cancelled {
-                chain.next += 1;
+                chain.next = chain.after(index);
                 continue;
             }
             let summaries: ArrayVec<_, 2> =
@@ -123,11 +125,16 @@ impl<K: Kernel> Engine<K> {
                 return true;
             }
             let plan = self.graph.plan(tile, index, &summaries);
+            if index == 0 && !matches!(plan, Plan::Conclude(_)) {
+                chain.listed = self.graph.listed(tile, &summaries);
+            }
             drop(summaries);
             let branch = matches!(plan, Plan::Branch(..)).then_some(index);
             let (task, next) = match plan {
-                Plan::Skip => (None, index + 1),
-                Plan::Run(task, reads) | Plan::Branch(task, reads) => (Some((task, reads)), index + 1),
+                Plan::Skip => (None, chain.after(index)),
+                Plan::Run(task, reads) | Plan::Branch(task, reads) => {
+                    (Some((task, reads)), chain.after(index))
+                }
                 Plan::Conclude(task) => (Some((task, Reads::<K::Graph>::new())), chain.steps),
             };
             if let Some((task, reads)) = task {

@@ -2,7 +2,7 @@
 //!
 //! Column `a` of `U` and column `a` of `V` are a *pair*. Since `U` is orthonormal, the lengths of `V`'s columns say exactly
 //! what is lost if some pairs are left out. The largest pairs come first, so a reader that needs less accuracy takes
-//! fewer of them, and later pairs are stored in narrower formats.
+//! fewer of them, and later pairs are stored in fewer bytes.
 //!
 //! | module     | does                                                              |
 //! |------------|-------------------------------------------------------------------|
