@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use common::{Spy, Trial, attempt, drawn};
@@ -182,5 +184,40 @@ fn harm_to_a_tile_of_low_rank_is_caught_or_is_within_the_bound() {
             Verdict::Refused(why) => panic!("{tamper:?}: {why}"),
         };
         assert!((answer.loglik / truth - 1.0).abs() <= answer.error_bound, "{tamper:?}");
+    }
+}
+
+/// Makes each outline that has been finished wrong.
+#[derive(Clone)]
+struct WrongOutlines {
+    /// What it says of every tile that has not vanished.
+    grade: u8,
+    seen: Rc<Cell<usize>>,
+}
+
+impl Spy for WrongOutlines {
+    fn after(&self, _: Node, _: Tile, outcome: &mut Outcome<Kernels>) {
+        if let Outcome::Finished(Summary::Outline(grades), _) = outcome {
+            *grades = grades.iter().map(|&grade| grade.min(self.grade)).collect();
+            self.seen.set(self.seen.get() + 1);
+        }
+    }
+}
+
+/// The grades drop every tile, or only updates.
+#[test]
+fn wrong_lists_cost_a_retry_that_has_none() {
+    let (model, trial) = (Case::Medium.model(), Trial::on(3));
+    let problem = drawn(Case::Medium, model, 2_100);
+    let truth = trial.answer(&problem, attempt(model, Mode::Double, 128)).loglik;
+    for grade in [0, 1, 110] {
+        let spy = WrongOutlines { grade, seen: Rc::default() };
+        let verdict = trial.run(&problem, attempt(model, Mode::Mixed, 32), spy.clone()).unwrap().0;
+        let Verdict::Again(next) = verdict else { panic!("grade {grade} gave {verdict:?}") };
+        assert!(spy.seen.take() > 0);
+        let verdict = trial.run(&problem, next, spy.clone()).unwrap().0;
+        let Verdict::Answer(answer) = verdict else { panic!("after grade {grade} came {verdict:?}") };
+        assert!((answer.loglik / truth - 1.0).abs() <= answer.error_bound);
+        assert_eq!(spy.seen.get(), 0);
     }
 }

@@ -156,7 +156,9 @@ impl<S: Source> TaskClass<2> for Cholesky<S> {
 
     fn plan(&self, [i, j]: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Task> {
         match (step.checked_sub(1), inputs) {
-            (None, [Summary::Outline(row), _]) if row[j] == VANISHES => Plan::Conclude(Summary::Nothing),
+            (None, [Summary::Outline(row), _]) if i > j && row[j] == VANISHES => {
+                Plan::Conclude(Summary::Nothing)
+            }
             (None, &[input]) => Plan::Run(Task::Load(Some(input.clone()))),
             (None, _) => Plan::RunOn(Task::Load(None), whole([])),
             (Some(k), _) if k < j => Update::plan(&self.rule, [l(i, k), l(j, k)], inputs, Task::Update),
