@@ -4,7 +4,7 @@
 //! The error of that estimate is bounded by how far the matrix of all products `Fg . Fh` is from a multiple of the identity.
 
 use serde::{Deserialize, Serialize};
-use tile::{Dense, PANEL};
+use tile::{Aligned, BLANK, Dense, PANEL};
 
 use super::{Grams, PROBES, Probes, TRACE_MARGIN, accumulate};
 
@@ -89,17 +89,27 @@ impl Moments {
                 z[probes..].iter_mut().zip(&g[probes..]).for_each(|(z, g)| *z -= g);
             }
         }
-        let product = |left: &Dense, right: &Dense| {
-            let mut product = Dense::zeros(vectors, vectors);
-            for p in 0..vectors.div_ceil(PANEL) {
-                for (q, square) in product.squares_mut(p).iter_mut().enumerate() {
-                    tile::add_products_transposed(square, left.squares(p), right.squares(q));
+        // Of a Gram matrix only the squares on and below the diagonal are made.
+        let product = |left: &Dense, right: Option<&Dense>| {
+            let (mut product, panels) = (vec![0.0; vectors * vectors], vectors.div_ceil(PANEL));
+            for (p, q) in
+                itertools::iproduct!(0..panels, 0..panels).filter(|(p, q)| right.is_some() || p >= q)
+            {
+                let Aligned(square) = &mut Aligned(BLANK);
+                tile::add_products_transposed(square, left.squares(p), right.unwrap_or(left).squares(q));
+                for (b, column) in (q * PANEL..vectors).zip(&*square) {
+                    for (a, &entry) in (p * PANEL..vectors).zip(column) {
+                        product[a * vectors + b] = entry;
+                        if right.is_none() && p > q {
+                            product[b * vectors + a] = entry;
+                        }
+                    }
                 }
             }
-            itertools::iproduct!(0..vectors, 0..vectors).map(|(a, b)| product.get(a, b)).collect()
+            product
         };
-        let inner = if deflated > 0 { product(g, g) } else { Vec::new() };
-        Self { across: product(g, &z), squares: product(&z, &z), inner, deflated, known_trace: 0.0 }
+        let inner = if deflated > 0 { product(g, None) } else { Vec::new() };
+        Self { across: product(g, Some(&z)), squares: product(&z, None), inner, deflated, known_trace: 0.0 }
     }
 
     /// Adds a part of the trace that was computed, and not probed.

@@ -8,7 +8,7 @@ use std::ops::AddAssign;
 
 use geometry::{Hierarchy, Level};
 use serde::{Deserialize, Serialize};
-use tile::{Cast, PANEL, Square, TARGET_PANELS};
+use tile::{Cast, PANEL, TARGET_PANELS};
 
 use super::probes::Probes;
 use super::{CoarseError, Group, Parts, ROUNDOFF, Setting, Sums, accumulate};
@@ -85,22 +85,16 @@ impl Sensitivity {
         Self { overlaps, ..Self::default() }
     }
 
-    /// Counts a block of regressions at the last of these `levels`, given its quads and the panels of its weights.
+    /// Counts a block of regressions at the last of these `levels`, given its groups.
     ///
     /// This computes `M` of Lemma 10 in both of its forms, and keeps the smaller. `mass` is that of a cell (Lemma 25).
-    pub fn add_regressions(
-        &mut self,
-        levels: &[Level],
-        mass: impl Fn(usize) -> f64,
-        quads: &[u32],
-        weights: &[Square],
-    ) {
+    pub fn add_regressions(&mut self, levels: &[Level], mass: impl Fn(usize) -> f64, groups: &[Group]) {
         let level = levels.len() - 1;
         let mixed = levels.iter().filter(|level| level.has_mixed()).count();
         let roundings = levels.len() as f64 * ROTATION_ROUNDINGS + mixed as f64 * MIXING_ROUNDINGS;
         let (mut columns, mut together) = ([0.0; TARGET_PANELS * PANEL], 0.0);
-        for group in Group::all(&levels[level], quads, weights) {
-            let root = group.cells.map(&mass).sum::<f64>().sqrt();
+        for group in groups {
+            let root = group.cells.clone().map(&mass).sum::<f64>().sqrt();
             columns.iter_mut().zip(group.columns.as_flattened()).for_each(|(sum, norm)| *sum += root * norm);
             together += root * group.norm;
         }

@@ -158,7 +158,7 @@ pub fn finish(summary: Summary, numbers: Original) -> Ran {
 impl Seal {
     /// Finishes a tile, and announces its seal.
     pub fn finish(numbers: Original) -> Ran {
-        finish(Summary::Sealed(Self(Some(numbers.checksum()))), numbers)
+        finish(Summary::Sealed(Self(Some(numbers.whole().seal()))), numbers)
     }
 
     /// That of the last of a step's inputs.

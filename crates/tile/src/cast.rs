@@ -109,6 +109,11 @@ impl Cast {
         twox_hash::XxHash3_64::oneshot(self.buffer.bytes())
     }
 
+    /// The [checksum](Self::checksum) that it had when it was made.
+    pub fn seal(&self) -> u64 {
+        self.seal
+    }
+
     /// Whether the two share their memory.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.buffer, &other.buffer)

@@ -58,6 +58,7 @@ pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use kernels::trace::Trace;
 pub use kernels::twofold::vectorized;
 pub use kernels::update::Term;
+pub use kernels::weights::{Norms, Weights};
 pub use low_rank::{Factors, Leading, Profile};
 pub use original::{Original, Widening};
 pub use precision::Precision;

@@ -13,7 +13,7 @@ use tile::{BLANK, Original, PANEL, Precision, QUADS_IN_PANEL, Singles, Square, T
 use super::band::{self, gathered};
 use super::columns::{announced, packed};
 use crate::context::Context;
-use crate::regress::{Regression, Regressor, Workspace};
+use crate::regress::{Regression, Regressor, Workspace, weighted};
 use crate::shape::Shape;
 
 pub(super) struct Patches(pub Arc<Context>);
@@ -91,7 +91,7 @@ impl TaskClass<1> for Patches {
     }
 
     fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
-        let Context { setup, shape, budget, matrix, .. } = &*self.0;
+        let Context { setup, basis, shape, budget, matrix, .. } = &*self.0;
         let (level, blocks) = shape.patch(patch);
         let (mut squares, mut quads, mut is_single, mut sums) =
             (Vec::new(), Vec::new(), Vec::new(), Sums::default());
@@ -116,10 +116,11 @@ impl TaskClass<1> for Patches {
                 node.memory.check()?;
                 node.count_regression(regression.cost);
                 let probes = self.whiten_and_draw(level, block, &regression);
-                squares.extend([
-                    packed(&regression.weights, regression.kept_in),
-                    packed(&probes, Precision::F64),
-                ]);
+                let weights = packed(&regression.weights, regression.kept_in);
+                sums.checksum = sums.checksum.wrapping_add(tile::checksum(&weights));
+                squares.extend([weights, packed(&probes, Precision::F64)]);
+                let mass = |cell| basis.mass(level, [cell; 2]);
+                sums.sensitivity.add_regressions(&basis.levels[..=level], mass, &regression.groups);
                 is_single.push(regression.kept_in == Precision::F32);
                 sums.moments.add_known_trace(regression.trace);
                 sums.by_weights += regression.logdet;
@@ -147,7 +148,7 @@ impl TaskClass<1> for Patches {
                 sums: sums.into(),
                 bytes: tile.bytes() as u64,
                 choice: Arc::new(choice),
-                checksum: tile.whole().checksum(),
+                checksum: tile.whole().seal(),
             })),
             tile,
         )
@@ -160,23 +161,23 @@ impl Patches {
         let setup = &self.0.setup;
         let mut probes = vec![BLANK; setup.panels() * TARGET_PANELS];
         let mut draw = setup.draw(((level as u64 + 1) << 32) + block as u64);
-        for (t, weights) in regression.weights.chunks(regression.weights.len() / TARGET_PANELS).enumerate() {
-            for vector in 0..setup.vectors() {
-                let entries = match vector < setup.data_vectors() {
-                    false => std::array::from_fn(|_| draw()),
-                    true => {
-                        let values = regression
-                            .quads
-                            .iter()
-                            .flat_map(|&quad| self.0.data_in_quad(vector, level, quad as usize));
-                        values.zip(weights.as_flattened()).fold([0.0; PANEL], |sums, (value, weights)| {
-                            std::array::from_fn(|lane| sums[lane] + value * weights[lane])
-                        })
-                    }
-                };
-                let square = &mut probes[vector / PANEL * TARGET_PANELS + t];
-                square.iter_mut().zip(entries).for_each(|(column, entry)| column[vector % PANEL] = entry);
+        let data = setup.data_vectors();
+        for (panel, squares) in probes.chunks_mut(TARGET_PANELS).enumerate() {
+            let lanes =
+                data.saturating_sub(panel * PANEL).min(PANEL)..(setup.vectors() - panel * PANEL).min(PANEL);
+            for column in squares.as_flattened_mut() {
+                column[lanes.clone()].fill_with(&mut draw);
             }
+        }
+        let mut values = Vec::new();
+        for vector in 0..data {
+            values.clear();
+            for &quad in &regression.quads {
+                values.extend_from_slice(self.0.data_in_quad(vector, level, quad as usize));
+            }
+            let columns = probes[vector / PANEL * TARGET_PANELS..].as_flattened_mut().iter_mut();
+            let whitened = weighted(&regression.weights, &values, |term| term);
+            columns.zip(whitened).for_each(|(column, entry)| column[vector % PANEL] = entry);
         }
         probes
     }

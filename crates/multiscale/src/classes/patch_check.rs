@@ -8,7 +8,7 @@ use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, finish, i
 use graph::{Class, Failure, Held, Patch, Stage, Summary, Tile};
 use problem::setup::Setup;
 use ptg::{Form, Home, Slice};
-use tile::{Dense, Intact, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
+use tile::{Dense, Intact, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS, Weights};
 
 use super::columns::{Block, announced, blocks_of_pass, inputs_of_pass, within};
 use super::images;
@@ -146,7 +146,7 @@ impl<const IMAGES: bool> PatchChecks<IMAGES> {
         operands: &[Held],
         residuals: &Dense,
     ) -> Result<(Sums, Dense, Dense), Failure> {
-        let Context { setup, basis, matrix, .. } = &*self.0;
+        let Context { setup, matrix, .. } = &*self.0;
         // The vectors have been through these rotations.
         patch.cells.iter().for_each(|&cell| matrix.note_use(level, [cell as usize]));
         matrix.check_what_was_used()?;
@@ -154,30 +154,17 @@ impl<const IMAGES: bool> PatchChecks<IMAGES> {
             return Err(Failure::Damaged);
         }
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
-        let mut sums = if setup.deflated > 0 { Sums::default() } else { Sums::clone(&patch.sums) };
+        let sums = if setup.deflated > 0 { Sums::default() } else { Sums::clone(&patch.sums) };
         if !patch.sums.is_intact() {
             return Err(Failure::Damaged);
         }
         let cells = patch.quads.len() * TARGET_PANELS;
-        let (mut g, mut z, mut gathered) = (setup.zeros(cells), setup.zeros(cells), Vec::new());
+        let (mut g, mut z) = (setup.zeros(cells), setup.zeros(cells));
         for (nth, Block { weights, probes, .. }) in blocks_of_pass(setup, patch, operands)?.enumerate() {
-            sums.checksum = sums.checksum.wrapping_add(tile::checksum(&weights));
-            sums.sensitivity.add_regressions(
-                &basis.levels[..=level],
-                |cell| basis.mass(level, [cell; 2]),
-                &patch.quads[nth],
-                &weights,
-            );
             let places = patch.places_among_reached(nth);
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
-                let quads = residuals.squares(panel).as_flattened().as_chunks::<QUAD>().0;
-                gathered.clear();
-                places.iter().for_each(|&place| gathered.extend_from_slice(&quads[place]));
-                let gathered = gathered.as_chunks().0;
-                let squares = &mut z.squares_mut(panel)[nth * TARGET_PANELS..];
-                for (square, weights) in squares.iter_mut().zip(weights.chunks(gathered.len())) {
-                    tile::add_products_transposed(square, gathered, weights);
-                }
+                let images = &mut z.squares_mut(panel).as_chunks_mut().0[nth];
+                Weights::new(&weights).gather(residuals.squares(panel), &places, images);
                 g.squares_mut(panel)[nth * TARGET_PANELS..][..TARGET_PANELS].copy_from_slice(probes);
             }
         }

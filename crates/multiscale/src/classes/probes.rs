@@ -8,7 +8,7 @@ use graph::{Class, Held, Patch, Seal, Stage, Summary};
 use itertools::Itertools;
 use operator::add;
 use ptg::{Form, Home, Slice};
-use tile::{BLANK, Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, TARGET_PANELS};
+use tile::{Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, Weights};
 
 use super::columns::{Block, announced, blocks_of_pass, inputs_of_pass, within};
 use super::patch;
@@ -72,15 +72,8 @@ impl TaskClass<1> for OfPatch {
         let blocks = blocks_of_pass(setup, patch, steps[0].operands)?;
         for (nth, Block { weights, probes, .. }) in blocks.enumerate() {
             let places = patch.places_among_reached(nth);
-            for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
-                let sums = product.squares_mut(panel).as_flattened_mut().as_chunks_mut::<QUAD>().0;
-                for (j, four) in places.chunks(QUADS_IN_PANEL).enumerate() {
-                    let mut square = BLANK;
-                    tile::add_products(&mut square, probes, &weights[j..], weights.len() / TARGET_PANELS);
-                    for (&place, quad) in four.iter().zip(square.chunks(QUAD)) {
-                        add(sums[place].as_flattened_mut(), quad.as_flattened());
-                    }
-                }
+            for (panel, probes) in probes.as_chunks().0.iter().enumerate() {
+                Weights::new(&weights).scatter(probes, &places, product.squares_mut(panel));
             }
         }
         finish(Summary::Parts { parts: reached, sums: None }, node.keep(product)?)

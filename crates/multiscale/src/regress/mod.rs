@@ -8,5 +8,6 @@ mod tracer;
 mod workspace;
 
 pub(super) use self::regression::{Regression, Regressor, split};
+pub(super) use self::trace::weighted;
 pub(super) use self::tracer::Tracer;
 pub(super) use self::workspace::Workspace;

@@ -3,8 +3,7 @@
 use std::num::Wrapping;
 use std::time::{Duration, Instant};
 
-use check::ByPrecision;
-use check::SumRounding;
+use check::{ByPrecision, Group, SumRounding};
 use geometry::SIBLINGS;
 use graph::Regressed;
 use graph::faults::{self, Place};
@@ -35,6 +34,8 @@ pub(crate) struct Regression {
     pub quads: Vec<u32>,
     /// The columns, transposed, a panel after another.
     pub weights: Vec<Square>,
+    /// Their sizes.
+    pub groups: Vec<Group>,
     /// Single if every weight is one. Otherwise each is exactly the sum of its [`split`].
     pub kept_in: Precision,
     pub cost: Regressed,
@@ -183,8 +184,10 @@ impl<'a> Regressor<'a> {
         let mut logdet = (trace.value - order) - 2.0 * diagonal().map(f64::ln).sum::<f64>();
         faults::expose(Place::Trace, std::slice::from_mut(&mut logdet));
         let logdet_again = (trace.again - order) - 2.0 * of_pairs.sum::<f64>();
+        let quads: Vec<_> = self.members.iter().map(Member::number).collect();
         Regression {
-            quads: self.members.iter().map(Member::number).collect(),
+            groups: Group::all(self.nearby.cells(), &quads, &weights),
+            quads,
             weights,
             kept_in,
             cost: self.cost(kept_in),

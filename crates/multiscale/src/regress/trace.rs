@@ -80,7 +80,7 @@ fn bounds_on_entries(nearby: &Nearby, rows: &[Vec<QuadId>], totals: &[f64]) -> [
 }
 
 /// For each regression, the sum of `term(weight * number)` over the variables.
-fn weighted(weights: &[Square], numbers: &[f64], term: impl Fn(f64) -> f64) -> Columns {
+pub(crate) fn weighted(weights: &[Square], numbers: &[f64], term: impl Fn(f64) -> f64) -> Columns {
     let mut sums = [0.0; TARGET_PANELS * PANEL];
     tile::vectorized(
         #[inline(always)]

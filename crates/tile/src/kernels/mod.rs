@@ -29,6 +29,7 @@ pub(crate) mod trace;
 pub(crate) mod triangular;
 pub(crate) mod twofold;
 pub(crate) mod update;
+pub(crate) mod weights;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 

@@ -33,6 +33,8 @@ pub(super) trait Solving: Vector {
     unsafe fn mul(self, b: Self) -> Self;
     /// Zero in each lane that is smaller in size than `floor`.
     unsafe fn zero_below(self, floor: Self::Word) -> Self;
+    /// Of the lanes.
+    unsafe fn sum(self) -> Self::Word;
 }
 
 /// An instruction set. A value proves that the CPU has it.
@@ -138,7 +140,7 @@ where
 
 impl<T, const N: usize> Solving for [T; N]
 where
-    T: Copy + Default + PartialOrd + std::ops::Mul<Output = T> + std::ops::Neg<Output = T>,
+    T: Copy + Default + PartialOrd + std::ops::Mul<Output = T> + std::ops::Neg<Output = T> + std::iter::Sum,
     Self: Vector<Word = T>,
 {
     #[inline(always)]
@@ -155,5 +157,10 @@ where
     #[inline(always)]
     unsafe fn zero_below(self, floor: T) -> Self {
         std::array::from_fn(|i| if -floor < self[i] && self[i] < floor { T::default() } else { self[i] })
+    }
+
+    #[inline(always)]
+    unsafe fn sum(self) -> T {
+        self.into_iter().sum()
     }
 }

@@ -152,13 +152,14 @@ macro_rules! methods {
         #[inline(always)]
         unsafe fn $name $arguments $(-> $result)? {
             // SAFETY: the trait's caller vouches for the CPU features and for any pointer.
+            #[allow(unused_unsafe, reason = "a few of them are safe")]
             unsafe { $body }
         }
     )*};
 }
 
 macro_rules! vector {
-    ($register:ty, $word:ty, $columns:literal: $zero:ident $load:ident $store:ident $splat:ident $mul:ident $fma:ident) => {
+    ($register:ty, $word:ty, $columns:literal: $zero:ident $load:ident $store:ident $splat:ident $mul:ident $fma:ident $sum:ident) => {
         impl Vector for $register {
             type Word = $word;
             const LANES: usize = size_of::<Self>() / size_of::<$word>();
@@ -176,6 +177,7 @@ macro_rules! vector {
             methods! {
                 fn store(self, to: *mut $word) { $store(to, self) }
                 fn mul(self, b: Self) -> Self { $mul(self, b) }
+                fn sum(self) -> $word { $sum(self) }
             }
 
             #[inline(always)]
@@ -201,13 +203,24 @@ macro_rules! vector {
 }
 
 vector!(__m256d, f64, 6: _mm256_setzero_pd _mm256_loadu_pd _mm256_storeu_pd _mm256_set1_pd
-    _mm256_mul_pd _mm256_fmadd_pd);
+    _mm256_mul_pd _mm256_fmadd_pd sum_of_four);
 vector!(__m256, f32, 6: _mm256_setzero_ps _mm256_loadu_ps _mm256_storeu_ps _mm256_set1_ps
-    _mm256_mul_ps _mm256_fmadd_ps);
+    _mm256_mul_ps _mm256_fmadd_ps sum_of_eight);
 vector!(__m512d, f64, 8: _mm512_setzero_pd _mm512_loadu_pd _mm512_storeu_pd _mm512_set1_pd
-    _mm512_mul_pd _mm512_fmadd_pd);
+    _mm512_mul_pd _mm512_fmadd_pd _mm512_reduce_add_pd);
 vector!(__m512, f32, 8: _mm512_setzero_ps _mm512_loadu_ps _mm512_storeu_ps _mm512_set1_ps
-    _mm512_mul_ps _mm512_fmadd_ps);
+    _mm512_mul_ps _mm512_fmadd_ps _mm512_reduce_add_ps);
+
+#[inline(always)]
+fn sum_of_four(vector: __m256d) -> f64 {
+    let [a, b, c, d]: [f64; 4] = bytemuck::cast(vector);
+    (a + c) + (b + d)
+}
+
+#[inline(always)]
+fn sum_of_eight(vector: __m256) -> f32 {
+    bytemuck::cast::<_, [f32; 8]>(vector).into_iter().sum()
+}
 
 /// One lane of a register.
 #[derive(Clone, Copy)]
@@ -247,6 +260,11 @@ impl Solving for Fused {
     #[inline(always)]
     unsafe fn zero_below(self, floor: f64) -> Self {
         Self(if self.0.abs() < floor { 0.0 } else { self.0 })
+    }
+
+    #[inline(always)]
+    unsafe fn sum(self) -> f64 {
+        self.0
     }
 
     methods! {

@@ -5,7 +5,7 @@ use std::array::from_fn;
 use super::*;
 use crate::{
     Aligned, BLANK, BLOCK_QUADS, BlockBasis, Bordered, Covariances, Mixing, PANEL, QUAD, Quad, QuadId, Quads,
-    SKETCHES, Sketch, Square, TARGET_PANELS,
+    SKETCHES, Sketch, Square, TARGET_PANELS, Weights,
 };
 
 fn squares(count: usize, seed: usize) -> Vec<Square> {
@@ -208,6 +208,49 @@ fn the_trace_of_a_form_matches_plain_sums() {
             let read =
                 positions(&whole).filter(|(r, c)| r / PANEL >= c / PANEL).map(|(r, c)| whole.get(r, c));
             assert_eq!(trace.fingerprint, crate::fingerprint(&read.collect::<Vec<_>>()));
+        }
+    });
+}
+
+#[test]
+fn weights_times_vectors_match_plain_sums_both_ways() {
+    for_each_family(|| {
+        for panels in [1, 7, 13] {
+            let (u, x, g) = (squares(TARGET_PANELS * panels, 8), squares(20, 9), squares(TARGET_PANELS, 10));
+            let places: Vec<_> = (0..panels * PANEL / QUAD).map(|quad| quad * 7 % 80).collect();
+            let at = |v: usize| places[v / QUAD] * QUAD + v % QUAD;
+            let g: [Square; TARGET_PANELS] = g.try_into().unwrap();
+            let (mut scattered, mut gathered) = (x.clone(), g);
+            Weights::new(&u).scatter(&g, &places, &mut scattered);
+            Weights::new(&u).gather(&x, &places, &mut gathered);
+            let (g, x, mut expected) = (g.as_flattened(), x.as_flattened(), x.as_flattened().to_vec());
+            for lane in 0..PANEL {
+                (0..panels * PANEL)
+                    .for_each(|v| expected[at(v)][lane] += sum(g.len(), |t| entry(&u, t, v) * g[t][lane]));
+                (0..x.len()).for_each(|v| assert_near(scattered.as_flattened()[v][lane], expected[v][lane]));
+                for (t, found) in gathered.as_flattened().iter().enumerate() {
+                    assert_near(
+                        found[lane],
+                        g[t][lane] + sum(panels * PANEL, |v| entry(&u, t, v) * x[at(v)][lane]),
+                    );
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn the_norms_of_weights_match_plain_sums() {
+    for_each_family(|| {
+        let u = squares(TARGET_PANELS * 3, 11);
+        for quads in [&[5][..], &[11, 0, 6, 7]] {
+            let (norms, count) = (Weights::new(&u).norms(quads), quads.len() * QUAD);
+            let weight = |t, v: usize| entry(&u, t, quads[v / QUAD] * QUAD + v % QUAD);
+            for (t, &found) in norms.columns.as_flattened().iter().enumerate() {
+                assert_near(found, sum(count, |v| weight(t, v).powi(2)));
+            }
+            let product = |(v, w)| sum(TARGET_PANELS * PANEL, |t| weight(t, v) * weight(t, w));
+            assert_near(norms.gram, pairs(count).map(|pair| product(pair).powi(2)).sum());
         }
     });
 }
