@@ -99,7 +99,7 @@ def test_paths_queries_and_keys(cluster, draw):
 
     for _ in range(ROUNDS):
         named = {"id": draw.choice([fit, "-" + odd(), "99999" + odd()]), "seq": draw.choice([0, odd()])}
-        path = draw.choice(paths).format(**named, name=named["id"])
+        path = draw.choice(paths).format(**named, name=named["id"], part=named["seq"])
         query = "&".join(f"{name}={odd()}" for name in draw.sample(["wait", "ended", "from", "x"], draw.randint(0, 2)))
         method, key = draw.choice(["GET", "GET", "POST", "DELETE", "PUT"]), draw.choice([None, odd()])
         send(cluster, method, f"{path}?{query}", node=draw.randrange(3), key=key)

@@ -19,14 +19,16 @@ def test_twenty_million_rows_are_accepted_without_being_held(tmp_path):
         assert answer["n"] == 20_000_000 and peak_memory(cluster) < 8 * answer["n"]
 
 
-def test_a_long_file_reaches_a_whole_gang_by_disk_and_gives_the_same_answer(tmp_path):
+def test_a_long_file_reaches_a_whole_gang_as_numbers_and_gives_the_same_answer(tmp_path):
     header, *rows = sites(1500).splitlines()
     notes = b",".join([b"n" * 4000] * 50)
     padded = b"\n".join([header + b",note" * 50, *(row + b"," + notes for row in rows)])
     request = {"nodes": 7, "tile": 64, "mean": {"covariates": ["x"]}}
     with Cluster(7, tmp_path) as cluster:
         long = cluster.evaluate(cluster.new_fit(cluster.upload(padded)), POINT, **request)
-        wait_until(lambda: all(copies(cluster)), "every member to keep a copy")
+        wait_until(lambda: sum(map(len, copies(cluster))) >= 3, "three copies")
+        fetches = "".join(log.read_text() for log in tmp_path.glob("node-*.log")).count(f"size={len(padded)}")
+        assert 0 < fetches <= sum(map(len, copies(cluster))) < 7
         assert peak_memory(cluster) < len(padded)
         short = cluster.evaluate(cluster.new_fit(cluster.upload(sites(1500))), POINT, **request)
     assert (long["report"]["nodes"], long["loglik"]) == (7, short["loglik"])

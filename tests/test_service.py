@@ -106,7 +106,7 @@ def test_every_documented_route_needs_a_token(cluster):
     assert "/v1/fits/{id}/evaluations/{seq}" in paths
     for path, methods in paths.items():
         for method in methods if path != "/v1/ready" else ():
-            assert refusal(cluster.request, method.upper(), path.format(id=1, seq=0, name="matern"), token="guess").status == 401
+            assert refusal(cluster.request, method.upper(), path.format(id=1, seq=0, part=1, name="matern"), token="guess").status == 401
 
 
 def test_a_deletions_key_is_documented(cluster):

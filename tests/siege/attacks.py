@@ -122,6 +122,19 @@ def keep_the_parsers_busy_with_padding(attacker):
     attacker.evaluate(attacker.dataset("padded"), precision="double", mean={"covariates": ["c0"]}, noise="c1")
 
 
+@route("POST /v1/uploads", "GET /v1/uploads", "GET /v1/uploads/{id}", "DELETE /v1/uploads/{id}")
+@route("POST /v1/uploads/{id}/parts/{part}", "POST /v1/uploads/{id}/finish")
+def upload_in_parts(attacker):
+    parts = attacker.draw.choice([2, 1024])
+    path = "/v1/uploads/" + (attacker.call("POST", "/v1/uploads", {"parts": parts}, seconds=3) or {"id": "0"})["id"]
+    attacker.crowd("POST", f"{path}/parts/1", inputs.plain(5, 0), 8)
+    for part in 1, 2:
+        attacker.call("POST", f"{path}/parts/{part}", inputs.plain(5, part - 1), seconds=3)
+    for method, target in ("GET", path), ("GET", "/v1/uploads"), ("POST", f"{path}/finish"):
+        attacker.crowd(method, target, count=8)
+    attacker.call("DELETE", path)
+
+
 @route("POST /v1/tables")
 def have_tables_read(attacker):
     attacker.crowd("POST", "/v1/tables", inputs.table_to_read(attacker.draw.choice(inputs.TABLES_TO_READ)), 4)

@@ -3,6 +3,8 @@
 //! Every request carries one idempotency key through all its retries, so it has its effect once.
 //! A try ends when its connection has been silent for too long, however long the whole exchange takes.
 
+mod uploads;
+
 use std::convert::Infallible;
 use std::fs::File;
 use std::io::Write;
@@ -68,12 +70,14 @@ struct Request<'a> {
     content_type: &'static str,
     body: Bytes,
     key: String,
+    /// The bytes whose copying may hold it up.
+    load: usize,
 }
 
 impl<'a> Request<'a> {
     fn new(method: Method, path: &'a str, body: Bytes) -> Self {
         let key = format!("{:032x}", rand::random::<u128>());
-        Self { method, path, content_type: "application/json", body, key }
+        Self { method, path, content_type: "application/json", load: body.len(), body, key }
     }
 }
 
@@ -166,14 +170,6 @@ impl Client {
     /// The status, without asking each node how busy it is.
     pub async fn brief_status(&mut self) -> Result<api::Status, Error> {
         self.get("/v1/status?usage=false").await
-    }
-
-    /// Stores a CSV file, plain or gzipped.
-    /// Its numbers are taken as meant: the caller has read the user's table, and judged any codes in it.
-    pub async fn upload(&mut self, csv: Bytes) -> Result<api::Dataset, Error> {
-        let path =
-            self.on_loan("/v1/datasets") + if self.loan.is_some() { "&" } else { "?" } + "missing=none";
-        self.send(Request { content_type: "text/csv", ..Request::new(Method::POST, &path, csv) }).await
     }
 
     /// What it uploads or opens from now on lasts only until [`end_loan`](Self::end_loan).
@@ -354,7 +350,7 @@ impl Client {
         request: Request<'_>,
         decode: impl Fn(u16, &[u8]) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let longest = Duration::from_secs(request.body.len() as u64 / COPIED_A_SECOND).max(LONGEST_ANSWER);
+        let longest = Duration::from_secs(request.load as u64 / COPIED_A_SECOND).max(LONGEST_ANSWER);
         self.fail_over(longest, async |client, server, limit| {
             let (status, body) = client.ask(server, &request, limit).await?.whole().await?;
             client.has_been_answered.store(true, Relaxed);

@@ -11,8 +11,8 @@ mod order;
 mod sites;
 pub mod stored;
 
-pub use dataset::{Census, Dataset};
-pub use input::{CellProblem, Columns, DataError, MAX_ROWS, Source, Table};
+pub use dataset::{Census, Checked, Dataset};
+pub use input::{CellProblem, Columns, DataError, MAX_ROWS, Source, Table, Typing, header};
 pub use interrupt::{checkpoint, interruptible};
 pub use marks::{Anisotropy, Centre, MarkedSites, Marks, Metric, Numbering, TIME};
 pub use order::{

@@ -139,3 +139,60 @@ proptest! {
         }
     }
 }
+
+/// CSV files, some of them with their typed forms. It counts how often their text is read.
+#[derive(Debug)]
+struct InParts(Vec<(String, Option<Vec<u8>>)>, std::sync::atomic::AtomicUsize);
+
+impl geometry::Source for InParts {
+    fn parts(&self) -> usize {
+        self.0.len()
+    }
+
+    fn text(&self, part: usize) -> Box<dyn std::io::BufRead + '_> {
+        self.1.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        Box::new(self.0[part].0.as_bytes())
+    }
+
+    fn typed(&self, part: usize) -> Option<Box<dyn std::io::BufRead + '_>> {
+        Some(Box::new(self.0[part].1.as_deref()?))
+    }
+}
+
+#[test]
+fn typed_parts_give_the_same_numbers_and_refusals_as_one_text() {
+    use geometry::{MarkedSites, Marks, Typing};
+    const HEADER: &str = "x,site,y,value,late,noise\n";
+    let row = |nth: usize| {
+        let (late, noise) =
+            (if nth == 29_000 { "NA" } else { " 1e-3 " }, if nth == 21_000 { "-1.50" } else { "2" });
+        format!("{},s{},-0.0,{:e},{late},{noise}\n", nth as f64 / 7.0, nth % 5, (nth as f64).sqrt())
+    };
+    let file = |rows: std::ops::Range<usize>| HEADER.to_owned() + &String::from_iter(rows.map(row));
+    let typed = |text: &String| {
+        let mut typing = Typing::new(Vec::new());
+        Dataset::check_each(&text.as_bytes(), |_, cells, table| typing.add(table.header(), cells)).unwrap();
+        typing.finish()
+    };
+    for (thinning, has_typed) in [(1, [true; 3]), (3, [true; 3]), (3, [false, true, false]), (1, [false; 3])]
+    {
+        let texts = [0..1, 1..8_193, 8_193..30_000].map(file).into_iter().zip(has_typed);
+        let parts = texts.map(|(text, has_typed)| (text.clone(), typed(&text).filter(|_| has_typed)));
+        let parts = std::sync::Arc::new(InParts(parts.collect(), 0.into()));
+        let ours = Dataset::sample(parts.clone(), thinning).unwrap();
+        assert_eq!(parts.1.load(std::sync::atomic::Ordering::Relaxed) == 0, has_typed == [true; 3]);
+        let whole = Dataset::sample(std::sync::Arc::new(file(0..30_000).into_bytes()), thinning).unwrap();
+        assert_eq!((ours.sites(), ours.values()), (whole.sites(), whole.values()));
+        for name in ["late", "noise", "site", "none"].map(|name| [name.to_owned()]) {
+            assert_eq!(ours.columns(&name), whole.columns(&name));
+        }
+        for marks in [
+            Marks { noise: Some("noise".into()), ..Marks::default() },
+            Marks { effects: Some("site".into()), ..Marks::default() },
+        ] {
+            let levels =
+                |dataset| MarkedSites::read(dataset, &marks, false).map(|marked| marked.levels().of_row);
+            assert_eq!(levels(&ours), levels(&whole));
+        }
+    }
+}

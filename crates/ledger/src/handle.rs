@@ -246,6 +246,71 @@ impl Ledger {
         expect!(self.order(caller, key, Order::RecordDataset(upload)).await, Dataset)
     }
 
+    /// Of these files, each with the bytes that this node keeps beside it, those for which no owner's quota has room left.
+    pub async fn surplus(&self, beside: Vec<(Digest, u64)>) -> Result<Vec<Digest>, Error> {
+        expect!(self.read(Query::Surplus(beside)).await, Condemned)
+    }
+
+    /// Begins an upload in parts.
+    pub async fn open_upload(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        new: NewUpload,
+    ) -> Result<Progress, Error> {
+        expect!(self.order(caller, key, Order::OpenUpload(new)).await, Upload)
+    }
+
+    /// As [`upload_targets`](Self::upload_targets), for the part with this place in one of the caller's uploads.
+    pub async fn part_targets(
+        &self,
+        caller: &Caller,
+        id: UploadId,
+        part: usize,
+    ) -> Result<(Vec<Member>, usize), Error> {
+        match self.read(Query::PartTargets(caller.clone(), id, part)).await? {
+            Reply::Targets(members, required) => Ok((members, required)),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Adds a file to an upload in parts.
+    pub async fn record_part(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        file: Upload,
+        part: Part,
+    ) -> Result<Progress, Error> {
+        expect!(self.order(caller, key, Order::RecordPart(file, part)).await, Upload)
+    }
+
+    /// All the parts of an unfinished upload, as if they were a dataset.
+    pub async fn upload_as_a_whole(&self, caller: &Caller, id: UploadId) -> Result<Dataset, Error> {
+        expect!(self.read(Query::UploadAsAWhole(caller.clone(), id)).await, Dataset)
+    }
+
+    /// Records the dataset of an upload whose parts have all arrived.
+    pub async fn finish_upload(
+        &self,
+        caller: &Caller,
+        key: Option<String>,
+        id: UploadId,
+        doubts: Option<Doubts>,
+    ) -> Result<Dataset, Error> {
+        expect!(self.order(caller, key, Order::FinishUpload(id, doubts)).await, Dataset)
+    }
+
+    /// Erases an unfinished upload, if there is one.
+    pub async fn cancel_upload(&self, caller: &Caller, id: UploadId) -> Result<(), Error> {
+        self.order(caller, None, Order::CancelUpload(id)).await.map(drop)
+    }
+
+    /// The unfinished uploads that the caller may see.
+    pub async fn uploads(&self, caller: &Caller) -> Result<Vec<Progress>, Error> {
+        expect!(self.read(Query::Uploads(caller.clone())).await, Uploads)
+    }
+
     /// One dataset.
     pub async fn dataset(&self, caller: &Caller, id: DatasetId) -> Result<Dataset, Error> {
         expect!(self.read(Query::Dataset(caller.clone(), id)).await, Dataset)

@@ -77,12 +77,12 @@ impl Anchors {
         self.offered.lock().insert(checksum, Arc::downgrade(&bytes));
         let own = self.write(checksum, (*bytes).clone()).await.then_some(from);
         // The dataset's team is well spread. Without a leader to name it, the holders that the run knows will do.
-        let targets = timeout(TIMEOUT, ledger.upload_targets(run.dataset.hash)).await;
+        let first = &run.dataset.files()[0];
+        let targets = timeout(TIMEOUT, ledger.upload_targets(first.hash)).await;
         let targets = targets.ok().and_then(Result::ok).map(|(targets, _)| targets).unwrap_or_default();
         let team = targets.iter().take(ledger::COPIES);
         let team = team.clone().unique_by(|member| member.zone()).chain(team).map(|member| member.peer);
-        let all =
-            team.chain(run.dataset.sources.iter().copied()).chain(run.survivors()).map(|peer| peer.address);
+        let all = team.chain(first.sources.iter().copied()).chain(run.survivors()).map(|peer| peer.address);
         let others = all.unique().filter(|&other| other != from).take(ledger::COPIES - own.iter().len());
         let copy = async |to| self.ask(to, Ask::Take { checksum, from }).await.map(|_| to);
         join_all(others.map(copy)).await.into_iter().flatten().chain(own).collect()

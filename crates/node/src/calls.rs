@@ -26,6 +26,7 @@ pub enum Service {
     Excerpt,
     Predictors,
     Part,
+    Typed,
 }
 
 impl Service {

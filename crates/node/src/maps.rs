@@ -3,11 +3,11 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use geometry::{Census, Columns, Source, Table};
+use geometry::{Census, Columns};
 use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
 use likelihood::{Answer, Prediction, Problem, Request};
 
-use super::datasets::{Allotment, Incoming};
+use super::datasets::{Allotment, Incoming, Verified};
 use super::{Node, blocking};
 
 /// Text is added to a file in parts of about this size.
@@ -22,13 +22,13 @@ pub(super) async fn new_sites(
 ) -> Result<Arc<Columns>, api::Error> {
     // The analyst's right to read was checked when the evaluation was submitted.
     let reader = Caller { owner: run.analyst.clone(), role: Role::Operator };
-    let file = node.datasets.obtain(&node.ledger.dataset(&reader, id).await?, &[]).await?.verified;
+    let file = node.datasets.obtain(&node.ledger.dataset(&reader, id).await?, &[]).await?;
     let (source, mut names) = (file.clone(), request.columns_of_new_sites(problem.dataset()));
     let effects = request.marks.effects.clone();
     let read = move || {
-        let header = Table::open(source.open())?.header().to_vec();
+        let header = geometry::header(&*source)?;
         names.extend(effects.filter(|name| header.contains(name)));
-        Columns::read(&source, &names)
+        Columns::read(&*source, &names)
     };
     match node.datasets.scan_within(allotment, read).await? {
         Ok(columns) => Ok(Arc::new(columns)),
@@ -93,8 +93,8 @@ fn prediction_of(answer: &Answer) -> &Prediction {
 }
 
 /// A table of the node's own making needs no check.
-async fn census(rows: usize) -> Result<Census, api::Error> {
-    Ok(Census { rows, repeats: 0, checks_labels: true })
+async fn census(rows: usize) -> Result<(Census, Option<Verified>), api::Error> {
+    Ok((Census { rows, repeats: 0, checks_labels: true }, None))
 }
 
 /// Writes a CSV file in parts. `write` adds one row to the text, without its line break.

@@ -87,7 +87,7 @@ pub async fn prepare(
         && let Verdict::Refused(Refusal::Input(why)) = &**verdict
         && let Some(file) = file
     {
-        return Err(node.datasets.blame(&run.analyst, file.verified, api::invalid(why)).await);
+        return Err(node.datasets.blame(&run.analyst, file, api::invalid(why)).await);
     }
     Ok(built)
 }

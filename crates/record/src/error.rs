@@ -172,6 +172,37 @@ pub enum Error {
          other nodes, or put the right disks back; if those are gone for good, {RECOVER}"
     )]
     TooFewLogs,
+    /// The caller has opened too many uploads in parts.
+    #[error(
+        "you have {limit} unfinished uploads; wait for some, or delete those that `GET /v1/uploads` lists"
+    )]
+    TooManyUploads {
+        /// The most that one owner may have.
+        limit: usize,
+    },
+    /// A part has come again with other bytes.
+    #[error("this part has arrived already, with other bytes; open a new upload")]
+    PartDiffers,
+    /// The parts of an upload must all have the same header.
+    #[error(
+        "its header differs from that of another part; give all parts the same columns, in the same order"
+    )]
+    OtherHeader,
+    /// The parts of an upload have too many rows together.
+    #[error("a dataset may have at most {limit} rows; use fewer")]
+    TooManyRows {
+        /// The bound.
+        limit: usize,
+    },
+    /// A part was passed unread under a full quota, and then the upload turned out to be a new dataset.
+    #[error("your `storage` quota was full while these parts arrived; make room, and open a new upload")]
+    PartUnread,
+    /// An upload cannot be finished yet.
+    #[error("part {part} has not arrived; send it, and finish the upload again")]
+    PartMissing {
+        /// The first such, from 1.
+        part: usize,
+    },
 }
 
 /// What was not found.
@@ -192,6 +223,12 @@ pub enum Kind {
     /// A backup's hold on deleted files.
     #[error("backup under way; start it again")]
     Hold,
+    /// An upload in parts.
+    #[error("upload under way; open a new one")]
+    Upload,
+    /// A place in such an upload.
+    #[error("part in this upload")]
+    Part,
 }
 
 impl Error {
@@ -204,16 +241,17 @@ impl Error {
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
                 "unavailable"
             }
-            Self::BrokenSeal => "unavailable",
+            Self::BrokenSeal | Self::TooManyUploads { .. } => "unavailable",
             Self::FirstVotersAwaited(_) | Self::TooFewLogs => "unavailable",
-            Self::OverQuota { .. } | Self::FitsTooLarge { .. } => "over_quota",
+            Self::OverQuota { .. } | Self::FitsTooLarge { .. } | Self::PartUnread => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",
             Self::Revoked => "unauthorized",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",
             Self::DatasetInUse { .. } | Self::DatasetDeleted | Self::UploadDeleted => "conflict",
             Self::FitAtWork | Self::WasAtWork | Self::RetiredName => "conflict",
-            Self::TooLong { .. } => "invalid_input",
+            Self::PartDiffers | Self::PartMissing { .. } => "conflict",
+            Self::TooLong { .. } | Self::OtherHeader | Self::TooManyRows { .. } => "invalid_input",
         }
     }
 

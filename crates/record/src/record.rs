@@ -27,6 +27,8 @@ pub type OwnerId = u64;
 pub type DiskId = u64;
 /// Names one upload while it is under way. Drawn at random.
 pub type ArrivalId = u64;
+/// Names one upload in parts until it is finished.
+pub type UploadId = u64;
 /// Names one backup while it is under way. Its client draws it at random.
 pub type HoldId = u64;
 /// A cryptographic hash, of a dataset's file or of a token.
@@ -39,6 +41,10 @@ pub type Stamp = u64;
 pub const COPIES: usize = 3;
 /// Members of a gang that keep the stored form of a large dataset for the others.
 pub const KEEPERS: usize = 2;
+/// The most parts that a dataset may have.
+pub const MOST_PARTS: usize = 1_024;
+/// The most hashes in a [`Part::sketch`]. The number of sites is then known to about 2%.
+pub const SKETCH: usize = 4_096;
 /// A node can leave only if this many stay, since nothing is saved on one disk alone.
 pub const FEWEST_STAYING: usize = 2;
 
@@ -203,8 +209,49 @@ pub struct Upload {
     pub doubts: Option<Doubts>,
 }
 
-/// A recorded dataset, and where its file can be had.
+/// An upload in parts that is about to begin.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct NewUpload {
+    /// How many it will have.
+    pub parts: usize,
+    /// In all of them.
+    pub most_rows: usize,
+    /// It, and then its dataset, are wanted only until this loan ends.
+    pub loan: Option<LoanId>,
+}
+
+/// What makes an uploaded file a part.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    /// Of what.
+    pub upload: UploadId,
+    /// Its place, from 0.
+    pub number: usize,
+    /// A hash of its columns' names. Nothing if it was not read, because its owner has it already and has no room for more.
+    pub header: Option<Digest>,
+    /// The least hashes of its sites, in order. Those of all parts tell how many sites repeat.
+    pub sketch: Vec<u64>,
+}
+
+/// How far an upload in parts has come.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Its number.
+    pub id: UploadId,
+    /// Who opened it.
+    pub owner: String,
+    /// How many it is to have.
+    pub parts: usize,
+    /// The places of those that have not arrived, or are on too few living disks.
+    pub missing: Vec<usize>,
+    /// In the others.
+    pub rows: usize,
+    /// Likewise.
+    pub bytes: u64,
+}
+
+/// A recorded dataset or a part of one, and where its file can be had.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Dataset {
     /// Its number.
     pub id: DatasetId,
@@ -231,12 +278,20 @@ pub struct Dataset {
     /// Why some of its columns may not be used.
     #[serde(default)]
     pub doubts: Doubts,
+    /// If it has any, it has no sources itself.
+    #[serde(default)]
+    pub parts: Vec<Self>,
 }
 
 impl Dataset {
-    /// The copies on living members that were whole when they were last checked.
+    /// Its parts in order, or else itself.
+    pub fn files(&self) -> &[Self] {
+        if self.parts.is_empty() { std::slice::from_ref(self) } else { &self.parts }
+    }
+
+    /// The copies on living members that were whole when they were last checked, of the part that has fewest.
     pub fn sound_copies(&self) -> usize {
-        self.sources.len() - self.unsound.len()
+        self.files().iter().map(|file| file.sources.len() - file.unsound.len()).min().unwrap_or(0)
     }
 }
 

@@ -69,8 +69,13 @@ async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Invent
     client.download(&format!("/v1/backup/ledger?hold={hold}"), &draft.join(LEDGER_FILE)).await?;
     let inventory = ledger::inspect_backup(draft).map_err(cannot("read the copy of the ledger"))?;
     let (disk, arriving) = (Disk::open(draft.join(FOLDER)), draft.join("arriving"));
-    for (hash, id) in &inventory.files {
-        let downloaded = client.download(&format!("/v1/backup/datasets/{id}?hold={hold}"), &arriving).await;
+    for (hash, (id, bytes)) in &inventory.files {
+        let path = format!(
+            "/v1/backup/datasets/{id}?hold={hold}&from={}&bytes={}",
+            bytes.start,
+            bytes.end - bytes.start
+        );
+        let downloaded = client.download(&path, &arriving).await;
         downloaded.map_err(|error| Error::new(error.code, format!("dataset {id}: {}", error.message)))?;
         let file =
             fs::File::open(&arriving).and_then(|file| Verified::open(file, *hash)).map_err(|error| {
@@ -113,7 +118,7 @@ fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Invent
         )?;
         let inventory = ledger::inspect_backup(draft)?;
         let (from, to) = (Disk::open(backup.join(FOLDER)), Disk::open(data.join(FOLDER)));
-        for (hash, id) in &inventory.files {
+        for (hash, (id, _)) in &inventory.files {
             let file = from
                 .read(hash)
                 .ok_or_else(|| io::Error::other(format!("dataset {id} is missing or damaged")))?;

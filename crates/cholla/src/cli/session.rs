@@ -1,5 +1,6 @@
 //! Where a command runs: on a cluster that is up, or on one started for the purpose.
 
+use std::cell::Cell;
 use std::io::IsTerminal;
 use std::time::Duration;
 
@@ -98,8 +99,17 @@ impl Session {
             }
             (client, None)
         };
-        let _spinner = progress::spinner("storing the data");
-        Ok(Self { dataset: client.upload(data.csv.clone()).await?, rows: data.rows.clone(), client, scratch })
+        let (bar, stored) = (progress::bar().with_message("storing the data"), Cell::new(0));
+        let advance = |bytes| {
+            stored.update(|before| before + bytes);
+            progress::advance(&bar, stored.get() as f64 / data.csv.len() as f64);
+        };
+        Ok(Self {
+            dataset: client.upload(data.csv.clone(), advance).await?,
+            rows: data.rows.clone(),
+            client,
+            scratch,
+        })
     }
 
     /// Whether the cluster outlives this command.

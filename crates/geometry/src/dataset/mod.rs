@@ -1,12 +1,12 @@
 //! Measurements read from CSV. Every row is used, or the file is refused.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use tile::{Intact, Sealed};
 
 use crate::input::{
-    Columns, DataError, Domain, Source, Table, columns, coordinate, latitude, longitude, measurement,
+    Columns, DataError, Domain, Source, Table, columns, coordinate, find, header, latitude, longitude,
+    measurement, typed,
 };
 use crate::marks::{Directions, Distinct};
 use crate::{Centre, MarkedSites, Marks, Metric, Sites};
@@ -20,6 +20,24 @@ pub struct Census {
     pub repeats: usize,
     /// Whether its requests get [`Marks::checks_labels`](crate::Marks::checks_labels), as all do that this release checked.
     pub checks_labels: bool,
+}
+
+/// What the check of a file has found.
+pub struct Checked {
+    /// Its rows and repeats.
+    pub census: Census,
+    /// The names of all its columns.
+    pub header: Vec<String>,
+    /// Those of the coordinates.
+    pub axes: Vec<String>,
+    distinct: Distinct,
+}
+
+impl Checked {
+    /// The least `count` hashes of its sites, in order. Those of several files tell how many sites they share.
+    pub fn sketch(&self, count: usize) -> Vec<u64> {
+        self.distinct.least(count)
+    }
 }
 
 /// Sites and the value measured at each, in the order of the file. Never empty.
@@ -50,7 +68,7 @@ impl Dataset {
     /// About one row in this many of such a file, evenly spread. The same rows are taken of any other column.
     pub fn sample(source: Arc<dyn Source>, thinning: u64) -> Result<Self, DataError> {
         let (mut points, mut values) = (Vec::new(), Vec::new());
-        let axes = each_row(Table::open(source.open())?.thinned(thinning), |point, value, _| {
+        let axes = each_row(&*source, thinning, |point, value| {
             points.push(point);
             values.push(value);
         })?;
@@ -67,7 +85,7 @@ impl Dataset {
     /// Gives `visit` the value of every row of its file in turn, even if it is only a [sample](Self::sample) of those.
     pub fn each_value_of_file(&self, mut visit: impl FnMut(f64)) -> Result<(), DataError> {
         if self.is_sample() {
-            return each_row(Table::open(self.source.open())?, |_, value, _| visit(value)).map(drop);
+            return each_row(&*self.source, 1, |_, value| visit(value)).map(drop);
         }
         self.values().iter().copied().for_each(visit);
         Ok(())
@@ -114,40 +132,44 @@ impl Dataset {
 
     /// Checks a file as [`read`](Self::read) does, but keeps nothing of it.
     pub fn check(source: &dyn Source) -> Result<Census, DataError> {
-        Ok(Self::check_each(source, |_, _, _| ())?.0)
+        Ok(Self::check_each(source, |_, _, _| ())?.census)
     }
 
-    /// The same, with the names of its axes. `visit` sees the header, and each row's site and cells, as numbers or else as text.
+    /// The same, from its text. `visit` sees each row's site, its cells that are numbers, and the table at that row.
     pub fn check_each(
         source: &dyn Source,
-        mut visit: impl FnMut(&[String], [f64; 3], &mut dyn Iterator<Item = Result<f64, Cow<str>>>),
-    ) -> Result<(Census, Vec<String>), DataError> {
-        let (mut rows, mut distinct, table) = (0, Distinct::default(), Table::open(source.open())?);
-        let axes = Self::axes_among(table.header())?;
-        let parsed =
-            |name: &String| axes.iter().position(|axis| axis == name).or((name == "value").then_some(3));
-        let parsed = Vec::from_iter(table.header().iter().map(parsed));
-        each_row(table, |point @ [x, y, z], value, table| {
+        mut visit: impl FnMut([f64; 3], &[Option<f64>], &Table),
+    ) -> Result<Checked, DataError> {
+        let (mut rows, mut distinct, mut table) = (0, Distinct::default(), Table::of(source)?);
+        let header = table.header().to_vec();
+        let ((axes, wanted), mut cells) = (measurements_among(&header)?, vec![None; header.len()]);
+        let others =
+            Vec::from_iter((0..header.len()).filter(|&column| wanted.iter().all(|it| it.0 != column)));
+        while table.advance()? {
+            for &(column, domain) in &wanted {
+                cells[column] = Some(table.number(column, domain)?);
+            }
+            others.iter().for_each(|&column| cells[column] = table.any_number(column));
+            let along =
+                |axis: usize| wanted[..axes.len()].get(axis).and_then(|it| cells[it.0]).unwrap_or(0.0);
+            let point = [along(0), along(1), along(2)];
             rows += 1;
             distinct.add(point.into_iter());
-            let number = |(column, parsed): (usize, &Option<usize>)| match parsed {
-                Some(nth) => Ok([x, y, z, value][*nth]),
-                None => table.text(column).parse().map_err(|_| table.text(column)),
-            };
-            visit(table.header(), point, &mut parsed.iter().enumerate().map(number));
-        })?;
-        Ok((Census { rows, repeats: rows.saturating_sub(distinct.estimate()), checks_labels: true }, axes))
+            visit(point, &cells, &table);
+        }
+        let census = Census { rows, repeats: rows.saturating_sub(distinct.estimate()), checks_labels: true };
+        let axes = Self::axes_among(&header)?;
+        if rows == 0 { Err(DataError::NoRows) } else { Ok(Checked { census, header, axes, distinct }) }
     }
 
     /// The [centre](Centre::of) of a file's [sample](Self::sample), without holding its rows.
     pub fn centre(source: &dyn Source, thinning: u64) -> Result<Centre, DataError> {
         const AT_ONCE: usize = 1024;
-        let table = Table::open(source.open())?.thinned(thinning);
-        if axes_among(table.header())?[0].0 != "lon" {
+        if axes_among(&header(source)?)?[0].0 != "lon" {
             return Err(DataError::CentreInPlane);
         }
         let (mut sum, mut places) = (Directions::default(), Vec::new());
-        each_row(table, |[lon, lat, _], _, _| {
+        each_row(source, thinning, |[lon, lat, _], _| {
             if places.len() == AT_ONCE {
                 sum.add(&Sites::from_lon_lat(places.drain(..)));
             }
@@ -220,11 +242,11 @@ impl Dataset {
 
     /// Parses any columns of the file, such as covariates, in one pass.
     pub fn columns(&self, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
-        columns::read(self.table()?, names, measurement)
+        columns::read(&*self.source, self.thinning, names, measurement)
     }
 
     fn table(&self) -> Result<Table<'_>, DataError> {
-        Ok(Table::open(self.source.open())?.thinned(self.thinning))
+        Ok(Table::of(&*self.source)?.thinned(self.thinning))
     }
 }
 
@@ -234,7 +256,10 @@ impl MarkedSites {
         if marks.centre.is_some() && !dataset.is_geographic() {
             return Err(DataError::CentreInPlane);
         }
-        Self::of_table(&dataset.sites, || dataset.table(), marks, has_time)
+        let column = |name: &str, domain| {
+            Ok(columns::read(&*dataset.source, dataset.thinning, &[name.into()], domain)?.remove(0))
+        };
+        Self::of_table(&dataset.sites, column, || dataset.table(), marks, has_time)
     }
 }
 
@@ -246,21 +271,29 @@ impl Intact for Dataset {
     }
 }
 
-/// Gives `visit` the coordinates and the value of every row, and the table at that row.
-fn each_row(mut table: Table, mut visit: impl FnMut([f64; 3], f64, &Table)) -> Result<Axes, DataError> {
-    let axes = axes_among(table.header())?;
-    let columns = axes.iter().map(|(name, _)| table.find(name)).collect::<Result<Vec<_>, _>>()?;
-    let value_column = table.find("value")?;
-    let mut outcome = Err(DataError::NoRows);
-    while table.advance()? {
-        let mut point = [0.0; 3];
-        for (axis, (&column, &(_, domain))) in columns.iter().zip(axes).enumerate() {
-            point[axis] = table.number(column, domain)?;
+/// Gives `visit` the coordinates and the value of about one row in `thinning`.
+fn each_row(
+    source: &dyn Source,
+    thinning: u64,
+    mut visit: impl FnMut([f64; 3], f64),
+) -> Result<Axes, DataError> {
+    let ((axes, wanted), mut is_empty) = (measurements_among(&header(source)?)?, true);
+    typed::each_row(source, thinning, &wanted, |cells| {
+        is_empty = false;
+        match *cells {
+            [x, y, value] => visit([x, y, 0.0], value),
+            [x, y, z, value] => visit([x, y, z], value),
+            _ => unreachable!("a site has two coordinates or three"),
         }
-        visit(point, table.number(value_column, measurement)?, &table);
-        outcome = Ok(axes);
-    }
-    outcome
+    })?;
+    if is_empty { Err(DataError::NoRows) } else { Ok(axes) }
+}
+
+/// The axes, and the places of their columns and then of the value's.
+fn measurements_among(header: &[String]) -> Result<(Axes, Vec<(usize, Domain)>), DataError> {
+    let axes = axes_among(header)?;
+    let all = axes.iter().copied().chain([("value", measurement as Domain)]);
+    Ok((axes, all.map(|(name, domain)| Ok((find(header, name)?, domain))).collect::<Result<_, _>>()?))
 }
 
 fn axes_among(header: &[String]) -> Result<Axes, DataError> {

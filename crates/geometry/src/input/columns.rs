@@ -1,11 +1,10 @@
 //! New sites: coordinates and covariates by name, with no values.
 
 use std::collections::BTreeMap;
-use std::io::BufRead;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DataError, Domain, Source, Table, measurement};
+use super::{DataError, Domain, Source, find, header, measurement, typed};
 
 /// Named columns of numbers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -14,17 +13,12 @@ pub struct Columns(pub BTreeMap<String, Vec<f64>>);
 impl Columns {
     /// Reads these columns of a plain or gzipped CSV file.
     pub fn from_csv(bytes: &[u8], names: &[String]) -> Result<Self, DataError> {
-        Self::parse(bytes, names)
+        Self::read(&bytes, names)
     }
 
     /// The same, from a file that need not be in memory.
     pub fn read(source: &dyn Source, names: &[String]) -> Result<Self, DataError> {
-        Self::parse(source.open(), names)
-    }
-
-    fn parse(bytes: impl BufRead, names: &[String]) -> Result<Self, DataError> {
-        let columns =
-            Self(names.iter().cloned().zip(read(Table::open(bytes)?, names, measurement)?).collect());
+        let columns = Self(names.iter().cloned().zip(read(source, 1, names, measurement)?).collect());
         if columns.rows() == 0 { Err(DataError::NoRows) } else { Ok(columns) }
     }
 
@@ -55,13 +49,20 @@ impl Columns {
     }
 }
 
-pub(crate) fn read(mut table: Table, names: &[String], domain: Domain) -> Result<Vec<Vec<f64>>, DataError> {
-    let places = names.iter().map(|name| table.find(name)).collect::<Result<Vec<_>, _>>()?;
-    let mut columns = vec![Vec::new(); names.len()];
-    while !names.is_empty() && table.advance()? {
-        for (column, &place) in columns.iter_mut().zip(&places) {
-            column.push(table.number(place, domain)?);
-        }
+/// Of about one row in `thinning`.
+pub(crate) fn read(
+    source: &dyn Source,
+    thinning: u64,
+    names: &[String],
+    domain: Domain,
+) -> Result<Vec<Vec<f64>>, DataError> {
+    let (header, mut columns) = (header(source)?, vec![Vec::new(); names.len()]);
+    let wanted =
+        names.iter().map(|name| Ok((find(&header, name)?, domain))).collect::<Result<Vec<_>, _>>()?;
+    if !wanted.is_empty() {
+        let push =
+            |cells: &[f64]| columns.iter_mut().zip(cells).for_each(|(column, &cell)| column.push(cell));
+        typed::each_row(source, thinning, &wanted, push)?;
     }
     Ok(columns)
 }

@@ -3,23 +3,43 @@
 pub(crate) mod columns;
 mod error;
 mod table;
+pub(crate) mod typed;
 
 use std::fmt::Debug;
 use std::io::BufRead;
 
 pub use columns::Columns;
 pub use error::{CellProblem, DataError};
+pub(crate) use table::find;
 pub use table::{MAX_ROWS, Table};
+pub use typed::{Typing, header};
 
-/// A plain or gzipped CSV file that can be read any number of times.
+/// The rows of a dataset, which can be read any number of times. They are in *parts*: plain or gzipped CSV files that
+/// all have the same header.
 pub trait Source: Debug + Send + Sync {
-    /// The file from its start.
-    fn open(&self) -> Box<dyn BufRead + '_>;
+    /// How many parts there are.
+    fn parts(&self) -> usize {
+        1
+    }
+
+    /// One of them, from its start.
+    fn text(&self, part: usize) -> Box<dyn BufRead + '_>;
+
+    /// What a [`Typing`] made of it, if that is at hand.
+    fn typed(&self, _part: usize) -> Option<Box<dyn BufRead + '_>> {
+        None
+    }
 }
 
 impl Source for Vec<u8> {
-    fn open(&self) -> Box<dyn BufRead + '_> {
+    fn text(&self, _: usize) -> Box<dyn BufRead + '_> {
         Box::new(self.as_slice())
+    }
+}
+
+impl Source for &[u8] {
+    fn text(&self, _: usize) -> Box<dyn BufRead + '_> {
+        Box::new(*self)
     }
 }
 

@@ -2,15 +2,16 @@
 
 use std::borrow::Cow;
 use std::io::{self, BufRead, Read, Take};
+use std::ops::Range;
 
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use flate2::bufread::MultiGzDecoder;
 
-use super::{CellProblem, DataError, Domain};
+use super::{CellProblem, DataError, Domain, Source};
 
 /// The most rows that a dataset may have.
 pub const MAX_ROWS: usize = 100_000_000;
-/// The most text that a dataset may hold, after decompression.
+/// The most text that one file may hold, after decompression.
 pub(super) const MAX_BYTES: u64 = 4 << 30;
 pub(super) const MAX_COLUMNS: usize = 1024;
 pub(super) const MAX_FIELD_BYTES: usize = 4096;
@@ -26,6 +27,8 @@ pub struct Table<'a> {
     row: usize,
     /// About one row in this many is used.
     thinning: u64,
+    /// Any parts that follow this one.
+    rest: Option<(&'a dyn Source, Range<usize>)>,
 }
 
 impl<'a> Table<'a> {
@@ -38,7 +41,8 @@ impl<'a> Table<'a> {
             Box::new(bytes)
         };
         let reader = ReaderBuilder::new().has_headers(false).flexible(true).from_reader(text.take(0));
-        let mut table = Self { reader, header: Vec::new(), record: ByteRecord::new(), row: 0, thinning: 1 };
+        let mut table =
+            Self { reader, header: Vec::new(), record: ByteRecord::new(), row: 0, thinning: 1, rest: None };
         if !table.read()? {
             return Err(DataError::Empty);
         }
@@ -48,6 +52,21 @@ impl<'a> Table<'a> {
         let name = |field| String::from_utf8_lossy(field).trim_start_matches('\u{feff}').trim().to_owned();
         table.header = table.record.iter().map(name).collect();
         Ok(table)
+    }
+
+    /// All the parts of a source, as one table.
+    pub fn of(source: &'a dyn Source) -> Result<Self, DataError> {
+        Ok(Self { rest: Some((source, 1..source.parts())), ..Self::open(source.text(0))? })
+    }
+
+    /// For a part that follows so many rows.
+    pub(super) fn after(self, row: usize) -> Self {
+        Self { row, ..self }
+    }
+
+    /// How many rows there are up to the current one, or in all once it has ended.
+    pub(super) fn rows(&self) -> usize {
+        self.row
     }
 
     /// Passes over all but about one row in this many. Those that it keeps are evenly spread, and in no fixed step, which
@@ -63,21 +82,13 @@ impl<'a> Table<'a> {
 
     /// The place of the one column with this name.
     pub fn find(&self, name: &str) -> Result<usize, DataError> {
-        let mut matches = (0..self.header.len()).filter(|&column| self.header[column] == name);
-        match (matches.next(), matches.next()) {
-            (Some(column), None) => Ok(column),
-            (Some(_), Some(_)) => Err(DataError::RepeatedColumn { name: name.into() }),
-            (None, _) => {
-                Err(DataError::MissingColumn { name: name.into(), header: excerpt(&self.header.join(",")) })
-            }
-        }
+        find(&self.header, name)
     }
 
     /// Moves to the next row, if there is one. Blank lines are not rows.
     pub fn advance(&mut self) -> Result<bool, DataError> {
-        const GOLDEN_TURN: u64 = 0x9e37_79b9_7f4a_7c15;
         while self.next_row()? {
-            if (self.row as u64 - 1).wrapping_mul(GOLDEN_TURN) <= u64::MAX / self.thinning {
+            if is_sampled(self.row, self.thinning) {
                 return Ok(true);
             }
         }
@@ -86,8 +97,13 @@ impl<'a> Table<'a> {
 
     fn next_row(&mut self) -> Result<bool, DataError> {
         self.row += 1;
-        if !self.read()? {
-            return Ok(false);
+        while !self.read()? {
+            let Some(text) = self.rest.as_mut().and_then(|(source, parts)| Some(source.text(parts.next()?)))
+            else {
+                self.row -= 1;
+                return Ok(false);
+            };
+            self.reader = Self::open(text)?.reader;
         }
         if self.row > MAX_ROWS {
             return Err(DataError::TooManyRows);
@@ -106,6 +122,11 @@ impl<'a> Table<'a> {
     /// A cell of the current row, as a number that can be computed with.
     pub fn measurement(&self, column: usize) -> Result<f64, DataError> {
         self.number(column, super::measurement)
+    }
+
+    /// A cell of the current row, if it is any number at all.
+    pub(crate) fn any_number(&self, column: usize) -> Option<f64> {
+        fast_float2::parse(self.record[column].trim_ascii()).ok()
     }
 
     pub(crate) fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
@@ -166,6 +187,23 @@ impl<'a> Table<'a> {
         }
         Ok(more)
     }
+}
+
+/// The place of the one column with this name.
+pub(crate) fn find(header: &[String], name: &str) -> Result<usize, DataError> {
+    let mut matches = (0..header.len()).filter(|&column| header[column] == name);
+    match (matches.next(), matches.next()) {
+        (Some(column), None) => Ok(column),
+        (Some(_), Some(_)) => Err(DataError::RepeatedColumn { name: name.into() }),
+        (None, _) => Err(DataError::MissingColumn { name: name.into(), header: excerpt(&header.join(",")) }),
+    }
+}
+
+/// Whether a row, counted from 1, is among about one in `thinning`.
+#[inline]
+pub(super) fn is_sampled(row: usize, thinning: u64) -> bool {
+    const GOLDEN_TURN: u64 = 0x9e37_79b9_7f4a_7c15;
+    thinning == 1 || (row as u64 - 1).wrapping_mul(GOLDEN_TURN) <= u64::MAX / thinning
 }
 
 /// Whether a cell among numbers stands for a missing one.

@@ -23,7 +23,7 @@ pub(crate) use self::centre::Directions;
 use self::labels::{Labels, Spellings};
 use self::metric::Extent;
 pub(crate) use self::repeats::Distinct;
-use crate::input::{columns, coordinate, variance};
+use crate::input::{Domain, coordinate, variance};
 use crate::{Columns, DataError, Paged, Sites, Table};
 
 /// The column that a model in space and time reads.
@@ -76,15 +76,14 @@ pub struct MarkedSites {
 }
 
 impl MarkedSites {
-    /// These `sites`, with the marks of their rows. The table is opened once for each column.
+    /// These `sites`, with the marks of their rows. `column` reads numbers, and the table is opened once for each column of labels.
     pub(crate) fn of_table<'a>(
         sites: &Sites,
+        column: impl Fn(&str, Domain) -> Result<Vec<f64>, DataError>,
         open: impl Fn() -> Result<Table<'a>, DataError>,
         marks: &Marks,
         has_time: bool,
     ) -> Result<Self, DataError> {
-        let column =
-            |name: &str, domain| columns::read(open()?, &[name.into()], domain).map(|mut all| all.remove(0));
         let noise = marks.noise.as_ref().map(|name| column(name, variance)).transpose()?;
         let times = has_time.then(|| column(TIME, coordinate)).transpose()?;
         let [replicates, groups] = [&marks.replicate, &marks.effects]

@@ -29,6 +29,11 @@ impl Distinct {
     pub fn estimate(&self) -> usize {
         self.kept.len() << self.zeros
     }
+
+    /// The least hashes in order, and up to half as many as are counted exactly.
+    pub fn least(&self, count: usize) -> Vec<u64> {
+        itertools::Itertools::k_smallest_relaxed(self.kept.iter().copied(), count).collect()
+    }
 }
 
 impl Sites {

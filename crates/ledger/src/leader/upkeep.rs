@@ -10,11 +10,13 @@ use super::Office;
 
 /// A backup that has not renewed its hold for this long has been abandoned.
 const HOLD_PATIENCE: Duration = Duration::from_secs(300);
+/// So has an upload that has gained no part for this long.
+const PARTS_PATIENCE: Duration = Duration::from_secs(3_600);
 
 impl Office {
     pub(super) async fn keep_tidy(&self) {
         let config = &self.context.config;
-        let (mut noticed, mut renewals) = (BTreeMap::new(), BTreeMap::new());
+        let (mut noticed, mut renewals, mut changes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         loop {
             sleep(config.tick()).await;
             if self.voter.record.state().unshelved_bytes() >= config.shelve_bytes {
@@ -28,6 +30,13 @@ impl Office {
             for hold in holds {
                 if renewals.entry(hold).or_insert_with(Instant::now).elapsed() > HOLD_PATIENCE {
                     self.propose(Command::ReleaseHold(hold.0)).await;
+                }
+            }
+            let uploads = self.voter.record.state().unfinished_uploads();
+            changes.retain(|change, _| uploads.contains(change));
+            for (id, touched) in uploads {
+                if changes.entry((id, touched)).or_insert_with(Instant::now).elapsed() > PARTS_PATIENCE {
+                    self.propose(Command::LapseUpload { id, touched }).await;
                 }
             }
             let expected = self.voter.record.state().expected_uploads().clone();

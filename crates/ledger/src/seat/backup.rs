@@ -25,8 +25,8 @@ const PAGES_AT_ONCE: usize = 64;
 /// What a backup holds.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Inventory {
-    /// The files that belong beside it, each with one of the datasets that have it as their content.
-    pub files: BTreeMap<Digest, DatasetId>,
+    /// The files that belong beside it, each with one of the datasets that have it, and its bytes in that one.
+    pub files: BTreeMap<Digest, (DatasetId, std::ops::Range<u64>)>,
     /// How many fits it has.
     pub fits: u64,
 }

@@ -12,6 +12,7 @@ use likelihood::Problem;
 use parking_lot::Mutex;
 
 use super::files::File;
+use super::rows::Rows;
 use super::stored::Stored;
 use super::view::View;
 use crate::memory;
@@ -32,7 +33,7 @@ pub struct Cache {
 /// Where an entry's problem came from. Its files are kept for the rest of the gang, even if this node's disk is full.
 #[derive(Clone)]
 pub enum Origin {
-    Parsed(File),
+    Parsed(Arc<Rows>),
     Stored(Arc<Stored>),
 }
 
@@ -57,28 +58,26 @@ pub struct Lease {
 impl Entry {
     fn is_parsed(&self, hash: &Digest) -> bool {
         !self.problem.is_damaged()
-            && matches!(&self.origin, Origin::Parsed(it) if it.verified.hash == *hash && !it.verified.content.is_damaged())
+            && matches!(&self.origin, Origin::Parsed(it) if it.hash == *hash && !it.is_damaged())
     }
 
     fn is_loaded_from(&self, stored: &Arc<Stored>) -> bool {
         matches!(&self.origin, Origin::Stored(own) if Arc::ptr_eq(own, stored))
     }
 
-    /// Of the uploaded file.
+    /// Of the dataset.
     fn hash(&self) -> Digest {
         match &self.origin {
-            Origin::Parsed(file) => file.verified.hash,
+            Origin::Parsed(rows) => rows.hash,
             Origin::Stored(stored) => stored.dataset,
         }
     }
 
     /// Evicting an entry must free all that it holds, but a file that is in memory has a reservation of its own.
     fn may_idle(&self) -> bool {
-        let may_idle =
-            |File { verified: it, .. }: &File| !it.content.is_damaged() && !it.content.holds_a_reservation();
         match &self.origin {
-            Origin::Parsed(file) => may_idle(file),
-            Origin::Stored(stored) => stored.files().all(may_idle),
+            Origin::Parsed(rows) => !rows.is_damaged() && rows.files().all(File::may_idle),
+            Origin::Stored(stored) => stored.files().all(File::may_idle),
         }
     }
 

@@ -48,10 +48,10 @@ impl Datasets {
         (dataset, thinning): (&Dataset, usize),
     ) -> Result<Result<Centre, DataError>, api::Error> {
         let scan = async {
-            let (file, files) = (self.obtain(dataset, &[]).await?, self.files.clone());
-            let find = move || match geometry::Dataset::centre(&file.verified, thinning as u64) {
+            let rows = self.obtain(dataset, &[]).await?;
+            let find = move || match geometry::Dataset::centre(&*rows, thinning as u64) {
                 found @ (Ok(_) | Err(DataError::NoCentre | DataError::CentreInPlane)) => Ok(found),
-                Err(error) => Err(files.blame(&file.verified, api::invalid(error))),
+                Err(error) => Err(rows.blame(api::invalid(error))),
             };
             self.transfers.take(&caller.owner, 1).await.hold_during(find).await
         };
@@ -81,7 +81,7 @@ impl Datasets {
         chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
     ) -> Result<T, api::Error> {
         let (owner, chore, mut grace) = (&caller.owner, Arc::new(chore), FIRST_GRACE);
-        let (file, most_seconds) =
+        let (rows, most_seconds) =
             (self.obtain(dataset, &[]).await?, self.ledger.most_seconds(caller).await?);
         loop {
             let reservation = tokio::select! {
@@ -94,16 +94,16 @@ impl Datasets {
             let stop = CancellationToken::new();
             let _stop_when_dropped = stop.clone().drop_guard();
             let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.clone());
-            let (file, chore) = (file.clone(), chore.clone());
+            let (rows, chore) = (rows.clone(), chore.clone());
             let work = move || {
-                let sample = || geometry::Dataset::sample(Arc::new(file.verified.clone()), thinning as u64);
+                let sample = || geometry::Dataset::sample(rows.clone(), thinning as u64);
                 let dataset = match thinning {
-                    1 => parse(&cache, &files, &file)?,
-                    _ => sample().map_err(|error| files.blame(&file.verified, api::invalid(error)))?,
+                    1 => parse(&cache, &files, &rows)?,
+                    _ => sample().map_err(|error| rows.blame(api::invalid(error)))?,
                 };
-                let outcome = chore(&dataset, &stop).map_err(|error| files.blame(&file.verified, error));
-                if thinning == 1 && cache.find(&file.verified.hash).is_none() {
-                    cache.insert(&name, Origin::Parsed(file), None, Problem::new(dataset));
+                let outcome = chore(&dataset, &stop).map_err(|error| rows.blame(error));
+                if thinning == 1 && cache.find(&rows.hash).is_none() {
+                    cache.insert(&name, Origin::Parsed(rows), None, Problem::new(dataset));
                 }
                 outcome
             };

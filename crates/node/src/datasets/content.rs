@@ -192,7 +192,7 @@ impl Verified {
 }
 
 impl geometry::Source for Verified {
-    fn open(&self) -> Box<dyn BufRead + '_> {
+    fn text(&self, _: usize) -> Box<dyn BufRead + '_> {
         Box::new(self.reader())
     }
 }

@@ -56,6 +56,16 @@ impl Disk {
         Draft::new(self.folder.clone(), Some(account.clone())).watched_by(&self.ailments)
     }
 
+    /// For a file that can be done without, and so takes no memory if the disk is full.
+    pub fn spare_draft(&self) -> Draft {
+        Draft::new(self.folder.clone(), None).watched_by(&self.ailments)
+    }
+
+    /// Whether there is a file with this name, sound or not.
+    pub fn has(&self, hash: &Digest) -> bool {
+        self.ailments.unless_hung(|| fs::metadata(self.path(hash))).is_ok()
+    }
+
     /// The whole file, if it is there and undamaged.
     pub fn read(&self, hash: &Digest) -> Option<Verified> {
         let file = self.ailments.unless_hung(|| File::open(self.path(hash))).ok()?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ledger::{Digest, DiskId};
+use ledger::Digest;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -24,7 +24,7 @@ use crate::calls::{self, Question, Service};
 use crate::memory::Account;
 use crate::{blocking, interruptible};
 
-/// The most bytes in a dataset's file.
+/// The most bytes in one uploaded file, which may be one of a dataset's parts.
 pub const LARGEST_FILE: u64 = 4 << 30;
 /// The most bytes in any file that is fetched. The stored form of a dataset can be larger than its text.
 const LARGEST_FETCHED: u64 = 4 * LARGEST_FILE;
@@ -49,6 +49,20 @@ const MOST_DOUBTS: usize = 256;
 pub struct File {
     pub verified: Verified,
     _served: Arc<Slot>,
+}
+
+/// The hash and the size of a file.
+pub type Named = (Digest, u64);
+
+impl File {
+    pub fn named(&self) -> Named {
+        (self.verified.hash, self.verified.content.size())
+    }
+
+    /// Whether a cache may keep it. One that is in memory for want of a disk has a reservation, which no eviction would free.
+    pub fn may_idle(&self) -> bool {
+        !self.verified.content.is_damaged() && !self.verified.content.holds_a_reservation()
+    }
 }
 
 /// A file that is in use, or being fetched.
@@ -81,19 +95,6 @@ enum Piece {
 impl Question for Chunk {
     const SERVICE: Service = Service::Chunk;
     type Answer = Piece;
-}
-
-/// Fetch a file from `from` and sync it.
-#[derive(Serialize, Deserialize)]
-pub struct Keep {
-    pub hash: Digest,
-    pub size: u64,
-    pub from: SocketAddr,
-}
-
-impl Question for Keep {
-    const SERVICE: Service = Service::Keep;
-    type Answer = Result<DiskId, String>;
 }
 
 /// The asker did not get this file whole from here, so this node should check its copy.
@@ -135,7 +136,6 @@ impl Files {
     pub fn start(
         endpoint: Endpoint,
         disk: Disk,
-        disk_id: DiskId,
         account: Arc<Account>,
     ) -> (Arc<Self>, mpsc::Receiver<Digest>) {
         let (doubts, doubted) = mpsc::channel(MOST_DOUBTS);
@@ -158,18 +158,6 @@ impl Files {
         });
         let this = files.clone();
         calls::answer(&files.endpoint, move |chunk: Chunk| this.clone().piece(chunk));
-        let this = files.clone();
-        calls::answer(&files.endpoint, move |Keep { hash, size, from }| {
-            let this = this.clone();
-            async move {
-                let sources = Sources { others: vec![from], ..Sources::default() };
-                let Some(file) = this.obtain(hash, size, &sources).await else {
-                    this.doubt(hash);
-                    return Err("the transfer failed".into());
-                };
-                this.save(file).await.map(|()| disk_id).map_err(|error| error.to_string())
-            }
-        });
         (files, doubted)
     }
 
@@ -381,7 +369,7 @@ mod tests {
         let endpoint = Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret).await.unwrap();
         let address = endpoint.me().address;
         let account = Account::new(crate::Budget::new(1 << 30, None).unwrap(), 1);
-        (Files::start(endpoint, Disk::open(folder.path().join(name)), 0, account).0, address)
+        (Files::start(endpoint, Disk::open(folder.path().join(name)), account).0, address)
     }
 
     #[tokio::test]

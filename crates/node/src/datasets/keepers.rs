@@ -203,7 +203,7 @@ impl Datasets {
         if stored.body.get().is_some() {
             return Ok(true);
         }
-        let file = self.obtain(&run.dataset, &[]).await?;
+        let rows = self.obtain(&run.dataset, &[]).await?;
         let (owner, what) = (&run.analyst, "putting the sites in order");
         let reservation = Arc::new(match sizes::ordering(run.dataset.n, attempt.request()) {
             bytes if bytes <= run.memory => {
@@ -216,12 +216,12 @@ impl Datasets {
             Allotment { owner, reservation, what, most_seconds: run.most_seconds, spent: Duration::ZERO };
         let (cache, files, attempt) = (self.cache.clone(), self.files.clone(), attempt.clone());
         let write = move || {
-            let problem = Problem::new(parse(&cache, &files, &file)?);
+            let problem = Problem::new(parse(&cache, &files, &rows)?);
             let (mut head, mut body) = (files.draft(), files.draft());
             let written = likelihood::stored::store(&problem, &attempt, &mut |record| body.append(record));
             match written.and_then(|bytes| Ok(head.append(&bytes)?)) {
                 Ok(()) => Ok(Ok((head.finish(), body.finish()))),
-                Err(NotStored::Mean(why)) => Err(files.blame(&file.verified, api::invalid(why))),
+                Err(NotStored::Mean(why)) => Err(rows.blame(api::invalid(why))),
                 Err(why @ NotStored::Damaged) => Err(api::Error::new(Code::Unavailable, why)),
                 Err(why @ (NotStored::Repeats | NotStored::Disk(_))) => Ok(Err(why)),
             }

@@ -1,13 +1,12 @@
 //! Getting a dataset ready to compute on, from the cache, the disk or another node.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use api::Code;
 use bytes::Bytes;
-use geometry::DataError;
 use ledger::{Caller, Dataset, Digest, FEWEST_STAYING, Ledger, Role};
 use likelihood::Problem;
 use parking_lot::Mutex;
@@ -18,12 +17,14 @@ use transport::{Endpoint, Peer};
 use super::Allotment;
 use super::ailments::Ailments;
 use super::cache::{Cache, Lease, Origin};
-use super::content::{FILES, Verified};
+use super::content::FILES;
 use super::disk::Disk;
-use super::files::{File, Files, no_copy};
+use super::files::{Files, no_copy};
 use super::keeping::Keeping;
 use super::parts::{Download, Parts};
+use super::rows::Rows;
 use super::spread::Sources;
+use super::typed::TypedForms;
 use super::view::View;
 use crate::blocking;
 use crate::memory::Account;
@@ -43,6 +44,9 @@ pub struct Datasets {
     pub(super) ledger: Ledger,
     pub(super) endpoint: Endpoint,
     pub(super) files: Arc<Files>,
+    pub(super) forms: Arc<TypedForms>,
+    /// The handles that are in use.
+    rows: Mutex<Vec<Weak<Rows>>>,
     pub(super) cache: Arc<Cache>,
     pub(super) keeping: Keeping,
     /// For the scrub, which takes it.
@@ -65,8 +69,9 @@ impl Datasets {
         account: Arc<Account>,
         threads: usize,
     ) -> Self {
-        let (files, doubted) =
-            Files::start(endpoint.clone(), Disk::open(folder), ledger.disk(), account.clone());
+        let (files, doubted) = Files::start(endpoint.clone(), Disk::open(folder), account.clone());
+        let forms = TypedForms::start(endpoint.clone(), files.clone());
+        super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.disk());
         let cache = Arc::new(Cache::new(account.budget.work / 4));
         account.add_cache(&cache);
         super::stored::serve(&endpoint, files.clone());
@@ -76,6 +81,8 @@ impl Datasets {
             ledger,
             endpoint,
             files,
+            forms,
+            rows: Mutex::default(),
             cache,
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
@@ -95,9 +102,24 @@ impl Datasets {
         self.cache.peak_sites()
     }
 
-    /// The dataset's file, fetched if need be along with the rest of `gang`.
-    pub async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<File, api::Error> {
-        self.obtain_from(dataset, &Sources::new(self.endpoint.me(), &dataset.sources, gang)).await
+    /// The dataset's rows, fetched if need be along with the rest of `gang`.
+    pub async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<Arc<Rows>, api::Error> {
+        let (rows, shortages) = (self.rows(dataset), self.ailments().shortages());
+        let are_here = rows.fetch(&self.forms, dataset, (self.endpoint.me(), gang)).await;
+        if are_here { Ok(rows) } else { Err(self.why_not_fetched(shortages)) }
+    }
+
+    /// The handle that is already in use, or else a new one.
+    fn rows(&self, dataset: &Dataset) -> Arc<Rows> {
+        let mut in_use = self.rows.lock();
+        in_use.retain(|rows| rows.strong_count() > 0);
+        let found =
+            in_use.iter().filter_map(Weak::upgrade).find(|it| it.hash == dataset.hash && !it.is_damaged());
+        found.unwrap_or_else(|| {
+            let rows = Arc::new(Rows::new(self.endpoint.me(), dataset, self.files.clone()));
+            in_use.push(Arc::downgrade(&rows));
+            rows
+        })
     }
 
     /// Begins a download at `from`, and reads its first part. That may hash a whole file, so it takes one of the
@@ -147,10 +169,10 @@ impl Datasets {
     pub async fn lease(
         &self,
         allotment: &mut Allotment<'_>,
-        file: File,
+        rows: Arc<Rows>,
         view: View,
     ) -> Result<Lease, api::Error> {
-        let hash = file.verified.hash;
+        let hash = rows.hash;
         let cached = self.cache.lease(&hash, &view);
         allotment.reservation.make_room().await;
         if let Some(lease) = cached {
@@ -160,14 +182,14 @@ impl Datasets {
         let load = move || match cache.lease(&hash, &view) {
             Some(lease) => Ok(lease),
             None => {
-                let dataset = parse(&cache, &files, &file)?;
-                Ok(cache.insert(&name, Origin::Parsed(file), Some(view), Problem::new(dataset)))
+                let dataset = parse(&cache, &files, &rows)?;
+                Ok(cache.insert(&name, Origin::Parsed(rows), Some(view), Problem::new(dataset)))
             }
         };
         self.scan_within(allotment, load).await?
     }
 
-    /// Becomes one of the dataset's holders, or makes sure that it still is one.
+    /// Becomes one of a file's holders, or makes sure that it still is one.
     pub async fn hold(&self, dataset: &Dataset) -> Result<(), api::Error> {
         let turn = self.copying.acquire().await;
         // Thousands may wait for their turn, so the large state of a copy is made only now.
@@ -184,7 +206,12 @@ impl Datasets {
                 self.report_damage(hash, &error).await?;
             }
             let sources = Sources { own_disk: false, ..Sources::new(me, &dataset.sources, &[]) };
-            let file = self.obtain_from(dataset, &sources).await?;
+            let shortages = self.ailments().shortages();
+            let file = self
+                .files
+                .obtain(hash, dataset.size, &sources)
+                .await
+                .ok_or_else(|| self.why_not_fetched(shortages))?;
             self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
         }
         Ok(())
@@ -197,7 +224,9 @@ impl Datasets {
             && let Some(last) = page.last()
         {
             from = last.id + 1;
-            for dataset in page.iter().filter(|dataset| dataset.sound_copies() < FEWEST_STAYING) {
+            for dataset in
+                page.iter().flat_map(Dataset::files).filter(|dataset| dataset.sound_copies() < FEWEST_STAYING)
+            {
                 if self.files.confirm(dataset.hash).await.is_ok() {
                     self.ledger.holds(dataset.hash, dataset.era).await?;
                 }
@@ -221,29 +250,31 @@ impl Datasets {
         allotment.spend(&self.scans, work).await
     }
 
-    /// What to make of an `error` that came from reading a file. See `Files::blame`.
-    pub async fn blame(&self, owner: &str, file: Verified, error: api::Error) -> api::Error {
-        let files = self.files.clone();
-        self.scan(owner, move || files.blame(&file, error)).await
+    /// What to make of an `error` that came from reading these rows. See `Files::blame`.
+    pub async fn blame(&self, owner: &str, rows: Arc<Rows>, error: api::Error) -> api::Error {
+        self.scan(owner, move || rows.blame(error)).await
     }
 
-    async fn obtain_from(&self, dataset: &Dataset, sources: &Sources) -> Result<File, api::Error> {
-        let shortages = self.ailments().shortages();
-        let file = self.files.obtain(dataset.hash, dataset.size, sources).await;
-        file.ok_or_else(|| if self.ailments().shortages() > shortages { self.no_room() } else { no_copy() })
+    /// For a fetch that began when there had been so many `shortages`.
+    fn why_not_fetched(&self, shortages: u64) -> api::Error {
+        if self.ailments().shortages() > shortages { self.no_room() } else { no_copy() }
     }
 }
 
-/// Copies the dataset from the cache, or else parses it. It blocks.
-pub(super) fn parse(cache: &Cache, files: &Arc<Files>, file: &File) -> Result<geometry::Dataset, api::Error> {
-    let copy = cache.find(&file.verified.hash).map(|problem| problem.dataset().clone());
+/// Copies the dataset from the cache, or else reads it. It blocks.
+pub(super) fn parse(
+    cache: &Cache,
+    files: &Arc<Files>,
+    rows: &Arc<Rows>,
+) -> Result<geometry::Dataset, api::Error> {
+    let copy = cache.find(&rows.hash).map(|problem| problem.dataset().clone());
     if let Some(dataset) = copy.filter(Intact::is_intact) {
         return Ok(dataset);
     }
-    let blame = |error: DataError| files.blame(&file.verified, api::invalid(error));
-    let dataset = geometry::Dataset::read(Arc::new(file.verified.clone())).map_err(blame)?;
-    // This copy only spares a later fetch, so nothing waits for it.
-    let (files, file) = (files.clone(), file.clone());
-    tokio::spawn(async move { files.save(file).await });
+    let dataset = geometry::Dataset::read(rows.clone()).map_err(|error| rows.blame(api::invalid(error)))?;
+    // These copies only spare a later fetch, so nothing waits for them.
+    for (files, file) in rows.texts().map(|file| (files.clone(), file.clone())) {
+        tokio::spawn(async move { files.save(file).await });
+    }
     Ok(dataset)
 }

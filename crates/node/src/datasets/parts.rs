@@ -111,10 +111,13 @@ impl Parts {
 
     pub fn download(self: &Arc<Self>, dataset: &Dataset) -> Download {
         let me = self.endpoint.me();
-        let Sources { own_disk, mut others, .. } = Sources::new(me, &dataset.sources, &[]);
-        others.insert(0, me.address);
-        others.sort_by_key(|&source| dataset.unsound.iter().any(|peer| peer.address == source));
-        Download { parts: self.clone(), hash: dataset.hash, sources: others, own_disk }
+        let download = |file: &Dataset| {
+            let Sources { own_disk, mut others, .. } = Sources::new(me, &file.sources, &[]);
+            others.insert(0, me.address);
+            others.sort_by_key(|&source| file.unsound.iter().any(|peer| peer.address == source));
+            OfFile { parts: self.clone(), hash: file.hash, size: file.size, sources: others, own_disk }
+        };
+        Download(dataset.files().iter().map(download).collect())
     }
 
     /// A holder that cannot read the part has its copy checked.
@@ -151,18 +154,33 @@ impl Parts {
     }
 }
 
-/// One client's reading of one file.
-pub struct Download {
+/// One client's reading of a dataset's files, one after another.
+pub struct Download(Vec<OfFile>);
+
+impl Download {
+    /// The bytes from `offset`, which is within the dataset, to the end of their part.
+    pub async fn read(&mut self, mut offset: u64) -> Result<Bytes, api::Error> {
+        for file in &mut self.0 {
+            match offset.checked_sub(file.size) {
+                Some(beyond) => offset = beyond,
+                None => return file.read(offset).await,
+            }
+        }
+        Err(no_copy())
+    }
+}
+
+struct OfFile {
     parts: Arc<Parts>,
     hash: Digest,
+    size: u64,
     /// This node and the holders, in the order in which they are tried.
     sources: Vec<SocketAddr>,
     own_disk: bool,
 }
 
-impl Download {
-    /// The bytes from `offset`, which is within the file, to the end of their part.
-    pub async fn read(&mut self, offset: u64) -> Result<Bytes, api::Error> {
+impl OfFile {
+    async fn read(&mut self, offset: u64) -> Result<Bytes, api::Error> {
         let part = Part { hash: self.hash, number: offset / PART as u64 };
         let (place, bytes) = self.find(part).await.ok_or_else(no_copy)?;
         self.sources.rotate_left(place);

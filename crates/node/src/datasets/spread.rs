@@ -12,7 +12,7 @@ const FAN_OUT: usize = 3;
 const LAST_RESORTS: usize = 4;
 
 /// Where to look for a file.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Sources {
     /// This node is a holder, so the file should be on its own disk.
     pub own_disk: bool,
@@ -38,6 +38,13 @@ impl Sources {
         let others = holders.iter().chain(gang.iter().take(LAST_RESORTS)).map(|peer| peer.address);
         let mut named: BTreeSet<_> = elders.iter().copied().chain([me.address]).collect();
         Self { others: others.filter(|&address| named.insert(address)).collect(), elders, own_disk }
+    }
+
+    /// For another file than the holders' own, of which only this one is known to have a copy.
+    pub fn preferring(&self, holder: SocketAddr) -> Self {
+        let mut others = self.others.clone();
+        others.sort_by_key(|&other| other != holder);
+        Self { own_disk: false, elders: self.elders.clone(), others }
     }
 }
 

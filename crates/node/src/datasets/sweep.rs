@@ -12,9 +12,17 @@ const RETRY: Duration = Duration::from_millis(500);
 const ROUTINE: Duration = Duration::from_secs(600);
 
 impl Datasets {
+    /// Lasts as long as the node.
+    pub async fn keep_sweeping(self: Arc<Self>) {
+        tokio::select! {
+            () = self.sweep_when_due() => {}
+            () = self.forms.keep_trimming(&self.ledger) => {}
+        }
+    }
+
     /// Sweeps on joining and after each deletion, and otherwise every ten minutes. Once there has been a deletion it also
     /// sweeps after saving a file, which may have been condemned while it was on its way.
-    pub async fn keep_sweeping(self: Arc<Self>) {
+    async fn sweep_when_due(&self) {
         let mut assignments = self.ledger.assignments();
         loop {
             let seen = assignments.borrow_and_update().condemnations;
@@ -31,11 +39,12 @@ impl Datasets {
     async fn sweep(&self) -> bool {
         let disk = self.files.disk().clone();
         let (mut held, disk) = blocking(move || (disk.inventory(), disk)).await;
-        held.extend(self.cache.hashes());
+        held.extend(self.cache.hashes().into_iter().chain(self.forms.hashes()));
         let Ok(condemned) = self.ledger.condemned(&held).await else { return false };
-        let cache = self.cache.clone();
+        let (cache, forms) = (self.cache.clone(), self.forms.clone());
         blocking(move || {
             cache.forget(&condemned);
+            forms.forget(&condemned);
             disk.erase(&condemned)
         })
         .await

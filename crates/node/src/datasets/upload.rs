@@ -4,17 +4,20 @@ use std::time::Duration;
 
 use api::Code;
 use futures_util::future::OptionFuture;
-use geometry::Census;
+use geometry::{Census, Checked, Source, Typing};
 use itertools::Itertools;
 use ledger::placement::zones_required;
-use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Doubts, Ledger, Member, Upload};
+use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Doubts, Ledger, Member, Upload, UploadId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::Datasets;
 use super::ailments::Ailments;
 use super::content::{Draft, Verified};
-use super::files::Keep;
+use super::copies::Keep;
+use super::files::Named;
+use super::rows::Rows;
+use super::typed::Bounded;
 use crate::{blocking, calls};
 
 /// A transfer slower than this, in bytes a second, has stalled.
@@ -28,6 +31,8 @@ pub struct Incoming {
     size: u64,
     ahead: u64,
     fate: Fate,
+    /// Its upload and its place in that, if it is a part.
+    part: Option<(UploadId, usize)>,
     /// Set once the quota has no room for the file.
     excess: Option<Excess>,
     ledger: Ledger,
@@ -63,6 +68,16 @@ impl Incoming {
                 }
             }
         }
+    }
+
+    pub fn owner(&self) -> String {
+        self.arrival.caller().owner.clone()
+    }
+
+    /// Makes it the part with this place in an upload, if there is one.
+    pub async fn into_part(self, upload: UploadId, number: usize) -> Result<Self, api::Error> {
+        self.ledger.part_targets(self.arrival.caller(), upload, number).await?;
+        Ok(Self { part: Some((upload, number)), ..self })
     }
 
     /// Charges nothing ahead, for a file whose request needs more of the quota before the file is recorded.
@@ -114,13 +129,16 @@ impl Incoming {
     }
 }
 
+/// The files of the caller's datasets, or their parts.
 async fn owned_by(ledger: &Ledger, caller: &Caller) -> Result<Vec<Dataset>, api::Error> {
     let (mut own, mut from) = (Vec::new(), 1);
     loop {
         let page = ledger.datasets(caller, from).await?;
         let Some(last) = page.last() else { return Ok(own) };
         from = last.id + 1;
-        own.extend(page.into_iter().filter(|dataset| dataset.owner == caller.owner));
+        own.extend(
+            page.iter().filter(|dataset| dataset.owner == caller.owner).flat_map(Dataset::files).cloned(),
+        );
     }
 }
 
@@ -133,6 +151,7 @@ impl Datasets {
             size: 0,
             ahead: CHARGED_AHEAD,
             fate,
+            part: None,
             excess: None,
             ledger: self.ledger.clone(),
             ailments: self.files.disk().ailments.clone(),
@@ -144,24 +163,26 @@ impl Datasets {
         self.files.draft()
     }
 
-    /// Checks a file as a dataset, in its `owner`'s turn. Its rows must pass any `screen` too.
+    /// Checks a file as a dataset, in its `owner`'s turn. Also returns its typed form, if it gets one.
     pub async fn check(
         &self,
         owner: &str,
         file: Verified,
-        mut screen: Option<table::Screen>,
-    ) -> Result<(Census, Doubts), api::Error> {
-        let files = self.files.clone();
+        is_screened: bool,
+    ) -> Result<(Checked, Doubts, Option<Verified>), api::Error> {
+        let (files, mut typing) = (self.files.clone(), self.forms.typing(&file));
         let check = move || {
-            let checked = geometry::Dataset::check_each(&file, |header, [x, y, _], numbers| {
-                if let Some(screen) = &mut screen {
-                    screen.add(header, [x, y], numbers);
-                }
-            });
-            let (census, axes) = checked.map_err(|why| files.blame(&file, api::invalid(why)))?;
-            Ok((census, screen.map_or(Ok(Vec::new()), |screen| screen.finish(&axes)).map_err(api::invalid)?))
+            let found =
+                check_rows(&file, is_screened, typing.as_mut()).map_err(|why| files.blame(&file, why))?;
+            Ok((found.0, found.1, typing.and_then(Typing::finish).map(Bounded::finish)))
         };
         self.in_turn(owner, check).await
+    }
+
+    /// Looks for codes and doubtful labels in all the parts of an upload.
+    pub async fn screen(&self, owner: &str, whole: &Dataset) -> Result<Doubts, api::Error> {
+        let rows = Rows::new(self.endpoint.me(), whole, self.files.clone()).in_passing();
+        self.in_turn(owner, move || Ok(check_rows(&rows, true, None).map_err(|why| rows.blame(why))?.1)).await
     }
 
     /// Does a pass over a file in its `owner`'s turn.
@@ -175,13 +196,13 @@ impl Datasets {
 
     /// Returns once the file has passed its `check`, and would survive the loss of any one node, or of one zone in three.
     ///
-    /// The copies stay on the disks for as long as the arrival lasts, which must be until the upload has been recorded.
-    pub async fn copy<F: Future<Output = Result<Census, api::Error>>>(
+    /// The check may come with the file's typed form. The copies stay on the disks for as long as the arrival lasts, which must be until the upload has been recorded.
+    pub async fn copy<F: Future<Output = Result<(Census, Option<Verified>), api::Error>>>(
         &self,
         incoming: Incoming,
         check: impl FnOnce(Verified) -> F,
     ) -> Result<(Upload, Arrival), api::Error> {
-        let Incoming { arrival, size, fate, excess, .. } = incoming;
+        let Incoming { arrival, size, fate, part, excess, .. } = incoming;
         let caller = arrival.caller();
         let (hash, csv) = match fate {
             Fate::Kept(draft) => {
@@ -196,12 +217,19 @@ impl Datasets {
             return Ok((Upload { arrival: Some(arrival.id()), ..upload }, arrival));
         }
         let csv = csv.expect("a file within the quota is kept");
-        // Its bytes have been charged, but the number of datasets has a quota too.
-        self.ledger.may_upload(caller, hash, 0).await?;
-        let Census { rows: n, repeats, checks_labels } = check(csv.clone()).await?;
+        if part.is_none() {
+            // Its bytes have been charged, but the number of datasets has a quota too.
+            self.ledger.may_upload(caller, hash, 0).await?;
+        }
+        let (Census { rows: n, repeats, checks_labels }, typed) = check(csv.clone()).await?;
         let _served = self.files.adopt(csv).await;
         let era = arrival.begin_copies(hash).await?;
-        let holders = arrival.during(hash, self.replicate(hash, size)).await?;
+        let typed = OptionFuture::from(typed.map(|typed| self.forms.adopt(hash, typed))).await;
+        let targets = match part {
+            Some((upload, number)) => self.ledger.part_targets(caller, upload, number).await?,
+            None => self.ledger.upload_targets(hash).await?,
+        };
+        let holders = arrival.during(hash, self.replicate((hash, size), typed, targets)).await?;
         let upload = Upload {
             hash,
             n,
@@ -221,14 +249,18 @@ impl Datasets {
     async fn copy_again(&self, known: Dataset, csv: Option<Verified>) -> Result<Upload, api::Error> {
         let Dataset { hash, n, repeats, checks_labels, size, era, .. } = known;
         let _served = OptionFuture::from(csv.map(|csv| self.files.adopt(csv))).await;
-        let holders = self.replicate(hash, size).await?;
+        let holders = self.replicate((hash, size), None, self.ledger.upload_targets(hash).await?).await?;
         Ok(Upload { hash, n, repeats, checks_labels, size, holders, era, ..Upload::default() })
     }
 
     /// Has the best targets save the file. Another is added for each that fails, and whenever all dawdle.
-    async fn replicate(&self, hash: Digest, size: u64) -> Result<Vec<DiskId>, api::Error> {
-        let from = self.endpoint.me().address;
-        let (targets, required) = self.ledger.upload_targets(hash).await?;
+    async fn replicate(
+        &self,
+        (hash, size): Named,
+        typed: Option<Named>,
+        (targets, required): (Vec<Member>, usize),
+    ) -> Result<Vec<DiskId>, api::Error> {
+        let keep = Keep { hash, size, typed, from: self.endpoint.me().address };
         let patience = Duration::from_secs(1 + size / SLOWEST);
         let zones = zones_required(targets.iter().filter(|member| !member.leaving).map(Member::zone));
         let zones_of = |holders: &[Member]| holders.iter().map(Member::zone).unique().count();
@@ -240,8 +272,7 @@ impl Datasets {
             copies.spawn(async move {
                 // To ask again is to wait for the same transfer.
                 let saved = loop {
-                    let (before, wait, keep) =
-                        (files.demand(&hash), 10 * patience, Keep { hash, size, from });
+                    let (before, wait) = (files.demand(&hash), 10 * patience);
                     match timeout(wait, calls::ask(&endpoint, target, &keep, 2 * wait)).await {
                         Err(_) if files.demand(&hash) > before => {}
                         saved => break saved.ok().flatten(),
@@ -287,4 +318,27 @@ impl Datasets {
         }
         Ok(holders.iter().map(|holder| holder.disk).collect())
     }
+}
+
+/// One pass over the text. It blocks.
+fn check_rows(
+    source: &dyn Source,
+    is_screened: bool,
+    mut typing: Option<&mut Typing<Bounded>>,
+) -> Result<(Checked, Doubts), api::Error> {
+    let mut screen = is_screened.then(table::Screen::default);
+    let checked = geometry::Dataset::check_each(source, |[x, y, _], numbers, table| {
+        if let Some(screen) = &mut screen {
+            let cells =
+                numbers.iter().enumerate().map(|(column, number)| number.ok_or_else(|| table.text(column)));
+            screen.add(table.header(), [x, y], cells);
+        }
+        if let Some(typing) = &mut typing {
+            typing.add(table.header(), numbers);
+        }
+    });
+    let checked = checked.map_err(api::invalid)?;
+    let doubts =
+        screen.map_or(Ok(Doubts::new()), |screen| screen.finish(&checked.axes)).map_err(api::invalid)?;
+    Ok((checked, doubts))
 }

@@ -54,14 +54,15 @@ pub async fn copy_ledger(
     Ok(Body::from_stream(ReaderStream::with_capacity(file, CHUNK)))
 }
 
-/// A dataset's file, as it was uploaded. For operators.
-#[utoipa::path(get, path = "/v1/backup/datasets/{id}", tag = "cluster", params(("id" = String, Path), Held),
+/// A dataset's file or a piece of it, as it was uploaded. For operators.
+#[utoipa::path(get, path = "/v1/backup/datasets/{id}", tag = "cluster", params(("id" = String, Path), Held, Piece),
     responses((status = OK, content_type = "application/octet-stream")))]
 pub async fn copy_dataset(
     app: App,
     Bearer(caller): Bearer,
     Path(id): Path<DatasetId>,
     Query(Held { hold }): Query<Held>,
+    Query(piece): Query<Piece>,
 ) -> Result<Response, Error> {
     require_operator(&caller)?;
     let dataset = match hold {
@@ -71,7 +72,7 @@ pub async fn copy_dataset(
         }
         None => app.ledger.dataset(&caller, id).await?,
     };
-    super::datasets::stream(&app, &caller, &dataset, Piece::default()).await
+    super::datasets::stream(&app, &caller, &dataset, piece).await
 }
 
 /// End a backup, so that the files which were deleted during it are erased. For operators.

@@ -10,9 +10,9 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use covariance::{Extension, Model};
 use futures_util::stream;
-use ledger::{Caller, DatasetId, Doubts, Upload};
+use geometry::Checked;
+use ledger::{Arrival, Caller, DatasetId, Doubts, Upload};
 use serde::Deserialize;
-use table::Screen;
 
 use super::app::App;
 use super::body::Arriving;
@@ -20,7 +20,7 @@ use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
 use super::listing::{self, Range};
 use super::loans::Loan;
-use crate::datasets::{LARGEST_FILE, PART, Verified};
+use crate::datasets::{Incoming, LARGEST_FILE, PART, Verified};
 
 /// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
 pub const UPLOAD_BYTES: u64 = 3 << 20;
@@ -34,6 +34,18 @@ pub struct Codes {
     missing: Option<String>,
 }
 
+impl Codes {
+    pub fn are_screened(&self) -> Result<bool, Error> {
+        match self.missing.as_deref() {
+            None => Ok(true),
+            Some("none") => Ok(false),
+            Some(_) => Err(invalid(
+                "a dataset has no gaps, so `missing` can only be `none`; remove the rows that have a code",
+            )),
+        }
+    }
+}
+
 /// Upload a CSV file, plain or gzipped. Answers once it is on two disks.
 #[utoipa::path(post, path = "/v1/datasets", tag = "datasets", params(Loan, Codes),
     request_body(content = String, content_type = "text/csv"), responses((status = OK, body = Dataset)))]
@@ -45,39 +57,53 @@ pub async fn upload(
     Query(codes): Query<Codes>,
     body: Body,
 ) -> Reply<Dataset> {
-    if codes.missing.as_ref().is_some_and(|missing| missing != "none") {
-        return Err(invalid(
-            "a dataset has no gaps, so `missing` can only be `none`; remove the rows that have a code",
-        ));
-    }
-    let is_screened = codes.missing.is_none();
-    let mut body = Arriving::new(body, LARGEST_FILE)?;
-    app.holding.reserve(UPLOAD_BYTES).await?;
-    let mut incoming = app.node.datasets.receive(&caller, key.clone());
-    let called_off = incoming.called_off();
+    let (is_screened, incoming) = (codes.are_screened()?, app.node.datasets.receive(&caller, key.clone()));
+    let (upload, _, _arrival) = take_in(&app, incoming, body, is_screened).await.map_err(|it| it.error)?;
+    let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
+    Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
+}
+
+/// Why a file was not taken in.
+pub struct Refusal {
+    pub error: Error,
+    /// It came whole, and is no dataset.
+    pub is_of_the_file: bool,
+}
+
+/// Receives a file, checks it, and has it copied. What the check found is missing if the file was not read, because its
+/// owner has it already and has no room for more.
+pub async fn take_in(
+    app: &App,
+    mut incoming: Incoming,
+    body: Body,
+    is_screened: bool,
+) -> Result<(Upload, Option<Checked>, Arrival), Refusal> {
+    let (called_off, owner) = (incoming.called_off(), incoming.owner());
+    let (mut found, mut is_of_the_file) = (None, false);
     let copied = async {
+        let mut body = Arriving::new(body, LARGEST_FILE)?;
+        app.holding.reserve(UPLOAD_BYTES).await?;
         incoming.expect(body.declared().unwrap_or(0)).await?;
         while let Some(part) = body.next_part(&app.holding).await? {
             incoming.append(part).await?;
         }
         app.ledger.confirm_token().await?;
-        let (datasets, owner) = (&app.node.datasets, &caller.owner);
-        let mut doubts = None;
         let check = async |file: Verified| {
-            let check = || datasets.check(owner, file.clone(), is_screened.then(Screen::default));
-            let (census, found) = app.holding.giving_way(UPLOAD_BYTES, check).await?;
-            doubts = Some(found);
-            Ok(census)
+            let check = || app.node.datasets.check(&owner, file.clone(), is_screened);
+            let checked = app.holding.giving_way(UPLOAD_BYTES, check).await;
+            is_of_the_file = checked.as_ref().is_err_and(|error| error.code == api::Code::InvalidInput);
+            let (checked, doubts, typed) = checked?;
+            Ok((found.insert((checked, doubts)).0.census, typed))
         };
-        let (upload, arrival) = datasets.copy(incoming, check).await?;
-        Ok::<_, Error>((Upload { doubts, ..upload }, arrival))
+        app.node.datasets.copy(incoming, check).await
     };
-    let (upload, _arrival) = tokio::select! {
-        copied = copied => copied?,
-        error = called_off => return Err(error),
+    let copied = tokio::select! {
+        copied = copied => copied,
+        error = called_off => Err(error),
     };
-    let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
-    Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
+    let ((upload, arrival), (checked, doubts)) =
+        (copied.map_err(|error| Refusal { error, is_of_the_file })?, found.unzip());
+    Ok((Upload { doubts, ..upload }, checked, arrival))
 }
 
 /// Refuses a model that reads a column in which the upload found a code for gaps, or a doubtful label. The known noise is exempt, since a
@@ -119,7 +145,7 @@ pub async fn list_datasets(
     listing::json(&app, "datasets", range, pages).await
 }
 
-#[derive(Default, Deserialize, utoipa::IntoParams)]
+#[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Piece {
     /// The first byte to send.

@@ -25,6 +25,7 @@ mod server;
 mod socket;
 mod tables;
 mod tokens;
+mod uploads;
 
 use std::sync::Arc;
 
@@ -56,6 +57,10 @@ fn router() -> Router<App> {
         .routes(routes!(datasets::delete_dataset))
         .routes(routes!(datasets::content))
         .routes(routes!(datasets::centre))
+        .routes(routes!(uploads::open_upload, uploads::list_uploads))
+        .routes(routes!(uploads::follow_upload, uploads::cancel_upload))
+        .routes(routes!(uploads::send_part))
+        .routes(routes!(uploads::finish_upload))
         .routes(routes!(tables::read_table))
         .routes(routes!(loans::end_loan))
         .routes(routes!(covariances::list_covariances))

@@ -18,13 +18,29 @@ use std::net::SocketAddr;
 
 use itertools::Itertools;
 
-use crate::record::{Member, Zone};
+use crate::record::{COPIES, Member, Zone};
 
 /// From this many zones on, the voters can be placed so that the cluster outlives any one zone.
 pub const ZONES_TO_SPARE_ONE: usize = 3;
 /// A team is left alone while its distances fall short of a fresh team's by at most one part in this many. Or every node
 /// that came or went would move replicas. With 6, no third of the ring holds three of five voters.
 const SLACK: usize = 6;
+
+/// The parts of a dataset are on at most this many teams.
+pub const STRIPES: usize = 4;
+/// This many consecutive parts are on one team.
+const RUN_OF_PARTS: usize = 16;
+
+/// Which of its dataset's teams has the part with this place.
+pub fn stripe(part: usize) -> usize {
+    part / RUN_OF_PARTS % STRIPES
+}
+
+/// The copies of each part, in a dataset of so many. Several teams are several chances of loss, and one more copy makes up
+/// for that: if `f` of `n` nodes are lost, it cuts each team's chance by `(f - 3) / (n - 3)`.
+pub fn team_size(parts: usize) -> usize {
+    if parts > RUN_OF_PARTS { COPIES + 1 } else { COPIES }
+}
 
 /// In how many zones something must be saved before it is acknowledged, if these are the zones of the living nodes.
 pub fn zones_required<'a>(alive: impl IntoIterator<Item = Zone<'a>>) -> usize {

@@ -48,14 +48,15 @@ impl State {
 
     /// For a dataset that is about to be deleted.
     pub(super) fn spare(&mut self, id: DatasetId) {
-        let holders = &self.files[&self.dataset(id).hash].holders;
+        let files = self.with_parts(self.dataset(id).hash);
+        let holders = BTreeSet::from_iter(files.flat_map(|hash| self.files[&hash].holders.iter().copied()));
         for hold in self.holds.values_mut().filter(|hold| id <= hold.up_to) {
             hold.spared.insert(id, holders.clone());
         }
     }
 
     pub(super) fn spared_files(&self) -> BTreeSet<Digest> {
-        self.spared_datasets().map(|id| self.dataset(id).hash).collect()
+        self.spared_datasets().flat_map(|id| self.with_parts(self.dataset(id).hash)).collect()
     }
 
     pub(super) fn spared_datasets(&self) -> impl Iterator<Item = DatasetId> {
@@ -69,7 +70,9 @@ impl State {
         recorded.ok_or(Error::NotFound(Kind::Dataset))?;
         let mut dataset = self.show_dataset(id);
         let members = spared.into_iter().flatten().filter_map(|disk| self.member(*self.by_disk.get(disk)?));
-        dataset.sources.extend(members.map(|member| member.peer));
+        let peers = Vec::from_iter(members.map(|member| member.peer));
+        dataset.parts.iter_mut().for_each(|part| part.sources.extend(&peers));
+        dataset.sources.extend(peers);
         Ok(dataset)
     }
 }

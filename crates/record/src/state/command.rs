@@ -109,6 +109,8 @@ pub enum Command {
     Lose(MemberId),
     /// From the leader: each of these members is to fetch that file. Until the first of these, the record chose them itself.
     Copy(Vec<(Digest, MemberId)>),
+    /// From the leader: this upload in parts has not changed for too long, since that index.
+    LapseUpload { id: UploadId, touched: u64 },
 }
 
 impl Command {
@@ -185,6 +187,11 @@ pub enum Order {
         loan: LoanId,
     },
     EndLoan(LoanId),
+    OpenUpload(NewUpload),
+    RecordPart(Upload, Part),
+    /// See [`Upload::doubts`].
+    FinishUpload(UploadId, Option<Doubts>),
+    CancelUpload(UploadId),
 }
 
 /// Makes an order take effect once.
@@ -231,4 +238,6 @@ pub enum Reply {
     KeyPages(KeyPages),
     Refusal(Option<Failure>),
     Tolerance(Tolerance),
+    Upload(Progress),
+    Uploads(Vec<Progress>),
 }

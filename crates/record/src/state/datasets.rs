@@ -1,6 +1,7 @@
 //! Datasets, and which disks hold their files.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -8,6 +9,7 @@ use twox_hash::XxHash3_64;
 use super::State;
 use super::accounts::dataset_cost;
 use super::members::Enrolled;
+use super::parts::Whole;
 use crate::record::*;
 use crate::{Error, Kind};
 
@@ -51,58 +53,112 @@ pub struct File {
     /// A disk that held it has come back since it was uploaded, and may be an old one.
     #[serde(default)]
     pub has_returned: bool,
+    /// If it has [parts](super::parts), no disk holds it.
+    #[serde(default)]
+    pub parts: Vec<Digest>,
+    /// What it is a part of.
+    #[serde(default)]
+    pub within: BTreeSet<Whole>,
+}
+
+impl File {
+    /// Whether a dataset or an unfinished upload has it.
+    pub(super) fn is_wanted(&self) -> bool {
+        !self.datasets.is_empty() || !self.within.is_empty()
+    }
+
+    /// Whether it is to be on disks.
+    pub(super) fn needs_copies(&self) -> bool {
+        self.is_wanted() && self.parts.is_empty()
+    }
 }
 
 impl State {
     pub(super) fn record_dataset(&mut self, caller: &Caller, upload: Upload) -> Result<DatasetId, Error> {
-        let Upload { hash, n, repeats, size, holders, era, arrival, .. } = upload;
-        let holders = BTreeSet::from_iter(holders.into_iter().filter(|&disk| !self.has_left(arrival, disk)));
-        let may_be_erased = match self.files.get(&hash) {
-            Some(file) => file.condemned || file.era != era,
-            None => era < self.history.first_era,
-        };
-        if holders.len() < self.copies_required() || self.are_in_too_few_zones(&holders) || may_be_erased {
-            return Err(Error::TooFewCopies);
-        }
-        arrival.into_iter().for_each(|id| self.refund_arrival(id));
-        if let Err(refusal) = self.check_upload(caller, &hash, size) {
+        let (hash, holders) = (upload.hash, self.countable_holders(&upload)?);
+        upload.arrival.into_iter().for_each(|id| self.refund_arrival(id));
+        if let Err(refusal) = self.check_upload(caller, &hash, upload.size) {
             self.drop_upload(hash);
             return Err(refusal);
         }
-        self.expected_uploads.remove(&hash);
+        self.file_entry(hash).size = upload.size;
+        let id = self.add_owner(&caller.owner, hash, upload.checks_labels, upload.doubts.clone());
+        self.note_copies(&upload, holders);
+        Ok(id)
+    }
+
+    /// The disks whose copies of an upload still count, if they are enough.
+    pub(super) fn countable_holders(&self, upload: &Upload) -> Result<BTreeSet<DiskId>, Error> {
+        let holders =
+            upload.holders.iter().copied().filter(|&disk| !self.has_left(upload.arrival, disk)).collect();
+        let may_be_erased = match self.files.get(&upload.hash) {
+            Some(file) => file.condemned || file.era != upload.era,
+            None => upload.era < self.history.first_era,
+        };
+        if self.suffice(&holders) && !may_be_erased { Ok(holders) } else { Err(Error::TooFewCopies) }
+    }
+
+    /// Whether a file on these disks may be acknowledged.
+    pub(super) fn suffice(&self, disks: &BTreeSet<DiskId>) -> bool {
+        disks.len() >= self.copies_required() && !self.are_in_too_few_zones(disks)
+    }
+
+    /// Gives an owner a dataset with this content, unless they have one.
+    pub(super) fn add_owner(
+        &mut self,
+        owner: &str,
+        hash: Digest,
+        checks_labels: bool,
+        doubts: Option<Doubts>,
+    ) -> DatasetId {
         let next = self.last_dataset() + 1;
         let file = self.file_entry(hash);
-        (file.n, file.repeats, file.size) = (n, repeats, size);
-        let new_holders: Vec<_> = holders.into_iter().filter(|&disk| file.holders.insert(disk)).collect();
-        file.checks_labels |= upload.checks_labels && file.datasets.is_empty();
-        let is_new = !file.datasets.contains_key(&caller.owner);
-        let id = *file.datasets.entry(caller.owner.clone()).or_insert(next);
-        if is_new {
-            let doubts = upload.doubts.unwrap_or_default();
-            self.newer_datasets.push(Recorded { owner: caller.owner.clone(), hash, deleted: false, doubts });
-            self.charge(&caller.owner, &dataset_cost(size));
-        } else if upload.doubts.is_some_and(|doubts| doubts.is_empty()) {
+        file.checks_labels |= checks_labels && file.datasets.is_empty();
+        let (id, charge) = (*file.datasets.entry(owner.into()).or_insert(next), file.charge());
+        if id == next {
+            let doubts = doubts.unwrap_or_default();
+            self.newer_datasets.push(Recorded { owner: owner.into(), hash, deleted: false, doubts });
+            self.charge(owner, &dataset_cost(charge));
+        } else if doubts.is_some_and(|doubts| doubts.is_empty()) {
             self.dataset_mut(id).doubts.clear();
         }
+        id
+    }
+
+    /// For an uploaded file that has just become wanted, or was already.
+    pub(super) fn note_copies(&mut self, upload: &Upload, holders: BTreeSet<DiskId>) {
+        let &Upload { hash, n, repeats, size, .. } = upload;
+        self.expected_uploads.remove(&hash);
+        let file = self.file_entry(hash);
+        (file.n, file.repeats, file.size) = (n, repeats, size);
         // A disk that came back old since it saved its copy was not yet a holder, so it had no recheck.
-        for disk in new_holders {
+        for disk in Vec::from_iter(holders.into_iter().filter(|&disk| file.holders.insert(disk))) {
             if let Some(&member) = self.by_disk.get(&disk) {
                 self.order_fetch(member, hash);
             }
         }
         self.announce_sources(hash);
         self.replenish(Some(hash));
-        Ok(id)
     }
 
-    /// The files of the datasets that are not deleted, each with one of its datasets.
-    pub fn files_in_use(&self) -> BTreeMap<Digest, DatasetId> {
-        self.files.iter().filter_map(|(hash, file)| Some((*hash, *file.datasets.values().min()?))).collect()
+    /// The files on the disks that make up the datasets, each with one of those, and with its bytes in that one.
+    pub fn files_in_use(&self) -> BTreeMap<Digest, (DatasetId, Range<u64>)> {
+        let mut in_use = BTreeMap::new();
+        for &id in self.files.values().filter_map(|file| file.datasets.values().min()) {
+            let mut end = 0;
+            for file in self.show_dataset(id).files() {
+                in_use.entry(file.hash).or_insert((id, end..end + file.size));
+                end += file.size;
+            }
+        }
+        in_use
     }
 
     /// For a restored backup: every file is on this one disk, which is all that the cluster has so far.
     pub fn move_onto(&mut self, disk: DiskId) {
-        for file in self.files.values_mut().filter(|file| !file.datasets.is_empty()) {
+        // A backup has no parts of unfinished uploads.
+        self.unfinished_uploads().into_iter().for_each(|(id, _)| self.end_upload(id));
+        for file in self.files.values_mut().filter(|file| file.needs_copies()) {
             file.holders = BTreeSet::from([disk]);
             file.unsound.clear();
         }
@@ -127,7 +183,7 @@ impl State {
     }
 
     pub(super) fn confirm_copy(&mut self, id: MemberId, hash: Digest, era: u64) {
-        let wanted = self.files.get_mut(&hash).filter(|file| file.era == era && !file.datasets.is_empty());
+        let wanted = self.files.get_mut(&hash).filter(|file| file.era == era && file.needs_copies());
         let (Some(file), Some(enrolled)) = (wanted, self.members.get_mut(&id)) else {
             return;
         };
@@ -153,7 +209,7 @@ impl State {
 
     /// Whether each file has sound copies on two members. Those of a cluster of one do so only some time after it has grown.
     pub(super) fn has_copied_every_file(&self) -> bool {
-        self.files.values().all(|file| file.datasets.is_empty() || self.sure_holders(file).count() > 1)
+        self.files.values().all(|file| !file.needs_copies() || self.sure_holders(file).count() > 1)
     }
 
     /// The members that have a sound copy.
@@ -166,7 +222,7 @@ impl State {
 
     pub(super) fn count_copies(&self) -> Copies {
         let mut copies = Copies::default();
-        for file in self.files.values().filter(|file| !file.datasets.is_empty()) {
+        for file in self.files.values().filter(|file| file.needs_copies()) {
             let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk)).count();
             let sound = self.sources(file).count() - unsound;
             copies.sound += sound as u64;
@@ -228,14 +284,14 @@ impl State {
             staying.len() < FEWEST_STAYING || self.lack_a_second_zone(file, &staying)
         };
         let held = self.files.values().filter(|file| file.holders.contains(&disk));
-        held.filter(is_scarce).find_map(|file| file.datasets.values().min().copied())
+        held.filter(is_scarce).find_map(|file| self.datasets_with(file).map(|(_, id)| id).min())
     }
 
     /// Passes over a file that has been deleted since the leader looked, and a member that has gone.
     pub(super) fn order_copies(&mut self, copies: &[(Digest, MemberId)]) {
         self.copies_disturbed.get_or_insert(self.index);
         for &(hash, member) in copies {
-            if self.files.get(&hash).is_some_and(|file| !file.datasets.is_empty()) {
+            if self.files.get(&hash).is_some_and(File::needs_copies) {
                 self.order_fetch(member, hash);
             }
         }
@@ -258,7 +314,7 @@ impl State {
         let eligible = |member: &&Member| !member.leaving && !file.stalled.contains(&member.peer.id);
         let covered: BTreeSet<DiskId> =
             self.sources(file).chain(fetching).filter(eligible).map(|m| m.disk).collect();
-        if covered.len() >= COPIES || file.datasets.is_empty() {
+        if covered.len() >= COPIES || !file.needs_copies() {
             return;
         }
         let spare = self.ranked_for(hash).filter(eligible).filter(|member| !covered.contains(&member.disk));
@@ -305,7 +361,8 @@ impl State {
 
     /// Tells every member that may be looking for the file that its sources have changed.
     fn announce_sources(&mut self, hash: Digest) {
-        let uses = |fit: FitId| self.dataset(self.series(fit).dataset).hash == hash;
+        let uses =
+            |fit: FitId| self.with_parts(self.dataset(self.series(fit).dataset).hash).any(|it| it == hash);
         let concerned = |enrolled: &Enrolled| {
             enrolled.fetches.contains(&hash)
                 || enrolled.drives.iter().any(|&fit| uses(fit))
@@ -328,27 +385,25 @@ impl State {
 
     pub(super) fn show_dataset(&self, id: DatasetId) -> Dataset {
         let Recorded { owner, hash, doubts, .. } = self.dataset(id).clone();
-        let file = &self.files[&hash];
-        let sources = self.sources(file).map(|member| member.peer).collect();
+        Dataset { id, owner, doubts, ..self.show_file(&hash) }
+    }
+
+    /// With no owner, and with the id of any dataset that has it, or else zero.
+    pub(super) fn show_file(&self, hash: &Digest) -> Dataset {
+        let file = &self.files[hash];
         let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk));
-        let unsound = unsound.map(|member| member.peer).collect();
         Dataset {
-            id,
-            owner,
-            hash,
-            doubts,
+            id: self.datasets_with(file).map(|(_, id)| id).min().unwrap_or(0),
+            hash: *hash,
             n: file.n,
             repeats: file.repeats,
             checks_labels: file.checks_labels,
             size: file.size,
             era: file.era,
-            sources,
-            unsound,
+            sources: self.sources(file).map(|member| member.peer).collect(),
+            unsound: unsound.map(|member| member.peer).collect(),
+            parts: file.parts.iter().map(|part| self.show_file(part)).collect(),
+            ..Dataset::default()
         }
-    }
-
-    pub(super) fn show_file(&self, hash: &Digest) -> Dataset {
-        let first = self.files[hash].datasets.values().min();
-        self.show_dataset(*first.expect("only a file with a dataset is fetched"))
     }
 }

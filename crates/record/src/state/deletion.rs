@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use super::State;
 use super::accounts::dataset_cost;
 use super::keys::Subject;
+use super::parts::Whole;
 use crate::record::*;
 use crate::{Error, Kind};
 
@@ -36,11 +37,12 @@ impl State {
         let (hash, owner) = (dataset.hash, dataset.owner.clone());
         let file = self.files.entry(hash).or_default();
         file.datasets.remove(&owner);
-        let size = file.size;
-        if file.datasets.is_empty() {
+        let charge = file.charge();
+        if !file.is_wanted() {
             self.condemn(hash);
         }
-        self.refund(&owner, &dataset_cost(size));
+        self.refund(&owner, &dataset_cost(charge));
+        self.recharge_all(&owner);
     }
 
     /// A fit that computes on the dataset, or has an unfinished evaluation that predicts at its sites.
@@ -51,7 +53,7 @@ impl State {
         at_work.find(|&fit| self.series(fit).dataset == dataset || predicts_at(fit))
     }
 
-    fn condemn(&mut self, hash: Digest) {
+    pub(super) fn condemn(&mut self, hash: Digest) {
         let file = self.files.entry(hash).or_default();
         // An emptied tree keeps its last node, unless it is cleared.
         file.datasets.clear();
@@ -62,6 +64,8 @@ impl State {
         file.has_returned = false;
         file.condemned = true;
         file.era += 1;
+        let parts = file.parts.clone();
+        self.release_parts(Whole::File(hash), parts);
         self.expected_uploads.remove(&hash);
         self.members.values_mut().for_each(|enrolled| _ = enrolled.fetches.remove(&hash));
         self.order_sweep();
@@ -80,7 +84,7 @@ impl State {
         let file = self.file_entry(hash);
         file.condemned = false;
         let era = file.era;
-        if file.datasets.is_empty() {
+        if !file.is_wanted() {
             self.expected_uploads.insert(hash, self.index);
         }
         era
@@ -99,7 +103,7 @@ impl State {
     /// Restores the sentence that was lifted for an upload that will not be recorded, unless another upload of the
     /// same file is under way.
     pub(super) fn drop_upload(&mut self, hash: Digest) {
-        if self.files.get(&hash).is_some_and(|file| file.datasets.is_empty() && !file.condemned)
+        if self.files.get(&hash).is_some_and(|file| !file.is_wanted() && !file.condemned)
             && !self.is_being_copied(hash)
         {
             self.condemn(hash);

@@ -72,7 +72,8 @@ impl State {
         named.extend(self.spared_datasets());
         let is_idle = |&(id, dataset): &(DatasetId, &Recorded)| dataset.deleted && !named.contains(&id);
         let datasets = self.datasets_from(1).filter(is_idle).map(|(id, _)| id).collect();
-        let needed = BTreeSet::from_iter(self.datasets_from(1).filter(|it| !is_idle(it)).map(|it| it.1.hash));
+        let kept = self.datasets_from(1).filter(|it| !is_idle(it));
+        let needed = BTreeSet::from_iter(kept.flat_map(|(_, dataset)| self.with_parts(dataset.hash)));
         let condemned = self.files.iter().filter(|(hash, file)| file.condemned && !needed.contains(*hash));
         let files = condemned.filter(|(hash, _)| !self.is_being_copied(**hash));
         Remains { datasets, files: files.map(|(hash, file)| (*hash, file.era)).collect() }
@@ -88,12 +89,12 @@ impl State {
     pub(super) fn forget(&mut self, listed: &Remains) {
         let idle = self.remains();
         self.number_datasets_after(self.last_dataset());
-        let History { datasets, first_era, .. } = &mut self.history;
-        listed.datasets.intersection(&idle.datasets).for_each(|id| _ = datasets.remove(id));
-        let needed = BTreeSet::from_iter(datasets.values().map(|dataset| dataset.hash));
+        listed.datasets.intersection(&idle.datasets).for_each(|id| _ = self.history.datasets.remove(id));
+        let needed =
+            BTreeSet::from_iter(self.history.datasets.values().flat_map(|it| self.with_parts(it.hash)));
         for (hash, era) in listed.files.intersection(&idle.files).filter(|(hash, _)| !needed.contains(hash)) {
             self.files.remove(hash);
-            *first_era = (*first_era).max(*era);
+            self.history.first_era = self.history.first_era.max(*era);
         }
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::{XxHash3_64, XxHash3_128};
 
 use super::{Command, Key, Order, Page, PageId, Place};
-use crate::record::{DatasetId, FitId, Upload};
+use crate::record::{DatasetId, FitId, Upload, UploadId};
 use crate::stored;
 use crate::wire::encode;
 use crate::{Error, Kind};
@@ -41,6 +41,7 @@ pub enum Subject {
     AtWork,
     /// It was a [`Deletion`] of what did not exist.
     Missing(Kind),
+    Upload(UploadId),
 }
 
 /// An order to delete a fit or a dataset, under a client's key. If it is refused, it stays refused under that key: a
@@ -269,6 +270,9 @@ pub fn gist(order: &Order) -> u64 {
         Order::IssueToken { grantee, .. } => encode(&("token", grantee)),
         Order::RecordDataset(Upload { hash, loan: Some(loan), .. }) => encode(&("lent dataset", hash, loan)),
         Order::RecordDataset(upload) => encode(&("dataset", upload.hash)),
+        Order::OpenUpload(new) => encode(&("upload", new.parts, new.loan)),
+        Order::FinishUpload(id, _) => encode(&("finish", id)),
+        Order::RecordPart(file, part) => encode(&("part", file.hash, part.upload, part.number)),
         Order::Submit { fit, submission, .. } => {
             encode(&("submit", fit, &submission.request, submission.nodes))
         }

@@ -43,6 +43,7 @@ impl State {
             self.cancel_fit(caller, fit)?;
             self.delete_fit(caller, fit)?;
         }
+        self.end_uploads_on_loan(&caller.owner, loan);
         let lent = self
             .lent
             .iter()

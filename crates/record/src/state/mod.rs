@@ -17,6 +17,9 @@ mod load;
 mod loans;
 mod members;
 mod numbering;
+mod parts;
+#[cfg(test)]
+mod parts_tests;
 mod provisional;
 mod query;
 mod repairs;
@@ -130,6 +133,8 @@ pub struct State {
     /// See [`Self::copies_disturbed`]. While it is `None`, the log is an earlier release's, which knew no zones.
     #[serde(default)]
     copies_disturbed: Option<u64>,
+    #[serde(default)]
+    unfinished: BTreeMap<UploadId, parts::Unfinished>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -206,6 +211,7 @@ impl State {
             Command::AbandonUpload { hash, since } => self.abandon_upload(hash, since),
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
             Command::Copy(copies) => self.order_copies(&copies),
+            Command::LapseUpload { id, touched } => self.lapse_upload(id, touched),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
         }
         Ok(Reply::Done)
@@ -219,10 +225,11 @@ impl State {
         if let Some(earlier) = self.keys.recall(&caller.owner, &key, &lookup, gist).transpose() {
             if let Order::RecordDataset(upload) = &order {
                 self.drop_upload(upload.hash);
-                if matches!(earlier, Ok(keys::Subject::Dataset(id)) if self.check_dataset(caller, id).is_err())
-                {
-                    return Err(Error::UploadDeleted);
-                }
+            }
+            if matches!(order, Order::RecordDataset(_) | Order::FinishUpload(..))
+                && matches!(earlier, Ok(keys::Subject::Dataset(id)) if self.check_dataset(caller, id).is_err())
+            {
+                return Err(Error::UploadDeleted);
             }
             return self.show(earlier?);
         }
@@ -236,6 +243,10 @@ impl State {
             }
             Order::RevokeToken(id) => self.tokens.revoke(caller, id),
             Order::RecordDataset(upload) => self.record_upload(caller, upload),
+            Order::OpenUpload(new) => self.open_upload(caller, new),
+            Order::RecordPart(file, part) => self.record_part(caller, file, part),
+            Order::FinishUpload(id, doubts) => self.finish_upload(caller, id, doubts),
+            Order::CancelUpload(id) => self.cancel_upload(caller, id),
             Order::DeleteDataset(id) => self.delete_dataset(caller, id),
             Order::CreateFit { dataset, spec } => self.create_fit(caller, dataset, spec),
             Order::CreateSearch { dataset, spec, bytes, most_bytes, operators_optimizers } => {

@@ -77,6 +77,15 @@ pub enum Query {
     Refusal(FitId, Demand),
     /// Whether a later try has taken this upload's place.
     IsReplaced(ArrivalId),
+    /// Of these files, each with the bytes that a node keeps beside it, those for which no owner's quota has room left.
+    /// The earlier come first.
+    Surplus(Vec<(Digest, u64)>),
+    /// The unfinished uploads that the caller may see.
+    Uploads(Caller),
+    /// All the parts of one of the caller's uploads, as if they were a dataset.
+    UploadAsAWhole(Caller, UploadId),
+    /// As [`Self::UploadTargets`], for the part with this place in one of the caller's uploads.
+    PartTargets(Caller, UploadId, usize),
 }
 
 impl Query {
@@ -115,6 +124,17 @@ impl State {
             Query::Authenticate(hash) => Reply::Caller(self.tokens.authenticate(hash)),
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),
             Query::UploadTargets(hash) => Reply::Targets(self.upload_targets(*hash), self.copies_required()),
+            Query::Surplus(beside) => Reply::Condemned(self.surplus(beside)),
+            Query::Uploads(caller) => Reply::Uploads(self.show_uploads(caller)),
+            Query::UploadAsAWhole(caller, id) => {
+                let parts =
+                    self.own_upload(caller, *id)?.all_parts()?.iter().map(|it| self.show_file(it)).collect();
+                Reply::Dataset(Dataset { parts, ..Dataset::default() })
+            }
+            Query::PartTargets(caller, id, part) => {
+                let targets = self.part_targets(*id, &self.own_upload(caller, *id)?.parts, *part);
+                Reply::Targets(targets.ok_or(Error::NotFound(Kind::Part))?, self.copies_required())
+            }
             Query::Dataset(caller, id) => {
                 self.check_dataset(caller, *id)?;
                 Reply::Dataset(self.show_dataset(*id))
@@ -124,7 +144,7 @@ impl State {
                     .datasets_from(*from)
                     .map(|(id, _)| id)
                     .filter(|&id| self.check_dataset(caller, id).is_ok());
-                Reply::Datasets(ids.take(LISTED_ITEMS).map(|id| self.show_dataset(id)).collect())
+                Reply::Datasets(listed(ids.map(|id| self.show_dataset(id))))
             }
             Query::Fit { caller, fit, .. } => {
                 self.check_fit(caller, *fit)?;
@@ -136,13 +156,7 @@ impl State {
                     .range(from..)
                     .map(|(&id, _)| id)
                     .filter(|&id| self.check_fit(caller, id).is_ok());
-                let mut bytes = 0;
-                let has_room = |fit: &Fit| {
-                    let room = bytes < LISTED_BYTES;
-                    bytes += wire::length(fit) as usize;
-                    room
-                };
-                Reply::Fits(ids.take(LISTED_ITEMS).map(|id| self.show_fit(id)).take_while(has_room).collect())
+                Reply::Fits(listed(ids.map(|id| self.show_fit(id))))
             }
             Query::Evaluation(caller, place) => {
                 self.check_evaluation(caller, *place)?;
@@ -226,6 +240,7 @@ impl State {
             Subject::Evaluation((id, seq)) if seq >= self.series(id).submitted() => {
                 return Err(Error::NotFound(Kind::Evaluation));
             }
+            Subject::Upload(id) => Reply::Upload(self.show_upload(id)?),
             Subject::Nothing => Reply::Done,
             Subject::AtWork => return Err(Error::WasAtWork),
             Subject::Missing(kind) => return Err(Error::NotFound(kind)),
@@ -235,4 +250,15 @@ impl State {
             }
         })
     }
+}
+
+/// The first of these items, and more until they fill a page.
+fn listed<T: Serialize>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut bytes = 0;
+    let has_room = |item: &T| {
+        let room = bytes < LISTED_BYTES;
+        bytes += wire::length(item) as usize;
+        room
+    };
+    items.take(LISTED_ITEMS).take_while(has_room).collect()
 }

@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::State;
 use super::datasets::File;
-use crate::placement::{Candidate, Ring, zones_required};
+use crate::placement::{Candidate, Ring, STRIPES, stripe, team_size, zones_required};
 use crate::record::*;
 
 /// Members offered to an upload, or lined up as keepers, so that some that fail can be passed over.
@@ -28,6 +28,18 @@ pub struct MissingCopy {
     pub is_urgent: bool,
 }
 
+/// The rings that one look at the files has needed so far.
+struct Rings<'a> {
+    state: &'a State,
+    made: BTreeMap<(BTreeSet<MemberId>, usize), Ring>,
+}
+
+impl Rings<'_> {
+    fn without(&mut self, stalled: &BTreeSet<MemberId>, size: usize) -> &Ring {
+        self.made.entry((stalled.clone(), size)).or_insert_with(|| self.state.ring_without(stalled, size))
+    }
+}
+
 impl State {
     /// The log index at which a file may last have come to lack a copy. It is `None` before the first
     /// [`Command::Copy`](super::Command::Copy).
@@ -35,39 +47,80 @@ impl State {
         self.copies_disturbed
     }
 
-    /// The copies that would give every file a team that is well spread.
+    /// The copies that would give every file a team that is well spread, and every part the team of its stripe.
     pub fn missing_copies(&self) -> impl Iterator<Item = MissingCopy> {
-        let mut rings = BTreeMap::new();
-        self.files.iter().filter(|(_, file)| !file.datasets.is_empty()).flat_map(move |(&hash, file)| {
-            let ring = rings.entry(&file.stalled).or_insert_with(|| self.ring_without(&file.stalled));
-            self.copies_missing_from(hash, file, ring)
-        })
+        let mut rings = Rings { state: self, made: BTreeMap::new() };
+        let mut missing = Vec::new();
+        for (&hash, file) in self.files.iter().filter(|(_, file)| !file.datasets.is_empty()) {
+            let parts = if file.parts.is_empty() { &[hash][..] } else { &file.parts };
+            missing.extend(
+                self.copies_missing_from(&Vec::from_iter(parts.iter().copied().map(Some)), &mut rings),
+            );
+        }
+        missing
+            .extend(self.unfinished.values().flat_map(|it| self.copies_missing_from(&it.parts, &mut rings)));
+        missing.into_iter()
     }
 
     /// Most uploads reach their whole team, and then the leader need not look at every file again.
     pub(super) fn lacks_a_copy(&self, hash: Digest) -> bool {
-        let file = &self.files[&hash];
-        !self.copies_missing_from(hash, file, &self.ring_without(&file.stalled)).is_empty()
+        let mut rings = Rings { state: self, made: BTreeMap::new() };
+        !self.files[&hash].within.is_empty()
+            || !self.copies_missing_from(&[Some(hash)], &mut rings).is_empty()
     }
 
-    fn copies_missing_from(&self, hash: Digest, file: &File, ring: &Ring) -> Vec<MissingCopy> {
-        let present = self.incumbents(file);
-        let team = match present.is_empty() {
-            true => self.team_for(hash, ring),
-            false => ring.place(None, &present),
-        };
-        let zones = |nodes: &[SocketAddr]| self.at(nodes).map(Member::zone).unique().count();
-        let is_urgent = || present.len() < team.len() || zones(&present) < zones(&team);
-        let newcomers = self.at(&team).filter(|member| !present.contains(&member.peer.address));
-        Vec::from_iter(newcomers.map(|it| MissingCopy { hash, member: it.peer.id, is_urgent: is_urgent() }))
+    /// Of the files that make up one dataset, or that have arrived of one.
+    fn copies_missing_from(&self, parts: &[Option<Digest>], rings: &mut Rings) -> Vec<MissingCopy> {
+        let (mut missing, size) = (Vec::new(), team_size(parts.len()));
+        let mut teams: [Vec<SocketAddr>; STRIPES] = Default::default();
+        for (nth, hash) in parts.iter().enumerate().filter_map(|(nth, hash)| Some((nth, (*hash)?))) {
+            let (file, of_stripe) = (&self.files[&hash], &mut teams[stripe(nth)]);
+            let (present, ring) = (self.incumbents(file), rings.without(&file.stalled, size));
+            let team = match [&of_stripe[..], &present].concat() {
+                none if none.is_empty() => self.team_for(hash, ring),
+                incumbents => ring.place(None, &incumbents),
+            };
+            let zones = |nodes: &[SocketAddr]| self.at(nodes).map(Member::zone).unique().count();
+            let is_urgent = || present.len() < team.len() || zones(&present) < zones(&team);
+            let newcomers = self.at(&team).filter(|member| !present.contains(&member.peer.address));
+            missing.extend(newcomers.map(|it| MissingCopy {
+                hash,
+                member: it.peer.id,
+                is_urgent: is_urgent(),
+            }));
+            if of_stripe.is_empty() && !present.is_empty() {
+                *of_stripe = team;
+            }
+        }
+        missing
     }
 
     /// The file's team first, then its other holders, then substitutes. Members that are leaving come last.
     pub(super) fn upload_targets(&self, hash: Digest) -> Vec<Member> {
-        let (ring, file) = (self.ring_without(&BTreeSet::new()), self.files.get(&hash));
+        self.targets_beside(self.files.get(&hash), hash, COPIES)
+    }
+
+    /// The same for one of an upload's `parts`, which goes where its stripe is. Nothing if there is no such part.
+    pub(super) fn part_targets(
+        &self,
+        id: UploadId,
+        parts: &[Option<Digest>],
+        nth: usize,
+    ) -> Option<Vec<Member>> {
+        parts.get(nth)?;
+        let mut of_stripe = parts.iter().enumerate().filter(|(other, _)| stripe(*other) == stripe(nth));
+        let first = of_stripe.find_map(|(_, hash)| Some(&self.files[&(*hash)?]));
+        // Parts that arrive side by side must agree on a team before any of them is recorded.
+        let seed = blake3::hash(&crate::wire::encode(&(id, stripe(nth)))).into();
+        Some(self.targets_beside(first, seed, team_size(parts.len())))
+    }
+
+    /// For a team of this `size`: that of the `file`, or else the one that the `seed` picks.
+    fn targets_beside(&self, file: Option<&File>, seed: Digest, size: usize) -> Vec<Member> {
+        let ring = self.ring_without(&BTreeSet::new(), size);
         let team = match file.map(|file| self.incumbents(file)).filter(|present| !present.is_empty()) {
             Some(present) => ring.place(None, &present),
-            None => self.team_for(hash, &ring),
+            None => self.team_for(seed, &ring),
         };
         let line = ring.with_substitutes(&team, OFFERED);
         let substitutes = self.at(&line).chain(self.members()).unique_by(|it| it.peer).take(OFFERED);
@@ -90,8 +143,8 @@ impl State {
         joined.unwrap_or_else(|| ring.place(None, &[first.peer.address]))
     }
 
-    fn ring_without(&self, stalled: &BTreeSet<MemberId>) -> Ring {
-        Ring::new(self.members().filter(|member| self.can_hold(member, stalled)).map(Candidate::from), COPIES)
+    fn ring_without(&self, stalled: &BTreeSet<MemberId>, size: usize) -> Ring {
+        Ring::new(self.members().filter(|member| self.can_hold(member, stalled)).map(Candidate::from), size)
     }
 
     /// Of two members with copies of one folder, only the later counts.

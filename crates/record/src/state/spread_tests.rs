@@ -7,7 +7,7 @@ use transport::Peer;
 use super::*;
 
 /// Incarnation `id` of the machine `id % 1000`, which has a new disk each time.
-fn member(id: MemberId, zone: Option<u64>) -> Member {
+pub(super) fn member(id: MemberId, zone: Option<u64>) -> Member {
     let zone = zone.map(|zone| zone.to_string());
     let profile = Profile {
         url: "".into(),
@@ -27,14 +27,14 @@ fn address(id: MemberId) -> SocketAddr {
 
 impl State {
     /// A record of an earlier release, until [`Self::copy_all`] is called.
-    fn of(members: impl IntoIterator<Item = Member>) -> Self {
+    pub(super) fn of(members: impl IntoIterator<Item = Member>) -> Self {
         let mut state = Self::default();
         members.into_iter().for_each(|member| state.obey_leader(Command::Join(member)));
         state.set_voters((0..3).map(address).collect());
         state
     }
 
-    fn obey_leader(&mut self, command: Command) {
+    pub(super) fn obey_leader(&mut self, command: Command) {
         self.apply(self.index + 1, 0, None, command).unwrap();
     }
 
@@ -57,23 +57,23 @@ impl State {
     }
 
     /// Orders the missing copies as the leader does, and has them made. Returns how many were missing.
-    fn copy_all(&mut self) -> usize {
+    pub(super) fn copy_all(&mut self) -> usize {
         let copies = Vec::from_iter(self.missing_copies().map(|copy| (copy.hash, copy.member)));
         self.obey_leader(Command::Copy(copies.clone()));
         for (member, enrolled) in self.members.clone() {
-            enrolled
-                .fetches
-                .into_iter()
-                .for_each(|hash| self.obey_leader(Command::Holds { member, hash, era: 0 }));
+            for hash in enrolled.fetches {
+                self.obey_leader(Command::Holds { member, hash, era: self.files[&hash].era });
+            }
         }
         copies.len()
     }
 
-    fn teams(&self) -> BTreeSet<Vec<MemberId>> {
-        self.files.values().map(|file| self.sources(file).map(|member| member.peer.id).collect()).collect()
+    pub(super) fn teams(&self) -> BTreeSet<Vec<MemberId>> {
+        let held = self.files.values().filter(|file| file.needs_copies());
+        held.map(|file| self.sources(file).map(|member| member.peer.id).collect()).collect()
     }
 
-    fn can_lose(&self) -> Tolerance {
+    pub(super) fn can_lose(&self) -> Tolerance {
         self.tolerance(std::slice::from_ref(&self.voters), &self.voters, |_| true)
     }
 

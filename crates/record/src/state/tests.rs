@@ -960,7 +960,7 @@ fn a_result_stays_only_if_its_evaluation_is_saved() {
     state.order(Order::CancelEvaluation((1, 0))).unwrap();
     state.succeed(1, saved).unwrap();
     assert_eq!(state.order(result(4, cancelled)), Err(Error::Superseded));
-    assert_eq!(Vec::from_iter(state.files_in_use().into_values()), [1, 3]);
+    assert_eq!(Vec::from_iter(state.files_in_use().into_values().map(|it| it.0)), [1, 3]);
 }
 
 #[test]
@@ -977,7 +977,7 @@ fn new_sites_last_until_their_evaluations_have_ended() {
     state.order(Order::CancelEvaluation((1, 1))).unwrap();
     assert_eq!(state.files_in_use().len(), 3);
     state.order(Order::CancelFit(1)).unwrap();
-    assert_eq!(Vec::from_iter(state.files_in_use().into_values()), [1, 2]);
+    assert_eq!(Vec::from_iter(state.files_in_use().into_values().map(|it| it.0)), [1, 2]);
 }
 
 #[test]
@@ -1181,7 +1181,8 @@ fn forgetting_and_skipping_ids_in_any_order_spare_every_live_dataset() {
         assert!(dataset.id > lost && state.recorded(lost).is_none());
         live.push((dataset.id, hash));
         forget(&mut state, leader);
-        assert_eq!(state.files_in_use(), live.iter().map(|&(id, hash)| (hash, id)).collect());
+        let in_use = BTreeMap::from_iter(state.files_in_use().into_iter().map(|(hash, it)| (hash, it.0)));
+        assert_eq!(in_use, live.iter().map(|&(id, hash)| (hash, id)).collect());
         assert!(state.condemned(&Vec::from_iter(live.iter().map(|it| it.1)), true).is_empty());
         assert!(
             state

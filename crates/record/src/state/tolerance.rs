@@ -21,10 +21,14 @@ impl State {
         let members = Vec::from_iter(members.sorted_unstable_by_key(|member| member.peer.address));
         let place = |node: &SocketAddr| members.binary_search_by_key(node, |member| member.peer.address).ok();
 
-        let (mut teams, mut unreadable_datasets) = (BTreeSet::new(), 0);
-        for file in self.files.values().filter(|file| !file.datasets.is_empty()) {
+        let (mut teams, mut unreadable) = (BTreeSet::new(), BTreeSet::new());
+        for file in self
+            .files
+            .values()
+            .filter(|file| file.needs_copies() && self.datasets_with(file).next().is_some())
+        {
             if self.sources(file).all(|member| file.unsound.contains(&member.disk)) {
-                unreadable_datasets += file.datasets.len();
+                unreadable.extend(self.datasets_with(file).map(|(_, id)| id));
             } else {
                 let holders = self.sure_holders(file).filter_map(|member| place(&member.peer.address));
                 teams.insert(Vec::from_iter(holders.sorted_unstable()));
@@ -36,7 +40,7 @@ impl State {
             Tolerance::of(&members, &team, voters.len() / 2 + 1)
         });
         Tolerance {
-            unreadable_datasets,
+            unreadable_datasets: unreadable.len(),
             ..of_files.chain(of_the_log).reduce(Tolerance::and).unwrap_or_default()
         }
     }

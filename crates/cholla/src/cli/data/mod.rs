@@ -352,7 +352,7 @@ fn parsed(csv: Bytes) -> Result<(Bytes, Dataset), DataError> {
     struct Shared(Bytes);
 
     impl geometry::Source for Shared {
-        fn open(&self) -> Box<dyn std::io::BufRead + '_> {
+        fn text(&self, _: usize) -> Box<dyn std::io::BufRead + '_> {
             Box::new(&self.0[..])
         }
     }

@@ -1,0 +1,136 @@
+//! Storing a dataset. A long one goes in parts, to several nodes at once, so that a fault costs only one part.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use record::MOST_PARTS;
+use reqwest::Method;
+use tokio::time::timeout;
+
+use super::{Client, FIRST_ANSWER, Request};
+use crate::{self as api, Error};
+
+const PART_BYTES: usize = 8 << 20;
+const PARTS_AT_ONCE: usize = 8;
+/// If the first part takes longer, the link is the limit, and the others go one by one.
+const QUICK: Duration = Duration::from_secs(4);
+/// How often parts that have lost their disks are sent again.
+const ROUNDS: usize = 4;
+
+impl Client {
+    /// Stores a CSV file, plain or gzipped, and tells `progress` of the bytes of each part that has been saved.
+    /// Its numbers are taken as meant: the caller has read the user's table, and judged any codes in it.
+    pub async fn upload(&mut self, csv: Bytes, progress: impl Fn(usize)) -> Result<api::Dataset, Error> {
+        let (header, parts) = cut(&csv, PART_BYTES);
+        if parts.len() < 2 {
+            let path = self.on_loan("/v1/datasets") + if self.loan.is_some() { "&" } else { "?" };
+            return self.send_csv(&(path + "missing=none"), csv.len(), csv).await;
+        }
+        let (path, new) = (self.on_loan("/v1/uploads"), format!(r#"{{"parts": {}}}"#, parts.len()));
+        let opened: api::Upload =
+            self.send(Request { load: csv.len(), ..Request::new(Method::POST, &path, new.into()) }).await?;
+        let path = format!("/v1/uploads/{}", opened.id);
+        let send = async |client: &mut Self, part: usize| {
+            let rows = csv.slice(parts[part - 1].clone());
+            let (length, file) =
+                (rows.len(), if part == 1 { rows } else { [header, b"\n", &rows].concat().into() });
+            client
+                .send_csv::<api::Upload>(&format!("{path}/parts/{part}"), csv.len(), file)
+                .await
+                .map(|_| progress(length))
+        };
+        let finished = self.complete(&path, opened.missing, send).await;
+        if finished.is_err() {
+            let cancel = self.send::<api::EndedUpload>(Request::new(Method::DELETE, &path, Bytes::new()));
+            drop(timeout(FIRST_ANSWER, cancel).await);
+        }
+        finished
+    }
+
+    async fn complete(
+        &mut self,
+        path: &str,
+        mut missing: Vec<usize>,
+        send: impl AsyncFn(&mut Self, usize) -> Result<(), Error>,
+    ) -> Result<api::Dataset, Error> {
+        for _ in 0..ROUNDS {
+            let (Some(&first), began, next) = (missing.first(), Instant::now(), AtomicUsize::new(1)) else {
+                break;
+            };
+            send(self, first).await?;
+            let sender = async |mut client: Self| {
+                while let Some(&part) = missing.get(next.fetch_add(1, Relaxed)) {
+                    send(&mut client, part).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            let senders = if began.elapsed() < QUICK { PARTS_AT_ONCE } else { 1 };
+            try_join_all((0..senders).map(|nth| sender(self.beside(nth)))).await?;
+            missing = self.get::<api::Upload>(path).await?.missing;
+        }
+        self.send(Request::new(Method::POST, &format!("{path}/finish?missing=none"), Bytes::new())).await
+    }
+
+    async fn send_csv<T: serde::de::DeserializeOwned>(
+        &mut self,
+        path: &str,
+        load: usize,
+        csv: Bytes,
+    ) -> Result<T, Error> {
+        self.send(Request { content_type: "text/csv", load, ..Request::new(Method::POST, path, csv) }).await
+    }
+
+    /// Another client, which begins so many servers further on.
+    fn beside(&self, servers: usize) -> Self {
+        Self {
+            http: self.http.clone(),
+            servers: self.servers.clone(),
+            current: (self.current + servers) % self.servers.len(),
+            token: self.token.clone(),
+            has_been_answered: true.into(),
+            loan: None,
+        }
+    }
+}
+
+/// A file's header, and its bytes in runs of whole lines of about this `length`. No cell of a dataset has a line break.
+fn cut(csv: &[u8], length: usize) -> (&[u8], Vec<Range<usize>>) {
+    let is_break = |byte: &u8| matches!(byte, b'\n' | b'\r');
+    let header = csv.split(is_break).find(|line| !line.is_empty()).unwrap_or_default();
+    let count =
+        if csv.starts_with(&[0x1f, 0x8b]) { 1 } else { csv.len().div_ceil(length).clamp(1, MOST_PARTS) };
+    // A part begins with a row, so that each has one.
+    let begins_a_row = |&at: &usize| is_break(&csv[at - 1]) && !is_break(&csv[at]);
+    let rows =
+        (csv.iter().take_while(|it| is_break(it)).count() + header.len() + 1..csv.len()).find(begins_a_row);
+    let start = |nth: usize| ((nth * csv.len() / count).max(rows? + 1)..csv.len()).find(begins_a_row);
+    let mut edges = Vec::from_iter([0].into_iter().chain((1..count).map_while(start)).chain([csv.len()]));
+    edges.dedup();
+    (header, edges.windows(2).map(|pair| pair[0]..pair[1]).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_part_has_whole_rows_and_at_least_one() {
+        for ending in ["\n", "\r\n", "\r", "\n\n\n\n\n\n\n\n"] {
+            let csv = ["", "x,y,value", "1,2,3", "4,5,6", "7,8,9", ""].join(ending);
+            for length in 1..=csv.len() {
+                let (header, parts) = cut(csv.as_bytes(), length);
+                let lines = |part: &Range<usize>| csv[part.clone()].split_whitespace().collect::<Vec<_>>();
+                assert_eq!(header, b"x,y,value");
+                assert_eq!(
+                    Vec::from_iter(parts.iter().flat_map(lines)),
+                    ["x,y,value", "1,2,3", "4,5,6", "7,8,9"]
+                );
+                assert!(parts.iter().all(|part| lines(part).iter().any(|line| line.len() == 5)));
+                assert!(length > 1 || parts.len() == 3);
+            }
+        }
+    }
+}
