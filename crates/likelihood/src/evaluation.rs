@@ -10,7 +10,6 @@ use graph::totals::Judge;
 use graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use method::{Factor, Gang, Ingredients, Predicts};
 use problem::Problem;
-use problem::predictors::Predictors;
 use problem::request::{Places, Product};
 use problem::setup::Setup;
 use queries::map::Mapping;
@@ -19,7 +18,7 @@ use tile::{Intact, Sealed};
 use tiled::Tiling;
 
 use crate::policy::retry::Failed;
-use crate::policy::{Answer, Attempt, Experience, Refusal, Verdict, budget};
+use crate::policy::{Answer, Attempt, Experience, Found, Refusal, Verdict, budget};
 use crate::report::{Reason, Report};
 use crate::trusted::Trusted;
 
@@ -292,14 +291,12 @@ impl Evaluation {
             return self.failed(spent).with_blunt_gradient(&checked, excess);
         }
         let product = if sums.far_field.is_some() { Product::FarField } else { Product::EveryEntry };
-        let grains = self.factor.grains();
-        let predictors = (!ending.choices.is_empty())
-            .then(|| Predictors::new(grains.clone(), self.factor.influence(), &ending.choices));
+        let found = Found::new(&setup.predictors, &ending.choices, &*self.factor);
         let experience = Experience::of(
             (&self.attempt, self.budget),
             (setup, &self.setting),
             (sums, &checked),
-            (&grains, predictors.as_ref()),
+            (self.factor.grains(), &found),
         );
         let answer = Answer {
             loglik: checked.loglik,
@@ -320,7 +317,7 @@ impl Evaluation {
                 .filter(|_| setup.predictors.is_kept())
                 .map(|it| it.seq),
             experience,
-            predictors,
+            predictors: found.predictors,
             report: Report::new(self.attempt.method, product, self.tiling().n, self.tiling().tile, &spent),
             rates: self.factor.parts().iter().zip(&ending.seconds).map(|(part, took)| part / took).collect(),
             trace: request.trace.then_some(spent.timeline),

@@ -88,11 +88,6 @@ pub trait Algorithm: Sync {
         Ok(0.0)
     }
 
-    /// Whether the predictors that it chooses on this problem hold at other points of a fit.
-    fn may_keep_predictors(&self, _problem: &Problem) -> bool {
-        false
-    }
-
     /// Orders the sites, if that is not yet done.
     fn factor(&self, job: &Job, ingredients: Ingredients) -> Arc<dyn Factor>;
 

@@ -6,6 +6,7 @@ use check::Setting;
 use graph::{LikelihoodGraph, Tile};
 use operator::Solution;
 use problem::Ordered;
+use problem::predictors::Predictors;
 use tile::Intact;
 use tiled::Tiling;
 
@@ -58,13 +59,18 @@ pub trait Factor: Send + Sync {
     /// The receive budget below which one task's inputs may not fit.
     fn least_receive_bytes(&self) -> u64;
 
-    /// What fixes its basis, if it has [predictors](problem::predictors::Predictors).
-    fn grains(&self) -> Vec<f64> {
-        Vec::new()
+    /// If its regressions have predictors: those of no block, with the mixing of their basis.
+    fn predictors(&self) -> Option<Predictors> {
+        None
     }
 
-    /// The scaled model that its smooth variables were made for, if any.
+    /// The model whose kriging weights made the smooth variables of that basis, if any.
     fn influence(&self) -> Option<covariance::Model> {
         None
+    }
+
+    /// The spacing of the smooth variables at the finest level of that basis, in a few places from dense to sparse.
+    fn grains(&self) -> Vec<f64> {
+        Vec::new()
     }
 }

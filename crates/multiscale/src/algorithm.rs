@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use check::{Checked, TOLERANCE};
 use method::{
-    Algorithm, Budget, CheckOrder, Difficulty, Extent, Factor, Ingredients, Job, Layout, Predicts, Workload,
+    Algorithm, Budget, CheckOrder, Difficulty, Factor, Ingredients, Job, Layout, Predicts, Workload,
 };
 use problem::Problem;
 use problem::request::{Method, Request};
@@ -72,11 +72,6 @@ impl Algorithm for ByWavelets {
 
     fn describe(&self, _: &Job) -> &'static str {
         "the regressions are being made again"
-    }
-
-    /// A layer's basis turns with the model, so predictors that were kept would be other variables.
-    fn may_keep_predictors(&self, problem: &Problem) -> bool {
-        !matches!(Extent::of(problem.dataset().sites()), Extent::Layer { .. })
     }
 
     fn factor(

@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use covariance::Covariance;
+use covariance::{Covariance, Model};
 use geometry::stored::{Reader, Writer};
 use geometry::{Cells, Hierarchy, Level, Rotations, SIBLINGS};
 use graph::faults::{self, Place};
@@ -33,12 +33,14 @@ pub(super) struct Basis {
     /// The sites in cells, and then the padding.
     pub order: Arc<Ordered>,
     pub levels: Vec<Level>,
+    /// See [`typical_grains`].
+    pub grains: Vec<f64>,
     /// Unless all sites have the same noise.
     pub scales: Option<Sealed<Scales>>,
     /// By level and block.
     pub rotations: Lazy<Rotations>,
     /// Unless all smooth variables are polynomials.
-    pub influence: Option<Influence>,
+    pub influence: Option<Arc<Influence>>,
     /// Set up for the first model that can use them.
     moments: OnceLock<Moments>,
     cuboids: Arc<OnceLock<Arc<Sealed<Cuboids>>>>,
@@ -117,12 +119,12 @@ impl Basis {
         };
         let levels: Vec<_> = kept.cells.iter().enumerate().map(level).collect();
 
-        let influence =
-            Influence::choose(problem.dataset().sites(), setup, &kept.cells[0], levels[0].count() / SIBLINGS);
+        let (sites, blocks) = (problem.dataset().sites(), levels[0].count() / SIBLINGS);
+        let grains = typical_grains(&kept.cells[0], blocks);
+        let model = Influence::model_for(sites, setup, &grains);
 
         let mut last = kept.last.lock().unwrap_or_else(PoisonError::into_inner);
-        let model = influence.as_ref().map(Influence::model);
-        let alike = last.as_ref().filter(|it| it.influence.as_ref().map(Influence::model) == model);
+        let alike = last.as_ref().filter(|it| it.influence.as_deref().map(Influence::model) == model);
         let is_same = |it: &&Arc<Self>| {
             it.levels.iter().zip(&levels).all(|(a, b)| a.mixes_like(b))
                 && it.all_scales() == scales.as_deref()
@@ -130,11 +132,20 @@ impl Basis {
         if let Some(same) = alike.filter(is_same) {
             return same.clone();
         }
+        let influence = |model: Model| {
+            let other = (model != setup.model).then(|| Setup::new(model, setup.design.clone(), problem, 0));
+            let setup = other.as_ref().unwrap_or(setup);
+            Arc::new(Influence::new(sites, setup, Scales::choose(setup, &kept.order, &kept.cells[0]), blocks))
+        };
+        // The weights come from larger patches where blocks are mixed.
+        let made = alike.filter(|it| it.levels[0].mixes_like(&levels[0])).and_then(|it| it.influence.clone());
+        let influence = made.or_else(|| model.map(influence));
         let basis = Self {
             order: kept.order.clone(),
             rotations: Lazy::new(levels.iter().map(|level| level.count() / SIBLINGS)),
             scales: scales.map(|scales| Scales::new(scales, levels.len()).into()),
             levels,
+            grains,
             influence,
             moments: OnceLock::new(),
             cuboids: kept.cuboids.clone(),
@@ -194,10 +205,9 @@ impl Basis {
                 (&self.order.sites, self.order.rows.len(), self.all_scales()),
                 self.levels[level].is_mixed(block * SIBLINGS),
             );
-            let of_block = |influence: &Influence| {
-                influence.preferred(&self.order, (&self.levels[0], self.all_scales()), (level, block))
-            };
-            let preferred = self.influence.as_ref().map(of_block).unwrap_or_default();
+            let of_block =
+                |influence: &Influence| influence.preferred(&self.order, &self.levels[0], (level, block));
+            let preferred = self.influence.as_deref().map(of_block).unwrap_or_default();
             let mut made = Rotations::new(sites, (level, block), is_mixed, &preferred, &|level, block| {
                 self.rotations(level, block)
             });
@@ -223,10 +233,19 @@ impl Basis {
 
     fn heap_bytes(&self) -> usize {
         self.rotations.heap_bytes()
-            + self.influence.as_ref().map_or(0, Influence::heap_bytes)
+            + self.influence.as_deref().map_or(0, Influence::heap_bytes)
             + self.scales.as_deref().map_or(0, Scales::heap_bytes)
             + self.moments.get().map_or(0, |moments| moments.cells.heap_bytes())
     }
+}
+
+/// The quartiles of the grains of so many `blocks`. There are none if no block has an extent.
+fn typical_grains(cells: &Cells, blocks: usize) -> Vec<f64> {
+    let mut grains =
+        Vec::from_iter((0..blocks).map(|block| cells.grain(block)).filter(|grain| grain.is_normal()));
+    let count = grains.len();
+    let quartile = |nth: usize| *grains.select_nth_unstable_by(nth * count / 4, f64::total_cmp).1;
+    (1..4).filter(|_| count > 0).map(quartile).collect()
 }
 
 /// The widest spacing of a level's smooth variables at which noise still outweighs the field's details. Beside a
@@ -252,7 +271,6 @@ fn widest_noisy_grain(
 
 #[cfg(test)]
 mod tests {
-    use covariance::Model;
     use geometry::Dataset;
     use problem::predictors::{Predictors, Source};
     use problem::request::Request;
@@ -271,8 +289,9 @@ mod tests {
         let moments = |problem: &Problem, grain: f64| {
             let request = Request::at(Model::matern(1.0, 0.1, 0.5, 0.01));
             let mut setup = Setup::new(request.model, problem.design_for(&request).unwrap(), problem, 0);
-            let predictors = Arc::new(Predictors::new(vec![grain, -1.0], None, &[]));
-            setup.predictors = Source::Kept { predictors, spare: 0.0 };
+            let predictors = Arc::new(Predictors::new(vec![grain, -1.0]));
+            setup.predictors =
+                Source::Kept { predictors, spare: 0.0, influence: Some(Box::new(request.model)) };
             let basis = Basis::of(problem, &setup, 2);
             Vec::from_iter((0..32).map(|cell| basis.moments_of(1, cell).multipole.moments[0].0))
         };

@@ -34,7 +34,7 @@ pub(super) fn measure(
             let regression = Regressor::new(matrix, level, &mut workspace).regress(block, budget).ok()?;
             let dearer = if matrix.is_mixed(level, [block; 2]) { MIXED } else { 1.0 };
             cost += (dearer * (regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
-            unexplained += regression.unexplained * blocks as f64 / tried as f64;
+            unexplained += regression.unexplained? * blocks as f64 / tried as f64;
         }
         difficulty.sizes[level..].fill((cost / tried as f64).powf(POWER.recip()));
     }
@@ -48,7 +48,7 @@ pub(super) fn most_blocks_fail(Context { shape, matrix, budget, hopeless, .. }: 
     let mut votes = [0; 2];
     for block in (0..VOTERS).map(|nth| (2 * nth + 1) * shape.blocks_in(0) / (2 * VOTERS)) {
         let regression = Regressor::new(matrix, 0, &mut workspace).regress(block, budget);
-        votes[usize::from(regression.is_ok_and(|it| it.unexplained <= hopeless * budget))] += 1;
+        votes[usize::from(regression.is_ok_and(|it| it.unexplained <= Some(hopeless * budget)))] += 1;
         if votes.contains(&VOTERS.div_ceil(2)) {
             break;
         }

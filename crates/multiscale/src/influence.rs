@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use covariance::{Covariance, Model};
-use geometry::{Bounds, Cells, Hierarchy, Level, Preferred, SIBLINGS, Sites};
+use geometry::{Bounds, Hierarchy, Level, Preferred, SIBLINGS, Sites};
 use itertools::Itertools;
 use method::Extent;
 use problem::aims::SMALL;
@@ -41,7 +41,7 @@ const LEAST_RANGE: f64 = 8.0;
 /// not matter.
 const MOST_SIZE: f64 = 3.0;
 /// The details have at least this many times the variance of the noise: in general, and if the log-likelihood is [`SMALL`].
-const LEAST_SIGNAL: [f64; 2] = [2.5, 0.05];
+const LEAST_SIGNAL: [f64; 2] = [0.1, 0.05];
 
 /// Near a block, the field's mean given distant data is about a polynomial in the offsets. Their unit of length is this
 /// many radii of the patch.
@@ -70,7 +70,10 @@ const MONOMIALS: [[u8; 3]; PANEL] = [
 pub(super) struct Influence {
     /// The axis along which a layer is thin. A surface has none.
     across: Option<usize>,
+    model: Model,
+    /// That model's, as are the scales.
     covariance: Arc<Covariance>,
+    scales: Option<Vec<f64>>,
     /// For each block of the finest level.
     blocks: Lazy<Weights>,
 }
@@ -94,36 +97,37 @@ impl Cached for Weights {
 }
 
 impl Influence {
-    /// The weights for a model and the `finest` cells. Returns `None` if polynomials will do everywhere.
+    /// The model whose weights the basis is to have. Returns `None` if polynomials will do everywhere.
     ///
-    /// Kept predictors decide whether a surface has these weights. In a layer they would also fix the model that the
-    /// weights are for, since another model may put a cell's variables in another order. That is not done where sites have
-    /// their own noise, as the basis then changes with the nugget in any case. At present the policy keeps no predictors in
-    /// a layer.
-    pub fn choose(sites: &Sites, setup: &Setup, finest: &Cells, blocks: usize) -> Option<Self> {
-        let kept = setup.predictors.influence();
-        let across = match Extent::of(sites) {
-            Extent::Layer { across, .. } => Some(across),
-            Extent::Surface
-                if kept.map_or_else(|| fades_slowly(setup, finest, blocks), |model| model.is_some()) =>
-            {
-                None
-            }
-            _ => return None,
+    /// Kept predictors say which, since a quad's number means the same only in much the same basis.
+    pub fn model_for(sites: &Sites, setup: &Setup, grains: &[f64]) -> Option<Model> {
+        let is_wanted = || match Extent::of(sites) {
+            Extent::Layer { .. } => true,
+            Extent::Surface => fades_slowly(setup, grains),
+            Extent::Cloud => false,
         };
-        let fixed =
-            kept.flatten().filter(|_| across.is_some() && !sites.has_own_noise() && setup.merged.is_none());
-        let covariance =
-            fixed.map_or_else(|| setup.covariance.clone(), |model| Covariance::new(model).into());
-        Some(Self { across, covariance, blocks: Lazy::new([blocks].into_iter()) })
+        setup
+            .predictors
+            .influence()
+            .map_or_else(|| is_wanted().then_some(setup.model), Option::<&Model>::copied)
     }
 
-    pub fn model(&self) -> &Model {
-        self.covariance.model()
+    /// For the model of a `setup`, with its `scales`, and so many `blocks` at the finest level.
+    pub fn new(sites: &Sites, setup: &Setup, scales: Option<Vec<f64>>, blocks: usize) -> Self {
+        let across = match Extent::of(sites) {
+            Extent::Layer { across, .. } => Some(across),
+            _ => None,
+        };
+        let (model, covariance) = (setup.model, setup.covariance.clone());
+        Self { across, model, covariance, scales, blocks: Lazy::new([blocks].into_iter()) }
+    }
+
+    pub fn model(&self) -> Model {
+        self.model
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.blocks.heap_bytes()
+        self.blocks.heap_bytes() + self.scales.as_deref().map_or(0, size_of_val)
     }
 
     /// The functions that the smooth variables of a block of any level should span, site by site. Empty if polynomials will
@@ -131,14 +135,14 @@ impl Influence {
     pub fn preferred(
         &self,
         order: &Ordered,
-        (finest, scales): (&Level, Option<&[f64]>),
+        finest: &Level,
         (level, block): (usize, usize),
     ) -> Vec<Preferred> {
         let each = SIBLINGS.pow(level as u32);
         let under =
             block * each..((block + 1) * each).min(order.rows.len().div_ceil(Hierarchy::sites_in_cell(1)));
         let under: Vec<_> = under
-            .map(|block| self.blocks.get_or_make(0, block, || self.weights(order, (finest, scales), block)))
+            .map(|block| self.blocks.get_or_make(0, block, || self.weights(order, finest, block)))
             .collect();
         if under.is_empty() {
             return Vec::new();
@@ -198,7 +202,7 @@ impl Influence {
         nearest.map(|(_, site)| site).chain(own).map(|site| site as u32).collect()
     }
 
-    fn weights(&self, order: &Ordered, (finest, scales): (&Level, Option<&[f64]>), block: usize) -> Weights {
+    fn weights(&self, order: &Ordered, finest: &Level, block: usize) -> Weights {
         let sites = order.sites.select(&self.patch(order, finest, block));
         let (count, own) = (sites.len(), sites_under(order, 1, block).len());
         let (places, heights): (Vec<_>, Vec<_>) = (0..count).map(|site| self.split(&sites, site)).unzip();
@@ -224,8 +228,9 @@ impl Influence {
         let matrix = self.covariance.tile(&sites, 0..count, 0..count);
         let LastUnknowns { solved: mut of_sites, squares } = LastUnknowns::of(matrix, monomials, own);
         // A smooth variable's weight on a site is its function there, times the square of any scale.
-        for (site, scale) in
-            of_sites.iter_mut().zip(scales.map_or(&[][..], |all| &all[sites_under(order, 1, block)]))
+        for (site, scale) in of_sites
+            .iter_mut()
+            .zip(self.scales.as_ref().map_or(&[][..], |all| &all[sites_under(order, 1, block)]))
         {
             *site = site.map(|weight| weight / (scale * scale));
         }
@@ -268,15 +273,12 @@ impl Weights {
 }
 
 /// Whether distant data is likely to matter much on a surface.
-fn fades_slowly(setup: &Setup, finest: &Cells, blocks: usize) -> bool {
+fn fades_slowly(setup: &Setup, grains: &[f64]) -> bool {
     let (covariance, size) = (&setup.covariance, setup.guess.map_or(f64::INFINITY, |guess| guess.size));
-    let mut grains: Vec<_> =
-        (0..blocks).map(|block| finest.grain(block)).filter(|grain| grain.is_normal()).collect();
-    if grains.is_empty() || covariance.model().fields().count() > 1 || size > MOST_SIZE {
+    let Some(&grain) = grains.get(grains.len() / 2) else { return false };
+    if covariance.model().fields().count() > 1 || size > MOST_SIZE {
         return false;
     }
-    let middle = grains.len() / 2;
-    let grain = *grains.select_nth_unstable_by(middle, f64::total_cmp).1;
     let signal = detail_variance(covariance, grain);
     signal >= LEAST_SIGNAL[usize::from(size < SMALL)] * setup.noise.usual
         && covariance.model().range() >= LEAST_RANGE * grain

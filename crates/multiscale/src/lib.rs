@@ -39,6 +39,7 @@ use graph::class::doubles;
 use graph::{Class, Detour, LikelihoodGraph, Stage, Tile};
 use method::{Extent, Factor, Job, shares};
 use operator::{Entries, EveryEntry, FarField, Operator, Products, Solution};
+use problem::predictors::Predictors;
 use problem::setup::Setup;
 use problem::{Ordered, Problem};
 use tile::Intact;
@@ -205,12 +206,16 @@ impl Factor for Multiscale {
         &self.basis.order
     }
 
-    fn grains(&self) -> Vec<f64> {
-        self.basis.levels.iter().map(Level::widest_mixed_grain).collect()
+    fn predictors(&self) -> Option<Predictors> {
+        Some(Predictors::new(self.basis.levels.iter().map(Level::widest_mixed_grain).collect()))
     }
 
     fn influence(&self) -> Option<covariance::Model> {
-        self.basis.influence.as_ref().map(|influence| *influence.model())
+        self.basis.influence.as_ref().map(|influence| influence.model())
+    }
+
+    fn grains(&self) -> Vec<f64> {
+        self.basis.grains.clone()
     }
 
     fn tiling(&self) -> Tiling {

@@ -130,7 +130,7 @@ impl Chosen {
         )
     }
 
-    /// What a node's regressions will have, if their predictors are kept from an earlier evaluation.
+    /// What a node's regressions are likely to have, if their predictors are kept from an earlier evaluation.
     pub fn beforehand(shape: &Shape, predictors: &Source, node: usize) -> Option<Self> {
         let chosen = predictors.is_kept().then(|| Self::new(shape))?;
         for level in FIRST_SHARED..shape.levels {
@@ -140,7 +140,7 @@ impl Chosen {
                     .map(|quad| (block * SIBLINGS * QUADS_IN_PANEL) as u32 + quad);
                 chosen.add(
                     level,
-                    &Vec::from_iter(own.chain(kept.pruned(spare, block, shape.cells_in(level))?)),
+                    &Vec::from_iter(own.chain(kept.ranked(spare, block, shape.cells_in(level))?.quads)),
                 );
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! Choosing the predictors is nearly half of a regression's cost, and the choice hardly depends on the model. The greedy
 //! search also takes in many predictors that later ones make useless. So each is kept with its *loss*: about what `|F|^2`
-//! would gain without it. A later evaluation leaves out the least useful, as far as its budget allows.
+//! would gain without it. A later evaluation takes the most useful, as many as its budget calls for.
 //!
 //! Kept predictors are only hints. The check trusts no selection, and a list that is not valid for its block is not used.
 
@@ -21,10 +21,25 @@ const LOSS_BITS: u32 = 4;
 const ESSENTIAL: u32 = (1 << LOSS_BITS) - 1;
 /// The stored number of a loss that is the block's whole budget.
 const WHOLE_BUDGET: i32 = 12;
+/// The least useful predictors are never taken, as far as their losses add up to this share of the budget.
+const USELESS: f64 = 0.05;
+/// But this many always are, if there are so many. What they explain shows whether more are needed.
+const FEWEST: usize = 2 * QUADS_IN_PANEL;
+
+/// A block's kept predictors, the most useful first, in whole panels.
+#[derive(Debug, PartialEq)]
+pub struct Ranked {
+    /// The index of each in its level.
+    pub quads: Vec<u32>,
+    /// The loss of each, as a multiple of the budget that it was chosen for.
+    pub losses: Vec<f64>,
+    /// How many to begin with.
+    pub start: usize,
+}
 
 /// The predictors of one block, but for its own smooth variables. Each number packs the gap between a quad's index and the
 /// one before, and then the bits of its loss. So most take one byte when they are stored.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OfBlock(Vec<u32>);
 
 impl OfBlock {
@@ -39,10 +54,9 @@ impl OfBlock {
         Self(quads.sorted_by_key(|&(quad, _)| quad).map(pack).collect())
     }
 
-    /// The quads that are left after pruning, the most useful first. The losses of the pruned ones add up to at most
-    /// `spare` times the budget. Returns `None` if the quads are not whole panels of variables that come before `block`, in
-    /// a level of this many `cells`.
-    pub fn pruned(&self, spare: f64, block: usize, cells: usize) -> Option<Vec<u32>> {
+    /// Beside the useless ones, the losses of those that are not among the first add up to at most `spare`. Returns `None`
+    /// if the quads are not whole panels of variables that come before `block`, in a level of this many `cells`.
+    pub fn ranked(&self, spare: f64, block: usize, cells: usize) -> Option<Ranked> {
         let (mut quads, mut next) = (Vec::with_capacity(self.0.len()), 0_u32);
         for packed in &self.0 {
             let quad = next.checked_add(packed >> LOSS_BITS)?;
@@ -58,26 +72,29 @@ impl OfBlock {
             return None;
         }
         quads.sort_by_key(|&(loss, _)| ESSENTIAL - loss);
-        let mut lost = 0.0;
-        let is_spared = |&&(loss, _): &&(u32, u32)| {
-            lost += 2_f64.powi(loss as i32 - WHOLE_BUDGET);
-            loss < ESSENTIAL && lost < spare
+        let size = |loss: u32| 2_f64.powi(loss as i32 - WHOLE_BUDGET);
+        let left_by = |spare: f64| {
+            let mut lost = 0.0;
+            let is_spared = |&&(loss, _): &&(u32, u32)| {
+                lost += size(loss);
+                loss < ESSENTIAL && lost < spare
+            };
+            let spared = quads.iter().skip(FEWEST).rev().take_while(is_spared).count();
+            quads.len() - spared / QUADS_IN_PANEL * QUADS_IN_PANEL
         };
-        let spared = quads.iter().rev().take_while(is_spared).count();
-        quads.truncate(quads.len() - spared / QUADS_IN_PANEL * QUADS_IN_PANEL);
-        Some(quads.into_iter().map(|(_, quad)| quad).collect())
+        let (useful, start) = (left_by(USELESS), left_by(USELESS + spare));
+        let (losses, quads) = quads[..useful].iter().map(|&(loss, quad)| (size(loss), quad)).unzip();
+        Some(Ranked { quads, losses, start })
     }
 }
 
-/// The predictors of a run of blocks, on their way to the answer.
+/// The predictors that the blocks of a patch have searched for, on their way to the answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Choice {
     /// The patch's level.
     pub level: usize,
-    /// Its first block, within that level.
-    pub first_block: usize,
-    /// The predictors of each of its blocks.
-    pub blocks: Vec<OfBlock>,
+    /// Each with its block in that level. A block whose kept predictors were enough is not among them.
+    pub blocks: Vec<(usize, OfBlock)>,
 }
 
 /// The predictors of every block of a dataset.
@@ -85,27 +102,36 @@ pub struct Choice {
 pub struct Predictors {
     /// For each level, the widest grain of a mixed block. A quad's number means the same only in the same basis.
     grains: Vec<f64>,
-    /// The scaled model that the smooth variables were made for, unless all are polynomials.
-    influence: Option<Box<Model>>,
     levels: Vec<Vec<OfBlock>>,
 }
 
 impl Predictors {
-    /// Collects the choices of all the `patches`, with what fixes their basis.
-    pub fn new(grains: Vec<f64>, influence: Option<Model>, patches: &[Arc<Choice>]) -> Self {
-        let mut levels = vec![Vec::new(); grains.len()];
-        for patch in patches.iter().sorted_by_key(|patch| patch.first_block) {
-            levels[patch.level].extend_from_slice(&patch.blocks);
+    /// None as yet, in a basis with these `grains`.
+    pub fn new(grains: Vec<f64>) -> Self {
+        Self { levels: vec![Vec::new(); grains.len()], grains }
+    }
+
+    /// With the choices of these `patches` in place of what their blocks had.
+    pub fn with(mut self, patches: &[Arc<Choice>]) -> Self {
+        for patch in patches {
+            let level = &mut self.levels[patch.level];
+            for (block, chosen) in &patch.blocks {
+                level.resize(level.len().max(block + 1), OfBlock::default());
+                level[*block] = chosen.clone();
+            }
         }
-        Self { grains, influence: influence.map(Box::new), levels }
+        self
+    }
+
+    /// How many blocks they are for.
+    pub fn count(&self) -> usize {
+        self.levels.iter().map(Vec::len).sum()
     }
 
     /// A hash of all their bits, which names them.
     pub fn checksum(&self) -> u64 {
         let blocks = self.blocks().map(|block| tile::checksum(&block.0));
-        let basis =
-            self.influence.iter().flat_map(|model| model.seed()).chain([tile::checksum(&self.grains)]);
-        tile::checksum(&blocks.chain(basis).collect_vec())
+        tile::checksum(&blocks.chain([tile::checksum(&self.grains)]).collect_vec())
     }
 
     fn blocks(&self) -> impl Iterator<Item = &OfBlock> {
@@ -121,13 +147,14 @@ pub enum Source {
     Chosen,
     /// They choose them, and the answer carries them.
     ChosenToKeep,
-    /// They take them from an earlier evaluation, and prune those whose losses add up to `spare` times that evaluation's
-    /// budget.
+    /// They take them from an earlier evaluation. The answer carries any more that they must search for.
     Kept {
         /// Those of the fit's anchor.
         predictors: Arc<Predictors>,
-        /// The share of the anchor's budget that pruning them may add to the error.
+        /// The losses that each block leaves out at first, as a share of the anchor's budget.
         spare: f64,
+        /// The model whose kriging weights make the smooth variables, unless polynomials do.
+        influence: Option<Box<Model>>,
     },
 }
 
@@ -148,17 +175,22 @@ impl Source {
         matches!(self, Self::Kept { .. })
     }
 
-    /// A block's kept predictors, and how much loss may be pruned from them. Returns `None` if the block is to choose its
+    /// Whether the predictors that a block searches for go to the answer.
+    pub fn are_handed_on(&self) -> bool {
+        !matches!(self, Self::Chosen)
+    }
+
+    /// A block's kept predictors, and how much loss to leave out at first. Returns `None` if the block is to choose its
     /// own.
     pub fn kept(&self, level: usize, block: usize) -> Option<(&OfBlock, f64)> {
-        let Self::Kept { predictors, spare } = self else { return None };
+        let Self::Kept { predictors, spare, .. } = self else { return None };
         Some((predictors.levels.get(level)?.get(block)?, *spare))
     }
 
     /// If the predictors fix the basis: the model that its smooth variables are for, or none for polynomials.
     pub fn influence(&self) -> Option<Option<&Model>> {
-        let Self::Kept { predictors, .. } = self else { return None };
-        Some(predictors.influence.as_deref())
+        let Self::Kept { influence, .. } = self else { return None };
+        Some(influence.as_deref())
     }
 
     /// The widest grain of a level's mixed blocks, if that is fixed by the predictors.
@@ -173,26 +205,36 @@ mod tests {
     use super::*;
 
     /// Block 10 has cells 40 to 43, and so quads 160 to 175.
-    fn pruned(quads: &[(u32, f64)], spare: f64) -> Option<Vec<u32>> {
-        OfBlock::new(quads.iter().copied()).pruned(spare, 10, 64)
+    fn ranked(quads: &[(u32, f64)], spare: f64) -> Option<Ranked> {
+        OfBlock::new(quads.iter().copied()).ranked(spare, 10, 64)
     }
 
     #[test]
     fn the_least_useful_are_left_out_in_whole_panels() {
-        let quads =
-            [(180, 0.1), (3, 1e9), (0, 0.0), (159, 2.0), (7, 0.01), (8, 0.5), (252, 0.02), (20, f64::NAN)];
-        assert_eq!(pruned(&quads, 0.0).unwrap(), [3, 20, 159, 8, 180, 252, 7, 0]);
-        assert_eq!(pruned(&quads, 0.1).unwrap().len(), 8);
-        assert_eq!(pruned(&quads, 0.2).unwrap(), [3, 20, 159, 8]);
-        assert_eq!(pruned(&quads, f64::INFINITY).unwrap(), [3, 20, 159, 8]);
+        let useful =
+            [(180, 0.1), (3, 1e9), (0, 0.03), (159, 2.0), (7, 0.06), (8, 0.5), (252, 0.25), (20, f64::NAN)];
+        let others =
+            [(30, 1.0), (31, 1.0), (32, 1.0), (33, 1.0), (40, 0.0), (41, 0.01), (42, 0.01), (43, 0.01)];
+        let quads = [useful, others].concat();
+        assert_eq!(ranked(&quads, 0.0).unwrap().quads, [3, 20, 159, 30, 31, 32, 33, 8, 252, 180, 7, 0]);
+        let starts = [0.0, 0.4, 0.5, f64::INFINITY].map(|spare| ranked(&quads, spare).unwrap().start);
+        assert_eq!(starts, [12, 12, 8, 8]);
+    }
+
+    #[test]
+    fn a_block_that_has_not_searched_keeps_what_it_had() {
+        let list = |quad| OfBlock::new([(quad, 1.0)].into_iter());
+        let patch = |blocks| [Arc::new(Choice { level: 0, blocks })];
+        let first = Predictors::new(vec![-1.0]).with(&patch(vec![(1, list(1)), (0, list(0))]));
+        assert_eq!(first.with(&patch(vec![(1, list(2))])).levels, [[list(0), list(2)]]);
     }
 
     #[test]
     fn a_list_that_would_not_make_a_triangular_factor_is_refused() {
         for wrong in [160, 165, 177, 256] {
-            assert_eq!(pruned(&[0, 1, 2, wrong].map(|quad| (quad, 1.0)), 0.0), None);
+            assert_eq!(ranked(&[0, 1, 2, wrong].map(|quad| (quad, 1.0)), 0.0), None);
         }
-        assert_eq!(pruned(&[0, 1, 2].map(|quad| (quad, 1.0)), 0.0), None);
-        assert_eq!(OfBlock(vec![u32::MAX; 20]).pruned(0.0, 10, 64), None);
+        assert_eq!(ranked(&[0, 1, 2].map(|quad| (quad, 1.0)), 0.0), None);
+        assert_eq!(OfBlock(vec![u32::MAX; 20]).ranked(0.0, 10, 64), None);
     }
 }

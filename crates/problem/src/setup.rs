@@ -30,6 +30,8 @@ pub const SCALE_BITS: u32 = 20;
 
 /// One attempt's scaled matrix and its vectors: the data's, and then the probes.
 pub struct Setup {
+    /// As it was asked for.
+    pub model: Model,
     /// Scaled, see `exponent`.
     pub covariance: Arc<Covariance>,
     /// The least and the usual noise of a site, scaled.
@@ -107,6 +109,7 @@ impl Setup {
         let seed = seed.as_flattened().try_into().expect("four words");
         let (gradient, by_parameter, generated, landmarks) = Default::default();
         Self {
+            model,
             covariance: Arc::new(covariance(&merged, scale * scale)),
             noise: NoiseLevels { least, usual },
             diagonal,

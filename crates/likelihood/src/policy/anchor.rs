@@ -1,56 +1,59 @@
 //! When a fit keeps its [predictors](Predictors), and when it chooses them again.
 //!
-//! The evaluation that chooses them is the *anchor*. A fit's first evaluation is one, at no cost. A later anchor takes a
-//! smaller budget than it needs, so that the evaluations after it have some predictors to leave out. An attempt names its
-//! anchor's predictors by their checksum, so all its nodes use the same.
+//! The evaluation that chooses them, and the basis that they are in, is the *anchor*. Each block of a later evaluation
+//! finds out for itself how many it needs, and searches for more if they are too few. So kept predictors seldom fail, but
+//! they grow dearer as their basis fits the model less. The fit adds up that loss, and takes a new anchor once it has
+//! lost what one costs. An attempt names its predictors by their checksum, so all its nodes use the same.
 
 use std::sync::Arc;
 
 use covariance::Model;
-use problem::predictors::{Predictors, Source};
+use method::{Extent, Factor};
+use problem::predictors::{Choice, Predictors, Source};
 use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
-use super::distance::{distance, gain_of_signal, gain_of_sill};
+use super::distance::{Signal, distance, distance_in_shape};
 use super::tuning::Tuning;
 
 /// Every node reads the predictors of all the sites, and with more sites than this that is too much.
 const MOST_SITES: usize = 2_000_000;
 /// About what the predictors take in memory, beside the file that they are read from.
 const BYTES_A_SITE: u64 = 12;
-/// A fit that moves by more than this at a step would soon leave an anchor behind.
-const LONGEST_STEP: f64 = 0.6;
-/// Beyond this distance from the anchor, the predictors are chosen again.
-const FARTHEST: f64 = 1.2;
-/// The error that kept predictors leave grows with about these powers of a rise in the ratio of signal to noise, and of a
-/// fall.
-const SIGNAL_POWERS: [f64; 2] = [2.0, 0.7];
-/// An anchor's budget, as a share of what it needs.
-const TIGHTENING: f64 = 0.55;
-/// Many fits end within this many evaluations, too soon to gain from a tighter anchor. So until then an anchor takes the
-/// second number as its share.
-const EARLY: (u8, f64) = (3, 0.85);
-/// If an evaluation's budget is below this share of the anchor's, it chooses new predictors. The second number is for
-/// regressions that are already as large as they may be, which a new choice would not make much better.
-const LEAST_SHARES: [f64; 2] = [0.85, 0.5];
-/// With a budget that is this many times the anchor's, a new choice would be better than so much pruning.
-const MOST_PRUNING: f64 = 12.0;
-/// Pruning may always add this share of the anchor's budget to the error. The first predictors to go add little error, and
-/// save the most time.
-const ALWAYS_SPARED: f64 = 0.05;
-/// It may also add this share of whatever budget an evaluation has beyond the anchor's. Predictors that are left out
-/// together lose more than each would alone.
+
+// Two points are *apart* by the larger of their distance and their change of signal, each with its weight.
+
+const DISTANCE_WEIGHT: f64 = 0.6;
+const SIGNAL_WEIGHT: f64 = 0.8;
+/// Up to so far apart, the anchor's basis is as good as a new one.
+const NEAR: f64 = 0.3;
+/// Beyond that an evaluation loses the square of the excess times this, in units of what a new anchor costs.
+const REGRET: f64 = 0.33;
+/// A second pass counts as this much.
+const REGRET_OF_A_SECOND_PASS: f64 = 0.5;
+/// Beyond this, a point is an anchor at once.
+const FARTHEST: f64 = 1.4;
+/// A point that is nearer to the anchor than the last may have a budget that is larger by at most this.
+const MOST_RELIEF: f64 = 1.4;
+/// An anchor's budget, as a share of what it needs. That leaves later points some predictors to spare.
+const TIGHTENING: f64 = 0.6;
+/// The predictors are stored again if at least this share of the blocks had to search for more.
+const RENEWING: f64 = 0.03;
+/// A block at first leaves out predictors for this share of whatever budget it has beyond the anchor's. Predictors that are
+/// left out together lose more than each would alone.
 const SPARED: f64 = 0.35;
-/// The predictors are given up if the `|F|^2` that they leave is this many times both the budget and what they left at the
-/// anchor.
-const WORN: f64 = 2.0;
+/// On a surface, kriging weights that were made for another point leave an error in all blocks alike, which none of them
+/// can see. They are made again if the square of their drift exceeds this share of the log-likelihood's size for each site.
+const MOST_DRIFT: f64 = 0.1;
+/// The distance counts towards that drift with this weight. The weights hardly depend on the range or the variance alone.
+const DRIFT_WEIGHT: f64 = 0.2;
 
 /// What a fit does about its predictors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "an attempt has two")]
 pub(crate) enum Anchoring {
-    /// It chooses them at every point.
+    /// It has none. If it has a tuning, it does not keep those of the next evaluation either.
     #[default]
     Adrift,
     /// The next evaluation is to be an anchor.
@@ -58,84 +61,129 @@ pub(crate) enum Anchoring {
     At(Anchor),
 }
 
-/// An evaluation whose predictors are kept.
+/// The predictors that a fit keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Anchor {
-    /// Its place in the fit. An evaluation does not know its own, so the first evaluation that learns from it fills it in.
+    /// The place in the fit of the evaluation that stored them. An evaluation does not know its own, so the first evaluation
+    /// that learns from it fills it in.
     seq: Option<u64>,
     checksum: u64,
+    /// The point at which their basis was chosen.
     model: Model,
+    /// What they were chosen for.
     budget: f64,
-    /// The `|F|^2` that its predictors left.
-    squared_norm: f64,
-    /// The tuning that the anchor advised. Unlike later advice, that holds for predictors that are chosen afresh.
+    /// The tuning that the anchor advised. Unlike later advice, that holds in a new basis.
     tuning: Tuning,
+    /// The point whose kriging weights make the basis, unless polynomials do.
+    #[serde(default)]
+    influence: Option<Model>,
+    /// How far the point that this advice is for has moved from that, in what the weights depend on.
+    #[serde(default)]
+    drift: f64,
+    /// What the evaluations since have lost by keeping the basis, in units of what a new anchor costs.
+    #[serde(default)]
+    regret: f64,
+}
+
+/// What an attempt's search for predictors came to.
+pub(crate) struct Found {
+    /// All of them, if they are worth storing.
+    pub predictors: Option<Predictors>,
+    /// The share of the blocks that searched.
+    searched: f64,
+    influence: Option<Model>,
+}
+
+impl Found {
+    /// From what the `patches` of a `factor` searched for.
+    pub fn new(source: &Source, patches: &[Arc<Choice>], factor: &dyn Factor) -> Self {
+        let (before, searched) = match source {
+            Source::Chosen => (None, 1.0),
+            Source::ChosenToKeep => (factor.predictors(), 1.0),
+            Source::Kept { predictors, .. } => {
+                let count = patches.iter().map(|patch| patch.blocks.len()).sum::<usize>();
+                let share = (count as f64 / predictors.count() as f64).min(1.0);
+                ((share >= RENEWING).then(|| Predictors::clone(predictors)), share)
+            }
+        };
+        tracing::debug!("searched for predictors in {searched:.2} of the blocks");
+        Self { predictors: before.map(|it| it.with(patches)), searched, influence: factor.influence() }
+    }
 }
 
 /// Names the predictors that an attempt needs.
 #[derive(Clone, Copy, Debug)]
 pub struct Wanted {
-    /// The evaluation of its fit that chose them.
+    /// The evaluation of its fit that stored them.
     pub seq: u64,
     /// See [`Predictors::checksum`].
     pub checksum: u64,
 }
 
 impl Anchoring {
-    /// The state after an attempt has passed, with the tuning to go on with. The attempt was at `model` with this `budget`,
-    /// left this `|F|^2`, advises this `tuning`, and may have `chosen` predictors to keep.
+    /// The state after an attempt with this `budget` has passed, with a second pass or without, and advises this `tuning`.
     pub(super) fn after(
         self,
-        (model, setup): (Model, &Setup),
-        (budget, squared_norm): (f64, f64),
+        (setup, budget): (&Setup, f64),
+        took_a_second_pass: bool,
         tuning: Option<Tuning>,
-        chosen: Option<&Predictors>,
-    ) -> (Self, Option<Tuning>) {
-        match (self, chosen.zip(tuning), &setup.predictors) {
-            (_, Some((predictors, tuning)), _) => {
-                let checksum = predictors.checksum();
-                (Self::At(Anchor { seq: None, checksum, model, budget, squared_norm, tuning }), Some(tuning))
-            }
-            (Self::At(anchor), _, Source::Kept { .. }) => {
-                match squared_norm < WORN * budget.max(anchor.squared_norm) {
-                    true => (self, tuning),
-                    false => (Self::Adrift, Some(anchor.afresh(&model))),
+        found: &Found,
+    ) -> Self {
+        let (checksum, influence) = (found.predictors.as_ref().map(Predictors::checksum), found.influence);
+        match (self, checksum, tuning) {
+            (Self::At(mut anchor), _, Some(tuning)) if setup.predictors.is_kept() => {
+                let is_worn_out = tuning.is_saturated && !anchor.tuning.is_saturated;
+                anchor.regret += found.searched
+                    + REGRET_OF_A_SECOND_PASS * f64::from(took_a_second_pass)
+                    + f64::from(is_worn_out);
+                if let Some(checksum) = checksum {
+                    (anchor.seq, anchor.checksum) = (None, checksum);
+                    anchor.budget *= libm::pow(budget / anchor.budget, found.searched);
                 }
+                Self::At(Anchor { influence, ..anchor })
             }
-            _ => (Self::Adrift, tuning),
+            (_, Some(checksum), Some(tuning)) => {
+                let (model, drift, regret) = (setup.model, 0.0, 0.0);
+                Self::At(Anchor { seq: None, checksum, model, budget, tuning, influence, drift, regret })
+            }
+            _ => Self::Adrift,
         }
     }
 
     /// The state and the tuning with which to begin the point `next`. It follows evaluation `seq`, which was at `last`,
-    /// advised this `tuning`, and had mixed blocks with these `grains`.
+    /// and advised this `tuning`.
     pub(super) fn towards(
         self,
-        (seq, last, grains): (u64, &Model, &[f64]),
-        (next, sites): (&Model, usize),
+        (seq, last): (u64, &Model),
+        next: &Model,
+        signal: &Signal,
         tuning: Tuning,
     ) -> (Self, Tuning) {
-        // About the logarithm of the factor by which the predictors' error grows.
-        let signal = |from: &Model| {
-            let gains = grains.iter().map(|&grain| gain_of_signal(from, next, grain));
-            let gains = gains.chain(grains.is_empty().then(|| gain_of_sill(from, next)));
-            gains.map(|gain| (SIGNAL_POWERS[0] * gain).max(-SIGNAL_POWERS[1] * gain)).fold(0.0, f64::max)
+        // Another metric places the sites anew, and so gives them another order.
+        let (a, b) = (last.metric(), next.metric());
+        let has_same_order = a == b || a.is_euclidean() && b.is_euclidean();
+        let (Self::At(anchor), true) = (self, has_same_order) else {
+            let state = if has_same_order { Self::Wanted } else { Self::Adrift };
+            return (state, tuning.afresh_at(distance(last, next)));
         };
-        let apart = |from: &Model| {
-            // Another metric places the sites anew, and so gives them another order.
-            let (a, b) = (from.metric(), next.metric());
-            let has_same_order = a == b || a.is_euclidean() && b.is_euclidean();
-            if has_same_order { distance(from, next).max(signal(from)) } else { f64::INFINITY }
+        let apart = |from: &Model, to: &Model| {
+            (DISTANCE_WEIGHT * distance(from, to)).max(SIGNAL_WEIGHT * signal.change(from, to))
         };
-        let is_slow = apart(last) <= LONGEST_STEP;
-        let otherwise = if sites <= MOST_SITES && is_slow { Self::Wanted } else { Self::Adrift };
-        match self {
-            Self::At(anchor) if apart(&anchor.model) <= FARTHEST => (
-                Self::At(Anchor { seq: anchor.seq.or(Some(seq)), ..anchor }),
-                tuning.kept_at(distance(last, next), signal(last)),
-            ),
-            Self::At(anchor) => (otherwise, anchor.afresh(next)),
-            _ => (otherwise, tuning.afresh_at(distance(last, next))),
+        let [before, now] = [last, next].map(|model| apart(&anchor.model, model));
+        let regret = anchor.regret + REGRET * (now - NEAR).max(0.0).powi(2);
+        if regret >= 1.0 || now > FARTHEST {
+            return (Self::Wanted, anchor.afresh(next));
         }
+        let drift = anchor.influence.map_or(0.0, |from| {
+            signal
+                .change(&from, next)
+                .max(distance_in_shape(&from, next))
+                .max(DRIFT_WEIGHT * distance(&from, next))
+        });
+        // The error that blocks do not see grows with how far they are from the anchor.
+        let wear = ((1.0 + now * now) / (1.0 + before * before)).max(MOST_RELIEF.recip());
+        let anchor = Anchor { seq: anchor.seq.or(Some(seq)), drift, regret, ..anchor };
+        (Self::At(anchor), tuning.kept_at(apart(last, next), wear))
     }
 }
 
@@ -143,6 +191,14 @@ impl Anchor {
     /// The tuning with which to choose predictors at this point.
     fn afresh(&self, model: &Model) -> Tuning {
         self.tuning.afresh_at(distance(&self.model, model))
+    }
+
+    /// The point whose kriging weights an attempt is to take. In a layer, other weights would put the variables of a cell
+    /// in another order, so those stay.
+    fn influence_for(&self, setup: &Setup, extent: Extent) -> Option<Model> {
+        let most = MOST_DRIFT * setup.guess.map_or(0.0, |guess| guess.size);
+        let is_stale = extent == Extent::Surface && self.drift * self.drift > most;
+        self.influence.map(|kept| if is_stale { setup.model } else { kept })
     }
 }
 
@@ -175,40 +231,25 @@ impl Attempt {
         self
     }
 
-    /// Says where the predictors come from, and returns the budget. `needed` applies a tuning, and gives its budget.
-    pub(super) fn choose_predictors(
-        &self,
-        (setup, sites): (&mut Setup, usize),
-        needed: impl Fn(&mut Setup, Option<Tuning>) -> f64,
-    ) -> f64 {
-        let mut tuning = self.tuning();
+    /// Says where the predictors come from, on these `sites`. Returns the budget, given what is `needed`.
+    pub(super) fn choose_predictors(&self, setup: &mut Setup, sites: &geometry::Sites, needed: f64) -> f64 {
+        let tuning = self.tuning();
         match self.anchoring() {
-            Anchoring::Adrift if self.lesson.is_none() && sites <= MOST_SITES && self.teaches(sites) => {}
-            Anchoring::Adrift => return needed(setup, tuning),
-            Anchoring::Wanted => {}
             Anchoring::At(anchor) => {
-                let (budget, predictors) = (needed(setup, tuning), self.predictors.clone());
-                let (share, least) =
-                    (budget / anchor.budget, LEAST_SHARES[usize::from(anchor.tuning.is_saturated)]);
-                if (least..MOST_PRUNING).contains(&share) {
-                    let predictors =
-                        predictors.expect("an attempt is supplied with the predictors that it wants");
-                    let spare = ALWAYS_SPARED + SPARED * (share - 1.0).max(0.0);
-                    setup.predictors = Source::Kept { predictors, spare };
-                    return budget;
-                }
-                tuning = Some(anchor.afresh(&self.request.model));
+                let predictors = self.predictors.clone();
+                setup.predictors = Source::Kept {
+                    predictors: predictors.expect("an attempt is supplied with the predictors that it wants"),
+                    spare: SPARED * (needed / anchor.budget - 1.0).max(0.0),
+                    influence: anchor.influence_for(setup, Extent::of(sites)).map(Box::new),
+                };
+                return needed;
             }
+            Anchoring::Adrift if tuning.is_some() => return needed,
+            _ if sites.len() > MOST_SITES || !self.teaches(setup, sites.len()) => return needed,
+            _ => setup.predictors = Source::ChosenToKeep,
         }
-        setup.predictors = Source::ChosenToKeep;
-        let share = match self.tuning().zip(tuning) {
-            None => 1.0,
-            // Regressions that are as large as they may be would only give up on a smaller budget.
-            Some((_, tuning)) if tuning.is_saturated => 1.0,
-            Some((latest, _)) if latest.age < EARLY.0 => EARLY.1,
-            Some(_) => TIGHTENING,
-        };
-        share * needed(setup, tuning)
+        // Regressions that are as large as they may be would only give up on a smaller budget.
+        if tuning.is_some_and(|it| !it.is_saturated) { TIGHTENING * needed } else { needed }
     }
 
     fn anchoring(&self) -> Anchoring {

@@ -9,7 +9,7 @@ use problem::setup::Setup;
 
 use super::attempt::Attempt;
 use super::repeats;
-use super::tuning::{Tuning, dearness_of_vectors};
+use super::tuning::dearness_of_vectors;
 use super::verdict::Refusal;
 use crate::methods::{self, algorithm};
 
@@ -37,14 +37,15 @@ pub(crate) fn choose(
         repeats::refuse(problem)?;
     }
     setup.probes = attempt.probes();
-    let n = problem.dataset().len() as f64;
+    let (sites, n) = (problem.dataset().sites(), problem.dataset().len() as f64);
     let known = match attempt.budget {
         Budget::Predicted => None,
         Budget::Informed(size) => Some(Guess { size: size / n, misfit: 1.0 }),
         Budget::Given(budget) => {
             // The fit's next evaluation will want this budget in proportion to the pilot's.
             setup.guess = Pilot::new(problem, setup).guess().ok();
-            return Ok(budget);
+            let keeps = attempt.is_of_second_order() && attempt.tuning().is_none();
+            return Ok(if keeps { attempt.choose_predictors(setup, sites, budget) } else { budget });
         }
         Budget::AllDouble => return Ok(0.0),
     };
@@ -64,18 +65,13 @@ pub(crate) fn choose(
     setup.guess = Some(guess);
     let aim = if n <= FEW_SITES { GRADIENT_AIM / GRADIENT_MARGIN } else { GRADIENT_AIM };
     let for_gradient = (aim / misfit.max(1.0)).powi(2) * rank(n);
-    let needed = |setup: &mut Setup, tuning: Option<Tuning>| {
-        let budget = match tuning {
-            Some(tuning) => tuning.apply(setup, n as usize, guess),
-            None => predicted(setup.probes, n as usize, guess),
-        };
-        let least = budget / MOST_FOR_GRADIENT.powi(if n <= FEW_SITES { 3 } else { 1 });
-        if setup.gradient.is_empty() { budget } else { for_gradient.clamp(least, budget) }
+    let budget = match attempt.tuning() {
+        Some(tuning) => tuning.apply(setup, n as usize, guess),
+        None => predicted(setup.probes, n as usize, guess),
     };
-    if !attempt.algorithm().may_keep_predictors(problem) {
-        return Ok(needed(setup, attempt.tuning()));
-    }
-    Ok(attempt.choose_predictors((setup, n as usize), needed))
+    let least = budget / MOST_FOR_GRADIENT.powi(if n <= FEW_SITES { 3 } else { 1 });
+    let needed = if setup.gradient.is_empty() { budget } else { for_gradient.clamp(least, budget) };
+    Ok(attempt.choose_predictors(setup, sites, needed))
 }
 
 /// The error in twice the log-likelihood that each order of the check's terms may take, by the pilot's guess.

@@ -6,7 +6,19 @@ use method::fourth_difference;
 /// The largest change in the logarithm of a parameter. A change in a shape parameter, such as the smoothness, counts twice,
 /// as it matters more.
 pub(super) fn distance(from: &Model, to: &Model) -> f64 {
-    let change = |(index, (&a, &b)): (usize, (&f64, &f64))| match from.role(index) {
+    changes(from, to).map(|(_, change)| change).fold(0.0, f64::max)
+}
+
+/// The same among the shape parameters alone.
+pub(super) fn distance_in_shape(from: &Model, to: &Model) -> f64 {
+    changes(from, to)
+        .filter(|(role, _)| matches!(role, Role::Shape(_)))
+        .map(|(_, change)| change)
+        .fold(0.0, f64::max)
+}
+
+fn changes(from: &Model, to: &Model) -> impl Iterator<Item = (Role, f64)> {
+    let change = |index: usize, a: f64, b: f64| match from.role(index) {
         _ if a == b => 0.0,
         // The matrix that is factored does not depend on these.
         Role::Effect | Role::Shift => 0.0,
@@ -14,13 +26,39 @@ pub(super) fn distance(from: &Model, to: &Model) -> f64 {
         Role::Shape(_) => 2.0 * (a / b).abs().ln().abs(),
         _ => (a / b).ln().abs(),
     };
-    from.values().iter().zip(to.values()).enumerate().map(change).fold(0.0, f64::max)
+    from.values()
+        .iter()
+        .zip(to.values())
+        .enumerate()
+        .map(move |(index, (&a, &b))| (from.role(index), change(index, a, b)))
 }
 
-/// The change in the logarithm of the ratio of signal to noise: the variance of the field's details over the nugget, among
-/// variables that are `grain` apart.
-pub(super) fn gain_of_signal(from: &Model, to: &Model, grain: f64) -> f64 {
-    let detail = |model: &Model| {
+/// Beyond these logarithms of the ratio of signal to noise, a level's regressions hardly change with it.
+const SENSITIVE: [f64; 2] = [-4.0, 4.0];
+/// How much a change counts at each level, from the finest. Each has a quarter of the blocks of the one below.
+const LEVELS: [f64; 3] = [1.0, 0.7, 0.4];
+
+/// What gives the ratio of signal to noise on one dataset: the variance of the field's details over that of their noise.
+pub(super) struct Signal<'a> {
+    /// Some spacings of the finest smooth variables.
+    pub grains: &'a [f64],
+    /// The nugget at some point.
+    pub nugget: f64,
+    /// The usual noise of a site there. Known noise makes it more than the nugget, and repeated rows less.
+    pub noise: f64,
+}
+
+impl Signal<'_> {
+    /// The largest change in the ratio's logarithm, where that matters.
+    pub fn change(&self, from: &Model, to: &Model) -> f64 {
+        let at = |(&grain, (level, weight)): (&f64, (i32, f64))| {
+            weight * (self.logarithm(to, grain, level) - self.logarithm(from, grain, level)).abs()
+        };
+        let places = self.grains.iter().flat_map(|grain| std::iter::repeat(grain).zip((0..).zip(LEVELS)));
+        places.map(at).fold(0.0, f64::max)
+    }
+
+    fn logarithm(&self, model: &Model, grain: f64, level: i32) -> f64 {
         let of_field = |field: Model, apart: f64| {
             field.variance() * field.family().correlation(field.shape(), (apart / field.range()).powi(2))
         };
@@ -29,32 +67,41 @@ pub(super) fn gain_of_signal(from: &Model, to: &Model, grain: f64) -> f64 {
             true => model.fields().map(|field| of_field(field, apart)).sum(),
             false => model.sill(),
         };
-        fourth_difference(covariance, grain).abs().max(f64::EPSILON * model.sill())
-    };
-    // Known noise may stand in for a nugget.
-    let noise = if from.nugget() == to.nugget() { 1.0 } else { to.nugget() / from.nugget() };
-    (detail(to) / detail(from) / noise).ln()
-}
-
-/// The same where no block is mixed, with the sill as the signal. A nugget that is a small share of the sill hardly counts.
-pub(super) fn gain_of_sill(from: &Model, to: &Model) -> f64 {
-    const SMALL_SHARE: f64 = 0.02;
-    let share = |model: &Model| model.nugget() / model.sill() + SMALL_SHARE;
-    (share(from) / share(to)).ln()
+        let detail = fourth_difference(covariance, libm::scalbn(grain, level)).abs();
+        let noise = match self.noise < self.nugget {
+            true => self.noise / self.nugget * model.nugget(),
+            false => self.noise - self.nugget + model.nugget(),
+        };
+        // A smooth variable of the finest level is the mean of four sites.
+        let ratio = detail.max(f64::EPSILON * model.sill()) / libm::scalbn(noise, -2 * (level + 1));
+        libm::log(ratio).clamp(SENSITIVE[0], SENSITIVE[1])
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn doublings(nugget: f64, known: f64, name: &str, value: f64) -> f64 {
+        let (from, signal) = (
+            Model::matern(1.0, 1.0, 0.75, nugget),
+            Signal { grains: &[1e-3], nugget, noise: nugget + known },
+        );
+        signal.change(&from, &from.with(name, value)) / 2_f64.ln()
+    }
+
     /// At short distances a Matern's detail goes as the variance, times the range to the power `-2 smoothness`.
     #[test]
     fn the_signal_follows_every_parameter() {
-        let from = Model::matern(1.0, 1.0, 0.75, 0.1);
-        let gain = |name, value| gain_of_signal(&from, &from.with(name, value), 1e-3) / 2_f64.ln();
-        for (name, value, doublings) in [("variance", 2.0, 1.0), ("nugget", 0.2, -1.0), ("range", 0.5, 1.5)] {
-            assert!((gain(name, value) - doublings).abs() < 0.01, "{name}: {}", gain(name, value));
+        for (name, value, expected) in [("variance", 2.0, 1.0), ("nugget", 2e-4, 1.0), ("range", 0.5, 1.5)] {
+            assert!((doublings(1e-4, 0.0, name, value) - expected).abs() < 0.01, "{name}");
         }
-        assert!(gain("smoothness", 0.5) > 4.0);
+        assert!(doublings(1e-4, 0.0, "smoothness", 0.5) > 4.0);
+    }
+
+    #[test]
+    fn a_nugget_does_not_matter_beside_a_far_larger_signal_or_known_noise() {
+        assert_eq!(doublings(1e-9, 0.0, "nugget", 2e-9), 0.0);
+        assert!(doublings(1e-9, 1e-4, "nugget", 2e-9) < 1e-3);
     }
 }

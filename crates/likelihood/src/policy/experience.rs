@@ -6,14 +6,13 @@
 use check::{Checked, Probes, Setting, Spending, Sums};
 use covariance::Model;
 use method::Budget;
-use problem::predictors::Predictors;
 use problem::request::{Method, Product, Request};
 use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
-use super::anchor::Anchoring;
+use super::anchor::{Anchoring, Found};
 use super::attempt::Attempt;
-use super::distance::distance;
+use super::distance::{Signal, distance};
 use super::tuning::{Passed, Tuning};
 use super::verdict::Verdict;
 use crate::report::Reason;
@@ -31,9 +30,11 @@ const MEMORY_KEPT: f64 = 0.95;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Experience {
     model: Model,
-    sites: usize,
-    /// For each level that had mixed blocks, the widest spacing of their variables.
+    /// The spacing of the finest smooth variables, in a few places.
     grains: Vec<f64>,
+    /// The usual noise of a site, with the nugget.
+    #[serde(default)]
+    noise: f64,
     /// A hash of the request's options, which must be the same for the experience to hold.
     options: u64,
     /// What the evaluation itself began with. The same point begins with that again, and so gives the same bits.
@@ -87,36 +88,28 @@ impl Experience {
     /// With fewer sites an evaluation takes about a second, and its bits are left to depend on its request alone.
     pub const FEWEST_SITES: usize = 20_000;
 
-    /// The experience of an attempt that has passed its check with this `budget`. Its basis had these `grains`, and it may
-    /// have `chosen` predictors to keep.
+    /// The experience of an attempt that has passed its check with this `budget`. Its basis had these `grains`, and it
+    /// `found` these predictors.
     pub(crate) fn of(
         (attempt, budget): (&Attempt, f64),
         (setup, setting): (&Setup, &Setting),
         (sums, checked): (&Sums, &Checked),
-        (grains, chosen): (&[f64], Option<&Predictors>),
+        (grains, found): (Vec<f64>, &Found),
     ) -> Option<Self> {
         let (request, sites) = (&attempt.request, setting.sites);
-        if !attempt.teaches(sites) {
+        if !attempt.teaches(setup, sites) {
             return None;
         }
         let (followed, last) = attempt.lesson.map(|it| (it.given, it.advice)).unwrap_or_default();
         let most_probes = if last.is_short_of_memory { setup.probes } else { Probes::MOST };
         let tuning = || {
             let (spending, flops) = (Spending::of(checked, sums, setting), sums.flops);
-            let passed = Passed {
-                setup,
-                sites,
-                budget,
-                checked,
-                spending,
-                flops,
-                age: last.tuning.map_or(0, |it| it.age),
-            };
+            let passed = Passed { setup, sites, budget, checked, spending, flops };
             Tuning::after(&passed, most_probes.count.max(Probes::USUAL.count))
         };
         let tuning = attempt.is_of_second_order().then(tuning).flatten();
-        let (anchoring, tuning) =
-            last.anchoring.after((request.model, setup), (budget, checked.squared_norm()), tuning, chosen);
+        let anchoring =
+            last.anchoring.after((setup, budget), sums.remeasured.deflation.is_some(), tuning, found);
         let advice = Advice {
             tuning,
             anchoring,
@@ -124,8 +117,8 @@ impl Experience {
             memory_factor: Some(attempt.memory_factor.powf(MEMORY_KEPT)).filter(|&factor| factor > 1.1),
             is_short_of_memory: last.is_short_of_memory,
         };
-        let grains = grains.iter().copied().filter(|&grain| grain > 0.0).collect();
-        Some(Self { model: request.model, sites, grains, options: options(request), followed, advice })
+        let noise = setup.noise.usual * setup.unit().powi(2);
+        Some(Self { model: request.model, grains, noise, options: options(request), followed, advice })
     }
 
     /// What this experience, which is that of evaluation `seq`, advises for a request. Returns `None` if it does not apply.
@@ -139,9 +132,8 @@ impl Experience {
         let detour = advice.detour.and_then(|detour| detour.again(distance));
         // What was learnt on a detour does not hold on the usual way.
         let holds = distance <= FARTHEST && detour.is_some() == advice.detour.is_some();
-        let towards = |tuning| {
-            advice.anchoring.towards((seq, &self.model, &self.grains), (&request.model, self.sites), tuning)
-        };
+        let signal = Signal { grains: &self.grains, nugget: self.model.nugget(), noise: self.noise };
+        let towards = |tuning| advice.anchoring.towards((seq, &self.model), &request.model, &signal, tuning);
         let (anchoring, tuning) = advice.tuning.filter(|_| holds).map(towards).unzip();
         let anchoring = anchoring.unwrap_or_default();
         Some(Advice {
@@ -199,9 +191,10 @@ impl Attempt {
         Self { memory_factor, lesson: Some(Lesson { seq, given: advice, advice }), ..self }
     }
 
-    /// Whether its answer on this many sites will come with an [`Experience`].
-    pub(super) fn teaches(&self, sites: usize) -> bool {
-        sites >= Experience::FEWEST_SITES && self.request.targets(sites) == 0
+    /// Whether its answer will come with an [`Experience`]. If the `sites` are stations, their rows count.
+    pub(super) fn teaches(&self, setup: &Setup, sites: usize) -> bool {
+        let rows = sites + setup.within.as_ref().map_or(0, |within| within.rows);
+        rows >= Experience::FEWEST_SITES && self.request.targets(sites) == 0
     }
 
     /// What it was told to aim at, if anything.
@@ -263,7 +256,7 @@ mod tests {
         let found = Detour { way: Way::By(Method::Cholesky), reason: Reason::Crowded, moved: 0.0, times: 0 };
         let advice = Advice { detour: last.detour.or(Some(found)), ..Advice::default() };
         let (model, options) = (attempt.request.model, options(&attempt.request));
-        Experience { model, sites: SITES, grains: Vec::new(), options, followed, advice }
+        Experience { model, grains: Vec::new(), noise: 0.0, options, followed, advice }
     }
 
     /// How many points in a row go straight to the whole factor, if the range grows by this factor at each.

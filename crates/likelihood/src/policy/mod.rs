@@ -13,6 +13,7 @@ pub(crate) mod retry;
 mod tuning;
 mod verdict;
 
+pub(crate) use self::anchor::Found;
 pub use self::anchor::Wanted;
 pub use self::attempt::Attempt;
 pub use self::experience::Experience;

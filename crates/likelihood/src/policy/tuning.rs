@@ -6,7 +6,6 @@
 
 use check::{ByPrecision, Checked, Probes, Spending};
 use problem::aims::{Aims, Guess};
-use problem::predictors::Source;
 use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
@@ -28,10 +27,9 @@ const FOR_FAR_FIELD: f64 = 0.15;
 const MOST_LOOSENING: f64 = 30.0;
 /// From one evaluation to the next, the budget is multiplied by a factor between these.
 const STEPS: [f64; 2] = [0.125, 8.0];
-/// The most by which the budget grows in one step: just after an anchor, and later. What pruning loses is only roughly
-/// known.
-const MOST_PRUNING_STEPS: [f64; 2] = [2.5, 1.4];
-/// The pruning and the expansions follow only this power of what was measured. Their errors vary from point to point, and
+/// A budget is taken for at most this many times the `|F|^2` that it led to.
+const MOST_IDLE: f64 = 5.0;
+/// A looser budget and looser expansions follow only this power of what was measured. Their errors vary from point to point, and
 /// can grow faster than their aims.
 const DAMPING: f64 = 0.7;
 /// A budget is smaller by this share for each unit of distance, if the predictors are chosen and if they are kept.
@@ -65,8 +63,6 @@ pub(crate) struct Tuning {
     pub probes: Probes,
     /// The budget, over the one that the pilot predicts for these probes.
     pub stretch: f64,
-    /// How many evaluations in a row have led to it.
-    pub age: u8,
     /// Whether the regressions were as large as they may be.
     pub is_saturated: bool,
     /// The expansions' aim, over the error that the pilot allows.
@@ -82,8 +78,6 @@ pub(super) struct Passed<'a> {
     pub budget: f64,
     pub checked: &'a Checked,
     pub spending: Spending,
-    /// The age of the tuning that the attempt followed, or zero.
-    pub age: u8,
     /// The flops of its regressions.
     pub flops: ByPrecision,
 }
@@ -118,19 +112,15 @@ impl Tuning {
         let choices = offered.filter_map(|probes| passed.in_one_pass(probes, room));
         let Choice { probes, step, .. } =
             choices.chain([passed.as_it_was(room)]).min_by(|a, b| a.cost.total_cmp(&b.cost))?;
-        let step = match setup.predictors {
-            Source::Chosen => step,
-            Source::ChosenToKeep => step.min(MOST_PRUNING_STEPS[0]),
-            Source::Kept { .. } if probes == setup.probes => step.powf(DAMPING).min(MOST_PRUNING_STEPS[1]),
-            Source::Kept { .. } => step.min(MOST_PRUNING_STEPS[0]),
-        };
-        let stretch = step * budget / budget::predicted(probes, sites, guess);
+        let step = step.min(step.powf(DAMPING));
+        // Blocks that need fewer predictors than they always take leave the budget unused. It must still hold where they need more.
+        let in_use = budget.min(MOST_IDLE * passed.checked.squared_norm());
+        let stretch = (step * in_use).max(STEPS[0] * budget) / budget::predicted(probes, sites, guess);
         tracing::debug!(?spending, probes = probes.count, step, stretch, expansions, far_field, "tuned");
         let is_sound = [stretch, expansions, far_field].iter().all(|number| number.is_normal());
         is_sound.then_some(Self {
             probes,
             stretch,
-            age: passed.age.saturating_add(1),
             is_saturated: passed.is_saturated(),
             expansions,
             far_field,
@@ -144,10 +134,9 @@ impl Tuning {
         Self { stretch, ..self }.cautious(distance, 1.0 + CAUTION[0] * distance)
     }
 
-    /// The tuning for an evaluation with kept predictors. They cannot adapt to the new point, so the budget is lowered
-    /// further. Their error is expected to grow by a factor of `exp(signal)`.
-    pub(super) fn kept_at(self, distance: f64, signal: f64) -> Self {
-        self.cautious(distance.max(signal), (1.0 + CAUTION[1] * distance).max(libm::exp(signal)))
+    /// The same for an evaluation with kept predictors, whose error is expected to be `wear` times as large besides.
+    pub(super) fn kept_at(self, distance: f64, wear: f64) -> Self {
+        self.cautious(distance, wear * (1.0 + CAUTION[1] * distance))
     }
 
     /// With a budget that is `caution` times smaller.

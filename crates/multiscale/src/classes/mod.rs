@@ -17,7 +17,7 @@
 //! | `CoarseResidual` | span                | its `Residual`                | the coarse variables, for the Defect sweep |
 //! | `PatchCheck`     | span                | its `Residual`, the `Patch`   | the check's sums over `U'` times that      |
 //! | `Audit`          |                     | its `Patch`                   | its sources' fingerprint, and their error  |
-//! | `Choice`         |                     | its `Patch`                   | its predictors, if they are to be kept     |
+//! | `Choice`         |                     | its `Patch`                   | the predictors that it had to search for   |
 //! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
 //! | `Retrace`        |                     | the total, its `Patch`        | its trace again, if that is wanted         |
 //!
@@ -47,7 +47,6 @@ use graph::{Class, LikelihoodGraph, Stage, Tile};
 use itertools::Itertools;
 use method::remeasure::Forms;
 use operator::Operator;
-use problem::predictors::Source;
 use tiled::{Rule, inverse, probing, sweep};
 
 use super::context::Context;
@@ -76,7 +75,7 @@ pub(super) fn add_to(
     add_remeasuring(graph, context);
 
     let patches = patches_in_order(&shape);
-    if matches!(context.setup.predictors, Source::ChosenToKeep) {
+    if context.setup.predictors.are_handed_on() {
         graph.add(choice::Choices(context.clone()));
         graph.choices.extend(patches.iter().map(|&patch| Class::Choice.at([patch])));
     }

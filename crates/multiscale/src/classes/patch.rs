@@ -6,7 +6,7 @@ use check::Sums;
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, finish, inputs};
 use graph::{Class, Patch, Stage, Summary};
 use itertools::Itertools;
-use problem::predictors::{Choice, Source};
+use problem::predictors::Choice;
 use ptg::{Form, Home};
 use tile::{BLANK, Original, PANEL, Precision, QUADS_IN_PANEL, Singles, Square, TARGET_PANELS};
 
@@ -95,7 +95,7 @@ impl TaskClass<1> for Patches {
         let (level, blocks) = shape.patch(patch);
         let (mut squares, mut quads, mut is_single, mut sums) =
             (Vec::new(), Vec::new(), Vec::new(), Sums::default());
-        let mut choice = Choice { level, first_block: blocks.start, blocks: Vec::new() };
+        let mut choice = Choice { level, blocks: Vec::new() };
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
             let (mut regressor, mut unexplained) = (Regressor::new(matrix, level, workspace), 0.0);
             let each = budget / shape.blocks() as f64;
@@ -105,10 +105,10 @@ impl TaskClass<1> for Patches {
                     None => regressor.regress(block, each),
                 };
                 let regression = regression.map_err(|_| self.0.give_up())?;
-                if matches!(setup.predictors, Source::ChosenToKeep) {
-                    choice.blocks.push(regressor.to_keep(&regression, each));
+                if setup.predictors.are_handed_on() && regression.unexplained.is_some() {
+                    choice.blocks.push((block, regressor.to_keep(&regression, each)));
                 }
-                unexplained += regression.unexplained;
+                unexplained += regression.unexplained.unwrap_or(0.0);
                 if unexplained > self.0.hopeless * budget {
                     return Err(self.0.give_up());
                 }

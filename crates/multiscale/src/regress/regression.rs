@@ -15,6 +15,7 @@ use tile::{
     Square, TARGET_PANELS,
 };
 
+use super::kept;
 use super::nearby::{Member, Nearby};
 use super::selection::select;
 use super::trace;
@@ -49,8 +50,8 @@ pub(crate) struct Regression {
     pub rounding: SumRounding,
     /// Of the entries behind each quad that the trace read, if nothing has gone wrong since they were generated.
     pub fingerprint: Fingerprint,
-    /// A guess at its share of `|F|^2`. It is zero if the predictors were given.
-    pub unexplained: f64,
+    /// A guess at its share of `|F|^2`. There is one only if it searched for predictors.
+    pub unexplained: Option<f64>,
 }
 
 /// Two singles whose sum is within `2^-48` of a double, and is exact in double.
@@ -108,7 +109,7 @@ impl<'a> Regressor<'a> {
         self.begin(block);
         let unexplained = select(self, block, budget)?;
         let weights = self.weights(budget)?;
-        let regression = self.finish(block, weights, budget, unexplained);
+        let regression = self.finish(block, weights, budget, Some(unexplained));
         self.record_pace(&regression, began.elapsed());
         Ok(regression)
     }
@@ -120,41 +121,41 @@ impl<'a> Regressor<'a> {
         }
     }
 
-    /// On predictors that were chosen before, less those whose losses add up to `spare`. If they are not valid here, it
-    /// chooses its own.
+    /// On as many as it needs of the predictors that were chosen before. If they are not valid here, it chooses its own.
     pub fn regress_on(
         &mut self,
         (kept, spare): (&OfBlock, f64),
         block: usize,
         budget: f64,
     ) -> Result<Regression, Pivot> {
-        let (began, each) = (Instant::now(), QUADS_IN_PANEL as u32);
-        let quads = kept.pruned(spare, block, self.nearby.cells().count());
-        let Some(quads) = quads.filter(|quads| SIBLINGS + quads.len() <= MOST_PREDICTORS) else {
+        let (began, ranked) = (Instant::now(), kept.ranked(spare, block, self.nearby.cells().count()));
+        let Some(ranked) = ranked.filter(|it| SIBLINGS + it.quads.len() <= MOST_PREDICTORS) else {
             return self.regress(block, budget);
         };
         self.begin(block);
-        let own = (block * SIBLINGS..(block + 1) * SIBLINGS).map(|cell| cell as u32 * each);
-        for quad in own.chain(quads) {
-            let member = self.nearby.member(quad / each, (quad % each) as u8);
-            self.push(member, Vec::new());
-        }
-        let weights = self.weights(budget)?;
-        let regression = self.finish(block, weights, budget, 0.0);
-        self.record_pace(&regression, began.elapsed().mul_f64(CHOOSING));
+        (block * SIBLINGS..(block + 1) * SIBLINGS)
+            .for_each(|cell| self.push_quad((cell * QUADS_IN_PANEL) as u32));
+        let (weights, unexplained) = kept::take(self, &ranked, block, budget)?;
+        let regression = self.finish(block, weights, budget, unexplained);
+        self.record_pace(&regression, began.elapsed().mul_f64(unexplained.map_or(CHOOSING, |_| 1.0)));
         Ok(regression)
     }
 
     /// The predictors of the latest `regression`, which had this `budget`, for later evaluations.
     pub fn to_keep(&self, regression: &Regression, budget: f64) -> OfBlock {
-        let (weights, variables) = (regression.weights.as_flattened(), regression.quads.len() * QUAD);
+        let others = regression.quads.iter().enumerate().skip(TARGETS + SIBLINGS);
+        OfBlock::new(others.map(|(nth, &quad)| (quad, self.loss(&regression.weights, nth) / budget)))
+    }
+
+    /// About what `|F|^2` would gain without the `nth` member, given the latest `weights`.
+    pub(super) fn loss(&self, weights: &[Square], nth: usize) -> f64 {
+        let (weights, variables) = (weights.as_flattened(), self.members.len() * QUAD);
         // Without a variable, the targets' residuals would gain its weights times its own residual.
         let loss = |variable: usize| {
             let squares = weights[variable..].iter().step_by(variables).map(|lanes| tile::dot(lanes, lanes));
-            2.0 * squares.sum::<f64>() * self.bordered.pivot(variable) / budget
+            2.0 * squares.sum::<f64>() * self.bordered.pivot(variable)
         };
-        let others = regression.quads.iter().enumerate().skip(TARGETS + SIBLINGS);
-        OfBlock::new(others.map(|(nth, &quad)| (quad, (nth * QUAD..(nth + 1) * QUAD).map(loss).sum())))
+        (nth * QUAD..(nth + 1) * QUAD).map(loss).sum()
     }
 
     /// Rounds the weights, and takes their trace.
@@ -163,7 +164,7 @@ impl<'a> Regressor<'a> {
         block: usize,
         mut weights: Vec<Square>,
         budget: f64,
-        unexplained: f64,
+        unexplained: Option<f64>,
     ) -> Regression {
         // Or `U` would not be triangular, and its diagonal would say nothing of its determinant.
         let is_earlier = |member: &Member| member.quad == 0 || (member.cell as usize) < block * SIBLINGS;
@@ -262,6 +263,13 @@ impl<'a> Regressor<'a> {
         self.totals.extend(self.nearby.totals(member));
     }
 
+    /// The same by its number in the level.
+    pub(super) fn push_quad(&mut self, quad: u32) {
+        let each = QUADS_IN_PANEL as u32;
+        let member = self.nearby.member(quad / each, (quad % each) as u8);
+        self.push(member, Vec::new());
+    }
+
     /// Takes the new predictors into the factor, and sketches the residuals.
     pub(super) fn sketch(&mut self, budget: f64) -> Result<(), Pivot> {
         let mut sketch = std::mem::take(&mut self.sketch);
@@ -274,7 +282,7 @@ impl<'a> Regressor<'a> {
     }
 
     /// Takes any new predictors into the factor, and solves for the weights.
-    fn weights(&mut self, budget: f64) -> Result<Vec<Square>, Pivot> {
+    pub(super) fn weights(&mut self, budget: f64) -> Result<Vec<Square>, Pivot> {
         let mut weights = vec![BLANK; TARGET_PANELS * self.members.len() / QUADS_IN_PANEL];
         self.solve(budget, |bordered, _| bordered.weights(&mut weights)).map(|()| weights)
     }

@@ -61,14 +61,28 @@ struct Selection<'r, 'a> {
 
 /// Takes a block's predictors into its factor. Returns a guess at what they leave of `|F|^2`.
 pub(super) fn select(regressor: &mut Regressor, block: usize, budget: f64) -> Result<f64, Pivot> {
-    let (cells, first) = (regressor.nearby.cells(), (block * SIBLINGS) as u32);
-    let met = FxHashMap::from_iter([(block as u32, u16::MAX)]);
-    let mut selection = Selection { regressor, cells, first, candidates: Vec::new(), met };
+    let mut selection = Selection::new(regressor, block);
     selection.admit_nearest();
     selection.grow(budget)
 }
 
-impl Selection<'_, '_> {
+/// The same for a block that has some predictors already.
+pub(super) fn search_on(regressor: &mut Regressor, block: usize, budget: f64) -> Result<f64, Pivot> {
+    let mut selection = Selection::new(regressor, block);
+    (TARGETS..TARGETS + SIBLINGS).for_each(|nth| selection.meet_neighbours(selection.regressor.members[nth]));
+    selection.grow(budget)
+}
+
+impl<'r, 'a> Selection<'r, 'a> {
+    fn new(regressor: &'r mut Regressor<'a>, block: usize) -> Self {
+        let mut met = FxHashMap::from_iter([(block as u32, u16::MAX)]);
+        for (block, bit) in regressor.members.iter().map(|&member| place(member)) {
+            *met.entry(block).or_default() |= 1 << bit;
+        }
+        let (cells, first) = (regressor.nearby.cells(), (block * SIBLINGS) as u32);
+        Self { regressor, cells, first, candidates: Vec::new(), met }
+    }
+
     /// The block's own smooth variables, those of its neighbours, and then the details of those.
     fn admit_nearest(&mut self) {
         for cell in (self.first..).take(SIBLINGS) {
@@ -175,7 +189,7 @@ impl Selection<'_, '_> {
     /// Makes candidates of the first `quads` of a cell, or of all cells of its block if that is mixed.
     fn meet(&mut self, cell: u32, quads: usize, by: Member) {
         let (block, support) = (cell / SIBLINGS as u32, self.cells.support(cell as usize));
-        if self.met.len() == MOST_BLOCKS && !self.met.contains_key(&block) {
+        if self.met.len() >= MOST_BLOCKS && !self.met.contains_key(&block) {
             return;
         }
         let of_support = ((1 << support.len()) - 1) << (support.start % SIBLINGS);
