@@ -39,6 +39,8 @@ The first check since keys, zones, seals and the repair of any number of losses.
 |---|---|---|---|---|---|---|---|---|
 | checker, 30 minutes | 1ddaf8cd | 3 | 281726 | 197,625 | 51,948 | 667 | 12 | **20 of 23** |
 | checker, 30 minutes | 1ddaf8cd | 12 | 665073 | 247,434 | 56,921 | 570 | 11 | 23 of 23 |
+| checker, 30 minutes | 9ca1d6ed | 3 | 488043 | 212,797 | 60,553 | 694 | | **20 of 23** ([why](bug-ready-before-its-vote.md)) |
+| checker, 30 minutes | 9ca1d6ed | 12 | 101752 | 404,120 | 92,186 | 431 | | 23 of 23 |
 | audit, 8 kinds of fault | 1ddaf8cd | 5 | 123402 | 34,571 | 2,418 | 33 | | 20 of 20 |
 | checker, five faults | 926ff327 | 3 | 802176 | 12,190 | 2,795 | 136 | | **22 of 23** |
 

@@ -20,6 +20,7 @@ const MOST_LISTED_BYTES: usize = 1 << 20;
 const FIT_BYTES: usize = 256;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(2);
+const VOTERS_TO_SPARE_ONE: usize = 3;
 
 /// Whether this node takes work. Needs no token.
 #[utoipa::path(get, path = "/v1/ready", tag = "cluster", security(()), responses((status = OK, body = Ready)))]
@@ -33,14 +34,19 @@ pub async fn ready(app: App) -> Reply<Ready> {
         }
         explained => explained.into(),
     };
-    if app.ledger.assignments().borrow().me.is_none() {
-        return Err(not_ready());
-    }
+    let me = app.ledger.assignments().borrow().me.ok_or_else(not_ready)?;
     let status = async {
         app.ledger.ready().await;
         app.ledger.status(&operator()).await
     };
     let status = tokio::time::timeout(READY_TIMEOUT, status).await.map_err(|_| not_ready())??;
+    // Whoever restarts nodes in turn takes this as the sign that the next may go.
+    if status.voters.len() < VOTERS_TO_SPARE_ONE && !status.voters.contains(&me.address) {
+        return Err(Error::new(
+            Code::Unavailable,
+            "the cluster has no voter to spare yet; this node is to become one",
+        ));
+    }
     Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))
 }
 
