@@ -66,7 +66,7 @@ class Mixed:
         traced = self.projected if self.is_restricted else self.inverse
         x, gradient, products = self.projected @ self.values, [], []
         for name, value in self.parameters.items():
-            is_linear = name in ("nugget", "effect_variance")
+            is_linear = name.startswith("nugget") or name.endswith("_variance")
             step = self.parameters["variance"] if is_linear else 1e-4 * (10 if name == "angle" else value)
             up, down = (self.matrix(self.parameters | {name: value + by}) for by in (step, -step))
             derivative = (up - down) / (2 * step)

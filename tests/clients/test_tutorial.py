@@ -11,6 +11,7 @@ import pandas as pd
 import pytest
 import rasterio
 from cluster import BINARY
+from test_network import case as network_case
 
 ROOT = Path(__file__).parents[2]
 
@@ -73,3 +74,24 @@ def test_from_parquet_with_gaps_to_a_map(run, request, survey, tmp_path, languag
     assert "438 sites" in printed and "range in m)" in printed
     with rasterio.open(tmp_path / "zinc.tif") as raster:
         assert (raster.crs, raster.shape, raster.descriptions) == ("EPSG:25832", (50, 50), ("mean", "variance"))
+
+
+@pytest.mark.parametrize("language", ["sh", "python", "r"])
+def test_a_year_of_pm10(run, request, tmp_path, language):
+    """The examples of docs/network.md."""
+    dense, new, _ = network_case(set(), {"covariates": ["height"]}, sites=20, times=15)
+    rows = dense.data.rename(columns={"height": "altitude"}).assign(day=dense.data.time - 1e4, value=np.exp(dense.data.value / 15))
+    rows.drop(columns="time").to_csv(tmp_path / "pm10.csv", index=False)
+    cells = new[["x", "y"]].assign(altitude=new.height).drop_duplicates()
+    cells.to_csv(tmp_path / "cells.csv", index=False)
+    (tmp_path / "example").write_text(code(language, "network"))
+    if language == "sh":
+        printed = run("bash", "-eu", "example", cwd=tmp_path, PATH=f"{Path(BINARY).parent}{os.pathsep}{os.environ['PATH']}")
+        annual = pd.read_csv(tmp_path / "annual.csv")
+        assert "whole site" in printed and len(annual) == len(cells) and annual["times_above"].between(0, 365).all()
+        return
+    if language == "r":
+        printed = run("Rscript", "example", cwd=tmp_path, R_LIBS=request.getfixturevalue("r_library"))
+    else:
+        printed = run(sys.executable, "example", cwd=tmp_path, PYTHONPATH=ROOT / "clients/python/src")
+    assert "drift_variance" in printed and "; converged" in printed and "sites_above" in printed

@@ -16,7 +16,10 @@ mark_of <- function(fit, name) if (name %in% names(fit$spatial$marks)) fit$spati
 
 known_noise <- function(fit) if (is.null(known <- mark_of(fit, "noise"))) numeric(stats::nobs(fit)) else known
 
-row_variances <- function(fit) sum(fit$parameters[c("variance", "variance2", "nugget")], na.rm = TRUE) + known_noise(fit)
+row_variances <- function(fit) {
+  terms <- c("variance", "variance2", "static_variance", "drift_variance")
+  sum(fit$parameters[terms], na.rm = TRUE) + row_nuggets(fit) + known_noise(fit)
+}
 
 # From 1 down to 0 for a row that is set aside. The precise rows are the fewest that could carry the fit.
 row_weights <- function(fit) {

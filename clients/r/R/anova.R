@@ -130,6 +130,9 @@ ratio_test <- function(small, large) {
       return(none("a field without variance has no range or smoothness, and the statistic is then not chi-squared"))
     }
   }
+  if (is_zero("drift_variance") && "drift_range" %in% free) {
+    return(none("a drift without variance has no range, and the statistic is then not chi-squared"))
+  }
   is_polar <- all(c("ratio", "angle") %in% free)
   is_isotropy <- isTRUE(tested["ratio"] == 1)
   at_limit <- vapply(names(tested), function(name) identical(tested[[name]], as.double(large$domains[[name]]$upper$value)), NA)
@@ -182,7 +185,10 @@ is_special_case <- function(small, large, held) {
   mean <- stats::model.matrix(small)
   offset <- offset_of(small$spatial$frame) - offset_of(large$spatial$frame)
   beyond <- qr.resid(qr(cbind(0, stats::model.matrix(large))), cbind(mean, offset))
+  # Each covariance in time means something else by `time_range`.
+  in_time <- function(fit) intersect(strsplit(c(fit[["covariance"]], "")[1], ",")[[1]], c("network", "separable", "spacetime"))
   all(names(small$parameters) %in% names(large$parameters)) && identical(marks(small), marks(large)) &&
+    identical(in_time(small), in_time(large)) &&
     identical(small$spatial[["transform"]], large$spatial[["transform"]]) &&
     small$spatial$geographic == large$spatial$geographic && isTRUE(all(held[names(binding)] == binding)) &&
     all(colSums(beyond^2) <= 1e-14 * colSums(cbind(mean, offset)^2))

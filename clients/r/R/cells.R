@@ -25,7 +25,7 @@ uses_of_terms <- function(formula, data, use) {
 }
 
 uses_of_marks <- function(marks) {
-  unlist(unname(Map(function(mark, role) uses_in(mark[[2]], switch(role, effects = "text", role)), marks, names(marks))))
+  unlist(unname(Map(function(mark, role) uses_in(mark[[2]], switch(role, effects = , nugget_by = "text", role)), marks, names(marks))))
 }
 
 # The data, with numbers, moments or labels in the columns that are used.

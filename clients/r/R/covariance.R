@@ -1,7 +1,8 @@
 # The cluster says which covariances exist, so a new one needs no change here.
-describe_covariance <- function(cluster, name, transform = NULL) {
+describe_covariance <- function(cluster, name, transform = NULL, nuggets = 0) {
   if (!is.character(name) || !length(name) || anyNA(name)) invalid("give the covariance by name, as in \"matern\"")
-  besides <- if (!is.null(transform)) paste0("?transform=", transform)
+  further <- c(transform = transform, nuggets = if (nuggets) nuggets)
+  besides <- if (length(further)) paste0("?", paste0(names(further), "=", further, collapse = "&"))
   json <- request(cluster, "GET", paste0("/v1/covariances/", curl::curl_escape(paste(name, collapse = ",")), besides))
   list(name = json$name, names = vapply(json$parameters, `[[`, "", "name"), parameters = json$parameters, with_effects = json$with_effects)
 }

@@ -37,7 +37,9 @@
 #' @param effects Rows that agree in this, as in `~ station`, share a random level of variance `effect_variance`.
 #'   `(1 | station)` in the formula says the same. Unless it is given, or is `"none"`, a fit gives each site an effect where
 #'   sites repeat in time.
-#' @param time What a `"spacetime"` covariance takes lags in; by default `~ time`. The date and the time of day may be two
+#' @param nugget_by For `"network"` and `"separable"`: each level of this, as in `~ kind`, has its own nugget. In rising order
+#'   they are `nugget`, `nugget2` and so on.
+#' @param time What a covariance in time, such as `"network"`, takes lags in; by default `~ time`. The date and the time of day may be two
 #'   columns, as in `c("date", "hour")`. Dates are counted in days.
 #' @param missing Cells that are gaps, such as `c(-999, 9999)`, or `"none"` if such usual codes are meant.
 #' @param reading A list of what a file may leave open: its `encoding`, the order of its `dates`, its `decimal` mark, which
@@ -60,18 +62,18 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
                    information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
                    product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL, effects = NULL, transform = NULL,
-                   missing = NULL, reading = NULL) {
+                   missing = NULL, reading = NULL, nugget_by = NULL) {
   # `reml` removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
   # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a trend or
   # many terms. See journal/bug-absorbed-field.md.
   split <- split_effects(formula, effects)
-  marks <- choose_marks(covariance, time, replicate, noise, split$mark)
+  marks <- choose_marks(covariance, time, replicate, noise, split$mark, nugget_by)
   model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
   model$effects <- split$reserved
   model <- with_transform(model, transform)
   if (is.null(cluster)) cluster <- default_cluster()
   # Whether the sites have effects is for the cluster to decide.
-  covariance <- with_effects(describe_covariance(cluster, covariance, transform), TRUE)
+  covariance <- with_effects(describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]])), TRUE)
   optimize <- list(
     covariance = covariance$name, mean = model[["mean"]],
     name = iconv(enc2utf8(deparse1(stats::formula(model$terms))), "UTF-8", "UTF-8", sub = "byte"),

@@ -22,18 +22,19 @@ EVALUATIONS_IN_FLIGHT <- 32
 cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE,
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
                               covariance = "matern", crs = NULL, product = NULL, noise = NULL, replicate = NULL,
-                              time = NULL, centre = NULL, effects = NULL, transform = NULL, missing = NULL, reading = NULL) {
+                              time = NULL, centre = NULL, effects = NULL, transform = NULL, missing = NULL, reading = NULL,
+                              nugget_by = NULL) {
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
   # `reml` is off, as in `cholla()`, which says why and when to turn it on (journal/bug-absorbed-field.md).
   split <- split_effects(formula, effects)
-  marks <- choose_marks(covariance, time, replicate, noise, split$mark)
+  marks <- choose_marks(covariance, time, replicate, noise, split$mark, nugget_by)
   model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
   model$effects <- split$reserved
   model <- with_transform(model, transform)
   if (is.null(cluster)) cluster <- default_cluster()
-  covariance <- describe_covariance(cluster, covariance, transform)
+  covariance <- describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]))
   series <- lend_series(cluster, model)
   # `strict` tells why a point has no likelihood. Off, since an error would end an optimizer's run; turn it on
   # to debug. Nothing was measured. See journal/clients.md. `gradient` saves finite differences. Off, since it

@@ -1,18 +1,22 @@
 # What a row may have besides its site, its value and its covariates. These are the cluster's names for the columns.
-MARKS <- c(time = "time", replicate = "(replicate)", noise = "(noise)", effects = "(effects)")
+MARKS <- c(time = "time", replicate = "(replicate)", noise = "(noise)", effects = "(effects)", nugget_by = "(nugget_by)")
+
+# What is predicted is the field, so new sites have no marks of its errors.
+at_new_sites <- function(marks) marks[!names(marks) %in% c("noise", "nugget_by")]
 
 # The one-sided formulas that the model has, by role.
-choose_marks <- function(covariance, time, replicate, noise, effects = NULL) {
-  has_time <- any(grepl("spacetime", covariance, fixed = TRUE))
-  if (!has_time && !is.null(time)) invalid("only covariance = \"spacetime\" reads times; add that, or drop `time`")
+choose_marks <- function(covariance, time, replicate, noise, effects = NULL, nugget_by = NULL) {
+  has_time <- any(grepl("network|separable|spacetime", covariance))
+  if (!has_time && !is.null(time)) invalid("only the covariances network, separable and spacetime read times; add one, or drop `time`")
   if (has_time && is.null(time)) time <- "time"
   if (is.character(time)) time <- paste(time, collapse = ",")
   as_formula <- function(mark) if (is.character(mark)) stats::reformulate(sprintf("`%s`", mark), env = baseenv()) else mark
-  marks <- lapply(Filter(Negate(is.null), list(time = time, replicate = replicate, noise = noise, effects = effects)), as_formula)
+  given <- list(time = time, replicate = replicate, noise = noise, effects = effects, nugget_by = nugget_by)
+  marks <- lapply(Filter(Negate(is.null), given), as_formula)
   for (role in names(marks)) {
     if (!inherits(marks[[role]], "formula") || length(marks[[role]]) != 2) invalid("give `", role, "` as a one-sided formula, as in ~ day")
   }
-  for (role in c("replicate", "effects")) if (length(joined <- joined_labels(marks[[role]][[2]])) > 1) {
+  for (role in c("replicate", "effects", "nugget_by")) if (length(joined <- joined_labels(marks[[role]][[2]])) > 1) {
     marks[[role]][[2]] <- as.call(c(quote(joint_label), joined))
     marks[[role]] <- with_constants(marks[[role]], list(joint_label = joint_label))
   }
@@ -51,6 +55,18 @@ read_marks <- function(marks, data, dated = NULL) {
 # Numbers and moments are compared as such. Their text drops digits and the time zone, which would merge replicates.
 as_labels <- function(column) if (is.numeric(column) && !is.object(column) || inherits(column, "POSIXt")) as.double(column) else as.character(column)
 
+# The labels that have a nugget each, in rising order: numbers by value, and then text.
+nugget_levels <- function(column) {
+  labels <- unique(stats::na.omit(as_labels(column)))
+  labels[order(suppressWarnings(as.double(labels)), labels, method = "radix")]
+}
+
+# Each row's nugget.
+row_nuggets <- function(fit) {
+  kinds <- if ("nugget_by" %in% names(fit$spatial[["marks"]])) fit$spatial$columns[[MARKS[["nugget_by"]]]] else 1
+  unname(fit$parameters[startsWith(names(fit$parameters), "nugget")][kinds])
+}
+
 has_dates <- function(columns) inherits(columns[["time"]], c("Date", "POSIXt"))
 
 # A column for each. Dates become days, and replicates their places among the `labels` of the data. So do the
@@ -61,6 +77,7 @@ mark_matrix <- function(columns, labels, groups = NULL) {
       column <- if (is.character(groups)) as.character(column) else as_labels(column)
       return(match(column, union(groups, column[!is.na(column)])))
     }
+    if (role == "nugget_by") return(match(as_labels(column), nugget_levels(column)))
     if (role == "replicate") {
       places <- match(if (is.character(labels)) as.character(column) else as_labels(column), labels)
       unknown <- !is.na(column) & is.na(places)

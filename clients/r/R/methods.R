@@ -68,6 +68,8 @@ report <- function(fit, parameters, print_mean, digits) {
   cat("\nCall:", deparse(fit$call), sep = "\n")
   cat("\nCovariance", " (range in ", distance_unit(fit$spatial), "):\n", sep = "")
   print(parameters, digits = digits)
+  levels <- fit$spatial[["nugget_levels"]]
+  if (length(levels)) cat("The nuggets are those of the levels ", toString(levels), ", in turn.\n", sep = "")
   if (length(fit$coefficients)) {
     cat("\nMean:\n")
     print_mean()

@@ -19,6 +19,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
   dated <- has_dates(marked)
   groups <- unique(stats::na.omit(as_labels(marked[["effects"]])))
+  kinds <- nugget_levels(marked[["nugget_by"]])
   marked <- mark_matrix(marked, replicates, groups)
   frame <- refusing(do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE)))
   for (name in names(Filter(function(it) inherits(it, "integer64"), frame))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
@@ -35,9 +36,15 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     metres = located[["metres"]], sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
     marks = marks, replicates = replicates, groups = groups, dated = dated, reading = reading, centre = if (!is.null(centre)) as.double(centre)
   )
-  evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), marks[names(marks) != "noise"])
+  evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), at_new_sites(marks))
   columns <- with_outside(located$data, evaluated_again)
   model$tied <- unlist(lapply(evaluated_again, tied_variables, columns), use.names = FALSE)
+  if (length(kinds)) {
+    # A level may have lost all its rows to their gaps.
+    numbers <- frame[["(marks)"]][, MARKS[["nugget_by"]]]
+    model$nugget_levels <- kinds[sort(unique(numbers))]
+    frame[["(marks)"]][, MARKS[["nugget_by"]]] <- match(numbers, sort(unique(numbers)))
+  }
   model$is_east_first <- located$is_east_first
   model$learnt <- learn_columns(columns, uses_at_new_sites(model))
   model$site_units <- learn_columns(Filter(function(it) inherits(it, c("units", "difftime")), as.list(located$data)), uses_of_terms(located$coords, located$data, "number"))
@@ -106,7 +113,7 @@ refusing <- function(result) {
 }
 
 uses_at_new_sites <- function(model) {
-  c(uses_of_terms(stats::delete.response(model$terms), NULL, "term"), uses_of_marks(model[["marks"]][names(model[["marks"]]) != "noise"]))
+  c(uses_of_terms(stats::delete.response(model$terms), NULL, "term"), uses_of_marks(at_new_sites(model[["marks"]])))
 }
 
 # The data, with the variables that the formulas find elsewhere and that have a number for each row. New sites need their own.

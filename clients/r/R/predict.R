@@ -114,14 +114,14 @@ new_sites <- function(model, source) {
   data <- read_evident(data, setdiff(names(uses_at_new_sites(model)), names(learnt)))
   terms <- stats::delete.response(model$terms)
   # An earlier version may have judged the terms otherwise, and a function may have been masked since.
-  evaluated_again <- c(terms, stats::terms(model$coords, data = data), model$marks[names(model$marks) != "noise"])
+  evaluated_again <- c(terms, stats::terms(model$coords, data = data), at_new_sites(model$marks))
   placeholders <- sapply(setdiff(all.vars(model$coords), names(constants)), function(name) NA, simplify = FALSE)
   for (variable in unlist(lapply(evaluated_again, tied_variables, c(data, placeholders)))) refuse_tied(variable)
   if (is.null(model[["learnt"]])) check_earlier_terms(terms, data, learnt)
   frame <- refusing(frame_of_new_sites(terms, data, model[["inputs"]], model$xlevels))
   refusing(stats::.checkMFClasses(attr(terms, "dataClasses"), frame))
   design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
-  marks <- read_marks(model[["marks"]][names(model[["marks"]]) != "noise"], data, model[["dated"]])
+  marks <- read_marks(at_new_sites(model[["marks"]]), data, model[["dated"]])
   if (isTRUE(model[["dated"]] != has_dates(marks))) {
     kind <- if (model$dated) "dates" else "numbers"
     invalid("the data's times are ", kind, ", so the new sites need ", kind, " too")

@@ -123,7 +123,7 @@ hold_out <- function(fit, fold, cluster, progress) {
   # A fold may hold all the rows of a replicate.
   options <- if (MARKS[["replicate"]] %in% names(columns)) list(new_replicates = TRUE)
   known <- if ("noise" %in% names(fit$spatial[["marks"]])) columns[[MARKS[["noise"]]]]
-  found <- data.frame(mean = numeric(length(fold)), variance = fit$parameters[["nugget"]] + if (is.null(known)) 0 else known)
+  found <- data.frame(mean = numeric(length(fold)), variance = row_nuggets(fit) + if (is.null(known)) 0 else known)
   for (held in split(seq_along(fold), fold)) {
     rest <- list(columns = lapply(columns, `[`, -held))
     narrow <- narrowed(fit, held)

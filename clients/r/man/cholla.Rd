@@ -32,7 +32,8 @@ cholla(
   effects = NULL,
   transform = NULL,
   missing = NULL,
-  reading = NULL
+  reading = NULL,
+  nugget_by = NULL
 )
 }
 \arguments{
@@ -86,7 +87,7 @@ fit's \code{intervals} has a row for each, with \code{NA} for an end that was no
 
 \item{replicate}{Rows that differ in this, as in \code{~ day} or \code{~ year + month}, are independent and share the parameters.}
 
-\item{time}{What a \code{"spacetime"} covariance takes lags in; by default \code{~ time}. The date and the time of day may be two
+\item{time}{What a covariance in time, such as \code{"network"}, takes lags in; by default \code{~ time}. The date and the time of day may be two
 columns, as in \code{c("date", "hour")}. Dates are counted in days.}
 
 \item{centre}{For \code{"anisotropic"} on the sphere, the longitude and latitude at which east and north are taken; by
@@ -103,6 +104,9 @@ sites repeat in time.}
 
 \item{reading}{A list of what a file may leave open: its \code{encoding}, the order of its \code{dates}, its \code{decimal} mark, which
 \code{table} of several, and what to make of labels that differ in \code{spelling}. A refusal says what to give.}
+
+\item{nugget_by}{For \code{"network"} and \code{"separable"}: each level of this, as in \code{~ kind}, has its own nugget. In rising order
+they are \code{nugget}, \code{nugget2} and so on.}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It

@@ -21,6 +21,7 @@ impl From<api::Method> for Method {
         match method {
             api::Method::Cholesky => Self::Cholesky,
             api::Method::Multiscale => Self::Multiscale,
+            api::Method::Kalman => Self::Kalman,
         }
     }
 }
@@ -30,6 +31,7 @@ impl From<Method> for api::Method {
         match method {
             Method::Cholesky | Method::DoubleDouble => Self::Cholesky,
             Method::Multiscale => Self::Multiscale,
+            Method::Kalman => Self::Kalman,
         }
     }
 }

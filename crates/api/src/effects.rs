@@ -1,6 +1,6 @@
 //! What a request says about random effects.
 
-use covariance::{EFFECT_VARIANCE, Model};
+use covariance::{EFFECT_VARIANCE, Extension, Model};
 use serde::{Deserialize, Serialize};
 
 use super::{Error, invalid};
@@ -55,6 +55,10 @@ impl Effects {
     /// A `model`, with effects if a field `effects` asks for them, or if their variance `is_named` among the parameters.
     pub fn added_to(effects: Option<&Self>, model: Model, is_named: bool) -> Result<Model, Error> {
         match effects {
+            Some(Self::None) if model.has(Extension::Network) => Err(invalid(format!(
+                "the covariance `network` always has effects; to do without, drop `effects` and fix `{}` at 0",
+                EFFECT_VARIANCE.name
+            ))),
             Some(Self::None) if is_named => Err(invalid(format!(
                 "`effects` is `{NONE}`, so the model has no `{}`; drop one of the two",
                 EFFECT_VARIANCE.name

@@ -1,6 +1,6 @@
 //! Evaluations, as they are asked for and answered.
 
-use covariance::Model;
+use covariance::{Model, ModelError};
 use geometry::{Centre, Marks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -102,6 +102,10 @@ pub struct NewEvaluation {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub effects: Option<Effects>,
+    /// A column of labels, each of which has a nugget of its own: in rising order `nugget`, `nugget2`, `nugget3` and so on.
+    /// Only for the covariances `network` and `separable`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nugget_by: Option<String>,
     // Lets a fold hold a whole replicate. Off, since an unknown label is usually a mistake. Turn it on for
     // cross-validation, as the clients do. Nothing was measured. See journal/schema.md.
     /// Let new sites have labels that the data lacks, as those of a fold may. Each is a further independent replicate.
@@ -118,7 +122,7 @@ impl NewEvaluation {
     /// The likelihood with this mean, and every choice left to the cluster.
     pub fn new(
         model: &Model,
-        Marks { noise, replicate, effects, new_replicates, centre, .. }: Marks,
+        Marks { noise, replicate, effects, nugget_by, new_replicates, centre, .. }: Marks,
         mean: Option<Mean>,
         precision: Precision,
     ) -> Self {
@@ -147,6 +151,7 @@ impl NewEvaluation {
             noise,
             replicate,
             effects: effects.map(Effects::Column),
+            nugget_by,
             new_replicates,
             centre,
         }
@@ -158,6 +163,7 @@ impl NewEvaluation {
             noise: self.noise.clone(),
             replicate: self.replicate.clone(),
             effects: Effects::column(self.effects.as_ref()),
+            nugget_by: self.nugget_by.clone(),
             new_replicates: self.new_replicates,
             centre: self.centre,
             checks_labels: false,
@@ -167,6 +173,9 @@ impl NewEvaluation {
     /// Its covariance and parameters, if they are valid.
     pub fn model(&self) -> Result<Model, Error> {
         let given = self.parameters.model(self.covariance.as_deref(), self.transform)?;
+        if self.nugget_by.is_some() && !given.is_of_panels() {
+            return Err(invalid(ModelError::Nuggets));
+        }
         let model = Effects::added_to(self.effects.as_ref(), given, given.effect_variance().is_some())?;
         model.with_all(Parameters::from(&given).iter()).map_err(invalid)
     }

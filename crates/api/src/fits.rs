@@ -1,13 +1,13 @@
 //! Fits, and how the cluster is to search.
 
-use covariance::{EFFECT_VARIANCE, Model};
+use covariance::{EFFECT_VARIANCE, Model, ModelError};
 use geometry::{Centre, Marks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
     Effects, Error, Inference, Information, Mean, Method, Opaque, Parameters, Precision, Product, Transform,
-    model_named,
+    invalid, model_named,
 };
 
 /// A request to open a fit.
@@ -78,6 +78,13 @@ pub struct Optimize {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub effects: Option<Effects>,
+    /// A column of labels, each of which has a nugget of its own: in rising order `nugget`, `nugget2`, `nugget3` and so on.
+    /// Only for the covariances `network` and `separable`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nugget_by: Option<String>,
+    /// How many labels that column has, once a search has counted them.
+    #[serde(skip)]
+    pub kinds: usize,
     /// For anisotropy with `lon,lat`: the longitude and latitude at which east and north are taken. The dataset's own
     /// centre unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -94,14 +101,14 @@ pub struct Optimize {
 }
 
 impl Optimize {
-    /// The model that is searched, with [placeholders](Model::of) for values. It lacks effects that only the data can decide on.
+    /// The model that is searched, with [placeholders](Model::of) for values. It lacks effects and nuggets that only the data can decide on.
     pub fn model(&self) -> Result<Model, Error> {
         let is_named = [&self.start, &self.fixed].iter().any(|it| it.get(EFFECT_VARIANCE.name).is_some());
-        Effects::added_to(
-            self.effects.as_ref(),
-            model_named(self.covariance.as_deref(), self.transform)?,
-            is_named,
-        )
+        let model = model_named(self.covariance.as_deref(), self.transform)?;
+        if self.nugget_by.is_some() && !model.is_of_panels() {
+            return Err(invalid(ModelError::Nuggets));
+        }
+        Effects::added_to(self.effects.as_ref(), model.with_kinds(self.kinds).map_err(invalid)?, is_named)
     }
 
     /// What it says about the rows.
@@ -111,6 +118,7 @@ impl Optimize {
             noise: self.noise.clone(),
             replicate: self.replicate.clone(),
             effects: Effects::column(self.effects.as_ref()),
+            nugget_by: self.nugget_by.clone(),
             new_replicates: false,
             centre: self.centre,
         }
@@ -172,6 +180,9 @@ pub struct Fit {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub effects: Option<Effects>,
+    /// The column whose labels have a nugget each, if the search has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nugget_by: Option<String>,
     /// For anisotropy with `lon,lat`: where `angle` is measured. Give it to evaluations of this model on other rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<[f64; 2]>)]

@@ -18,7 +18,7 @@ pub enum Precision {
     Double,
 }
 
-/// How the matrix is factored. Both keep the 1e-8 promise.
+/// How the matrix is factored. All keep the 1e-8 promise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Method {
@@ -27,6 +27,8 @@ pub enum Method {
     Cholesky,
     /// By sparse regressions in a wavelet basis. If its check fails, the whole matrix is factored after all.
     Multiscale,
+    /// One time after another, by a Kalman filter. The covariances `network` and `separable` always take it, and no other does.
+    Kalman,
 }
 
 /// How the check multiplies by the covariance matrix. Both keep the 1e-8 promise.

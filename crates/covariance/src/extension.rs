@@ -1,7 +1,7 @@
 //! Richer models that are built on the Matérn, and may be combined. See `journal/models.md`.
 
 use crate::family::matern::SMOOTHNESS;
-use crate::{Domain, Parameter, Role, Search, Transform};
+use crate::{Domain, EFFECT_VARIANCE, Parameter, Role, Search, Transform};
 
 /// One way in which a model goes beyond the isotropic Matérn. Its parameters follow the nugget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,6 +12,10 @@ pub enum Extension {
     Anisotropic,
     /// Rows have a time, with a range of its own.
     Spacetime,
+    /// The field is the product of a Matérn in space and an exponential in time.
+    Separable,
+    /// That, and a field that lasts, and a level and a drift at each site.
+    Network,
 }
 
 const NESTED: [Parameter; 3] = [
@@ -42,9 +46,35 @@ const SPACETIME: [Parameter; 1] = [Parameter {
     ..Parameter::RANGE
 }];
 
+const NETWORK: [Parameter; 4] = [
+    Parameter { description: "The lag over which the field's correlation falls to 1/e.", ..SPACETIME[0] },
+    Parameter {
+        name: "static_variance",
+        description: "The variance of a field that does not change, with the same range and smoothness.",
+        ..EFFECT_VARIANCE
+    },
+    Parameter {
+        name: "drift_variance",
+        description: "The variance of each site's own drift.",
+        ..EFFECT_VARIANCE
+    },
+    Parameter {
+        name: "drift_range",
+        description: "The lag over which a drift's correlation falls to 1/e.",
+        ..SPACETIME[0]
+    },
+];
+
 impl Extension {
     /// In the order that names and parameters follow.
-    pub const ALL: [Self; 3] = [Self::Nested, Self::Anisotropic, Self::Spacetime];
+    pub const ALL: [Self; 5] =
+        [Self::Nested, Self::Anisotropic, Self::Spacetime, Self::Separable, Self::Network];
+
+    /// Whether one model can have both.
+    pub(crate) fn goes_with(self, other: Self) -> bool {
+        let is_of_panels = |it| matches!(it, Self::Separable | Self::Network);
+        [self, other].contains(&Self::Anisotropic) || !(is_of_panels(self) || is_of_panels(other))
+    }
 
     /// What `--covariance` calls it.
     pub fn name(self) -> &'static str {
@@ -52,6 +82,8 @@ impl Extension {
             Self::Nested => "nested",
             Self::Anisotropic => "anisotropic",
             Self::Spacetime => "spacetime",
+            Self::Separable => "separable",
+            Self::Network => "network",
         }
     }
 
@@ -66,6 +98,14 @@ impl Extension {
                 "The Matérn is taken at r = sqrt((distance / range)^2 + (lag / time_range)^2), with lags from the \
                  column `time`."
             }
+            Self::Separable => {
+                "The Matérn in space is multiplied by exp(-|lag| / time_range), with lags from the column `time`. \
+                 `network` usually suits monitoring stations better."
+            }
+            Self::Network => {
+                "For stations that measure again and again: a separable field that moves, a field that lasts, and \
+                 a level and a drift at each site. Lags are from the column `time`."
+            }
         }
     }
 
@@ -74,6 +114,8 @@ impl Extension {
             Self::Nested => &NESTED,
             Self::Anisotropic => &ANISOTROPIC,
             Self::Spacetime => &SPACETIME,
+            Self::Separable => &NETWORK[..1],
+            Self::Network => &NETWORK,
         }
     }
 }

@@ -10,7 +10,9 @@ mod family;
 mod generator;
 mod mean;
 mod model;
+mod nuggets;
 mod octave;
+mod panel;
 mod parameter;
 pub mod simulate;
 mod small_factor;
@@ -24,6 +26,7 @@ pub use generator::{
 };
 pub use mean::{Design, Logs, MAX_COVARIATES, Mean, MeanError, SHOW_SPREAD, Untransformed, trust};
 pub use model::{Model, ModelError};
-pub use parameter::{Domain, Parameter, Role, Search, Transform};
+pub use panel::{Pattern, Term, TooManyStations};
+pub use parameter::{Domain, MAX_STATIONS, Parameter, Role, Search, Transform};
 pub use small_factor::SmallFactor;
 pub use transformation::{Jacobian, Marginal, NoLogarithm, Transformation, Vector};

@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::family::matern::Matern;
 use crate::{
-    Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation, transformation,
+    Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation, nuggets,
+    transformation,
 };
 
 /// The generator's tables end at a tenth of this distance, in ranges.
@@ -19,7 +20,7 @@ const USUAL_RANGE: f64 = 1e19;
 /// `variance * correlation(distance / range)`, plus `nugget` on the diagonal.
 ///
 /// The parameters have one order, which values, gradients and tables all follow: `variance`, `range`, the
-/// family's shape, `nugget`, those of any [extensions](Extension), any `effect_variance`, and that of any [`Transformation`].
+/// family's shape, `nugget`, those of any [extensions](Extension), any `effect_variance`, any further nuggets, and that of any [`Transformation`].
 /// Values are not checked until [`validate`](Self::validate).
 #[derive(Clone, Copy)]
 pub struct Model {
@@ -27,6 +28,8 @@ pub struct Model {
     /// Which of [`Extension::ALL`] it has.
     extensions: [bool; Extension::ALL.len()],
     has_effects: bool,
+    /// How many of the [further nuggets](nuggets::FURTHER) it has.
+    further_nuggets: u8,
     transformation: Option<Transformation>,
     values: [f64; Model::MOST_PARAMETERS],
 }
@@ -41,6 +44,16 @@ pub enum ModelError {
         extensions = Extension::ALL.map(Extension::name).join(", ")
     )]
     UnknownFamily(String),
+    /// It cannot have so many nuggets.
+    #[error(
+        "only the covariances `network` and `separable` take `nugget_by`, with up to {} levels; with any other, give \
+         each level's known error variance as `noise`",
+        geometry::MOST_KINDS
+    )]
+    Nuggets,
+    /// One model cannot have both.
+    #[error("the covariances `{}` and `{}` do not combine; choose one", .0.name(), .1.name())]
+    Clash(Extension, Extension),
     /// The model has no parameter of this name.
     #[error("the covariance `{}` has no parameter `{name}`; it has {}", model.name(), model.names().join(", "))]
     UnknownParameter {
@@ -74,7 +87,7 @@ pub enum ModelError {
 
 impl Model {
     /// The most parameters that a model may have. A fixed limit lets a model be copied like a number.
-    pub const MOST_PARAMETERS: usize = 16;
+    pub const MOST_PARAMETERS: usize = 20;
 
     /// The Matérn model.
     pub fn matern(variance: f64, range: f64, smoothness: f64, nugget: f64) -> Self {
@@ -90,7 +103,8 @@ impl Model {
         let mut model = Self {
             family,
             extensions,
-            has_effects: false,
+            has_effects: extensions[Extension::Network as usize],
+            further_nuggets: 0,
             transformation: None,
             values: [0.0; Model::MOST_PARAMETERS],
         };
@@ -113,7 +127,9 @@ impl Model {
             let known = Extension::ALL.iter().position(|extension| extension.name() == part);
             extensions[known.ok_or_else(|| ModelError::UnknownFamily(part.into()))?] = true;
         }
-        Ok(Self::extended(&Matern, extensions))
+        let model = Self::extended(&Matern, extensions);
+        let clash = model.extensions().tuple_combinations().find(|&(a, b)| !a.goes_with(b));
+        clash.map_or(Ok(model), |(a, b)| Err(ModelError::Clash(a, b)))
     }
 
     /// The same covariance as a model for another function of the values, with a shift of zero.
@@ -150,15 +166,51 @@ impl Model {
         self.extensions[extension as usize]
     }
 
+    /// Whether its rows have times.
+    pub fn has_time(&self) -> bool {
+        self.has(Extension::Spacetime) || self.is_of_panels()
+    }
+
+    /// Whether it is a sum of [products](Self::terms) of a covariance in space and an exponential in time.
+    pub fn is_of_panels(&self) -> bool {
+        self.has(Extension::Separable) || self.has(Extension::Network)
+    }
+
+    /// Whether it has random effects that stay out of the matrix, so that their indicators are solved for.
+    pub fn has_indicators(&self) -> bool {
+        self.has_effects && !self.is_of_panels()
+    }
+
+    /// The value of a parameter, if it has one of this name.
+    pub fn value(&self, name: &str) -> Option<f64> {
+        self.names().zip(self.values).find(|pair| pair.0 == name).map(|pair| pair.1)
+    }
+
     /// The same covariance, as a model with random effects. If it had none, their variance is zero.
     pub fn with_effects(self) -> Self {
         let wider = Self { has_effects: true, values: [0.0; Self::MOST_PARAMETERS], ..self };
         wider.with_some(self.names().zip(self.values)).expect("it has all the parameters that it had")
     }
 
+    /// The same covariance with at least so many nuggets, one for each kind of row. New ones are zero.
+    pub fn with_kinds(self, kinds: usize) -> Result<Self, ModelError> {
+        if kinds <= self.kinds() {
+            return Ok(self);
+        } else if !self.is_of_panels() || kinds > geometry::MOST_KINDS {
+            return Err(ModelError::Nuggets);
+        }
+        let wider = Self { further_nuggets: kinds as u8 - 1, values: [0.0; Self::MOST_PARAMETERS], ..self };
+        wider.with_some(self.names().zip(self.values))
+    }
+
+    /// How many nuggets it has.
+    pub fn kinds(&self) -> usize {
+        1 + usize::from(self.further_nuggets)
+    }
+
     /// The variance of its random effects, if it has those.
     pub fn effect_variance(&self) -> Option<f64> {
-        self.parameters().zip(self.values).find(|(it, _)| it.role == Role::Effect).map(|(_, value)| value)
+        self.value(EFFECT_VARIANCE.name)
     }
 
     fn extensions(&self) -> impl Iterator<Item = Extension> + Clone + use<> {
@@ -187,12 +239,12 @@ impl Model {
 
     /// How rows are to be placed, so that the fields depend only on their distance.
     pub fn metric(&self) -> Metric {
-        let value = |name| self.index(name).ok().map(|index| self.values[index]);
+        let value = |name| self.value(name);
         let reach = |field: Self| field.range() * field.family.reach(field.shape()).sqrt();
         let longest = self.fields().map(|field| field.range()).fold(0.0, f64::max);
         Metric {
             anisotropy: value("ratio").zip(value("angle")).map(|(ratio, angle)| Anisotropy { ratio, angle }),
-            speed: value("time_range").map(|lag| [self.range(), lag]),
+            speed: value("time_range").filter(|_| !self.is_of_panels()).map(|lag| [self.range(), lag]),
             // Rounded up to a power of sixteen, so that nearby models place replicates alike.
             reach: libm::scalbn(
                 1.0,
@@ -215,6 +267,7 @@ impl Model {
             .chain([&Parameter::NUGGET])
             .chain(self.extensions().flat_map(Extension::parameters))
             .chain(self.has_effects.then_some(&EFFECT_VARIANCE))
+            .chain(&nuggets::FURTHER[..self.further_nuggets.into()])
             .chain(self.transformation.into_iter().flat_map(Transformation::parameters))
     }
 
@@ -296,7 +349,8 @@ impl Model {
         Ok(self)
     }
 
-    /// A valid model of the same family, from a value for every parameter. It has random effects if their variance is given.
+    /// A valid model of the same family, from a value for every parameter. It has random effects if their variance is given,
+    /// and as many nuggets as are.
     pub fn with_all<'a>(
         mut self,
         given: impl IntoIterator<Item = (&'a str, f64)>,
@@ -305,6 +359,7 @@ impl Model {
         if given.iter().any(|pair| pair.0 == EFFECT_VARIANCE.name) {
             self = self.with_effects();
         }
+        self = self.with_kinds(Self::nuggets_among(given.iter().map(|pair| pair.0)))?;
         let model = self.with_some(given.iter().copied())?;
         match self.names().find(|&name| given.iter().all(|pair| pair.0 != name)) {
             Some(name) => Err(ModelError::Missing { name, model: Box::new(self) }),
@@ -353,7 +408,7 @@ impl Model {
 impl PartialEq for Model {
     fn eq(&self, other: &Self) -> bool {
         (self.family.name(), self.extensions) == (other.family.name(), other.extensions)
-            && self.has_effects == other.has_effects
+            && (self.has_effects, self.further_nuggets) == (other.has_effects, other.further_nuggets)
             && self.transformation == other.transformation
             && self.values() == other.values()
     }

@@ -3,6 +3,9 @@
 use std::fmt::{self, Display};
 use std::ops::{Bound, RangeBounds};
 
+/// The most [stations](geometry::Panel::stations) that a panel may have. A time costs their cube.
+pub const MAX_STATIONS: usize = 1_000;
+
 /// One named number of a model.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Parameter {
@@ -42,7 +45,7 @@ pub enum Role {
     Angle(Search),
     /// A scale of time, in the units of the times.
     TimeRange,
-    /// The variance of random effects, in the squared units of the values.
+    /// The variance of random effects, or of another term that may be zero, in the squared units of the values.
     Effect,
     /// What is added to the values before they are [transformed](crate::Transformation). The covariance does not depend on it.
     Shift,

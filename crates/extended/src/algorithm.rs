@@ -66,12 +66,8 @@ impl Algorithm for InDoubleDouble {
         "the whole matrix is being factored in double-double"
     }
 
-    fn factor(
-        &self,
-        job: &Job,
-        Ingredients { problem, setup, new_sites, .. }: Ingredients,
-    ) -> Arc<dyn Factor> {
-        Arc::new(Extended::new(problem, setup, tiling(job), new_sites.cloned()))
+    fn factor(&self, job: &Job, Ingredients { problem, setup, targets, .. }: Ingredients) -> Arc<dyn Factor> {
+        Arc::new(Extended::new(problem, setup, tiling(job), targets.map(|it| it.sites.clone())))
     }
 
     fn fallback(&self, _: f64, _: Option<&Checked>) -> Option<(Method, Budget)> {

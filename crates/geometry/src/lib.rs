@@ -14,7 +14,10 @@ pub mod stored;
 pub use dataset::{Census, Checked, Dataset};
 pub use input::{CellProblem, Columns, DataError, MAX_ROWS, Source, Table, Typing, header};
 pub use interrupt::{checkpoint, interruptible};
-pub use marks::{Anisotropy, Centre, MarkedSites, Marks, Metric, Numbering, TIME};
+pub use marks::{
+    Anisotropy, Centre, MOST_KINDS, MarkedSites, Marks, Metric, Moment, Numbering, Panel, Station, TIME,
+    Visit, compare_kinds,
+};
 pub use order::{
     Cells, Half, Hierarchy, Level, Preferred, Rotations, SIBLINGS, TileLevels, curve_order, halving_order,
     tile_order,

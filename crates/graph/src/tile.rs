@@ -92,6 +92,8 @@ classes! {
     ExtendedCheck [] "check" "the check in double-double";
     ExtendedKriged [batch] "krige" "batch {batch} of the predictions in double-double";
 
+    Filter [] "panel" "the Kalman filter and its check";
+
     Inverse [i, j] "gradient" "tile ({i}, {j}) of the inverse factor";
     Drawn [t] "gradient" "block {t} of the drawn fields";
     InverseTrace [row, column] "gradient" "the traces over group ({row}, {column}) of the inverse";

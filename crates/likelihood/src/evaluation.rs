@@ -9,11 +9,11 @@ use geometry::Sites;
 use graph::totals::Judge;
 use graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use method::{Factor, Gang, Ingredients, Predicts};
-use problem::Problem;
 use problem::request::{Places, Product};
 use problem::setup::Setup;
+use problem::{Problem, Targets};
 use queries::map::Mapping;
-use queries::{Coefficients, Gradient, Kriging, Targets};
+use queries::{Answers, Coefficients, Gradient, Kriging, Prediction};
 use tile::{Intact, Sealed};
 use tiled::Tiling;
 
@@ -57,7 +57,7 @@ impl Evaluation {
             .request
             .predict
             .as_ref()
-            .map(|new| Targets::new(problem.dataset(), &setup.design, new, attempt.request.draws));
+            .map(|new| Targets::new(problem.dataset(), &setup.design, new, &attempt.request));
         let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
         let targets = targets.map(Arc::new);
         if let Some((regions, sites)) = attempt.request.regions.as_ref().zip(attempt.request.predict.as_ref())
@@ -68,9 +68,10 @@ impl Evaluation {
         let budget =
             budget::choose(problem, &mut setup, &attempt, &job).map_err(|why| in_rows(why, &setup))?;
         let setup = Arc::new(setup);
-        let new_sites = targets.as_ref().map(|targets| &targets.sites);
-        let factor =
-            algorithm.factor(&job, Ingredients { problem, setup: setup.clone(), budget, gang, new_sites });
+        let factor = algorithm.factor(
+            &job,
+            Ingredients { problem, setup: setup.clone(), budget, gang, targets: targets.clone() },
+        );
         let is_last =
             algorithm.runs_in_all_double() && budget == 0.0 && attempt.last_resort(job.sites).is_none();
         let spares_loglik = is_last && attempt.request.targets(1) > 0 && attempt.request.gradient.is_empty();
@@ -106,7 +107,7 @@ impl Evaluation {
             targets: targets.clone(),
             mapping: mapping.clone(),
         });
-        let targets = targets.filter(|_| mapping.is_none());
+        let targets = targets.filter(|_| mapping.is_none() && !attempt.answers_itself());
         let kriging = targets.clone().filter(|_| algorithm.predicts() == Predicts::BySweeps).map(|targets| {
             Kriging { setup: setup.clone(), order: factor.order().clone(), tiling: factor.tiling(), targets }
         });
@@ -137,6 +138,9 @@ impl Evaluation {
             let solutions = self.factor.add_solutions(&mut graph);
             mapping.add_to(&mut graph, self.factor.order(), solutions);
         }
+        if self.has_answers() {
+            self.factor.add_answers(&mut graph, self.setting.clone());
+        }
         ending::add_to(
             &mut graph,
             nodes,
@@ -145,6 +149,12 @@ impl Evaluation {
             self.trusted.clone(),
         );
         Arc::new(graph)
+    }
+
+    /// Whether it has any query, and its method works that out.
+    fn has_answers(&self) -> bool {
+        let request = &self.attempt.request;
+        self.attempt.answers_itself() && (request.targets(1) > 0 || !request.gradient.is_empty())
     }
 
     /// Of the matrix that is factored by tiles.
@@ -229,28 +239,35 @@ impl Evaluation {
             let checked = Checked::new(sums, &self.setting);
             Gradient::new(setup, self.factor.order(), &checked, sums, request.restricted)
         };
-        if !checked.suffices(&self.setting) {
+        if !checked.suffices(&self.setting) && self.attempt.answers_itself() {
+            return self.failed(spent).inaccurate(&checked);
+        } else if !checked.suffices(&self.setting) {
             return self.failed(spent).inaccurate_with(&checked.outlook(sums, &self.setting), gradient);
         } else if !checked.agrees_with_the_first(sums, &self.setting) {
             return self.failed(spent).stopped(Failure::Damaged);
         }
+        let answers = self.has_answers().then(|| ending.map.as_ref().and_then(Answers::of_tile));
+        let (answered_gradient, answered) = match answers {
+            Some(None) => return self.failed(spent).stopped(Failure::Damaged),
+            answers => answers.flatten().map(|it| (it.gradient, it.prediction)).unzip(),
+        };
         // One better factor does what any can. What the probes find after that is rounding.
         let was_improved = self.attempt.retries.iter().any(|retry| retry.reason == Reason::Unpredictable);
         let may_improve = self.budget > 0.0 && !was_improved;
-        let prediction = match self.targets.as_ref().map(|it| it.predict(setup, &checked, sums, may_improve))
-        {
-            Some((_, excess)) if excess > 1.0 => {
-                return self.failed(spent).unpredictable(&checked, excess);
-            }
-            predicted => predicted.map(|(prediction, _)| prediction),
-        };
+        let prediction =
+            match self.targets.as_ref().map(|it| Prediction::swept(it, setup, &checked, sums, may_improve)) {
+                Some((_, excess)) if excess > 1.0 => {
+                    return self.failed(spent).unpredictable(&checked, excess);
+                }
+                predicted => predicted.map(|(prediction, _)| prediction),
+            };
         let prediction = match self
             .mapping
             .as_ref()
             .map(|mapping| mapping.prediction(ending.map.as_ref()?.carried(), &checked))
         {
             Some(None) => return Verdict::Refused(Refusal::Unpredictable),
-            mapped => mapped.flatten().or(prediction),
+            mapped => mapped.flatten().or(prediction).or(answered.flatten()),
         };
         let placed = &self.trusted.sources.last().expect("it has the rows").dataset;
         let prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
@@ -276,7 +293,7 @@ impl Evaluation {
                 "a coefficient overflows; rescale the covariates".into(),
             ));
         }
-        let gradient = self.attempt.borrowed_gradient.clone().unwrap_or_else(gradient);
+        let gradient = self.attempt.borrowed_gradient.clone().or(answered_gradient).unwrap_or_else(gradient);
         if !gradient.is_finite() {
             return Verdict::Refused(Refusal::Input("the gradient overflows; rescale the data".into()));
         }

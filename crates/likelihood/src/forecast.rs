@@ -194,6 +194,9 @@ impl<'a> Forecast<'a> {
             return cost;
         }
         let cost = algorithm.with_gradient(&job, &workload, cost);
+        if self.attempt.answers_itself() {
+            return cost;
+        }
         // The information comes last, when a node's open tiles and workspace are free.
         let last = information_bytes(self.n, self.attempt.terms(), vectors, request.gradient.len());
         Cost { bytes_per_node: cost.bytes_per_node.max(last), ..cost }

@@ -4,13 +4,15 @@ use method::Algorithm;
 use problem::request::Method;
 
 /// A request that names no method begins with the first of these that [asks for it](Algorithm::is_first_choice).
-pub(crate) const ALL: [Method; 3] = [Method::Multiscale, Method::Cholesky, Method::DoubleDouble];
+pub(crate) const ALL: [Method; 4] =
+    [Method::Multiscale, Method::Cholesky, Method::DoubleDouble, Method::Kalman];
 
 pub(crate) fn algorithm(method: Method) -> &'static dyn Algorithm {
     match method {
         Method::Cholesky => &whole::ByTiles,
         Method::Multiscale => &multiscale::ByWavelets,
         Method::DoubleDouble => &extended::InDoubleDouble,
+        Method::Kalman => &kalman::ByFilter,
     }
 }
 
@@ -42,10 +44,9 @@ mod tests {
         let machine = Machine { threads: 4, flops: 3e10, network: 1e9 };
         for (method, nodes) in itertools::iproduct!(ALL, [1, 7]) {
             let [few, many] = [2_000, 8_000].map(|sites| {
-                let attempt = Attempt::first(
-                    Request { method: Some(method), ..Request::at(Case::Medium.model()) },
-                    sites,
-                );
+                let network = covariance::Model::named("network").unwrap();
+                let model = if algorithm(method).takes_panels() { network } else { Case::Medium.model() };
+                let attempt = Attempt::first(Request { method: Some(method), ..Request::at(model) }, sites);
                 assert_eq!(attempt.method(), method);
                 assert!(
                     (1..=nodes).contains(&algorithm(method).layout(&attempt.job(sites, nodes)).busy_nodes)

@@ -8,9 +8,8 @@ use std::sync::Arc;
 
 use check::Setting;
 use method::Factor;
-use problem::Source;
 use problem::setup::Setup;
-use queries::Targets;
+use problem::{Source, Targets};
 use queries::map::Mapping;
 use tile::{Intact, Sealed};
 

@@ -205,6 +205,25 @@ fn nor_do_they_change_the_gradient() {
     all_survive(seeds("0..18"), &subjects);
 }
 
+#[test]
+fn nor_do_they_change_a_panel_with_its_gradient_or_its_predictions() {
+    let panel = || {
+        let place = |[x, y]: [f64; 2]| {
+            format!("{},{},{}", (3.0 * x).round(), (3.0 * y).round(), (x * 1e4).round() % 20.0)
+        };
+        reshaped(Case::Medium.model(), 300, place, "x,y,time")
+    };
+    let values = [1.0, 2.0, 0.7, 0.2, 2.0, 0.1, 0.2, 9.0, 0.1];
+    let plain = Request::at(covariance::Model::named("network").unwrap().with_values(&values));
+    let requests = [
+        Request { gradient: (0..values.len()).collect(), ..plain.clone() },
+        Request { places: likelihood::Places::SitesLeftOut, ..plain },
+    ];
+    let subjects = requests
+        .map(|request| -> Subject { (panel(), Box::new(move |_| Attempt::first(request.clone(), 300))) });
+    all_survive(seeds("0..60"), &subjects);
+}
+
 /// As [`survives`], while idle nodes borrow tiles. Returns whether any was made by a borrower.
 fn survives_loans(seed: u64, draw: Draw, subjects: &[Subject]) -> Result<bool, String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);

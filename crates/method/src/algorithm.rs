@@ -19,6 +19,11 @@ use super::workload::{Difficulty, Workload};
 pub trait Algorithm: Sync {
     // What it can do.
 
+    /// Whether it takes the [models of panels](covariance::Model::is_of_panels). If it does, it takes no other.
+    fn takes_panels(&self) -> bool {
+        false
+    }
+
     /// Whether it can answer this request on so many `sites`.
     fn accepts(&self, _request: &Request, _sites: usize) -> bool {
         true
@@ -113,7 +118,7 @@ pub enum CheckOrder {
     Second,
 }
 
-/// How a method predicts at a few listed sites. Draws, and sites that are stored or left out, always take a map's regressions.
+/// How a method predicts at a few listed sites. Draws, and sites that are stored or left out, otherwise take a map's regressions.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Predicts {
     /// By those regressions too, whose variances are never too small.
@@ -122,6 +127,8 @@ pub enum Predicts {
     BySweeps,
     /// By task classes that its factor adds.
     ByItself,
+    /// Likewise, and so too everywhere else, with draws, and with the gradient: see [`Factor::add_answers`].
+    WithEveryQuery,
 }
 
 /// What admission must know of how a job is dealt over its gang.

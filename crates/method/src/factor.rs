@@ -7,7 +7,7 @@ use graph::{LikelihoodGraph, Tile};
 use operator::Solution;
 use problem::Ordered;
 use problem::predictors::Predictors;
-use tile::Intact;
+use tile::{Intact, Sealed};
 use tiled::Tiling;
 
 /// A factor of the covariance matrix, with the check that vouches for it. Queries are built on one.
@@ -18,6 +18,9 @@ pub trait Factor: Send + Sync {
 
     /// After that, adds what else it takes to have `X` and `Sigma X` on all sites, and lists their tiles.
     fn add_solutions(&self, graph: &mut LikelihoodGraph) -> Vec<Solution>;
+
+    /// Or, if it [answers every query](crate::Predicts::WithEveryQuery), adds the `Map` tile that has those answers.
+    fn add_answers(&self, _graph: &mut LikelihoodGraph, _setting: Arc<Sealed<Setting>>) {}
 
     /// Fills in what the check must know of this method: how its sums round, and what it can measure again.
     fn complete(&self, setting: Setting) -> Setting;

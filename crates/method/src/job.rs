@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use check::Probes;
-use geometry::Sites;
-use problem::Problem;
+use geometry::{Census, Panel};
 use problem::request::Request;
 use problem::setup::Setup;
+use problem::{Problem, Targets};
 use serde::{Deserialize, Serialize};
 
 /// One attempt on a gang of some width, as its method sees it. It has no data, so admission can price it.
@@ -16,6 +16,8 @@ pub struct Job<'a> {
     pub request: &'a Request,
     /// The order of the matrix: the rows, or their stations.
     pub sites: usize,
+    /// Only a method for panels goes by this.
+    pub panel: PanelSize,
     /// The width of the gang.
     pub nodes: usize,
     /// Where its error budget comes from.
@@ -32,6 +34,37 @@ pub struct Job<'a> {
     pub overrides: Overrides,
 }
 
+/// How large some rows are as a [`Panel`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PanelSize {
+    /// How many stations it has.
+    pub stations: usize,
+    /// And how many visits.
+    pub visits: usize,
+    /// The most rows at one site.
+    pub longest: usize,
+}
+
+impl PanelSize {
+    /// If at most a third of it were gaps.
+    pub fn guess(Census { rows, repeats, .. }: Census) -> Self {
+        let stations = (rows - repeats).clamp(1, covariance::MAX_STATIONS);
+        let visits = (3 * rows).div_ceil(2 * stations).min(rows);
+        Self { stations, visits, longest: visits }
+    }
+
+    /// Whether a forecast for this size will do for an `other`.
+    pub fn covers(self, other: Self) -> bool {
+        self.stations == other.stations && self.visits >= other.visits && self.longest >= other.longest
+    }
+
+    /// By counting.
+    pub fn of(panel: &Panel) -> Self {
+        let longest = panel.by_site().iter().map(Vec::len).max().unwrap_or(0);
+        Self { stations: panel.stations.len(), visits: panel.visits.len(), longest }
+    }
+}
+
 /// What a node has ready when it builds a job's factor.
 pub struct Ingredients<'a> {
     /// With its rows merged and placed for the model.
@@ -43,7 +76,7 @@ pub struct Ingredients<'a> {
     /// The nodes that run it.
     pub gang: Gang<'a>,
     /// Where to predict, if anywhere.
-    pub new_sites: Option<&'a Sites>,
+    pub targets: Option<Arc<Targets>>,
 }
 
 /// What the graph needs to know about its nodes.

@@ -19,7 +19,7 @@ pub use self::detail::fourth_difference;
 pub use self::extent::Extent;
 pub use self::factor::Factor;
 pub use self::job::Gang;
-pub use self::job::{Budget, Ingredients, Job, Overrides};
+pub use self::job::{Budget, Ingredients, Job, Overrides, PanelSize};
 pub use self::pace::Pace;
 pub use self::pilot::{Pilot, Samples, Singular};
 pub use self::workload::Difficulty;

@@ -225,7 +225,8 @@ pub fn submission(
     let (restricted, mean) = (mean.as_ref().is_some_and(|mean| mean.reml), Mean::model(mean.as_ref()));
     mean.validate(n).map_err(api::invalid)?;
     let mut marks = request.marks();
-    marks.checks_labels = census.checks_labels && (marks.replicate.is_some() || marks.effects.is_some());
+    marks.checks_labels = census.checks_labels
+        && (marks.replicate.is_some() || marks.effects.is_some() || marks.nugget_by.is_some());
     let regions = request.regions.clone().map(Regions::from);
     let predict =
         predict.map(|columns| check_new_sites(columns, &mean, &marks, regions.as_ref())).transpose()?;
@@ -362,6 +363,9 @@ fn summaries(request: &NewEvaluation, model: &Model, predicts: bool) -> Result<S
         }
         _ if is_left_out && interval == Some(api::IntervalOf::Field) => {
             Some("`leave_one_out` predicts measurements, so its `interval` must be `measurement`")
+        }
+        _ if !is_left_out && model.kinds() > 1 && interval == Some(api::IntervalOf::Measurement) => {
+            Some("with several nuggets a new measurement has no one interval; ask for that of the `field`")
         }
         Some(_) if interval.is_none() => Some("`level` is that of an `interval`; give one, or drop it"),
         Some(level) if !(0.0 < level && level < 1.0) => Some("`level` must lie between 0 and 1, like 0.95"),

@@ -95,6 +95,16 @@ impl Hypothesis {
                     lost = lost.iter().join(", ")
                 )));
             }
+            let own_range =
+                model.terms().into_iter().find(|term| term.variance == index).and_then(|term| term.range);
+            if let Some(range) =
+                own_range.and_then(|it| model.names().nth(it)).filter(|it| value == 0.0 && !is_fixed(it))
+            {
+                return Err(invalid(format!(
+                    "there is no p-value for {name}=0, as a term without variance has no {range}, and the likelihood \
+                     ratio is then not chi-squared; fix {range} at a value chosen before seeing the data"
+                )));
+            }
             held.push((name, if is_zero_variance { least_variance } else { value }));
         }
         let held = Optimize { fixed: held.into_iter().collect(), ..options.clone() };
@@ -221,6 +231,9 @@ impl Hypothesis {
                 Role::Variance if value <= self.least_variance => {
                     (edges, null.is_conservative) = (edges + 1, true)
                 }
+                Role::Effect if is_on_bound && model.index("static_variance") == Ok(index) => {
+                    (edges, null.is_conservative) = (edges + 1, true)
+                }
                 Role::Ratio(_) if isotropy.is_some() => {}
                 Role::Nugget | Role::Effect | Role::Shape(_) | Role::Ratio(_) => {
                     edges += usize::from(is_on_bound)
@@ -271,6 +284,8 @@ pub fn describing(model: &Model, index: usize) -> impl Iterator<Item = &'static 
     let others =
         model.parameters().enumerate().filter(move |&(other, _)| other != index && is_of_field(other));
     others
-        .filter(|(_, it)| !matches!(it.role, Role::Nugget | Role::Effect | Role::Shift))
+        .filter(|(_, it)| {
+            !matches!(it.role, Role::Nugget | Role::Effect | Role::Shift) && it.name != "drift_range"
+        })
         .map(|(_, it)| it.name)
 }

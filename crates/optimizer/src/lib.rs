@@ -6,6 +6,7 @@
 //! | `components`  | the starts and the bounds that each part of a richer model states          |
 //! | `shift`       | the start, the bounds and the axis of the shift of a model of logarithms   |
 //! | `start`       | the warm start: a survey of the peaks, on Vecchia's approximation          |
+//! | `panel_start` | the same for a model of panels, on a sample of its stations and times      |
 //! | `peaks`       | the exact climbs to those that may be the highest                          |
 //! | `scoring`     | Fisher scoring, with steps from a `quadratic` model                        |
 //! | `correction`  | the true curvature for those steps, as the warm start has measured it      |
@@ -28,6 +29,7 @@ mod ending;
 mod hypothesis;
 mod intervals;
 mod newton;
+mod panel_start;
 mod peaks;
 mod quadratic;
 mod scales;
@@ -44,7 +46,7 @@ mod value;
 use std::collections::VecDeque;
 
 use api::{Code, Error, Inference, Information, Optimize, Parameters, invalid};
-use covariance::{Design, Extension, MAX_LEVELS, MeanError, Model};
+use covariance::{Design, MAX_LEVELS, MeanError, Model};
 use geometry::MarkedSites;
 use serde::{Deserialize, Serialize};
 
@@ -212,9 +214,12 @@ impl Search {
         }
         let marked = marked(dataset, options)?;
         let unbounded = unbounded(dataset, options);
-        let (options, lacks_effects) = &components::effects::decided(options, &marked)?;
+        let (options, lacks_effects) =
+            &components::effects::decided(&Optimize { kinds: marked.kinds(), ..options.clone() }, &marked)?;
         let levels = options.model()?.effect_variance().map_or(0, |_| marked.levels().count);
-        if levels > MAX_LEVELS {
+        if options.model()?.is_of_panels() {
+            components::panel::check(&marked)?;
+        } else if levels > MAX_LEVELS {
             return Err(invalid(MeanError::TooManyLevels(levels)));
         }
         let (design, shifts) = shift::design(dataset, options)?;
@@ -409,6 +414,6 @@ impl Search {
 
 /// The dataset's sites, with the further columns that a search with these options reads.
 fn marked(dataset: &geometry::Dataset, options: &Optimize) -> Result<MarkedSites, Error> {
-    let has_time = options.model()?.has(Extension::Spacetime);
+    let has_time = options.model()?.has_time();
     MarkedSites::read(dataset, &options.marks(), has_time).map_err(invalid)
 }

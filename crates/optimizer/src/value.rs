@@ -1,7 +1,8 @@
 //! What an evaluation tells a search, and what follows from it for every multiple of the covariance matrix.
 
 use api::{Estimates, Mean, Optimize};
-use covariance::{EFFECT_VARIANCE, Model, SmallFactor};
+use covariance::{Model, Parameter, Role, SmallFactor};
+use itertools::Itertools;
 use likelihood::Gradient;
 
 /// What is promised of every log-likelihood that is reported, relative to its size.
@@ -52,7 +53,13 @@ impl Scale {
     pub fn new(options: &Optimize, sites: usize) -> Self {
         let terms = Mean::model(options.mean.as_ref().filter(|mean| mean.reml)).terms();
         let fixed = |name| Some((name, options.fixed.get(name).filter(|&value| value > 0.0)?));
-        let anchor = ["variance", "variance2", "nugget", EFFECT_VARIANCE.name].into_iter().find_map(fixed);
+        let is_variance = |it: &&Parameter| matches!(it.role, Role::Variance | Role::Nugget | Role::Effect);
+        // A field's variance comes before the nugget.
+        let by_role = |model: Model| {
+            model.parameters().filter(is_variance).sorted_by_key(|it| it.role != Role::Variance)
+        };
+        let variances = options.model().map(by_role);
+        let anchor = variances.into_iter().flatten().find_map(|it| fixed(it.name));
         let (is_rigid, is_restricted) = (options.noise.is_some(), terms > 0);
         Self { observations: sites as f64 - terms as f64, anchor, is_rigid, is_restricted }
     }

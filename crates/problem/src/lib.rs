@@ -10,6 +10,7 @@
 //! | [`transformed`] | its data for a model of logarithms                                  |
 //! | [`predictors`]  | the regressions' predictors, as a fit keeps them between its points |
 //! | [`setup`]       | one attempt's scaled matrix, data and probes, and its [`aims`]      |
+//! | `targets`       | the new sites of a prediction                                       |
 
 pub mod aims;
 pub mod landmarks;
@@ -20,6 +21,8 @@ pub mod request;
 pub mod setup;
 pub mod stations;
 pub mod summaries;
+mod targets;
 pub mod transformed;
 
 pub use self::problem::{Cached, Curve, Ordered, Problem, Source, Stored};
+pub use self::targets::Targets;

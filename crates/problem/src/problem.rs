@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use covariance::{Design, Extension, Mean, MeanError, Model};
+use covariance::{Design, Mean, MeanError, Model};
 use farfield::Frame;
 use geometry::stored::Fetched;
-use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Numbering, Paged, Rotations, Sites};
-use tile::Intact;
+use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Numbering, Paged, Panel, Rotations, Sites};
+use tile::{Intact, Sealed};
 
 use crate::stations::Stations;
 
@@ -77,6 +77,12 @@ pub trait Cached: Any + Send + Sync {
 impl Cached for Rotations {
     fn heap_bytes(&self) -> usize {
         self.mixing.as_deref().map_or(0, size_of_val)
+    }
+}
+
+impl Cached for Sealed<Panel> {
+    fn heap_bytes(&self) -> usize {
+        Panel::heap_bytes(self)
     }
 }
 
@@ -233,7 +239,7 @@ impl Problem {
     /// The [placed](Self::placed) problem of the rows' stations. Nothing if few rows repeat, or if the model gives two
     /// rows of a station no noise.
     pub fn merged(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
-        let has_time = model.has(Extension::Spacetime);
+        let has_time = model.has_time();
         let find = || {
             // A dataset with many repeats is never stored.
             if self.is_stored()
@@ -264,7 +270,7 @@ impl Problem {
     /// The problem in which this model depends on distance alone, and whose sites carry any known noise. Nothing if
     /// that is this one.
     pub fn placed(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
-        let read = || MarkedSites::read(self.dataset(), marks, model.has(Extension::Spacetime)).map(Arc::new);
+        let read = || MarkedSites::read(self.dataset(), marks, model.has_time()).map(Arc::new);
         self.placed_from(model, marks, read)
     }
 
@@ -274,16 +280,16 @@ impl Problem {
         marks: &Marks,
         read: impl FnOnce() -> Result<Arc<MarkedSites>, DataError>,
     ) -> Result<Option<Arc<Self>>, DataError> {
-        let (metric, has_time) = (model.metric(), model.has(Extension::Spacetime));
+        let (metric, has_time) = (model.metric(), model.has_time());
         let uses_reach = marks.replicate.is_some() || !metric.is_euclidean();
         let metric = if uses_reach { metric } else { Metric { reach: 0.0, ..metric } };
         // Only by a pole can sites as they are given be nearer than a model resolves.
         let is_resolved = metric.resolution == 0.0 || !self.dataset().is_geographic();
-        if metric.is_euclidean() && *marks == Marks::default() && is_resolved {
+        if metric.is_euclidean() && *marks == Marks::default() && is_resolved && !has_time {
             return Ok(None);
         }
         let mut kept = lock(&self.placements);
-        let alike = || kept.iter().filter(|it| it.marks == *marks && it.metric.speed.is_some() == has_time);
+        let alike = || kept.iter().filter(|it| it.marks == *marks && it.marked.times().is_some() == has_time);
         if let Some(placement) = alike().find(|it| it.metric == metric) {
             return Ok(Some(placement.problem.clone()));
         }
@@ -296,6 +302,11 @@ impl Problem {
         kept.push_front(Placement { marks: marks.clone(), metric, marked, problem: problem.clone() });
         kept.truncate(PLACEMENTS);
         Ok(Some(problem))
+    }
+
+    /// The rows of a [placed](Self::placed) problem as a panel.
+    pub fn panel(&self) -> Arc<Sealed<Panel>> {
+        self.cached(|_| true, || Panel::of(&self.dataset().marked()).into())
     }
 
     /// The values and the basis of this mean. The last design is kept.

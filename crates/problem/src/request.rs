@@ -28,6 +28,8 @@ pub enum Method {
     Multiscale,
     /// As a whole, in double-double. It is the last resort for a small matrix.
     DoubleDouble,
+    /// One time after another, by a Kalman filter. It takes the models of panels, and no other method does.
+    Kalman,
 }
 
 /// How the check multiplies by the covariance matrix.
@@ -158,7 +160,7 @@ impl Request {
 
     /// The columns that new sites must have, to go with this dataset.
     pub fn columns_of_new_sites(&self, dataset: &Dataset) -> Vec<String> {
-        let time = self.model.has(Extension::Spacetime).then(|| TIME.into());
+        let time = self.model.has_time().then(|| TIME.into());
         let beside = time.into_iter().chain(self.marks.replicate.clone()).collect();
         [
             dataset.axes(),

@@ -94,12 +94,11 @@ impl Setup {
             None => Covariance::scaled(&model, factor),
         };
         let NoiseLevels { least, usual } = covariance(&merged, 1.0).noise_levels(sites);
+        let sill = model.total_variance()
+            + model.nuggets()[1..].iter().map(|&it| model.values()[it]).fold(0.0, f64::max);
         let diagonal = match sites.has_own_noise() {
-            false => model.sill() + usual,
-            true => {
-                (model.sill() + usual.max(HIDDEN_NOISE * model.sill()))
-                    * (1.0 + 4.0 / f64::from(1 << SCALE_BITS))
-            }
+            false => sill + usual,
+            true => (sill + usual.max(HIDDEN_NOISE * sill)) * (1.0 + 4.0 / f64::from(1 << SCALE_BITS)),
         };
         let exponent = (diagonal.log2() / 2.0).round().clamp(-511.0, 511.0) as i32;
         let scale = 2_f64.powi(-exponent);
@@ -243,16 +242,17 @@ impl Setup {
 
     /// Nothing if the sites have no noise of their own, or if the data's vectors are exact.
     pub fn data_rounding(&self, order: &Ordered) -> Option<DataRounding> {
+        self.data_rounding_with(order, |site| self.covariance.noise(&order.sites, site).hi)
+    }
+
+    /// The same, if each site has this `noise`.
+    pub fn data_rounding_with(&self, order: &Ordered, noise: impl Fn(usize) -> f64) -> Option<DataRounding> {
         if self.merged.is_some() || !order.sites.has_own_noise() || self.design.is_exact() {
             return self.merged.as_ref().map(Merged::rounding);
         }
         let mut rounding = DataRounding::new(self.data_vectors(), self.diagonal);
         for (vector, site) in itertools::iproduct!(0..self.data_vectors(), 0..order.rows.len()) {
-            rounding.add(
-                vector,
-                self.size(order, vector, site),
-                self.covariance.noise(&order.sites, site).hi,
-            );
+            rounding.add(vector, self.size(order, vector, site), noise(site));
         }
         Some(rounding)
     }

@@ -14,14 +14,12 @@ use std::sync::Arc;
 use check::{Kriged, PROBES, Sums};
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs};
 use graph::{Class, Failure, Held, LikelihoodGraph, Seal, Stage, Summary, Tile};
-use problem::Ordered;
 use problem::setup::Setup;
+use problem::{Ordered, Targets};
 use ptg::{Form, Home};
 use tile::{Cast, Dense, Original, Precision};
 use tiled::probing::with_probes;
 use tiled::{Sweep, Tiling, sweep};
-
-use super::prediction::Targets;
 
 /// New sites that go through a sweep together.
 const BATCH: usize = 128;

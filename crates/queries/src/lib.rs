@@ -1,5 +1,6 @@
 //! What is read off a checked factor besides the log-likelihood, in the units of the data.
 
+mod answers;
 mod coefficients;
 mod deviations;
 mod effects;
@@ -14,10 +15,11 @@ mod shift;
 mod summaries;
 mod weights;
 
+pub use self::answers::Answers;
 pub use self::coefficients::Coefficients;
 pub use self::gradient::Gradient;
 pub use self::kriging::Kriging;
-pub use self::prediction::Targets;
+pub use self::loose::unresolved;
 pub use self::prediction::{MAX_NEW_SITES, Prediction};
 pub use self::regions::AtSites;
 pub use self::shift::ShiftSums;

@@ -15,7 +15,7 @@ pub(crate) fn allowed_error(variance: f64, sill: f64) -> f64 {
 
 /// The warning about rows that were left out, and whose `variances` are given as infinite though the exact ones are not.
 /// Without the whole `design` they cannot be told from those that are truly infinite, so it is about all.
-pub(super) fn unresolved(design: Option<&Design>, variances: &[f64]) -> Option<String> {
+pub fn unresolved(design: Option<&Design>, variances: &[f64]) -> Option<String> {
     let infinite = variances.iter().positions(|variance| variance.is_infinite()).collect_vec();
     let (count, doubt) = match design {
         _ if infinite.is_empty() => return None,

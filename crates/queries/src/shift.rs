@@ -41,7 +41,7 @@ pub struct ShiftSums {
 impl ShiftSums {
     /// Nothing unless the gradient is by a shift. `forms` has each parameter's `X'DX`, on a matrix of so many `sites`, and
     /// REML has `removed` so many terms.
-    pub(super) fn of(
+    pub fn of(
         setup: &Setup,
         checked: &Checked,
         forms: &[Vec<f64>],
@@ -95,7 +95,7 @@ impl ShiftSums {
     }
 
     /// A bound on the error of the derivative.
-    pub(super) fn error(&self, setup: &Setup, checked: &Checked) -> f64 {
+    pub fn error(&self, setup: &Setup, checked: &Checked) -> f64 {
         let of_sum = 4.0 * f64::EPSILON * (self.jacobian.slopes.hi + self.products[1].abs());
         (checked.error_of_slopes().unwrap_or(f64::INFINITY) / setup.unit() + of_sum) / self.gap
     }

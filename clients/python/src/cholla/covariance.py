@@ -62,7 +62,7 @@ class Covariance:
     with_effects: "Covariance | None" = None
 
     def __init__(self, json: Any) -> None:
-        if json.get("with_effects"):
+        if json.get("with_effects") not in (None, json["parameters"]):
             self.with_effects = Covariance(json | {"parameters": json["with_effects"], "with_effects": None})
         self.name: str = json["name"]
         self.description: str = json["description"]

@@ -83,6 +83,8 @@ class Fit:
         lines = [f"{name} model of {self.model.n:,} sites, fitted by {'REML' if self.model.reml else 'ML'}"]
         lines += [f"({self.model.dropped:,} rows were dropped for missing values)"] * bool(self.model.dropped)
         lines += ["The covariance and the mean are those of log(value + shift)."] * bool(self.model.transform)
+        levels = ", ".join(map(repr, self.model.nugget_levels))
+        lines += [f"The nuggets are those of the levels {levels}, in turn."] * bool(levels)
         for title, table in tables.items():
             lines += ["", title, table.to_string(float_format="{:.5g}".format, na_rep="-")]
         outcome = "converged" if self.converged else "NOT converged"

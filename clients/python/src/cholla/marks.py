@@ -9,14 +9,18 @@ from .cells import Use, numbered
 from .errors import InvalidInput
 from .table import numeric
 
+# The covariances whose rows have times.
+IN_TIME = ("network", "separable", "spacetime")
 # The cluster's names for the columns.
-SENT = {"time": "time", "replicate": "(replicate)", "effects": "(effects)", "noise": "(noise)"}
-USES = {"time": Use.TIME, "replicate": Use.REPLICATE, "effects": Use.REPLICATE, "noise": Use.NOISE}
+SENT = {"time": "time", "replicate": "(replicate)", "effects": "(effects)", "noise": "(noise)", "nugget_by": "(nugget_by)"}
+USES = {"time": Use.TIME, "replicate": Use.REPLICATE, "effects": Use.REPLICATE, "noise": Use.NOISE, "nugget_by": Use.REPLICATE}
+# What is predicted is the field, so new sites have none of these.
+OF_ERRORS = ("noise", "nugget_by")
 
 
 @dataclass(frozen=True)
 class Marks:
-    """The user's names for the columns with times, replicates, known error variances and levels of effects, if any.
+    """The user's names for the columns with times, replicates, known error variances, levels of effects and of nuggets, if any.
 
     Attributes:
         in_utc: Whether the data's moments are in UTC even without a time zone, as those of a file are.
@@ -27,11 +31,12 @@ class Marks:
     noise: str | None = None
     in_utc: bool = False
     effects: str | None = None
+    nugget_by: str | None = None
 
     def columns(self, *, of_new_sites: bool = False) -> dict[str, str]:
-        """By role. New sites have no known noise, as what is predicted is the field."""
+        """By role."""
         given = {role: name for role in SENT if (name := getattr(self, role)) is not None}
-        return {role: name for role, name in given.items() if not (of_new_sites and role == "noise")}
+        return {role: name for role, name in given.items() if not (of_new_sites and role in OF_ERRORS)}
 
     def uses(self, *, of_new_sites: bool = False) -> list[tuple[str, Use]]:
         roles = self.columns(of_new_sites=of_new_sites).items()
@@ -41,6 +46,12 @@ class Marks:
     def fields(self) -> dict[str, str]:
         """Of a request."""
         return {role: SENT[role] for role in self.columns() if role != "time"}
+
+    def nugget_levels(self, data: pd.DataFrame) -> list[object]:
+        """The labels that have a nugget each, in rising order: numbers by value, and then text."""
+        labels = pd.Series([] if self.nugget_by is None else data[self.nugget_by].drop_duplicates().tolist(), dtype=object)
+        keys = pd.DataFrame({"value": pd.to_numeric(labels, errors="coerce"), "text": labels.map(str)})
+        return list(labels[keys.sort_values(["value", "text"]).index])
 
     def zoned_alike(self, rows: pd.DataFrame, data: pd.DataFrame, *, in_utc: bool) -> pd.DataFrame:
         """New sites whose moments have a time zone only if the `data`'s do, unless that would take a guess."""
@@ -62,6 +73,8 @@ class Marks:
                 column = pd.Series(pd.Index(data[name].unique()).get_indexer(pd.Index(column)), rows.index)
             elif role == "effects":
                 column = numbered(column, data[name])
+            elif role == "nugget_by":
+                column = numbered(column, pd.Series(self.nugget_levels(data), dtype=object)) + 1
             elif role == "time" and _has_dates(column) != _has_dates(data[name]):
                 kind = "dates" if _has_dates(data[name]) else "numbers"
                 raise InvalidInput(f"the data has {kind} in {name!r}, so the new sites need {kind} too")

@@ -9,7 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Self, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import numpy as np
 import pandas as pd
@@ -22,7 +22,7 @@ from .data import Data, choose_terms, prepare
 from .effects import RESERVED, split
 from .fit import Fit
 from .kriging import krige
-from .marks import Marks
+from .marks import IN_TIME, Marks
 from .placement import Placement, Ticket
 from .prediction import Prediction
 from .reader import Codes, Reader, options_of
@@ -80,6 +80,7 @@ class Model:
             "table" of several, and what to make of labels that differ in "spelling". A refusal says what to give.
         geographic: Whether they are longitude and latitude in degrees; by default, if they are so named.
         covariance: The field's, by a name that `cholla covariances` lists, or several as in "nested,anisotropic".
+            "network" suits stations that measure again and again.
         transform: "log" models log(value + shift), and still predicts in the value's own units. A fit estimates the
             `shift` unless it is fixed. The variances, any `noise` and the coefficients are then on the log scale.
         noise: A column with a known error variance for each row, which is added to the nugget.
@@ -87,7 +88,9 @@ class Model:
         effects: A column of labels. Rows that agree in it share a random level, of variance `effect_variance`, as
             `(1|station)` in a formula also says. Unless it is given, or is "none", `fit` gives each site an effect
             where sites repeat in time.
-        time: The column that a "spacetime" covariance reads, by default `time`, or those of the date and of the time
+        nugget_by: For "network" and "separable", a column of labels that have a nugget each: `nugget`, `nugget2` and so
+            on, in the order of `nugget_levels`.
+        time: The column that a covariance in time reads, by default `time`, or those of the date and of the time
             of day. Dates are counted in days.
         centre: For "anisotropic" on the sphere, the longitude and latitude at which east and north are taken; by
             default the mean direction of the sites.
@@ -125,6 +128,7 @@ class Model:
         noise: str | None = None,
         replicate: str | None = None,
         effects: str | None = None,
+        nugget_by: str | None = None,
         time: str | Sequence[str] | None = None,
         centre: Sequence[float] | None = None,
         covariates: Sequence[str] = (),
@@ -141,23 +145,26 @@ class Model:
         time = ",".join(time) if isinstance(time, Sequence) and not isinstance(time, str) else time
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
         axes = coordinates.values() if isinstance(coordinates, Mapping) else () if coordinates is None else coordinates
-        expected = [*names_in("value" if value is None else value), *listed, *axes, *str(time or "time").split(","), replicate, noise, effects]
+        expected = [*names_in("value" if value is None else value), *listed, *axes, *str(time or "time").split(","), replicate, noise]
+        expected += [effects, nugget_by]
         options = options_of(missing, reading)
         source = sources.read(data, Reader(cluster, options), expected)
         if isinstance(value, str) and "~" in value and value not in source.frame:
             value, effects = split(value, effects)
         terms = choose_terms(source, value, covariates, intercept)
-        if time is not None and "spacetime" not in covariance:
-            raise errors.InvalidInput('only covariance="spacetime" reads times; add that, or drop `time`')
-        marks = Marks((time or "time") if "spacetime" in covariance else None, replicate, noise, source.is_file)
-        marks = replace(marks, effects=None if effects in RESERVED else effects)
+        has_time = any(name in covariance for name in IN_TIME)
+        if time is not None and not has_time:
+            raise errors.InvalidInput(f"only a covariance of {IN_TIME} reads times; add one, or drop `time`")
+        marks = Marks((time or "time") if has_time else None, replicate, noise, source.is_file)
+        marks = replace(marks, effects=None if effects in RESERVED else effects, nugget_by=nugget_by)
         with naming_rows(source.is_counted):
             prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
         source.print_ranges(prepared.frame.columns)
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
         self._is_indexed = isinstance(data, pd.DataFrame)
         cluster = cluster or default_cluster()
-        besides = "" if transform is None else f"?transform={quote(transform)}"
+        further = {"transform": transform, "nuggets": len(marks.nugget_levels(prepared.frame))}
+        besides = f"?{query}" if (query := urlencode({name: it for name, it in further.items() if it})) else ""
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}{besides}")
         value, dropped = terms.response[0] if value is None else value, len(kept) - len(prepared.frame)
         centre = None if centre is None else [float(degrees) for degrees in centre]
@@ -224,6 +231,11 @@ class Model:
         return self._spec.transform
 
     @property
+    def nugget_levels(self) -> list[object]:
+        """The labels of `nugget_by` that `nugget`, `nugget2` and so on belong to."""
+        return self._data.marks.nugget_levels(self._data.frame)
+
+    @property
     def centre(self) -> tuple[float, ...] | None:
         """The longitude and latitude at which `angle` is measured, if the model is anisotropic and on the sphere."""
         self._resolve_centre()
@@ -282,7 +294,7 @@ class Model:
         axes = [name for name in frame.columns if name in GEOGRAPHIC + EUCLIDEAN]
         names = _own_names(covariates, list(frame.columns[len(axes) :]), r"x\d+")
         axes = _own_names(sites, axes, "|".join(GEOGRAPHIC if geographic else EUCLIDEAN))
-        marks = [options.get(role) for role in ("time", "replicate", "noise", "effects")]
+        marks = [options.get(role) for role in ("time", "replicate", "noise", "effects", "nugget_by")]
         given, own_names = options.get("coordinates"), list(getattr(sites, "columns", ()))
         is_declared = isinstance(given, Mapping) and all(name in own_names for name in given.values())
         if isinstance(sites, pd.DataFrame) and (is_declared or (hint_north_first(list(sites)) and given is None)):
@@ -452,7 +464,7 @@ class Model:
         # A fit from an earlier version has no centre of its own.
         is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
         expected = "done", self._placement.dataset, self.covariance.name, self._mean.get("mean")
-        is_alike = all(json.get(field) == self._marks.get(field) for field in ("effects", "transform"))
+        is_alike = all(json.get(field) == self._marks.get(field) for field in ("effects", "nugget_by", "transform"))
         if found != expected or not is_centred_alike or not is_alike:
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
         result = Fit(self, json, self.cluster.identity)

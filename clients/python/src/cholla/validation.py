@@ -130,7 +130,9 @@ def hold_out(
         if unscored:
             warn(f"{unscored:,} of {len(rows):,} rows are not scored, as their fold alone determines a coefficient", DataWarning)
         known = table[request["noise"]].to_numpy() if "noise" in request else 0
-        rows[:, 1] += request["parameters"]["nugget"] + known
+        nuggets = np.array([value for name, value in sorted(request["parameters"].items()) if name.startswith("nugget")])
+        kinds = table[request["nugget_by"]].to_numpy(int) if "nugget_by" in request else 1
+        rows[:, 1] += nuggets[kinds - 1] + known
     found = _columns(rows, request, table)
     return found if folds is None else found.assign(fold=folds + 1), by_site
 

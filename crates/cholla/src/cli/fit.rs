@@ -103,9 +103,12 @@ impl Options {
 
 pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
     let saved = options.follow_saved_fit()?;
+    // A new fit has the levels of its own data.
+    options.columns.nugget_levels.clear();
     let terms = options.mean.terms();
     let model = options.covariance.model()?;
     let data = Data::read(&options.data, &options.columns, &terms, &model)?;
+    let model = model.with_kinds(data.marked.kinds()).map_err(invalid)?;
     let fixed = settings(&options.fix)?;
     let applies = |&(name, value): &(&str, f64)| match name {
         _ if fixed.get(name).is_some() => false,
@@ -136,6 +139,8 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
         noise: data.marks.noise.clone(),
         replicate: data.marks.replicate.clone(),
         effects: data.effects(),
+        nugget_by: data.marks.nugget_by.clone(),
+        kinds: data.marked.kinds(),
         centre: data.marks.centre,
         name: options.data.file_name().map(|name| name.to_string_lossy().into()),
         data: Some(api::Opaque::of(&Reading {
@@ -270,8 +275,11 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
         let scale = fit.transform.map_or("", |api::Transform::Log| {
             "\n\nThe coefficients and the variances are those of log(value + shift). The log-likelihood is that of the values."
         });
+        let reading = fit.data.as_ref().and_then(|data| data.read::<Reading>().ok());
+        let nuggets = reading.and_then(|it| it.columns.remark_on_nuggets());
+        let nuggets = nuggets.map_or(String::new(), |it| format!("\n\n{}", crate::terminal::printable(&it)));
         format!(
-            "{verdict} {}:\n\n{estimates}{scale}{unit}{centre}{}",
+            "{verdict} {}:\n\n{estimates}{scale}{unit}{centre}{nuggets}{}",
             count(fit.evaluations, "evaluation"),
             remarks(&fit.inference)
         )

@@ -84,6 +84,7 @@ fn precisions(&api::Report { method, updates, flops, .. }: &api::Report) -> (&'s
     let (name, counts) = match method {
         api::Method::Cholesky => ("updates", &[updates.f64, updates.f32, updates.f16, updates.skipped][..]),
         api::Method::Multiscale => ("flops", &[flops.f64, flops.f32][..]),
+        api::Method::Kalman => ("flops", &[1][..]),
     };
     let total = counts.iter().sum::<u64>().max(1) as f64;
     let shares = counts.iter().zip(["double", "single", "half", "skipped"]);
@@ -110,6 +111,7 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
     let method = match report.method {
         api::Method::Cholesky => format!("tiles of {}", report.tile),
         api::Method::Multiscale => "wavelets, by the multiscale method".into(),
+        api::Method::Kalman => "steps of a Kalman filter".into(),
     };
     let rows = [
         ("log-likelihood", format!("{loglik:.6}  (relative error at most {bound:.1e})")),

@@ -35,7 +35,7 @@ pub struct ParameterOptions {
 
 #[derive(clap::Args)]
 pub struct CovarianceOption {
-    /// One of those that `cholla covariances` lists, or several of nested, anisotropic and spacetime [default: matern]
+    /// One of those that `cholla covariances` lists, such as network for stations over time, or several with commas between [default: matern]
     #[arg(long, value_name = "NAME[,NAME]")]
     pub covariance: Option<String>,
 
@@ -75,6 +75,7 @@ impl ParameterOptions {
         let (defaults, given) = (Parameters::from(&defaults), self.given()?);
         let model =
             api::Effects::added_to(None, model, given.get(covariance::EFFECT_VARIANCE.name).is_some())?;
+        let model = model.with_kinds(Model::nuggets_among(given.iter().map(|it| it.0))).map_err(invalid)?;
         let shared = defaults.iter().filter(|(name, _)| model.index(name).is_ok());
         let model = model.with_some(shared.chain(given.iter())).map_err(invalid)?;
         model.validate().map(|()| model).map_err(invalid)

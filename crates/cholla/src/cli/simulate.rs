@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use api::{Error, Parameters};
-use covariance::simulate::{Case, Layout, Simulation, add_effects, draws_at};
+use covariance::simulate::{Case, Layout, Simulation, draws_like};
 use serde_json::json;
 
 use super::data::{ColumnOptions, Data, Terms};
@@ -67,16 +67,12 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let spinner = progress::spinner("drawing the field");
     if let Some(path) = &options.like {
         let data = Data::read(path, &options.columns, &Terms::default(), &model)?;
-        let sites = data.marked.place(&model.metric()).map_err(invalid)?;
-        let mut draws = draws_at(&sites, model, options.draws.into(), seed).map_err(invalid)?;
-        model
-            .effect_variance()
-            .inspect(|&variance| add_effects(&mut draws, &data.marked.levels(), variance, seed));
+        let mut draws = draws_like(&data.marked, model, options.draws.into(), seed).map_err(invalid)?;
         draws.iter_mut().flatten().for_each(|draw| *draw = model.to_value(*draw));
         drop(spinner);
         return print_columns(&draws).map_err(cannot("write the draws"));
     }
-    if model.effect_variance().is_some() {
+    if model.has_indicators() {
         return Err(invalid(
             "random effects need rows that share a level; give a file of such rows with --like",
         ));

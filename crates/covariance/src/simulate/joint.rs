@@ -47,7 +47,7 @@ pub fn spare_normals((count, seed): (usize, u64)) -> impl Iterator<Item = Vec<f6
 }
 
 /// Adds random effects of this `variance` to the [draws](draws_at) from the same seed.
-pub fn add_effects(draws: &mut [Vec<f64>], levels: &geometry::Numbering, variance: f64, seed: u64) {
+pub(super) fn add_effects(draws: &mut [Vec<f64>], levels: &geometry::Numbering, variance: f64, seed: u64) {
     let normals = Vec::from_iter(spare_normals((draws.len(), seed)).take(levels.count));
     for (nth, draw) in draws.iter_mut().enumerate() {
         draw.iter_mut()
@@ -83,7 +83,7 @@ fn deviation(variance: f64, model: &Model) -> f64 {
 /// Writes a row of the sum of the model's fields for each site of the `lists` in turn.
 ///
 /// The fields are drawn one by one and without noise, since a rough part keeps near neighbours from screening off far ones.
-fn fields(
+pub(super) fn fields(
     lists: &[&Sites],
     (model, least_variance): (&Model, f64),
     room: Room,
@@ -106,10 +106,10 @@ fn fields(
 }
 
 /// One draw's random numbers. Each draw has its own, so that asking for more draws leaves the first ones as they were.
-struct Stream(ChaCha8Rng);
+pub(super) struct Stream(ChaCha8Rng);
 
 impl Stream {
-    fn new(seed: u64, number: u64) -> Self {
+    pub fn new(seed: u64, number: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         random.set_stream(number);
         Self(random)
@@ -119,7 +119,7 @@ impl Stream {
         (0..count as u64).map(|draw| Self::new(seed, draw)).collect()
     }
 
-    fn normal(&mut self) -> f64 {
+    pub fn normal(&mut self) -> f64 {
         self.0.sample(StandardNormal)
     }
 }

@@ -9,6 +9,7 @@ mod conditional;
 mod field;
 mod joint;
 mod layout;
+mod panel;
 mod sequence;
 #[cfg(test)]
 mod tests;
@@ -18,13 +19,15 @@ use std::io::{self, BufWriter, Write};
 
 pub use conditional::{JITTER, Room, TooSmooth};
 use geometry::{DataError, MAX_ROWS, MarkedSites, Sites, TIME};
-pub use joint::{add_effects, draws_at, joint_draws, spare_normals};
+use joint::add_effects;
+pub use joint::{draws_at, joint_draws, spare_normals};
 pub use layout::{Case, Layout, UnknownName};
+pub use panel::{DRAWS_AT_ONCE, Located, MOST_SIMULATED, PanelDraws};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 pub use sequence::Sequence;
 
-use crate::{Extension, Model, ModelError};
+use crate::{Model, ModelError};
 
 /// What to draw. The same request always gives the same sample.
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +54,9 @@ pub enum SimulationError {
     /// The model cannot be drawn accurately.
     #[error(transparent)]
     TooSmooth(#[from] TooSmooth),
+    /// Its rows would have nothing in common.
+    #[error("a model of panels needs rows that share sites and times; give a file of such rows with --like")]
+    NoPanel,
     /// There are no sites, or too many.
     #[error("cannot simulate {0} sites; ask for 1 to {MAX_ROWS}")]
     Size(usize),
@@ -63,9 +69,12 @@ impl Simulation {
         if !(1..=MAX_ROWS).contains(&self.sites) {
             return Err(SimulationError::Size(self.sites));
         }
+        if self.model.is_of_panels() {
+            return Err(SimulationError::NoPanel);
+        }
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let coordinates = self.layout.scatter(self.sites, &mut random);
-        let has_time = self.model.has(Extension::Spacetime);
+        let has_time = self.model.has_time();
         let times = has_time.then(|| (0..self.sites).map(|_| random.random()).collect());
         let mut sample = Sample { layout: self.layout, coordinates, times, values: Vec::new() };
         let placed =
@@ -77,6 +86,22 @@ impl Simulation {
         sample.values.iter_mut().for_each(|value| *value = self.model.to_value(*value));
         Ok(sample)
     }
+}
+
+/// `count` draws of a valid model's measurements at these rows, on the scale where it is Gaussian.
+pub fn draws_like(
+    marked: &MarkedSites,
+    model: Model,
+    count: usize,
+    seed: u64,
+) -> Result<Vec<Vec<f64>>, SimulationError> {
+    marked.check_kinds(model.kinds())?;
+    if model.is_of_panels() {
+        return panel::draws_like(marked, model, count, seed);
+    }
+    let mut draws = draws_at(&marked.place(&model.metric())?, model, count, seed)?;
+    model.effect_variance().inspect(|&variance| add_effects(&mut draws, &marked.levels(), variance, seed));
+    Ok(draws)
 }
 
 /// Simulated measurements, in no spatial order.

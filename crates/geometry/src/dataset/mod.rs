@@ -221,8 +221,12 @@ impl Dataset {
 
     /// The [level](MarkedSites::levels) of each of those new sites. One that the data lacks is numbered after the data's.
     pub fn levels_of(&self, columns: &Columns) -> Result<Vec<u32>, DataError> {
-        let marked = self.marked();
-        Ok(marked.levels_of(&marked.locate(self.unplaced(columns)?, columns)?))
+        Ok(self.marked().levels_of(&self.mark(columns)?))
+    }
+
+    /// Those new sites before any placement, with what their rows say besides.
+    pub fn mark(&self, columns: &Columns) -> Result<MarkedSites, DataError> {
+        self.marked().locate(self.unplaced(columns)?, columns)
     }
 
     /// Its rows as they were before any placement.

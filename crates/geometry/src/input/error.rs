@@ -37,6 +37,20 @@ pub enum DataError {
          the new sites near the data apart from the others"
     )]
     TooLongToDraw,
+    #[error("`{column}` has {levels} levels, and at most {most} can have a nugget each; merge some")]
+    TooManyKinds { column: String, levels: usize, most: usize },
+    #[error("the model has several nuggets; say which column chooses among them with `nugget_by`")]
+    NoKinds,
+    #[error(
+        "`{column}` has {levels} levels, but the model has {nuggets} nuggets; give `nugget` for the lowest level, and \
+         `nugget2`, `nugget3` and so on for the others in rising order"
+    )]
+    OtherKinds { column: String, levels: usize, nuggets: usize },
+    #[error(
+        "joint draws simulate every new site at every new time, and {sites} sites at {times} times are too many for \
+         {draws} draws; draw fewer sites, fewer times or less often"
+    )]
+    TooScatteredToDraw { sites: usize, times: usize, draws: usize },
     #[error("two columns are named `{name}`; rename or remove one")]
     RepeatedColumn { name: String },
     #[error("the header has both `x,y` and `lon,lat`; rename the pair that should not set the distances")]

@@ -23,6 +23,13 @@ impl Labels {
         self.numbers.len()
     }
 
+    /// The labels, by their numbers.
+    pub(super) fn in_order(&self) -> Vec<&str> {
+        let mut all = vec![""; self.count()];
+        self.numbers.iter().for_each(|(label, &number)| all[number as usize] = label);
+        all
+    }
+
     /// The numbers of the labels of new sites, from the column with this name. Labels that are not among these are
     /// refused, unless `may_be_new`: then they are numbered after these.
     pub(super) fn of_new_sites(

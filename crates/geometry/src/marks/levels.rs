@@ -19,7 +19,7 @@ pub struct Numbering {
 }
 
 #[derive(PartialEq, Eq, Hash)]
-enum Group {
+pub(super) enum Group {
     Label(u32),
     Site([u64; PARTS]),
 }
@@ -67,23 +67,25 @@ impl MarkedSites {
         (5 * series.count <= 4 * visits.count).then_some(series.count)
     }
 
-    fn rows(&self) -> std::ops::Range<usize> {
+    pub(super) fn rows(&self) -> std::ops::Range<usize> {
         0..self.sites.len()
     }
 
-    fn site(&self, row: usize) -> [u64; PARTS] {
+    pub(super) fn site(&self, row: usize) -> [u64; PARTS] {
         let mut coordinates = self.sites.coordinates(row).map(bits);
         std::array::from_fn(|_| coordinates.next().unwrap_or(0))
     }
 
-    fn replicate(&self, row: usize) -> u32 {
+    pub(super) fn replicate(&self, row: usize) -> u32 {
         self.replicates.as_ref().map_or(0, |all| all[row])
     }
 
     /// New sites may lack the labels that the data has. Each site is then a level of its own.
+    pub(super) fn group(&self, row: usize) -> Group {
+        self.groups.as_ref().map_or_else(|| Group::Site(self.site(row)), |all| Group::Label(all[row]))
+    }
+
     fn level(&self, row: usize) -> (Group, u32) {
-        let group =
-            self.groups.as_ref().map_or_else(|| Group::Site(self.site(row)), |all| Group::Label(all[row]));
-        (group, self.replicate(row))
+        (self.group(row), self.replicate(row))
     }
 }

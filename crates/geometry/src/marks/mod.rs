@@ -1,25 +1,30 @@
-//! What a row may have besides its site and its value: a time, a replicate, a group, and a known error variance.
+//! What a row may have besides its site and its value: a time, a replicate, a group, a kind, and a known error variance.
 //!
 //! The numerics know only a covariance that falls with Euclidean distance. So a richer model [places](MarkedSites::place)
 //! the rows in a space where that is true of it. See `journal/models.md`, and `journal/schema.md` for how the data and
 //! new sites are sure to be placed alike.
 
 mod centre;
+mod kinds;
 mod labels;
 mod levels;
 mod metric;
+mod panel;
 mod repeats;
 mod separation;
 
 use std::sync::Arc;
 
 pub use centre::Centre;
+pub use kinds::{MOST_KINDS, compare_kinds};
 pub use levels::Numbering;
 pub use metric::{Anisotropy, Metric};
+pub use panel::{Moment, Panel, Station, Visit};
 use serde::{Deserialize, Serialize};
 use tile::Intact;
 
 pub(crate) use self::centre::Directions;
+use self::kinds::Kinds;
 use self::labels::{Labels, Spellings};
 use self::metric::Extent;
 pub(crate) use self::repeats::Distinct;
@@ -38,6 +43,8 @@ pub struct Marks {
     pub replicate: Option<String>,
     /// Rows that agree in this column share a random effect. Without it, any effects of the model are by site.
     pub effects: Option<String>,
+    /// Each label in this column has a nugget of its own.
+    pub nugget_by: Option<String>,
     /// Whether new sites may be of replicates that the data lacks.
     pub new_replicates: bool,
     /// For anisotropy on the sphere; that [of the dataset](Centre::of) unless given.
@@ -58,6 +65,7 @@ struct Schema {
     labels: Labels,
     /// Those in the column of effects.
     groups: Labels,
+    kinds: Kinds,
 }
 
 /// Sites with what their rows say besides.
@@ -70,6 +78,8 @@ pub struct MarkedSites {
     replicates: Option<Paged<u32>>,
     /// Likewise the labels in the column of effects.
     groups: Option<Paged<u32>>,
+    /// And those in the column that chooses the nugget.
+    kinds: Option<Paged<u32>>,
     schema: Arc<Schema>,
     /// For new sites: of them together with the dataset. It only bounds their rounding errors.
     joint_extent: Option<Extent>,
@@ -86,28 +96,33 @@ impl MarkedSites {
     ) -> Result<Self, DataError> {
         let noise = marks.noise.as_ref().map(|name| column(name, variance)).transpose()?;
         let times = has_time.then(|| column(TIME, coordinate)).transpose()?;
-        let [replicates, groups] = [&marks.replicate, &marks.effects]
+        let [replicates, groups, kinds] = [&marks.replicate, &marks.effects, &marks.nugget_by]
             .map(|name| name.as_ref().map(|name| labelled(open()?, name, marks.checks_labels)).transpose());
-        Ok(Self::new(sites.clone().with_noise(noise), times, [replicates?, groups?], marks.clone()))
+        let ranked = |((all, labels), name): ((_, _), &String)| Kinds::of(&labels, name).map(|it| (all, it));
+        let kinds = kinds?.zip(marks.nugget_by.as_ref()).map(ranked).transpose()?;
+        Ok(Self::new(sites.clone().with_noise(noise), times, [replicates?, groups?], kinds, marks.clone()))
     }
 
     /// Sites of one replicate, with a time for each or for none.
     pub fn at_times(sites: Sites, times: Option<Vec<f64>>) -> Self {
-        Self::new(sites, times, [None, None], Marks::default())
+        Self::new(sites, times, [None, None], None, Marks::default())
     }
 
     fn new(
         sites: Sites,
         times: Option<Vec<f64>>,
         labelled: [Option<(Vec<u32>, Labels)>; 2],
+        kinds: Option<(Vec<u32>, Kinds)>,
         marks: Marks,
     ) -> Self {
         let [(replicates, labels), (groups, of_groups)] = labelled.map(Option::unzip);
+        let (kinds, of_kinds) = kinds.unzip();
         let schema = Schema {
             centre: marks.centre.or_else(|| Centre::of(&sites)),
             extent: Extent::of(&[&sites], &[times.as_deref()]),
             labels: labels.unwrap_or_default(),
             groups: of_groups.unwrap_or_default(),
+            kinds: of_kinds.unwrap_or_default(),
             marks,
         };
         let (times, replicates) = (times.map(Paged::from), replicates.map(Paged::from));
@@ -116,6 +131,7 @@ impl MarkedSites {
             times,
             replicates,
             groups: groups.map(Paged::from),
+            kinds: kinds.map(Paged::from),
             schema: Arc::new(schema),
             joint_extent: None,
         }
@@ -130,6 +146,7 @@ impl MarkedSites {
         let groups = effects.map(|name| groups.of_new_sites(name, columns.column(name)?, true));
         Ok(Self {
             groups: groups.transpose()?.map(Paged::from),
+            kinds: None,
             replicates: marks.replicate.as_ref().map(numbered).transpose()?.map(Paged::from),
             joint_extent: Some(Extent::of(&[&self.sites, &sites], &[self.times(), times])),
             times: times.map(|times| times.to_vec().into()),
@@ -173,6 +190,7 @@ impl MarkedSites {
             times: self.times.as_ref().map(|all| selected(all, indices).into()),
             replicates: self.replicates.as_ref().map(|all| selected(all, indices).into()),
             groups: self.groups.as_ref().map(|all| selected(all, indices).into()),
+            kinds: self.kinds.as_ref().map(|all| selected(all, indices).into()),
             schema: self.schema.clone(),
             joint_extent: self.joint_extent,
         }
@@ -185,6 +203,7 @@ impl Intact for MarkedSites {
             && self.times.is_intact()
             && self.replicates.is_intact()
             && self.groups.is_intact()
+            && self.kinds.is_intact()
     }
 }
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use check::Probes;
-use covariance::{Extension, MAX_LEVELS, MeanError};
+use covariance::{MAX_LEVELS, MAX_STATIONS, MeanError, TooManyStations};
 use geometry::{Census, Columns};
 use graph::Tally;
-use method::{Algorithm, Budget, CheckOrder, Job, Overrides, Predicts};
+use method::{Algorithm, Budget, CheckOrder, Job, Overrides, PanelSize, Predicts};
 use problem::Problem;
 use problem::predictors::Predictors;
 use problem::request::{Method, Mode, Places, Request};
@@ -51,7 +51,9 @@ pub struct Attempt {
     pub(crate) fewest_stations: Option<usize>,
     /// How many levels its random effects have, once they are counted.
     pub(crate) levels: usize,
-    /// Whether it is priced by the fewest stations, or without its levels, and so may only [count](Self::counted) them.
+    /// Its rows as a panel, once they are counted.
+    pub(crate) panel: PanelSize,
+    /// Whether it is priced by the fewest stations, or without its levels or its panel, and so may only [count](Self::counted) them.
     pub(crate) only_counts: bool,
     /// Whether all double may supply the gradient and leave the value to double-double, which has no gradient.
     pub(crate) may_borrow_gradient: bool,
@@ -73,11 +75,12 @@ impl Attempt {
     /// The first try, on `n` sites.
     pub fn first(request: Request, n: usize) -> Self {
         let budget = match request.precision {
-            Mode::Mixed => Budget::Predicted,
-            Mode::Double => Budget::AllDouble,
+            Mode::Mixed if !request.model.is_of_panels() => Budget::Predicted,
+            _ => Budget::AllDouble,
         };
         let is_able = |&method: &Method| {
-            algorithm(method).accepts(&request, n)
+            algorithm(method).takes_panels() == request.model.is_of_panels()
+                && algorithm(method).accepts(&request, n)
                 && (budget != Budget::AllDouble || algorithm(method).runs_in_all_double())
         };
         let by_default =
@@ -104,6 +107,7 @@ impl Attempt {
             stations: None,
             fewest_stations: None,
             levels: 0,
+            panel: PanelSize::guess(Census { rows: n, repeats: 0, checks_labels: true }),
             only_counts: false,
             may_borrow_gradient: false,
             borrowed_gradient: None,
@@ -115,11 +119,17 @@ impl Attempt {
     }
 
     /// The first try on a dataset. If its rows are sure to be merged, the method and the forecast go by their stations.
-    pub fn first_on(request: Request, Census { rows, repeats, .. }: Census) -> Self {
+    pub fn first_on(request: Request, census @ Census { rows, repeats, .. }: Census) -> Self {
+        if request.model.is_of_panels() {
+            // With too many stations it must be admitted all the same, to be told so.
+            let repeats = if rows - repeats > MAX_STATIONS { rows } else { repeats };
+            let panel = PanelSize::guess(Census { repeats, ..census });
+            return Self { panel, only_counts: true, ..Self::first(request, rows) };
+        }
         // This allows for the error of the estimate.
         let sites = ((rows - repeats) as f64 * 1.05) as usize;
         let has_labels = request.marks.replicate.is_some() || request.marks.effects.is_some();
-        let goes_by_site = !has_labels && !request.model.has(Extension::Spacetime);
+        let goes_by_site = !has_labels && !request.model.has_time();
         let few = Some(sites).filter(|&sites| Stations::are_few(sites, rows));
         let (stations, fewest_stations) = if goes_by_site { (few, None) } else { (None, few) };
         let only_counts = request.model.effect_variance().is_some();
@@ -132,15 +142,25 @@ impl Attempt {
         Some(Self { stations: Some(self.fewest_stations?), fewest_stations: None, only_counts: true, ..self })
     }
 
-    /// Whether it came from [`counting_stations`](Self::counting_stations), or has random effects whose levels are not yet counted.
+    /// Whether it came from [`counting_stations`](Self::counting_stations), or has random effects or a panel that are not yet counted.
     pub fn only_counts(&self) -> bool {
         self.only_counts
     }
 
     /// What follows if it [only counts](Self::only_counts): the same try, which must be admitted again at its true size.
+    /// A panel that is no larger than was guessed goes on as it is.
     pub fn counted(&self, problem: &Problem) -> Result<Option<Self>, Refusal> {
         if !self.only_counts {
             return Ok(None);
+        }
+        let mut next = Self { only_counts: false, ..self.clone() };
+        next.request.predict.take_if(|_| self.request.places != Places::Listed);
+        if self.request.model.is_of_panels() {
+            let panel = PanelSize::of(&self.placed(problem)?.as_deref().unwrap_or(problem).panel());
+            if panel.stations > MAX_STATIONS {
+                return Err(Refusal::Input(TooManyStations(panel.stations).to_string()));
+            }
+            return Ok((!self.panel.covers(panel)).then_some(Self { panel, ..next }));
         }
         let merged = problem.merged(&self.request.model, &self.request.marks);
         let stations = merged.map_err(|why| Refusal::Input(why.to_string()))?.map(|it| it.dataset().len());
@@ -153,9 +173,7 @@ impl Attempt {
         if levels > MAX_LEVELS {
             return Err(MeanError::TooManyLevels(levels).into());
         }
-        let mut next = Self { stations, levels, only_counts: false, ..self.clone() };
-        next.request.predict.take_if(|_| self.request.places != Places::Listed);
-        Ok(Some(next))
+        Ok(Some(Self { stations, levels, ..next }))
     }
 
     /// For a search, which must follow a smooth surface to matrices that are nearly singular. If the value needs
@@ -199,7 +217,12 @@ impl Attempt {
 
     /// Whether it predicts by [regressions](queries::map) instead.
     pub(crate) fn maps(&self) -> bool {
-        !self.sweeps_new_sites() && self.request.targets(1) > 0
+        !self.sweeps_new_sites() && !self.answers_itself() && self.request.targets(1) > 0
+    }
+
+    /// Whether its method works out every query.
+    pub(crate) fn answers_itself(&self) -> bool {
+        self.algorithm().predicts() == Predicts::WithEveryQuery
     }
 
     /// What is left to try on so many `sites`, if it fails with a budget of zero. A map has nothing.
@@ -242,7 +265,9 @@ impl Attempt {
     /// Whether it merges repeated rows, if the dataset has so many `rows`. Their means are rounded to double, so an attempt
     /// in double-double takes the rows themselves if it can.
     pub(crate) fn merges(&self, rows: usize) -> bool {
-        !self.algorithm().exceeds_double(rows) && !self.overrides.is_unmerged
+        !self.algorithm().exceeds_double(rows)
+            && !self.algorithm().takes_panels()
+            && !self.overrides.is_unmerged
     }
 
     /// The problem [merged](Problem::merged) and [placed](Problem::placed) for its model, if that is another one.
@@ -250,21 +275,31 @@ impl Attempt {
         let Request { model, marks, .. } = &self.request;
         let merged =
             if self.merges(problem.dataset().len()) { problem.merged(model, marks) } else { Ok(None) };
+        let has_its_nuggets = |placed: Option<Arc<Problem>>| {
+            let checked =
+                placed.as_ref().map_or(Ok(()), |it| it.dataset().marked().check_kinds(model.kinds()));
+            checked.map(|()| placed)
+        };
         merged
             .and_then(|merged| if merged.is_some() { Ok(merged) } else { problem.placed(model, marks) })
+            .and_then(has_its_nuggets)
             .map_err(|why| Refusal::Input(why.to_string()))
     }
 
     /// Its scaled matrix, data and probes, on the `problem` that was placed from the `rows`.
     pub(crate) fn setup(&self, rows: &Problem, problem: &Problem) -> Result<Setup, MeanError> {
         let mut design = rows.design_for(&self.request)?;
-        if self.request.model.effect_variance().is_some() {
+        if self.request.model.has_indicators() {
             design = rows.with_levels(design, &self.request.marks)?;
         }
         let mut setup = Setup::new(self.request.model, design, problem, self.nth);
         setup.has_odd_streams = self.is_of_second_order();
         setup.has_unlike_kernels = self.has_unlike_kernels;
         self.dropped_tuning().inspect(|tuning| tuning.reseed(&mut setup));
+        if self.answers_itself() {
+            setup.gradient.clone_from(&self.request.gradient);
+            return Ok(setup);
+        }
         Ok(setup.with_gradient(problem, &self.request))
     }
 
@@ -282,6 +317,7 @@ impl Attempt {
         Job {
             request: &self.request,
             sites,
+            panel: self.panel,
             nodes,
             budget: self.budget,
             probes: self.probes(),

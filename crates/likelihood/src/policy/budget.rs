@@ -33,7 +33,10 @@ pub(crate) fn choose(
     attempt: &Attempt,
     job: &Job,
 ) -> Result<f64, Refusal> {
-    if attempt.request.model.nugget() == 0.0 && setup.merged.is_none() {
+    if attempt.request.model.nugget() == 0.0
+        && setup.merged.is_none()
+        && !attempt.request.model.is_of_panels()
+    {
         repeats::refuse(problem)?;
     }
     setup.probes = attempt.probes();

@@ -194,7 +194,9 @@ impl Attempt {
     /// Whether its answer will come with an [`Experience`]. If the `sites` are stations, their rows count.
     pub(super) fn teaches(&self, setup: &Setup, sites: usize) -> bool {
         let rows = sites + setup.within.as_ref().map_or(0, |within| within.rows);
-        rows >= Experience::FEWEST_SITES && self.request.targets(sites) == 0
+        rows >= Experience::FEWEST_SITES
+            && self.request.targets(sites) == 0
+            && !self.algorithm().takes_panels()
     }
 
     /// What it was told to aim at, if anything.

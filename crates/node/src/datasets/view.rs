@@ -15,7 +15,7 @@ pub struct View {
 
 impl View {
     pub fn of(request: &Request) -> Self {
-        let is_euclidean = request.model.metric().is_euclidean();
+        let is_euclidean = request.model.metric().is_euclidean() && !request.model.has_time();
         Self {
             mean: request.mean.clone(),
             marks: request.marks.clone(),

@@ -19,6 +19,8 @@ pub async fn list_covariances(_: Bearer) -> Json<Covariances> {
 pub struct Besides {
     /// Adds the parameters of this transform.
     transform: Option<Transform>,
+    /// Adds a nugget for each of so many levels of `nugget_by`.
+    nuggets: Option<usize>,
 }
 
 /// The parameters that go with one value of a `covariance` field.
@@ -29,5 +31,6 @@ pub async fn describe_covariance(
     Path(name): Path<String>,
     Query(besides): Query<Besides>,
 ) -> Reply<Covariance> {
-    Ok(Json(Covariance::from(&api::model_named(Some(&name), besides.transform)?)))
+    let model = api::model_named(Some(&name), besides.transform)?.with_kinds(besides.nuggets.unwrap_or(1));
+    Ok(Json(Covariance::from(&model.map_err(api::invalid)?)))
 }

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use covariance::{Extension, Model};
+use covariance::Model;
 use futures_util::stream;
 use geometry::Checked;
 use ledger::{Arrival, Caller, DatasetId, Doubts, Upload};
@@ -116,11 +116,11 @@ pub fn refuse_doubted(
 ) -> Result<(), Error> {
     let is_read = |name: &String| {
         mean.is_some_and(|mean| mean.covariates.contains(name))
-            || [&marks.replicate, &marks.effects]
+            || [&marks.replicate, &marks.effects, &marks.nugget_by]
                 .into_iter()
                 .flatten()
                 .any(|it| *name == table::as_labels(it))
-            || name == geometry::TIME && model.has(Extension::Spacetime)
+            || name == geometry::TIME && model.has_time()
     };
     doubts.iter().find(|(name, _)| is_read(name)).map_or(Ok(()), |(_, refusal)| Err(invalid(refusal)))
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use api::{DeletedFit, Effects, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
 use axum::Json;
 use axum::response::Response;
-use covariance::Extension;
 use futures_util::{Stream, TryStreamExt};
 use ledger::{Caller, DatasetId, FitId};
 use optimizer::{Estimate, Scale, Search, Value};
@@ -107,7 +106,7 @@ async fn resolve_search(
     dataset: DatasetId,
     mut optimize: Optimize,
 ) -> Result<Optimize, Error> {
-    if optimize.model().is_ok_and(|model| model.has(Extension::Spacetime)) {
+    if optimize.model().is_ok_and(|model| model.has_time()) {
         optimize.effects.get_or_insert(Effects::Automatic);
     }
     let dataset = app.ledger.dataset(caller, dataset).await?;
@@ -296,6 +295,7 @@ fn outline(fit: &ledger::Fit) -> Fit {
         noise: None,
         replicate: None,
         effects: None,
+        nugget_by: None,
         centre: None,
         data: None,
         parameters: None,
@@ -311,9 +311,10 @@ fn outline(fit: &ledger::Fit) -> Fit {
 
 fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
     let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-    let Optimize { transform, noise, replicate, effects, centre, data, .. } = spec.unwrap_or_default();
+    let Optimize { transform, noise, replicate, effects, nugget_by, centre, data, .. } =
+        spec.unwrap_or_default();
     let effects = effects.filter(|it| *it != Effects::Automatic);
-    let open = Fit { transform, noise, replicate, effects, centre, data, ..outline(fit) };
+    let open = Fit { transform, noise, replicate, effects, nugget_by, centre, data, ..outline(fit) };
     Ok(match &fit.state {
         ledger::FitState::Open if fit.spec.is_none() => open,
         ledger::FitState::Open => {

@@ -74,7 +74,7 @@ fn design(n: usize, terms: usize) -> u64 {
 }
 
 fn labels(n: usize, marks: &Marks) -> u64 {
-    marks.replicate.iter().chain(&marks.effects).map(|_| LABEL * n as u64).sum()
+    marks.replicate.iter().chain(&marks.effects).chain(&marks.nugget_by).map(|_| LABEL * n as u64).sum()
 }
 
 /// Making the stored form of a dataset, on one node.
@@ -92,7 +92,9 @@ pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
         None if attempt.has_hierarchy() => ORDERED * n as u64,
         None => 0,
     };
-    let is_placed = request.marks != Marks::default() || !request.model.metric().is_euclidean();
+    let is_placed = request.marks != Marks::default()
+        || !request.model.metric().is_euclidean()
+        || request.model.has_time();
     let placed = if is_placed { 3 * SITE * n as u64 + labels(n, &request.marks) } else { 0 };
     let targets = if request.places.are_left_out() { n as u64 } else { new_sites(request) };
     let summaries = 8 * request.summaries.count(&request.model) as u64 * targets;

@@ -13,10 +13,13 @@ const FIRST_SHARE: f64 = 0.1;
 /// The options with [automatic](Effects::Automatic) effects decided, and a warning if the data need effects that it cannot have.
 pub fn decided(options: &Optimize, marked: &MarkedSites) -> Result<(Optimize, Option<String>), Error> {
     let is_open = options.effects == Some(Effects::Automatic) && options.model()?.effect_variance().is_none();
+    let most = if options.model()?.is_of_panels() { usize::MAX } else { MAX_LEVELS };
     Ok(match is_open.then(|| marked.series_in_panel()).flatten() {
         // The level of a lone site could not be told from the mean.
         None | Some(..=1) => (options.clone(), None),
-        Some(..=MAX_LEVELS) => (Optimize { effects: Some(Effects::Sites), ..options.clone() }, None),
+        Some(series) if series <= most => {
+            (Optimize { effects: Some(Effects::Sites), ..options.clone() }, None)
+        }
         Some(series) => (options.clone(), Some(too_many_sites(series))),
     })
 }
@@ -60,7 +63,7 @@ impl Component for RandomEffects {
 
 /// The error that ends a fit of this model. A user may not know that it has effects, or that they take memory.
 pub fn advised(mut error: Error, model: &Model) -> Error {
-    if error.code == Code::TooLarge && model.effect_variance().is_some() {
+    if error.code == Code::TooLarge && model.has_indicators() {
         error.message += ". Each level of the random effects takes memory, so a fit with `effects` set to `none` needs less";
     }
     error

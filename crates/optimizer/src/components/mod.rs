@@ -6,6 +6,7 @@
 mod anisotropy;
 pub mod effects;
 mod nested;
+pub mod panel;
 pub mod seeds;
 mod shift;
 mod spacetime;
@@ -21,8 +22,15 @@ use crate::scales::Scales;
 pub const LONGEST_RANGE: f64 = 1e6;
 
 /// In the order of their parameters, in which each amends the guess of those before it.
-const ALL: [&dyn Component; 5] =
-    [&nested::Nested, &anisotropy::Anisotropy, &spacetime::Spacetime, &effects::RandomEffects, &shift::Shift];
+const ALL: [&dyn Component; 7] = [
+    &nested::Nested,
+    &anisotropy::Anisotropy,
+    &spacetime::Spacetime,
+    &panel::Network,
+    &effects::RandomEffects,
+    &panel::Nuggets,
+    &shift::Shift,
+];
 
 /// Those that a model has.
 pub fn of(model: &Model) -> impl Iterator<Item = &'static dyn Component> {

@@ -15,12 +15,16 @@ fn bounds(scales: &Scales) -> [f64; 2] {
 
 impl Component for Spacetime {
     fn is_in(&self, model: &Model) -> bool {
-        model.has(Extension::Spacetime)
+        model.has_time()
     }
 
     fn start(&self, guess: Model, scales: &Scales, fixed: &Parameters) -> Result<Model, Error> {
         if scales.duration == 0.0 && fixed.get("time_range").is_none() {
-            return Err(invalid("all rows are at one time, which shows no time_range; drop `spacetime`"));
+            let is_timed = |name: &&str| Model::named(name).is_ok_and(|it| it.has_time());
+            let name = guess.name().split(',').filter(is_timed).collect::<String>();
+            return Err(invalid(format!(
+                "all rows are at one time, which shows no time_range; drop `{name}`"
+            )));
         }
         let step = scales.time_step.median;
         Ok(guess.with("time_range", (scales.duration / 15.0 * step).sqrt().max(step)))

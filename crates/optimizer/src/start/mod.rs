@@ -83,6 +83,9 @@ impl Search {
         threads: usize,
         stop: &CancellationToken,
     ) -> Start {
+        if self.space().guess.is_of_panels() {
+            return self.start_of_panel(&marked, design, stop);
+        }
         let (space, mean) = (self.space(), self.options.mean.as_ref());
         let explore = || {
             let approximation = Approximation {

@@ -47,6 +47,7 @@ use graph::class::doubles;
 use graph::{LikelihoodGraph, Stage, Summary};
 use itertools::Itertools;
 use operator::Solution;
+use problem::Targets;
 use problem::request::{Draws, Places, Request};
 use problem::setup::Setup;
 use problem::stations::Merged;
@@ -60,7 +61,7 @@ use self::draws::Drawn;
 use self::parcels::Parcels;
 use self::stations::Stations;
 use self::whole_sites::{Kriged, WholeSites};
-use super::prediction::{Prediction, Targets};
+use super::prediction::Prediction;
 use crate::loose::Loose;
 
 /// A target's row has its mean, its variance, and the bounds on their errors. What is [`Drawn`] follows.

@@ -46,6 +46,8 @@ enum Kind {
         levels: Levels,
         values: Option<Vec<f64>>,
     },
+    /// Each level has a nugget, and becomes the number of that.
+    Ranked(Levels),
 }
 
 impl Column {
@@ -76,6 +78,17 @@ impl Column {
         Self { is_open: true, ..Self::replicate(source) }
     }
 
+    /// Labels that choose the nugget. Unless a fit has its `levels`, they are the data's, in rising order.
+    pub fn ranked(source: &str, levels: &[String]) -> Self {
+        let levels = Levels { spellings: levels.to_vec(), are_numbers: false };
+        Self { kind: Kind::Ranked(levels), ..Self::replicate(source) }
+    }
+
+    /// Those levels, if it is such a column.
+    pub fn ranks(&self) -> &[String] {
+        if let Kind::Ranked(levels) = &self.kind { &levels.spellings } else { &[] }
+    }
+
     /// Standard deviations, which become variances.
     pub fn squared(source: &str) -> Self {
         Self { kind: Kind::Squared, ..Self::new(source, &format!("{source}^2"), Use::Noise) }
@@ -99,7 +112,13 @@ impl Column {
             }
             return Ok(());
         };
-        if self.wanted.uses == [Use::Replicate] {
+        if let Kind::Ranked(own) = &mut self.kind {
+            if own.spellings.is_empty() {
+                *own = levels;
+                own.spellings.sort_by(|a, b| geometry::compare_kinds(a, b));
+            }
+            return Ok(());
+        } else if self.wanted.uses == [Use::Replicate] {
             self.kind = Kind::Replicate { values: levels.values().filter(|_| !self.is_open), levels };
             return Ok(());
         }
@@ -124,6 +143,9 @@ impl Column {
             Kind::Squared => return each(|it| if it >= 0.0 { it * it } else { it }, cells.numbers),
             Kind::Days => return each(|seconds| seconds / SECONDS_A_DAY, cells.numbers),
             Kind::Factor { levels, .. } => (levels, &None),
+            Kind::Ranked(levels) => {
+                (levels, &Some((1..=levels.spellings.len()).map(|it| it as f64).collect()))
+            }
             Kind::Replicate { levels, values } => (levels, values),
         };
         let places = levels.places(cells.labels(), rows.options());
@@ -131,7 +153,7 @@ impl Column {
             Some(place) => Ok(values.as_ref().map_or(place as f64, |values| values[place])),
             None if self.is_open => Ok(levels.spellings.len() as f64 + code),
             None => {
-                let reason = match self.is_factor() {
+                let reason = match !matches!(self.kind, Kind::Replicate { .. }) {
                     true => format!(
                         "is not among the levels of the data ({}), or could be several of them",
                         levels.spellings.join(", ")

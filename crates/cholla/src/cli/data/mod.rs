@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use api::{Effects, Error, Fit};
 use bytes::Bytes;
-use covariance::{Extension, Model};
+use covariance::{Model, ModelError};
 use geometry::{Centre, Columns, DataError, Dataset, MarkedSites, Marks, TIME};
 use serde::{Deserialize, Serialize};
 use table::{Request, SiteChoice, Sites, Use};
@@ -38,7 +38,7 @@ pub struct ColumnOptions {
     #[arg(long, value_name = "COLUMN")]
     value: Option<String>,
 
-    /// The column with the times, or those with the dates and the times of day, for `--covariance spacetime` [default: time]
+    /// The column with the times, or those with the dates and the times of day, for a covariance in time [default: time]
     #[arg(long, value_name = "COLUMN[,COLUMN]")]
     #[serde(skip_serializing_if = "Option::is_none")]
     time: Option<String>,
@@ -63,6 +63,17 @@ pub struct ColumnOptions {
     #[arg(long, value_name = "COLUMN")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub effects: Option<Effects>,
+
+    /// Each level of this column has its own nugget: in rising order nugget, nugget2, nugget3 and so on. For
+    /// `--covariance network` and `separable`
+    #[arg(long, value_name = "COLUMN")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nugget_by: Option<String>,
+
+    /// Those levels, once the data has been read.
+    #[arg(skip)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub nugget_levels: Vec<String>,
 
     /// Where anisotropy on the sphere takes east and north [default: the mean direction of the sites]
     #[arg(long, alias = "center", value_name = "LON,LAT", value_parser = centre, allow_hyphen_values = true)]
@@ -123,7 +134,7 @@ impl Data {
     pub fn read(path: &Path, options: &ColumnOptions, terms: &Terms, model: &Model) -> Result<Self, Error> {
         let file = File::open(path, &options.expected(terms), &options.reading)?;
         let (sites, mut columns) = options.sites_and_value(&file)?;
-        let (axes, has_time) = (columns.len() - 1, model.has(Extension::Spacetime));
+        let (axes, has_time) = (columns.len() - 1, model.has_time());
         let [time, replicate, noise] = options.further(&file, has_time)?;
         let (has_replicate, has_noise) = (replicate.is_some(), noise.is_some());
         columns.extend([time, replicate].into_iter().flatten());
@@ -131,6 +142,8 @@ impl Data {
         columns.extend(noise);
         let effects = options.effects_column().map(|_| columns.len());
         columns.extend(options.effects_column().map(Column::open));
+        let kinds = options.nugget_by.as_ref().map(|_| columns.len());
+        columns.extend(options.nugget_by.as_ref().map(|name| Column::ranked(name, &options.nugget_levels)));
         let first_term = columns.len();
         terms.add_to(&mut columns, &file)?;
         let (rows, cells) = Rows::read(file, &request(&columns, &sites), options.drop_missing)?;
@@ -158,6 +171,7 @@ impl Data {
             noise: has_noise.then(|| name(beside.end)),
             replicate: has_replicate.then(|| name(beside.end - 1)),
             effects: effects.map(name),
+            nugget_by: kinds.map(name),
             new_replicates: false,
             centre: options.centre,
             checks_labels: false,
@@ -165,6 +179,15 @@ impl Data {
         let marked =
             MarkedSites::read(&dataset, &marks, has_time).map_err(|error| rows.locate(error, &columns))?;
         let marks = marked.resolved_marks(&model.metric()).map_err(invalid)?;
+        let nugget_levels = kinds.map_or(Vec::new(), |at| columns[at].ranks().to_vec());
+        match (&options.nugget_by, nugget_levels.len(), model.kinds()) {
+            (Some(_), ..) if !model.is_of_panels() => return Err(invalid(ModelError::Nuggets)),
+            (Some(column), levels, nuggets @ 2..) if levels != nuggets => {
+                return Err(invalid(DataError::OtherKinds { column: column.clone(), levels, nuggets }));
+            }
+            (None, _, 2..) => return Err(invalid(DataError::NoKinds)),
+            _ => {}
+        }
         let names = sites.names.clone();
         let (lon_lat, coordinates) = if sites.geographic { (names, Vec::new()) } else { (Vec::new(), names) };
         let [axes, beside, terms] =
@@ -172,7 +195,13 @@ impl Data {
         Ok(Self {
             csv,
             dataset,
-            columns: ColumnOptions { coordinates, lon_lat, centre: marks.centre, ..options.clone() },
+            columns: ColumnOptions {
+                coordinates,
+                lon_lat,
+                centre: marks.centre,
+                nugget_levels,
+                ..options.clone()
+            },
             marks,
             marked,
             rows,
@@ -208,7 +237,11 @@ impl Data {
     pub fn table(&self) -> Result<Columns, Error> {
         let columns = self.axes.iter().chain(&self.beside).chain(&self.terms).flat_map(Column::names);
         let names = Vec::from_iter(
-            columns.chain(self.marks.noise.clone()).chain(self.marks.effects.clone()).chain(["value".into()]),
+            columns
+                .chain(self.marks.noise.clone())
+                .chain(self.marks.effects.clone())
+                .chain(self.marks.nugget_by.clone())
+                .chain(["value".into()]),
         );
         Columns::from_csv(&self.csv, &names).map_err(invalid)
     }
@@ -221,9 +254,22 @@ impl ColumnOptions {
             noise: fit.noise.clone(),
             replicate: fit.replicate.clone(),
             effects: fit.effects.clone(),
+            nugget_by: fit.nugget_by.clone(),
             centre: fit.centre,
             ..Self::default()
         }
+    }
+
+    /// Which level has which nugget, if there are several.
+    pub fn remark_on_nuggets(&self) -> Option<String> {
+        let name = |nth: usize| if nth == 1 { "nugget".into() } else { format!("nugget{nth}") };
+        let pairs =
+            self.nugget_levels.iter().zip(1..).map(|(level, nth)| format!("{} for {level:?}", name(nth)));
+        Some(format!(
+            "The levels of `{}` have {}.",
+            self.nugget_by.as_ref()?,
+            Vec::from_iter(pairs).join(", ")
+        ))
     }
 
     /// These flags, with what they leave open taken from `earlier`.
@@ -238,6 +284,8 @@ impl ColumnOptions {
             noise_sd: errors.noise_sd.clone(),
             replicate: self.replicate.clone().or_else(|| earlier.replicate.clone()),
             effects: self.effects.clone().or_else(|| earlier.effects.clone()),
+            nugget_by: self.nugget_by.clone().or_else(|| earlier.nugget_by.clone()),
+            nugget_levels: earlier.nugget_levels.clone(),
             centre: self.centre.or(earlier.centre),
             drop_missing: self.drop_missing || earlier.drop_missing,
             reading: self.reading.clone().or(earlier.reading.clone()),
@@ -248,7 +296,7 @@ impl ColumnOptions {
     /// Every name that the header should have.
     fn expected(&self, terms: &Terms) -> Vec<String> {
         let lists = [&self.coordinates, &self.lon_lat, &terms.covariates, &terms.factors];
-        let others = [&self.noise, &self.noise_sd, &self.replicate];
+        let others = [&self.noise, &self.noise_sd, &self.replicate, &self.nugget_by];
         let named = lists.into_iter().flatten().chain(others.into_iter().flatten()).map(String::as_str);
         let usual = self.time.as_deref().unwrap_or(TIME).split(',').chain([self.value()]);
         named.chain(self.effects_column()).chain(usual).map(|name| name.trim().into()).collect()
@@ -265,7 +313,9 @@ impl ColumnOptions {
     /// The time, the replicate and the known noise, if the model has them.
     fn further(&self, file: &File, has_time: bool) -> Result<[Option<Column>; 3], Error> {
         if self.time.is_some() && !has_time {
-            return Err(invalid("only `--covariance spacetime` reads times; add that, or drop --time"));
+            return Err(invalid(
+                "only `--covariance network`, `separable` and `spacetime` read times; add one, or drop --time",
+            ));
         }
         let pieces = Vec::from_iter(self.time.as_deref().unwrap_or(TIME).split(',').map(String::from));
         let names = file.names(&pieces);

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use api::client::Client;
 use api::{Error, Estimates, Parameters};
-use covariance::{Covariance, Marginal, Model};
+use covariance::{Marginal, Model};
 use geometry::Columns;
 use itertools::Itertools;
 use serde::Serialize;
@@ -136,10 +136,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     if let Some(sheet) = sheet {
         let ground =
             Ground::new([coordinates[0], coordinates[1]], &data.dataset.axes(), &data.axis_names(), None);
-        let sites = data.marked.place(&model.metric()).map_err(invalid)?;
         let (anomalies, longest) =
             (anomalies(&table, &model, outcome.coefficients.as_ref()), data.dataset.sites().diameter() / 2.0);
-        let variogram = sheet::variogram(&Covariance::new(&model), &sites, &anomalies, longest);
+        let variogram = sheet::variogram(&model, &data.marked, &anomalies, longest).map_err(invalid)?;
         written = written.and(sheet.write(|file| sheet::draw(file, &ground, &outcome.rows, &variogram)));
     }
     output.result_after(written, &summary, readable)?;
@@ -184,7 +183,6 @@ async fn hold_out(
     (data, table, model): (&Data, &Columns, &Model),
     folds: &Folds,
 ) -> Result<Outcome, Error> {
-    let known = data.marks.noise.as_ref().map(|name| &table.0[name]);
     let (values, unknown) =
         (data.dataset.values(), Marginal { location: 0.0, spread: f64::INFINITY, shift: None });
     let rows = values.iter().map(|&value| Held { value, predicted: unknown }).collect();
@@ -207,8 +205,7 @@ async fn hold_out(
         predictor.replace_data(client, &select(&kept)).await.map_err(in_fold)?;
         let (found, coefficients) = predictor.at(client, &select(&held)).await.map_err(in_fold)?;
         for (&row, field) in held.iter().zip(Held::all(held.iter().map(|&row| values[row]), &found, model)) {
-            outcome.rows[row].predicted =
-                field.predicted.with_noise(model.nugget() + known.map_or(0.0, |known| known[row]));
+            outcome.rows[row].predicted = field.predicted.with_noise(model.noise(&data.marked, row));
         }
         let [of_mean, of_variance] = outcome.bounds;
         outcome.bounds = [of_mean.max(found.mean_error_bound), of_variance.max(found.variance_error_bound)];

@@ -2,8 +2,8 @@
 
 use std::io::{self, Write};
 
-use covariance::Covariance;
-use geometry::{Sites, halving_order};
+use covariance::{Covariance, Model, Pattern};
+use geometry::{DataError, MarkedSites, Panel, halving_order};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -50,20 +50,40 @@ fn qq(all: &[Held]) -> Chart {
 
 /// Half the mean squared difference of the `anomalies` by distance, and what the model expects of the same pairs.
 ///
-/// The `sites` are placed for the model. Only pairs within the `longest` distance count.
-pub fn variogram(covariance: &Covariance, sites: &Sites, anomalies: &[f64], longest: f64) -> Chart {
-    let (order, mut random) = (halving_order(sites), ChaCha8Rng::seed_from_u64(0));
-    let noise = |site: usize| covariance.model().nugget() + sites.noise().map_or(0.0, |known| known[site]);
+/// Distances are as the model places the rows, and only pairs within the `longest` count. A model of panels takes only pairs
+/// at one time.
+pub fn variogram(
+    model: &Model,
+    marked: &MarkedSites,
+    anomalies: &[f64],
+    longest: f64,
+) -> Result<Chart, DataError> {
+    let (sites, mut random) = (&marked.place(&model.metric())?, ChaCha8Rng::seed_from_u64(0));
+    let panel = model.is_of_panels().then(|| Panel::of(marked));
+    let order = panel.as_ref().map_or_else(|| halving_order(sites), |panel| panel.rows.clone());
+    let covariance = Covariance::new(&if model.is_of_panels() { model.in_space() } else { *model });
+    let (noise, terms) = (|row: usize| model.noise(marked, row), model.terms());
     let mut bins = [[0.0; 4]; (DECADES * BINS_A_DECADE) as usize];
     for _ in 0..PAIRS {
         // Lags in this order are spread evenly in their logarithm, and so are the distances.
         let first = random.random_range(0..order.len());
         let lag = (order.len() as f64).powf(random.random()) as usize;
-        let [a, b] = [first, (first + lag) % order.len()].map(|place| order[place] as usize);
+        let second = panel.as_ref().map_or((first + lag) % order.len(), |panel| {
+            random.random_range(panel.visit_of(first).rows.clone())
+        });
+        let [a, b] = [first, second].map(|place| order[place] as usize);
         let square = sites.squared_distance(a, b);
         let below = (longest / square.sqrt()).log10() * BINS_A_DECADE;
         let Some(bin) = bins.get_mut(below as usize).filter(|_| below >= 0.0) else { continue };
         let field = covariance.at_squared_distance(0.0) - covariance.at_squared_distance(square);
+        let field = panel.as_ref().map_or(field, |panel| {
+            let stations = [first, second].map(|place| &panel.stations[panel.station_of[place] as usize]);
+            let apart = |pattern: Pattern| match pattern {
+                Pattern::Field => field,
+                _ => f64::from(pattern.label(stations[0]) != pattern.label(stations[1])),
+            };
+            terms.iter().map(|term| model.values()[term.variance] * apart(term.pattern)).sum()
+        });
         let terms = [
             1.0,
             square.log10() / 2.0,
@@ -76,5 +96,5 @@ pub fn variogram(covariance: &Covariance, sites: &Sites, anomalies: &[f64], long
         let full = bins.iter().filter(|bin| bin[0] >= FEWEST_PAIRS);
         full.map(|bin| [bin[1] / bin[0], bin[column] / bin[0]]).collect()
     };
-    Chart::new(["log10 of the distance", "gamma"], shown(2), shown(3))
+    Ok(Chart::new(["log10 of the distance", "gamma"], shown(2), shown(3)))
 }

@@ -1,0 +1,78 @@
+//! The *kinds* of rows, each of which has a nugget of its own.
+//!
+//! They are the labels of one column in rising order: numbers by value, and then text. Rows that lack a kind, as those of a
+//! fold may, would move the later ones up. So the labels 1, 2, 3 and so on can also stand for the nuggets of those numbers.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use super::MarkedSites;
+use super::labels::Labels;
+use crate::DataError;
+
+/// The most kinds that a dataset may have.
+pub const MOST_KINDS: usize = 8;
+
+/// The rising order of two labels.
+pub fn compare_kinds(a: &str, b: &str) -> Ordering {
+    let value = |label: &str| label.parse().ok().filter(|it: &f64| it.is_finite()).unwrap_or(f64::INFINITY);
+    value(a).total_cmp(&value(b)).then(a.cmp(b))
+}
+
+/// For each label, in the order in which they first appear.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Kinds {
+    /// Its place in rising order.
+    ranks: Vec<u8>,
+    /// One less than the label itself, if all are small counting numbers.
+    numbers: Option<Vec<u8>>,
+}
+
+impl Kinds {
+    pub fn of(labels: &Labels, column: &str) -> Result<Self, DataError> {
+        let labels = labels.in_order();
+        if labels.len() > MOST_KINDS {
+            return Err(DataError::TooManyKinds {
+                column: column.into(),
+                levels: labels.len(),
+                most: MOST_KINDS,
+            });
+        }
+        let rank = |own: &&str| labels.iter().filter(|other| compare_kinds(other, own).is_lt()).count() as u8;
+        let number = |label: &&str| label.parse::<u8>().ok()?.checked_sub(1);
+        Ok(Self { ranks: labels.iter().map(rank).collect(), numbers: labels.iter().map(number).collect() })
+    }
+
+    /// The place of each label's nugget among so many.
+    fn among(&self, nuggets: usize) -> Option<&[u8]> {
+        let numbers =
+            || self.numbers.as_deref().filter(|all| all.iter().all(|&it| usize::from(it) < nuggets));
+        if self.ranks.len() == nuggets { Some(&self.ranks) } else { numbers() }
+    }
+}
+
+impl MarkedSites {
+    /// How many kinds the rows have.
+    pub fn kinds(&self) -> usize {
+        self.schema.kinds.ranks.len().max(1)
+    }
+
+    /// Fails unless a model with so many `nuggets` has one for each row.
+    pub fn check_kinds(&self, nuggets: usize) -> Result<(), DataError> {
+        match &self.schema.marks.nugget_by {
+            None if nuggets > 1 => Err(DataError::NoKinds),
+            Some(column) if self.schema.kinds.among(nuggets).is_none() => {
+                Err(DataError::OtherKinds { column: column.clone(), levels: self.kinds(), nuggets })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The place of a row's nugget among so many, which must have passed [the check](Self::check_kinds).
+    pub fn kind(&self, row: usize, nuggets: usize) -> usize {
+        let of_label =
+            |all: &[u32]| self.schema.kinds.among(nuggets).expect("they were checked")[all[row] as usize];
+        self.kinds.as_deref().map_or(0, of_label).into()
+    }
+}

@@ -1,0 +1,307 @@
+//! The graph of an attempt by this method. A step of the filter depends on the one before, so it has only two tiles.
+//!
+//! | class    | makes                                                |
+//! |----------|------------------------------------------------------|
+//! | `Filter` | the factor and the check's sums                      |
+//! | `Map`    | the gradient and the predictions, if the check passes |
+//!
+//! The factor is never sent. It stays in a cache, and an heir that needs it makes it again, with the same bits.
+
+use std::sync::{Arc, OnceLock};
+
+use check::{Checked, Parts, Setting, Sums};
+use covariance::{Covariance, Pattern};
+use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, finish, inputs};
+use graph::totals::FIRST_NODE;
+use graph::{Class, Failure, LikelihoodGraph, Stage, Summary, Tile};
+use method::Factor;
+use operator::Solution;
+use problem::request::{Places, Request};
+use problem::setup::Setup;
+use problem::stations::Stations;
+use problem::{Ordered, Problem, Source, Targets};
+use ptg::{Form, Home};
+use queries::{Answers, Gradient, Prediction};
+use tile::{Intact, Precision, Sealed};
+use tiled::{Arithmetic, Tiling, grid};
+
+use crate::filter::Filter;
+use crate::left_out::LeftOut;
+use crate::map::{Map, NewSites};
+use crate::matrix::Matrix;
+use crate::solved::Solved;
+
+/// A report gives the number of stations as the side of a tile, unless the matrix would have more tiles than this.
+const MOST_TILES: usize = 4_096;
+
+/// One attempt.
+#[derive(Clone)]
+pub struct Filtering(Arc<Shared>);
+
+struct Shared {
+    setup: Arc<Setup>,
+    source: Arc<Source>,
+    order: Arc<Ordered>,
+    matrix: Arc<Matrix>,
+    nodes: usize,
+    places: Places,
+    new: Option<NewSites>,
+    solved: OnceLock<Result<Solved, Failure>>,
+}
+
+impl Filtering {
+    pub fn new(
+        (request, nodes): (&Request, usize),
+        problem: &Problem,
+        setup: Arc<Setup>,
+        targets: Option<Arc<Targets>>,
+    ) -> Self {
+        let (dataset, panel, model) = (problem.dataset(), problem.panel(), *setup.covariance.model());
+        let order = Arc::new(Ordered::new(dataset, panel.rows.clone()));
+        let matrix = Matrix::new(model, setup.unit().powi(-2), &dataset.marked(), panel).into();
+        let new = targets.map(|targets| {
+            let panel = targets.panel.clone().expect("a model of panels makes one of its targets");
+            NewSites { panel, sites: targets.sites.clone(), draws: request.draws, targets }
+        });
+        let (source, places) = (problem.source().clone(), request.places);
+        Self(Arc::new(Shared { setup, source, order, matrix, nodes, places, new, solved: OnceLock::new() }))
+    }
+
+    fn solved(&self, node: &Node) -> Result<&Solved, Failure> {
+        let Shared { setup, order, matrix, solved, .. } = &*self.0;
+        let solve = || {
+            let kept = matrix.steps.iter().map(|step| step.rows.len() * (step.rows.len() + matrix.state()));
+            node.memory.take(size_of::<f64>() as u64 * kept.sum::<usize>() as u64)?;
+            Ok(Solved::new(Filter::new(matrix.clone())?, setup, order))
+        };
+        solved.get_or_init(solve).as_ref().map_err(|&failure| failure)
+    }
+
+    fn prediction(&self, solved: &Solved, checked: &Checked) -> Result<Option<Prediction>, Failure> {
+        let Shared { setup, source, matrix, places, new, .. } = &*self.0;
+        let left_out = || {
+            let values =
+                source.dataset.values().iter().map(|&value| matrix.model.to_gaussian(value)).collect();
+            LeftOut { solved, setup, checked, values }
+        };
+        Ok(match (new, places) {
+            (Some(new), _) => Some(Map { solved, setup, checked, new }.prediction()?),
+            (None, Places::SitesLeftOut) => Some(left_out().sites()?),
+            (None, Places::LeftOut) => {
+                let sites = matrix.panel.by_site().len();
+                let sites_repeat = sites > 1 && Stations::are_few(sites, matrix.rows());
+                Some(Prediction { sites_repeat, ..left_out().rows() })
+            }
+            (None, _) => None,
+        })
+    }
+}
+
+impl Factor for Filtering {
+    fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
+        graph.add(self.clone());
+        graph.expect([(Stage::Factor, 1.0)]);
+        vec![Class::Filter.at([])]
+    }
+
+    fn add_solutions(&self, _: &mut LikelihoodGraph) -> Vec<Solution> {
+        unreachable!("it answers its queries itself")
+    }
+
+    fn add_answers(&self, graph: &mut LikelihoodGraph, setting: Arc<Sealed<Setting>>) {
+        graph.add(Queries { attempt: self.clone(), setting });
+        graph.expect([(Stage::Map, 3.0)]);
+    }
+
+    /// Lemma 49.
+    fn complete(&self, setting: Setting) -> Setting {
+        let matrix = &self.0.matrix;
+        let fields = matrix.terms.iter().filter(|term| term.pattern == Pattern::Field);
+        let (fields, total) =
+            (fields.map(|term| matrix.variance(term)).sum::<f64>(), matrix.model.total_variance());
+        let diagonals = matrix.noise.iter().map(|noise| (total + noise) / setting.diagonal);
+        // With several nuggets, a row's noise is not what the setup takes it for.
+        let (setup, order) = (&self.0.setup, &self.0.order);
+        Setting {
+            data_rounding: setup.data_rounding_with(order, |place| matrix.noise[place]).map(Arc::new),
+            large_logarithms: diagonals.filter(|&ratio| ratio > 1.0).map(libm::log).sum(),
+            nugget: matrix.noise.iter().copied().fold(f64::INFINITY, f64::min),
+            noise_error: if order.sites.has_own_noise() { Covariance::NOISE_ERROR } else { 0.0 },
+            entry_error: fields * matrix.correlation.entry_error(&matrix.sites) + 3.0 * f64::EPSILON * total,
+            placement_error: fields * matrix.correlation.placement_error(&matrix.sites),
+            measurable: Parts::NONE,
+            ..setting
+        }
+    }
+
+    fn is_intact(&self) -> bool {
+        self.0.order.is_intact() && self.0.matrix.is_intact() && self.0.new.is_intact()
+    }
+
+    fn order(&self) -> &Arc<Ordered> {
+        &self.0.order
+    }
+
+    fn tiling(&self) -> Tiling {
+        let (rows, nodes) = (self.0.matrix.rows(), self.0.nodes);
+        let side = self.0.matrix.stations().max(rows.div_ceil(MOST_TILES));
+        Tiling::new(rows, side, nodes, grid(nodes), Arithmetic::Double)
+    }
+
+    fn open_tiles(&self, workers: usize) -> usize {
+        2 * workers
+    }
+
+    fn least_receive_bytes(&self) -> u64 {
+        0
+    }
+}
+
+impl TaskClass<0> for Filtering {
+    type Task = ();
+    type State = ();
+
+    const CLASS: Class = Class::Filter;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
+        std::iter::once([])
+    }
+
+    fn home(&self, []: [usize; 0]) -> Home {
+        FIRST_NODE
+    }
+
+    fn rank(&self, []: [usize; 0]) -> u64 {
+        Stage::Factor.start()
+    }
+
+    fn steps(&self, []: [usize; 0]) -> usize {
+        1
+    }
+
+    fn inputs(&self, []: [usize; 0], _: usize) -> Inputs {
+        Inputs::new()
+    }
+
+    fn plan(&self, []: [usize; 0], _: usize, _: &[&Summary]) -> Plan<()> {
+        Plan::RunOn((), Reads::new())
+    }
+
+    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, node: &Node, []: [usize; 0], (): &mut (), _: &[Step<()>]) -> Ran {
+        announce(Summary::of_sums(self.solved(node)?.sums.clone()))
+    }
+}
+
+struct Queries {
+    attempt: Filtering,
+    setting: Arc<Sealed<Setting>>,
+}
+
+impl TaskClass<0> for Queries {
+    type Task = Arc<Sealed<Sums>>;
+    type State = ();
+
+    const CLASS: Class = Class::Map;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
+        std::iter::once([])
+    }
+
+    fn home(&self, []: [usize; 0]) -> Home {
+        FIRST_NODE
+    }
+
+    fn rank(&self, []: [usize; 0]) -> u64 {
+        Stage::Map.start()
+    }
+
+    fn steps(&self, []: [usize; 0]) -> usize {
+        1
+    }
+
+    fn inputs(&self, []: [usize; 0], _: usize) -> Inputs {
+        inputs([Class::WithGradient.at([])])
+    }
+
+    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let sums = inputs[0].sums().cloned();
+        sums.map_or(Plan::Conclude(Summary::Nothing), |sums| Plan::RunOn(sums, Reads::new()))
+    }
+
+    /// Only the result reads it, which has the same home.
+    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, node: &Node, []: [usize; 0], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        let (sums, Shared { setup, order, .. }) = (steps[0].task, &*self.attempt.0);
+        let checked = Sealed::from(Checked::new(sums, &self.setting));
+        if !checked.suffices(&self.setting) {
+            return announce(Summary::Nothing);
+        }
+        let solved = self.attempt.solved(node)?;
+        let gradient = match setup.gradient.is_empty() {
+            true => Gradient::default(),
+            false => crate::gradient::of_checked(solved, (setup, order), (&checked, &self.setting)),
+        };
+        // No probe would see a fault in a prediction, so it is worked out twice.
+        let first = self.attempt.prediction(solved, &checked)?.as_ref().map(Prediction::checksum);
+        let prediction = self.attempt.prediction(solved, &checked)?;
+        let agrees = first == prediction.as_ref().map(Prediction::checksum);
+        if !(agrees
+            && solved.filter.checksum() == sums.checksum
+            && solved.solutions.is_intact()
+            && checked.is_intact())
+        {
+            return Err(Failure::Damaged);
+        }
+        finish(Summary::Something, node.keep_verbatim(Answers { gradient, prediction }.into_tile())?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use check::fixtures::PLAIN;
+    use covariance::Model;
+    use geometry::Dataset;
+
+    use super::*;
+
+    /// A flipped bit in the factor moves the log-likelihood by no more than its bound, or else the check fails.
+    #[test]
+    fn the_check_does_not_trust_the_filter() {
+        let row = |nth: u32| {
+            let (station, value) = (f64::from(nth % 11), libm::sin(f64::from(nth * nth)));
+            format!("{},{},{},{value}\n", station / 7.0, libm::cos(station), nth / 12)
+        };
+        let csv = ["x,y,time,value\n".into()].into_iter().chain((0..240).map(row)).collect::<String>();
+        let values = [0.3, 0.8, 0.7, 0.2, 2.0, 0.1, 0.2, 9.0, 0.1];
+        let request = Request::at(Model::named("network").unwrap().with_values(&values));
+        let rows = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
+        let problem = rows.placed(&request.model, &request.marks).unwrap().unwrap();
+        let setup = Arc::new(Setup::new(request.model, rows.design_for(&request).unwrap(), &problem, 0));
+        let attempt = Filtering::new((&request, 1), &problem, setup.clone(), None);
+        let setting = attempt.complete(Setting { sites: 240, padded: 240, longest_sum: 240, ..PLAIN });
+        let checked = |harm: &dyn Fn(&mut Filter)| {
+            let mut filter = Filter::new(attempt.0.matrix.clone()).unwrap();
+            harm(&mut filter);
+            Checked::new(&Solved::new(filter, &setup, attempt.order()).sums, &setting)
+        };
+        let (truth, mut stopped) = (checked(&|_| ()), 0);
+        assert!(truth.passes());
+        for (step, bit, in_gain) in itertools::iproduct!([0, 7, 18], (10..63).step_by(4), [false, true]) {
+            let found = checked(&|filter| {
+                let update = &mut filter.updates[step];
+                let entry = if in_gain { &mut update.gain[3][5] } else { &mut update.whitener[3][3] };
+                *entry = f64::from_bits(entry.to_bits() ^ 1 << bit);
+            });
+            stopped += usize::from(!found.passes());
+            assert!(!found.passes() || (found.loglik - truth.loglik).abs() <= found.error() + truth.error());
+        }
+        assert!(stopped > 20, "only {stopped} faults mattered, so this shows little");
+    }
+}

@@ -1,0 +1,42 @@
+//! The method for models of panels: a Kalman filter over the times. See `journal/network.md`.
+//!
+//! Each term of such a model is Markov in time. So with a *state* that has every station's value of every term, the rows of
+//! one time are independent of the past. The filter is then a Cholesky factorization in the order of time, whose cost is
+//! linear in the times and cubic in the stations. It is checked as any other factor is (Lemma 49 of `docs/method.md`).
+//!
+//! Each module uses only those above it.
+//!
+//! | module        | subject                                                                |
+//! |---------------|------------------------------------------------------------------------|
+//! | `rows`        | small matrices, stored by rows                                         |
+//! | `matrix`      | the covariance matrix of a panel                                       |
+//! | `product`     | it, or a derivative of it, times vectors                               |
+//! | `filter`      | the factor, and the solves with it                                     |
+//! | `inverse`     | the pass from the last time to the first, which gives parts of inverse |
+//! | `solved`      | the check's sums, and the data's solutions                             |
+//! | `information` | Fisher's information, from probes                                      |
+//! | `gradient`    | the derivatives of the log-likelihood                                  |
+//! | `kriging`     | sums over the data for new sites at new times                          |
+//! | `map`         | predictions and draws from those                                       |
+//! | `left_out`    | predictions of a row, or of a whole site, from the others              |
+//! | `sample`      | an unchecked likelihood of a part of a panel, for a fit's start        |
+//! | `classes`     | the task classes                                                       |
+//! | `algorithm`   | what the policy is told                                                |
+
+mod algorithm;
+mod classes;
+mod filter;
+mod gradient;
+mod information;
+mod inverse;
+mod kriging;
+mod left_out;
+mod map;
+mod matrix;
+mod product;
+mod rows;
+mod sample;
+mod solved;
+
+pub use self::algorithm::ByFilter;
+pub use self::sample::{Rough, Sample};

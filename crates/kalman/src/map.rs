@@ -1,0 +1,149 @@
+//! Predictions and draws at new sites (Lemmas 20 and 51).
+
+use std::sync::Arc;
+
+use check::{Checked, Kriged};
+use covariance::simulate::{Located, PanelDraws, Room};
+use geometry::{Panel, Sites};
+use graph::{Failure, WORKSPACE_BYTES, note_scratch};
+use problem::Targets;
+use problem::request::Draws;
+use problem::setup::Setup;
+use queries::Prediction;
+use tile::{Intact, Sealed};
+
+use crate::kriging::Kriging;
+use crate::rows::Rows;
+use crate::solved::Solved;
+
+/// So many targets, evenly spread, are also worked out from their covariances with every row.
+pub const WITNESSES: usize = 32;
+/// The bounds take this many times the largest discrepancy at those.
+const MARGIN: f64 = 8.0;
+const ROOM: Room = Room { bytes: WORKSPACE_BYTES as usize, before_taking: note_scratch };
+
+/// New sites, with what a map needs of them.
+pub struct NewSites {
+    pub targets: Arc<Targets>,
+    pub panel: Arc<Sealed<Panel>>,
+    /// Of its stations.
+    pub sites: Sites,
+    pub draws: Draws,
+}
+
+impl Intact for NewSites {
+    fn is_intact(&self) -> bool {
+        self.targets.is_intact() && self.panel.is_intact() && self.sites.is_intact()
+    }
+}
+
+pub struct Map<'a> {
+    pub solved: &'a Solved,
+    pub setup: &'a Setup,
+    pub checked: &'a Checked,
+    pub new: &'a NewSites,
+}
+
+impl Map<'_> {
+    /// In the data's units, on the scale where the model is Gaussian.
+    pub fn prediction(&self) -> Result<Prediction, Failure> {
+        let kriging = Kriging::new(&self.solved.filter, &self.new.panel, &self.new.sites);
+        let mut prediction = self.estimates(&kriging)?;
+        if self.new.draws.count > 0 {
+            prediction.draws = self.draws(&kriging, &prediction.mean)?;
+        }
+        Ok(prediction)
+    }
+
+    fn estimates(&self, kriging: &Kriging) -> Result<Prediction, Failure> {
+        let Self { solved, setup, checked, new, .. } = *self;
+        let (count, unit, sill) =
+            (new.panel.rows.len(), setup.unit(), solved.filter.matrix.model.total_variance());
+        let witnesses = Vec::from_iter((0..count).step_by(count.div_ceil(WITNESSES)));
+        let covariances = kriging.covariances(&witnesses);
+        let direct = covariances.transposed_times(&solved.solutions);
+        let whitened = solved.filter.whiten(covariances);
+
+        let explained = kriging.explained();
+        let (mut mean, mut variance) = (vec![0.0; count], vec![0.0; count]);
+        let (mut bounds, mut discrepancies, mut excess) = ([0.0_f64; 2], [0.0_f64; 2], 0.0_f64);
+        let mut site = Kriged { vectors: Vec::new(), explained: 0.0, slip: 0.0 };
+        kriging.products(&solved.solutions, |target, products| {
+            let row = new.panel.rows[target] as usize;
+            let trend = new.targets.trend(setup, row);
+            let mut predict = |products: &[f64], explained| {
+                products.clone_into(&mut site.vectors);
+                site.explained = explained;
+                checked.predict(&site, &trend, sill)
+            };
+            let one = predict(products, explained[target]);
+            if let Ok(nth) = witnesses.binary_search(&target) {
+                let again = predict(&direct[nth], whitened.between(nth, &whitened, nth));
+                discrepancies[0] = discrepancies[0].max((again.mean - one.mean).abs());
+                discrepancies[1] = discrepancies[1].max((again.variance - one.variance).abs());
+            }
+            (mean[row], variance[row]) = (one.mean * unit, one.variance + one.variance_error);
+            bounds = [bounds[0].max(one.mean_error), bounds[1].max(one.variance_error)];
+            let is_number = (mean[row] + one.mean_error + variance[row] * unit * unit).is_finite();
+            excess = excess.max(if is_number { one.excess } else { f64::INFINITY });
+        });
+        let [of_mean, of_variance] = discrepancies.map(|it| MARGIN * it);
+        if excess > 1.0
+            || of_variance > check::VARIANCE_TOLERANCE * variance.iter().fold(1.0, |most, it| it.max(most))
+        {
+            return Err(Failure::Unpredictable);
+        }
+        // With its bound added, no variance is too small.
+        variance.iter_mut().for_each(|it| *it = (*it + of_variance) * unit * unit);
+        Ok(Prediction {
+            mean,
+            variance,
+            mean_error_bound: (bounds[0] + of_mean) * unit,
+            variance_error_bound: 2.0 * (bounds[1] + of_variance) * unit * unit,
+            ..Prediction::default()
+        })
+    }
+
+    /// Simulates the data and the targets together, and adds the errors of kriging those to the `means`.
+    fn draws(&self, kriging: &Kriging, means: &[f64]) -> Result<Vec<f64>, Failure> {
+        let Self { solved, setup, checked, new, .. } = *self;
+        let (matrix, Draws { count, seed }) = (&*solved.filter.matrix, new.draws);
+        let simulation = PanelDraws {
+            model: matrix.model,
+            new: Located { panel: &new.panel, sites: &new.sites },
+            data: Some(Located { panel: &matrix.panel, sites: &matrix.sites }),
+            noise: &matrix.noise,
+            seed,
+        };
+        let of_mean = (!checked.basis.is_empty()).then(|| solved.along(&checked.basis));
+        let mut all = vec![0.0; means.len() * count];
+        for some in simulation.batches(count) {
+            let mut data = Rows::zeros(matrix.rows(), some.len());
+            let at_target = |row: usize, field: &[f64]| {
+                all[row * count..][some.clone()].iter_mut().zip(field).for_each(|(sum, field)| *sum += field);
+            };
+            simulation
+                .draw(some.clone(), ROOM, at_target, data.entries_mut())
+                .map_err(|_| Failure::TooSmooth)?;
+            let coefficients = of_mean.as_ref().map(|basis| basis.transposed_times(&data));
+            let mut x = solved.filter.back(solved.filter.whiten(data));
+            if let Some((basis, coefficients)) = of_mean.as_ref().zip(coefficients.clone()) {
+                x.add_product(basis.view(), &coefficients.negated());
+            }
+            let coefficients = coefficients.map(|it| it.transposed());
+            kriging.products(&x, |target, kriged| {
+                let row = new.panel.rows[target] as usize;
+                let trend = new.targets.trend(setup, row);
+                let terms =
+                    Vec::from_iter(checked.basis.iter().map(|along| tile::dot(&along.weights, &trend)));
+                for (nth, (draw, kriged)) in
+                    all[row * count..][some.clone()].iter_mut().zip(kriged).enumerate()
+                {
+                    let fitted = coefficients.as_ref().map_or(0.0, |all| tile::dot(&terms, &all[nth]));
+                    *draw = means[row] + setup.unit() * (*draw - kriged - fitted);
+                }
+            });
+        }
+        Ok(all)
+    }
+}

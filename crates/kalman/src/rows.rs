@@ -1,0 +1,186 @@
+//! Small matrices, stored by rows. A set of vectors has a column for each vector.
+
+use std::ops::{Index, IndexMut, Range};
+
+use tile::{Dense, Original, Pivot, Strided, add_matrix_product, vectorized};
+
+/// A right operand with more entries than this does not stay in the cache, and is cut into strips.
+const CACHED: usize = 1 << 16;
+/// The columns of such a strip.
+const STRIP: usize = 32;
+
+/// A matrix with at least one column.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Rows {
+    width: usize,
+    entries: Vec<f64>,
+}
+
+impl Rows {
+    pub fn zeros(rows: usize, width: usize) -> Self {
+        Self { width, entries: vec![0.0; rows * width] }
+    }
+
+    pub fn from_fn(rows: usize, width: usize, mut entry: impl FnMut(usize, usize) -> f64) -> Self {
+        let mut all = Self::zeros(rows, width);
+        for (r, row) in all.entries.chunks_exact_mut(width).enumerate() {
+            row.iter_mut().enumerate().for_each(|(c, it)| *it = entry(r, c));
+        }
+        all
+    }
+
+    pub fn of_dense(tile: &Dense) -> Self {
+        Self::from_fn(tile.rows(), tile.cols(), |r, c| tile.get(r, c))
+    }
+
+    pub fn count(&self) -> usize {
+        self.entries.len() / self.width
+    }
+
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    pub fn entries(&self) -> &[f64] {
+        &self.entries
+    }
+
+    pub fn entries_mut(&mut self) -> &mut [f64] {
+        &mut self.entries
+    }
+
+    pub fn part(&self, rows: Range<usize>) -> &[f64] {
+        &self.entries[rows.start * self.width..rows.end * self.width]
+    }
+
+    pub fn part_mut(&mut self, rows: Range<usize>) -> &mut [f64] {
+        &mut self.entries[rows.start * self.width..rows.end * self.width]
+    }
+
+    /// A copy of some of its rows.
+    pub fn select(&self, rows: impl ExactSizeIterator<Item = usize>) -> Self {
+        let mut entries = Vec::with_capacity(rows.len() * self.width);
+        rows.for_each(|row| entries.extend_from_slice(&self[row]));
+        Self { entries, ..*self }
+    }
+
+    /// As a left operand.
+    pub fn view(&self) -> Strided<'_> {
+        Strided::by_rows(&self.entries, self.width)
+    }
+
+    pub fn transposed(&self) -> Self {
+        Self::from_fn(self.width, self.count(), |r, c| self.entries[c * self.width + r])
+    }
+
+    pub fn negated(mut self) -> Self {
+        scale(&mut self.entries, -1.0);
+        self
+    }
+
+    /// `self b`.
+    pub fn times(&self, b: &Self) -> Self {
+        let mut product = Self::zeros(self.count(), b.width);
+        product.add_product(self.view(), b);
+        product
+    }
+
+    /// `self' b`.
+    pub fn transposed_times(&self, b: &Self) -> Self {
+        let mut product = Self::zeros(self.width, b.width);
+        product.add_product(self.view().transposed(), b);
+        product
+    }
+
+    /// `self += a b`.
+    pub fn add_product(&mut self, a: Strided, b: &Self) {
+        add_product(&mut self.entries, a, b);
+    }
+
+    /// The sum of the products of its entries with another's.
+    pub fn inner(&self, other: &Self) -> f64 {
+        dot(&self.entries, &other.entries)
+    }
+
+    /// The product of one of its columns with one of another's.
+    pub fn between(&self, own: usize, other: &Self, its: usize) -> f64 {
+        (0..self.count()).map(|row| self[row][own] * other[row][its]).sum()
+    }
+
+    /// The inverse of its lower Cholesky factor. A pivot fails if it is no more than the rounding of its diagonal entry.
+    pub fn inverse_factor(&self) -> Result<Self, Pivot> {
+        let order = self.width;
+        let mut factor = Dense::from_fn(order, order, |r, c| self[r][c]);
+        factor.cholesky()?;
+        let is_lost =
+            |&index: &usize| factor.get(index, index).powi(2) < 8.0 * f64::EPSILON * self[index][index];
+        if let Some(index) = (0..order).find(is_lost) {
+            return Err(Pivot { index });
+        }
+        let mut inverse = Dense::zeros(order, order);
+        (0..order).for_each(|index| inverse.set(index, index, 1.0));
+        inverse.solve(Original::verbatim(factor).whole());
+        Ok(Self::from_fn(order, order, |r, c| if c <= r { inverse.get(r, c) } else { 0.0 }))
+    }
+}
+
+impl Index<usize> for Rows {
+    type Output = [f64];
+
+    #[inline]
+    fn index(&self, row: usize) -> &[f64] {
+        &self.entries[row * self.width..][..self.width]
+    }
+}
+
+impl IndexMut<usize> for Rows {
+    #[inline]
+    fn index_mut(&mut self, row: usize) -> &mut [f64] {
+        &mut self.entries[row * self.width..][..self.width]
+    }
+}
+
+/// `c += a b`, where the rows of `c` are as long as those of `b`.
+pub fn add_product(c: &mut [f64], a: Strided, b: &Rows) {
+    let width = b.width;
+    if b.entries.len() <= CACHED || width <= STRIP {
+        return add_matrix_product(c, a, &b.entries, width);
+    }
+    let (mut strip, mut sums) = (Vec::new(), Vec::new());
+    for first in (0..width).step_by(STRIP) {
+        let columns = first..width.min(first + STRIP);
+        strip.clear();
+        b.entries.chunks_exact(width).for_each(|row| strip.extend_from_slice(&row[columns.clone()]));
+        sums.clear();
+        sums.resize(c.len() / width * columns.len(), 0.0);
+        add_matrix_product(&mut sums, a, &strip, columns.len());
+        for (row, sums) in c.chunks_exact_mut(width).zip(sums.chunks_exact(columns.len())) {
+            row[columns.clone()].iter_mut().zip(sums).for_each(|(entry, sum)| *entry += sum);
+        }
+    }
+}
+
+/// `sums += weight * more`.
+#[inline]
+pub fn add(sums: &mut [f64], weight: f64, more: &[f64]) {
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += weight * more);
+}
+
+#[inline]
+pub fn scale(entries: &mut [f64], factor: f64) {
+    if factor != 1.0 {
+        entries.iter_mut().for_each(|entry| *entry *= factor);
+    }
+}
+
+/// In several sums at once, unlike [`tile::dot`].
+pub fn dot(a: &[f64], b: &[f64]) -> f64 {
+    let ((a, a_tail), (b, b_tail)) = (a.as_chunks::<16>(), b[..a.len()].as_chunks::<16>());
+    let add =
+        |sums: [f64; 16], (a, b): (&[f64; 16], &[f64; 16])| std::array::from_fn(|i| sums[i] + a[i] * b[i]);
+    let sums = vectorized(
+        #[inline(always)]
+        || a.iter().zip(b).fold([0.0; 16], add),
+    );
+    sums.iter().sum::<f64>() + tile::dot(a_tail, b_tail)
+}

@@ -1,0 +1,107 @@
+//! An unchecked likelihood of a few stations at a few times, on which a fit finds its start.
+
+use std::sync::Arc;
+
+use covariance::{Design, Model, Role};
+use geometry::{MarkedSites, Panel};
+use queries::{Gradient, ShiftSums};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
+use tile::Sealed;
+
+use crate::filter::Filter;
+use crate::gradient::{Derivatives, Fitted};
+use crate::matrix::Matrix;
+use crate::rows::Rows;
+
+/// Some rows of a dataset.
+pub struct Sample {
+    rows: Vec<u32>,
+    marked: MarkedSites,
+    panel: Arc<Sealed<Panel>>,
+}
+
+/// The likelihood of a sample's residuals, as if there were as many rows like those as the dataset has.
+pub struct Rough {
+    /// With any Jacobian.
+    pub loglik: f64,
+    /// `v' inv(Sigma) v`.
+    pub quadratic: f64,
+    /// It has no bound.
+    pub gradient: Gradient,
+}
+
+impl Sample {
+    /// About so many `rows` of so many `stations`. Those are pairs of neighbours from all over the map, so that they show
+    /// short distances and long ones. The rows are in a few runs from all over the period.
+    pub fn new(marked: &MarkedSites, stations: usize, rows: usize) -> Self {
+        const RUNS: usize = 3;
+        let whole = Panel::of(marked);
+        let along_curve = geometry::curve_order(marked.stations_of(&whole).sites());
+        let (pairs, mut is_taken) =
+            (stations.div_ceil(2), vec![whole.stations.len() <= stations; whole.stations.len()]);
+        for first in (0..pairs).map(|pair| pair * along_curve.len() / pairs) {
+            along_curve[first..].iter().take(2).for_each(|&station| is_taken[station as usize] = true);
+        }
+        let kept = whole.rows.iter().zip(&whole.station_of).filter(|it| is_taken[*it.1 as usize]);
+        let kept = Vec::from_iter(kept.map(|it| *it.0));
+        let runs = kept.chunks(kept.len().div_ceil(RUNS)).flat_map(|part| part.iter().take(rows / RUNS));
+        let rows = Vec::from_iter(runs.copied());
+        let marked = marked.select(&rows);
+        Self { panel: Arc::new(Panel::of(&marked).into()), marked, rows }
+    }
+
+    /// How many it has.
+    pub fn rows(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// With the gradient by these `parameters`. The `design` is of all the rows, at the model's shift, and with the slopes if
+    /// that is among the parameters. Nothing if the matrix is singular.
+    pub fn likelihood(&self, model: &Model, design: &Design, parameters: &[usize]) -> Option<Rough> {
+        let factor = (model.total_variance() + model.nugget()).recip();
+        self.marked.place(&model.metric()).ok()?;
+        let matrix = Arc::new(Matrix::new(model.scaled(factor), factor, &self.marked, self.panel.clone()));
+        let (filter, unit) = (Filter::new(matrix.clone()).ok()?, factor.sqrt().recip());
+        let has_slopes = parameters.iter().any(|&index| model.role(index) == Role::Shift);
+        let (count, vectors) = (self.rows.len() as f64, design.vectors());
+        let value = |place: usize, column| {
+            let row = self.rows[self.panel.rows[place] as usize] as usize;
+            if column == 0 { vectors[0][row] / unit } else { vectors[vectors.len() - 1][row] }
+        };
+        let whitened = filter.whiten(Rows::from_fn(self.rows.len(), 1 + usize::from(has_slopes), value));
+        let product = |a, b| whitened.between(a, &whitened, b);
+        let jacobian = design.logs().map(|logs| logs.jacobian(self.rows.iter().map(|&row| row as usize)));
+        let shift = design.logs().zip(jacobian).filter(|_| has_slopes).map(|(logs, jacobian)| ShiftSums {
+            gap: logs.gap(),
+            jacobian,
+            rows: count,
+            observations: count,
+            products: [product(0, 0), product(1, 0) / unit, product(1, 1) * factor],
+            forms: Vec::new(),
+            effects: None,
+        });
+        let logdet = filter.logdet().hi + count * libm::log(std::f64::consts::TAU / factor);
+        let loglik = -(logdet + product(0, 0)) / 2.0 - jacobian.map_or(0.0, |it| it.logs.hi);
+        let (weight, quadratic) = (vectors[0].len() as f64 / count, product(0, 0));
+
+        if parameters.is_empty() {
+            return Some(Rough {
+                loglik: weight * loglik,
+                quadratic: weight * quadratic,
+                gradient: Gradient::default(),
+            });
+        }
+        let fitted =
+            Fitted { solutions: filter.back(whitened), removed: None, shift: shift.map(|it| (it, unit)) };
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        let draw = || random.sample(StandardNormal);
+        let mut gradient =
+            Derivatives::new(&filter, parameters, fitted, (draw, true)).unscaled(&matrix, unit);
+        let Gradient { of_logdet, of_quadratic, information, .. } = &mut gradient;
+        information.iter_mut().chain([of_logdet, of_quadratic]).flatten().for_each(|entry| *entry *= weight);
+        let rough = Rough { loglik: weight * loglik, quadratic: weight * quadratic, gradient };
+        (rough.loglik.is_finite() && rough.gradient.is_finite()).then_some(rough)
+    }
+}

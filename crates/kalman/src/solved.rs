@@ -1,0 +1,62 @@
+//! The first-order check of a filter (Lemmas 7 and 49), and the solutions that it leaves for the queries.
+
+use check::{Direction, PROBES, Sums};
+use problem::Ordered;
+use problem::setup::Setup;
+use tile::{Dense, Original, Sealed};
+
+use crate::filter::Filter;
+use crate::rows::{Rows, add};
+
+/// The rows whose sums are taken together.
+const SPAN: usize = 2_048;
+
+/// The random streams of an attempt.
+#[derive(Clone, Copy)]
+pub enum Stream {
+    Check,
+    Information,
+}
+
+pub struct Solved {
+    pub filter: Filter,
+    pub sums: Sums,
+    /// `x - U z` for each of the data's vectors. Its product with any `c` is the `c'x - (U'c)'z` of Lemma 20.
+    pub solutions: Sealed<Rows>,
+}
+
+impl Solved {
+    pub fn new(filter: Filter, setup: &Setup, order: &Ordered) -> Self {
+        let matrix = filter.matrix.clone();
+        let mut sums = Sums { log_pivots: filter.logdet(), checksum: filter.checksum(), ..Sums::default() };
+        let (rows, data) = (matrix.rows(), setup.data_vectors());
+        let values = || Rows::from_fn(rows, data, |row, vector| setup.value(order, vector, row));
+        let (whitened, mut draw) = (filter.whiten(values()), setup.draw(Stream::Check as u64));
+        let g = Rows::from_fn(rows, data + PROBES, |r, c| if c < data { whitened[r][c] } else { draw() });
+        let x = filter.back(g.clone());
+        let (mut product, given) = (matrix.operator().times(&matrix, &x), values());
+        (0..rows).for_each(|row| add(&mut product[row], -1.0, &given[row]));
+        let z = filter.whiten(product);
+        for first in (0..rows).step_by(SPAN) {
+            geometry::checkpoint();
+            let span = first..rows.min(first + SPAN);
+            let [g, x, z] =
+                [&g, &x, &z].map(|all| Dense::from_fn(all.width(), span.len(), |r, c| all[first + c][r]));
+            let x = Original::verbatim(x);
+            let mut grams = setup.measure(order, span, x.whole());
+            grams.add_residuals(&g, &z);
+            sums.add(&Sums::of_probes(grams, &g, x.whole(), &z));
+        }
+        let errors = filter.back(Rows::from_fn(rows, data, |r, c| z[r][c]));
+        let solutions = Rows::from_fn(rows, data, |r, c| x[r][c] - errors[r][c]).into();
+        Self { filter, sums, solutions }
+    }
+
+    /// The solutions for some directions of the data, of which there must be one at least.
+    pub fn along<'a>(&self, directions: impl IntoIterator<Item = &'a Direction>) -> Rows {
+        let directions = Vec::from_iter(directions);
+        let weights =
+            Rows::from_fn(self.solutions.width(), directions.len(), |r, c| directions[c].weights[r]);
+        self.solutions.times(&weights)
+    }
+}

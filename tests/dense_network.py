@@ -1,0 +1,30 @@
+"""The covariances `separable` and `network` by dense algebra, from their formulas.
+
+A table is as for `dense_effects`, with a column `time`. It may have a column `kind`, which numbers each row's nugget.
+"""
+
+import dense_models
+import numpy as np
+from dense_effects import Mixed, correlation, share_a_level
+
+IN_SPACE = ("range", "smoothness", "ratio", "angle")
+
+
+class Network(Mixed):
+    def between(self, a, b, parameters=None):
+        p = parameters or self.parameters
+        in_space = {name: p[name] for name in IN_SPACE if name in p} | {"variance": 1}
+        field = dense_models.between(a, b, in_space, self.data, correlation).astype(float)
+        lags = abs(np.subtract.outer(a.time.to_numpy(float), b.time.to_numpy(float)))
+        at_one_site = share_a_level(*(rows.drop(columns="group", errors="ignore") for rows in (a, b)))
+        return (
+            field * (p["variance"] * np.exp(-lags / p["time_range"]) + p.get("static_variance", 0))
+            + p.get("effect_variance", 0) * share_a_level(a, b)
+            + p.get("drift_variance", 0) * np.exp(-lags / p.get("drift_range", 1)) * at_one_site
+        )
+
+    def matrix(self, parameters):
+        nuggets = np.array([value for name, value in parameters.items() if name.startswith("nugget")])
+        kinds = self.data.kind.to_numpy() if "kind" in self.data else np.ones(len(self.data), int)
+        noise = nuggets[kinds - 1] + self.data.get("noise", 0)
+        return self.between(self.data, self.data, parameters) + np.diag(noise)

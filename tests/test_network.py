@@ -1,0 +1,243 @@
+"""The covariances `separable` and `network` against `dense_network`, alone and with the other options."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from cluster import refusal
+from dense_network import Network
+from test_effects import MEAN, REML, assert_sites_are_left_out, assert_within_bounds, evaluate, fitted, opened, rows_of
+
+# Each has its features and its mean.
+CASES = {
+    "plain": (set(), None),
+    "restricted, on the sphere": ({"sphere", "noise"}, REML),
+    "separable": ({"separable"}, MEAN),
+    "separable with effects": ({"separable", "effects", "uneven"}, REML),
+    "each row at its own time": ({"own times"}, MEAN),
+    "replicates": ({"replicate", "anisotropic"}, REML),
+    "effects of groups": ({"group", "twice"}, MEAN),
+    "no nugget and nothing that lasts": ({"zeros", "uneven"}, MEAN),
+    "a nugget for each kind": ({"kinds", "noise", "twice"}, REML),
+    "few rows": ({"few", "twice"}, REML),
+}
+
+
+def case(features, mean, sites=22, times=21, seed=0):
+    """A panel with gaps in no order, as a dense model; new sites; and the fields of a request."""
+    sites, times = (9, 8) if "few" in features else (sites, times)
+    rng, size, rows = np.random.default_rng(seed), 37.0, (sites + 3) * times
+    site, moment = np.divmod(np.arange(rows), times)
+    axes, width = (["lon", "lat"], 111) if "sphere" in features else (["x", "y"], 1)
+    table = pd.DataFrame(rng.random((rows, 2))[site], columns=axes).assign(height=rng.random(rows)[site])
+    steps = rng.exponential(size=times) if "uneven" in features else np.ones(times)
+    table["time"] = 1e4 + steps.cumsum()[moment] + ("own times" in features) * rng.random(rows)
+    parameters = {"variance": size, "range": 0.2 * width, "smoothness": 0.9, "nugget": 0.2 * size}
+    fields = {"mean": mean, "covariance": "separable" if "separable" in features else "network"}
+    if "anisotropic" in features:
+        parameters |= {"ratio": 0.5, "angle": 30}
+        fields["covariance"] += ",anisotropic"
+    parameters["time_range"] = 1.5
+    if "separable" not in features:
+        parameters |= {"static_variance": size / 2, "drift_variance": size / 3, "drift_range": 6}
+    if "separable" not in features or "effects" in features:
+        parameters["effect_variance"] = size / 4
+    if "zeros" in features:
+        parameters |= {"nugget": 0, "static_variance": 0, "effect_variance": 0}
+    if "twice" in features:
+        table, site = pd.concat([table, table[::3]], ignore_index=True), np.r_[site, site[::3]]
+    if "group" in features:
+        table["group"], fields["effects"] = (
+            np.where(site > sites, 99, site % 7 + rng.integers(2, size=len(site))),
+            "group",
+        )
+    if "replicate" in features:
+        table["day"], fields["replicate"] = rng.integers(3, size=len(site)), "day"
+    if "noise" in features:
+        table["noise"], fields["noise"] = size * 10 ** rng.uniform(-2, 0, len(site)), "noise"
+    if "kinds" in features:
+        table["kind"], fields["nugget_by"] = 1 + rng.integers(3, size=len(site)), "kind"
+        parameters |= {"nugget2": size / 20, "nugget3": 2 * size}
+    is_kept = (site < sites) & (rng.random(len(site)) < 0.85) & (table.time != table.time[4])
+    data = table[is_kept].sample(frac=1, random_state=seed)
+    # Gaps, new sites, and both before, between and after the data's times.
+    new = pd.concat([table[~is_kept][:6], table[site >= sites][:: times // 3]])
+    new = pd.concat([new, new[::4].assign(time=lambda it: it.time + np.resize([-30, 0.3, 25], len(it)))])
+    values = np.linalg.cholesky(Network(data, parameters).sigma) @ rng.standard_normal(len(data))
+    return Network(data.assign(value=values + bool(mean) * (50 + 4 * data.height)), parameters, mean), new, fields
+
+
+@pytest.fixture(scope="module", params=CASES)
+def model(request):
+    return case(*CASES[request.param])
+
+
+def assert_derivatives(answer, names, gradient, information):
+    whiten = np.linalg.inv(np.linalg.cholesky(information))
+    error = whiten @ ([answer["gradient"][name] for name in names] - gradient)
+    assert np.linalg.norm(error) <= answer["gradient_error_bound"] + 1e-6 <= 1e-3
+    estimate = [[answer["information"][a][b] for b in names] for a in names]
+    ratios = np.linalg.eigvalsh(whiten @ estimate @ whiten.T)
+    assert 0.8 < ratios.min() and ratios.max() < 1.25
+
+
+def test_the_likelihood_and_its_derivatives_are_the_dense_ones(cluster, model):
+    dense, _, fields = model
+    answer = evaluate(cluster, dense, fields | {"gradient": True, "nodes": 2})
+    assert abs(answer["loglik"] / dense.loglik() - 1) <= answer["error_bound"] + 1e-13 <= 1e-8
+    assert answer["logdet"] == pytest.approx(np.linalg.slogdet(dense.sigma)[1], rel=1e-9)
+    assert answer["report"]["method"] == "kalman" and not answer["report"].get("retries")
+    assert_derivatives(answer, dense.parameters, *dense.score())
+    if dense.mean:
+        assert answer["coefficients"]["estimates"] == pytest.approx(dense.coefficients(), rel=1e-8)
+        assert answer["coefficients"]["covariance"] == pytest.approx(dense.of_coefficients, rel=1e-8)
+    some = evaluate(cluster, dense, fields | {"gradient": ["time_range"]})
+    assert some["loglik"] == answer["loglik"]
+    assert some["gradient"] == {"time_range": pytest.approx(answer["gradient"]["time_range"], rel=1e-10)}
+
+
+def test_new_sites_and_left_out_rows_are_the_dense_ones(cluster, model):
+    dense, new, fields = model
+    # With more targets at one time than there are stations, those share one basis.
+    spread = np.random.default_rng(0).random((90, 2))
+    grid = new.iloc[[0, -1] * 45].assign(**dict(zip(new.columns[:2], spread.T, strict=True)))
+    for sites in new, pd.concat([new, grid]), grid.drop(columns="group", errors="ignore"):
+        means, errors = dense.krige(sites)
+        stored = cluster.upload(sites.assign(value=0).to_csv(index=False))
+        for places in {"predict": sites.to_dict("list")}, {"predict_at": stored}:
+            found = evaluate(cluster, dense, fields | places)["prediction"]
+            assert_within_bounds(cluster, found, means, np.diag(errors))
+            assert max(found["mean_error_bound"], found["variance_error_bound"]) < 1e-5
+    found = evaluate(cluster, dense, fields | {"leave_one_out": True})["prediction"]
+    assert_within_bounds(cluster, found, *dense.leave_out(np.arange(len(dense.data))))
+    assert found["sites_repeat"] and found["variance_error_bound"] < 1e-4
+
+
+def test_whole_sites_are_left_out_exactly(cluster, model):
+    assert_sites_are_left_out(cluster, model[0], model[2], 1e-8)
+
+
+def test_draws_have_the_dense_distribution(cluster, model):
+    (dense, new, fields), count = model, 4000
+    new = pd.concat([new, new[:1]])
+    means, errors = dense.krige(new)
+    request = fields | {"predict": new.to_dict("list"), "draws": count, "seed": 5}
+    draws = rows_of(cluster, evaluate(cluster, dense, request)["prediction"]).filter(like="draw").to_numpy()
+    variances, directions = np.linalg.eigh(errors)
+    is_free = variances > 1e-9 * variances.max()
+    white = (directions[:, is_free] / np.sqrt(variances[is_free])).T @ (draws - means[:, None])
+    # A singular value of standard normals strays so far with a chance below 1e-7 (Davidson and Szarek).
+    assert abs(np.linalg.svd(white, compute_uv=False) - np.sqrt(count)).max() < np.sqrt(len(white)) + 6
+    assert (draws[0] == draws[-1]).all()
+    fewer = rows_of(cluster, evaluate(cluster, dense, request | {"draws": 3})["prediction"]).filter(like="draw")
+    assert fewer.to_numpy() == pytest.approx(draws[:, :3], abs=1e-4)
+
+
+@pytest.mark.parametrize("mean", [MEAN, REML], ids=["plain", "restricted"])
+def test_a_model_of_logarithms_has_its_jacobian_and_the_derivative_by_its_shift(cluster, mean):
+    dense, new, fields = case(set(), mean)
+    small = {
+        name: value / 400 if "variance" in name or name == "nugget" else value
+        for name, value in dense.parameters.items()
+    }
+    values = np.exp(dense.data.value / 20) - 2
+
+    def of_logs(shift):
+        logs = Network(dense.data.assign(value=np.log(values + shift)), small, mean)
+        return logs, logs.loglik() - logs.values.sum()
+
+    logs, loglik = of_logs(2)
+    request = fields | {"transform": "log", "gradient": True, "predict": new.to_dict("list")}
+    answer = cluster.evaluate(opened(cluster, dense.data.assign(value=values)), small | {"shift": 2}, **request)
+    assert abs(answer["loglik"] / loglik - 1) <= answer["error_bound"] + 1e-13 <= 1e-8
+    by_shift = (of_logs(2 + 1e-4)[1] - of_logs(2 - 1e-4)[1]) / 2e-4
+    assert list(answer["gradient"].values()) == pytest.approx([*logs.score()[0], by_shift], rel=1e-5)
+    means, errors = logs.krige(new)
+    assert answer["prediction"]["mean"] == pytest.approx(np.exp(means + np.diag(errors) / 2) - 2, rel=1e-8)
+
+
+@pytest.mark.parametrize("name", ["restricted, on the sphere", "separable with effects", "a nugget for each kind"])
+def test_a_fit_ends_at_the_dense_maximum(cluster, name):
+    dense, _, fields = case(*CASES[name], sites=30, times=30)
+    fit = fitted(cluster, dense.data, standard_errors=True, fixed={"smoothness": 0.9}, **fields)
+    peak = Network(dense.data, fit["parameters"], dense.mean)
+    free = [list(fit["parameters"]).index(name) for name in fit["uncertainty"]["names"]]
+    gradient, information = peak.score()
+    errors = np.linalg.inv(information[np.ix_(free, free)])
+    assert list(fit["parameters"]) == list(dense.parameters) and gradient[free] @ errors @ gradient[free] < 0.02
+    assert fit["loglik"] == pytest.approx(peak.loglik(), rel=1e-8) and fit["loglik"] > dense.loglik()
+    assert fit["uncertainty"]["standard_errors"] == pytest.approx(np.sqrt(np.diag(errors)), rel=0.1)
+
+
+def test_rows_that_are_set_aside_and_ranges_without_end_keep_the_promise(cluster):
+    dense, _, fields = case({"noise"}, MEAN)
+    is_wild = np.arange(len(dense.data)) % 50 == 0
+    for changes in {}, {"time_range": 1e12, "drift_range": 1e-9}, {"range": 1e4, "smoothness": 2.9}:
+        sound = Network(dense.data[~is_wild], dense.parameters | changes, MEAN)
+        data = dense.data.assign(
+            value=np.where(is_wild, 1e9 * dense.data.height, dense.data.value),
+            noise=np.where(is_wild, 1e90, dense.data.noise),
+        )
+        stored = cluster.request("POST", "/v1/datasets?missing=none", data.to_csv(index=False).encode())["id"]
+        answer = cluster.evaluate(cluster.new_fit(stored), sound.parameters, **fields)
+        assert answer["loglik"] == pytest.approx(sound.loglik() - is_wild.sum() * np.log(2e90 * np.pi) / 2, rel=1e-11)
+
+
+def test_a_site_that_alone_determines_a_coefficient_is_not_predicted(cluster):
+    dense, _, fields = case(set(), MEAN)
+    is_alone = (dense.data.x == dense.data.x.iloc[0]).to_numpy()
+    dense.data["height"] = 1.0 * is_alone
+    rows = rows_of(cluster, evaluate(cluster, dense, fields | {"leave_sites_out": True})["prediction"])
+    assert (np.isinf(rows.variance) == is_alone).all()
+
+
+def test_what_cannot_be_done_is_refused_with_a_remedy(cluster):
+    dense, new, fields = case({"twice"}, None)
+    fit = opened(cluster, dense.data)
+    singular = cluster.evaluate(fit, dense.parameters | {"nugget": 0}, **fields)["error"]
+    assert singular["code"] == "not_positive_definite" and "raise the nugget" in singular["message"]
+    for name in "network,nested", "separable,spacetime", "network,separable":
+        assert "do not combine" in str(refusal(opened, cluster, dense.data, optimize={"covariance": name}))
+    assert "fix `effect_variance` at 0" in str(
+        refusal(opened, cluster, dense.data, optimize=fields | {"effects": "none"})
+    )
+    assert "drop `network`" in str(refusal(opened, cluster, dense.data.assign(time=1), optimize=fields))
+    many = pd.DataFrame(np.random.default_rng(0).random((70_000, 4)), columns=["x", "y", "time", "value"])
+    drawn = cluster.evaluate(
+        fit, dense.parameters, predict_at=cluster.upload(many.to_csv(index=False)), draws=2, **fields
+    )
+    assert drawn["error"]["code"] == "invalid_input" and "draw fewer sites" in drawn["error"]["message"]
+    assert "70000 stations" in str(refusal(opened, cluster, many, optimize=fields))
+    failed = cluster.evaluate(opened(cluster, many), dense.parameters, **fields)["error"]
+    assert failed["code"] == "invalid_input" and "70000 stations" in failed["message"]
+
+
+def test_nuggets_follow_the_rising_order_of_their_labels_or_else_their_numbers(cluster):
+    dense, new, fields = case({"kinds"}, None)
+
+    def loglik(data, parameters=dense.parameters, **further):
+        answer = cluster.evaluate(opened(cluster, data), parameters, **fields | further)
+        return answer.get("loglik") or answer["error"]["message"]
+
+    for labels in ["9", "10", "cheap"], ["Reference", "cheap", "old"], [-1, 0.5, 1]:
+        assert loglik(dense.data.assign(kind=np.array(labels)[dense.data.kind - 1])) == pytest.approx(
+            dense.loglik(), rel=1e-10
+        )
+    some = dense.data[dense.data.kind != 2]
+    assert loglik(some) == pytest.approx(Network(some, dense.parameters).loglik(), rel=1e-10)
+    assert "has 2 levels, but the model has 3" in loglik(some.assign(kind=some.kind * 10))
+    assert "at most 8" in loglik(dense.data.assign(kind=np.arange(len(dense.data))))
+    assert "say which column" in loglik(dense.data, nugget_by=None)
+    assert "only the covariances" in str(refusal(opened, cluster, dense.data, optimize={"nugget_by": "kind"}))
+    asked = {"predict": new.to_dict("list"), "interval": "measurement"}
+    assert "several nuggets" in str(refusal(lambda: loglik(dense.data, **asked)))
+
+
+def test_a_drift_is_tested_only_at_a_fixed_range(cluster):
+    dense, _, fields = case(set(), MEAN)
+    asked = fields | {"test": {"drift_variance": 0}}
+    assert "fix drift_range" in str(refusal(opened, cluster, dense.data, optimize=asked))
+    fixed = {"drift_range": 6, "smoothness": 0.9}
+    fit = fitted(cluster, dense.data, fixed=fixed, **asked)
+    without = fitted(cluster, dense.data, fixed=fixed | {"drift_variance": 0}, **fields)
+    assert fit["test"]["statistic"] == pytest.approx(2 * (fit["loglik"] - without["loglik"]), abs=0.02)
+    assert fit["test"]["mixture"]
