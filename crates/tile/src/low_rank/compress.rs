@@ -1,8 +1,14 @@
 //! Finds the pairs of a dense tile, sixteen at a time, by a randomized range finder with one power iteration
-//! (Martinsson and Voronin, 2016). Each block is subtracted from the tile, so the error is measured and not estimated.
+//! (Martinsson and Voronin, 2016). Each block is subtracted from the tile, so the error is measured and not estimated. The
+//! last seldom needs to be: it is orthonormal, so its norm tells what would be left.
+
+use std::borrow::Cow;
 
 use crate::kernels::convert::keep_lanes_together;
 use crate::{Cast, Dense, PANEL, Precision, Strided, add_matrix_product, vectorized};
+
+/// A difference of squared norms is good to this share of the larger.
+const CANCELLATION: f64 = 1e-12;
 
 /// Sixteen vectors side by side.
 type Block = Vec<[f64; PANEL]>;
@@ -18,7 +24,8 @@ impl Factors {
     /// Factors that are within `tolerance` of a tile in the Frobenius norm, with at least one pair. Returns `None` if that
     /// would take more than `most` pairs. The same tile always gives the same bits.
     pub fn of(tile: &Dense, tolerance: f64, most: usize) -> Option<Self> {
-        let (mut rest, mut signs) = (tile.clone(), Signs::default());
+        let (mut rest, mut signs) = (Cow::Borrowed(tile), Signs::default());
+        let mut measured = square(tile);
         let (mut us, mut vs) = (Vec::new(), Vec::new());
         let mut left = loop {
             let mut directions = transpose_times(&rest, &signs.block(tile.rows().next_multiple_of(PANEL)));
@@ -28,10 +35,14 @@ impl Factors {
             orthonormalize(&mut u);
             orthonormalize(&mut u);
             let v = transpose_times(&rest, &u);
-            subtract(&mut rest, &u, &v);
+            let mut left = (1.0 + CANCELLATION) * measured - squares(&v).iter().sum::<f64>();
+            if left > tolerance * tolerance {
+                subtract(rest.to_mut(), &u, &v);
+                measured = square(&rest);
+                left = measured;
+            }
             us.push(u);
             vs.push(v);
-            let left: f64 = rest.strip_squares().iter().sum();
             if left <= tolerance * tolerance {
                 break left;
             } else if PANEL * us.len() >= most {
@@ -87,6 +98,11 @@ impl Signs {
         };
         (0..len).map(row).collect()
     }
+}
+
+/// The square of the Frobenius norm.
+fn square(tile: &Dense) -> f64 {
+    tile.strip_squares().iter().sum()
 }
 
 /// `T X`, with the padding of the tile's last panel.
