@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, doubles, finish, inputs};
 use graph::{Class, Failure, Held, LikelihoodGraph, Seal, Summary, Tile};
-use ptg::{Form, Home, ROUTINE};
+use ptg::{Form, Grid, Home, ROUTINE};
 use tile::{Cast, Dense, Original, Precision};
 
 use super::tiling::{Arithmetic, Tiling, cyclic};
@@ -208,9 +208,11 @@ impl<S: Sweep> TaskClass<3> for Parts<S> {
         self.0.blocks().flat_map(move |[t, batch]| (0..parts).map(move |part| [t, part, batch]))
     }
 
-    /// The nodes that have its row of the factor take turns.
+    /// The nodes that have its row of the factor take turns. If there are enough, each keeps to one part of every block.
     fn home(&self, [t, part, _]: [usize; 3]) -> Home {
-        self.0.tiling.home(t, part + self.0.parts() * (t / self.0.tiling.grid.rows))
+        let Grid { rows, cols } = self.0.tiling.grid;
+        let mut own = cyclic(0..cols.max(self.0.parts()), part, self.0.parts());
+        self.0.tiling.home(t, own.nth(t / rows % own.len()).expect("there are so many"))
     }
 
     fn rank(&self, [t, part, batch]: [usize; 3]) -> u64 {
