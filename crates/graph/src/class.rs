@@ -60,6 +60,11 @@ pub trait TaskClass<const N: usize>: Send + Sync + 'static {
     /// The kernel: applies consecutive steps. The last step of a chain must finish the tile.
     fn run(&self, node: &Node, at: [usize; N], state: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran;
 
+    /// Whether a step's first input is [pulled ahead](ptg::Graph::reads_ahead) of its second.
+    fn reads_ahead(&self, _at: [usize; N], _step: usize, _first: &Summary) -> bool {
+        false
+    }
+
     /// The only later steps that may run, if the summaries of the first step's inputs [show that](ptg::Graph::listed).
     fn listed(&self, _at: [usize; N], _inputs: &[&Summary]) -> Option<Vec<u32>> {
         None

@@ -183,6 +183,10 @@ impl Graph for LikelihoodGraph {
         self.class(tile).cancels(tile, step as usize, input)
     }
 
+    fn reads_ahead(&self, tile: Tile, step: u32, first: &Summary) -> bool {
+        self.class(tile).reads_ahead(tile, step as usize, first)
+    }
+
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>> {
         self.class(tile).listed(tile, inputs)
     }
@@ -272,6 +276,7 @@ pub(super) trait AnyClass: Send + Sync {
     fn steps(&self, tile: Tile) -> usize;
     fn inputs(&self, tile: Tile, step: usize) -> Inputs;
     fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool;
+    fn reads_ahead(&self, tile: Tile, step: usize, first: &Summary) -> bool;
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>>;
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph>;
     fn bytes(&self, tile: Tile, form: Form<Precision>, summary: &Summary) -> u64;
@@ -325,6 +330,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
 
     fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool {
         self.0.cancels(tile.indices(), step, input)
+    }
+
+    fn reads_ahead(&self, tile: Tile, step: usize, first: &Summary) -> bool {
+        self.0.reads_ahead(tile.indices(), step, first)
     }
 
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>> {

@@ -93,6 +93,10 @@ impl AnyClass for Second {
         step > 1 && self.class.cancels(tile, step - 1, input)
     }
 
+    fn reads_ahead(&self, tile: Tile, step: usize, first: &Summary) -> bool {
+        step > 0 && self.class.reads_ahead(tile, step - 1, first)
+    }
+
     /// The first step reads only the total, so all are taken.
     fn listed(&self, _: Tile, _: &[&Summary]) -> Option<Vec<u32>> {
         None

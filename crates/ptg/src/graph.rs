@@ -81,6 +81,12 @@ pub trait Graph: Sized + 'static {
         false
     }
 
+    /// Whether a step's first input, which has this summary, is worth pulling whole while the step waits for its second.
+    /// It must have data.
+    fn reads_ahead(&self, _tile: Self::Tile, _step: u32, _first: &Self::Summary) -> bool {
+        false
+    }
+
     /// The only later steps that may run, in order, given the summaries of the first step's inputs. `None` stands for all.
     /// The engine skips the others without a look at their inputs. The list must have every step that finishes the tile or
     /// is jumped to.

@@ -259,6 +259,11 @@ impl<S: Sweep> TaskClass<3> for Parts<S> {
         matches!(self.task(at, step), PartTask::Eliminate { .. })
     }
 
+    /// The factor was finished long before, and the sweep's next block may be waiting.
+    fn reads_ahead(&self, _: [usize; 3], _: usize, first: &Summary) -> bool {
+        matches!(first, Summary::Factor(_))
+    }
+
     fn plan(&self, at: [usize; 3], step: usize, inputs: &[&Summary]) -> Plan<PartTask> {
         if let [Summary::Nothing, ..] = inputs { Plan::Skip } else { Plan::Run(self.task(at, step)) }
     }

@@ -118,10 +118,14 @@ impl<K: Kernel> Engine<K> {
             let summaries: ArrayVec<_, 2> =
                 inputs.iter().map_while(|&input| self.catalog.get(input)).collect();
             if summaries.len() < inputs.len() {
+                let reads_ahead = summaries.first().is_some_and(|it| self.graph.reads_ahead(tile, index, it));
                 drop(summaries);
                 // Whichever comes first may cancel the step.
-                inputs.into_iter().for_each(|input| self.catalog.wait(input, tile));
+                inputs.iter().for_each(|&input| self.catalog.wait(input, tile));
                 chain.planning = false;
+                if reads_ahead {
+                    self.pull_ahead(inputs[0], tile, priority);
+                }
                 return true;
             }
             let plan = self.graph.plan(tile, index, &summaries);
@@ -149,6 +153,23 @@ impl<K: Kernel> Engine<K> {
             if index == 0 && !inputs.is_empty() {
                 self.watch_inputs(tile);
             }
+        }
+    }
+
+    /// Orders a copy that `reader` will want, if there is room to spare. No step pins it, so its room comes back on arrival.
+    fn pull_ahead(&mut self, input: Tile<K>, reader: Tile<K>, priority: u64) {
+        let (read, budget) = ((input, Form::Whole), self.limits.receive_bytes);
+        let room = self.graph.room(&read, self.catalog.get(input).expect("it is finished"));
+        let is_held = self.owner(input) == self.me || self.copies.contains(&read);
+        if !is_held && !self.is_frugal && self.copies.bytes() + room <= budget {
+            let order = Order { tile: input, form: Form::Whole, reader: self.me, priority };
+            self.copies.reserve(
+                order,
+                room,
+                self.graph.rank(reader).max(self.graph.last_reader(input)),
+                reader,
+            );
+            self.copies.unpin(read);
         }
     }
 
