@@ -72,8 +72,8 @@ impl Tiling {
     /// In mixed precision a tile's readers want less of it the more they are.
     pub fn bytes_moved(&self) -> f64 {
         let readers = self.grid.readers() as f64;
-        let wanted = readers.powf(0.75);
-        self.entries() * self.per_entry(8.0 * readers, (2.0 * wanted, 0.45), (0.25 * wanted, 0.92))
+        let (mixed, sparse) = (2.0 * readers.powf(0.75), 0.14 * readers.powf(0.87));
+        self.entries() * self.per_entry(8.0 * readers, (mixed, 0.45), (sparse, 0.92))
     }
 
     /// A node's share of the arithmetic and of the traffic, and then the chain of columns, which no number of

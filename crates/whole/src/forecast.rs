@@ -8,8 +8,8 @@ const USUAL_RECEIVE_BUDGET: f64 = (512 << 20) as f64;
 const ALLOCATOR_WASTE: f64 = 0.25;
 /// In all double a node has so much arithmetic in hand that it seldom waits for the chain of columns.
 const DENSE_LEGS: f64 = 0.08;
-/// In a sparse factor a column waits for tiles that are a fraction of a dense one.
-const SPARSE_LEGS: f64 = 0.2;
+/// In a sparse factor a column waits for tiles that are a fraction of a dense one, and only for those that it lists.
+const SPARSE_LEGS: f64 = 0.1;
 
 /// With this many `vectors` and `new_sites`, if the factor is `denser` times as dense as usual.
 pub(super) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites: usize, denser: f64) -> Cost {
