@@ -24,6 +24,8 @@ use crate::records;
 
 /// In characters.
 const LONGEST_NAME: usize = 200;
+/// The options of a search on at least twice this many rows are checked on about this many.
+const CHECKED_ROWS: usize = 1 << 14;
 
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
 #[utoipa::path(post, path = "/v1/fits", tag = "fits", params(Loan), request_body = NewFit,
@@ -99,7 +101,8 @@ async fn is_search_of(
 
 /// Checks a search, and fills in its centre. That is then saved with the fit, and never derived again.
 ///
-/// The driver makes the same check. So a node that has no memory for it leaves it to that, and only finds the centre.
+/// The driver makes the same check. So a node that has no memory for it leaves it to that, and only finds the centre. And
+/// options that suit a sample of a large dataset are not held against the rest.
 async fn resolve_search(
     app: &App,
     caller: &Caller,
@@ -126,8 +129,7 @@ async fn resolve_search(
     let bytes = sizes::search(rows, &optimize, threads);
     let is_anisotropic = optimize.covariance.as_ref().is_some_and(|name| name.contains("anisotropic"));
     let asked = optimize.clone();
-    let unchecked = || async {
-        tokio::time::sleep(PATIENCE_WITH_RUNS).await;
+    let with_centre = || async {
         let centre = match asked.centre {
             None if is_anisotropic => match app.node.datasets.centre(caller, (&dataset, thinning)).await? {
                 Err(geometry::DataError::CentreInPlane) => None,
@@ -136,6 +138,10 @@ async fn resolve_search(
             given => given,
         };
         Ok(Optimize { centre, ..asked.clone() })
+    };
+    let unchecked = || async {
+        tokio::time::sleep(PATIENCE_WITH_RUNS).await;
+        with_centre().await
     };
     if let Err(too_large) = app.node.account.check_size(bytes, what) {
         // Only a fit that no member could search for is refused now.
@@ -149,10 +155,15 @@ async fn resolve_search(
     let resolve = move |dataset: &geometry::Dataset, _: &_| {
         Ok(Optimize { centre: Search::new(dataset, &optimize)?.options().centre, ..optimize.clone() })
     };
-    app.node
-        .datasets
-        .examine(caller, (&dataset, thinning), (sizes::check(rows, terms, &marks), what), unchecked, resolve)
-        .await
+    let check = |thinning: usize| {
+        let need = (sizes::check(dataset.n / thinning, terms, &marks), what);
+        app.node.datasets.examine(caller, (&dataset, thinning), need, unchecked, resolve.clone())
+    };
+    // A sample may lack what the options need, such as a rare level. So only all the rows can refuse them.
+    match dataset.n / CHECKED_ROWS {
+        sparse @ 2.. if check(sparse).await.is_ok() => with_centre().await,
+        _ => check(thinning).await,
+    }
 }
 
 /// List your fits, or all of them for an operator.
