@@ -495,6 +495,13 @@ impl Ledger {
         }
     }
 
+    /// Claims its share of the nodes for a fit that this node drives, and whose evaluations will have about this `demand`.
+    /// Returns those of them that are idle. The claim lasts for a second.
+    pub async fn claim(&self, fit: FitId, demand: Demand) -> Result<Vec<Peer>, Error> {
+        let me = self.assignments().borrow().me.ok_or(Error::Superseded)?;
+        expect!(Box::pin(self.router.ask(Request::Claim(fit, me.id, demand))).await, Peers)
+    }
+
     /// Says how fast each member of a run's gang was: its part of the work, over the seconds that its workers spent on
     /// that. The next runs on that dataset are divided accordingly.
     pub async fn report_rates(&self, run: &Run, rates: &[f64]) {

@@ -94,7 +94,9 @@ impl Router {
         let config = &self.context.config;
         let (mut pause, longest_pause) = (FIRST_PAUSE, config.tick() * 2);
         let each_try = match &request {
-            Request::Beat(_) | Request::Timing(_) | Request::Tolerance => config.beat() * 2,
+            Request::Beat(_) | Request::Timing(_) | Request::Tolerance | Request::Claim(..) => {
+                config.beat() * 2
+            }
             Request::Read { hold, .. } => *hold + config.beat() * 2,
             Request::Write { .. } => config.beat() * 3,
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use record::admission::{Health, Timing};
 use record::state::{Command, Outcome, Query, Ticket};
 pub use record::wire::{decode, encode, length};
-use record::{Digest, Member, MemberId, RunId};
+use record::{Demand, Digest, FitId, Member, MemberId, RunId};
 use serde::{Deserialize, Serialize};
 
 /// Transport services. Each has a connection of its own, so that none waits behind another.
@@ -42,6 +42,8 @@ pub enum Request {
     Timing(Timing),
     /// Unlike a query, this needs what only the leader knows: who answers, and who has the log.
     Tolerance,
+    /// From a fit's driver, while it searches for the starting point. It only steers admission, too.
+    Claim(FitId, MemberId, Demand),
 }
 
 impl Request {

@@ -27,6 +27,7 @@ pub enum Service {
     Predictors,
     Part,
     Typed,
+    Errand,
 }
 
 impl Service {

@@ -16,6 +16,7 @@ use optimizer::{Estimate, Search, Start, Step, Value};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use super::crew::Crew;
 use super::memory::sizes;
 use super::records::Earlier;
 use super::{Node, records};
@@ -119,21 +120,49 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
         // The dataset's sources change as nodes come and go.
         let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
         let dataset = latest.ok_or(ledger::Error::Superseded)?.dataset;
-        let options = spec.clone();
+        let (options, crew) = (spec.clone(), Arc::new(Crew::new(node, owner)));
+        let (demand, helpers) = (demand(node, drive, spec).filter(|_| earlier.is_none()), crew.clone());
         let chore = move |dataset: &geometry::Dataset, stop: &CancellationToken| {
             let (search, data) = Search::with_data(dataset, &options)?;
-            let first = earlier.clone().unwrap_or_else(|| search.warm_start(data, threads, stop));
+            let first =
+                earlier.clone().unwrap_or_else(|| search.warm_start(data, (threads, helpers.clone()), stop));
             Ok((search.over(rows), first, seq))
         };
         let need = (bytes, what);
         let stalled = || node.ledger.report_stalled_search(drive.fit, bytes);
         let examined = node.datasets.examine(&drive.caller, (&dataset, thinning), need, stalled, chore);
-        match node.datasets.ailments().duty(node.is_late(began), examined).await {
+        let begun = tokio::select! {
+            begun = node.datasets.ailments().duty(node.is_late(began), examined) => begun,
+            Some(never) = async { Some(crew.keep_claiming(node, drive.fit, demand?).await) } => match never {},
+        };
+        match begun {
             Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
             begun => return Ok(begun?),
         }
         drop(turn);
         sleep(PAUSE).await;
+    }
+}
+
+/// About what an evaluation of this fit will need, if it can use more than one node.
+fn demand(node: &Node, drive: &Drive, spec: &Optimize) -> Option<ledger::Demand> {
+    let model = spec.model().ok()?.with("nugget", 0.1);
+    let request = request(spec, &model, model.names().map(Into::into).collect());
+    let (submission, _) =
+        records::submission(request, records::census(&drive.dataset), None, None, node.machine).ok()?;
+    Some(submission.demand).filter(|demand| demand.useful_nodes > 1)
+}
+
+/// For an evaluation of a search, with the `derivatives` by some parameters.
+fn request(spec: &Optimize, model: &Model, derivatives: Vec<String>) -> NewEvaluation {
+    let Optimize { precision, method, product, tile, mean, .. } = spec.clone();
+    let gradient = (!derivatives.is_empty()).then_some(GradientBy::Some(derivatives));
+    NewEvaluation {
+        method,
+        product,
+        tile,
+        gradient,
+        ..NewEvaluation::new(model, spec.marks(), mean, precision)
     }
 }
 
@@ -239,17 +268,8 @@ impl Driver<'_> {
         &mut self,
         Start { model, correction, leads }: Start,
     ) -> Result<ledger::Evaluation, Halt> {
-        let Optimize { precision, method, product, tile, mean, .. } = self.spec.clone();
-        let gradient = (!self.derivatives.is_empty()).then(|| GradientBy::Some(self.derivatives.clone()));
-        let request = NewEvaluation {
-            method,
-            product,
-            tile,
-            gradient,
-            ..NewEvaluation::new(&model, self.spec.marks(), mean, precision)
-        };
         let (submission, _) = records::submission(
-            request,
+            request(&self.spec, &model, self.derivatives.clone()),
             records::census(&self.drive.dataset),
             None,
             self.earlier.as_ref(),

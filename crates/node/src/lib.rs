@@ -3,6 +3,7 @@
 mod anchors;
 mod blocking;
 mod calls;
+mod crew;
 #[allow(missing_docs, reason = "public only for the command line")]
 pub mod datasets;
 mod driver;

@@ -33,6 +33,8 @@ pub struct Node {
     pub(super) dataset_patience: Duration,
     /// Turns at searching for a fit's starting point.
     pub(super) searches: shares::Shares,
+    /// Turns at helping other nodes with that.
+    pub(super) errands: shares::Shares,
     pub(super) asked_to_leave: Notify,
 }
 

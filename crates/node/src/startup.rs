@@ -26,7 +26,7 @@ use super::secrets::{BUILD, Secrets};
 use super::seeds::{Seeds, address_of};
 use super::shares::Shares;
 use super::traces::Traces;
-use super::{Error, Node, Options, duties, host, inquiries, speed, tile_maps};
+use super::{Error, Node, Options, crew, duties, host, inquiries, speed, tile_maps};
 
 /// Freeing gigabytes of tiles takes a killed process a while.
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
@@ -134,6 +134,7 @@ pub async fn start(
         account,
         dataset_patience,
         searches: Shares::new(SEARCHES + threads.min(MOST_SEARCH_THREADS) as u64 / 2),
+        errands: Shares::new(crew::ERRANDS),
         retries: Default::default(),
         asked_to_leave: Notify::new(),
     };
@@ -147,6 +148,7 @@ pub fn work(
 ) -> JoinHandle<()> {
     inquiries::answer(node);
     tile_maps::answer(node);
+    crew::answer(node);
     tokio::spawn(node.datasets.clone().keep_sweeping());
     tokio::spawn(node.datasets.clone().keep_scrubbing(node.dataset_patience / 2));
     tokio::spawn(node.account.clone().keep_watch(node.ledger.clone()));

@@ -52,13 +52,14 @@ use serde::{Deserialize, Serialize};
 
 use self::closer::Closer;
 pub use self::correction::Correction;
-use self::ending::{Ending, Errand};
+use self::ending::Ending;
 pub use self::intervals::DEFAULT_LEVEL;
 use self::peaks::Peaks;
 use self::scales::Scales;
 pub use self::scales::unbounded;
 use self::scoring::Climb;
 use self::space::Space;
+pub use self::start::crew::{Crew, Errand, Helper, Receipt, Subtotals};
 pub use self::value::{PROMISED, Scale, Value};
 
 const DEFAULT_EVALUATIONS: u32 = 400;
@@ -72,6 +73,11 @@ const NEAR_ZERO: f64 = 0.25;
 /// The matrix is then evaluated times this, which lowers the log-likelihood by 0.8 for each site. The errors of that
 /// evaluation do not grow when it is scaled back.
 const ASIDE: f64 = 0.25;
+/// But a point that may be the peak should vouch for the fit's log-likelihood. An evaluation's bound is within half of the
+/// promise, so the log-likelihood is lowered only to this multiple of its size.
+const WIDENING: f64 = 1.9;
+/// That is too dear below this much for each site: for a point with a gradient, and for a step that is expected to be the last.
+const VOUCHING: [f64; 2] = [0.02, 1e-3];
 /// A model that is refused as inaccurate is tried again times this. That lowers the log-likelihood by 0.9 for each
 /// site, and shrinks the quadratic form with its rounding errors.
 const SECOND_CHANCE: f64 = 16.0;
@@ -196,7 +202,7 @@ enum Purpose {
     /// The climb with this number.
     Climb(usize),
     Closer,
-    Ending(Errand),
+    Ending(ending::Errand),
 }
 
 impl Search {
@@ -339,7 +345,9 @@ impl Search {
                     }
                 }
             }
-            let factor = best.map_or(1.0, |loglik| self.factor_for(loglik));
+            let is_first_climb = matches!(wanted[..], [(Purpose::Climb(0), _)]);
+            let least = is_first_climb.then(|| VOUCHING[usize::from(!self.peaks.first().needs_gradient())]);
+            let factor = best.map_or(1.0, |loglik| self.factor_for(loglik, least));
             self.asked = wanted
                 .into_iter()
                 .map(|(purpose, model)| Query { purpose, model, factor, is_best: false })
@@ -405,10 +413,21 @@ impl Search {
         (!is_sharp).then_some(best.model)
     }
 
-    /// The factor on the matrix for an evaluation whose log-likelihood would otherwise be about this.
-    fn factor_for(&self, loglik: f64) -> f64 {
-        let is_near_zero = loglik.abs() < NEAR_ZERO * self.scales.sites as f64;
-        if is_near_zero && !self.space().scale.is_rigid { ASIDE } else { 1.0 }
+    /// The factor on the matrix for an evaluation whose log-likelihood would otherwise be about this. It can vouch for that
+    /// log-likelihood if its size is at `least` so much for each site.
+    fn factor_for(&self, loglik: f64, least: Option<f64>) -> f64 {
+        let each = loglik / self.scales.sites as f64;
+        if each.abs() >= NEAR_ZERO || self.space().scale.is_rigid {
+            return 1.0;
+        } else if least.is_none_or(|least| each.abs() < least) {
+            return ASIDE;
+        } else if self.space().scale.fixed(&self.space().guess).is_some() {
+            // Only a power of two would give a fixed variance back to the bit.
+            return 1.0;
+        }
+        let lowered = |factor: f64| each - (libm::log(factor) + 1.0 / factor - 1.0) / 2.0;
+        let mut factors = std::iter::successors(Some(ASIDE), |factor| Some(factor + 1.0 / 128.0));
+        factors.find(|&factor| lowered(factor) >= -WIDENING * each.abs()).expect("a factor of 1 will do")
     }
 }
 

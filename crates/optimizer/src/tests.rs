@@ -1,6 +1,8 @@
 //! Searches over Vecchia's likelihood of a small dataset. They start cold, since a warm start would be at the peak.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use api::Information;
 use api::Mean;
@@ -166,12 +168,65 @@ fn the_estimate_is_a_peak() {
     }
 }
 
+/// Of each four errands it answers two at once, one late, and one never. All go through their wire format.
+#[derive(Default)]
+struct FickleCrew(Arc<AtomicUsize>);
+
+impl Crew for FickleCrew {
+    fn size(&self) -> usize {
+        9
+    }
+
+    fn helper(&self) -> Option<Helper> {
+        let nth = self.0.fetch_add(1, Ordering::Relaxed);
+        let send = move |errand: Errand, receipt: Receipt| {
+            let errand: Errand = postcard::from_bytes(&postcard::to_stdvec(&errand).unwrap()).unwrap();
+            let helper = std::thread::spawn(move || {
+                let answer = (nth % 4 != 3).then(|| errand.run(1, &Default::default()).unwrap());
+                let answer =
+                    postcard::from_bytes::<Option<Subtotals>>(&postcard::to_stdvec(&answer).unwrap());
+                answer.unwrap().into_iter().for_each(|answer| receipt.deliver(answer));
+            });
+            (nth % 4 < 2).then(|| helper.join().unwrap());
+        };
+        (nth % 7 != 6).then(|| Box::new(send) as Helper)
+    }
+}
+
+#[test]
+fn a_crew_leaves_no_trace_in_the_approximation_whatever_it_loses() {
+    let row = |nth: u32| {
+        let [a, b] = [0.754_877_7, 0.569_840_3].map(|step| (f64::from(nth) * step).fract());
+        format!("{},{},{},{},{},{}\n", 20.0 * a, 30.0 * b, nth % 5, nth % 2, 0.1 * b, (9.0 * a * b).sin() + a)
+    };
+    let rows = String::from_iter((0..1_700).map(row));
+    let cases = [
+        ("x,y,z,day,error,value", r#"{"mean": {"covariates": ["x"]}, "effects": "day"}"#),
+        ("x,y,time,day,error,value", r#"{"covariance": "nested", "noise": "error", "replicate": "day"}"#),
+        ("lon,lat,time,day,error,value", r#"{"covariance": "anisotropic,spacetime", "effects": "none"}"#),
+    ];
+    for (header, options) in cases {
+        let dataset = Dataset::from_csv(format!("{header}\n{rows}").as_bytes()).unwrap();
+        let (search, Data { marked, design }) =
+            Search::with_data(&dataset, &serde_json::from_str(options).unwrap()).unwrap();
+        let (guess, crew) = (search.space().guess, FickleCrew::default());
+        let (blocks, asked) = (Blocks::new(&marked, &guess, &design).unwrap(), crew.0.clone());
+        let alone = Vecchia::new(&blocks, 1000, false, search.space().parameters(), &Default::default());
+        let helped = alone.clone().with(Arc::new(crew));
+        let models = [1.0, 0.5, 0.2, 3.0].map(|times| guess.with("range", times * guess.range()));
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        let [alone, helped] = [alone, helped].map(|it| pool.install(|| it.evaluate_all(&models)));
+        assert!(alone.iter().all(Result::is_ok) && asked.load(Ordering::Relaxed) > 4, "{options}");
+        assert_eq!(format!("{alone:?}"), format!("{helped:?}"), "{options}");
+    }
+}
+
 #[test]
 fn a_warm_start_saves_evaluations_and_does_not_depend_on_the_threads() {
     let data = Problem::new(1e6);
     let search = data.search(&Optimize::default());
-    let [first, again] =
-        [1, 3].map(|threads| search.warm_start(data.read(&search), threads, &Default::default()));
+    let [first, again] = [1, 3]
+        .map(|threads| search.warm_start(data.read(&search), (threads, Arc::new(())), &Default::default()));
     let (estimate, path) = run(search.starting_at(first.clone()), |model| data.evaluate(model));
     assert!(first == again && path[0] == first.model && path.len() <= 2);
     assert!((estimate.unwrap().loglik - data.maximum().loglik).abs() < 0.01);
@@ -301,7 +356,7 @@ fn a_search_stopped_by_refusals_has_not_converged() {
 fn a_maximum_of_zero_is_found_without_an_evaluation_near_zero() {
     let data = Problem::new((2.0 * Problem::new(1.0).maximum().loglik / SITES as f64).exp());
     let search = data.search(&Optimize::default());
-    let first = search.warm_start(data.read(&search), 1, &Default::default());
+    let first = search.warm_start(data.read(&search), (1, Arc::new(())), &Default::default());
     let objective =
         |point| data.evaluate(point).map(|value| Value { error: 1e-9 * value.loglik.abs(), ..value });
     let (estimate, path) = run(search.starting_at(first), objective);
@@ -327,7 +382,7 @@ fn a_survey_is_not_misled_by_a_start_at_quite_another_scale() {
     let data = Problem::new(1e60);
     let start = Parameters::from_iter([("variance", 1.0), ("range", 0.02), ("nugget", 0.5)]);
     let search = data.search(&Optimize { start, ..Optimize::default() });
-    let first = search.warm_start(data.read(&search), 1, &Default::default());
+    let first = search.warm_start(data.read(&search), (1, Arc::new(())), &Default::default());
     assert!((data.loglik(first.model) - data.maximum().loglik).abs() < 0.01, "{first:?}");
 }
 

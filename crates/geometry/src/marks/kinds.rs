@@ -7,6 +7,8 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
+use serde::{Deserialize, Serialize};
+
 use super::MarkedSites;
 use super::labels::Labels;
 use crate::DataError;
@@ -21,7 +23,7 @@ pub fn compare_kinds(a: &str, b: &str) -> Ordering {
 }
 
 /// For each label, in the order in which they first appear.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Serialize, Deserialize)]
 pub(super) struct Kinds {
     /// Its place in rising order.
     ranks: Vec<u8>,

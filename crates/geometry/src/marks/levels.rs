@@ -5,12 +5,14 @@
 
 use std::collections::HashMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::MarkedSites;
 use super::repeats::bits;
 use crate::PARTS;
 
 /// Equal things have one number. They are numbered from 0, in the order in which they first appear.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Numbering {
     /// The number of each row's thing.
     pub of_row: Vec<u32>,

@@ -3,6 +3,7 @@
 //! The map is linear, and is made in double-double. Rounded to doubles, it would move close sites by so large a share
 //! of their distance that the likelihood changes by more than 1e-8, and the check would not see that.
 
+use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
 use super::MarkedSites;
@@ -42,7 +43,7 @@ pub struct Anisotropy {
 }
 
 /// How far some rows reach, and how near each other they come.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Extent {
     /// No site is further from the origin, and no time from zero.
     largest: [f64; 2],
@@ -120,7 +121,10 @@ impl MarkedSites {
         if let Some(replicates) = &self.replicates {
             let Stack { step, .. } = *stack.insert(Stack::of(&mut points, replicates, data_size, reach));
             let is_level = self.sites.parts_used() == 2 && self.times.is_none();
-            moved += SHIFT_ERROR * (self.schema.labels.count() - 1) as f64 * step * f64::from(!is_level);
+            moved += SHIFT_ERROR
+                * self.schema.labels.count().saturating_sub(1) as f64
+                * step
+                * f64::from(!is_level);
         }
         // Each of two points is moved so along each of four axes.
         let blur = Blur { error: 4.0 * moved, least };

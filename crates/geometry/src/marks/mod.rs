@@ -12,6 +12,7 @@ mod metric;
 mod panel;
 mod repeats;
 mod separation;
+mod wire;
 
 use std::sync::Arc;
 

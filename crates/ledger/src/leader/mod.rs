@@ -26,9 +26,9 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, ServerState};
 use parking_lot::Mutex;
 use record::DEFAULT_QUOTAS;
-use record::admission::{History, Node, Rates, admit, appoint_heirs, grade, have_bad_links};
+use record::admission::{History, Node, Rates, Want, admit, appoint_heirs, grade, have_bad_links, home};
 use record::state::{Command, Decision, Outcome, Ticket};
-use record::{FitId, MemberId, Stamp};
+use record::{Demand, FitId, MemberId, Stamp};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -61,6 +61,8 @@ pub struct Office {
     detector: Mutex<Detector>,
     complaints: Mutex<Complaints>,
     rates: Mutex<Rates>,
+    /// It is locked before the record and the others.
+    history: Mutex<History>,
     /// The nodes that could not be taught the log, and when.
     benched: Mutex<BTreeMap<SocketAddr, Instant>>,
     ended: CancellationToken,
@@ -111,6 +113,7 @@ impl Office {
             detector,
             complaints,
             rates: Mutex::default(),
+            history: Mutex::default(),
             benched: Mutex::default(),
             ended: CancellationToken::new(),
         }
@@ -345,7 +348,7 @@ impl Office {
     /// Runs after every commit. The timeout is for what changes without one, such as who is answering.
     async fn keep_admitting(&self) {
         let config = &self.context.config;
-        let (mut places, mut settled_at, mut history) = (None, self.began, History::default());
+        let (mut places, mut settled_at) = (None, self.began);
         loop {
             let now = Instant::now();
             let current = self.voter.record.state().places();
@@ -353,9 +356,9 @@ impl Office {
             if places.replace(current).is_none_or(|before| before < current) {
                 settled_at = now + config.beat() * 2;
             }
-            let mut decisions = self.decide(&mut history, now);
+            let mut decisions = self.decide(&mut self.history.lock(), now);
             decisions.retain(|decision| now >= settled_at || !matches!(decision, Decision::Refuse { .. }));
-            history.note(&decisions);
+            self.history.lock().note(&decisions);
             if decisions.is_empty() || self.propose(Command::Admit(decisions)).await.is_none() {
                 drop(timeout(config.tick(), self.voter.record.changed.notified()).await);
             }
@@ -372,16 +375,7 @@ impl Office {
         }
         let (mut nodes, absent) = (state.nodes(), state.absent(stamp));
         drop(state);
-        let detector = self.detector.lock();
-        nodes.iter_mut().for_each(|node| node.answering = detector.is_answering(node.peer.id, now));
-        let healths = Vec::from_iter(nodes.iter().map(|node| detector.health(node.peer.id)));
-        grade(&mut nodes, &healths);
-        let stutterers = nodes.iter_mut().filter(|node| detector.stutters(node.peer.id, now));
-        stutterers.for_each(|node| node.speed = node.speed.min(STUTTERING_SPEED));
-        let awaits_some = nodes.iter().any(|node| !node.answering && !detector.refuses(node.peer.id));
-        drop(detector);
-        self.rates.lock().fill_in(&mut nodes, now);
-        history.warm(&mut nodes);
+        let awaits_some = self.describe(&mut nodes, history, now);
         // Or the first few to find a new leader would get all the work.
         if now - self.began < self.context.config.beat() && awaits_some {
             return Vec::new();
@@ -392,6 +386,35 @@ impl Office {
         }
         let cuts = self.complaints.lock().cuts();
         admit(nodes, &absent, queues, &cuts)
+    }
+
+    /// Fills in what only the leader knows of the nodes. Returns whether some that do not answer may yet do so.
+    fn describe(&self, nodes: &mut [Node], history: &mut History, now: Instant) -> bool {
+        let detector = self.detector.lock();
+        nodes.iter_mut().for_each(|node| node.answering = detector.is_answering(node.peer.id, now));
+        let healths = Vec::from_iter(nodes.iter().map(|node| detector.health(node.peer.id)));
+        grade(nodes, &healths);
+        let stutterers = nodes.iter_mut().filter(|node| detector.stutters(node.peer.id, now));
+        stutterers.for_each(|node| node.speed = node.speed.min(STUTTERING_SPEED));
+        let awaits_some = nodes.iter().any(|node| !node.answering && !detector.refuses(node.peer.id));
+        drop(detector);
+        self.rates.lock().fill_in(nodes, now);
+        history.warm(nodes);
+        awaits_some
+    }
+
+    /// Keeps its share of the nodes for a fit that searches for its starting point, and returns the idle ones.
+    fn claim(&self, fit: FitId, driver: MemberId, demand: &Demand) -> Vec<transport::Peer> {
+        let (history, now) = (&mut *self.history.lock(), Instant::now());
+        history.claim(fit, Want::of(demand, None), now);
+        let (stamp, state) = (self.stamp(), self.voter.record.state());
+        let (mut queues, mut nodes) = (state.queues(stamp), state.nodes());
+        history.complete(&mut queues, |fit| state.is_open(fit), now);
+        drop(state);
+        self.describe(&mut nodes, history, now);
+        let home = home(nodes, &queues, fit, driver);
+        history.settle(fit, home.iter().map(|node| node.peer.id).collect());
+        home.iter().filter(|node| node.runs.is_empty()).map(|node| node.peer).collect()
     }
 
     /// Calls at members that are lost or late, and at seeds that are no members, a few at a time. One may know none of the

@@ -41,6 +41,9 @@ impl Office {
                     self.rates.lock().note(timing, Instant::now());
                     return Some(Ok(Reply::Done));
                 }
+                Request::Claim(fit, driver, demand) => {
+                    return Some(Ok(Reply::Peers(self.claim(fit, driver, &demand))));
+                }
                 Request::Tolerance => return Some(Ok(Reply::Tolerance(self.tolerance().await?))),
             };
             // A read waits too, since that is how a client learns that a result is saved.

@@ -140,6 +140,11 @@ pub fn search_threads(threads: usize, work: u64) -> usize {
     threads.min((work / VECCHIA_THREADS_FRACTION / VECCHIA_THREAD) as usize).max(1)
 }
 
+/// One errand of another node's search: its rows, which came in one message, and its threads.
+pub fn errand(threads: usize) -> u64 {
+    VECCHIA_THREAD * (1 + threads as u64)
+}
+
 /// A [`check`], and the search for a starting point, which also orders and places the sites.
 pub fn search(n: usize, options: &api::Optimize, threads: usize) -> u64 {
     let (terms, marks) = (searched_terms(options), &options.marks());

@@ -3,11 +3,15 @@
 
 mod alignments;
 pub(super) mod blocks;
+pub(super) mod crew;
 mod effects;
 mod sums;
 mod survey;
 mod terms;
+mod totals;
 pub(super) mod vecchia;
+
+use std::sync::Arc;
 
 use api::Optimize;
 use covariance::{Design, Model};
@@ -17,12 +21,13 @@ use rayon::ThreadPoolBuilder;
 use tokio_util::sync::CancellationToken;
 
 use self::blocks::Blocks;
+use self::crew::Crew;
 use self::survey::{Ground, Survey};
 use self::vecchia::Vecchia;
 use super::hypothesis::Hypothesis;
 use super::scoring::{Climb, Next};
 use super::space::Space;
-use super::{Correction, Data, Leads, Search, Start, ending};
+use super::{Correction, Data, Leads, Search, Start, VOUCHING, ending};
 
 /// One climb on the approximation.
 struct Round {
@@ -63,6 +68,7 @@ struct Approximation<'a> {
     blocks: Blocks,
     restricted: bool,
     has_few_stations: bool,
+    crew: Arc<dyn Crew>,
     stop: &'a CancellationToken,
 }
 
@@ -76,11 +82,11 @@ struct Finds {
 
 impl Search {
     /// A model near the highest peak, and leads to others. Once `stop` is cancelled it returns soon, with a model that is
-    /// no better than a guess.
+    /// no better than a guess. Among like CPUs, neither the threads nor the crew change a bit of it.
     pub fn warm_start(
         &self,
         Data { marked, design }: Data,
-        threads: usize,
+        (threads, crew): (usize, Arc<dyn Crew>),
         stop: &CancellationToken,
     ) -> Start {
         if self.space().guess.is_of_panels() {
@@ -94,11 +100,10 @@ impl Search {
                 restricted: mean.is_some_and(|mean| mean.reml),
                 marked: &marked,
                 design,
+                crew,
                 stop,
             };
-            let pool =
-                ThreadPoolBuilder::new().num_threads(threads).build().expect("a node can start threads");
-            pool.install(|| self.explore(approximation))
+            on_threads(threads, || self.explore(approximation))
         };
         let guess = || Start { leads: Some(Leads::default()), ..space.nearest(&space.guess).into() };
         explore().unwrap_or_else(guess)
@@ -157,7 +162,10 @@ impl Search {
         });
         let correction = correction.flatten();
         climbs[0].correct(correction.clone());
-        let model = approximation.top(&climbs[0]).unwrap_or(best.model).scaled(self.factor_for(best.loglik));
+        let model = approximation
+            .top(&climbs[0])
+            .unwrap_or(best.model)
+            .scaled(self.factor_for(best.loglik, Some(VOUCHING[0])));
         let rivals =
             values(climbs[1..].iter().filter_map(|climb| approximation.top(climb)).chain(faint).collect());
         let ends = ends.into_iter().map(|(nth, model)| (nth, model.values().to_vec())).collect();
@@ -169,6 +177,7 @@ impl Approximation<'_> {
     /// From at most so many blocks, with its gradient in this space.
     fn likelihood(&self, blocks: usize, space: &Space) -> Vecchia {
         Vecchia::new(&self.blocks, blocks, self.restricted, space.parameters(), self.stop)
+            .with(self.crew.clone())
     }
 
     /// How many blocks each of those stands for.
@@ -281,6 +290,10 @@ impl Round {
         likelihood.climb(&mut climbs, self.most_evaluations, |_, _| false);
         climbs
     }
+}
+
+fn on_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
+    ThreadPoolBuilder::new().num_threads(threads).build().expect("a node can start threads").install(work)
 }
 
 /// Repeated rows are merged for an exact evaluation, which is then cheaper than the approximation. That is also poor

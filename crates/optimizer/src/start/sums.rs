@@ -1,9 +1,10 @@
 //! What the terms of Vecchia's approximation add up to.
 
 use covariance::Jacobian;
+use serde::{Deserialize, Serialize};
 
 /// Of one term, or of many.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Sums {
     pub logdet: f64,
     /// The place of each of its vectors among all. One term has the indicators only of the levels that it meets.
@@ -29,6 +30,12 @@ impl Sums {
             information: vec![0.0; derivatives * derivatives],
             gram,
         }
+    }
+
+    /// The sum of two that have the same vectors.
+    pub fn joined(mut self, other: Self) -> Self {
+        self.add([1.0; 2], &other);
+        self
     }
 
     /// Adds other sums so many times, and their information so many times. These must have all the vectors.

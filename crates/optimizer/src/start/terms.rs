@@ -6,9 +6,10 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use covariance::{Covariance, Design, Extension, Logs, Model, Role, Untransformed, Vector};
+use covariance::{Covariance, Design, Extension, Logs, Model, NoLogarithm, Role, Untransformed, Vector};
 use geometry::{MarkedSites, Numbering, Sites};
 use itertools::{Itertools, izip};
+use serde::{Deserialize, Serialize};
 use tile::{BLANK, Lower, PANEL, Square, Squares, vectorized};
 
 use super::sums::Sums;
@@ -19,6 +20,7 @@ const FEW_VECTORS: usize = PANEL / 2;
 type Column = [f64; PANEL];
 
 /// The data, in the order of the blocks.
+#[derive(Serialize, Deserialize)]
 pub struct Rows {
     pub marked: MarkedSites,
     /// The mean's basis, and then the values less their mean by ordinary least squares.
@@ -26,11 +28,12 @@ pub struct Rows {
     /// Empty if the model has no random effects.
     pub levels: Numbering,
     /// For a model of logarithms: the values themselves, and the row of each site among them.
+    #[serde(skip)]
     logs: Option<(Arc<Untransformed>, Vec<u32>)>,
 }
 
 /// One block's density, given its neighbours.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Term {
     /// The neighbours, then the block.
     pub sites: Arc<[u32]>,
@@ -44,8 +47,8 @@ pub struct Term {
 pub struct Prepared {
     /// For values that are multiplied by `scale`.
     covariance: Covariance,
-    pub scale: f64,
-    pub logs: Option<Logs>,
+    scale: f64,
+    logs: Option<Logs>,
     derivatives: Vec<Derivative>,
     /// Whether one of those is by the shift, which takes a further vector.
     has_slopes: bool,
@@ -88,13 +91,53 @@ impl Rows {
     pub fn len(&self) -> usize {
         self.marked.sites().len()
     }
+
+    /// Whether they are of a model of logarithms. Those have no excerpts.
+    pub fn are_transformed(&self) -> bool {
+        self.logs.is_some()
+    }
+
+    /// The logarithms at a model's shift, if it has one.
+    pub fn logs(&self, model: &Model) -> Result<Option<Logs>, NoLogarithm> {
+        let given = self.logs.as_ref().map(|(given, _)| given.clone());
+        given.zip(model.shift()).map(|(given, shift)| Logs::new(given, shift)).transpose()
+    }
+
+    /// Only the rows that some terms read, and those terms with their places among them.
+    pub fn excerpt(&self, terms: &[Term]) -> (Arc<Self>, Arc<[Term]>) {
+        let mut bits = vec![0_u64; self.len().div_ceil(64)];
+        terms
+            .iter()
+            .flat_map(|term| &*term.sites)
+            .for_each(|&site| bits[site as usize / 64] |= 1 << (site % 64));
+        let (mut kept, mut before) = (Vec::new(), Vec::with_capacity(bits.len()));
+        for (&word, first) in bits.iter().zip((0..).step_by(64)) {
+            before.push(kept.len() as u32);
+            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+            kept.extend(rests.take_while(|&rest| rest > 0).map(|rest| first + rest.trailing_zeros()));
+        }
+        let place = |&site: &u32| {
+            before[site as usize / 64] + (bits[site as usize / 64] & ((1 << (site % 64)) - 1)).count_ones()
+        };
+        let of_row = kept.iter().filter_map(|&site| self.levels.of_row.get(site as usize).copied()).collect();
+        let rows = Self {
+            marked: self.marked.select(&kept),
+            vectors: self
+                .vectors
+                .iter()
+                .map(|all| kept.iter().map(|&site| all[site as usize]).collect())
+                .collect(),
+            levels: Numbering { of_row, count: self.levels.count },
+            logs: None,
+        };
+        let terms = terms.iter().map(|term| Term { sites: term.sites.iter().map(place).collect(), ..*term });
+        (rows.into(), terms.collect())
+    }
 }
 
 impl Prepared {
-    /// With its derivatives by these parameters. Fails if its shift leaves a value without a logarithm.
-    pub fn new(model: &Model, parameters: &[usize], rows: &Rows) -> Result<Self, api::Error> {
-        let given = rows.logs.as_ref().map(|(given, _)| given.clone());
-        let logs = given.zip(model.shift()).map(|(given, shift)| Logs::new(given, shift));
+    /// With its derivatives by these parameters. Nothing if its shift leaves a value without a logarithm.
+    pub fn new(model: &Model, parameters: &[usize], rows: &Rows) -> Option<Self> {
         let scale = scale_for(model);
         let covariance = Covariance::scaled(model, scale * scale);
         let (variance, nugget) = (covariance.model().variance(), covariance.model().nugget());
@@ -108,10 +151,10 @@ impl Prepared {
             }
             _ => Derivative::Generated(Box::new(covariance.derivative(index))),
         };
-        Ok(Self {
+        Some(Self {
             derivatives: parameters.iter().map(derivative).collect(),
             has_slopes: parameters.iter().any(|&index| model.role(index) == Role::Shift),
-            logs: logs.transpose().map_err(api::invalid)?,
+            logs: rows.logs(model).ok()?,
             covariance,
             scale,
         })
@@ -142,7 +185,7 @@ pub fn are_proportional(a: &Model, b: &Model) -> bool {
 }
 
 /// A power of two for the values, which brings the model's variance within 1e20 of one. Tiles drop numbers below 5e-91.
-fn scale_for(model: &Model) -> f64 {
+pub fn scale_for(model: &Model) -> f64 {
     libm::scalbn(1.0, -64 * (libm::ilogb(model.sill() + model.nugget()).saturating_add(64).div_euclid(128)))
 }
 

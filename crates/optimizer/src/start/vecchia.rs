@@ -9,21 +9,22 @@ use std::sync::Arc;
 use api::{Code, Error};
 use covariance::{Model, Role, SmallFactor};
 use geometry::Metric;
-use itertools::{Itertools, iproduct};
+use itertools::Itertools;
 use likelihood::{Gradient, ShiftSums};
-use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
 
 use super::blocks::Blocks;
+use super::crew::{self, Crew};
 use super::sums::Sums;
-use super::terms::{Prepared, Rows, Term, are_proportional};
+use super::terms::{Rows, Term, scale_for};
+use super::totals::{Addends, NUMBERS_AT_ONCE, Wanted};
 use crate::scoring::{Climb, Next};
 use crate::{Scale, Value};
 
-/// The sums grow with the square of the vectors. About this many numbers of them are held at once.
-const NUMBERS_AT_ONCE: usize = 1 << 19;
-/// But only those of so many terms.
-const TERMS_AT_ONCE: usize = 1_024;
+/// A part has at least so many terms, and there are at most so many parts.
+const PARTS: (usize, usize) = (24, 128);
+/// If the sums have more numbers than this, the terms are all one part.
+const MOST_NUMBERS_OF_A_PART: usize = 2_048;
 /// A log-likelihood with a larger error than this is no guide.
 const BLURRED: f64 = 1e-5;
 
@@ -34,14 +35,13 @@ pub type Row = ([f64; 4], f64);
 pub struct Vecchia {
     rows: Arc<Rows>,
     terms: Arc<[Term]>,
-    /// Those that the gradient is by.
-    parameters: Vec<usize>,
-    wants_information: bool,
+    wanted: Wanted,
     restricted: bool,
     /// The number of sites, less that of coefficients if the likelihood is restricted.
     observations: f64,
     /// Once this is cancelled, every evaluation fails at once.
     stop: CancellationToken,
+    crew: Arc<dyn Crew>,
 }
 
 impl Vecchia {
@@ -59,8 +59,8 @@ impl Vecchia {
             terms: blocks.terms(most, stop).into(),
             observations: (rows.len() - coefficients) as f64,
             rows,
-            parameters,
-            wants_information: true,
+            wanted: Wanted { parameters, information: true },
+            crew: Arc::new(()),
             restricted,
             stop: stop.clone(),
         }
@@ -68,7 +68,12 @@ impl Vecchia {
 
     /// The same, with its gradient by other parameters. It is several times quicker with none.
     pub fn by(&self, parameters: Vec<usize>) -> Self {
-        Self { parameters, ..self.clone() }
+        Self { wanted: Wanted { parameters, ..self.wanted }, ..self.clone() }
+    }
+
+    /// The same, with the help of other nodes.
+    pub fn with(self, crew: Arc<dyn Crew>) -> Self {
+        Self { crew, ..self }
     }
 
     /// The same from other terms of its blocks.
@@ -78,7 +83,7 @@ impl Vecchia {
 
     /// The same in half the time, with an information that means nothing.
     pub fn without_information(&self) -> Self {
-        Self { wants_information: false, ..self.clone() }
+        Self { wanted: Wanted { information: false, ..self.wanted.clone() }, ..self.clone() }
     }
 
     /// Whether it is the exact likelihood, but for rounding.
@@ -132,70 +137,34 @@ impl Vecchia {
 
     /// Side by side. Consecutive models that differ only in their variance and nugget share their covariances.
     pub fn evaluate_all(&self, models: &[Model]) -> Vec<Result<Value, Error>> {
-        let numbers =
-            |levels: usize| (levels + self.rows.vectors.len() + 1).pow(2) * (1 + self.parameters.len());
-        let most_met =
-            self.terms.iter().map(|term| term.sites.len()).max().unwrap_or(0).min(self.rows.levels.count);
-        let most_models = (NUMBERS_AT_ONCE / numbers(self.rows.levels.count)).max(1);
-        let groups =
-            models.chunk_by(are_proportional).flat_map(|group| group.chunks(most_models)).collect_vec();
-        let widest = groups.iter().map(|group| group.len()).max().unwrap_or(1);
-        // Each group has tables of its own.
-        let side_by_side = (most_models / widest).clamp(1, rayon::current_num_threads());
-        let terms_at_once =
-            (NUMBERS_AT_ONCE / (numbers(most_met) * widest * side_by_side)).clamp(1, TERMS_AT_ONCE);
-        groups.chunks(side_by_side).flat_map(|groups| self.evaluate_groups(groups, terms_at_once)).collect()
-    }
-
-    fn evaluate_groups(&self, groups: &[&[Model]], terms_at_once: usize) -> Vec<Result<Value, Error>> {
-        let prepare = |model| Prepared::new(model, &self.parameters, &self.rows);
-        let prepared: Vec<Result<Vec<_>, _>> =
-            groups.iter().map(|group| group.iter().map(prepare).collect()).collect();
-        let valid = prepared.iter().flatten().collect_vec();
-        let zeros =
-            |group: &&Vec<Prepared>| group.iter().map(|model| Some(model.zeros(&self.rows))).collect_vec();
-        let mut totals = valid.iter().map(zeros).collect_vec();
-        for terms in self.terms.chunks(terms_at_once) {
-            let is_live = |&group: &usize| totals[group].iter().any(Option::is_some);
-            let tasks = iproduct!((0..valid.len()).filter(is_live).collect_vec(), terms).collect_vec();
-            let of_term = |&(group, term): &(usize, &Term)| match self.stop.is_cancelled() {
-                true => Vec::new(),
-                false => term.sums(&self.rows, valid[group], self.wants_information),
-            };
-            let each: Vec<_> = tasks.par_iter().map(of_term).collect();
-            // In the terms' order, so that the threads leave no trace in the rounding.
-            for ((group, term), mut sums) in tasks.into_iter().zip(each.into_iter().map(Vec::into_iter)) {
-                for total in &mut totals[group] {
-                    match (total.as_mut(), sums.next().flatten()) {
-                        (Some(total), Some(sums)) => total.add(term.weights, &sums),
-                        _ => *total = None,
-                    }
-                }
-            }
-        }
-        let mut totals = totals.into_iter().flatten();
-        let mut outcomes = Vec::new();
-        for (group, prepared) in groups.iter().zip(&prepared) {
-            outcomes.extend(group.iter().enumerate().map(|(nth, &model)| {
-                let prepared = &prepared.as_ref().map_err(Error::clone)?[nth];
-                self.value(model, prepared, totals.next().flatten().filter(|_| !self.stop.is_cancelled()))
-            }));
-        }
-        outcomes
+        let whole = Addends {
+            rows: &self.rows,
+            terms: &self.terms,
+            part: self.terms.len().max(1),
+            wanted: &self.wanted,
+        };
+        let numbers = whole.numbers(self.rows.levels.count);
+        let is_whole = numbers > MOST_NUMBERS_OF_A_PART || self.rows.are_transformed();
+        let part = if is_whole { whole.part } else { self.terms.len().div_ceil(PARTS.1).max(PARTS.0) };
+        let evaluate = |models: &[Model]| {
+            let all = crew::parts(Addends { part, ..whole }, models, &*self.crew, &self.stop);
+            let totals = all.into_iter().map(|parts| parts?.into_iter().reduce(Sums::joined));
+            models.iter().zip(totals).map(|(&model, total)| self.value(model, total)).collect_vec()
+        };
+        models
+            .chunks((NUMBERS_AT_ONCE / (numbers * whole.part.div_ceil(part))).max(1))
+            .flat_map(evaluate)
+            .collect()
     }
 
     /// From the total of the terms, unless a block was singular. Its derivatives are by the parameters of the model for values
     /// that are multiplied by `scale`.
-    fn value(
-        &self,
-        model: Model,
-        &Prepared { scale, ref logs, .. }: &Prepared,
-        total: Option<Sums>,
-    ) -> Result<Value, Error> {
+    fn value(&self, model: Model, total: Option<Sums>) -> Result<Value, Error> {
+        let (scale, logs) = (scale_for(&model), self.rows.logs(&model).map_err(api::invalid)?);
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
         let integrated = |total: Sums| {
             let Some(variance) = model.effect_variance() else { return Some(total) };
-            let place = self.parameters.iter().position(|&index| model.role(index) == Role::Effect);
+            let place = self.wanted.parameters.iter().position(|&index| model.role(index) == Role::Effect);
             super::effects::integrated(total, self.rows.levels.count, variance * scale * scale, place)
         };
         let Sums { mut logdet, gram: products, derivatives, information, jacobian, .. } =
@@ -217,7 +186,7 @@ impl Vecchia {
         let of_logdet =
             |(trace, form): &(f64, Vec<f64>)| trace - removed.clone().map(|r| along(r, form)).sum::<f64>();
         let mut gradient = Gradient {
-            parameters: self.parameters.clone(),
+            parameters: self.wanted.parameters.clone(),
             of_logdet: derivatives.iter().map(of_logdet).collect(),
             of_quadratic: derivatives.iter().map(|(_, form)| -quadratic * along(width - 1, form)).collect(),
             information: information.chunks(derivatives.len().max(1)).map(<[f64]>::to_vec).collect(),
@@ -230,7 +199,7 @@ impl Vecchia {
             let z = Vec::from_iter(direction(width - 1).into_iter().map(|weight| weight * quadratic.sqrt()));
             let both =
                 |form: &[f64]| [between(&z, form, &z), between(&t, form, &z).midpoint(between(&z, form, &t))];
-            let effects = self.parameters.iter().position(|&index| model.role(index) == Role::Effect);
+            let effects = self.wanted.parameters.iter().position(|&index| model.role(index) == Role::Effect);
             let sums = ShiftSums {
                 effects: effects.zip(model.scaled(scale * scale).effect_variance()),
                 gap: logs.gap(),

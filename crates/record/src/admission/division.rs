@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use crate::record::OwnerId;
+use crate::record::{Demand, OwnerId};
 
 /// What an evaluation, a fit or an analyst could use.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -17,8 +17,15 @@ pub struct Want {
 }
 
 impl Want {
-    /// A fit that is searching for its starting point, or of which nothing else is known.
+    /// A fit of which nothing is known.
     pub const ONE_NODE: Self = Self { efficient: 1, useful: 1, work: 0 };
+
+    /// For one evaluation, whose width may be `forced`.
+    pub fn of(demand: &Demand, forced: Option<usize>) -> Self {
+        let useful = forced.unwrap_or(demand.useful_nodes).clamp(1, u16::MAX.into());
+        let efficient = forced.or(demand.efficient_nodes).map_or(useful, |nodes| nodes.clamp(1, useful));
+        Self { efficient, useful, work: demand.work }
+    }
 
     pub fn total(wants: impl IntoIterator<Item = Self>) -> Self {
         wants.into_iter().fold(Self::default(), |sum, want| Self {

@@ -14,6 +14,8 @@ use crate::record::{DatasetId, FitId, MemberId, RunId};
 /// time that its last points took if that is longer.
 const REST: Duration = Duration::from_millis(500);
 const BUSY_FOR_EACH_REST: u32 = 10;
+/// A fit's claim lasts this long, unless its driver renews it.
+const CLAIM: Duration = Duration::from_secs(1);
 /// The datasets that a node is taken to have in memory.
 const WARM_DATASETS: usize = 3;
 /// A run may take this long to prepare before it has to give way, or a quarter of its forecast if that is longer. Each further
@@ -26,6 +28,8 @@ pub struct History {
     /// Latest first.
     warm: HashMap<MemberId, VecDeque<DatasetId>>,
     preparations: BTreeMap<Place, Preparation>,
+    /// What fits that search for their starting points will want, and when their drivers last said so.
+    claims: BTreeMap<FitId, (Want, Instant)>,
 }
 
 /// The latest run of an evaluation that has not ended.
@@ -51,7 +55,11 @@ impl History {
     pub fn complete(&mut self, queues: &mut Vec<Queue>, is_open: impl Fn(FitId) -> bool, now: Instant) {
         self.time_preparations(queues, now);
         let mut before = std::mem::take(&mut self.fits);
+        self.claims.retain(|_, (_, renewed)| now.saturating_duration_since(*renewed) < CLAIM);
         for queue in queues.iter_mut() {
+            if let Some(&(want, _)) = self.claims.get(&queue.fit).filter(|_| queue.submitted == 0) {
+                queue.want = want;
+            }
             let (mut busy_since, mut is_looping) = (now, false);
             if let Some(seen) = before.remove(&queue.fit) {
                 busy_since = seen.resting_since.map_or(seen.busy_since, |_| now);
@@ -69,6 +77,18 @@ impl History {
                 queues.push(Queue { want, ..seen.queue.clone() });
                 self.fits.insert(fit, seen);
             }
+        }
+    }
+
+    /// Notes what a fit that has not submitted yet will want.
+    pub fn claim(&mut self, fit: FitId, want: Want, now: Instant) {
+        self.claims.insert(fit, (want, now));
+    }
+
+    /// Notes the [home](super::home) of such a fit.
+    pub fn settle(&mut self, fit: FitId, home: Vec<MemberId>) {
+        if let Some(Seen { queue, .. }) = self.fits.get_mut(&fit).filter(|seen| seen.queue.submitted == 0) {
+            queue.last_gang = home;
         }
     }
 

@@ -11,6 +11,7 @@
 //! | `division` | how many nodes each analyst and each fit may count on |
 //! | `roster` | what is refused, and what waits for members that have gone |
 //! | this one | whose turn it is, how wide its gang should be, and which young runs give nodes back |
+//! | `homes` | which nodes are kept for a fit that searches for its starting point |
 //! | `gang` | which nodes |
 //! | `shares` | how much of the work each of them gets |
 //! | `heirs` | who takes over from a member that has gone |
@@ -22,6 +23,7 @@ mod gang;
 mod health;
 mod heirs;
 mod history;
+mod homes;
 mod rates;
 mod roster;
 mod shares;
@@ -41,6 +43,7 @@ pub use self::gang::{MOST_RUNS_PER_NODE, footprint};
 pub use self::health::{BAD_LINK, Health, grade, have_bad_links};
 pub use self::heirs::{Damaged, appoint_heirs};
 pub use self::history::History;
+pub use self::homes::home;
 pub use self::rates::{Rate, Rates, Timing};
 use self::roster::Roster;
 pub use self::roster::{Absent, Gone, MOST_RESTARTS, accepts, could_hold, refusal};
@@ -182,10 +185,7 @@ impl Node {
 
 impl Job {
     pub fn want(&self) -> Want {
-        let useful = self.forced.unwrap_or(self.demand.useful_nodes).clamp(1, u16::MAX.into());
-        let efficient =
-            self.forced.or(self.demand.efficient_nodes).map_or(useful, |nodes| nodes.clamp(1, useful));
-        Want { efficient, useful, work: self.demand.work }
+        Want::of(&self.demand, self.forced)
     }
 }
 
@@ -212,14 +212,7 @@ pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &C
     if nodes.is_empty() {
         return Vec::new();
     }
-    // Slow nodes are in nobody's share. They are used when that is faster than doing without them.
-    let sound = nodes.iter().filter(|node| node.speed == 1.0).count();
-    let claimant = |queue: &Queue| {
-        let job = queue.jobs.front().or(queue.running.first().map(|running| &running.job));
-        let least = job.and_then(|job| capacities.widths(&job.demand)).map_or(1, |widths| widths.roomy);
-        division::Claimant { owner: queue.owner, want: queue.want, least }
-    };
-    let shares = division::shares(&Vec::from_iter(queues.iter().map(claimant)), sound);
+    let shares = divide(&nodes, &capacities, &queues);
     let claim = |(queue, share): (Queue, Share)| Claim {
         held: queue.running.iter().map(|it| it.width).sum(),
         queue,
@@ -254,6 +247,18 @@ pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &C
         }
         decisions.push(decision);
     }
+}
+
+/// The share of each fit, among the nodes that answer.
+fn divide(nodes: &[Node], capacities: &Capacities, queues: &[Queue]) -> Vec<Share> {
+    // Slow nodes are in nobody's share. They are used when that is faster than doing without them.
+    let sound = nodes.iter().filter(|node| node.speed == 1.0).count();
+    let claimant = |queue: &Queue| {
+        let job = queue.jobs.front().or(queue.running.first().map(|running| &running.job));
+        let least = job.and_then(|job| capacities.widths(&job.demand)).map_or(1, |widths| widths.roomy);
+        division::Claimant { owner: queue.owner, want: queue.want, least }
+    };
+    division::shares(&Vec::from_iter(queues.iter().map(claimant)), sound)
 }
 
 /// The gangs on which an idle cluster of like nodes would start these evaluations at once, if each had another owner.
@@ -322,11 +327,13 @@ impl Claim {
         let without = cluster
             .shun(&demand, |node| node.is_sick || self.queue.lost_before.contains(&(place.1, node.peer.id)));
         let capacities = without.as_ref().unwrap_or(roster.present);
-        let Widths { narrowest, roomy, widest } = capacities.widths(&demand)?;
+        let Widths { narrowest, roomy, ample, widest } = capacities.widths(&demand)?;
         let (share, useful) = (self.share.of_fit, job.want().useful);
         let due = share.saturating_sub(self.held);
-        let even = (due / (self.queue.jobs.len() + 1)).max(1);
-        let width = forced.unwrap_or(even.min(useful).max(roomy));
+        // What is due is cut into equal lanes: one for each waiting evaluation, if they are then wide enough.
+        let lane = ample.min(share).min(useful).max(roomy);
+        let even = due / (self.queue.jobs.len() + 1).min(due / lane).max(1);
+        let width = forced.unwrap_or(even.min(useful).max(lane));
         let width = width.min(cluster.nodes.len()).clamp(narrowest, widest);
         // Where memories differ, a width between two that fit may not fit.
         let width = (narrowest..=width).rfind(|&width| capacities.hold(&demand, width)).unwrap_or(narrowest);
@@ -336,8 +343,8 @@ impl Claim {
             return None;
         }
         let access = if self.held == 0 || width <= due { access } else { Access::Idle };
-        let Some((gang, memory, shares)) = cluster.take_gang(&job, &self.queue, narrowest..=width, access)
-        else {
+        let least = if self.held > 0 && forced.is_none() { lane.clamp(narrowest, width) } else { narrowest };
+        let Some((gang, memory, shares)) = cluster.take_gang(&job, &self.queue, least..=width, access) else {
             if self.held == 0 {
                 cluster.reserve(&self.queue, &demand, width);
                 if access == Access::Anywhere {
@@ -358,6 +365,8 @@ struct Widths {
     narrowest: usize,
     /// The narrowest that leaves a tenth of each node's memory, so that small runs can start beside it.
     roomy: usize,
+    /// The narrowest that leaves half, for a second pass of the check and for what nodes keep between a fit's points.
+    ample: usize,
     widest: usize,
 }
 
@@ -380,7 +389,9 @@ impl Capacities {
         let all = || 1..=self.0.len();
         let narrowest = all().find(|&width| self.hold(demand, width))?;
         let widest = all().rfind(|&width| self.hold(demand, width))?;
-        let roomy = all().find(|&width| footprint(demand, width) <= self.0[width - 1] / 10 * 9);
-        Some(Widths { narrowest, roomy: roomy.unwrap_or(widest), widest })
+        let [roomy, ample] = [9, 5]
+            .map(|tenths| all().find(|&width| footprint(demand, width) <= self.0[width - 1] / 10 * tenths));
+        let roomy = roomy.unwrap_or(widest);
+        Some(Widths { narrowest, roomy, ample: ample.unwrap_or(roomy), widest })
     }
 }

@@ -356,3 +356,45 @@ proptest! {
         }
     }
 }
+
+/// Each point needs 15 nodes to leave half of their memory, and fits on nine.
+#[test]
+fn queued_points_run_in_equal_lanes_that_have_room_for_a_second_pass() {
+    let points = |count| queue(1, count, 27 * GIB, 64);
+    assert_eq!(starts(nodes(42), vec![points(1)]), [(1, 42)]);
+    assert_eq!(starts(nodes(42), vec![points(5)]), [(1, 21); 2]);
+    assert_eq!(starts(nodes(48), vec![points(5)]), [(1, 16); 3]);
+    assert_eq!(starts(nodes(12), vec![points(5)]), [(1, 12)]);
+    let (mut nodes, mut queue) = (nodes(42), points(5));
+    occupy(&mut nodes[..32], &mut queue, 1, GIB);
+    assert_eq!(starts(nodes, vec![queue]), []);
+}
+
+#[test]
+fn fits_that_search_have_their_shares_kept_and_start_on_them() {
+    let (mut history, now) = (History::default(), Instant::now());
+    let searching =
+        |fit| Queue { owner: fit, want: Want::ONE_NODE, last_gang: vec![fit], ..queue(fit, 0, 0, 0) };
+    let seen = |history: &mut History, mut queues: Vec<Queue>, now| {
+        history.complete(&mut queues, |_| true, now);
+        queues
+    };
+    let mut claim = |fit, fits| {
+        history.claim(fit, sized(fit, 100, 20, 30).want, now);
+        let queues = seen(&mut history, (0..fits).map(searching).collect(), now);
+        let ids = Vec::from_iter(home(nodes(12), &queues, fit, fit).iter().map(|node| node.peer.id));
+        history.settle(fit, ids.clone());
+        ids
+    };
+    assert_eq!(claim(0, 1).len(), 12);
+    let [_, _, homes @ ..] = [1, 2, 0, 1, 2].map(|fit| BTreeSet::from_iter(claim(fit, 3)));
+    assert_eq!(homes.each_ref().map(BTreeSet::len), [4; 3]);
+    assert_eq!(BTreeSet::from_iter(homes.iter().flatten()).len(), 12, "{homes:?}");
+
+    let first =
+        || vec![searching(0), Queue { owner: 1, submitted: 1, ..sized(1, 100, 20, 30) }, searching(2)];
+    let gang = |queues| BTreeSet::from_iter(gangs(nodes(12), queues).remove(&1).unwrap());
+    assert_eq!(gang(seen(&mut history, first(), now)), homes[1]);
+    // Claims that are not renewed lapse.
+    assert_eq!(gang(seen(&mut history, first(), now + Duration::from_secs(2))).len(), 10);
+}

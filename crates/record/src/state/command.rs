@@ -240,4 +240,5 @@ pub enum Reply {
     Tolerance(Tolerance),
     Upload(Progress),
     Uploads(Vec<Progress>),
+    Peers(Vec<transport::Peer>),
 }
