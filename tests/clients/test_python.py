@@ -276,6 +276,10 @@ def test_scipy_climbs_by_the_gradient_to_the_fits_maximum(survey, connection):
 
     assert -minimize(in_logs, np.log(POINT), jac=True, method="L-BFGS-B").fun == pytest.approx(fit.loglik, abs=0.01)
     assert model.negative_loglik_and_gradient(POINT._replace(range=-1))[0] == np.inf
+    points = np.array([POINT, POINT._replace(range=-1), fit.parameters])
+    values, gradients = model.negative_loglik_and_gradient(points)
+    assert values == pytest.approx(model.negative_loglik(points), rel=2e-8) and values[1] == np.inf
+    assert gradients[0] == pytest.approx(model.negative_loglik_and_gradient(POINT)[1]) and not gradients[1].any()
     information = model.evaluate(fit.parameters, gradient=True).information
     assert np.sqrt(np.linalg.inv(information).diagonal()) == pytest.approx(fit.uncertainty.standard_errors, rel=0.2)
 

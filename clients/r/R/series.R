@@ -1,8 +1,11 @@
+# From so many sites, an evaluation is cheaper if it is submitted after another has ended. So the first goes alone.
+LEARNING_SITES <- 20000
 SUBMISSIONS <- 3
 WENT_BACK <- "the cluster was restored or recovered meanwhile, and has lost some of these evaluations; try again"
 
 open_series <- function(cluster, dataset, loan = NULL) {
-  paste0("/v1/fits/", request(cluster, "POST", on_loan("/v1/fits", loan), list(dataset = dataset))$id, "/evaluations")
+  fit <- request(cluster, "POST", on_loan("/v1/fits", loan), list(dataset = dataset))
+  structure(paste0("/v1/fits/", fit$id, "/evaluations"), learns = fit[["n"]] >= LEARNING_SITES)
 }
 
 # The `path` of a series whose loan ends some time after R has collected this environment.
@@ -44,6 +47,7 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
   }
   while (length(waiting) || length(flying)) {
     for (index in utils::head(waiting, window - length(flying))) {
+      if (isTRUE(attr(series, "learns")) && any(endsWith(paths[flying], "/0"))) break
       path <- sprintf("%s/%.0f", series, request(cluster, "POST", series, requests[[index]])$seq)
       # The seq of an evaluation that a restore has lost is given out again.
       if (path %in% paths) refuse("unavailable", WENT_BACK)

@@ -10,7 +10,8 @@ cholla_objective(likelihood)
 \item{likelihood}{A function from \code{\link[=cholla_likelihood]{cholla_likelihood()}}.}
 }
 \value{
-A list of the functions \code{fn}, minus the log-likelihood, and \code{gr}, its gradient. Each takes one point.
+A list of the functions \code{fn}, minus the log-likelihood, and \code{gr}, its gradient. Each takes one point, or a
+matrix with a point in each row. Those are evaluated side by side, and \code{gr} then returns a matrix too.
 }
 \description{
 Both come from one evaluation, which is kept until another point is asked for.

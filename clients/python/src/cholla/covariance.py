@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from operator import length_hint
 from typing import Any, Self, TypeAlias
 
+import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike
 
@@ -48,6 +49,14 @@ class Parameters(tuple[float, ...]):
 
 
 Point: TypeAlias = Parameters | Mapping[str, float] | ArrayLike
+
+
+def is_table(points: Any) -> bool:
+    """Whether it has a point in each row, and is not itself one."""
+    try:
+        return np.ndim(points) == 2 and np.shape(points)[1] > 1
+    except ValueError:
+        return False
 
 
 class Covariance:

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import cells, errors, extras, layers, longitudes, regions, scales, sources
 from .cluster import Cluster, default_cluster
-from .covariance import Covariance, Parameters, Point
+from .covariance import Covariance, Parameters, Point, is_table
 from .data import Data, choose_terms, prepare
 from .effects import RESERVED, split
 from .fit import Fit
@@ -343,33 +343,46 @@ class Model:
         """
         return float(self.logliks([parameters], progress=False)[0])
 
-    def negative_loglik(self, parameters: Point) -> float:
-        """An objective for `scipy.optimize.minimize`."""
+    def negative_loglik(self, parameters: Point | pd.DataFrame) -> Any:
+        """An objective for `scipy.optimize.minimize`. A table with a point in each row gives an array, side by side."""
+        if is_table(parameters):
+            return -self.logliks(self._batch(parameters), progress=False)
         return -self.loglik(parameters)
 
-    def negative_loglik_and_gradient(self, parameters: Point) -> tuple[float, NDArray[np.float64]]:
-        """An objective for `scipy.optimize.minimize` with `jac=True`. Where it is infinite, the gradient is zero."""
-        point = self.covariance.parameters(parameters)
-        if self.covariance.allows(point):
-            with suppress(errors.NotPositiveDefinite):
-                evaluation = self.evaluate(point, gradient=True, progress=False)
-                return -evaluation.loglik, -np.asarray(evaluation.gradient, dtype=float)
-        return np.inf, np.zeros(len(point))
+    def negative_loglik_and_gradient(self, parameters: Point | pd.DataFrame) -> tuple[Any, NDArray[np.float64]]:
+        """An objective for `scipy.optimize.minimize` with `jac=True`. Where it is infinite, the gradient is zero.
+
+        A table with a point in each row is evaluated side by side, and gives a value and a row of gradient for each.
+        """
+        batch = self._batch(parameters if is_table(parameters) else [parameters])
+        values, gradients = np.full(len(batch), np.inf), np.zeros((len(batch), len(batch[0]) if batch else 0))
+        for index, json in self._side_by_side(batch, {"gradient": True}, progress=False):
+            values[index] = -json["loglik"]
+            gradients[index] = [-json["gradient"][name] for name in batch[index]._fields]
+        return (values, gradients) if is_table(parameters) else (float(values[0]), gradients[0])
 
     def logliks(self, points: Iterable[Point] | pd.DataFrame, *, progress: bool | None = None) -> NDArray[np.float64]:
         """`loglik` at many points, which the cluster evaluates side by side."""
-        rows: Iterable[Any] = (row for _, row in points.iterrows()) if isinstance(points, pd.DataFrame) else points
-        batch = [self.covariance.parameters(point) for point in rows]
-        inside = [index for index, point in enumerate(batch) if self.covariance.allows(point)]
-        requests = [self._request(batch[index], self.precision) for index in inside]
+        batch = self._batch(points)
         logliks = np.full(len(batch), -np.inf)
-        evaluations = self._with_data(lambda it: it.series.run(requests, EVALUATIONS_IN_FLIGHT, progress))
-        for index, json in zip(inside, evaluations, strict=True):
-            try:
-                logliks[index] = self._raise_if_failed(json)["loglik"]
-            except errors.NotPositiveDefinite:
-                continue
+        for index, json in self._side_by_side(batch, {}, progress):
+            logliks[index] = json["loglik"]
         return logliks
+
+    def _batch(self, points: Any) -> list[Any]:
+        rows = (row for _, row in points.iterrows()) if isinstance(points, pd.DataFrame) else points
+        return [self.covariance.parameters(point) for point in rows]
+
+    def _side_by_side(self, batch: list[Any], more: dict[str, Any], progress: bool | None) -> list[tuple[int, Any]]:
+        """The evaluation of each point that has a likelihood, with its place in the batch."""
+        inside = [index for index, point in enumerate(batch) if self.covariance.allows(point)]
+        requests = [self._request(batch[index], self.precision) | more for index in inside]
+        evaluations = self._with_data(lambda it: it.series.run(requests, EVALUATIONS_IN_FLIGHT, progress))
+        saved = []
+        for index, json in zip(inside, evaluations, strict=True):
+            with suppress(errors.NotPositiveDefinite):
+                saved.append((index, self._raise_if_failed(json)))
+        return saved
 
     def fit(
         self,

@@ -10,6 +10,8 @@ from .cluster import Cluster, on_loan
 from .errors import Unavailable
 
 FINAL = ("saved", "failed")
+# From so many sites, an evaluation is cheaper if it is submitted after another has ended. So the first goes alone.
+LEARNING_SITES = 20_000
 SUBMISSIONS = 3
 WENT_BACK = "the cluster was restored or recovered meanwhile, and has lost some of these evaluations; try again"
 # No share is shown until the work has begun.
@@ -25,7 +27,9 @@ def progress_bar(show: bool | None, **options: Any) -> "tqdm[Any]":
 class Series:
     def __init__(self, cluster: Cluster, dataset: str, loan: str | None = None) -> None:
         self._cluster = cluster
-        self.id: str = cluster.request("POST", on_loan("/v1/fits", loan), {"dataset": dataset})["id"]
+        fit = cluster.request("POST", on_loan("/v1/fits", loan), {"dataset": dataset})
+        self.id: str = fit["id"]
+        self._awaits_anchor: bool = fit["n"] >= LEARNING_SITES
 
     def run(self, requests: Sequence[Any], window: int, progress: bool | None) -> list[Any]:
         """Keeps up to `window` requests in flight, and returns their final evaluations in the order given."""
@@ -38,7 +42,7 @@ class Series:
         with progress_bar(progress, total=len(requests), bar_format=WAITING) as bar:
             try:
                 while waiting or flying:
-                    while waiting and len(flying) < window:
+                    while waiting and len(flying) < (1 if self._awaits_anchor else window):
                         index, tries = waiting.popleft()
                         evaluation = self._cluster.request("POST", base, requests[index])
                         path = f"{base}/{evaluation['seq']}"
@@ -52,6 +56,7 @@ class Series:
                         raise Unavailable(WENT_BACK)
                     if evaluation["state"] in FINAL:
                         flying.popleft()
+                        self._awaits_anchor = False
                         evaluations[index] = evaluation
                         if "error" in evaluation and evaluation["error"]["retryable"] and tries < SUBMISSIONS:
                             waiting.appendleft((index, tries + 1))

@@ -11,6 +11,9 @@ test_that("optim climbs by the gradient to the fit's maximum", {
   found <- optim(start, objective$fn, objective$gr, method = "L-BFGS-B", lower = start / 3, upper = upper,
                  control = list(parscale = start))
   expect_lt(abs(found$value + fit$loglik), 0.01)
+  both <- rbind(start, found$par)
+  expect_equal(objective$fn(both)[2], found$value, tolerance = 2e-8)
+  expect_equal(objective$gr(both)[1, ], objective$gr(start))
 })
 
 test_that("intervals and tests agree with fits that fix the parameter", {
