@@ -26,7 +26,8 @@ manage, and there few tiles may vanish. No single number can be promised, so a n
 - At first it runs from the usual forecast to that of a dense factor, or to four times the forecast on any other path.
 - From a share `p` of 5% it runs from `elapsed / p` to `elapsed / p^2` in all. The share is right for a factor that thins out. A dense left-looking factor does most of
   its work in its middle columns, and has done about the square of that share.
-- Before that, the clock can only lengthen the range. So a notice never repeats a time that has already passed.
+- Before that, the clock can only lengthen the range. So a notice never repeats a time that has already passed. At first it raised both ends, to twenty times the time so far, and
+  one "about 39 minutes more" ended in two. It now raises only the upper end.
 - A second pass, a remeasuring and a product by every entry have more even shares, so their range spans at most a factor of two.
 
 *Two wrong guesses* at when a second pass begins: when the check's total asks for it, and when its first task runs. The gradient's tasks come in between in both cases, and

@@ -30,8 +30,12 @@ impl Notice {
         let totals = [elapsed / share, slower * elapsed / share];
         let totals = match share >= MEASURED_FROM.0 && elapsed >= MEASURED_FROM.1 {
             true => totals,
-            // So little has been done that the pace can only show the forecast to be too short.
-            false => self.seconds.map(|total| total.max(elapsed / share.max(MEASURED_FROM.0))),
+            // So little has been done that the pace may only show the forecast to be too short. Or one long task may hold
+            // the share back while the rest goes on, so the pace raises only the most.
+            false => {
+                let [least, most] = self.seconds;
+                [least.max(elapsed), most.max(elapsed / share.max(MEASURED_FROM.0))]
+            }
         };
         Self { seconds: totals.map(|total| total - elapsed), ..self }
     }
@@ -45,6 +49,7 @@ impl fmt::Display for Notice {
             _ => format!("{:.0} hours", seconds / 3_600.0),
         });
         match least == most {
+            _ if self.seconds[0] == 0.0 => write!(formatter, "{}; expect up to {most} more", self.path),
             true => write!(formatter, "{}; expect about {least} more", self.path),
             false => write!(formatter, "{}; expect {least} to {most} more", self.path),
         }
@@ -76,6 +81,7 @@ mod tests {
     #[test]
     fn a_forecast_that_the_clock_has_overtaken_is_not_repeated() {
         assert_eq!(left(0.005, 0.0).to_string(), "it is dear; expect 17 s to 50 s more");
-        assert_eq!(left(0.01, 60.0).to_string(), "it is dear; expect about 19 minutes more");
+        assert_eq!(left(0.01, 60.0).to_string(), "it is dear; expect up to 19 minutes more");
+        assert_eq!(left(0.01, 10.0).to_string(), "it is dear; expect 7 s to 3 minutes more");
     }
 }
