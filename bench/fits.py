@@ -4,7 +4,7 @@
     bench/fits.py drawn-7-0..99@4000 real --data FOLDER --against OLD_BINARY
 
 `ahead` is how far the maximum is above the other program's, whose fits are kept in the cache. Core-seconds are the
-processor time of the node, with the warm start.
+processor time of the nodes, with the warm start.
 """
 
 import argparse
@@ -26,7 +26,7 @@ HEADER = f"{'case':18}{'sites':>8}{'evals':>6}{'core-s':>8}{'start s':>8}{'wall 
 
 def fit(case, binary, options):
     optimize = {"standard_errors": True, "mean": {}} | case.request | dict(options.optimize)
-    with harness.local_cluster(binary, 1, options.threads, []) as cluster:
+    with harness.local_cluster(binary, options.nodes, options.threads, []) as cluster:
         client = cluster.client()
         dataset = client.upload(case.csv())
         used, began = cluster.core_seconds(), time.monotonic()
@@ -41,7 +41,7 @@ def compare(name, sites, options):
     case = workload.load(name, sites, options.cache, options.data)
     run = {"case": name, "about": str(case), "truth": case.parameters, "fit": fit(case, options.binary, options), "other": {}}
     if options.against:
-        key = hashlib.sha256(repr([fingerprint(options.against), options.optimize]).encode()).hexdigest()[:12]
+        key = hashlib.sha256(repr([fingerprint(options.against), options.optimize, options.nodes, options.threads]).encode()).hexdigest()[:12]
         if not (kept := Path(options.cache, f"{name}@{case.sites}.fit-{key}.json")).exists():
             harness.write_json(kept, fit(case, options.against, options))
         run["other"] = json.loads(kept.read_text())
@@ -83,6 +83,7 @@ def main():
     parser.add_argument("--binary", default=harness.BINARY)
     parser.add_argument("--against", metavar="BINARY", help="a program to compare with")
     parser.add_argument("--optimize", type=field_of_request, action="append", default=[], metavar="FIELD=JSON", help="such as mean=null")
+    parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--jobs", type=int, default=1, help="cases at a time")
     parser.add_argument("--timeout", type=float, default=math.inf, metavar="SECONDS", help="give up on a fit after so long")

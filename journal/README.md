@@ -95,6 +95,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 |---|---|
 | [gradient](gradient.md) | the gradient and the information, from the factor that was checked |
 | [scoring](scoring.md) | a fit in two or three evaluations; intervals and tests |
+| [quick-start](quick-start.md) | a fit's start on its gang, a last step that vouches for itself, and lanes |
 | [whole-fits](whole-fits.md) | fewer and cheaper evaluations in a fit, and where its time still goes |
 | [hypothesis-tests](hypothesis-tests.md) | null distributions at isotropy, on edges and without a field, with their measured sizes |
 | [fits-checked](fits-checked.md) | fresh fits against dense ones, and the measured sizes of tests and intervals in small surveys |

@@ -1,12 +1,13 @@
 """`cholla fit` against the maximum that SciPy finds with a dense likelihood."""
 
 import json
+from contextlib import ExitStack
 
 import numpy as np
 import pandas as pd
 import pytest
 import reference
-from cluster import Cluster, cholla, history, printed
+from cluster import Cluster, cholla, history, metric, printed, wait_until
 from scipy.linalg import solve_triangular
 from scipy.optimize import minimize
 from scipy.spatial.distance import pdist, squareform
@@ -184,6 +185,34 @@ def test_a_takeover_on_another_cpu_repeats_no_evaluation(tmp_path):
         assert cluster.request("GET", f"/v1/fits/{fit}?wait=80")["converged"]
         points = np.log([list(evaluation["parameters"].values()) for evaluation in history(cluster, fit)])
         assert pdist(points).min() > 1e-5
+
+
+def test_a_gang_finds_the_same_start_as_one_node_whatever_becomes_of_the_helpers(tmp_path):
+    simulate(tmp_path / "data.csv", 40_000)
+
+    def start(cluster, meanwhile=lambda: None):
+        fit = cluster.new_fit(cluster.upload((tmp_path / "data.csv").read_text()), optimize={"mean": {}})
+        meanwhile()
+        first = wait_until(lambda: history(cluster, fit), "the first evaluation")[0]
+        cluster.request("POST", f"/v1/fits/{fit}/cancel")
+        return first["parameters"]
+
+    with Cluster(1, tmp_path / "one") as cluster:
+        alone = start(cluster)
+    with Cluster(5, tmp_path / "five") as cluster, ExitStack() as afterwards:
+
+        def helpers():
+            return [node for node in range(1, 5) if metric(cluster, "errands_total", node)]
+
+        def lose_two_helpers():
+            wait_until(lambda: len(helpers()) > 1, "two nodes to help")
+            killed, paused, *_ = helpers()
+            cluster.kill(killed)
+            cluster.pause(paused)
+            afterwards.callback(cluster.resume, paused)
+
+        wait_until(lambda: metric(cluster, "cluster_can_lose_nodes") >= 2, "five voters")
+        assert start(cluster, lose_two_helpers) == alone
 
 
 def test_a_large_fit_and_its_prediction_are_multiscale(cluster, tmp_path):

@@ -29,6 +29,9 @@ pub struct Report {
     pub idle_fraction: f64,
     /// Worker time spent on its own tasks.
     pub task_seconds: f64,
+    /// What its gang's cores did. A result of an earlier release has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub core_seconds: Option<CoreSeconds>,
     /// Between nodes.
     pub bytes_moved: BytesMoved,
     /// Tile updates. Those of the multiscale method are in its coarse matrix.
@@ -52,6 +55,17 @@ pub struct Report {
     pub tile: u64,
     /// Of the factor's bits, in hexadecimal.
     pub checksum: String,
+}
+
+/// Processor time, over a gang. The tasks of other evaluations on its nodes are in none of these.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CoreSeconds {
+    /// Used by its own tasks.
+    pub tasks: f64,
+    /// Used outside of tasks. That is mostly to send and receive, and includes whatever else the nodes did meanwhile.
+    pub traffic: f64,
+    /// The workers' time that the nodes did not use: they had nothing to do, or other programs had the cores.
+    pub idle: f64,
 }
 
 /// An attempt that gave no answer.

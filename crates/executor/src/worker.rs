@@ -51,11 +51,11 @@ fn next_work<P: Program>(shared: &Shared<P>) -> Option<Work<P>> {
 }
 
 fn prepare<P: Program>(shared: &Shared<P>, id: u64, me: usize, duty: &Duty<P>) -> Ended<P> {
-    let started = Instant::now();
+    let (started, before) = (Instant::now(), crate::thread_time());
     let place = Place { me, receive_budget: shared.config.receive_budget, busy: shared.busy.clone() };
     let start = |program| Run::new(program, me, shared.config.threads);
     let run = contain(|| (duty.prepare)(place).map(start)).map_err(P::panicked)??;
-    shared.busy.add(started.elapsed());
+    shared.busy.add(started.elapsed(), crate::thread_time().saturating_sub(before));
     let mut board = shared.board.lock();
     board.start(id, Box::new(run));
     shared.release(board);
@@ -81,7 +81,7 @@ fn compute<P: Program>(
     };
     let (outcome, output) = contain(run).map_err(P::panicked)?;
     let (took, used) = (started.elapsed(), crate::thread_time().saturating_sub(before));
-    shared.busy.add(took);
+    shared.busy.add(took, used);
     program.observe(Observation::Ran { worker, tile, tasks, started, took, used });
     let mut board = shared.board.lock();
     board.charge(id, took.as_secs_f64());

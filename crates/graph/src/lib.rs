@@ -34,6 +34,6 @@ pub use self::schedule::Detour;
 pub use self::seal::Seal;
 pub use self::summary::BANDS;
 pub use self::summary::{Ending, Norms, Patch, Summary};
-pub use self::tally::{Bytes, Interval, Regressed, Tally};
+pub use self::tally::{Bytes, CoreSeconds, Interval, Regressed, Tally};
 pub use self::tile::{Class, Index, Tile};
 pub use self::workspaces::WORKSPACE_BYTES;

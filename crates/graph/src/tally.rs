@@ -78,12 +78,25 @@ pub struct Tally {
     pub busy_seconds: f64,
     /// Worker time spent on tasks of this evaluation.
     pub task_seconds: f64,
+    /// What the nodes' cores did meanwhile.
+    pub core_seconds: CoreSeconds,
     /// The most bytes of copies that a node held.
     pub peak_receive_bytes: u64,
     /// The most resident memory that a node had.
     pub peak_rss_bytes: u64,
     /// The timeline, if one was asked for.
     pub timeline: Vec<Interval>,
+}
+
+/// Processor time. The tasks of other evaluations are in none of these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CoreSeconds {
+    /// Used by this evaluation's tasks.
+    pub tasks: f64,
+    /// Used outside of tasks.
+    pub traffic: f64,
+    /// What is left of the workers' time.
+    pub idle: f64,
 }
 
 impl Tally {
@@ -98,6 +111,9 @@ impl Tally {
         self.worker_seconds += other.worker_seconds;
         self.busy_seconds += other.busy_seconds;
         self.task_seconds += other.task_seconds;
+        self.core_seconds.tasks += other.core_seconds.tasks;
+        self.core_seconds.traffic += other.core_seconds.traffic;
+        self.core_seconds.idle += other.core_seconds.idle;
         self.peak_receive_bytes = self.peak_receive_bytes.max(other.peak_receive_bytes);
         self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
         self.timeline.extend_from_slice(&other.timeline);

@@ -32,7 +32,9 @@ pub use forecast::{Demand, Forecast};
 pub use graph;
 #[cfg(feature = "testing")]
 pub use graph::faults;
-pub use graph::{Allowance, Bytes, Ceiling, Held, Interval, Kernels, Pool, Regressed, Tally, Work};
+pub use graph::{
+    Allowance, Bytes, Ceiling, CoreSeconds, Held, Interval, Kernels, Pool, Regressed, Tally, Work,
+};
 pub use method::{Difficulty, Gang, Pace};
 pub use notice::Notice;
 pub use policy::{Answer, Attempt, Experience, Refusal, Verdict, Wanted};

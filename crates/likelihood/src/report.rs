@@ -101,6 +101,8 @@ pub struct Report {
     pub idle_fraction: f64,
     /// Worker time spent on this evaluation's tasks.
     pub task_seconds: f64,
+    /// What the gang's cores did.
+    pub core_seconds: graph::CoreSeconds,
     /// The most bytes of copies that a node held.
     pub peak_receive_bytes: u64,
     /// The most resident memory that a node had.
@@ -127,6 +129,7 @@ impl Report {
             weight_bytes: tally.regressed.bytes,
             idle_fraction: (1.0 - tally.busy_seconds / tally.worker_seconds.max(1e-9)).clamp(0.0, 1.0),
             task_seconds: tally.task_seconds,
+            core_seconds: tally.core_seconds,
             peak_receive_bytes: tally.peak_receive_bytes,
             peak_rss_bytes: tally.peak_rss_bytes,
         }

@@ -128,6 +128,7 @@ pub fn answer(node: &Arc<Node>) {
             let run = move || {
                 let threads = sizes::search_threads(node.machine.threads, node.account.budget.work);
                 let _held = (turn, node.account.try_reserve(&owner, sizes::errand(threads))?);
+                node.errands_run.inc();
                 catch_unwind(AssertUnwindSafe(|| errand.run(threads, &stop))).ok()?
             };
             blocking(run).await

@@ -35,6 +35,8 @@ pub struct Node {
     pub(super) searches: shares::Shares,
     /// Turns at helping other nodes with that.
     pub(super) errands: shares::Shares,
+    /// How often it has done so.
+    pub(crate) errands_run: Counter,
     pub(super) asked_to_leave: Notify,
 }
 

@@ -564,6 +564,7 @@ fn report(answer: &likelihood::Answer) -> api::Report {
     let likelihood::Bytes { f64, f32, f16, other } = report.bytes_moved;
     let bytes_moved = api::BytesMoved { f64, f32, f16, other };
     let likelihood::Updates { f64, f32, f16, skipped } = report.updates;
+    let likelihood::CoreSeconds { tasks, traffic, idle } = report.core_seconds;
     let by_precision = |likelihood::ByPrecision { f64, f32, f16 }| api::ByPrecision { f64, f32, f16 };
     let retry = |&likelihood::Retry { method, reason }| api::Retry {
         method: method.into(),
@@ -576,6 +577,7 @@ fn report(answer: &likelihood::Answer) -> api::Report {
         predictors_from: answer.predictors_from,
         idle_fraction: report.idle_fraction,
         task_seconds: report.task_seconds,
+        core_seconds: Some(api::CoreSeconds { tasks, traffic, idle }),
         bytes_moved,
         updates: api::Updates { f64, f32, f16, skipped },
         flops: by_precision(report.flops),

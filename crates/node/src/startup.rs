@@ -135,6 +135,7 @@ pub async fn start(
         dataset_patience,
         searches: Shares::new(SEARCHES + threads.min(MOST_SEARCH_THREADS) as u64 / 2),
         errands: Shares::new(crew::ERRANDS),
+        errands_run: Default::default(),
         retries: Default::default(),
         asked_to_leave: Notify::new(),
     };

@@ -99,7 +99,10 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
             .map(|value| value.unwrap_or(f64::NAN));
     let report = evaluation.report.clone().unwrap_or_default();
     let mut time = format!("{:.2} s on {}", report.seconds, count(report.nodes, "node"));
-    time += &format!(", {:.0}% idle", 100.0 * report.idle_fraction);
+    if let Some(api::CoreSeconds { tasks, traffic, idle }) = report.core_seconds {
+        let [tasks, traffic, idle] = [tasks, traffic, idle].map(|it| 100.0 * it / (tasks + traffic + idle));
+        time += &format!(", {tasks:.0}% tasks, {traffic:.0}% traffic, {idle:.0}% idle");
+    }
     if report.attempts > 1 {
         time += &format!(", {}", count(report.attempts, "attempt"));
     }

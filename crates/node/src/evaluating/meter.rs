@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use executor::BusyClock;
 use likelihood::graph::{Class, Tile};
-use likelihood::{Interval, Tally};
+use likelihood::{CoreSeconds, Interval, Tally};
 use parking_lot::Mutex;
 use tile::Precision;
 
@@ -27,12 +27,19 @@ struct Counts {
     by_class: BTreeMap<Class, Cost>,
     since: Instant,
     busy_before: f64,
+    used_before: [f64; 2],
 }
 
 impl Counts {
     fn new(clock: &BusyClock) -> Self {
         let (tally, by_class) = Default::default();
-        Self { tally, by_class, since: Instant::now(), busy_before: clock.seconds() }
+        Self {
+            tally,
+            by_class,
+            since: Instant::now(),
+            busy_before: clock.seconds(),
+            used_before: clock.processor_seconds(),
+        }
     }
 }
 
@@ -55,10 +62,18 @@ impl Meter {
         }
     }
 
-    pub fn ran(&self, worker: usize, tile: Tile, tasks: usize, started: Instant, took: Duration) {
+    pub fn ran(
+        &self,
+        worker: usize,
+        tile: Tile,
+        tasks: usize,
+        started: Instant,
+        [took, used]: [Duration; 2],
+    ) {
         let Counts { tally, by_class, .. } = &mut *self.counts.lock();
         by_class.entry(tile.class).or_default().seconds += took.as_secs_f64();
         tally.task_seconds += took.as_secs_f64();
+        tally.core_seconds.tasks += used.as_secs_f64();
         if let Some(from) = self.traced_from.filter(|_| tally.timeline.len() < MOST_INTERVALS) {
             let (start, duration) = ((started - from).as_micros() as u64, took.as_micros() as u64);
             let (node, worker, tasks) = (self.node, worker as u32, tasks as u32);
@@ -91,13 +106,17 @@ impl Meter {
     pub fn take(&self) -> Tally {
         self.sample_memory();
         let fresh = Counts::new(&self.clock);
-        let (now, busy) = (fresh.since, fresh.busy_before);
-        let Counts { tally, by_class, since, busy_before } =
+        let (now, busy, used) = (fresh.since, fresh.busy_before, fresh.used_before);
+        let Counts { tally, by_class, since, busy_before, used_before } =
             std::mem::replace(&mut *self.counts.lock(), fresh);
         for (class, Cost { seconds, bytes_sent }) in by_class {
             tracing::debug!(node = self.node, ?class, seconds, bytes_sent, "cost of a task class");
         }
         let worker_seconds = (now - since).as_secs_f64() * self.clock.workers() as f64;
-        Tally { worker_seconds, busy_seconds: busy - busy_before, ..tally }
+        // A task that is under way counts as outside until it ends, so a difference can be slightly below zero.
+        let [in_tasks, traffic] = [0, 1].map(|nth| (used[nth] - used_before[nth]).max(0.0));
+        let idle = (worker_seconds - in_tasks - traffic).max(0.0);
+        let core_seconds = CoreSeconds { traffic, idle, ..tally.core_seconds };
+        Tally { worker_seconds, busy_seconds: busy - busy_before, core_seconds, ..tally }
     }
 }

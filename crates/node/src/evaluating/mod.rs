@@ -137,7 +137,7 @@ impl Program for Evaluating {
         match observation {
             Observation::Ran { worker, tile, tasks, started, took, used } => {
                 self.stopwatch.add(used);
-                self.meter.ran(worker, tile, tasks, started, took)
+                self.meter.ran(worker, tile, tasks, started, [took, used])
             }
             Observation::SentNotes(bytes) => self.meter.sent_notes(bytes),
             Observation::Holds(bytes) => self.meter.holds(bytes),

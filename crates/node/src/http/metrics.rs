@@ -58,6 +58,7 @@ pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
         ("strangers", "Connections that did not prove the cluster's secret", traffic.strangers),
         ("detours", "Connections made through a third node, because a peer was silent", traffic.detours),
         ("ended_detours", "Detours given up because the peer answered again", traffic.detours_ended),
+        ("errands", "Parts of other nodes' searches for a starting point", app.node.errands_run.get()),
         ("relayed_bytes", "Bytes passed on between two other nodes", traffic.bytes_relayed),
         (
             "damaged_copies",
