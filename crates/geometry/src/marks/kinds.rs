@@ -7,8 +7,6 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use serde::{Deserialize, Serialize};
-
 use super::MarkedSites;
 use super::labels::Labels;
 use crate::DataError;
@@ -23,7 +21,7 @@ pub fn compare_kinds(a: &str, b: &str) -> Ordering {
 }
 
 /// For each label, in the order in which they first appear.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Kinds {
     /// Its place in rising order.
     ranks: Vec<u8>,
