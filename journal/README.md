@@ -22,6 +22,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [arithmetic](arithmetic.md) | where one node's time goes outside the far field: the trace, the basis, and what did not pay |
 | [far-field](far-field.md) | the product in linear time: two bounds on interpolation, two operators, and the argument against faults |
 | [far-field-in-a-gang](far-field-in-a-gang.md) | its regions are the spans; a reader makes the moments that it can; what it moves and computes |
+| [pairs](pairs.md) | each pair of cells made once, into one store, with its witness beside it |
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
 | [experience](experience.md) | what one evaluation of a fit hands on to the next |

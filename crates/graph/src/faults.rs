@@ -9,13 +9,13 @@ pub enum Place {
     Projected,
     /// A square, as it is rotated.
     Rotated,
-    /// A square of an upper level, as a node remembers it.
+    /// A near pair of an upper level, as a node keeps it.
     Remembered,
     /// The covariances of two far cells, as they are expanded from their moments.
     Expanded,
     /// A cell's moments, as they are kept with its dataset.
     Moment,
-    /// A quad, as a patch keeps it.
+    /// Any other pair, likewise.
     Kept,
     /// A block's weights, as its regression gives them.
     Regressed,

@@ -43,8 +43,8 @@ pub enum Stage {
     Defect,
     /// The far field's packages for the derivatives.
     DerivativePackages,
-    /// The second look at the entries behind the traces.
-    Audit,
+    /// The predictors that are to be kept.
+    Choice,
     /// The traces against the derivatives.
     Traces,
     /// The inverse of the Cholesky factor.

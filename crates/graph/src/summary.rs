@@ -5,7 +5,7 @@ use std::sync::Arc;
 use check::Sums;
 use problem::predictors::Choice;
 use serde::{Deserialize, Serialize};
-use tile::{Cast, Precision, Profile, QUADS_IN_PANEL, Sealed};
+use tile::{Cast, Precision, Profile, Sealed};
 
 use super::failure::Failure;
 use super::seal::Seal;
@@ -126,16 +126,6 @@ impl Patch {
     /// Where one block's quads are among all that are [reached](Self::reached).
     pub fn places_among_reached(&self, block: usize) -> Vec<usize> {
         self.quads[block].iter().map(|quad| self.reached.partition_point(|other| other < quad)).collect()
-    }
-
-    /// For each block, where its quads are among those of the patch's cells.
-    #[inline]
-    pub fn places(&self) -> impl Iterator<Item = Vec<usize>> {
-        let place = |&quad: &u32| {
-            let cell = self.cells.binary_search(&(quad / QUADS_IN_PANEL as u32)).expect("it is listed");
-            cell * QUADS_IN_PANEL + quad as usize % QUADS_IN_PANEL
-        };
-        self.quads.iter().map(move |quads| quads.iter().map(place).collect())
     }
 }
 

@@ -66,7 +66,6 @@ classes! {
     Defect [t] "check" "block {t} of the defect sweep";
     PatchImages [patch] "check" "the images of patch {patch}";
     CoarseImages [t] "check" "block {t} of the coarse images";
-    Audit [patch] "check" "the audit of patch {patch}";
     Choice [patch] "ending" "the predictors of patch {patch}";
 
     MeanSums [span] "product" "the sums for the mean on span {span}";

@@ -14,7 +14,7 @@ use covariance::{Mean, Model};
 use geometry::Dataset;
 use itertools::{Itertools, iproduct};
 use likelihood::faults::{self, Place};
-use likelihood::graph::{Class, Task, Tile};
+use likelihood::graph::{Class, Summary, Task, Tile};
 use likelihood::{Attempt, Held, Kernels, Method, Mode, Problem, Reason, Request, Retry, Verdict};
 use ptg::{Node, Outcome, Step, Stint};
 use tile::{Original, Precision};
@@ -385,34 +385,30 @@ fn a_wrong_quad_is_caught_in_a_wide_gang_too() {
     assert!(victim.is_stopped(victim.run_with(12, Place::Kept, flip(1)), "the last bit"));
 }
 
-/// Gives each audit the task that it had in a sound run.
-#[derive(Clone)]
-struct AuditsRemade(Census);
-
-impl Spy for AuditsRemade {
-    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
-        if stint.tile.class == Class::Audit {
-            stint.steps[0].task = self.0.steps.borrow()[&stint.tile][0].1.clone();
+/// A patch compares its quads with their seals itself, so the total has the verdict with the sums.
+#[test]
+fn a_patch_that_read_a_wrong_quad_says_so_in_its_own_sums() {
+    #[derive(Clone)]
+    struct Unmatched(Rc<Cell<usize>>);
+    impl Spy for Unmatched {
+        fn after(&self, _: Node, _: Tile, outcome: &mut Outcome<Kernels>) {
+            if let Outcome::Finished(Summary::Patch(patch), _) = outcome {
+                self.0.set(self.0.get() + usize::from(patch.sums.unmatched.0 != 0));
+            }
         }
     }
-}
-
-/// As when a node spoils a patch, reports its sums, and is lost before the audit.
-#[test]
-fn the_audit_of_a_remade_patch_does_not_vouch_for_the_first() {
-    let (victim, census) = (usual_victim(), Census::default());
-    Trial::on(2).run(&victim.problem, victim.attempt.clone(), census.clone()).unwrap();
-    let is_stopped = |mut bit: u64| {
+    let victim = usual_victim();
+    for (mut bit, is_wrong) in [(0, false), (1, true)] {
         let flip = move |at, numbers: &mut [f64]| {
             if let Some(detail) = numbers.get_mut(255).filter(|_| at == Place::Kept) {
                 *detail = f64::from_bits(detail.to_bits() ^ std::mem::take(&mut bit));
             }
         };
-        let run = || Trial::on(2).run(&victim.problem, victim.attempt.clone(), AuditsRemade(census.clone()));
-        victim.is_stopped(faults::with(flip, run).unwrap().0, bit)
-    };
-    assert!(!is_stopped(0));
-    assert!(is_stopped(1));
+        let patches = Rc::new(Cell::new(0));
+        let run = || Trial::on(2).run(&victim.problem, victim.attempt.clone(), Unmatched(patches.clone()));
+        assert_eq!(victim.is_stopped(faults::with(flip, run).unwrap().0, is_wrong), is_wrong);
+        assert_eq!(patches.get() > 0, is_wrong);
+    }
 }
 
 /// Two towns of a span each, this far apart.

@@ -16,8 +16,8 @@ use tile::PANEL;
 use super::basis::Basis;
 use super::hopeless::hopeless;
 use super::lazy::Lazy;
-use super::matrix::Matrix;
-use super::reach::{Chosen, Reach};
+use super::matrix::{Maker, Matrix, Readers};
+use super::reach::Reach;
 use super::shape::Shape;
 
 /// The rotated variables of one block: by vector, and then by cell.
@@ -47,7 +47,9 @@ pub(super) struct Context {
     pub data: Lazy<BlockData>,
     /// By node. After a loss a node stands in for another.
     reaches: Vec<OnceLock<Reach>>,
-    pub chosen: Chosen,
+    readers: Readers,
+    /// By node: whether the readers have its kept predictors, of the finest level and of the others.
+    are_foreseen: Vec<[Once; 2]>,
     /// Set when a patch has failed, so that the others need not be tried.
     has_given_up: AtomicBool,
     made_room: Once,
@@ -80,7 +82,8 @@ impl Context {
             derivatives,
             exact_matrix,
             data: Lazy::new((0..shape.levels).map(|level| shape.blocks_in(level))),
-            chosen: Chosen::new(&shape),
+            readers: Readers::new(shape),
+            are_foreseen: (0..shape.nodes).map(|_| [Once::new(), Once::new()]).collect(),
             reaches: (0..shape.nodes).map(|_| OnceLock::new()).collect(),
             has_given_up,
             made_room: Once::new(),
@@ -96,6 +99,43 @@ impl Context {
     /// One of those.
     pub fn nth_matrix(&self, nth: usize) -> &Matrix {
         nth.checked_sub(1).map_or(&self.matrix, |derivative| &self.derivatives[derivative].1)
+    }
+
+    /// The `nth` matrix, for a task that goes with a patch.
+    pub fn maker(&self, nth: usize, patch: usize) -> Maker<'_> {
+        let (level, node) = (self.shape.level_of(patch).0, self.shape.home_of_patch(patch).node);
+        Maker { matrix: self.nth_matrix(nth), readers: self.readers(nth, level, node) }
+    }
+
+    /// Those who will read a level of the `nth` matrix, if they are known. They include a node's regressions. A derivative is
+    /// read only for regressions that are finished.
+    pub fn readers(&self, nth: usize, level: usize, node: usize) -> Option<&Readers> {
+        let Self { setup, shape, readers, .. } = self;
+        if !setup.predictors.is_kept() {
+            return (nth > 0).then_some(readers);
+        }
+        let quads = |level: usize, block: usize| {
+            let kept = setup.predictors.kept(level, block);
+            let ranked = kept.and_then(|(kept, spare)| kept.ranked(spare, block, shape.cells_in(level)));
+            let own = (block * PANEL..(block + 1) * PANEL).map(|quad| quad as u32);
+            own.chain(ranked.into_iter().flat_map(|ranked| ranked.quads))
+        };
+        self.are_foreseen[node][level.min(1)].call_once(|| {
+            for level in if level == 0 { 0..1 } else { 1..shape.levels } {
+                shape
+                    .patches_of_node(level, node)
+                    .for_each(|patch| readers.add(patch, |block| quads(level, block)));
+            }
+        });
+        Some(readers)
+    }
+
+    /// Takes note of the quads of each block of a finished patch, for its traces against the derivatives.
+    pub fn note_predictors(&self, patch: usize, quads: &[Vec<u32>]) {
+        if !self.derivatives.is_empty() {
+            let first = self.shape.patch(patch).1.start;
+            self.readers.add(patch, |block| quads[block - first].iter().copied());
+        }
     }
 
     /// The matrix with far less rounding, for measuring again.
@@ -122,7 +162,7 @@ impl Context {
 
     /// To be called when the regressions are behind the node, so that the vectors get their memory.
     pub fn make_room(&self) {
-        self.made_room.call_once(|| (1..=self.shape.levels).for_each(|level| self.matrix.forget(level)));
+        self.made_room.call_once(|| (0..=self.shape.levels).for_each(|level| self.matrix.forget(level)));
     }
 
     /// Stops this node's other patches, and returns the failure to announce.

@@ -1,9 +1,10 @@
 //! How hard one point of one dataset is, from a few of its regressions.
 
 use method::Difficulty;
-use tile::QUAD;
+use tile::{Precision, QUAD};
 
 use super::context::Context;
+use super::matrix::Maker;
 use super::regress::{Regressor, Workspace};
 
 /// Blocks tried at the finest level. Each level above has a quarter as many, and they take far longer.
@@ -31,7 +32,13 @@ pub(super) fn measure(
         let (blocks, mut cost) = (shape.blocks_in(level), 0.0);
         let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
         for block in (0..tried).map(|nth| (2 * nth + 1) * blocks / (2 * tried)) {
-            let regression = Regressor::new(matrix, level, &mut workspace).regress(block, budget).ok()?;
+            let regression = Regressor::new(
+                &Maker { matrix, readers: None }.view(level),
+                &mut workspace,
+                &mut Precision::F32,
+            )
+            .regress(block, budget)
+            .ok()?;
             let dearer = if matrix.is_mixed(level, [block; 2]) { MIXED } else { 1.0 };
             cost += (dearer * (regression.quads.len() * QUAD) as f64 / USUAL_ORDER).powf(POWER);
             unexplained += regression.unexplained? * blocks as f64 / tried as f64;
@@ -47,7 +54,8 @@ pub(super) fn most_blocks_fail(Context { shape, matrix, budget, hopeless, .. }: 
     let (budget, mut workspace) = (budget / shape.blocks() as f64, Workspace::default());
     let mut votes = [0; 2];
     for block in (0..VOTERS).map(|nth| (2 * nth + 1) * shape.blocks_in(0) / (2 * VOTERS)) {
-        let regression = Regressor::new(matrix, 0, &mut workspace).regress(block, budget);
+        let view = Maker { matrix, readers: None }.view(0);
+        let regression = Regressor::new(&view, &mut workspace, &mut Precision::F32).regress(block, budget);
         votes[usize::from(regression.is_ok_and(|it| it.unexplained <= Some(hopeless * budget)))] += 1;
         if votes.contains(&VOTERS.div_ceil(2)) {
             break;

@@ -151,7 +151,6 @@ impl Factor for Multiscale {
             (Stage::FinestPatches, 0.32),
             (Stage::Product, if self.far_field.is_some() { 0.35 } else { self.products_by_every_entry() }),
             (Stage::PatchCheck, 0.05),
-            (Stage::Audit, 0.05),
         ]);
         if self.far_field.is_none() && self.products_by_every_entry() > 4.0 {
             graph.schedule.detour = Some(Detour::EveryEntry);

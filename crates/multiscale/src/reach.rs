@@ -5,14 +5,12 @@
 //! level 2 and costs sixteen times as much with each level above, so the guesses for those are generous.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use geometry::{Level, SIBLINGS};
-use problem::predictors::Source;
-use tile::QUADS_IN_PANEL;
 
 use super::basis::Basis;
-use super::matrix::Extent;
+use super::matrix::Readers;
+use super::matrix::pair::SMOOTH;
 use super::shape::{FIRST_SHARED, FIRST_TOP, Shape};
 
 /// Two cells are near, so that their pair is put together from their children, up to about this many hops apart.
@@ -22,6 +20,13 @@ const NEAR_HOPS: u8 = 6;
 /// neighbour.
 fn predictor_hops(level: usize) -> [u8; 2] {
     if level < FIRST_TOP { [4, 8] } else { [12, 12] }
+}
+
+/// How much of a cell or of a pair is read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Extent {
+    Smooth,
+    All,
 }
 
 /// For each shared level, with the coarse variables last.
@@ -117,66 +122,30 @@ fn hops_from(level: &Level, from: impl Iterator<Item = usize>, most: u8) -> Vec<
     hops
 }
 
-/// How much of each upper cell a node's finished regressions have for predictors. Their traces against a derivative read
-/// just that.
-pub(super) struct Chosen(Vec<Vec<AtomicU8>>);
-
-impl Chosen {
-    pub fn new(shape: &Shape) -> Self {
-        Self(
-            (FIRST_SHARED..shape.levels)
-                .map(|level| (0..shape.cells_in(level)).map(|_| 0.into()).collect())
-                .collect(),
-        )
-    }
-
-    /// What a node's regressions are likely to have, if their predictors are kept from an earlier evaluation.
-    pub fn beforehand(shape: &Shape, predictors: &Source, node: usize) -> Option<Self> {
-        let chosen = predictors.is_kept().then(|| Self::new(shape))?;
-        for level in FIRST_SHARED..shape.levels {
-            for block in shape.blocks_of_node(level, node) {
-                let (kept, spare) = predictors.kept(level, block)?;
-                let own = (0..(SIBLINGS * QUADS_IN_PANEL) as u32)
-                    .map(|quad| (block * SIBLINGS * QUADS_IN_PANEL) as u32 + quad);
-                chosen.add(
-                    level,
-                    &Vec::from_iter(own.chain(kept.ranked(spare, block, shape.cells_in(level))?.quads)),
-                );
-            }
+impl Reach {
+    /// How much of the pair of cells `a >= b` the node reads, given the `rows` whose parents' pairs it makes. It is only a guess
+    /// unless the `readers` are known.
+    pub fn extent_of_pair(
+        &self,
+        (basis, readers): (&Basis, Option<&Readers>),
+        (level, cells @ [a, _]): (usize, [usize; 2]),
+        rows: &Range<usize>,
+    ) -> Option<Extent> {
+        let (is_handed_up, own) = (rows.contains(&a), basis.levels.get(level));
+        let read = |cells: [usize; 2]| match readers.filter(|_| own.is_some()) {
+            Some(readers) => match readers.mask(level, cells) {
+                0 => None,
+                SMOOTH => Some(Extent::Smooth),
+                _ => Some(Extent::All),
+            },
+            None => Some(self.predictor(level, cells[0])?.max(self.predictor(level, cells[1])?)),
+        };
+        // Whatever is read between two blocks of which one is mixed takes all their pairs in full.
+        if own.is_some_and(|own| cells.iter().any(|&cell| own.is_mixed(cell))) {
+            let [rows, columns] = cells.map(|cell| (cell - cell % SIBLINGS..).take(SIBLINGS));
+            let is_read = || itertools::iproduct!(rows, columns).any(|pair| read(pair.into()).is_some());
+            return (is_handed_up || is_read()).then_some(Extent::All);
         }
-        Some(chosen)
+        read(cells).or(is_handed_up.then_some(Extent::Smooth))
     }
-
-    pub fn add(&self, level: usize, quads: &[u32]) {
-        let Some(cells) = level.checked_sub(FIRST_SHARED).map(|nth| &self.0[nth]) else { return };
-        for quad in quads.iter().map(|&quad| quad as usize) {
-            let extent = if quad % QUADS_IN_PANEL == 0 { Extent::Smooth } else { Extent::All };
-            cells[quad / QUADS_IN_PANEL].fetch_max(extent as u8, Relaxed);
-        }
-    }
-
-    /// All of each cell of the coarse matrix is read.
-    pub fn get(&self, level: usize, cell: usize) -> Option<Extent> {
-        let Some(cells) = self.0.get(level - FIRST_SHARED) else { return Some(Extent::All) };
-        [Extent::Smooth, Extent::All].into_iter().find(|&extent| extent as u8 == cells[cell].load(Relaxed))
-    }
-}
-
-/// How much of the pair of cells `a >= b` a node reads, given how much it reads of each cell and the `rows` whose
-/// parents' pairs it makes.
-pub(super) fn extent_of_pair(
-    level: Option<&Level>,
-    cells @ [a, _]: [usize; 2],
-    rows: &Range<usize>,
-    of_cell: impl Fn(usize) -> Option<Extent>,
-) -> Option<Extent> {
-    let handed_up = rows.contains(&a);
-    // Whatever is read between two blocks of which one is mixed takes all their pairs in full.
-    if level.is_some_and(|level| cells.iter().any(|&cell| level.is_mixed(cell))) {
-        let is_read =
-            |cell: &usize| (cell - cell % SIBLINGS..).take(SIBLINGS).any(|cell| of_cell(cell).is_some());
-        return (handed_up || cells.iter().all(is_read)).then_some(Extent::All);
-    }
-    let [first, second] = cells.map(of_cell);
-    first.zip(second).map(|(first, second)| first.max(second)).or(handed_up.then_some(Extent::Smooth))
 }

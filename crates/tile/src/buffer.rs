@@ -143,10 +143,6 @@ impl Scratch {
         self.0.reserve_exact((bytes / LINE).saturating_sub(self.0.len()));
     }
 
-    pub fn room(&self) -> usize {
-        self.0.capacity() * LINE
-    }
-
     /// To at least this many bytes, a page at a time.
     #[inline]
     pub fn grow_to(&mut self, bytes: usize) {

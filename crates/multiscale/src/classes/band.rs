@@ -16,9 +16,10 @@ use ptg::{Form, Home, Slice};
 use tile::Precision;
 
 use crate::context::Context;
+use crate::matrix::Matrix;
 use crate::matrix::band::Smooth;
-use crate::matrix::{Extent, Matrix, Pair};
-use crate::reach::{Chosen, extent_of_pair};
+use crate::matrix::pair::Pair;
+use crate::reach::Extent;
 use crate::shape::{FIRST_SHARED, Shape};
 
 /// The most pairs that a band's tile carries, which is several times the usual.
@@ -145,11 +146,11 @@ impl TaskClass<2> for Band {
 
     fn run(&self, node: &Node, [nth, patch]: [usize; 2], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         self.0.is_worth_going_on()?;
-        let ((below, rows), matrix) = (self.0.shape.patch(patch), self.0.nth_matrix(nth));
-        steps[0].task.iter().try_for_each(|intake| intake.adopt(steps[0].operands, matrix, below))?;
+        let ((below, rows), maker) = (self.0.shape.patch(patch), self.0.maker(nth, patch));
+        steps[0].task.iter().try_for_each(|intake| intake.adopt(steps[0].operands, maker.matrix, below))?;
         let home = self.home([nth, patch]).node;
         let (mut records, mut pairs) = (Records::default(), Vec::new());
-        matrix.make_band(below + 1, rows, |smooth, pair| {
+        maker.make_band(below + 1, rows.clone(), |smooth, pair| {
             if pairs.len() < MOST_SENT
                 && self.0.reach(home).is_read_elsewhere(below + 1, smooth.cells[0] as usize)
             {
@@ -159,6 +160,7 @@ impl TaskClass<2> for Band {
             }
         });
         self.0.matrix.check_what_was_used()?;
+        maker.release(below, rows);
         self.0.made_bands().insert([nth, patch]);
         let Some(tile) = records.finish() else { return announce(Summary::Nothing) };
         node.memory.take(tile.bytes() as u64)?;
@@ -171,16 +173,11 @@ pub(super) struct Bands {
     context: Arc<Context>,
     /// By node and level: the patches below whose bands it makes or may read.
     bands: Vec<[OnceLock<Vec<usize>>; Shape::MOST_LEVELS + 1]>,
-    /// By node: its predictors, if they are known beforehand. It is then sent only their pairs.
-    known: Vec<OnceLock<Option<Chosen>>>,
 }
 
 impl Bands {
     pub fn new(context: Arc<Context>) -> Self {
-        let nodes = || 0..context.shape.nodes;
-        let (bands, known) =
-            (nodes().map(|_| Default::default()).collect(), nodes().map(|_| OnceLock::new()).collect());
-        Self { context, bands, known }
+        Self { bands: (0..context.shape.nodes).map(|_| Default::default()).collect(), context }
     }
 
     fn bands(&self, level: usize, node: usize) -> &[usize] {
@@ -213,18 +210,12 @@ impl Bands {
 
     /// How much of each of a band's pairs the node is to be sent.
     fn extents(&self, [matrix, level, node]: [usize; 3], pairs: &[[u32; 2]]) -> Vec<Option<Extent>> {
-        let (Context { setup, shape, basis, chosen, .. }, reach) = (&*self.context, self.context.reach(node));
+        let (Context { shape, basis, .. }, reach) = (&*self.context, self.context.reach(node));
         let blocks = if level < shape.levels { shape.blocks_of_node(level, node) } else { 0..0 };
         let rows = blocks.start * SIBLINGS..blocks.end * SIBLINGS;
-        let known = self.known[node].get_or_init(|| Chosen::beforehand(shape, &setup.predictors, node));
-        let of_cell = |cell| match known {
-            _ if matrix > 0 => chosen.get(level, cell),
-            Some(known) if level < shape.levels => known.get(level, cell),
-            _ => reach.predictor(level, cell),
-        };
-        let of_pair = |pair: &[u32; 2]| {
-            extent_of_pair(basis.levels.get(level), pair.map(|cell| cell as usize), &rows, of_cell)
-        };
+        let known = (&**basis, self.context.readers(matrix, level, node));
+        let of_pair =
+            |pair: &[u32; 2]| reach.extent_of_pair(known, (level, pair.map(|cell| cell as usize)), &rows);
         pairs.iter().map(of_pair).collect()
     }
 }

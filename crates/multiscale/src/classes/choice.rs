@@ -29,7 +29,7 @@ impl TaskClass<1> for Choices {
     }
 
     fn rank(&self, [patch]: [usize; 1]) -> u64 {
-        Stage::Audit.rank(patch, 1, 0)
+        Stage::Choice.rank(patch, 0, 0)
     }
 
     fn steps(&self, _: [usize; 1]) -> usize {

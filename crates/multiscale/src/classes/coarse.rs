@@ -12,7 +12,7 @@ use tiled::{Source, Tiling};
 
 use super::band::gathered;
 use crate::context::Context;
-use crate::matrix::transposed;
+use crate::matrix::{Maker, transposed};
 
 #[derive(Clone)]
 pub(super) struct Coarse(pub Arc<Context>);
@@ -77,23 +77,22 @@ impl TaskClass<2> for Coarse {
         let (mut square, mut entries, mut coarse_errors) = (BLANK, Fingerprint::default(), Vec::new());
         for (r, c) in places.clone() {
             let cells @ [a, b] = [rows.start + r, columns.start + c];
-            entries += matrix.coarse(cells, &mut square);
-            let witness = matrix.witness(shape.levels, cells);
-            entries -= witness.whole();
+            let given = Maker { matrix, readers: None }.coarse(cells, &mut square);
+            entries -= given.fingerprint;
             let totals = || cells.map(|cell| matrix.totals(shape.levels, cell));
             let whole = with_sill(&square, matrix.sill, totals());
             tile.squares_mut(r)[c] = whole;
             if i == j {
                 tile.squares_mut(c)[r] = transposed(&whole);
             }
-            // The balance is for the centred square. A second addition of the sill takes it over to the tile's.
+            // That fingerprint is of the centred square. A second addition of the sill takes it over to the tile's.
             let again = with_sill(std::hint::black_box(&square), matrix.sill, totals());
             entries += tile::fingerprint(square.as_flattened()) - tile::fingerprint(again.as_flattened());
             let [of_a, of_b] = totals().map(|totals| tile::dot(&totals, &totals).sqrt());
-            let rounding = witness.errors.with_sill(matrix.sill * of_a * of_b).rounding;
+            let rounding = given.errors.with_sill(&square, matrix.sill * of_a * of_b).rounding;
             coarse_errors.push(CoarseError {
                 cells: [a as u16, b as u16],
-                expansions: witness.errors.expansions,
+                expansions: given.errors.expansions,
                 rounding,
                 density: self.0.basis.density(shape.levels, cells),
             });

@@ -14,8 +14,6 @@ use crate::regress::split;
 
 /// One block of a patch's tile.
 pub(super) struct Block {
-    /// Where its quads are among those of the patch's cells.
-    pub places: Vec<usize>,
     /// A panel after another.
     pub weights: Vec<Square>,
     /// Likewise.
@@ -29,14 +27,14 @@ pub(super) fn blocks(
     panels: usize,
 ) -> Result<impl Iterator<Item = Block>, Failure> {
     let mut squares = tile.single_squares().ok_or(Failure::Damaged)?;
-    Ok(patch.places().zip(&patch.is_single).map(move |(places, &is_single)| {
+    Ok(patch.quads.iter().zip(&patch.is_single).map(move |(quads, &is_single)| {
         let mut take = |count: usize, parts: usize| {
             let singles =
                 squares.split_off(..count * TARGET_PANELS * parts).expect("the tile has every block");
             unpacked(singles, parts)
         };
-        let weights = take(places.len() / QUADS_IN_PANEL, if is_single { 1 } else { 2 });
-        Block { weights, probes: take(panels, 2), places }
+        let weights = take(quads.len() / QUADS_IN_PANEL, if is_single { 1 } else { 2 });
+        Block { weights, probes: take(panels, 2) }
     }))
 }
 

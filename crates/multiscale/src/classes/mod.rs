@@ -16,7 +16,6 @@
 //! | `SpanSums`       |                     |                               | the sums that its `Residual` has taken     |
 //! | `CoarseResidual` | span                | its `Residual`                | the coarse variables, for the Defect sweep |
 //! | `PatchCheck`     | span                | its `Residual`, the `Patch`   | the check's sums over `U'` times that      |
-//! | `Audit`          |                     | its `Patch`                   | its sources' fingerprint, and their error  |
 //! | `Choice`         |                     | its `Patch`                   | the predictors that it had to search for   |
 //! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
 //! | `Retrace`        |                     | the total, its `Patch`        | its trace again, if that is wanted         |
@@ -25,7 +24,6 @@
 //!
 //! Vectors have a vector to a row, the data first. In the wavelet basis they are cut into [tiers](super::tiers) of spans.
 
-mod audit;
 pub(super) mod band;
 pub(super) mod branch;
 mod choice;
@@ -69,7 +67,6 @@ pub(super) fn add_to(
     graph.add(matrix.clone());
     probing::add_to(graph, tiling, all_double.clone(), &context.setup, matrix.clone());
     let of_pass = add_pass(graph, context, operator);
-    graph.add(audit::Audits(context.clone()));
     graph.add(coarse_inverse::CoarseErrors(context.clone()));
     graph.add(coarse_inverse::CoarseInverse(context.clone()));
     add_remeasuring(graph, context);
@@ -93,7 +90,6 @@ pub(super) fn add_to(
     (probing::measured(&tiling).chain(coarse::all(&tiling).map(|at| Class::Coarse.at(at))))
         .chain([Class::CoarseInverse.at([])])
         .chain(of_pass)
-        .chain(patches.iter().map(|&patch| Class::Audit.at([patch])))
         .collect()
 }
 

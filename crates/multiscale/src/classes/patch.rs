@@ -93,13 +93,16 @@ impl TaskClass<1> for Patches {
     fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
         let Context { setup, basis, shape, budget, matrix, .. } = &*self.0;
         let (level, blocks) = shape.patch(patch);
+        let maker = self.0.maker(0, patch);
         let (mut squares, mut quads, mut is_single, mut sums) =
             (Vec::new(), Vec::new(), Vec::new(), Sums::default());
         let mut choice = Choice { level, blocks: Vec::new() };
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
-            let (mut regressor, mut unexplained) = (Regressor::new(matrix, level, workspace), 0.0);
-            let each = budget / shape.blocks() as f64;
+            let (each, mut unexplained, mut precision) =
+                (budget / shape.blocks() as f64, 0.0, Precision::F32);
             for block in blocks {
+                let view = maker.view(level);
+                let mut regressor = Regressor::new(&view, workspace, &mut precision);
                 let regression = match setup.predictors.kept(level, block) {
                     Some(kept) => regressor.regress_on(kept, block, each),
                     None => regressor.regress(block, each),
@@ -126,6 +129,8 @@ impl TaskClass<1> for Patches {
                 sums.by_weights += regression.logdet;
                 sums.by_checksums += regression.logdet_again;
                 sums.sensitivity.add_rounding_of_sums(level, regression.rounding);
+                sums.sensitivity.add_rounding_of_matrix(level, regression.errors.rounding);
+                sums.expanded += regression.errors.expansions;
                 sums.unmatched += regression.fingerprint;
                 sums.flops += regression.cost.flops;
                 quads.push(regression.quads);
@@ -135,7 +140,8 @@ impl TaskClass<1> for Patches {
         // A node that has borrowed the patch has no later task that would.
         matrix.check_what_was_used()?;
         let reached: Arc<[u32]> = quads.iter().flatten().copied().sorted_unstable().dedup().collect();
-        self.0.chosen.add(level, &reached);
+        self.0.note_predictors(patch, &quads);
+        maker.release_patch(level, patch);
         let cells = reached.iter().map(|quad| quad / QUADS_IN_PANEL as u32).dedup().collect();
         let tile = Original::from_singles(Singles::carrying(&squares), Precision::F32);
         node.memory.take(tile.bytes() as u64)?;

@@ -19,7 +19,8 @@ use tile::{
 
 use super::columns::{announced, blocks};
 use crate::context::Context;
-use crate::matrix::{Extent, Matrix, Pair};
+use crate::matrix::pair::Mask;
+use crate::matrix::{Maker, Matrix};
 
 /// The quads of a block of cells.
 const IN_BLOCK: usize = SIBLINGS * QUADS_IN_PANEL;
@@ -150,26 +151,15 @@ fn make(
     pairs: impl Iterator<Item = [usize; 2]>,
     between: &mut [Quad; BLOCK_QUADS],
 ) {
-    // For each pair of cells, the last of its quads that is wanted.
-    let mut last = [None; SIBLINGS * SIBLINGS];
-    pairs.map(place).for_each(|place| last[place / PANEL] = last[place / PANEL].max(Some(place % PANEL)));
-    match (matrix.is_mixed(level, blocks), last.into_iter().flatten().max()) {
-        (_, None) => {}
-        (true, Some(0)) => {
-            let mut smooth = [Quad::default(); PANEL];
-            matrix.between_blocks(level, blocks, &mut smooth);
-            between.iter_mut().step_by(PANEL).zip(smooth).for_each(|(quad, smooth)| *quad = smooth);
-        }
-        (true, _) => _ = matrix.between_blocks(level, blocks, between),
-        (false, _) => {
-            let mut pair = Pair::default();
-            for (nth, (last, quads)) in last.into_iter().zip(between.chunks_mut(PANEL)).enumerate() {
-                let Some(last) = last else { continue };
-                let cells = [blocks[0] * SIBLINGS + nth % SIBLINGS, blocks[1] * SIBLINGS + nth / SIBLINGS];
-                matrix.pair(level, cells, if last == 0 { Extent::Smooth } else { Extent::All }, &mut pair);
-                quads[..=last].copy_from_slice(&pair.quads[..=last]);
-            }
-        }
+    let mut masks: [Mask; SIBLINGS * SIBLINGS] = Default::default();
+    pairs.map(place).for_each(|place| masks[place / PANEL] |= 1 << (place % PANEL));
+    let view = Maker { matrix, readers: None }.view(level);
+    for (nth, (mask, quads)) in masks.into_iter().zip(between.chunks_mut(PANEL)).enumerate() {
+        view.copy(
+            [blocks[0] * SIBLINGS + nth % SIBLINGS, blocks[1] * SIBLINGS + nth / SIBLINGS],
+            mask,
+            quads,
+        );
     }
 }
 

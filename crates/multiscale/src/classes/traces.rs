@@ -18,6 +18,7 @@ use super::coarse::Coarse;
 use super::columns::{Block, announced, blocks};
 use super::patch;
 use crate::context::Context;
+use crate::matrix::Maker;
 use crate::regress::{Tracer, Workspace};
 
 /// Its indices are the matrix and the patch. The covariance matrix itself goes with the identity.
@@ -86,12 +87,13 @@ impl TaskClass<2> for PatchTraces {
         let (level, mut sums) = (context.shape.patch(nth).0, DerivativeSums::default());
         let blocks = patch.quads.iter().zip(blocks(patch, steps[0].operand(0), context.setup.panels())?);
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
-            if let Some((term, matrix)) = matrix.checked_sub(1).map(|nth| &context.derivatives[nth]) {
-                let mut tracer = Tracer::new(matrix, level, workspace);
-                return sums.add_trace(
-                    *term,
-                    blocks.map(|(quads, block)| tracer.trace(quads, &block.weights)).sum(),
-                );
+            if let Some((term, _)) = matrix.checked_sub(1).map(|nth| &context.derivatives[nth]) {
+                let maker = context.maker(matrix, nth);
+                let trace = |(quads, block): (&Vec<u32>, Block)| {
+                    Tracer::new(&maker.view(level), workspace).trace(quads, &block.weights)
+                };
+                sums.add_trace(*term, blocks.map(trace).sum());
+                return maker.release_patch(level, nth);
             }
             // The patch's share of the log-determinant has its trace against the covariance matrix in it.
             sums.add_trace(Term::Covariance, patch.sums.by_weights);
@@ -143,7 +145,7 @@ impl Differentiable for Coarse {
                 itertools::iproduct!(0..rows.len(), 0..columns.len()).filter(|&(r, c)| i != j || r >= c)
             {
                 let square = &mut tile.squares_mut(r)[c];
-                _ = matrix.coarse([rows.start + r, columns.start + c], square);
+                Maker { matrix, readers: None }.coarse([rows.start + r, columns.start + c], square);
                 // It stands for its mirror image too.
                 if i == j && r > c {
                     square.as_flattened_mut().iter_mut().for_each(|entry| *entry *= 2.0);

@@ -7,10 +7,11 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use geometry::SIBLINGS;
-use tile::{Fingerprint, QUAD};
+use graph::faults::Place;
+use tile::{Fingerprint, Quad};
 
-use super::audit::Witness;
-use super::{Extent, Matrix, Pair};
+use super::pair::{ALL, Pair, SMOOTH};
+use super::{Errors, Maker, Matrix};
 
 /// A row has at most this many pairs, which only a solid cloud reaches. The others are made where they are wanted.
 const LONGEST_ROW: usize = 192;
@@ -19,38 +20,38 @@ const LONGEST_ROW: usize = 192;
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Smooth {
-    quad: [[f64; QUAD]; QUAD],
-    balance: Fingerprint,
-    witness: Witness,
+    quad: Quad,
+    seal: Fingerprint,
+    errors: Errors,
     pub cells: [u32; 2],
 }
 
-impl Matrix {
-    /// Makes and keeps the near pairs in these rows, and shows each to `each`. Only the pairs of a matrix that
-    /// [is audited](Self::is_audited) come with a second generation's witness.
-    pub(crate) fn make_band(&self, level: usize, rows: Range<usize>, mut each: impl FnMut(&Smooth, &Pair)) {
+impl Maker<'_> {
+    /// Makes and keeps the near pairs in these rows, and shows each to `each`.
+    pub(crate) fn make_band(self, level: usize, rows: Range<usize>, mut each: impl FnMut(&Smooth, &Pair)) {
         let mut pair = Pair::default();
-        for (a, columns) in rows.clone().zip(self.near_columns(level, rows)) {
+        for (a, columns) in rows.clone().zip(self.matrix.near_columns(level, rows)) {
+            let row = self.matrix.store.row(level, a / SIBLINGS);
             for &b in columns.iter().rev().take(LONGEST_ROW) {
-                self.pair(level, [a, b], Extent::All, &mut pair);
-                let witness =
-                    if self.is_audited() { self.witness(level, [a, b]) } else { Witness::default() };
+                let errors =
+                    self.fetch((&row, row.tile(b / SIBLINGS, false)), (level, [a, b]), ALL, &mut pair);
                 let cells = [a as u32, b as u32];
-                each(&Smooth { quad: pair.quads[0], balance: pair.balances[0], witness, cells }, &pair);
+                each(&Smooth { quad: pair.quads[0], seal: pair.seals[0], errors, cells }, &pair);
             }
         }
     }
+}
 
+impl Matrix {
     /// Keeps a pair that another node has made, or its smooth quad alone.
     pub(crate) fn adopt(&self, level: usize, smooth: &Smooth, whole: Option<&Pair>) {
-        let cells = smooth.cells.map(|cell| cell as usize);
-        match whole {
-            Some(pair) => self.store.keep(level, cells, pair, true),
-            None => self.store.keep_smooth(level, cells, (smooth.quad, smooth.balance)),
-        }
-        if let Some(witnessed) = &self.witnessed {
-            witnessed.confirm(level, cells, smooth.witness);
-        }
+        let cells @ [a, b] = smooth.cells.map(|cell| cell as usize);
+        let (mask, made) = match whole {
+            Some(pair) => (ALL, (&pair.quads[..], &pair.seals[..])),
+            None => (SMOOTH, (&[smooth.quad][..], &[smooth.seal][..])),
+        };
+        let row = self.store.row(level, a / SIBLINGS);
+        row.keep(row.tile(b / SIBLINGS, false).slot(cells), mask, made, smooth.errors, Place::Remembered);
     }
 
     /// For each row, the cells up to it that are near, among the children of those that are near its parent. Without
@@ -62,7 +63,7 @@ impl Matrix {
         let parents = rows.start / SIBLINGS..rows.end.div_ceil(SIBLINGS);
         let above = (level < self.levels().len()).then(|| self.near_columns(level + 1, parents.clone()));
         let row = |a: usize| {
-            let is_near = |&b: &usize| b <= a && self.is_near(level, [a, b]);
+            let is_near = |&b: &usize| b <= a && self.plan(level, [a, b], above.is_some()).is_none();
             let children = |&parent: &usize| parent * SIBLINGS..(parent + 1) * SIBLINGS;
             match &above {
                 Some(above) => {

@@ -5,7 +5,7 @@ use std::f64::consts::SQRT_2;
 use bytemuck::{Pod, Zeroable};
 use check::{MIXING_ROUNDINGS, ORTHOGONALITY, ROTATION_ROUNDINGS};
 use covariance::Accuracy;
-use tile::{PANEL, Quad};
+use tile::{PANEL, Square};
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// What undoing a rotation on both sides adds to the error of a square, as a share of its norm. On each side the arithmetic
@@ -20,69 +20,59 @@ pub(crate) struct Errors {
     pub expansions: f64,
     /// The rounding of the entries that they were made from, and of all the rotations since.
     pub rounding: f64,
-    /// The norm of the covariances themselves. A rotation's error is in proportion to it.
-    size: f64,
 }
 
 impl Errors {
     /// The errors of a square of entries that has this [`norm`], between cells of this mass.
     pub(super) fn of_entries(size: f64, mass: f64, Accuracy { relative, absolute }: Accuracy) -> Self {
-        Self { expansions: 0.0, rounding: relative * size + absolute * mass, size }
-    }
-
-    pub(super) fn of_expansion(quads: &[Quad], error: f64) -> Self {
-        Self { expansions: error, rounding: 0.0, size: norm(quads.as_flattened().as_flattened()) }
+        Self { expansions: 0.0, rounding: relative * size + absolute * mass }
     }
 
     /// The errors of two disjoint sets of covariances, taken together.
     pub(super) fn beside(self, other: Self) -> Self {
-        let both = |of: fn(Self) -> f64| (of(self) * of(self) + of(other) * of(other)).sqrt();
-        Self {
-            expansions: both(|it| it.expansions),
-            rounding: both(|it| it.rounding),
-            size: both(|it| it.size),
-        }
+        Self::of_block([self, other].map(|errors| ([0; 2], errors)).into_iter(), false)
     }
 
     /// The errors of the covariances between two blocks, from those of their pairs of cells. Within one block, only the
     /// lower half of the pairs is made, and stands for its mirror image too.
     pub(super) fn of_block(pairs: impl Iterator<Item = ([usize; 2], Self)>, is_one_block: bool) -> Self {
-        let mut squares = [0.0; 3];
-        for ([r, c], Self { expansions, rounding, size }) in pairs {
+        let mut squares = [0.0; 2];
+        for ([r, c], Self { expansions, rounding }) in pairs {
             let times = if is_one_block && r != c { 2.0 } else { 1.0 };
-            for (sum, norm) in squares.iter_mut().zip([expansions, rounding, size]) {
-                *sum += times * norm * norm;
-            }
+            squares =
+                [squares[0] + times * expansions * expansions, squares[1] + times * rounding * rounding];
         }
-        let [expansions, rounding, size] = squares.map(f64::sqrt);
-        Self { expansions, rounding, size }
+        let [expansions, rounding] = squares.map(f64::sqrt);
+        Self { expansions, rounding }
     }
 
-    /// After the rotations of two cells, or of one cell on both sides.
-    pub(super) fn rotated(self, is_diagonal: bool) -> Self {
-        self.rounded(ROTATION_ROUNDINGS, is_diagonal)
+    /// After the rotations of two cells, or of one cell on both sides, were given covariances of this norm.
+    pub(super) fn rotated(self, size: f64, is_diagonal: bool) -> Self {
+        self.rounded(ROTATION_ROUNDINGS * size, is_diagonal)
     }
 
     /// Likewise after the mixings of two blocks.
-    pub(super) fn mixed(self, is_diagonal: bool) -> Self {
-        self.rounded(MIXING_ROUNDINGS, is_diagonal)
+    pub(super) fn mixed(self, size: f64, is_diagonal: bool) -> Self {
+        self.rounded(MIXING_ROUNDINGS * size, is_diagonal)
     }
 
-    /// After the rotations of two cells have been undone.
-    pub(super) fn undone(self) -> Self {
-        Self { expansions: self.expansions + UNDOING_ERROR * self.size, ..self }
+    /// Likewise after the rotations of two cells have been undone.
+    pub(super) fn undone(self, size: f64) -> Self {
+        Self { expansions: self.expansions + UNDOING_ERROR * size, ..self }
     }
 
-    /// After the sill's part, which has this norm, has been added. The sill, two totals, two products and the sum are rounded.
-    pub fn with_sill(self, norm: f64) -> Self {
-        let fresh = if norm > 0.0 { ROUNDOFF * (6.0 * norm + self.size) } else { 0.0 };
-        Self { rounding: self.rounding + fresh, size: self.size + norm, ..self }
+    /// After the sill's part, which has this norm, has been added to a square. The sill, two totals, two products and the sum
+    /// are rounded.
+    pub fn with_sill(self, square: &Square, of_sill: f64) -> Self {
+        let fresh =
+            if of_sill > 0.0 { ROUNDOFF * (6.0 * of_sill + norm(square.as_flattened())) } else { 0.0 };
+        Self { rounding: self.rounding + fresh, ..self }
     }
 
     /// On the diagonal, the fresh error is not symmetric, and a reader may mirror either triangle. That can raise its norm
     /// by the root of 2.
-    fn rounded(self, roundings: f64, is_diagonal: bool) -> Self {
-        let fresh = roundings * ROUNDOFF * self.size;
+    fn rounded(self, roundoffs: f64, is_diagonal: bool) -> Self {
+        let fresh = roundoffs * ROUNDOFF;
         Self { rounding: self.rounding + if is_diagonal { SQRT_2 * fresh } else { fresh }, ..self }
     }
 }

@@ -11,7 +11,6 @@ use graph::faults::{self, Place};
 use operator::Entries;
 use tile::{PANEL, QUAD, Quad};
 
-use super::Purpose;
 use crate::basis::Basis;
 use crate::detail::detail_variance;
 use crate::moments::order_within;
@@ -42,8 +41,6 @@ const SLOPES: f64 = 0.4;
 
 /// Whatever is allowed, errors stay below this share of the variance of a detail, or they would spoil the regressions.
 const MOST_ERROR: f64 = 1e-4;
-/// An expansion for the regressions is made again by each patch. One that takes more products than this is kept.
-pub(super) const DEAR: usize = 6_000;
 /// At the first level, making a pair from entries and keeping it is cheaper than any expansion of more products.
 const MOST_AT_FIRST_LEVEL: usize = 4_200;
 
@@ -63,7 +60,7 @@ struct Cells {
     allowances: Vec<f64>,
     /// The tolerance of an entry that ends in the coarse matrix.
     coarse: f64,
-    /// By purpose.
+    /// For a pair that is not handed up, and for one that is.
     most_orders: [usize; 2],
 }
 
@@ -114,8 +111,8 @@ impl Far {
         Some(Self { expander, basis: basis.clone(), allowed, levels })
     }
 
-    /// Nothing if the cells are too near.
-    pub fn plan(&self, level: usize, [a, b]: [usize; 2], purpose: Purpose) -> Option<Plan> {
+    /// Nothing if the cells are too near. A pair is *handed up* if its parents' pair is near, and so is made of it.
+    pub fn plan(&self, level: usize, [a, b]: [usize; 2], is_handed_up: bool) -> Option<Plan> {
         if a == b {
             return None;
         }
@@ -124,15 +121,22 @@ impl Far {
         let cuboids = [a, b].map(|cell| moments.cuboid(level, cell));
         let most = MOST_ERROR / Hierarchy::sites_in_cell(level) as f64;
         let of_details = |share: f64| (share * self.allowed).min(most) * deviations[a] * deviations[b];
-        let aim = match purpose {
-            Purpose::Own if level < self.levels.len() => {
-                let growth = (self.remoteness(level, [a, b]) / 8.0).powi(2).min(MOST_GROWTH);
-                let wished = of_details(REGRESSED * growth * allowances[a].min(allowances[b]));
-                Aim { wished, needed: wished }
-            }
-            _ => Aim { wished: of_details(HANDED_UP).min(*coarse), needed: of_details(HANDED_UP) },
-        };
-        self.expander.plan(moments.expansion(), cuboids, aim, most_orders[purpose as usize])
+        let mut aim = Aim { wished: f64::INFINITY, needed: f64::INFINITY };
+        if level < self.levels.len() {
+            let growth = (self.remoteness(level, [a, b]) / 8.0).powi(2).min(MOST_GROWTH);
+            let wished = of_details(REGRESSED * growth * allowances[a].min(allowances[b]));
+            aim = Aim { wished, needed: wished };
+        }
+        if is_handed_up || level == self.levels.len() {
+            let needed = aim.needed.min(of_details(HANDED_UP));
+            aim = Aim { wished: needed.min(*coarse), needed };
+        }
+        self.expander.plan(
+            moments.expansion(),
+            cuboids,
+            aim,
+            most_orders[usize::from(is_handed_up || level == self.levels.len())],
+        )
     }
 
     /// About how many cells lie as near to one as the other does: 8 for cells that are three sides apart. Two
@@ -146,12 +150,11 @@ impl Far {
         (level..=self.levels.len()).map(by_ancestors).fold(f64::INFINITY, f64::min)
     }
 
-    /// Writes all sixteen quads, or the smooth one. Returns a bound on the Frobenius norm of their error, and their
-    /// cost in products.
-    pub fn expand(&self, level: usize, cells: [usize; 2], plan: &Plan, quads: &mut [Quad]) -> (f64, usize) {
+    /// Writes all sixteen quads, or the smooth one. Returns a bound on the Frobenius norm of their error.
+    pub fn expand(&self, level: usize, cells: [usize; 2], plan: &Plan, quads: &mut [Quad]) -> f64 {
         let multipoles = cells.map(|cell| &self.basis.moments_of(level, cell).multipole);
-        let (error, cost) = self.expander.expand(self.basis.moments().expansion(), plan, multipoles, quads);
+        let (error, _) = self.expander.expand(self.basis.moments().expansion(), plan, multipoles, quads);
         faults::expose(Place::Expanded, quads.as_flattened_mut().as_flattened_mut());
-        (error * self.basis.mass(level, cells), cost)
+        error * self.basis.mass(level, cells)
     }
 }

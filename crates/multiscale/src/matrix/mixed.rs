@@ -1,7 +1,8 @@
 //! The covariances between two blocks of which either is [mixed](geometry::Hierarchy).
 //!
-//! A mixed variable has weight in all of its block, so it takes all sixteen pairs of cells. But most pairs of blocks
-//! are wanted only for their smooth variables, which are two cells of the next level, and are taken from there.
+//! A mixed variable has weight in all of its block, so it takes all sixteen pairs of cells, and its errors are those of
+//! the two blocks. But most pairs of blocks are wanted only for their smooth variables. Those are two cells of the next
+//! level, and are taken from there if they are far apart.
 
 use std::array::from_fn;
 use std::num::Wrapping;
@@ -10,103 +11,175 @@ use geometry::SIBLINGS;
 use graph::faults::{self, Place};
 use tile::{Aligned, BLANK, BLOCK_QUADS, BlockBasis, Fingerprint, PANEL, Quad, Square};
 
-use super::{Extent, Matrix, Pair, Purpose, ROTATION_SLACK, SPOILT, UNROTATED};
+use super::Errors;
+use super::maker::{Given, Maker, ROTATION_SLACK, UNROTATED, children, place_of};
+use super::pair::{ALL, Mask, Pair, SMOOTH, mark};
+use super::store::{Row, Tile};
 
 /// As for a rotation, for the sites in a block, which has four times as many sums to miss.
 const MIXING_SLACK: f64 = 2.0 * ROTATION_SLACK;
 
-impl Matrix {
-    /// Writes the quads between blocks `a >= b`, as [`tile::rotate_blocks`] does, and returns the balance of each.
-    pub(crate) fn between_blocks<const N: usize>(
-        &self,
-        level: usize,
-        blocks: [usize; 2],
-        quads: &mut [Quad; N],
-    ) -> [Fingerprint; N] {
-        let mut balances = [Wrapping(0); N];
-        if level == 0 || N == BLOCK_QUADS {
-            let sources;
-            (sources, balances) = self.mix(level, blocks, Purpose::Own, quads);
-            balances.iter_mut().for_each(|own| *own = sources - *own);
-        }
-        if level > 0 {
-            let mut smooth = Pair::default();
-            self.smooth_between(level, blocks, Purpose::Own, &mut smooth);
-            for nth in 0..PANEL {
-                (quads[nth * N / PANEL], balances[nth * N / PANEL]) =
-                    (smooth.quads[nth], smooth.balances[nth]);
-            }
-        }
-        balances
-    }
+/// For each pair of cells of two blocks, column after column.
+type Masks = [Mask; PANEL];
 
-    /// Writes the sixteen smooth quads between two blocks. They are the next level's pair before its rotation.
-    pub(super) fn smooth_between(&self, level: usize, blocks: [usize; 2], purpose: Purpose, pair: &mut Pair) {
-        let above = level + 1;
-        // The finest level has so many blocks that keeping their pairs would cost what it saves.
-        if level > 0 && self.unrotated.copy(above, blocks, (Extent::All, purpose), pair) {
+impl Maker<'_> {
+    /// As [`Self::learn`], for all the cells of two blocks at once.
+    pub(super) fn learn_mixed(
+        self,
+        (row, tile): (&Row, &Tile),
+        (level, cells): (usize, [usize; 2]),
+        bit: usize,
+        guess: impl FnOnce() -> Mask,
+    ) {
+        let blocks = cells.map(|cell| cell / SIBLINGS);
+        let mut masks = self.foreseen_mixed(level, blocks);
+        if masks[cells[1] % SIBLINGS * SIBLINGS + cells[0] % SIBLINGS] >> bit & 1 == 0 {
+            let guess = guess();
+            masks = masks.map(|mask| mask | guess);
+        }
+        if level == 0 || self.are_near(tile, level, blocks) {
+            // The next level will want all the smooth quads.
+            let masks = masks.map(|mask| mask | if level > 0 { SMOOTH } else { 0 });
+            self.mix_and_keep((row, tile), (level, blocks), masks, None);
             return;
         }
-        let is_near = self.is_near(above, blocks);
-        if !is_near && purpose == Purpose::Own {
-            let Aligned(square) = &mut Aligned(BLANK);
-            let balance = self.square(above, blocks, purpose, square);
-            let Aligned([rows, columns]) =
-                &Aligned(blocks.map(|cell| transposed(self.rotation(above, cell))));
-            return self.rotate_by([rows, columns], (above, blocks), (square, balance), Extent::All, pair);
-        }
-        let (sources, own) = self.mix(level, blocks, Purpose::NextLevel, &mut pair.quads);
-        pair.balances = own.map(|own| sources - own);
-        if level > 0 && is_near {
-            self.unrotated.keep(above, blocks, pair, true);
+        let kept = children(blocks).map(|(_, cells)| tile.slot(cells).get(0).map(|kept| *kept.errors));
+        let of_smooth = kept.reduce(Option::and).flatten().unwrap_or_else(|| {
+            let mut smooth = Pair::default();
+            let errors = self.undo(level + 1, blocks, &mut smooth);
+            keep((row, tile), blocks, [SMOOTH; PANEL], (&smooth.quads, &smooth.seals), errors, Place::Kept);
+            errors
+        });
+        if bit > 0 {
+            let masks = masks.map(|mask| mask & !SMOOTH);
+            self.mix_and_keep((row, tile), (level, blocks), masks, Some(of_smooth));
         }
     }
 
-    /// Whether the quads between two blocks must be made [together](Self::between_blocks).
-    pub(crate) fn is_mixed(&self, level: usize, blocks: [usize; 2]) -> bool {
-        blocks.iter().any(|&block| self.levels()[level].is_mixed(block * SIBLINGS))
+    /// Writes the sixteen smooth quads between two near blocks.
+    pub(super) fn hand_up_mixed(self, level: usize, blocks: [usize; 2], smooth: &mut Pair) -> Errors {
+        // The finest level is regressed long after, so nothing is kept for it.
+        if level == 0 {
+            return self.mix(level, blocks, (&mut smooth.quads, &mut smooth.seals));
+        }
+        let row = self.matrix.store.row(level, blocks[0]);
+        let (tile, mut errors) = (row.tile(blocks[1], true), Errors::default());
+        if children(blocks).any(|(_, cells)| tile.slot(cells).get(0).is_none()) {
+            let masks = self.foreseen_mixed(level, blocks).map(|mask| mask | SMOOTH);
+            self.mix_and_keep((&row, tile), (level, blocks), masks, None);
+        }
+        for ([r, c], cells) in children(blocks) {
+            let (kept, nth) = (tile.slot(cells).get(0).expect("it was just made"), c * SIBLINGS + r);
+            (smooth.quads[nth], smooth.seals[nth], errors) = (*kept.quad, *kept.seal, *kept.errors);
+        }
+        drop(row);
+        self.matrix.store.trim();
+        errors
     }
 
-    /// Writes the quads between two blocks. Returns the fingerprint of their sources, and that of each.
+    /// What will be read between two blocks, as far as that is known.
+    fn foreseen_mixed(self, level: usize, [a, b]: [usize; 2]) -> Masks {
+        let cells = |nth: usize| [a * SIBLINGS + nth % SIBLINGS, b * SIBLINGS + nth / SIBLINGS];
+        from_fn(|nth| self.readers.map_or(0, |readers| readers.mask(level, cells(nth))))
+    }
+
+    /// If the smooth quads came from the next level, the errors of the details include theirs.
+    fn mix_and_keep(
+        self,
+        to: (&Row, &Tile),
+        (level, blocks): (usize, [usize; 2]),
+        masks: Masks,
+        of_smooth: Option<Errors>,
+    ) {
+        if masks.iter().all(|&mask| mask <= SMOOTH) {
+            let Pair { quads, seals } = &mut Pair::default();
+            let errors = self.mix(level, blocks, (quads, seals));
+            keep(to, blocks, masks, (quads, seals), errors, place_of(level, of_smooth.is_none()));
+        } else {
+            let (Aligned(quads), seals) =
+                (&mut Aligned([Quad::default(); BLOCK_QUADS]), &mut [Wrapping(0); BLOCK_QUADS]);
+            let errors = self.mix(level, blocks, (quads, seals));
+            let errors = of_smooth.map_or(errors, |of_smooth| errors.beside(of_smooth));
+            keep(to, blocks, masks, (quads, seals), errors, place_of(level, of_smooth.is_none()));
+        }
+    }
+
+    /// Writes the quads of a far pair as they were before its rotation, which are the smooth ones of the blocks below.
+    fn undo(self, level: usize, cells: [usize; 2], smooth: &mut Pair) -> Errors {
+        let Aligned(square) = &mut Aligned(BLANK);
+        let given = self.square(level, cells, square);
+        let Aligned([rows, columns]) = &Aligned(cells.map(|cell| transposed(self.rotation(level, cell))));
+        self.rotate([rows, columns], (level, cells), (square, given), ALL, smooth);
+        for ([r, c], child) in children(cells) {
+            smooth.seals[c * SIBLINGS + r] += mark(child, 0) - mark(cells, c * SIBLINGS + r);
+        }
+        given.errors.undone(given.size)
+    }
+
+    /// Writes and seals the quads between blocks `a >= b`, as [`tile::rotate_blocks`] orders them.
     #[inline(never)]
     fn mix<const N: usize>(
-        &self,
+        self,
         level: usize,
         blocks @ [a, b]: [usize; 2],
-        purpose: Purpose,
-        quads: &mut [Quad; N],
-    ) -> (Fingerprint, [Fingerprint; N]) {
-        let (mut balance, Aligned(squares)) = (Wrapping(0), &mut Aligned([[BLANK; SIBLINGS]; SIBLINGS]));
-        for (r, squares) in squares.iter_mut().enumerate() {
-            let (row, count) = (a * SIBLINGS + r, if a == b { r + 1 } else { SIBLINGS });
-            if level == 0 {
-                self.generate(row, b * SIBLINGS, &mut squares[..count]);
-            }
-            for (c, square) in squares[..count].iter_mut().enumerate().filter(|_| level > 0) {
-                balance += self.square(level, [row, b * SIBLINGS + c], purpose, square);
+        (quads, seals): (&mut [Quad; N], &mut [Fingerprint; N]),
+    ) -> Errors {
+        let (matrix, Aligned(squares)) = (self.matrix, &mut Aligned([[BLANK; SIBLINGS]; SIBLINGS]));
+        let mut given = [[Given::default(); SIBLINGS]; SIBLINGS];
+        for ([r, c], cells) in children(blocks) {
+            if level > 0 {
+                given[r][c] = self.square(level, cells, &mut squares[r][c]);
+            } else if c == 0 {
+                given[r] = self.generate(cells, &mut squares[r][..if a == b { r + 1 } else { SIBLINGS }]);
             }
         }
-        for (r, c) in (0..if a == b { SIBLINGS } else { 0 }).flat_map(|r| (0..r).map(move |c| (r, c))) {
-            balance -= tile::fingerprint(squares[r][c].as_flattened());
-            squares[c][r] = transposed(&squares[r][c]);
+        for ([r, c], _) in children(blocks).filter(|&([r, c], _)| a == b && r > c) {
+            (squares[c][r], given[c][r]) = (transposed(&squares[r][c]), given[r][c]);
         }
-        let bases = blocks.map(|block| match self.basis.rotations(level, block).basis() {
+        let bases = blocks.map(|block| match matrix.basis.rotations(level, block).basis() {
             basis if level == 0 => basis,
             basis => BlockBasis { rotations: &UNROTATED.0, ..basis },
         });
-        match self.rotates_exactly {
+        match matrix.rotates_exactly {
             true => tile::rotate_blocks_exactly(quads, squares, bases),
             false => tile::rotate_blocks(quads, squares, bases),
         }
         let place = if N == BLOCK_QUADS { Place::Rotated } else { Place::Projected };
         faults::expose(place, quads.as_flattened_mut().as_flattened_mut());
-        if !self.is_audited() {
-            return (Wrapping(0), [Wrapping(0); N]);
+        if !matrix.is_audited() {
+            return Errors::default();
         }
-        let review = tile::review_blocks(quads, squares, bases);
-        self.note_use(level, blocks.map(|block| block * SIBLINGS));
-        let is_right = review.gap <= MIXING_SLACK * self.basis.mass(level + 1, blocks);
-        (balance + review.square + if is_right { Wrapping(0) } else { SPOILT }, review.quads)
+        let (review, each) = (tile::review_blocks(quads, squares, bases), N / PANEL);
+        matrix.note_use(level, blocks.map(|block| block * SIBLINGS));
+        let fingerprint: Fingerprint = given.as_flattened().iter().map(|given| given.fingerprint).sum();
+        matrix.witness(
+            review.gap <= MIXING_SLACK * matrix.basis.mass(level + 1, blocks) && review.square == fingerprint,
+        );
+        for ([r, c], cells) in children(blocks) {
+            let first = (c * SIBLINGS + r) * each;
+            (0..each).for_each(|quad| seals[first + quad] = review.quads[first + quad] + mark(cells, quad));
+        }
+        let of_cells = children(blocks).map(|(at @ [r, c], cells)| {
+            let Given { errors, size, .. } = given[r][c];
+            (at, if level == 0 { errors.rotated(size, cells[0] == cells[1]) } else { errors })
+        });
+        let size = given.as_flattened().iter().map(|given| given.size * given.size).sum::<f64>().sqrt();
+        Errors::of_block(of_cells, a == b).mixed(size, a == b)
+    }
+}
+
+/// Keeps some of the quads between two blocks, which are given with their seals: the smooth ones, or all.
+fn keep(
+    (row, tile): (&Row, &Tile),
+    blocks: [usize; 2],
+    masks: Masks,
+    (quads, seals): (&[Quad], &[Fingerprint]),
+    errors: Errors,
+    place: Place,
+) {
+    for ([r, c], cells) in children(blocks) {
+        let (nth, each) = (c * SIBLINGS + r, quads.len() / PANEL);
+        row.keep(tile.slot(cells), masks[nth], (&quads[nth * each..], &seals[nth * each..]), errors, place);
     }
 }
 

@@ -1,81 +1,142 @@
-//! The pairs above the finest level that are dear to make, and are wanted again by the next patch or level.
+//! The quads that a node has made of one matrix. All its workers read them where they lie.
 //!
-//! A pair is a function of the sites and the model alone, so what a node has kept changes no bit.
+//! A quad is a function of the sites and the model alone, so what a node has kept changes no bit.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::sync::{Mutex, PoisonError};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use graph::faults::{self, Place};
+use geometry::SIBLINGS;
+use graph::faults::Place;
 use graph::{note_freed, note_kept};
-use tile::{Fingerprint, Quad};
+use rustc_hash::FxHashMap;
+use tile::{Fingerprint, PANEL, Quad};
 
+use super::Errors;
+use super::pair::{Mask, Pair, Piece, Slot};
 use super::table::Table;
-use super::{Extent, Pair, Purpose};
-use crate::shape::Shape;
+use crate::shape::{FIRST_SHARED, Shape};
 
-/// The tables of a level have room for this many pairs in the row of each cell that a node works on, on average.
-const ROW: usize = 256;
 /// About this many cells are near each cell in a plane, and before it.
 const USUALLY_NEAR: usize = 48;
 /// A node has the pairs of about this many cells of level 1 round its own, and of half as many with each level up.
 const HALO_CELLS: usize = 400;
-/// What all tables take for one pair, at most.
+/// What is kept besides, for each near pair.
 const PAIR_BYTES: usize = 600;
-/// Whole pairs of the first level above the finest are dropped, the oldest first, when they take more than this.
+/// The *window* has the rows of the levels that are not shared, which are made straight from the sites. It takes what the near
+/// pairs of level 1 would, but at most this much.
 const WINDOW_BYTES: usize = 512 << 20;
+/// It is larger by this much for each reader. That is most of the reader's [workspace](graph::WORKSPACE_BYTES).
+const READER_BYTES: usize = 96 << 20;
+/// A row tells the window of its growth in steps of this size, so that workers seldom write to one counter.
+const STEP: usize = 16 << 10;
+/// Enough for the blocks that are usually paired with one.
+const TILES_IN_ROW: usize = 64;
 
-struct Kept {
-    /// With its balance. It is all that the next level wants, unless that is mixed.
-    smooth: (Quad, Fingerprint),
-    whole: Option<Whole>,
-    /// Otherwise it is an expansion, which is too rough for the next level.
-    is_near: bool,
+/// The pairs of cells of two blocks.
+#[derive(Default)]
+pub(crate) struct Tile {
+    slots: [Slot; PANEL],
+    /// Whether the blocks are near, as cells of the next level.
+    pub(super) is_near: OnceLock<bool>,
 }
 
-/// A pair that counts against its attempt's memory.
-struct Whole(Box<Pair>);
-
-impl Whole {
-    fn new(pair: &Pair) -> Self {
-        note_kept(size_of::<Pair>());
-        Self(Box::new(*pair))
+impl Tile {
+    /// That of the cells `a >= b`.
+    #[inline(always)]
+    pub fn slot(&self, [a, b]: [usize; 2]) -> &Slot {
+        &self.slots[b % SIBLINGS * SIBLINGS + a % SIBLINGS]
     }
 }
 
-impl Drop for Whole {
+/// The tiles of one block with itself and with earlier ones. They are freed together.
+pub(crate) struct Row {
+    tiles: Table<Box<Tile>>,
+    bytes: AtomicUsize,
+    /// What the window takes, if the row is in it.
+    window: Option<Arc<AtomicUsize>>,
+}
+
+impl Row {
+    /// Two blocks have a tile for their cells' own variables, and may have another for their mixed ones.
+    pub(super) fn tile(&self, block: usize, is_mixed: bool) -> &Tile {
+        self.tiles.get_or_make(2 * block as u32 + u32::from(is_mixed), || {
+            self.grow(size_of::<Tile>());
+            Box::default()
+        })
+    }
+
+    /// Keeps those quads of a mask that a slot of this row lacks.
+    pub(super) fn keep(
+        &self,
+        slot: &Slot,
+        mask: Mask,
+        made: (&[Quad], &[Fingerprint]),
+        errors: Errors,
+        place: Place,
+    ) {
+        let mask = mask & !slot.mask();
+        if mask != 0 {
+            self.grow(Piece::bytes(mask));
+            slot.push(Piece::new(mask, made, errors, place));
+        }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    fn grow(&self, bytes: usize) {
+        note_kept(bytes);
+        let before = self.bytes.fetch_add(bytes, Relaxed);
+        let steps = (before + bytes) / STEP - before / STEP;
+        if let Some(window) = self.window.as_ref().filter(|_| steps > 0) {
+            window.fetch_add(steps * STEP, Relaxed);
+        }
+    }
+}
+
+impl Drop for Row {
     fn drop(&mut self) {
-        note_freed(size_of::<Pair>());
+        note_freed(self.bytes());
+        self.window.iter().for_each(|window| _ = window.fetch_sub(self.bytes() / STEP * STEP, Relaxed));
     }
+}
+
+struct Listed {
+    row: Arc<Row>,
+    last_use: u64,
+}
+
+#[derive(Default)]
+struct Rows {
+    /// By level and block.
+    listed: FxHashMap<(usize, usize), Listed>,
+    /// Likewise: how many of the tasks that read a row are done.
+    done: FxHashMap<(usize, usize), usize>,
+    uses: u64,
 }
 
 pub(super) struct Store {
-    /// From level 1.
-    levels: Vec<Table<Kept>>,
-    /// The whole pairs of level 1, in the order in which they were made.
-    window: Mutex<VecDeque<[u32; 2]>>,
-}
-
-/// A table for each level from the first, and last for the coarse matrix.
-pub(super) fn tables<T>(shape: &Shape) -> Vec<Table<T>> {
-    (1..=shape.levels).map(|level| Table::new(shape.cells_in(level), room(shape, level))).collect()
-}
-
-/// A node works on its share of the cells, and on those round it.
-fn room(shape: &Shape, level: usize) -> usize {
-    let cells = shape.cells_in(level);
-    (ROW * cells.min(2 * cells / shape.nodes + 2_048)).min(cells * (cells + 1) / 2)
+    rows: Mutex<Rows>,
+    window: Arc<AtomicUsize>,
+    /// What the window may take without readers.
+    room: usize,
+    pub readers: AtomicUsize,
 }
 
 impl Store {
     pub fn new(shape: &Shape) -> Self {
-        Self { levels: tables(shape), window: Mutex::default() }
+        let [all, halo] = Self::bytes(shape, 1..=1);
+        let room = (all / shape.nodes as f64 + if shape.nodes > 1 { halo } else { 0.0 }) as usize;
+        let (rows, window, readers) = Default::default();
+        Self { rows, window, room: room.min(WINDOW_BYTES), readers }
     }
 
-    /// About what the tables of some levels take over a whole gang, and on each node besides.
+    /// About what some levels take over a whole gang, and on each node besides.
     pub fn bytes(shape: &Shape, levels: RangeInclusive<usize>) -> [f64; 2] {
         let pairs = |cells: usize| cells * USUALLY_NEAR.min(cells.div_ceil(2));
-        // Above a mixed level a pair is kept before its rotation too.
+        // Above the window, about as much again is kept of far pairs.
         let each = |level: usize| PAIR_BYTES + size_of::<Pair>() * if level == 1 { 1 } else { 2 };
         let of_at_most = |most: usize| -> usize {
             levels
@@ -86,66 +147,68 @@ impl Store {
         [usize::MAX, HALO_CELLS].map(|most| of_at_most(most) as f64)
     }
 
+    /// A block's row. It outlives the store's own hold on it for as long as this one is held.
+    pub fn row(&self, level: usize, block: usize) -> Arc<Row> {
+        let Rows { listed, uses, .. } = &mut *self.rows();
+        let listed = listed.entry((level, block)).or_insert_with(|| {
+            let window = (level < FIRST_SHARED).then(|| self.window.clone());
+            let row = Arc::new(Row { tiles: Table::new(TILES_IN_ROW), bytes: 0.into(), window });
+            Listed { row, last_use: 0 }
+        });
+        *uses += 1;
+        listed.last_use = *uses;
+        listed.row.clone()
+    }
+
+    /// Counts a task as done with some blocks' rows, and frees each row that has then had all the tasks that it is given with.
+    pub fn release(&self, level: usize, blocks: impl Iterator<Item = (usize, usize)>) {
+        let mut rows = self.rows();
+        let spent = blocks.filter_map(|(block, tasks)| {
+            let done = rows.done.entry((level, block)).or_default();
+            *done += 1;
+            (*done >= tasks).then(|| rows.listed.remove(&(level, block)))
+        });
+        let spent = Vec::from_iter(spent);
+        drop((rows, spent));
+    }
+
     pub fn forget(&self, level: usize) {
-        if level == 1 {
-            *self.window.lock().unwrap_or_else(PoisonError::into_inner) = VecDeque::new();
-        }
-        self.levels[level - 1].clear();
+        let forgotten = Vec::from_iter(self.rows().listed.extract_if(|&(its, _), _| its == level));
+        drop(forgotten);
     }
 
-    /// Returns whether it had that much of the pair.
-    pub fn copy(
-        &self,
-        level: usize,
-        cells: [usize; 2],
-        (extent, purpose): (Extent, Purpose),
-        to: &mut Pair,
-    ) -> bool {
-        let copy = |kept: &mut Kept| {
-            match (extent, &kept.whole) {
-                _ if !kept.is_near && purpose == Purpose::NextLevel => return false,
-                (Extent::Smooth, _) => (to.quads[0], to.balances[0]) = kept.smooth,
-                (Extent::All, Some(whole)) => *to = *whole.0,
-                (Extent::All, None) => return false,
-            }
-            true
-        };
-        self.levels[level - 1].with(cells, copy).unwrap_or(false)
-    }
-
-    pub fn has_only_smooth(&self, level: usize, cells: [usize; 2]) -> bool {
-        self.levels[level - 1].with(cells, |kept| kept.whole.is_none()).unwrap_or(false)
-    }
-
-    /// Keeps the smooth quad of a near pair, with its balance.
-    pub fn keep_smooth(&self, level: usize, cells: [usize; 2], smooth: (Quad, Fingerprint)) {
-        self.levels[level - 1].add(cells, Kept { smooth, whole: None, is_near: true }, |_, _| ());
-    }
-
-    pub fn keep(&self, level: usize, cells: [usize; 2], pair: &Pair, is_near: bool) {
-        let mut whole = Whole::new(pair);
-        faults::expose(Place::Remembered, whole.0.quads.as_flattened_mut().as_flattened_mut());
-        let kept = Kept { smooth: (whole.0.quads[0], whole.0.balances[0]), whole: Some(whole), is_near };
-        if self.levels[level - 1].add(cells, kept, |old, new| old.whole = new.whole) && level == 1 {
-            let mut window = self.window.lock().unwrap_or_else(PoisonError::into_inner);
-            window.push_back(cells.map(|cell| cell as u32));
-            let is_full = window.len() > WINDOW_BYTES / size_of::<Pair>();
-            if let Some(oldest) = window.pop_front_if(|_| is_full) {
-                self.keep_only_smooth(oldest);
-            }
+    /// Makes room in a window that is full.
+    pub fn trim(&self) {
+        let room = self.room + READER_BYTES * self.readers.load(Relaxed).max(1);
+        if self.window.load(Relaxed) > room {
+            self.shrink_to(room / 8 * 7);
         }
     }
 
-    /// Drops the older half of the whole pairs of level 1, and returns how many. They are made straight from the sites,
-    /// whereas a pair above them stands on all the near pairs below it.
+    /// Frees half of the window, and returns how many rows that was.
     pub fn halve_window(&self) -> usize {
-        let mut window = self.window.lock().unwrap_or_else(PoisonError::into_inner);
-        let half = window.len().div_ceil(2);
-        window.drain(..half).for_each(|cells| self.keep_only_smooth(cells));
-        half
+        self.shrink_to(self.window.load(Relaxed) / 2)
     }
 
-    fn keep_only_smooth(&self, cells: [u32; 2]) {
-        self.levels[0].with(cells.map(|cell| cell as usize), |kept| kept.whole = None);
+    /// Frees the rows of the window that nobody holds, the longest unused first. Returns how many.
+    fn shrink_to(&self, bytes: usize) -> usize {
+        let mut rows = self.rows();
+        let idle =
+            rows.listed.iter().filter(|(_, it)| it.row.window.is_some() && Arc::strong_count(&it.row) == 1);
+        let mut idle = Vec::from_iter(idle.map(|(&key, it)| (it.last_use, key, it.row.bytes())));
+        idle.sort_unstable();
+        let mut left = self.window.load(Relaxed);
+        let oldest = idle.iter().take_while(|it| {
+            let is_over = left > bytes;
+            left = left.saturating_sub(it.2);
+            is_over
+        });
+        let freed = Vec::from_iter(oldest.map(|it| rows.listed.remove(&it.1)));
+        drop(rows);
+        freed.len()
+    }
+
+    fn rows(&self) -> MutexGuard<'_, Rows> {
+        self.rows.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,77 +1,44 @@
-//! What a node keeps for pairs of cells during an attempt.
+//! A map that only grows, so that its readers take no lock and may keep their references.
 
-use std::collections::hash_map::Entry;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::OnceLock;
 
-use geometry::Paged;
-use graph::{note_freed, note_kept};
-use rustc_hash::FxHashMap;
-use serde::{Serialize, Serializer};
+/// A key is looked for in this many places, and then in a larger table.
+const PROBES: usize = 8;
 
-/// Rows are made this many at a time, since a node uses few of them.
-const ROWS_A_PAGE: usize = 256;
-
-/// A value for each of some pairs of cells of one level. When it is full it takes no more.
 pub(super) struct Table<T> {
-    rows: Paged<Row<T>>,
-    room: AtomicUsize,
-}
-
-/// It changes, so the seal of its page does not cover it.
-struct Row<T>(Mutex<FxHashMap<u32, T>>);
-
-impl<T> Serialize for Row<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_unit()
-    }
+    places: Box<[OnceLock<(u32, T)>]>,
+    overflow: OnceLock<Box<Self>>,
 }
 
 impl<T> Table<T> {
-    /// What a value takes in a row, which is about two thirds full.
-    const BYTES: usize = size_of::<(u32, T)>() * 3 / 2;
-
-    pub fn new(cells: usize, room: usize) -> Self {
-        Self {
-            rows: Paged::lazy(cells, ROWS_A_PAGE, |rows| rows.map(|_| Row(Mutex::default())).collect()),
-            room: room.into(),
-        }
+    /// With this many places, which must be a power of two.
+    pub fn new(places: usize) -> Self {
+        Self { places: (0..places).map(|_| OnceLock::new()).collect(), overflow: OnceLock::new() }
     }
 
-    /// Looks at a pair's value, if it has one.
-    pub fn with<R>(&self, [a, b]: [usize; 2], look: impl FnOnce(&mut T) -> R) -> Option<R> {
-        self.row(a).get_mut(&(b as u32)).map(look)
-    }
-
-    /// Adds a value, or `merges` it into the one that is there. Returns whether the table has the pair.
-    pub fn add(&self, [a, b]: [usize; 2], value: T, merge: impl FnOnce(&mut T, T)) -> bool {
-        note_kept(Self::BYTES);
-        match self.row(a).entry(b as u32) {
-            Entry::Occupied(mut old) => {
-                note_freed(Self::BYTES);
-                merge(old.get_mut(), value);
+    pub fn get_or_make(&self, key: u32, make: impl Fn() -> T) -> &T {
+        let (first, count) = (key.wrapping_mul(0x9e37_79b9) as usize >> 16, self.places.len());
+        for place in first..first + PROBES {
+            let (its, value) = self.places[place & (count - 1)].get_or_init(|| (key, make()));
+            if *its == key {
+                return value;
             }
-            Entry::Vacant(_)
-                if self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(1)).is_err() =>
-            {
-                note_freed(Self::BYTES);
-                return false;
+        }
+        self.overflow.get_or_init(|| Box::new(Self::new(4 * count))).get_or_make(key, make)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_key_keeps_its_first_value_however_many_there_are() {
+        let table = Table::new(4);
+        for round in 0..2 {
+            for key in (0..3_000).map(|nth| nth * nth) {
+                assert_eq!(*table.get_or_make(key, || (key, round)), (key, 0));
             }
-            Entry::Vacant(place) => _ = place.insert(value),
         }
-        true
-    }
-
-    /// Gives back its memory.
-    pub fn clear(&self) {
-        for row in self.rows.held().flatten() {
-            let pairs = std::mem::take(&mut *row.0.lock().unwrap_or_else(PoisonError::into_inner));
-            self.room.fetch_add(pairs.len(), Relaxed);
-            note_freed(pairs.len() * Self::BYTES);
-        }
-    }
-
-    fn row(&self, a: usize) -> MutexGuard<'_, FxHashMap<u32, T>> {
-        self.rows[a].0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

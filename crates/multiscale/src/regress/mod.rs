@@ -1,5 +1,6 @@
 //! Regressing blocks of details on earlier variables, which gives the columns of the sparse inverse factor.
 
+mod foresight;
 mod kept;
 mod nearby;
 mod regression;

@@ -20,7 +20,7 @@ use super::nearby::{Member, Nearby};
 use super::selection::select;
 use super::trace;
 use super::workspace::{MOST_PREDICTORS, Workspace};
-use crate::matrix::Matrix;
+use crate::matrix::{Errors, View};
 
 /// The quads of a block.
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
@@ -48,7 +48,9 @@ pub(crate) struct Regression {
     pub logdet_again: f64,
     /// The most by which the rounding of its own sums has moved the trace.
     pub rounding: SumRounding,
-    /// Of the entries behind each quad that the trace read, if nothing has gone wrong since they were generated.
+    /// The most by which the errors of its covariances have.
+    pub errors: Errors,
+    /// That of the quads that the trace read, less their seals. It is zero unless something has gone wrong.
     pub fingerprint: Fingerprint,
     /// A guess at its share of `|F|^2`. There is one only if it searched for predictors.
     pub unexplained: Option<f64>,
@@ -71,7 +73,7 @@ fn strays(weights: &[Square], panels: usize) -> u64 {
     weights.chunks(panels).enumerate().map(of_panel).sum()
 }
 
-/// Works on the blocks of one patch, one after another.
+/// Works on one block.
 pub(crate) struct Regressor<'a> {
     pub(super) nearby: Nearby<'a>,
     level: usize,
@@ -84,22 +86,26 @@ pub(crate) struct Regressor<'a> {
     /// Of the members' variables.
     totals: Vec<f64>,
     /// What the next factor begins in. Blocks that follow each other are alike, so this is what the last one needed.
-    precision: Precision,
+    precision: &'a mut Precision,
 }
 
 impl<'a> Regressor<'a> {
-    /// For a level of the matrix.
-    pub fn new(matrix: &'a Matrix, level: usize, Workspace { made, bordered }: &'a mut Workspace) -> Self {
+    /// The `precision` is handed from each block of a patch to the next, and starts as single.
+    pub fn new(
+        view: &'a View<'a>,
+        Workspace { foresight, bordered }: &'a mut Workspace,
+        precision: &'a mut Precision,
+    ) -> Self {
         let (sketch, members, rows, totals) = Default::default();
         Self {
-            nearby: Nearby::new(matrix, level, made),
-            level,
+            nearby: Nearby::new(view, foresight),
+            level: view.level,
             bordered,
             sketch,
             members,
             rows,
             totals,
-            precision: Precision::F32,
+            precision,
         }
     }
 
@@ -186,8 +192,10 @@ impl<'a> Regressor<'a> {
         faults::expose(Place::Trace, std::slice::from_mut(&mut logdet));
         let logdet_again = (trace.again - order) - 2.0 * of_pairs.sum::<f64>();
         let quads: Vec<_> = self.members.iter().map(Member::number).collect();
+        let groups = Group::all(self.nearby.cells(), &quads, &weights);
+        let audit = self.nearby.audit(&self.members, &self.rows, &groups);
         Regression {
-            groups: Group::all(self.nearby.cells(), &quads, &weights),
+            groups,
             quads,
             weights,
             kept_in,
@@ -196,7 +204,8 @@ impl<'a> Regressor<'a> {
             logdet,
             logdet_again,
             rounding,
-            fingerprint: trace.fingerprint,
+            errors: audit.errors,
+            fingerprint: trace.fingerprint - audit.sealed,
             unexplained,
         }
     }
@@ -246,8 +255,7 @@ impl<'a> Regressor<'a> {
 
     /// Starts on a block, with no predictors.
     fn begin(&mut self, block: usize) {
-        self.nearby.make_room();
-        self.bordered.reset(self.precision);
+        self.bordered.reset(*self.precision);
         let targets = itertools::iproduct!(1..QUADS_IN_PANEL as u8, block * SIBLINGS..(block + 1) * SIBLINGS);
         (self.members, self.rows, self.totals) = Default::default();
         for (quad, cell) in targets {
@@ -301,7 +309,7 @@ impl<'a> Regressor<'a> {
         loop {
             let rounding = self.bordered.extend(matrix).map(|()| solve(self.bordered, matrix));
             let single_will_do = rounding.as_ref().is_ok_and(|&rounding| rounding <= ROUNDING_SHARE * budget);
-            self.precision = if single_will_do { Precision::F32 } else { Precision::F64 };
+            *self.precision = if single_will_do { Precision::F32 } else { Precision::F64 };
             if single_will_do || self.bordered.precision() == Precision::F64 {
                 return rounding.map(drop);
             }

@@ -5,10 +5,7 @@
 //! (Lemma 28).
 
 use check::SumRounding;
-use tile::{
-    Bordered, Covariances, Fingerprint, PANEL, QUAD, QUADS_IN_PANEL, QuadId, Square, TARGET_PANELS, Trace,
-    dot,
-};
+use tile::{Bordered, Covariances, PANEL, QUAD, QuadId, Square, TARGET_PANELS, Trace, dot};
 
 use super::nearby::{Member, Nearby};
 use super::regression::TARGETS;
@@ -27,14 +24,10 @@ pub(super) fn of_block(
 ) -> (Trace, SumRounding) {
     let mut trace = bordered.trace(weights);
     let [deviations, couplings] = bounds_on_entries(nearby, rows, totals);
-    for (nth, row) in rows.iter().enumerate() {
-        let read = &row[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)];
-        trace.fingerprint += read.iter().map(|&id| nearby.balance(id)).sum::<Fingerprint>();
-    }
 
     let sums = weighted(weights, totals, |term| term);
     // The second sum reads the totals from the basis itself, so that a fault in their copies shows.
-    let fresh: Vec<_> = members.iter().flat_map(|&member| nearby.fresh_totals(member)).collect();
+    let fresh: Vec<_> = members.iter().flat_map(|&member| nearby.totals(member)).collect();
     let again = weighted(weights, &fresh, |term| term);
     trace.value += sill * dot(&sums, &sums);
     trace.again += sill * dot(&again, &again);

@@ -4,21 +4,20 @@ use tile::{Bordered, QUADS_IN_PANEL, Square};
 
 use super::Workspace;
 use super::nearby::Nearby;
-use crate::matrix::Matrix;
+use crate::matrix::View;
 
-/// Works on the blocks of one patch, one after another.
+/// Works on one block.
 pub(crate) struct Tracer<'a>(Nearby<'a>, &'a mut Bordered);
 
 impl<'a> Tracer<'a> {
     /// For a level of the matrix `D`.
-    pub fn new(matrix: &'a Matrix, level: usize, workspace: &'a mut Workspace) -> Self {
-        Self(Nearby::new(matrix, level, &mut workspace.made), &mut workspace.bordered)
+    pub fn new(view: &'a View<'a>, workspace: &'a mut Workspace) -> Self {
+        Self(Nearby::new(view, &mut workspace.foresight), &mut workspace.bordered)
     }
 
     /// `tr(U' D U)`, for the `quads` and `weights` of a [`Regression`](super::Regression).
     pub fn trace(&mut self, quads: &[u32], weights: &[Square]) -> f64 {
         let (Self(nearby, bordered), each) = (self, QUADS_IN_PANEL as u32);
-        nearby.make_room();
         let members: Vec<_> =
             quads.iter().map(|quad| nearby.member(quad / each, (quad % each) as u8)).collect();
         let mut rows = vec![Vec::new(); members.len()];

@@ -27,7 +27,7 @@ pub const TARGET_PANELS: usize = 3;
 #[derive(Clone, Copy)]
 pub struct Covariances<'a> {
     /// Where the entries of `A` are.
-    pub quads: &'a Quads,
+    pub quads: &'a Quads<'a>,
     /// The rows of `A`, each long enough to reach past the diagonal square.
     pub rows: &'a [Vec<QuadId>],
     /// `m`, by variables.
@@ -407,7 +407,7 @@ fn prefetch((quads, rows): (&Quads, &[Vec<QuadId>]), lower: &[Square], [a, b]: [
 }
 
 struct Gather<'a> {
-    quads: &'a Quads,
+    quads: &'a Quads<'a>,
     rows: &'a [Vec<QuadId>],
     lower: &'a mut [Square],
 }

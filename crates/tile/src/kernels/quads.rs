@@ -2,14 +2,12 @@
 //!
 //! A *rotation* is a square whose entry `[r][v]` is the weight of old variable `r` in new variable `v`.
 
-use bytemuck::Pod;
-
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
 use super::prefetch;
 use super::real::weighted_sum;
 use super::simd::{Isa, Solving, Vector};
-use crate::buffer::{LINE, Scratch};
+use crate::buffer::LINE;
 use crate::{Aligned, PANEL, Square};
 
 /// Variables that are taken or left together.
@@ -58,80 +56,36 @@ impl QuadId {
         let more = (QUAD - 1) * usize::from(self.is_transposed());
         (1 + more, QUAD - more)
     }
-
-    /// Another quad of the rotated square that this is the first of.
-    #[inline]
-    pub fn at(self, row: usize, column: usize) -> Self {
-        Self(self.0 + 2 * (column * QUADS_IN_PANEL + row) as u32)
-    }
 }
 
 type Sums = [f64; SKETCHES];
 
-/// Quads, in the order in which they were made.
+/// Quads that are kept elsewhere, in the order in which they were named.
 #[derive(Default)]
-pub struct Quads {
-    /// It never shrinks, so that memory is cleared only once.
-    memory: Scratch,
-    count: usize,
-}
+pub struct Quads<'a>(Vec<&'a Quad>);
 
-impl Quads {
-    /// Makes room for quads of this many bytes in all, so that they need not be moved as more come.
-    pub fn reserve(&mut self, bytes: usize) {
-        self.memory.reserve(bytes);
+impl<'a> Quads<'a> {
+    /// Gives a quad, or its transpose, a new name.
+    #[inline(always)]
+    pub fn name(&mut self, quad: &'a Quad, is_transposed: bool) -> QuadId {
+        self.0.push(quad);
+        QuadId::new(self.0.len() - 1, is_transposed)
     }
 
-    /// The bytes that they can take before they are moved.
-    pub fn room(&self) -> usize {
-        self.memory.room()
-    }
-
-    /// Forgets all, and keeps the memory.
-    pub fn clear(&mut self) {
-        self.count = 0;
-    }
-
-    /// What they take.
-    #[inline]
-    pub fn bytes(&self) -> usize {
-        self.count * size_of::<Quad>()
-    }
-
-    /// The memory after the last quad, to write new ones in. It holds anything.
-    #[inline]
-    pub fn spare<T: Pod>(&mut self) -> &mut T {
-        let bytes = self.bytes()..self.bytes() + size_of::<T>();
-        self.memory.grow_to(bytes.end);
-        bytemuck::from_bytes_mut(&mut self.memory.entries_mut()[bytes])
-    }
-
-    /// Keeps this many quads of the [spare](Self::spare) memory, and names the first.
-    #[inline]
-    pub fn keep(&mut self, count: usize) -> QuadId {
-        let first = self.count;
-        self.count += count;
-        // The memory that comes next has long left the caches.
-        (0..count.min(PANEL)).for_each(|nth| self.prefetch(QuadId::new(first + 2 * PANEL + nth, false)));
-        QuadId::new(first, false)
+    /// With room for this many names.
+    pub fn with_capacity(count: usize) -> Self {
+        Self(Vec::with_capacity(count))
     }
 
     #[inline(always)]
-    pub(super) fn stored(&self, id: QuadId) -> &Quad {
-        &self.memory.entries()[id.index()]
+    pub(super) fn stored(&self, id: QuadId) -> &'a Quad {
+        self.0[id.index()]
     }
 
     /// Asks for a quad to be brought into the cache. A worker has more of them than fit there.
     #[inline(always)]
     pub fn prefetch(&self, id: QuadId) {
-        fetch(self.memory.entries::<u8>().as_ptr().cast::<Quad>().wrapping_add(id.index()));
-    }
-
-    /// Overwrites a quad. The name must not be that of a transpose.
-    #[inline(always)]
-    pub fn set(&mut self, id: QuadId, quad: Quad) {
-        debug_assert!(!id.is_transposed());
-        self.memory.entries_mut()[id.index()] = quad;
+        fetch(self.stored(id));
     }
 
     /// A copy of one quad.
@@ -337,7 +291,7 @@ pub(super) fn combine<I: Isa>(
 }
 
 struct Times<'a> {
-    quads: &'a Quads,
+    quads: &'a Quads<'a>,
     next: &'a [QuadId],
     row: &'a [QuadId],
     weights: &'a [Aligned<Sums>],

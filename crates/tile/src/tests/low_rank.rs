@@ -73,7 +73,7 @@ fn a_narrowed_tile_is_as_accurate_as_its_precision_and_as_small_as_its_profile_s
             let copy = Cast::from_wire(&owner.cast(precision).unwrap().to_wire()).unwrap();
             assert_eq!(copy.checksum(), replica.cast(precision).unwrap().checksum());
             assert_eq!(copy.bytes(), owner.whole().profile().unwrap().bytes(130, COLS, precision));
-            assert_eq!(copy.bytes(), copy.bytes_by_precision().map(|it| it.1).sum());
+            assert_eq!(copy.bytes(), copy.bytes_by_precision().map(|it| it.1).sum::<usize>());
             assert!(
                 copy.bytes() < owner.whole().bytes() / 2 && Original::from_wire(&copy.to_wire()).is_err()
             );

@@ -13,12 +13,6 @@ fn squares(count: usize, seed: usize) -> Vec<Square> {
     (0..count).map(|k| from_fn(|c| from_fn(|r| numbers.get(r, k * PANEL + c)))).collect()
 }
 
-/// Stores some quads, and names the first.
-fn store<const N: usize>(quads: &mut Quads, new: [Quad; N]) -> QuadId {
-    *quads.spare() = new;
-    quads.keep(N)
-}
-
 fn pairs(side: usize) -> impl Iterator<Item = (usize, usize)> {
     (0..side * side).map(move |at| (at / side, at % side))
 }
@@ -60,16 +54,15 @@ fn rotated(square: &Square, rows: &Square, columns: &Square) -> [Quad; PANEL] {
 #[test]
 fn a_rotated_square_matches_plain_sums_and_starts_with_its_projection() {
     for_each_family(|| {
-        let ([square, rows, columns], mut quads) = (squares(3, 4).try_into().unwrap(), Quads::default());
-        store(&mut quads, [[[0.0; QUAD]; QUAD]]);
-        let first = store(&mut quads, rotated(&square, &rows, &columns));
+        let [square, rows, columns] = squares(3, 4).try_into().unwrap();
+        let (all, mut quads) = (rotated(&square, &rows, &columns), Quads::default());
         for (v, w) in pairs(PANEL) {
             let expected = sum(PANEL, |r| sum(PANEL, |c| rows[r][v] * square[c][r] * columns[c][w]));
-            let id = first.at(v / QUAD, w / QUAD);
+            let id = quads.name(&all[w / QUAD * QUAD + v / QUAD], false);
             assert_near(quads.get(id)[w % QUAD][v % QUAD], expected);
             assert_near(quads.get(id.transposed())[v % QUAD][w % QUAD], expected);
         }
-        assert_eq!(crate::project(&square, &rows, &columns), quads.get(first));
+        assert_eq!(crate::project(&square, &rows, &columns), all[0]);
     });
 }
 
@@ -160,13 +153,14 @@ fn a_fingerprint_shows_any_flipped_bit_however_often_it_is_counted() {
 }
 
 /// A positive definite matrix, whole and as rows of quads. Those above the diagonal are transposes.
-fn matrix(panels: usize) -> (Dense, Quads, Vec<Vec<QuadId>>) {
+fn matrix(panels: usize) -> (Dense, Quads<'static>, Vec<Vec<QuadId>>) {
     let (order, mut quads) = (panels * PANEL, Quads::default());
     let root = random(order, order, panels);
     let entry = |r, c| sum(order, |k| root.get(r, k) * root.get(c, k)) / order as f64 + f64::from(r == c);
     let (whole, mut rows) = (Dense::from_fn(order, order, entry), vec![Vec::new(); order / QUAD]);
     for (i, j) in pairs(order / QUAD).filter(|(i, j)| i >= j) {
-        let id = store(&mut quads, [from_fn(|c| from_fn(|r| whole.get(i * QUAD + r, j * QUAD + c)))]);
+        let quad = from_fn(|c| from_fn(|r| whole.get(i * QUAD + r, j * QUAD + c)));
+        let id = quads.name(Box::leak(Box::new(quad)), false);
         rows[i].push(id);
         rows[j].extend((i > j).then_some(id.transposed()));
     }
@@ -320,7 +314,7 @@ fn a_bordered_factor_refuses_what_is_not_positive_definite() {
     for_each_family(|| {
         for (quad, bad) in [(0, -1.0), (11, f64::NAN), (12, 0.0), (19, f64::NAN)] {
             let (_, mut quads, mut rows) = matrix(TARGET_PANELS + 2);
-            rows[quad][quad] = store(&mut quads, [[[bad; QUAD]; QUAD]]);
+            rows[quad][quad] = quads.name(Box::leak(Box::new([[bad; QUAD]; QUAD])), false);
             for precision in [Precision::F64, Precision::F32] {
                 let mut bordered = Bordered::new(2);
                 bordered.reset(precision);
