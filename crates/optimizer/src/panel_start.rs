@@ -38,9 +38,9 @@ impl Search {
     ) -> Start {
         let space = self.space();
         let peaks = self.peaks_of_samples(marked, &Ground { design: design.into(), space, stop });
-        let model = peaks
-            .first()
-            .map_or(space.nearest(&space.guess), |it| it.model.scaled(self.factor_for(it.loglik)));
+        let model = peaks.first().map_or(space.nearest(&space.guess), |it| {
+            it.model.scaled(self.factor_for(it.loglik, Some(super::VOUCHING[0])))
+        });
         let rivals = peaks.iter().skip(1).map(|it| it.model.values().to_vec()).collect();
         Start { leads: Some(Leads { rivals, ..Leads::default() }), ..model.into() }
     }
