@@ -13,7 +13,7 @@ use super::{Grams, PROBES, Sensitivity, Setting, accumulate};
 
 /// Counts of probes, each with its margin of Lemma 3: `|UU'|` is at most that many times the root mean square of `Ug . Uh`,
 /// except with a chance of `exp(-38)`. Further probes are not used.
-const OVERLAPPING: [(usize, f64); 2] = [(PROBES, 37.0), (62, INVERSE_MARGIN)];
+const OVERLAPPING: [(usize, f64); 3] = [(PROBES, 37.0), (46, 14.0), (62, INVERSE_MARGIN)];
 /// That margin for the usual probes.
 pub const INVERSE_MARGIN: f64 = 8.6;
 /// The two products are compared in groups of this many sites.
@@ -54,7 +54,7 @@ impl FarFieldSums {
             add_matrix_product(&mut products, Strided::by_rows(left, stride).transposed(), x, width);
             products
         };
-        let (overlapping, _) = OVERLAPPING[usize::from(probes >= OVERLAPPING[1].0)];
+        let (overlapping, _) = OVERLAPPING[OVERLAPPING.partition_point(|it| it.0 <= probes) - 1];
         let gram = products(x, width, data + overlapping, x);
         let (mut skews, mut witness) = (Vec::new(), Vec::new());
         for (x, differences) in x.chunks(GROUP * width).zip(differences.chunks(GROUP * data)) {
@@ -106,7 +106,7 @@ impl FarFieldSums {
     /// Lemma 14. `seen` bounds the spectral norm of the `F` that the probes saw.
     pub(super) fn bounds(&self, sensitivity: &Sensitivity, setting: &Setting, seen: f64) -> FarFieldBounds {
         let ([rough, fine], sites, pairs) = (&self.errors, setting.padded as f64, self.overlaps.len());
-        let (_, margin) = OVERLAPPING[usize::from(pairs > PROBES * PROBES)];
+        let (_, margin) = OVERLAPPING[OVERLAPPING[1..].partition_point(|it| it.0 * (it.0 - 1) / 2 <= pairs)];
         let frobenius = margin * (dot(&self.overlaps, &self.overlaps) / pairs as f64).sqrt();
         // No eigenvalue of the matrix is below the nugget, or the padding's 1.
         let least = setting.nugget.min(1.0) - rough.norms - sites * setting.entry_error.max(rough.magnified);
@@ -199,7 +199,7 @@ mod tests {
     /// Lemma 3, with `exp(-38)` in place of `exp(-28.3)`.
     #[test]
     fn the_margin_has_the_stated_confidence() {
-        for ((probes, margin), theta) in OVERLAPPING.into_iter().zip([42.0, 1.0]) {
+        for ((probes, margin), theta) in OVERLAPPING.into_iter().zip([42.0, 3.9, 1.0]) {
             assert!(log_chance_of_overlap(probes, margin, theta) <= -38.0);
         }
     }

@@ -1,7 +1,8 @@
 //! The second-order check, for a factor whose `tr F` has been computed directly (Lemma 8).
 //!
 //! Up to terms of third order, `logdet(I + F) = tr F - |F|^2 / 2`. The mean of `|Fg|^2` over the probes estimates `|F|^2`.
-//! The error of that estimate is bounded by how far the matrix of all products `Fg . Fh` is from a multiple of the identity.
+//! The error of that estimate is bounded by how far the matrix of all products `Fg . Fh` is from a multiple of the identity,
+//! in all and in its worst direction.
 
 use serde::{Deserialize, Serialize};
 use tile::{Aligned, BLANK, Dense, PANEL};
@@ -55,7 +56,11 @@ impl SecondOrder {
         let of_square = probes.overlap_margin * (overlap + overlap_moved);
         let scatter: f64 = own().map(|square| (square - squared_norm).powi(2)).sum();
         let spread = (overlap * overlap + scatter / (count * (count - 1.0))).sqrt();
-        let second = moved + probes.spread_margin * (spread + overlap_moved);
+        let peak =
+            spectral_norm(probes.count, |a, b| product(a, b) - if a == b { squared_norm } else { 0.0 });
+        let second = moved
+            + probes.spread_margin * (spread + overlap_moved)
+            + probes.peak_margin * (peak + count * moved);
         // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
         let largest = of_square.sqrt();
         let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
@@ -67,7 +72,7 @@ impl SecondOrder {
     /// to start again.
     pub fn hoped_gain(&self) -> f64 {
         let by_deflating = (1.5 + 2.0 * self.probes.count as f64 / self.rank).powi(2);
-        by_deflating * self.probes.spread_margin / self.probes.at_least_many().spread_margin
+        by_deflating * self.probes.second_order() / self.probes.at_least_many().second_order()
     }
 }
 
@@ -76,6 +81,38 @@ fn over_pairs(probes: Probes, entry: impl Fn(usize, usize) -> f64) -> f64 {
     let pairs = (0..probes.count).flat_map(|a| (0..a).map(move |b| (a, b)));
     (pairs.map(|(a, b)| entry(a, b).powi(2)).sum::<f64>() / (probes.count * (probes.count - 1) / 2) as f64)
         .sqrt()
+}
+
+/// A bound on the spectral norm of a symmetric matrix, from its lower half: the Frobenius norm of its eighth power, to the
+/// power 1/8. That is a few percent too large. It has the same bits on every CPU.
+fn spectral_norm(order: usize, entry: impl Fn(usize, usize) -> f64) -> f64 {
+    let entries = itertools::iproduct!(0..order, 0..order).map(|(a, b)| entry(a.max(b), a.min(b)));
+    let (mut matrix, mut bound) = (Vec::from_iter(entries), 1.0);
+    for power in [1.0, 2.0, 4.0, 8.0] {
+        let size = matrix.iter().fold(f64::MIN_POSITIVE, |size, entry| entry.abs().max(size));
+        matrix.iter_mut().for_each(|entry| *entry /= size);
+        bound *= libm::pow(size, 1.0 / power);
+        if power < 8.0 {
+            matrix = square(&matrix, order);
+        }
+    }
+    bound * libm::pow(tile::dot(&matrix, &matrix), 1.0 / 16.0)
+}
+
+/// Of a symmetric matrix.
+fn square(matrix: &[f64], order: usize) -> Vec<f64> {
+    let mut square = vec![0.0; matrix.len()];
+    tile::vectorized(
+        #[inline(always)]
+        || {
+            for (sums, row) in square.chunks_mut(order).zip(matrix.chunks(order)) {
+                for (factor, other) in row.iter().zip(matrix.chunks(order)) {
+                    sums.iter_mut().zip(other).for_each(|(sum, entry)| *sum += factor * entry);
+                }
+            }
+        },
+    );
+    square
 }
 
 impl Moments {
@@ -205,6 +242,34 @@ mod tests {
             let f = judged(&measured_by(probes, &eigenvalues, seed));
             let beyond_trace: f64 = eigenvalues.iter().map(|f| f.ln_1p() - f).sum();
             assert!((beyond_trace + f.squared_norm / 2.0).abs() <= f.error && f.largest >= spike);
+        }
+    }
+
+    #[test]
+    fn the_peak_is_a_little_above_the_largest_eigenvalue_in_size_at_any_scale() {
+        for (scale, sign) in itertools::iproduct!([1e-200, 1.0, 1e200], [-1.0, 1.0]) {
+            // The eigenvalues are 30 once, and -10.
+            let peak = spectral_norm(40, |a, b| sign * scale * if a == b { -9.0 } else { 1.0 });
+            assert!((30.0..30.1).contains(&(peak / scale)), "{peak}");
+        }
+        assert!(spectral_norm(40, |_, _| 0.0) == 0.0);
+    }
+
+    /// The probes are made to miss the largest eigenvector as nearly as they do once in a million million times.
+    #[test]
+    fn the_bounds_hold_for_a_hidden_spike_of_any_size() {
+        let sizes = (0..12).map(|doublings| 1e-5 * 2_f64.powi(doublings));
+        for ((probes, least), spike) in
+            itertools::iproduct!(Probes::ALL.into_iter().zip([0.069, 0.138, 0.195, 0.35, 0.49]), sizes)
+        {
+            let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(probes.count as u64);
+            let g = Dense::from_fn(probes.count, 400, |_, _| rng.sample(StandardNormal));
+            let length =
+                (0..probes.count).map(|probe| g.get(probe, 0).powi(2)).sum::<f64>() / probes.count as f64;
+            let weight = |c| if c == 0 { spike * spike * least / length } else { 1e-8 };
+            let product = |a, b| (0..g.cols()).map(|c| weight(c) * g.get(a, c) * g.get(b, c)).sum::<f64>();
+            let f = SecondOrder::new(probes, product, 0.0, 0.0);
+            assert!((spike * spike + 399e-8 - f.squared_norm).abs() <= 2.0 * f.error, "{probes:?} {spike}");
         }
     }
 

@@ -7,33 +7,67 @@ use serde::{Deserialize, Serialize};
 
 use super::PROBES;
 
-/// A count of probes, with its margins. Each count is two less than a multiple of 32, to leave room for the values and an
-/// intercept in the kernels' blocks.
+/// The forecasts take the largest eigenvalue of `F^2` to be this share of its Frobenius norm.
+const USUAL_SPIKE: f64 = 0.25;
+
+/// A count of probes, with its margins. Each count is two less than a multiple of 16, to leave room for the values and an
+/// intercept in the kernels' panels.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Count", into = "Count")]
 pub struct Probes {
     /// How many probes there are.
     pub count: usize,
     /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes (Lemma 3).
     pub(super) overlap_margin: f64,
     /// The mean of `|Fg|^2` differs from `|F|^2` by at most this many times the *spread* of the products `Fg . Fh`, which
-    /// is about their root mean square too (Lemma 4a).
-    pub spread_margin: f64,
+    /// is about their root mean square too, plus the next margin times their *peak* (Lemma 4a).
+    pub(super) spread_margin: f64,
+    pub(super) peak_margin: f64,
+}
+
+/// Only the count is stored, so that the margins are always those of the build that reads it.
+#[derive(Serialize, Deserialize)]
+struct Count {
+    count: usize,
+}
+
+impl From<Probes> for Count {
+    fn from(Probes { count, .. }: Probes) -> Self {
+        Self { count }
+    }
+}
+
+impl TryFrom<Count> for Probes {
+    type Error = &'static str;
+
+    fn try_from(Count { count }: Count) -> Result<Self, Self::Error> {
+        Self::ALL
+            .into_iter()
+            .find(|it| it.count == count)
+            .ok_or("the check has no margins for this many probes")
+    }
 }
 
 impl Probes {
     /// Those of the first-order check.
-    pub const FEWEST: Self = Self { count: PROBES, overlap_margin: 18.5, spread_margin: 30.4 };
+    pub const FEWEST: Self = Self::new(PROBES, 18.5, [7.37, 0.319]);
+    /// For regressions that are cheap.
+    pub const FEW: Self = Self::new(46, 8.6, [2.52, 0.109]);
     /// What a second-order check begins with.
-    pub const USUAL: Self = Self { count: 62, overlap_margin: 5.85, spread_margin: 5.84 };
+    pub const USUAL: Self = Self::new(62, 5.85, [1.68, 0.051]);
     /// For a retry, or for dear regressions.
-    pub const MANY: Self = Self { count: 126, overlap_margin: 3.11, spread_margin: 2.32 };
+    pub const MANY: Self = Self::new(126, 3.11, [1.0, 0.009]);
     /// For regressions that can be made no better.
-    pub const MOST: Self = Self { count: 254, overlap_margin: 2.13, spread_margin: 1.2 };
+    pub const MOST: Self = Self::new(254, 2.13, [0.68, 0.0018]);
     /// Every count that has margins, from the fewest.
-    pub const ALL: [Self; 4] = [Self::FEWEST, Self::USUAL, Self::MANY, Self::MOST];
+    pub const ALL: [Self; 5] = [Self::FEWEST, Self::FEW, Self::USUAL, Self::MANY, Self::MOST];
+
+    const fn new(count: usize, overlap_margin: f64, [spread_margin, peak_margin]: [f64; 2]) -> Self {
+        Self { count, overlap_margin, spread_margin, peak_margin }
+    }
 
     pub(super) fn with_count(count: usize) -> Self {
-        Self::ALL.into_iter().find(|probes| probes.count == count).expect("every count has its margins")
+        Self::try_from(Count { count }).expect("every count has its margins")
     }
 
     /// The probes of a retry, and the fresh ones of a second pass, if these have missed.
@@ -47,13 +81,22 @@ impl Probes {
         self.overlap_margin.sqrt()
     }
 
-    /// Forecasts the largest `|F|^2` for which the terms of second and of third order in Lemma 8 each stay below `allowed`.
-    /// It assumes that `F^2` has this effective `rank`, and the whitened data a mean square of `misfit`. No bound relies on it.
+    /// Forecasts what the terms of second order in Lemma 8 come to, over `|F^2| / 2`. No bound relies on it.
+    pub fn second_order(self) -> f64 {
+        let count = self.count as f64;
+        self.spread_margin + self.peak_margin * (2.0 * count.sqrt() + USUAL_SPIKE * count)
+    }
+
+    /// The same of the terms of third order, over `|F| |F^2|`, if the whitened data have a mean square of `misfit`. The
+    /// quadratic form's term is among them (Lemma 16).
+    pub fn third_order(self, misfit: f64) -> f64 {
+        misfit * self.vector_margin() + self.overlap_margin / 3.0
+    }
+
+    /// Forecasts the largest `|F|^2` for which each of those stays below `allowed`, if `F^2` has this effective `rank`.
     pub fn tolerated(self, allowed: f64, rank: f64, misfit: f64) -> f64 {
-        let second = 2.0 * allowed * rank.sqrt() / self.spread_margin;
-        // The quadratic form's term is of third order too (Lemma 16).
-        let margins = misfit * self.vector_margin() + self.overlap_margin / 3.0;
-        let third = libm::cbrt((allowed * rank.sqrt() / margins).powi(2));
+        let second = 2.0 * allowed * rank.sqrt() / self.second_order();
+        let third = libm::cbrt((allowed * rank.sqrt() / self.third_order(misfit)).powi(2));
         second.min(third)
     }
 }
@@ -75,7 +118,7 @@ pub(super) mod tests {
 
     #[test]
     fn the_overlap_margins_have_the_stated_confidence() {
-        for (probes, theta) in Probes::ALL.into_iter().zip([10.5, 0.43, 0.05, 0.0093]) {
+        for (probes, theta) in Probes::ALL.into_iter().zip([10.5, 1.4, 0.43, 0.05, 0.0093]) {
             assert!(log_chance_of_overlap(probes.count, probes.overlap_margin, theta) <= -28.3);
         }
     }
@@ -91,29 +134,23 @@ pub(super) mod tests {
         }
     }
 
-    /// The steps of Lemma 4a, with its names. Its six tails are as likely as two of `exp(-28.3)`.
+    /// The integral of Lemma 4a, with its names. Its integrand is taken at the upper end of each step, where it is largest.
     #[test]
     fn the_spread_margins_have_the_stated_confidence() {
-        let constants = [
-            (0.673, 0.0546, 2.5, 21.6),
-            (0.283, 0.1686, 1.49, 4.6),
-            (0.13, 0.3165, 0.96, 2.05),
-            (0.0625, 0.464, 0.65, 1.283),
-        ];
-        let (t, rate) = (29.4, |c: f64| c - 1.0 - c.ln());
-        assert!(6.0 * f64::exp(-t) <= 2.0 * f64::exp(-28.3));
-        for (probes, (delta, least, x, beta)) in Probes::ALL.into_iter().zip(constants) {
+        for probes @ Probes { spread_margin: nu, peak_margin: alpha, .. } in Probes::ALL {
             let (s, k) = (probes.count as f64, probes.count as f64 / 2.0);
-            assert!(s * (s - 1.0) * delta * delta / (8.0 * (1.0 + delta)) >= t);
-            assert!(k * rate(least) >= t);
-            // This function of `c` is concave, and its derivative vanishes at the root of a quadratic.
-            let (a, b): (f64, f64) = (2.0 * beta * x * x, 1.0 + x);
-            let c = ((b * b + 4.0 * a).sqrt() - b) / (2.0 * a);
-            assert!(x * (1.0 - c) - beta * x * x * c * c <= rate(c) && beta >= 0.5);
-            let margin = probes.spread_margin * f64::sqrt(1.0 - delta);
-            for w in [least, (2.0 * (t / s).sqrt() + 2.0 * t / s) / margin] {
-                assert!(t / (k * x * w) + beta * x * w <= margin, "{probes:?}");
-            }
+            let of_lengths = |x: f64| {
+                let ratio = 8.0 * x / (s * (s - 1.0));
+                let delta = ratio / 2.0 + (ratio * ratio / 4.0 + ratio).sqrt();
+                let n = (nu * (1.0 - delta).sqrt() - 2.0 * alpha * x.sqrt()).max(0.0);
+                let z = alpha * (s - 1.0) + n;
+                let (flat, spike) = (n * n / 2.0, z.ln_1p() - z / (1.0 + z));
+                ((-k * flat.min(spike)).exp() + (-k * flat).exp()).min(1.0)
+            };
+            let (beyond, x) = (|x: f64| (2.0 * (-x).exp()).min(1.0), |step: u32| f64::from(step) / 4.0);
+            let of_step = |step| (beyond(x(step)) - beyond(x(step + 1))) * of_lengths(x(step + 1));
+            let chance = (0..128).map(of_step).sum::<f64>() + beyond(x(128));
+            assert!(chance <= 2.0 * f64::exp(-28.3), "{probes:?}: {chance:e}");
         }
     }
 }

@@ -160,7 +160,7 @@ impl Setup {
     /// The aims that the attempt was tuned to. Otherwise both are the error in twice the log-likelihood that this `budget`
     /// for `|F|^2` stands for, on `n` sites.
     pub fn aims_with(&self, n: usize, budget: f64) -> Aims {
-        let allowed = budget * self.probes.spread_margin / 2.0 / rank(n as f64).sqrt();
+        let allowed = budget * self.probes.second_order() / 2.0 / rank(n as f64).sqrt();
         self.aims.unwrap_or(Aims { expansions: allowed, far_field: allowed })
     }
 

@@ -227,7 +227,11 @@ impl Attempt {
             _ if !next.is_of_second_order() => true,
             // An attempt with its own predictors and a tighter budget than usual has done all that the usual one would, so
             // its tuning is not to blame.
-            _ => tuning.stretch > 1.0 || tuning.probes == Probes::FEWEST || setup.predictors.is_kept(),
+            _ => {
+                tuning.stretch > 1.0
+                    || tuning.probes.count < Probes::USUAL.count
+                    || setup.predictors.is_kept()
+            }
         };
         lesson.advice.tuning = None;
         let (retries, spent) = (next.retries.clone(), next.spent.clone());

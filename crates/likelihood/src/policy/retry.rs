@@ -198,7 +198,7 @@ impl Failed<'_> {
         // the square root of what the margin does.
         let probes = self.probes.at_least_many();
         let gain = if self.attempt.is_of_second_order() {
-            self.probes.spread_margin / probes.spread_margin
+            self.probes.second_order() / probes.second_order()
         } else {
             1.0
         };

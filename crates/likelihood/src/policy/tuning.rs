@@ -34,8 +34,6 @@ const MOST_IDLE: f64 = 5.0;
 const DAMPING: f64 = 0.7;
 /// A budget is smaller by this share for each unit of distance, if the predictors are chosen and if they are kept.
 const CAUTION: [f64; 2] = [0.3, 0.4];
-/// Beyond this distance the fewest probes are not taken. They leave little room, and a miss would cost many times their gain.
-const FARTHEST_FOR_FEWEST: f64 = 0.35;
 /// Regressions whose `|F|^2` is this many times their budget are as large as they may be, so a smaller budget would not
 /// help.
 const SATURATED: f64 = 2.5;
@@ -131,7 +129,9 @@ impl Tuning {
     /// tuning was learnt. The further that is, the nearer its budget is to the usual one.
     pub(super) fn afresh_at(self, distance: f64) -> Self {
         let stretch = libm::pow(self.stretch, (1.0 + distance * distance).recip());
-        Self { stretch, ..self }.cautious(distance, 1.0 + CAUTION[0] * distance)
+        // Regressions that choose their predictors are too dear for fewer probes to pay.
+        let probes = if self.probes.count < Probes::USUAL.count { Probes::USUAL } else { self.probes };
+        Self { probes, stretch, ..self }.cautious(distance, 1.0 + CAUTION[0] * distance)
     }
 
     /// The same for an evaluation with kept predictors, whose error is expected to be `wear` times as large besides.
@@ -142,9 +142,7 @@ impl Tuning {
     /// With a budget that is `caution` times smaller.
     fn cautious(self, distance: f64, caution: f64) -> Self {
         let expansions = (self.expansions / (1.0 + distance).powi(2)).max(self.expansions.min(1.0));
-        let is_too_far = self.probes == Probes::FEWEST && distance > FARTHEST_FOR_FEWEST;
-        let probes = if is_too_far { Probes::USUAL } else { self.probes };
-        Self { probes, stretch: self.stretch / caution, expansions, ..self }
+        Self { stretch: self.stretch / caution, expansions, ..self }
     }
 
     /// Sets the probes and the aims at a new point, and returns the budget.
@@ -171,13 +169,14 @@ impl Passed<'_> {
     /// The largest budget with which these probes' terms would fit in `room`, if there is one.
     fn in_one_pass(&self, probes: Probes, room: f64) -> Option<Choice> {
         let Spending { second_order, third_order, far_field, .. } = self.spending;
-        let margin = probes.spread_margin / self.setup.probes.spread_margin;
-        // With the fewest probes the far field has a wider margin too.
-        let is_fewer = probes == Probes::FEWEST && self.setup.probes != probes;
+        let second_order = second_order * probes.second_order() / self.setup.probes.second_order();
+        let third_order = third_order * probes.third_order(1.0) / self.setup.probes.third_order(1.0);
+        // With fewer probes than usual the far field has a wider margin too.
+        let is_fewer = probes.count < Probes::USUAL.count.min(self.setup.probes.count);
         let room = (if is_fewer { room - far_field } else { room }).max(LEAST_ROOM);
         let terms = |step: f64| {
             let error = step.max(step.powf(TIGHTENING_POWER));
-            second_order * margin * error + third_order * margin.max(margin.cbrt()) * error.powf(1.5)
+            second_order * error + third_order * error.powf(1.5)
         };
         let least = if self.is_saturated() { 1.0 } else { STEPS[0] };
         let steps = std::iter::successors(Some(STEPS[1]), |step| Some(step / 2_f64.powf(0.125)));
