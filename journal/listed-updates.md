@@ -14,6 +14,20 @@ Bytes and notes are exact. Seconds are modelled, from one run each on a busy mac
 
 The bounds did not move. On 24 drawn cases of 13,000 and 16,000 sites in four layouts, with smoothness up to 2.5 and nuggets down to 1e-6, both builds passed at the first attempt, and three real nodes moved a quarter less.
 
+## On real nodes
+
+28 one-thread nodes on one quiet EPYC with 32 virtual cores, three runs of each build in turn: `bench/gangs.py run --nodes 28 --gangs 28 --sites 50000 150000 --precisions mixed --seed 20270108`.
+
+| | Seconds | Moved, GB | Task seconds | Idle | A node's peak memory, MB |
+|---|---|---|---|---|---|
+| 150,000 sites, a64845c3 | 12.1 to 12.5 | 8.2 to 8.3 | 253 to 270 | 22 to 25% | 564 to 579 |
+| 17636530 | 10.5 to 11.6 | 4.4 to 4.5 | 224 to 243 | 23 to 26% | 503 to 508 |
+| 50,000 sites, a64845c3 | 2.6 to 2.9 | 2.7 | 43 to 50 | 38 to 42% | 304 to 309 |
+| 17636530 | 2.3 to 2.5 | 1.4 | 41 to 44 | 35 to 36% | 270 to 272 |
+
+**So the bytes fell by 46%, but the time by only 5 to 15%.** Bytes are cheap within one machine, and its nodes were hardly idle. Their tasks took 2.4 times as long as in the model, which had one core of another machine to itself.
+Shared cores and memory are the likely cause: an open tile is 1.2 MB, and is read again for every 32 pairs. Separate machines, which the model stands for, were not tried.
+
 ## Where the bytes were
 
 Of the 10.2 GB, the updates read 3.7 from the coarse level's 24 columns, 1.4 from the fine level, and 0.8 of diagonal tiles. The sweeps read 1.2 GB of the factor, and **3.0 GB of vectors.**
@@ -76,6 +90,7 @@ Neither figure was measured. A bound by the 2-norms of the interpolation should 
 
 ## What is left
 
+- The arithmetic is nearly as it was: on one node the cube takes 31.5 s where it took 34.8, in one run each. Leaving out the last pass of a compression gained 3% of the factorization, which is within the noise. Far tiles have a few pairs, and yet take all their updates dense.
 - The two last sweeps take a third of the time on 42 nodes, and half on 128.
 - A node still fetches another row's tile in up to three forms. If a finer copy only added bytes to a coarser one, the updates would move about a sixth less.
 - Diagonal tiles are 0.8 GB. Nearly half of that is copies in half precision, for solving tiles of a few pairs.
