@@ -26,6 +26,10 @@ use crate::matrix::{Errors, View};
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
 /// The share of a block's budget that rounding to single may take, in the factor and again in the weights.
 const ROUNDING_SHARE: f64 = 0.03;
+/// A factor in double is dearer by the cube of its order. So one with more quads than this may take a larger share, by that cube.
+const CHEAP_IN_DOUBLE: f64 = 96.0;
+/// But no more than this, since the share is only estimated.
+const MOST_ROUNDING_SHARE: f64 = 0.3;
 /// A regression that chooses its predictors takes about this many times as long as one that is given as many.
 const CHOOSING: f64 = 1.5;
 
@@ -306,9 +310,11 @@ impl<'a> Regressor<'a> {
             self.nearby.extend(member, row, &self.members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
         }
         let matrix = covariances(&self.nearby, &self.rows, &self.totals);
+        let dearer = (self.members.len() as f64 / CHEAP_IN_DOUBLE).powi(3);
+        let allowed = (ROUNDING_SHARE * dearer).clamp(ROUNDING_SHARE, MOST_ROUNDING_SHARE) * budget;
         loop {
             let rounding = self.bordered.extend(matrix).map(|()| solve(self.bordered, matrix));
-            let single_will_do = rounding.as_ref().is_ok_and(|&rounding| rounding <= ROUNDING_SHARE * budget);
+            let single_will_do = rounding.as_ref().is_ok_and(|&rounding| rounding <= allowed);
             *self.precision = if single_will_do { Precision::F32 } else { Precision::F64 };
             if single_will_do || self.bordered.precision() == Precision::F64 {
                 return rounding.map(drop);

@@ -398,6 +398,24 @@ fn subtract_product<I: Isa, const N: usize>(
     }
 }
 
+/// The sum of the squares of each column, times its factor.
+#[inline(always)]
+fn weighted_squares<I: Isa>(_: I, square: &Square, factors: &[f64; PANEL]) -> f64 {
+    // SAFETY: the first argument proves the features, and a vector divides a panel.
+    unsafe {
+        let mut sum = I::Double::zero();
+        for (column, &factor) in square.iter().zip(factors) {
+            let mut squares = I::Double::zero();
+            for lane in (0..PANEL).step_by(I::Double::LANES) {
+                let entries = I::Double::load(column.as_ptr().add(lane));
+                squares = entries.mul_add(entries, squares);
+            }
+            sum = squares.mul_add(I::Double::splat(factor), sum);
+        }
+        sum.sum()
+    }
+}
+
 /// Asks for the quads between two panels, and for the square that will keep them.
 #[inline(always)]
 fn prefetch((quads, rows): (&Quads, &[Vec<QuadId>]), lower: &[Square], [a, b]: [usize; 2]) {
@@ -518,16 +536,11 @@ impl Step for Weights<'_> {
         f.rounding_in_single(
             #[inline(always)]
             |panel| {
-                let mut sums = [0.0; PANEL];
+                let mut sum = 0.0;
                 for weights in self.0.chunks(TARGET_PANELS + f.panels) {
-                    for (lanes, variance) in weights[panel].iter().zip(&f.variances[panel]) {
-                        sums.iter_mut()
-                            .zip(lanes)
-                            .for_each(|(sum, weight)| *sum += variance * weight * weight);
-                    }
-                    std::hint::black_box(&mut sums);
+                    sum += weighted_squares(f.isa, &weights[panel], &f.variances[panel]);
                 }
-                sums.iter().sum()
+                sum
             },
         )
     }

@@ -195,21 +195,27 @@ pub(super) unsafe fn accumulate<V: Vector, const M: usize, const N: usize, const
     count: usize,
 ) {
     let (across, along) = if TRANSPOSED { (1, PANEL) } else { (PANEL, 1) };
-    for done in (0..count / 4).map(|part| part * 4) {
+    // With twelve sums in the sixteen registers of AVX2, the compiler would spill some to start on a later column.
+    let unrolled = if V::COLUMNS == 6 && M * N == 12 { 1 } else { 4 };
+    let mut done = 0;
+    while done < count {
         // SAFETY: as the caller vouches.
         unsafe {
             unroll!(k in [0 1 2 3] {
-                let mut column = [V::zero(); M];
-                for m in 0..M {
-                    column[m] = V::load(a[m].add((first + done + k) * PANEL));
-                }
-                for n in 0..N {
-                    let word = V::splat(*b.add((done + k) * along + n * across));
+                if k < unrolled {
+                    let mut column = [V::zero(); M];
                     for m in 0..M {
-                        sums[n][m] = column[m].mul_add(word, sums[n][m]);
+                        column[m] = V::load(a[m].add((first + done + k) * PANEL));
+                    }
+                    for n in 0..N {
+                        let word = V::splat(*b.add((done + k) * along + n * across));
+                        for m in 0..M {
+                            sums[n][m] = column[m].mul_add(word, sums[n][m]);
+                        }
                     }
                 }
             });
         }
+        done += unrolled;
     }
 }

@@ -91,10 +91,7 @@ impl Job for Form<'_> {
                     let mut sums = Sums::default();
                     fingerprint += fingerprint::sum(columns.as_flattened());
                     add_checksum(isa, columns, &totals[start..], largest, &mut sums.checksum);
-                    match I::Double::COLUMNS {
-                        8 => self.multiply::<I, 8>(isa, columns, [i * PANEL, start], largest, &mut sums),
-                        _ => self.multiply::<I, 4>(isa, columns, [i * PANEL, start], largest, &mut sums),
-                    }
+                    self.multiply(isa, Run { columns, row: i * PANEL, column: start, largest }, &mut sums);
                     of_run.add(&sums, share);
                 }
             }
@@ -109,55 +106,89 @@ impl Job for Form<'_> {
     }
 }
 
+/// Some `columns` of a panel of `A`, whose first entry is in this `row` and `column`.
+#[derive(Clone, Copy)]
+struct Run<'a> {
+    columns: &'a [Lanes],
+    row: usize,
+    column: usize,
+    /// `z`, on those rows.
+    largest: &'a Lanes,
+}
+
 impl Form<'_> {
-    /// Adds the sums over some `columns` of a panel of `A`, whose first entry is at `[row, column]`, `N` rows at a time.
+    /// Adds the sums over a run.
     #[inline(always)]
-    #[allow(clippy::needless_range_loop, reason = "the indices are those of the formula")]
-    fn multiply<I: Isa, const N: usize>(
-        &self,
-        _: I,
-        columns: &[Lanes],
-        [row, column]: [usize; 2],
-        largest: &Lanes,
-        all: &mut Sums,
-    ) {
-        assert!(row + PANEL <= self.u[0].len() && column + columns.len() <= self.u[0].len());
-        for lane in (0..PANEL).step_by(I::Double::LANES) {
-            let mut u = [std::ptr::null_mut::<f64>(); TARGET_PANELS];
-            for t in 0..TARGET_PANELS {
-                u[t] = self.u[t].as_ptr().cast::<f64>().cast_mut().wrapping_add(lane);
+    fn multiply<I: Isa>(&self, _: I, run: Run, all: &mut Sums) {
+        assert!((run.row + PANEL).max(run.column + run.columns.len()) <= self.u[0].len());
+        let (lanes, at) = (I::Double::LANES, |t: usize, lane| {
+            self.u[t].as_ptr().cast::<f64>().cast_mut().wrapping_add(lane)
+        });
+        // SAFETY: the argument proves the features, two vectors divide a panel, and the panels of `u` are equally long.
+        unsafe {
+            if I::Double::COLUMNS == 8 {
+                for (lane, first) in [(0, 0), (0, 8), (lanes, 0), (lanes, 8)] {
+                    run.multiply::<I::Double, 3, 8>(
+                        [at(0, lane), at(1, lane), at(2, lane)],
+                        (first, lane),
+                        all,
+                    );
+                }
+                return;
             }
-            for first in (0..PANEL).step_by(N) {
-                // SAFETY: the argument proves the features, a vector divides a panel, and the panels of `u` are equally long.
-                unsafe {
-                    let mut products = [[I::Double::zero(); TARGET_PANELS]; N];
-                    let a = columns.as_ptr().cast::<f64>().add(first);
-                    accumulate::<_, TARGET_PANELS, N, true>(&mut products, (u, column), a, columns.len());
-                    let weights =
-                        |u: [*mut f64; TARGET_PANELS], n, t: usize| u[t].add((row + first + n) * PANEL);
-                    // The second sum's pointers are hidden from the compiler, or it would share their loads.
-                    for (sums, u, is_reversed) in
-                        [(&mut all.value, u, false), (&mut all.again, std::hint::black_box(u), true)]
-                    {
-                        let mut dots = [I::Double::zero(); TARGET_PANELS];
-                        for step in 0..N {
-                            let n = if is_reversed { N - 1 - step } else { step };
-                            for t in 0..TARGET_PANELS {
-                                dots[t] = products[n][t].mul_add(I::Double::load(weights(u, n, t)), dots[t]);
-                            }
-                        }
-                        add_all(&dots, sums.as_mut_ptr().add(lane));
+            // With sixteen registers, three vectors by four rows would leave the compiler none to spare.
+            for t in 0..TARGET_PANELS {
+                for lane in (0..PANEL).step_by(2 * lanes) {
+                    let u = [at(t, lane), at(t, lane + lanes)];
+                    run.multiply::<I::Double, 2, 6>(u, (0, lane), all);
+                    for first in [6, 11] {
+                        run.multiply::<I::Double, 2, 5>(u, (first, lane), all);
                     }
-                    let mut weighed = [I::Double::zero(); TARGET_PANELS];
-                    for n in 0..N {
-                        for t in 0..TARGET_PANELS {
-                            weighed[t] =
-                                products[n][t].mul_add(I::Double::splat(largest[first + n]), weighed[t]);
-                        }
-                    }
-                    add_all(&weighed, all.weighed.as_mut_ptr().add(lane));
                 }
             }
+        }
+    }
+}
+
+impl Run<'_> {
+    /// Adds the sums over `N` rows from the `first` on, and over `M` vectors of `U`, into a vector of `all` from this `lane` on.
+    ///
+    /// # Safety
+    /// The CPU has the features of `V`, and the vectors `u` have all the run's rows and columns for variables.
+    #[inline(always)]
+    #[allow(clippy::needless_range_loop, reason = "the indices are those of the formula")]
+    unsafe fn multiply<V: Solving<Word = f64>, const M: usize, const N: usize>(
+        self,
+        u: [*mut f64; M],
+        (first, lane): (usize, usize),
+        all: &mut Sums,
+    ) {
+        let Self { columns, row, column, largest } = self;
+        // SAFETY: as the caller vouches.
+        unsafe {
+            let (mut products, a) = ([[V::zero(); M]; N], columns.as_ptr().cast::<f64>().add(first));
+            accumulate::<V, M, N, true>(&mut products, (u, column), a, columns.len());
+            // The second sum's pointers are hidden from the compiler, or it would share their loads.
+            for (sums, u, is_reversed) in
+                [(&mut all.value, u, false), (&mut all.again, std::hint::black_box(u), true)]
+            {
+                let mut dots = [V::zero(); M];
+                for step in 0..N {
+                    let n = if is_reversed { N - 1 - step } else { step };
+                    for m in 0..M {
+                        dots[m] =
+                            products[n][m].mul_add(V::load(u[m].add((row + first + n) * PANEL)), dots[m]);
+                    }
+                }
+                add_all(&dots, sums.as_mut_ptr().add(lane));
+            }
+            let mut weighed = [V::zero(); M];
+            for n in 0..N {
+                for m in 0..M {
+                    weighed[m] = products[n][m].mul_add(V::splat(largest[first + n]), weighed[m]);
+                }
+            }
+            add_all(&weighed, all.weighed.as_mut_ptr().add(lane));
         }
     }
 }
