@@ -1,4 +1,4 @@
-"""Harms the nodes that a fit relies on between evaluations: keepers, holders of predictors, the driver, and all at once.
+"""Harms the nodes that a fit relies on between evaluations: orderers, holders of predictors, the driver, and all at once.
 
 Four analysts walk along paths of points, and a fifth has the cluster fit. Each uploads its numbers in a new file every
 time, so that they are ordered again. The sites lie on rings, so every answer is held against its exact value. It must also
@@ -36,7 +36,7 @@ PATHS = {
 START = full_size.MEDIUM | {"nugget": 0.2}
 POINTS = [START | {"range": 0.1 * 1.05**step, "variance": 1.04**step} for step in range(4)]
 KINDS = ["kill", "restart", "wipe", "pause", "isolate", "mute", "link"]
-ROLES = ["keeper", "second keeper", "orderer", "driver", "member"]
+ROLES = ["first in line", "next in line", "orderer", "driver", "member"]
 # A fault excuses a loss for this long after it is healed.
 SLACK = 5
 
@@ -128,12 +128,12 @@ class Scene(large_losses.Scene):
             time.sleep(self.rng.uniform(0, 15) if role == "driver" else 0)
             return node
         urls = wait_until(lambda: self.call("GET", self.paths["rings"]).get("gang"), "a gang", HANG_SECONDS)
-        # The first keeper is the highest member that does not vote, and the second is opposite it in the ring of addresses.
+        # The first in line to order is the highest member that does not vote, and the second is opposite it in the ring of addresses.
         gang, voters = sorted(map(lab.urls.index, urls)), lab.voters()
         first = max(gang, key=lambda node: (node not in voters, node))
         second = gang[gang.index(first) - len(gang) // 2]
         time.sleep(self.rng.uniform(0, 2))
-        return {"keeper": first, "second keeper": second, "member": self.rng.choice(gang)}[role]
+        return {"first in line": first, "next in line": second, "member": self.rng.choice(gang)}[role]
 
     def harm(self, kind, role):
         lab, node, seconds = self.cluster, self.victim(role), self.rng.uniform(5, 10)

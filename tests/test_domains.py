@@ -48,14 +48,27 @@ def test_a_whole_fit_on_sixteen_nodes_stays_within_a_small_memory_and_moves_few_
 
 
 def test_the_node_that_has_just_ordered_the_dataset_may_be_lost(tmp_path):
-    """The others then have some of their chunks or none, and the second keeper may lack its copy."""
+    """The others then have some of their chunks or none, and the homes may lack their shards."""
     with Cluster(4, tmp_path) as cluster:
         dataset = cluster.upload(strip(90_000))
         fit = cluster.new_fit(dataset)
         seq = cluster.submit(fit, MODEL, nodes=4)
-        victim = wait_until(lambda: nodes_that_ordered(cluster), "a keeper", 300)[0]
+        victim = wait_until(lambda: nodes_that_ordered(cluster), "an orderer", 300)[0]
         cluster.kill(victim)
         other = (victim + 1) % 4
         harmed = cluster.result(fit, seq, other)
         calm = cluster.evaluate(cluster.new_fit(dataset, other), MODEL, other)
         assert (harmed["loglik"], harmed["report"]["retries"]) == (calm["loglik"], [])
+
+
+def test_the_shards_of_a_lost_orderer_are_gathered_and_not_made_again(tmp_path):
+    with Cluster(5, tmp_path) as cluster:
+        dataset = cluster.upload(strip(90_000))
+        calm = cluster.evaluate(cluster.new_fit(dataset), MODEL, nodes=5)
+        [orderer] = nodes_that_ordered(cluster)
+        cluster.kill(orderer)
+        other = (orderer + 1) % 5
+        wait_until(lambda: len(members(cluster, other)) == 4, "the orderer to be evicted")
+        again = cluster.evaluate(cluster.new_fit(dataset, other), MODEL, other, nodes=4)
+        assert (again["loglik"], again["report"]["retries"]) == (calm["loglik"], [])
+        assert nodes_that_ordered(cluster) == [orderer]

@@ -60,18 +60,19 @@ def test_two_nodes_die_at_once_and_two_more_during_the_repair(tmp_path, fields):
         assert 2 <= harmed["report"]["nodes_lost"] <= len(gang & set(scene.others))
 
 
-def test_both_keepers_of_a_stored_dataset_die(tmp_path):
+def test_the_first_two_orderers_of_a_stored_dataset_die(tmp_path):
     cholla("simulate", "--sites", 80_000, "--seed", 3, "--output", tmp_path / "data.csv")
     with Cluster(5, tmp_path / "cluster") as cluster:
         scene = Scene(cluster, (tmp_path / "data.csv").read_bytes())
         scene.submit(nodes=5)
         wait_until(lambda: scene.shown().get("progress"), "some progress", 300)
-        # Where all vote, the first keeper has the highest address, and the second is opposite it in their ring.
+        # Where all vote, the orderer has the highest address, and the next is opposite it in their ring. That is also
+        # the home of some shards, so those have no copy left.
         by_address = sorted(members(cluster).values(), key=lambda node: int(node["address"].split(":")[1]))
         scene.door, _, second, _, first = (cluster.urls.index(node["url"]) for node in by_address)
         assert "ordered a dataset" in (cluster.directory / f"node-{first}.log").read_text()
-        for keeper in (first, second):
-            cluster.kill(keeper)
+        for orderer in (first, second):
+            cluster.kill(orderer)
         harmed = scene.answer()
         scene.submit(nodes=3)
         assert bits(harmed) == bits(scene.answer())

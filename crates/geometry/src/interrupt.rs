@@ -29,6 +29,15 @@ pub fn interruptible<T>(stop: Arc<AtomicBool>, work: impl FnOnce() -> T) -> Opti
     }
 }
 
+/// Makes `work` as interruptible on another thread as it is on this one.
+pub(crate) fn inherited<T, F: FnOnce() -> T>(work: F) -> impl FnOnce() -> T {
+    let stop = STOP.with_borrow(Clone::clone);
+    move || {
+        STOP.set(stop);
+        work()
+    }
+}
+
 /// A place where [`interruptible`] work may end. Call it at least a few times a second, with nothing half changed.
 pub fn checkpoint() {
     if STOP.with_borrow(|stop| stop.as_ref().is_some_and(|stop| stop.load(Ordering::Relaxed))) {

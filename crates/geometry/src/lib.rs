@@ -10,6 +10,7 @@ mod marks;
 mod order;
 mod sites;
 pub mod stored;
+mod threads;
 
 pub use dataset::{Census, Checked, Dataset};
 pub use input::{CellProblem, Columns, DataError, MAX_ROWS, Source, Table, Typing, header};
@@ -24,3 +25,4 @@ pub use order::{
 };
 pub use sites::{Blur, Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_sin_cos, precise_squared_distance};
 pub use stored::Paged;
+pub use threads::{in_parallel, with_threads};

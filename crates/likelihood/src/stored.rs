@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use covariance::{Design, Untransformed};
 use farfield::Outline;
-use geometry::stored::{Body, CHUNK, Reader, Writer};
+use geometry::stored::{Body, CHUNK, FEWEST_STORED, Reader, Writer};
 use geometry::{Dataset, Marks, Paged, Sites};
 use method::Samples;
 use multiscale::{Kept, hierarchy};
@@ -23,8 +23,6 @@ use tile::Intact;
 use crate::policy::Attempt;
 use crate::policy::repeats::Repeat;
 
-/// With fewer sites, reading and ordering them all takes a node a fraction of a second and a few megabytes.
-const FEWEST_SITES: usize = 80_000;
 /// With a larger share of repeated sites, the rows may be worth merging, and merging needs all of them on each node.
 const MOST_REPEATS: f64 = 0.1;
 
@@ -48,7 +46,7 @@ impl Attempt {
     /// all the sites on every node, or for random effects, or to leave out whole sites.
     pub fn suits_stored_form(&self, n: usize) -> bool {
         let request = &self.request;
-        n >= FEWEST_SITES
+        n >= FEWEST_STORED
             && !self.holds_all_sites
             && self.stations.is_none()
             && self.has_hierarchy()

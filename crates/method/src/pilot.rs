@@ -141,9 +141,12 @@ impl Cells {
         for (group, bounds) in self.groups[..=cell / GROUP].iter().enumerate().rev() {
             if nearest.len() < NEIGHBOURS || bounds.squared_gap(&here) < nearest[NEIGHBOURS - 1].0 {
                 let earlier = group * GROUP..cell.min((group + 1) * GROUP);
-                nearest.extend(earlier.map(|other| (at(other).squared_gap(&here), other)));
-                nearest.sort_by(|a, b| a.0.total_cmp(&b.0));
-                nearest.truncate(NEIGHBOURS);
+                for (gap, other) in earlier.map(|other| (at(other).squared_gap(&here), other)) {
+                    if nearest.get(NEIGHBOURS - 1).is_none_or(|last| gap < last.0) {
+                        nearest.truncate(NEIGHBOURS - 1);
+                        nearest.insert(nearest.partition_point(|it| it.0 <= gap), (gap, other));
+                    }
+                }
             }
         }
         let cells = nearest.into_iter().map(|(_, other)| other).chain([cell]);

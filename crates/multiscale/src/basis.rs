@@ -69,7 +69,7 @@ impl Kept {
     /// For a hierarchy of so many levels. It is made once, and cached with the problem.
     pub fn of(problem: &Problem, levels: usize) -> Arc<Self> {
         let make = || {
-            let Hierarchy { rows, sites, levels: cells } = Hierarchy::new(problem.dataset().sites(), levels);
+            let Hierarchy { rows, sites, levels: cells } = problem::Curve::hierarchy(problem, levels);
             let order = Arc::new(Ordered { rows: rows.into(), sites });
             Self { order, cells, cuboids: Arc::default(), last: Mutex::default() }
         };

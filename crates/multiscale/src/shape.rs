@@ -8,9 +8,6 @@ use operator::Spans;
 use tile::PANEL;
 use tiled::{Arithmetic, Tiling, grid};
 
-/// Levels are added until the coarse matrix has at most this many rows. Up to twice as many would take no longer,
-/// but would have a larger inverse to magnify errors, and keep a gang waiting (`journal/upper-levels.md`).
-const MOST_COARSE: usize = 1_200;
 /// A span has at least this many sites, and fewer only if the dataset has.
 const SMALLEST_SPAN: usize = 512;
 /// Spans grow until there are this many, each up to [`FINEST_PATCH`] sites. Smaller patches would suit a wider gang, but
@@ -69,9 +66,7 @@ impl Shape {
 
     /// The `levels` and the `tile` of the coarse matrix are chosen too, unless they are given.
     pub fn choose(n: usize, nodes: usize, levels: Option<usize>, tile: Option<usize>) -> Self {
-        let levels = levels
-            .or((1..Self::MOST_LEVELS).find(|&levels| n >> (2 * levels) <= MOST_COARSE))
-            .unwrap_or(Self::MOST_LEVELS);
+        let levels = levels.unwrap_or(Hierarchy::usual_levels(n).min(Self::MOST_LEVELS));
         let top_cell = Hierarchy::sites_in_cell(levels);
         let at_most = |sites: usize| 1_usize << sites.max(SMALLEST_SPAN).ilog2();
         let size = (at_most(n / FEWEST_SPANS).min(FINEST_PATCH))

@@ -28,6 +28,7 @@ pub enum Service {
     Part,
     Typed,
     Errand,
+    Shard,
 }
 
 impl Service {

@@ -178,9 +178,9 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
             sleep(STUCK_PAUSE).await;
         }
     };
-    let replace_keepers =
-        async { node.datasets.replace_keepers(&run, &records::attempt(&run.attempt)?).await };
-    tokio::join!(stop_if_dear, stop_if_stuck, Box::pin(replace_keepers));
+    let replace_shards =
+        async { node.datasets.replace_shards(run.run, &records::attempt(&run.attempt)?).await };
+    tokio::join!(stop_if_dear, stop_if_stuck, Box::pin(replace_shards));
     std::future::pending().await
 }
 

@@ -1,5 +1,7 @@
 //! Some two thousand sites that tell most of what only a few sites can tell. See `queries/information.rs` for their use.
 
+use std::collections::BinaryHeap;
+
 use covariance::Covariance;
 use geometry::{Paged, Sites};
 use itertools::Itertools;
@@ -16,6 +18,7 @@ const POOLS: usize = 256;
 const PAIRS: usize = 96;
 /// Pairs are sought within runs of this many sites along a space-filling curve.
 const RUN: usize = STRIP;
+const RUNS_AT_ONCE: usize = 512;
 /// Noise below this share of the sill hardly changes a site's weight in its pool.
 const LEAST_NOISE: f64 = 1.0 / 16.0;
 /// A term of the mean is even within the pools if less than this share of its length varies there.
@@ -61,33 +64,48 @@ impl Landmarks {
 
     /// The same landmarks, of a dataset that has these `rows` of theirs in turn.
     pub fn reordered(&self, rows: &[u32]) -> Self {
+        let mut is_one = vec![false; rows.len()];
+        self.rows.iter().for_each(|&row| is_one[row as usize] = true);
         let (own, places): (Vec<u32>, Vec<u32>) =
-            rows.iter().zip(0..).filter(|(row, _)| self.contains(**row)).unzip();
+            rows.iter().zip(0..).filter(|(row, _)| is_one[**row as usize]).unzip();
         Self { rows: places.into(), sites: self.select(own.into_iter()) }
     }
 
     fn choose(sites: &Sites, curve: &[u32]) -> Self {
         let count = curve.len().min(SPREAD);
         let spread = (0..count).map(|nth| curve[nth * curve.len() / count]);
-        let rows = spread.chain(closest_pairs(sites, curve.chunks(RUN))).sorted().dedup().collect_vec();
+        let rows = spread.chain(closest_pairs(sites, curve, RUN)).sorted().dedup().collect_vec();
         Self { sites: Some(sites.select(&rows)), rows: rows.into() }
     }
 }
 
-/// The sites of the closest pairs that lie within one of these runs.
-fn closest_pairs<'a>(sites: &Sites, runs: impl Iterator<Item = &'a [u32]>) -> impl Iterator<Item = u32> {
-    // Each site of a run, with the nearest of those in later rows.
-    let nearest = |run: &[u32]| {
-        let rows = run.iter().copied().sorted_unstable().collect_vec();
+/// The sites of the closest pairs that lie within one `run` of these `rows`.
+fn closest_pairs(sites: &Sites, rows: &[u32], run: usize) -> impl Iterator<Item = u32> + use<> {
+    let of_runs = |runs: &[u32]| {
+        geometry::checkpoint();
+        let rows = runs.chunks(run).flat_map(|run| run.iter().copied().sorted_unstable()).collect_vec();
         let own = sites.select(&rows);
-        let pair = |a: usize, b: usize| (own.squared_distance(a, b).to_bits(), [rows[a], rows[b]]);
-        let of_site = |a| (a + 1..rows.len()).map(|b| pair(a, b)).min();
-        tile::vectorized(
-            #[inline(always)]
-            || (0..rows.len()).filter_map(of_site).collect_vec(),
-        )
+        let (points, mut closest) = (own.points().collect_vec(), BinaryHeap::with_capacity(PAIRS + 1));
+        // The points are rounded, by far less than this. Only a pair that they leave in the running needs its true distance.
+        let slack = 1e-12 * points.iter().flatten().fold(0.0, |most, it| it.abs().max(most));
+        let mut most = f64::INFINITY;
+        // Each site, with the nearest of those in later rows of its run.
+        for a in 0..rows.len() {
+            let is_near = |&b: &usize| {
+                (0..3).map(|axis| (points[a][axis] - points[b][axis]).powi(2)).sum::<f64>() <= most
+            };
+            let later = (a + 1..rows.len().min((a / run + 1) * run)).filter(is_near);
+            closest.extend(later.map(|b| (own.squared_distance(a, b).to_bits(), [rows[a], rows[b]])).min());
+            if closest.len() > PAIRS {
+                most = closest
+                    .pop()
+                    .map_or(most, |(bits, _)| (f64::from_bits(bits).sqrt() + slack).powi(2) * (1.0 + 1e-9));
+            }
+        }
+        closest.into_vec()
     };
-    runs.flat_map(nearest).k_smallest(PAIRS).flat_map(|(_, pair)| pair)
+    let closest = geometry::in_parallel(rows.chunks(run * RUNS_AT_ONCE), of_runs);
+    closest.into_iter().flatten().k_smallest(PAIRS).flat_map(|(_, pair)| pair)
 }
 
 /// A few hundred independent combinations of the landmarks, which tell nearly as much as all of them.
@@ -113,7 +131,7 @@ impl Pools {
             return Self { combinations: (0..count).map(|site| vec![(site, 1.0)]).collect() };
         }
         let mut others = geometry::halving_order(sites);
-        let alone = closest_pairs(sites, [&others[..]].into_iter()).sorted().dedup().collect_vec();
+        let alone = closest_pairs(sites, &others, others.len()).sorted().dedup().collect_vec();
         others.retain(|site| alone.binary_search(site).is_err());
         let edge = |nth: usize| nth * others.len() / POOLS;
         let pools = alone.chunks(1).chain((0..POOLS).map(|nth| &others[edge(nth)..edge(nth + 1)]));

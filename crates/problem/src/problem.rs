@@ -8,8 +8,10 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use covariance::{Design, Mean, MeanError, Model};
 use farfield::Frame;
-use geometry::stored::Fetched;
-use geometry::{DataError, Dataset, MarkedSites, Marks, Metric, Numbering, Paged, Panel, Rotations, Sites};
+use geometry::stored::{FEWEST_STORED, Fetched};
+use geometry::{
+    DataError, Dataset, Hierarchy, MarkedSites, Marks, Metric, Numbering, Paged, Panel, Rotations, Sites,
+};
 use tile::{Intact, Sealed};
 
 use crate::stations::Stations;
@@ -51,7 +53,26 @@ pub struct Curve(pub Vec<u32>);
 impl Curve {
     /// It is found once, and cached with the problem.
     pub fn of(problem: &Problem) -> Arc<Self> {
-        problem.cached(|_| true, || Self(geometry::curve_order(problem.dataset().sites())))
+        let sites = problem.dataset().sites();
+        let order = || {
+            Self::levels(sites).map_or_else(|| geometry::curve_order(sites), |it| Hierarchy::order(sites, it))
+        };
+        problem.cached(|_| true, || Self(order()))
+    }
+
+    /// The problem's hierarchy with so many levels.
+    pub fn hierarchy(problem: &Problem, levels: usize) -> Hierarchy {
+        match problem.dataset().sites() {
+            sites if Self::levels(sites) == Some(levels) => {
+                Hierarchy::in_order(sites, Self::of(problem).0.clone(), levels)
+            }
+            sites => Hierarchy::new(sites, levels),
+        }
+    }
+
+    /// Of the hierarchy whose order it is. That spares a second sort where a whole gang would wait for it.
+    fn levels(sites: &Sites) -> Option<usize> {
+        (sites.len() >= FEWEST_STORED && sites.are_plain()).then(|| Hierarchy::usual_levels(sites.len()))
     }
 }
 

@@ -39,8 +39,6 @@ pub type Stamp = u64;
 
 /// Of a dataset's file, on living members: one more than is promised, so that a loss leaves two.
 pub const COPIES: usize = 3;
-/// Members of a gang that keep the stored form of a large dataset for the others.
-pub const KEEPERS: usize = 2;
 /// The most parts that a dataset may have.
 pub const MOST_PARTS: usize = 1_024;
 /// The most hashes in a [`Part::sketch`]. The number of sites is then known to about 2%.
@@ -606,8 +604,8 @@ pub struct Run {
     pub is_alike: bool,
     /// Each member's share of the work, in the gang's order. There are none if all have the same.
     pub shares: Arc<[u16]>,
-    /// The members that are first in line to be [keepers](Self::keepers).
-    pub keepers_in_line: Arc<[MemberId]>,
+    /// The members that are first in line to be the [orderer](Self::orderer).
+    pub orderers: Arc<[MemberId]>,
 }
 
 impl Run {
@@ -621,14 +619,10 @@ impl Run {
         members.map(|(_, &peer)| peer).collect()
     }
 
-    /// The survivors that keep the dataset's stored form, if it has one. They are in different zones, and far apart. When
-    /// one is lost the other comes first, and the next in line joins it.
-    pub fn keepers(&self) -> Vec<Peer> {
-        let turn = |peer: &Peer| self.keepers_in_line.iter().take_while(|&&it| it != peer.id).count();
-        let mut keepers = self.survivors();
-        keepers.sort_by_cached_key(turn);
-        keepers.truncate(KEEPERS);
-        keepers
+    /// The survivor that makes the dataset's stored form, if it has one. The next in line is in another zone, and far away.
+    pub fn orderer(&self) -> Option<Peer> {
+        let turn = |peer: &Peer| self.orderers.iter().take_while(|&&it| it != peer.id).count();
+        self.survivors().into_iter().min_by_key(turn)
     }
 }
 

@@ -23,10 +23,17 @@ impl Site {
 
 /// As [`bisect`], for some of these `sites`. A cut that must go through a replicate takes off a corner of it. Cutting
 /// across one axis would leave a sliver, whose few sites lie far apart.
-pub(super) fn bisect_replicates(sites: &Sites, cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {
+pub(super) fn bisect_replicates(
+    sites: &Sites,
+    cell: &mut [Site],
+    first_half: &(impl Fn(usize) -> usize + Sync),
+) {
     let replicate = |site: &Site| sites.replicate_of(&site.point);
     if cell.iter().map(replicate).all_equal() {
-        return bisect_along_path(cell, first_half, &mut None, None);
+        let (bounds, mut small) = (bounds_of(cell), Vec::new());
+        bisect_along_path((cell, bounds), first_half, (&mut None, None), &mut small);
+        crate::in_parallel(small.into_iter(), |cell| bisect(cell, first_half));
+        return;
     }
     let (cut, diagonal) = (first_half(cell.len()), |site: &Site| site.point.iter().sum::<f64>());
     cell.select_nth_unstable_by(cut, |a, b| {
@@ -39,17 +46,19 @@ pub(super) fn bisect_replicates(sites: &Sites, cell: &mut [Site], first_half: &i
 
 /// As [`bisect`], but large parts come in an order like a Hilbert curve's, so that any run of them is compact. Of two
 /// halves, the first is the one that is nearer to where the path comes `from`, and further from where it goes `to`.
-fn bisect_along_path(
-    cell: &mut [Site],
+/// That makes each cut depend on all before it. The `small` parts that are left do not, and are only listed.
+fn bisect_along_path<'a>(
+    (cell, bounds): (&'a mut [Site], Bounds),
     first_half: &impl Fn(usize) -> usize,
-    from: &mut Option<[f64; 3]>,
-    to: Option<[f64; 3]>,
+    (from, to): (&mut Option<[f64; 3]>, Option<[f64; 3]>),
+    small: &mut Vec<&'a mut [Site]>,
 ) {
-    let (bounds, cut) = (bounds_of(cell), first_half(cell.len()));
     if cell.len() <= SMALLEST_ON_PATH {
         *from = Some(bounds.centre());
-        return bisect(cell, first_half);
+        return small.push(cell);
     }
+    crate::checkpoint();
+    let cut = first_half(cell.len());
     let axis = longest_axis(&bounds);
     let [start, end] = [*from, to].map(|point| point.unwrap_or(bounds.centre())[axis]);
     cell.select_nth_unstable_by(
@@ -57,8 +66,9 @@ fn bisect_along_path(
         |a, b| if start > end { compare(b, a, axis) } else { compare(a, b, axis) },
     );
     let (first, second) = cell.split_at_mut(cut);
-    bisect_along_path(first, first_half, from, Some(bounds_of(second).centre()));
-    bisect_along_path(second, first_half, from, to);
+    let [of_first, of_second] = [bounds_of(first), bounds_of(second)];
+    bisect_along_path((first, of_first), first_half, (from, Some(of_second.centre())), small);
+    bisect_along_path((second, of_second), first_half, (from, to), small);
 }
 
 /// Cuts across the longest side, where `first_half` says.
@@ -66,7 +76,9 @@ pub(super) fn bisect(cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {
     if cell.len() < 2 {
         return;
     }
-    crate::checkpoint();
+    if cell.len() > SMALLEST_ON_PATH / 4 {
+        crate::checkpoint();
+    }
     let (axis, cut) = (longest_axis(&bounds_of(cell)), first_half(cell.len()));
     cell.select_nth_unstable_by(cut, |a, b| compare(a, b, axis));
     let (low, high) = cell.split_at_mut(cut);

@@ -15,11 +15,16 @@ use tile::PANEL;
 use super::bisection::{Site, bisect_replicates};
 use super::neighbours::neighbours;
 use crate::sites::{Bounds, squared_distance};
-use crate::stored::{Reader, Writer};
+use crate::stored::{CHUNK, Reader, Writer};
 use crate::{Paged, Sites};
 
 /// The cells of a level that make one of the next.
 pub const SIBLINGS: usize = tile::QUADS_IN_PANEL;
+
+/// Levels are added until the top has at most this many variables. Up to twice as many would take no longer,
+/// but would have a larger inverse to magnify errors, and keep a gang waiting (`journal/upper-levels.md`).
+const MOST_COARSE: usize = 1_200;
+const MOST_LEVELS: usize = 7;
 
 /// The [stored](crate::stored) cells of this many levels are in the chunks. A gang plans by those above, so they are in the head.
 const LEVELS_IN_CHUNKS: usize = 2;
@@ -62,21 +67,35 @@ impl Hierarchy {
         PANEL * SIBLINGS.pow(level as u32)
     }
 
+    /// How many levels so many sites have, unless a request says otherwise.
+    pub fn usual_levels(sites: usize) -> usize {
+        (1..MOST_LEVELS).find(|&levels| sites >> (2 * levels) <= MOST_COARSE).unwrap_or(MOST_LEVELS)
+    }
+
     /// With this many levels.
     pub fn new(sites: &Sites, levels: usize) -> Self {
-        let unit = Self::sites_in_cell(levels);
-        let mut order = Site::all(sites);
+        Self::in_order(sites, Self::order(sites, levels), levels)
+    }
+
+    /// Its [`rows`](Self::rows) alone.
+    pub fn order(sites: &Sites, levels: usize) -> Vec<u32> {
+        let (unit, mut order) = (Self::sites_in_cell(levels), Site::all(sites));
         bisect_replicates(sites, &mut order, &|sites| match sites > unit {
             true => sites.div_ceil(unit) / 2 * unit,
             false => sites.next_power_of_two() / 2,
         });
-        let (rows, points): (Vec<u32>, Vec<_>) =
-            order.into_iter().map(|site| (site.index, site.point)).unzip();
+        order.iter().map(|site| site.index).collect()
+    }
+
+    /// From that [order](Self::order).
+    pub fn in_order(sites: &Sites, rows: Vec<u32>, levels: usize) -> Self {
         let mut filled = rows.clone();
-        filled.resize(rows.len().next_multiple_of(unit), rows[rows.len() - 1]);
+        filled.resize(rows.len().next_multiple_of(Self::sites_in_cell(levels)), rows[rows.len() - 1]);
+        let ordered = sites.select(&filled);
+        let points = Vec::from_iter((0..rows.len()).map(|site| ordered.charted(site)));
         let levels =
             (0..levels).map(|level| Arc::new(Cells::new(level, sites, &points, filled.len()))).collect();
-        Self { rows, sites: sites.select(&filled), levels }
+        Self { rows, sites: ordered, levels }
     }
 }
 
@@ -84,24 +103,31 @@ impl Cells {
     /// Of `points` in the hierarchy's order, which are padded to `filled`.
     fn new(level: usize, sites: &Sites, points: &[[f64; 3]], filled: usize) -> Self {
         let (size, block) = (Hierarchy::sites_in_cell(level), Hierarchy::sites_in_cell(level + 1));
-        let parts = |cell: &[[f64; 3]]| {
-            cell.chunk_by(|a, b| sites.replicate_of(a) == sites.replicate_of(b))
-                .map(|part| Bounds::of(part.iter().copied()))
-                .collect()
-        };
-        let mut neighbours = neighbours(points.chunks(size).map(parts).collect());
+        let parts = points.chunks(size).zip(0..).flat_map(|(points, cell)| {
+            let parts = points.chunk_by(|a, b| sites.replicate_of(a) == sites.replicate_of(b));
+            parts.map(move |part| (cell, Bounds::of(part.iter().copied())))
+        });
+        let (owners, boxes): (Vec<u32>, Vec<_>) = parts.unzip();
+        let mut own = vec![Bounds::of([].into_iter()); points.len().div_ceil(size)];
+        for (nth, (&cell, bounds)) in owners.iter().zip(&boxes).enumerate() {
+            let is_first = nth == 0 || owners[nth - 1] != cell;
+            own[cell as usize] = if is_first { *bounds } else { own[cell as usize].joined(bounds) };
+        }
+        let mut neighbours = neighbours(&owners, boxes);
         neighbours.resize(filled / size, Box::default());
-        let disc = |points: &[[f64; 3]]| {
-            let bounds = Bounds::of(points.iter().copied());
+        let disc = |cells: &[Bounds]| {
+            let bounds = cells.iter().fold(cells[0], |all, one| all.joined(one));
             (bounds.centre(), bounds.diagonal())
         };
         // Padding is never mixed with sites.
         let grain = |points: &[[f64; 3]]| grain_of(points) / sites.magnification(points[0]);
-        let mut grains: Vec<_> = points.chunks_exact(block).map(grain).collect();
+        let runs = points.chunks(block.max(CHUNK));
+        let mut grains =
+            crate::in_parallel(runs, |run| Vec::from_iter(run.chunks_exact(block).map(grain))).concat();
         grains.resize(filled / block, f64::INFINITY);
         Self {
             neighbours: neighbours.into(),
-            discs: [size, block].map(|size| points.chunks(size).map(disc).collect()),
+            discs: [1, SIBLINGS].map(|cells| own.chunks(cells).map(disc).collect()),
             grains,
             near_counts: OnceLock::new(),
         }

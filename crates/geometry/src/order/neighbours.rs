@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::iter::repeat_n;
+use std::ops::Range;
 
 use crate::sites::{Bounds, squared_distance};
 
@@ -12,40 +12,90 @@ const NEAREST: usize = 8;
 const SEARCHED: usize = 96;
 /// What the distance between centres counts for, beside the gap between boxes, which is often zero.
 const CENTRES: f64 = 0.25;
+/// So many consecutive cells share one search for the cells around them.
+const GROUP: usize = 16;
+/// It goes this many of their mean diagonals beyond them, and gives up if that takes in more cells than the next.
+const REACH: f64 = 1.4;
+const MOST_AROUND: usize = 320;
 
 /// For each cell, the nearest first. A cell is a neighbour of its neighbours.
 ///
-/// A cell comes as a box for each replicate that it has sites of. One box round them all would be near nothing.
-pub(super) fn neighbours(cells: Vec<Vec<Bounds>>) -> Vec<Box<[u32]>> {
-    let owners: Vec<_> =
-        cells.iter().zip(0..).flat_map(|(parts, cell)| repeat_n(cell, parts.len())).collect();
-    let mut tiers = vec![cells.concat()];
+/// A cell comes as one of the `boxes` for each replicate that it has sites of, and is the owner of those. One box round them
+/// all would be near nothing.
+pub(super) fn neighbours(owners: &[u32], boxes: Vec<Bounds>) -> Vec<Box<[u32]>> {
+    let mut tiers = vec![boxes];
     while let Some(tier) = tiers.last().filter(|tier| tier.len() > 1) {
         tiers.push(tier.chunks(2).map(|pair| pair[0].joined(&pair[pair.len() - 1])).collect());
     }
-    let mut lists = vec![Vec::<u32>::new(); cells.len()];
-    for (part, &cell) in owners.iter().enumerate() {
-        for other in seen_from(part, &tiers).into_iter().map(|other| owners[other as usize]) {
-            if other != cell && !lists[cell as usize].contains(&other) {
-                lists[cell as usize].push(other);
+    let groups = (0..owners.len()).step_by(GROUP).map(|first| first..owners.len().min(first + GROUP));
+    let seen = crate::in_parallel(groups, |group| seen_from_each(group, &tiers));
+    let mut lists = vec![Vec::<u32>::new(); owners.last().map_or(0, |&last| last as usize + 1)];
+    for (seen, &cell) in seen.into_iter().flatten().zip(owners) {
+        let list = &mut lists[cell as usize];
+        list.reserve(seen.len() + NEAREST / 2);
+        for other in seen.into_iter().map(|other| owners[other as usize]) {
+            if other != cell && !list.contains(&other) {
+                list.push(other);
             }
         }
     }
-    for cell in 0..cells.len() {
-        for other in lists[cell].clone() {
-            if !lists[other as usize].contains(&(cell as u32)) {
-                lists[other as usize].push(cell as u32);
+    for cell in 0..lists.len() {
+        for nth in 0..lists[cell].len() {
+            let theirs = lists[cell][nth] as usize;
+            if !lists[theirs].contains(&(cell as u32)) {
+                lists[theirs].push(cell as u32);
             }
         }
     }
     lists.into_iter().map(Vec::into_boxed_slice).collect()
 }
 
-fn seen_from(cell: usize, tiers: &[Vec<Bounds>]) -> Vec<u32> {
-    let (own, mut seen, mut directions) = (&tiers[0][cell], Vec::new(), 0u32);
-    let centre = own.centre();
-    for (nth, other) in by_distance(own, tiers).filter(|&other| other != cell).take(SEARCHED).enumerate() {
-        let there = tiers[0][other].centre();
+/// Most cells find their neighbours among those around their group. Only the others search the whole tree.
+fn seen_from_each(group: Range<usize>, tiers: &[Vec<Bounds>]) -> Vec<Vec<u32>> {
+    crate::checkpoint();
+    let (all, own) = (&tiers[0], &tiers[0][group.clone()]);
+    let reach = REACH * own.iter().map(Bounds::diagonal).sum::<f64>() / own.len() as f64;
+    let around =
+        within(&own.iter().fold(own[0], |all, one| all.joined(one)), reach, tiers).unwrap_or_default();
+    let (centres, mut near) = (Vec::from_iter(around.iter().map(|&other| all[other].centre())), Vec::new());
+    let mut of_cell = |cell: usize| {
+        let centre = all[cell].centre();
+        near.clear();
+        for (&other, &there) in around.iter().zip(&centres) {
+            let (to_centre, gap) = (squared_distance(centre, there), all[cell].squared_gap(&all[other]));
+            // No cell that is nearer than the reach can be missing.
+            if gap < reach * reach
+                && let distance = distance(gap, to_centre)
+                && distance < reach
+            {
+                near.push(u128::from(distance.to_bits()) << 64 | other as u128);
+            }
+        }
+        near.sort_unstable();
+        let (seen, is_complete) = seen_from(cell, all, near.iter().map(|&key| key as u32 as usize));
+        if is_complete { seen } else { seen_from(cell, all, by_distance(&all[cell], tiers)).0 }
+    };
+    group.map(&mut of_cell).collect()
+}
+
+/// The cells within `reach` of a box, unless they are too many.
+fn within(bounds: &Bounds, reach: f64, tiers: &[Vec<Bounds>]) -> Option<Vec<usize>> {
+    tiers.iter().rev().try_fold(vec![0], |above, tier| {
+        let halves = above.iter().flat_map(|&index| 2 * index..tier.len().min(2 * index + 2));
+        let near = Vec::from_iter(halves.filter(|&half| tier[half].squared_gap(bounds) <= reach * reach));
+        (near.len() <= MOST_AROUND).then_some(near)
+    })
+}
+
+fn distance(squared_gap: f64, squared_to_centre: f64) -> f64 {
+    squared_gap.sqrt() + CENTRES * squared_to_centre.sqrt()
+}
+
+/// Chooses among `others`, which come the nearest first. Also returns whether further ones would change nothing.
+fn seen_from(cell: usize, all: &[Bounds], others: impl Iterator<Item = usize>) -> (Vec<u32>, bool) {
+    let (centre, mut seen, mut directions) = (all[cell].centre(), Vec::with_capacity(2 * NEAREST), 0u32);
+    for (nth, other) in others.filter(|&other| other != cell).take(SEARCHED).enumerate() {
+        let there = all[other].centre();
         // Within 22.5 degrees of an axis counts as along it.
         let least = 0.38 * squared_distance(centre, there).sqrt();
         let step = |axis: usize| {
@@ -59,10 +109,10 @@ fn seen_from(cell: usize, tiers: &[Vec<Bounds>]) -> Vec<u32> {
         directions |= direction;
         // Eight surround a cell on any surface.
         if nth >= NEAREST && directions.count_ones() >= 8 {
-            break;
+            return (seen, true);
         }
     }
-    seen
+    (seen, false)
 }
 
 /// Every cell, the nearest to `own` first.
@@ -84,9 +134,35 @@ fn by_distance<'a>(own: &'a Bounds, tiers: &'a [Vec<Bounds>]) -> impl Iterator<I
                 } else {
                     bounds.squared_distance_to(centre)
                 };
-                let distance = own.squared_gap(bounds).sqrt() + CENTRES * to_centre.sqrt();
-                heap.push(key(distance, tier, half));
+                heap.push(key(distance(own.squared_gap(bounds), to_centre), tier, half));
             }
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Hierarchy, Sites};
+
+    #[test]
+    fn the_search_of_a_group_finds_what_each_cells_own_would() {
+        let spread = |nth: u32, by: f64| (f64::from(nth) * by).fract();
+        let grid = |nth: u32| [f64::from(nth % 150), f64::from(nth / 150), 0.0];
+        let crowded = |nth: u32| [spread(nth, 0.618_034).powi(6), spread(nth, 0.414_214).powi(3), 0.0];
+        let solid = |nth: u32| [0.618_034, 0.414_214, 0.732_051].map(|by| spread(nth, by));
+        for place in [&grid as &dyn Fn(u32) -> [f64; 3], &crowded, &solid] {
+            let points =
+                Vec::from_iter(Hierarchy::new(&Sites::from_points((0..20_000).map(place)), 2).sites.points());
+            let mut tiers =
+                vec![Vec::from_iter(points[..20_000].chunks(16).map(|it| Bounds::of(it.iter().copied())))];
+            while let Some(tier) = tiers.last().filter(|tier| tier.len() > 1) {
+                tiers.push(tier.chunks(2).map(|pair| pair[0].joined(&pair[pair.len() - 1])).collect());
+            }
+            let alone = |cell: usize| seen_from(cell, &tiers[0], by_distance(&tiers[0][cell], &tiers)).0;
+            for group in (0..1_248).step_by(GROUP).map(|first| first..first + GROUP) {
+                assert_eq!(seen_from_each(group.clone(), &tiers), Vec::from_iter(group.map(alone)));
+            }
+        }
+    }
 }

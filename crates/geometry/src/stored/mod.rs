@@ -22,6 +22,11 @@ use twox_hash::XxHash3_128;
 /// The sites in a chunk.
 pub const CHUNK: usize = 4_096;
 
+/// With fewer sites, reading and ordering them all takes a node a fraction of a second and a few megabytes.
+pub const FEWEST_STORED: usize = 80_000;
+/// Records are encoded side by side, until they have about this many bytes.
+const BATCH_BYTES: usize = 4 << 20;
+
 /// Where the body is.
 pub trait Body: Send + Sync {
     /// Some of its bytes, from a copy for which `is_sound` holds. It blocks, and gives nothing if no copy can be reached.
@@ -47,7 +52,7 @@ struct Record {
 }
 
 /// Encodes one page of a list, by its number.
-type Encoder<'a> = Box<dyn Fn(usize) -> Vec<u8> + 'a>;
+type Encoder<'a> = Box<dyn Fn(usize) -> Vec<u8> + Sync + 'a>;
 
 /// Collects what is to be stored.
 pub struct Writer<'a> {
@@ -68,12 +73,17 @@ impl<'a> Writer<'a> {
     }
 
     /// Puts a list in the chunks. Each item belongs to this many consecutive `sites`, which must be a power of two.
-    pub fn along_sites<T: Serialize>(&mut self, len: usize, sites: usize, item: impl Fn(usize) -> T + 'a) {
+    pub fn along_sites<T: Serialize>(
+        &mut self,
+        len: usize,
+        sites: usize,
+        item: impl Fn(usize) -> T + Sync + 'a,
+    ) {
         self.add_list(0, len, CHUNK / sites, item);
     }
 
     /// Puts a list in records of its own, with a power of two of its items on each `page`.
-    pub fn apart<T: Serialize>(&mut self, len: usize, page: usize, item: impl Fn(usize) -> T + 'a) {
+    pub fn apart<T: Serialize>(&mut self, len: usize, page: usize, item: impl Fn(usize) -> T + Sync + 'a) {
         self.volumes.push((len.div_ceil(page), Vec::new()));
         self.add_list(self.volumes.len() - 1, len, page, item);
     }
@@ -82,16 +92,21 @@ impl<'a> Writer<'a> {
     pub fn finish(self, append: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<Vec<u8>> {
         let (mut end, mut volumes) = (0, Vec::new());
         for (count, lists) in &self.volumes {
-            let mut records = Vec::new();
-            for nth in 0..*count {
+            let encode = |nth| {
                 crate::checkpoint();
-                let pages: Vec<_> = lists.iter().map(|encode| encode(nth)).collect();
-                let lengths = encoded(&Vec::from_iter(pages.iter().map(Vec::len)));
-                let record = [lengths, pages.concat()].concat();
-                append(&record)?;
-                let bytes = end..end + record.len() as u64;
-                end = bytes.end;
-                records.push(Record { bytes, hash: XxHash3_128::oneshot(&record) });
+                let mut pages: Vec<_> = lists.iter().map(|encode| encode(nth)).collect();
+                pages.insert(0, encoded(&Vec::from_iter(pages.iter().map(Vec::len))));
+                let record = pages.concat();
+                (XxHash3_128::oneshot(&record), record)
+            };
+            let (mut records, mut batch) = (Vec::new(), 1);
+            while records.len() < *count {
+                for (hash, record) in crate::in_parallel((records.len()..*count).take(batch), encode) {
+                    append(&record)?;
+                    let bytes = end..end + record.len() as u64;
+                    (end, batch) = (bytes.end, BATCH_BYTES.div_ceil(record.len()));
+                    records.push(Record { bytes, hash });
+                }
             }
             volumes.push(records);
         }
@@ -103,7 +118,7 @@ impl<'a> Writer<'a> {
         volume: usize,
         len: usize,
         page: usize,
-        item: impl Fn(usize) -> T + 'a,
+        item: impl Fn(usize) -> T + Sync + 'a,
     ) {
         self.value(&[volume, self.volumes[volume].1.len(), len, page]);
         let encode = move |nth| encoded(&Vec::from_iter((nth * page..len).take(page).map(&item)));

@@ -34,8 +34,11 @@ impl Repeat {
         let exact = (0..all.len()).filter(|&row| all.noise().is_none_or(|noise| noise[row] == 0.0));
         // Adding zero makes the two zeros of floating point one.
         let bits = |row| all.placed(row).map(|it| [it.hi, it.lo].map(|part| (part + 0.0).to_bits()));
-        let mut rows: Vec<_> = exact.map(|row| (FxBuildHasher.hash_one(bits(row)), row)).collect();
-        rows.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| (bits(a.1), a.1).cmp(&(bits(b.1), b.1))));
+        let hash = |row| FxBuildHasher.hash_one(all.point(row).map(|part| (part + 0.0).to_bits()));
+        let mut rows: Vec<_> = exact.map(|row| (hash(row), row)).collect();
+        rows.sort_unstable_by_key(|row| row.0);
+        rows.chunk_by_mut(|a, b| a.0 == b.0)
+            .for_each(|alike| alike.sort_unstable_by_key(|it| (bits(it.1), it.1)));
         let repeats = rows.windows(2).filter(|two| two[0].0 == two[1].0 && bits(two[0].1) == bits(two[1].1));
         let first = repeats.clone().map(|two| [two[0].1 + 1, two[1].1 + 1]).min_by_key(|rows| rows[1]);
         Self { count: repeats.count(), first }

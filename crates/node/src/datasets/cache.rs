@@ -77,7 +77,7 @@ impl Entry {
     fn may_idle(&self) -> bool {
         match &self.origin {
             Origin::Parsed(rows) => !rows.is_damaged() && rows.files().all(File::may_idle),
-            Origin::Stored(stored) => stored.files().all(File::may_idle),
+            Origin::Stored(stored) => stored.files().iter().all(File::may_idle),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Getting a dataset ready to compute on, from the cache, the disk or another node.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
@@ -17,14 +18,16 @@ use transport::{Endpoint, Peer};
 use super::Allotment;
 use super::ailments::Ailments;
 use super::cache::{Cache, Lease, Origin};
-use super::content::FILES;
+use super::content::{FILES, Verified};
 use super::disk::Disk;
-use super::files::{Files, no_copy};
-use super::keeping::Keeping;
+use super::files::{File, Files, Named, no_copy};
+use super::offers::Offers;
 use super::parts::{Download, Parts};
 use super::rows::Rows;
 use super::spread::Sources;
+use super::stored::Stored;
 use super::typed::TypedForms;
+use super::unsuited::Unsuited;
 use super::view::View;
 use crate::blocking;
 use crate::memory::Account;
@@ -44,11 +47,15 @@ pub struct Datasets {
     pub(super) ledger: Ledger,
     pub(super) endpoint: Endpoint,
     pub(super) files: Arc<Files>,
+    pub(super) cache: Arc<Cache>,
     pub(super) forms: Arc<TypedForms>,
     /// The handles that are in use.
     rows: Mutex<Vec<Weak<Rows>>>,
-    pub(super) cache: Arc<Cache>,
-    pub(super) keeping: Keeping,
+    /// Likewise.
+    pub(super) stored: Mutex<Vec<Weak<Stored>>>,
+    pub(super) offers: Offers,
+    pub(super) unsuited: Unsuited,
+    pub(super) threads: usize,
     /// For the scrub, which takes it.
     pub(super) doubted: Mutex<Option<mpsc::Receiver<Digest>>>,
     pub(super) damage_found: AtomicU64,
@@ -76,7 +83,10 @@ impl Datasets {
         account.add_cache(&cache);
         super::stored::serve(&endpoint, files.clone());
         Self {
-            keeping: Keeping::start(&endpoint),
+            stored: Mutex::default(),
+            offers: Offers::start(&endpoint, files.clone()),
+            unsuited: Unsuited::default(),
+            threads,
             parts: Parts::start(endpoint.clone(), files.clone()),
             ledger,
             endpoint,
@@ -107,6 +117,18 @@ impl Datasets {
         let (rows, shortages) = (self.rows(dataset), self.ailments().shortages());
         let are_here = rows.fetch(&self.forms, dataset, (self.endpoint.me(), gang)).await;
         if are_here { Ok(rows) } else { Err(self.why_not_fetched(shortages)) }
+    }
+
+    /// Lets other nodes fetch a file that is not in the ledger, for as long as it is held.
+    pub async fn publish(&self, file: Verified) -> File {
+        self.files.adopt(file).await
+    }
+
+    /// Fetches such a file from its `holder`, or through the rest of a `gang` that is fetching it too.
+    pub async fn fetch(&self, (hash, size): Named, holder: SocketAddr, gang: &[Peer]) -> Option<File> {
+        let mut sources = Sources::new(self.endpoint.me(), &[], gang);
+        sources.others.insert(0, holder);
+        self.files.obtain(hash, size, &sources).await
     }
 
     /// The handle that is already in use, or else a new one.

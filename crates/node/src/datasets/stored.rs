@@ -1,22 +1,27 @@
 //! A node's handle on the [stored form](geometry::stored) of a dataset, and the fetching of its records from other nodes.
 //!
-//! The head and the body are nameless files, which last as long as the handle. They can always be made again.
+//! The head and the shards of the body are nameless files, which last as long as the handle. They can always be made again.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use geometry::stored::Body;
+use itertools::Itertools;
 use ledger::Digest;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 use transport::Endpoint;
 
-use super::files::{File, Files};
+use super::files::{File, Files, Named};
 use super::view::View;
 use crate::blocking;
 use crate::calls::{self, Question, Service};
@@ -27,36 +32,66 @@ const SERVING_RATE: f64 = 40e6;
 const BURST: Duration = Duration::from_millis(20);
 /// A request that would wait longer is turned away, and is made again.
 const LONGEST_QUEUE: Duration = Duration::from_secs(1);
-/// The first wait for a keeper's answer. It doubles each time that all keepers have been asked.
+/// The first wait for an answer. It doubles each time that all of a shard's holders have been asked.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
-/// After this long without a record the attempt is given up. The time that a keeper may need to make the body again is added.
+/// After this long without a record the attempt is given up. The time that an orderer may need to make the body again is added.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A slow keeper makes this many bytes of a body in a second.
+/// A slow orderer makes this many bytes of a body in a second.
 const SLOWEST_MAKING: u64 = 2 << 20;
-/// If a keeper takes longer than this, the other is asked for the next record.
-const SLOW: Duration = Duration::from_millis(100);
+/// If a holder takes longer than this, the next is asked as well.
+const SLOW: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// The hash and the size of each of the two files.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+/// The files of a stored form.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
-    pub head: (Digest, u64),
-    pub body: (Digest, u64),
+    pub head: Named,
+    /// The body, cut between its records.
+    pub shards: Vec<Named>,
+}
+
+impl Manifest {
+    pub fn body_bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.1).sum()
+    }
+
+    /// The shard that has these bytes of the body, and their place in that.
+    fn locate(&self, mut bytes: Range<u64>) -> Option<(usize, Range<u64>)> {
+        for (nth, &(_, size)) in self.shards.iter().enumerate() {
+            if bytes.start < size {
+                return Some((nth, bytes));
+            }
+            bytes = bytes.start - size..bytes.end - size;
+        }
+        None
+    }
+}
+
+/// Where a run's stored form is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    pub manifest: Manifest,
+    /// One for each shard.
+    pub homes: Vec<SocketAddr>,
+    /// It has them all.
+    pub orderer: SocketAddr,
+    /// How many of the run's it allows for.
+    pub handovers: usize,
 }
 
 /// A node's handle on the stored form of one [`View`] of one dataset.
 pub struct Stored {
     pub dataset: Digest,
     pub view: View,
-    /// Held while the files are made or fetched, so that runs share that work.
+    /// Held while the files are made or gathered, so that runs share that work.
     pub filling: tokio::sync::Mutex<()>,
     pub head: OnceLock<(Manifest, File)>,
-    /// Only on a keeper.
-    pub body: OnceLock<File>,
-    /// The keepers of each run that is using this handle.
-    keepers: Mutex<Vec<Weak<[SocketAddr]>>>,
-    /// Which keeper to ask first, modulo their number. It moves on when that one fails or is slow.
-    preferred: AtomicUsize,
+    /// Those that are on this node.
+    shards: Mutex<HashMap<Digest, File>>,
+    /// That of each run which is using this handle, the newest first.
+    offers: Mutex<Vec<Weak<Offer>>>,
+    /// It outlasts its run, so that the next finds the shards where they are.
+    last_offer: Mutex<Option<Arc<Offer>>>,
     has_failed: AtomicBool,
     endpoint: Endpoint,
     runtime: Handle,
@@ -103,9 +138,19 @@ fn take_turn(free_from: &mut Instant, bytes: usize) -> Option<Duration> {
 impl Stored {
     /// With no files yet.
     pub fn new(dataset: Digest, view: View, endpoint: Endpoint) -> Self {
-        let (filling, head, body, keepers, has_failed) = Default::default();
-        let (preferred, runtime) = (usize::from(rand::random::<u8>()).into(), Handle::current());
-        Self { dataset, view, filling, head, body, keepers, preferred, has_failed, endpoint, runtime }
+        let (filling, head, shards, offers, last_offer, has_failed) = Default::default();
+        Self {
+            dataset,
+            view,
+            filling,
+            head,
+            shards,
+            offers,
+            last_offer,
+            has_failed,
+            endpoint,
+            runtime: Handle::current(),
+        }
     }
 
     /// Whether a record could not be had from anywhere.
@@ -113,74 +158,114 @@ impl Stored {
         self.has_failed.load(Relaxed)
     }
 
-    pub fn files(&self) -> impl Iterator<Item = &File> {
-        self.head.get().map(|(_, head)| head).into_iter().chain(self.body.get())
+    pub fn files(&self) -> Vec<File> {
+        self.head
+            .get()
+            .map(|(_, head)| head)
+            .into_iter()
+            .chain(self.shards.lock().values())
+            .cloned()
+            .collect()
     }
 
-    /// Records are fetched from these nodes for as long as the caller holds their list.
-    pub fn fetch_from(&self, keepers: &Arc<[SocketAddr]>) {
-        let mut all = self.keepers.lock();
-        all.retain(|list| list.strong_count() > 0);
-        all.push(Arc::downgrade(keepers));
+    pub fn keep(&self, shard: File) {
+        self.shards.lock().insert(shard.verified.hash, shard);
     }
 
-    /// Asks one keeper for a record. It is empty if the keeper lacks the file or is too busy, and `None` if it is silent.
-    async fn ask(&self, keeper: SocketAddr, bytes: Range<u64>, timeout: Duration) -> Option<Vec<u8>> {
-        let (hash, mut record) = (self.head.get()?.0.body.0, Vec::new());
+    /// Nothing unless it is here, and is not known to be damaged.
+    pub fn shard(&self, hash: &Digest) -> Option<File> {
+        self.shards.lock().get(hash).filter(|shard| !shard.verified.content.is_damaged()).cloned()
+    }
+
+    /// Records are fetched where this offer says, for as long as the caller holds it.
+    pub fn read_from(&self, offer: &Arc<Offer>) {
+        *self.last_offer.lock() = Some(offer.clone());
+        let mut all = self.offers.lock();
+        all.retain(|offer| offer.strong_count() > 0);
+        all.insert(0, Arc::downgrade(offer));
+    }
+
+    pub fn last_offer(&self) -> Option<Arc<Offer>> {
+        self.last_offer.lock().clone()
+    }
+
+    /// The other nodes that should have a shard, in the order in which to ask them.
+    pub fn holders_of(&self, shard: usize) -> Vec<SocketAddr> {
+        let (me, offers) = (self.endpoint.me().address, self.offers.lock());
+        let holders = offers.iter().filter_map(Weak::upgrade).flat_map(|it| [it.homes[shard], it.orderer]);
+        holders.unique().filter(|&holder| holder != me).collect()
+    }
+
+    /// Asks one holder for a record. Nothing if it lacks the file, is too busy or is silent.
+    async fn ask(
+        &self,
+        holder: SocketAddr,
+        (hash, bytes): &(Digest, Range<u64>),
+        patience: Duration,
+    ) -> Option<Vec<u8>> {
+        let mut record = Vec::new();
         while let rest = (bytes.start + record.len() as u64..bytes.end)
             && !rest.is_empty()
         {
-            match calls::ask(&self.endpoint, keeper, &Excerpt { hash, bytes: rest }, timeout).await? {
-                piece if piece.is_empty() => return Some(Vec::new()),
-                piece => record.extend_from_slice(&piece),
-            }
+            let piece =
+                calls::ask(&self.endpoint, holder, &Excerpt { hash: *hash, bytes: rest }, patience).await;
+            record.extend_from_slice(&piece.filter(|piece| !piece.is_empty())?);
         }
         Some(record)
+    }
+
+    /// Asks each holder once, and the next as soon as one has failed or is slow.
+    async fn ask_each(
+        &self,
+        holders: &[SocketAddr],
+        wanted: &(Digest, Range<u64>),
+        is_sound: &dyn Fn(&[u8]) -> bool,
+        patience: Duration,
+    ) -> Option<Vec<u8>> {
+        let (mut untried, mut asked) = (holders.iter(), FuturesUnordered::new());
+        loop {
+            asked.extend(untried.next().map(|&holder| self.ask(holder, wanted, patience)));
+            if let Ok(ended) = timeout(SLOW, asked.next()).await
+                && let Some(record) = ended?.filter(|record| is_sound(record))
+            {
+                return Some(record);
+            }
+        }
+    }
+
+    fn read_here(
+        &self,
+        (hash, bytes): &(Digest, Range<u64>),
+        is_sound: &dyn Fn(&[u8]) -> bool,
+    ) -> Option<Vec<u8>> {
+        let shard = self.shard(hash)?.verified;
+        let record = shard.content.chunk(bytes.start, (bytes.end - bytes.start) as usize);
+        let sound = record.ok().filter(|record| is_sound(record));
+        if sound.is_none() {
+            // This marks the file as damaged, so that it is not kept for another run.
+            _ = shard.check();
+        }
+        sound
     }
 }
 
 impl Body for Stored {
     fn read(&self, bytes: Range<u64>, is_sound: &dyn Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
-        let own =
-            |file: &File| file.verified.content.chunk(bytes.start, (bytes.end - bytes.start) as usize).ok();
-        if let Some(record) = self.body.get().and_then(own).filter(|record| is_sound(record)) {
-            return Some(record);
-        }
-        // This marks the file as damaged, so that it is not kept for another run.
-        _ = self
-            .body
-            .get()
-            .filter(|file| !file.verified.content.is_damaged())
-            .map(|file| file.verified.check());
-        let patience = PATIENCE + Duration::from_secs(self.head.get()?.0.body.1 / SLOWEST_MAKING);
-        let (began, mut timeout) = (Instant::now(), FIRST_TIMEOUT);
-        while began.elapsed() < patience {
-            let lists = Vec::from_iter(self.keepers.lock().iter().filter_map(Weak::upgrade));
-            let (keepers, first) = (lists.concat(), self.preferred.load(Relaxed));
-            for turn in first..first + keepers.len() {
-                geometry::checkpoint();
-                let asked = Instant::now();
-                match self.runtime.block_on(self.ask(keepers[turn % keepers.len()], bytes.clone(), timeout)) {
-                    Some(record) if is_sound(&record) => {
-                        tracing::debug!(
-                            from = bytes.start,
-                            seconds = began.elapsed().as_secs_f64(),
-                            "fetched a record"
-                        );
-                        if asked.elapsed() > SLOW {
-                            self.preferred.store(turn + 1, Relaxed);
-                        }
-                        return Some(record);
-                    }
-                    // The keeper is busy, or is still copying the file.
-                    Some(record) if record.is_empty() => {}
-                    _ => self.preferred.store(turn + 1, Relaxed),
-                }
-            }
-            if keepers.is_empty() {
+        let manifest = &self.head.get()?.0;
+        let (shard, within) = manifest.locate(bytes)?;
+        let (wanted, began, mut patience) =
+            ((manifest.shards[shard].0, within), Instant::now(), FIRST_TIMEOUT);
+        while began.elapsed() < PATIENCE + Duration::from_secs(manifest.body_bytes() / SLOWEST_MAKING) {
+            geometry::checkpoint();
+            let holders = self.holders_of(shard);
+            let fetch = || self.runtime.block_on(self.ask_each(&holders, &wanted, is_sound, patience));
+            if let Some(record) = self.read_here(&wanted, is_sound).or_else(fetch) {
+                tracing::debug!(shard, seconds = began.elapsed().as_secs_f64(), "read a record");
+                return Some(record);
+            } else if holders.is_empty() {
                 break;
             }
-            timeout = (2 * timeout).min(PATIENCE / 4);
+            patience = (2 * patience).min(PATIENCE / 4);
             std::thread::sleep(PAUSE);
         }
         tracing::warn!("no sound copy of a part of an ordered dataset could be reached");

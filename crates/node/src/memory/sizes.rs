@@ -83,6 +83,11 @@ pub fn ordering(n: usize, request: &Request) -> u64 {
     (dataset(n) + design(n, terms)).max(PARSER + (ORDERING + 8 * terms as u64) * rows)
 }
 
+/// About the length of that form's body, in a plane.
+pub fn body(n: usize, request: &Request) -> u64 {
+    (48 + 8 * request.mean.terms() as u64) * n as u64
+}
+
 /// What a gang holds of an attempt's inputs: spread over its nodes, and on each besides.
 pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
     let request = attempt.request();

@@ -14,7 +14,7 @@ use super::datasets::File;
 use crate::placement::{Candidate, Ring, STRIPES, stripe, team_size, zones_required};
 use crate::record::*;
 
-/// Members offered to an upload, or lined up as keepers, so that some that fail can be passed over.
+/// Members offered to an upload, or lined up as orderers, so that some that fail can be passed over.
 const OFFERED: usize = 8;
 
 /// A copy that a file lacks.
@@ -181,11 +181,11 @@ impl State {
             && self.members().any(|member| member.zone() != zone && self.can_hold(member, &file.stalled))
     }
 
-    /// See [`Run::keepers`]. The first does most of the work, which could make a voter miss its heartbeats.
-    pub(super) fn line_up_keepers(&self, gang: &[&Member]) -> Arc<[MemberId]> {
+    /// See [`Run::orderer`]. Its work could make a voter miss its heartbeats.
+    pub(super) fn line_up_orderers(&self, gang: &[&Member]) -> Arc<[MemberId]> {
         let addresses = gang.iter().map(|member| member.peer.address);
         let first = addresses.max_by_key(|address| (!self.voters.contains(address), *address));
-        let ring = Ring::new(gang.iter().copied().map(Candidate::from), KEEPERS);
+        let ring = Ring::new(gang.iter().copied().map(Candidate::from), 2);
         self.at(&ring.with_substitutes(&ring.place(first, &[]), OFFERED)).map(|it| it.peer.id).collect()
     }
 }

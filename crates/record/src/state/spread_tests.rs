@@ -170,10 +170,10 @@ fn a_copy_that_stalls_is_made_elsewhere_in_its_zone() {
 }
 
 #[test]
-fn keepers_are_in_different_zones_and_the_first_is_no_voter() {
+fn orderers_are_in_different_zones_and_the_first_is_no_voter() {
     let mut state = State::of((0..12).map(|id| member(id, Some(id / 4))));
     state.set_voters([3, 7, 11].map(address).into());
-    let line = state.line_up_keepers(&Vec::from_iter(state.members()));
+    let line = state.line_up_orderers(&Vec::from_iter(state.members()));
     assert_eq!(line[..3], [10, 4, 1]);
 }
 
