@@ -2,6 +2,8 @@
 RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
 # A column repeats the points' Z if it is nowhere further from that than this share of its range.
 SAME_HEIGHT <- 0.01
+# A dataset is uploaded in parts of about this many numbers.
+UPLOAD_CELLS <- 3e6
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
 new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL) {
@@ -303,4 +305,16 @@ as_csv <- function(model) {
   charToRaw(enc2utf8(paste0(c(header, rows), "\n", collapse = "")))
 }
 
-upload <- function(cluster, model, loan = NULL) request(cluster, "POST", on_loan("/v1/datasets?missing=none", loan), as_csv(model))$id
+# A long table goes in parts, so that a fault costs only one, and its text is never held whole.
+upload <- function(cluster, model, loan = NULL) {
+  rows <- length(model$columns$value)
+  parts <- min(ceiling(rows / ceiling(UPLOAD_CELLS / length(model$columns))), 1024)
+  if (parts < 2) return(request(cluster, "POST", on_loan("/v1/datasets?missing=none", loan), as_csv(model))$id)
+  path <- paste0("/v1/uploads/", request(cluster, "POST", on_loan("/v1/uploads", loan), list(parts = parts))$id)
+  on.exit(exchange(cluster, "DELETE", path, NULL, NULL, seconds = 1))
+  edges <- floor(as.double(rows) * (0:parts) / parts)
+  while (length(missing <- request(cluster, "GET", path)$missing)) for (k in missing) {
+    request(cluster, "POST", paste0(path, "/parts/", k), as_csv(list(columns = lapply(model$columns, `[`, (edges[k] + 1):edges[k + 1]))))
+  }
+  request(cluster, "POST", paste0(path, "/finish?missing=none"), raw())$id
+}

@@ -35,13 +35,20 @@ cholla_read <- function(path, layers = NULL, limits = NULL, missing = NULL, read
 }
 
 read_file <- function(path, layers = NULL, limits = NULL, expected = character()) {
-  if (!utils::file_test("-f", path)) invalid("there is no file ", path)
+  if (!utils::file_test("-f", path)) return(read_table(files_named_by(path), expected, is_several = TRUE))
   switch(ending(path),
     gpkg = , shp = , geojson = , fgb = read_points(path),
     tif = , tiff = , asc = , img = , jp2 = , vrt = read_image(path, layers),
     nc = , nc4 = , cdf = read_netcdf(path, layers, limits),
     read_table(path, expected)
   )
+}
+
+# The files in and below a folder, or those that match a glob, in order.
+files_named_by <- function(path) {
+  paths <- if (dir.exists(path)) file.path(path, grep("(^|/)_", list.files(path, recursive = TRUE), value = TRUE, invert = TRUE)) else Sys.glob(path)
+  if (all(dir.exists(paths))) invalid("there is no file ", path)
+  sort(paths[!dir.exists(paths)], method = "radix")
 }
 
 # Moments are in UTC, as in any other file. sf drops a moment's offset and takes the rest for local time, so GDAL writes them out.

@@ -6,7 +6,7 @@ use crate::cells::gaps::Gaps;
 use crate::cells::moments;
 use crate::cells::numbers::{self, Readings};
 use crate::codes::Spread;
-use crate::error::{Place, Sighting};
+use crate::error::{Sighting, Spot};
 use crate::part::{Cell, Part};
 use crate::{Allowance, Dates, Result, Storage, Use, Wanted};
 
@@ -60,7 +60,7 @@ pub struct Census<'a> {
     /// Whether numbers are noted among the `spellings`, and whether other cells are.
     spells: (bool, bool),
     /// The different cells, each with its first row.
-    pub spellings: IndexMap<Box<str>, Place>,
+    pub spellings: IndexMap<Box<str>, Spot>,
     /// Whether there were too many to note, for [`Use::Evident`].
     pub has_overflowed: bool,
     may_overflow: bool,

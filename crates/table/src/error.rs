@@ -1,6 +1,7 @@
 //! Why a table was refused, and how a refusal shows the user's text.
 
 use std::fmt::{self, Display};
+use std::sync::Arc;
 
 /// The outcome of reading.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -38,10 +39,42 @@ impl Display for Place {
     }
 }
 
+/// One of the files of a table that has several.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct InFile {
+    /// The rows of the files before it.
+    pub before: usize,
+    pub name: Arc<str>,
+}
+
+/// A place in the whole table. It is shown as in its own file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Spot {
+    pub place: Place,
+    pub file: Option<InFile>,
+}
+
+impl From<Place> for Spot {
+    fn from(place: Place) -> Self {
+        Self { place, file: None }
+    }
+}
+
+impl Display for Spot {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match &self.file {
+            Some(InFile { before, name }) => {
+                write!(out, "{name}: {}", Place { row: self.place.row - before, ..self.place })
+            }
+            None => self.place.fmt(out),
+        }
+    }
+}
+
 /// A cell that a refusal may have to name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Sighting {
-    pub place: Place,
+    pub place: Spot,
     pub text: String,
 }
 

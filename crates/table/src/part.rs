@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Place, refused};
+use crate::error::{InFile, Place, Spot, refused};
 use crate::{Error, Result};
 
 /// The longest cell in a column that is used.
@@ -111,6 +111,8 @@ pub(crate) struct Part {
     /// The line of each row, if the file has lines.
     pub lines: Vec<usize>,
     pub columns: Vec<Cells>,
+    /// If the table has several.
+    pub file: Option<InFile>,
 }
 
 impl Part {
@@ -119,8 +121,9 @@ impl Part {
         1 + 16_000 / (1 + self.rows)
     }
 
-    pub fn place(&self, index: usize) -> Place {
-        Place { row: self.before + index + 1, line: self.lines.get(index).copied() }
+    pub fn place(&self, index: usize) -> Spot {
+        let place = Place { row: self.before + index + 1, line: self.lines.get(index).copied() };
+        Spot { place, file: self.file.clone() }
     }
 }
 

@@ -10,8 +10,8 @@ use serde::Deserialize;
 use crate::cells::gaps::{Gaps, ORIGIN};
 use crate::cells::labels::{folded, tidied};
 use crate::census::Census;
-use crate::error::{listed, refused};
-use crate::formats::Format;
+use crate::error::{Place, Spot, listed, refused};
+use crate::formats::{Format, many};
 use crate::meaning::{Column, Conversion, Setting, changed};
 use crate::part::{Heading, Part};
 use crate::sites::{Degrees, Origin};
@@ -62,6 +62,25 @@ impl Table {
     ) -> Result<Self> {
         let opened = Format::open(Cursor::new(source, 0), expected, &options, interface, &allowance)?;
         Ok(Self::new(opened, expected, options, interface, allowance))
+    }
+
+    /// The same of several files with their names, one after another. The first has the header.
+    pub fn open_many(
+        files: Vec<(String, Arc<dyn Source>)>,
+        expected: &[String],
+        options: Options,
+        interface: Interface,
+        allowance: Allowance,
+    ) -> Result<Self> {
+        let files = files.into_iter().map(|(name, source)| (name, Cursor::new(source, 0))).collect();
+        let opened = many::open(files, (expected, &options), interface, &allowance)?;
+        Ok(Self::new(opened, expected, options, interface, allowance))
+    }
+
+    /// What to call a row that has been read, which counts from 1: `row 7`, or `b.csv: row 2`.
+    pub fn name_row(&self, row: usize) -> String {
+        let file = if let Format::Many(many) = &self.format { many.file_of(row) } else { None };
+        Spot { place: Place { row, line: None }, file }.to_string()
     }
 
     pub(crate) fn new(
@@ -229,8 +248,7 @@ impl Table {
                 let are_numbers = it.word.is_none() && !it.wanted.has(Use::LABELS);
                 are_numbers && it.tallies[mark].misfit.is_none() && it.tallies[1 - mark].misfit.is_some()
             });
-            let at_the_start = if let Format::Text(text) = &self.format { text.marks[mark] } else { 0 };
-            needing.unique_by(|it| &it.wanted.name).count().max(at_the_start)
+            needing.unique_by(|it| &it.wanted.name).count().max(self.format.marks()[mark])
         };
         Setting {
             options: &self.options,

@@ -46,7 +46,7 @@ impl Screen {
         }
         self.rows += 1;
         let place = Place { row: self.rows, line: None };
-        self.origin.add(site, || place);
+        self.origin.add(site, || place.into());
         for (column, ((_, spread), cell)) in self.columns.iter_mut().zip(cells).enumerate() {
             let number = cell.map_err(|word| self.spellings.add(self.rows, column, &word)).ok();
             if self.dates == Some(column) && number.and_then(moments::of_digits).is_none() {
@@ -55,7 +55,7 @@ impl Screen {
             let Some(number) = number.filter(|_| self.codes <= MOST_CODES) else { continue };
             spread.add(number, || {
                 self.codes += 1;
-                Sighting { place, text: Cell::Double(number).shown() }
+                Sighting { place: place.into(), text: Cell::Double(number).shown() }
             });
         }
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Place, listed, refused};
+use crate::error::{Spot, listed, refused};
 use crate::{Interface, Result};
 
 /// The columns that hold the sites.
@@ -163,7 +163,7 @@ fn in_doubt(names: &[String], interface: Interface) -> crate::Error {
 
 /// The rows at 0,0, which is where programs put a site whose place they do not know, and where the others are.
 pub(crate) struct Origin {
-    first: Option<Place>,
+    first: Option<Spot>,
     count: usize,
     others: usize,
     /// The least and the greatest of the others, on each axis.
@@ -182,7 +182,7 @@ impl Default for Origin {
 }
 
 impl Origin {
-    pub fn add(&mut self, site: [f64; 2], place: impl FnOnce() -> Place) {
+    pub fn add(&mut self, site: [f64; 2], place: impl FnOnce() -> Spot) {
         if site == [0.0; 2] {
             self.count += 1;
             self.first.get_or_insert_with(place);
@@ -203,7 +203,7 @@ impl Origin {
         let extent = self.bounds.iter().map(|[least, most]| most - least).fold(0.0, f64::max);
         let is_apart = extent > 0.0 && self.nearest > 2.0 * extent
             || geographic && self.nearest > OPEN_SEA && !self.has_any_on_an_axis;
-        self.first.filter(|_| is_apart && self.others >= 5).map(|first| {
+        self.first.as_ref().filter(|_| is_apart && self.others >= 5).map(|first| {
             let found =
                 "the site at 0,0 is a usual code for an unknown place, and stands far from the others";
             format!("{first}: {found} ({} in all)", self.count)

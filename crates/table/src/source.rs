@@ -43,13 +43,14 @@ impl Source for File {
 pub struct Cursor {
     source: Arc<dyn Source>,
     start: u64,
+    end: u64,
     offset: u64,
 }
 
 impl Cursor {
     /// Its offsets count from `start`.
     pub fn new(source: Arc<dyn Source>, start: u64) -> Self {
-        Self { source, start, offset: 0 }
+        Self { source, start, end: u64::MAX, offset: 0 }
     }
 
     pub(crate) fn at(&self, offset: u64) -> Self {
@@ -57,13 +58,22 @@ impl Cursor {
     }
 
     pub(crate) fn size(&self) -> u64 {
-        self.source.size().saturating_sub(self.start)
+        self.source.size().min(self.end).saturating_sub(self.start)
+    }
+
+    /// Takes off its first bytes, as a file of their own.
+    pub(crate) fn split_off(&mut self, bytes: u64) -> Self {
+        let start = self.start;
+        self.start = start.saturating_add(bytes);
+        Self { start, end: self.start, ..self.at(0) }
     }
 }
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.source.read_from(self.start.saturating_add(self.offset), buffer)?;
+        let from = self.start.saturating_add(self.offset);
+        let most = self.end.saturating_sub(from).min(buffer.len() as u64) as usize;
+        let count = self.source.read_from(from, &mut buffer[..most])?;
         self.offset += count as u64;
         Ok(count)
     }
@@ -111,6 +121,11 @@ impl Allowance {
     /// For the user's own machine.
     pub fn unlimited() -> Self {
         Self::new(u64::MAX, || ())
+    }
+
+    /// For something that gives its memory back.
+    pub(crate) fn rest(&self) -> Self {
+        Self { taken: self.taken.load(Ordering::Relaxed).into(), ..*self }
     }
 
     pub(crate) fn left(&self) -> u64 {

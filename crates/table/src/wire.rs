@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cells::labels::key;
 use crate::error::{excerpt, refused};
-use crate::formats::{Format, frame};
+use crate::formats::{Format, frame, many};
 use crate::source::Cursor;
 use crate::{
     Allowance, Holds, Interface, Levels, Options, Request, Result, SiteChoice, Sites, Source, Storage, Table,
@@ -31,6 +31,8 @@ struct Question {
     expected: Vec<String>,
     /// What follows the line, unless that is a file.
     frame: Option<frame::Description>,
+    /// The names and the lengths of the files that follow, if those are several.
+    files: Vec<(String, u64)>,
     /// Asks which columns are the sites.
     sites: Option<SiteChoice>,
     /// Asks for columns.
@@ -97,10 +99,17 @@ pub fn answer(
     allowance: Allowance,
     mut send: impl FnMut(Vec<u8>) -> Result<()> + Send,
 ) -> Result<()> {
-    let (question, rest) = question(body, &allowance)?;
-    let Question { interface, options, expected, frame, sites, read, matching } = question;
+    let (question, mut rest) = question(body, &allowance)?;
+    let Question { interface, options, expected, frame, files, sites, read, matching } = question;
     let opened = match frame {
         Some(description) => frame::open(description, rest)?,
+        None if !files.is_empty() => {
+            if files.iter().try_fold(0, |sum: u64, file| sum.checked_add(file.1)) != Some(rest.size()) {
+                return Err(refused("the lengths in `files` must add up to what follows the question"));
+            }
+            let files = files.into_iter().map(|(name, bytes)| (name, rest.split_off(bytes))).collect();
+            many::open(files, (&expected, &options), interface, &allowance)?
+        }
         None => Format::open(rest, &expected, &options, interface, &allowance)?,
     };
     let table = Table::new(opened, &expected, options, interface, allowance);

@@ -152,7 +152,7 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
         asked[place] = dict(zip(("name", "clock"), map(as_text, names), strict=False), uses=[use.value for use in uses], dated=it.get("dated"))
     question: dict[str, Any] = {"read": {"columns": list(asked.values()), **request}}
     if source.file and asked:
-        answers = source.reader.ask(question | {"expected": source.file.expected}, source.file.contents)["columns"]
+        answers = source.reader.ask(question | source.file.question, *source.file.contents)["columns"]
     else:
         question["frame"] = {"rows": len(source.frame), "columns": [described for described, _ in sent.values()]}
         answers = source.reader.ask(question, *(doubles for _, doubles in sent.values()))["columns"] if asked else []

@@ -6,6 +6,7 @@ import importlib.metadata
 import itertools
 import json
 import os
+import re
 import shutil
 import subprocess
 import threading
@@ -36,6 +37,10 @@ COPIED_BYTES_A_SECOND = 50_000
 CHECKED_BYTES_A_SECOND = 1_000_000
 # A body is sent in parts, because a socket's timeout is for each write.
 PART_BYTES = 32 << 10
+# A dataset is uploaded in parts of about this many bytes.
+UPLOAD_BYTES = 64 << 20
+MOST_PARTS = 1024
+BEFORE_A_ROW = re.compile(rb"\n(?=[^\r\n])")
 # Servers that have never answered are more likely a mistyped address than an outage.
 FIRST_PATIENCE_SECONDS = 3
 PAUSE_SECONDS = 0.2
@@ -169,8 +174,21 @@ class Cluster:
 
     def upload(self, csv: bytes, loan: str | None = None, *, missing: str | None = None) -> str:
         """Stores a dataset, and returns its id. With `missing="none"`, numbers such as -999 are taken as meant."""
-        path = "/v1/datasets" + (f"?{urlencode({'missing': missing})}" if missing else "")
-        return str(self.request("POST", on_loan(path, loan), csv)["id"])
+        query = f"?{urlencode({'missing': missing})}" if missing else ""
+        # A long file goes in parts, so that a fault costs only one. Each begins with a row.
+        step, header = max(UPLOAD_BYTES, len(csv) // MOST_PARTS + 1), re.match(rb"(?!\x1f\x8b)[^\r\n]+\r?\n", csv)
+        rows = (BEFORE_A_ROW.search(csv, start) for start in range(step, len(csv), step) if header)
+        edges = [0, *dict.fromkeys(row.end() for row in rows if row), len(csv)]
+        if not header or len(edges) == 2:
+            return str(self.request("POST", on_loan("/v1/datasets" + query, loan), csv)["id"])
+        path = "/v1/uploads/" + self.request("POST", on_loan("/v1/uploads", loan), {"parts": len(edges) - 1})["id"]
+        try:
+            while missing_parts := self.request("GET", path)["missing"]:
+                for k in missing_parts:
+                    self.request("POST", f"{path}/parts/{k}", header[0] * (k > 1) + csv[edges[k - 1] : edges[k]])
+            return str(self.request("POST", f"{path}/finish{query}")["id"])
+        finally:
+            self._ask_once("DELETE", path, FAREWELL_SECONDS)
 
     @contextlib.contextmanager
     def loan(self) -> Iterator[str]:

@@ -1,6 +1,7 @@
 """Files of tables. PyArrow reads Parquet, for its folders, geometries and types of pandas. The cluster reads all others."""
 
 import base64
+import glob
 import os
 from os import PathLike
 from typing import Any
@@ -15,6 +16,20 @@ from . import extras
 from .errors import InvalidInput
 
 VERIFIED = {"page_checksum_verification": True}
+
+
+def named_by(path: str | PathLike[str]) -> list[str]:
+    """The files in and below a folder, or those that match a glob, in order. None for any other path."""
+    text = os.path.expanduser(path)
+    if os.path.isdir(text):
+        found = [os.path.join(text, it) for it in glob.glob("**", root_dir=text, recursive=True) if "/_" not in f"/{it}"]
+    elif os.path.exists(text) or "://" in text or glob.escape(text) == text:
+        return []
+    else:
+        found = glob.glob(text, recursive=True)
+    if paths := sorted(it for it in found if not os.path.isdir(it)):
+        return paths
+    raise InvalidInput(f"cannot read {text}: it has no files")
 
 
 def contents_of(path: str | PathLike[str]) -> bytes:

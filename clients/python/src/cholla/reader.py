@@ -20,10 +20,15 @@ START_BYTES = 1 << 20
 
 @dataclass(frozen=True, eq=False)
 class File:
-    """A file that the cluster reads, and the names that are `expected` in its header."""
+    """A file that the cluster reads, or several with their `names`, and the names that are `expected` in its header."""
 
-    contents: bytes
+    contents: list[bytes]
     expected: list[str]
+    names: Sequence[str] = ()
+
+    @property
+    def question(self) -> dict[str, Any]:
+        return {"expected": self.expected, "files": list(zip(self.names, map(len, self.contents), strict=False))}
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,9 +53,9 @@ class Reader:
     def header(self, file: File) -> tuple[list[str], str | None]:
         """A file's names, and what to say of a name that is not among them."""
         try:
-            answer = self.ask({"expected": file.expected}, file.contents[:START_BYTES])
+            answer = self.ask({"expected": file.expected}, file.contents[0][:START_BYTES])
         except InvalidInput:
-            answer = self.ask({"expected": file.expected}, file.contents)
+            answer = self.ask(file.question, *file.contents)
         return answer["header"], answer["undecoded"]
 
     def sites(

@@ -21,6 +21,7 @@ from .table import require
 Table: TypeAlias = pd.DataFrame | Mapping[Any, Any] | str | PathLike[str] | Any
 """A pandas, Polars or Arrow table, a mapping of columns, a GeoDataFrame of points, an xarray raster, or a file's path."""
 
+PARQUET = (".parquet", ".pq", ".geoparquet")
 DEGREES = ("lon", "lat", "longitude", "latitude")
 
 
@@ -117,17 +118,21 @@ def _held(data: Any) -> Source:
 
 
 def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) -> Source:
-    match ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower():
-        case ".parquet" | ".pq" | ".geoparquet":
+    ending = ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower()
+    is_whole = ending in decoding.ENDINGS or ending in PARQUET and Path(path).is_dir()
+    several = [] if is_whole else files.named_by(path)
+    match ending:
+        case _ if ending in PARQUET and not several:
             frame = files.read_parquet(path)
             # True and false are the same two words in every kind of file.
             words = {name: it.map(str, na_action="ignore") for name, it in frame.items() if infer_dtype(it) == "boolean"}
             for name, column in words.items():
                 frame[name] = column
             return replace(_held(frame), raw=frozenset(map(str, words)))
-        case ending if ending in decoding.ENDINGS:
+        case _ if ending in decoding.ENDINGS:
             return _held(decoding.opened(path))
-    file = File(files.contents_of(path), [as_text(name) for name in expected if name is not None])
+    contents = [files.contents_of(it) for it in several] or [files.contents_of(path)]
+    file = File(contents, [as_text(name) for name in expected if name is not None], list(map(as_text, several)))
     header, undecoded = reader.header(file)
     return Source(pd.DataFrame(columns=header), file=file, undecoded=undecoded)
 

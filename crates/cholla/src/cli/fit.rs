@@ -19,7 +19,7 @@ use super::session::{ClusterOptions, Interrupts, Keeping, Session};
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
 pub struct Options {
-    /// The measurements: CSV, plain or gzipped, or Parquet
+    /// The measurements: CSV, plain or gzipped, or Parquet; or a folder or a quoted glob of such files
     data: PathBuf,
 
     #[command(flatten)]

@@ -13,7 +13,7 @@ use super::{invalid, read};
 #[derive(clap::Args)]
 #[command(mut_args = require_parameter)]
 pub struct GivenOptions {
-    /// The measurements: CSV, plain or gzipped, or Parquet
+    /// The measurements: CSV, plain or gzipped, or Parquet; or a folder or a quoted glob of such files
     data: PathBuf,
 
     /// Take the parameters, the mean and the columns from what `cholla fit --json` printed

@@ -64,7 +64,7 @@ impl Frame {
             let count = at_once.min(rows - before);
             let columns =
                 places.iter().map(|&place| self.cells(place, before, count)).collect::<Result<_>>()?;
-            sink(Part { before, rows: count, lines: Vec::new(), columns })?;
+            sink(Part { before, rows: count, lines: Vec::new(), file: None, columns })?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 pub mod frame;
 mod header;
+pub mod many;
 mod packing;
 mod pages;
 mod parquet;
@@ -22,6 +23,7 @@ pub enum Format {
     Text(text::Text),
     Parquet(parquet::Parquet),
     Frame(frame::Frame),
+    Many(many::Many),
 }
 
 impl Format {
@@ -98,11 +100,22 @@ impl Format {
             Self::Text(text) => text.scan(places, allowance, sink),
             Self::Parquet(parquet) => parquet.scan(places, allowance, sink),
             Self::Frame(frame) => frame.scan(places, allowance.part_bytes, sink),
+            Self::Many(many) => many.scan(places, allowance, sink),
+        }
+    }
+
+    /// See [`text::Text::marks`].
+    pub fn marks(&self) -> [usize; 2] {
+        match self {
+            Self::Text(text) => text.marks,
+            Self::Many(many) => many.marks,
+            Self::Parquet(_) | Self::Frame(_) => [0; 2],
         }
     }
 
     pub fn spares_the_comma(&self) -> bool {
         matches!(self, Self::Text(text) if text.separator() != b',')
+            || matches!(self, Self::Many(many) if many.spares_the_comma)
     }
 }
 

@@ -160,7 +160,7 @@ impl Parquet {
                     reserve(bytes)?;
                     columns.push(cells(array, logical == Some(&LogicalType::Uuid), before, field)?);
                 }
-                sink(Part { before, rows: batch.num_rows(), lines: Vec::new(), columns })?;
+                sink(Part { before, rows: batch.num_rows(), lines: Vec::new(), file: None, columns })?;
                 before += batch.num_rows();
             }
             Ok(())

@@ -165,6 +165,7 @@ impl Text {
                 before,
                 rows: 0,
                 lines: Vec::new(),
+                file: None,
                 columns: places.iter().map(|_| Cells::text()).collect(),
             };
             let (mut rows, mut record, mut part, mut bytes) =

@@ -39,14 +39,17 @@ fn number(label: &Sighting) -> Option<f64> {
 
 impl Column<'_> {
     fn sightings(&self) -> impl Iterator<Item = Sighting> {
-        self.census.spellings.iter().map(|(text, &place)| Sighting { place, text: tidied(text) })
+        self.census
+            .spellings
+            .iter()
+            .map(|(text, place)| Sighting { place: place.clone(), text: tidied(text) })
     }
 
     pub(super) fn verbatim(&self) -> Meaning {
         let cells = &self.census.spellings;
         let spellings =
             cells.keys().map(|text| text.replace("\r\n", " ").replace(['\r', '\n'], " ")).collect();
-        let rows = cells.values().map(|place| place.row).collect();
+        let rows = cells.values().map(|spot| spot.place.row).collect();
         let labels = Labels { levels: Levels { spellings, are_numbers: false }, rows, verbatim: true };
         (Holds::Labels(labels), Conversion::Labels((0..cells.len()).map(|code| code as f64).collect()))
     }
@@ -79,7 +82,7 @@ impl Column<'_> {
         order.iter().enumerate().for_each(|(code, &(_, at))| codes[places[at]] = code as f64);
         (0..labels.len()).for_each(|at| codes[places[at]] = codes[places[firsts[at]]]);
         let (spellings, rows) =
-            order.iter().map(|&(_, at)| (labels[at].text.clone(), labels[at].place.row)).unzip();
+            order.iter().map(|&(_, at)| (labels[at].text.clone(), labels[at].place.place.row)).unzip();
         let are_numbers = matches!(self.census.storage, Storage::Exact | Storage::Rounded | Storage::Seconds);
         let labels = Labels { levels: Levels { spellings, are_numbers }, rows, verbatim: false };
         Ok((Holds::Labels(labels), Conversion::Labels(codes)))

@@ -160,8 +160,8 @@ impl Column {
                     ),
                     false => CellProblem::UnknownReplicate.to_string(),
                 };
-                let (row, label) = (rows.number(index), &cells.labels().spellings[code as usize]);
-                Err(invalid(format!("row {row}, column `{}`: {label:?} {reason}", self.source())))
+                let (row, label) = (rows.name(index), &cells.labels().spellings[code as usize]);
+                Err(invalid(format!("{row}, column `{}`: {label:?} {reason}", self.source())))
             }
         };
         cells.numbers.iter().enumerate().map(number).collect()

@@ -1,7 +1,7 @@
 //! The user's file, and the flags that say how to read it. The crate `table` has the rules.
 
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use api::{Error, invalid};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use table::{Allowance, Dates, Decimal, Holds, Interface, Levels, Request, Source, Spelling, Storage, Table};
 
 use crate::cli::cannot;
-use crate::cli::output::note;
+use crate::cli::output::{count, note};
 
 /// The answers to what a file leaves open. A refusal names the one that is needed.
 #[derive(clap::Args, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -66,26 +66,31 @@ impl FileOptions {
 }
 
 pub struct File {
-    source: Arc<dyn Source>,
+    /// Nothing if it is several files.
+    source: Option<Arc<dyn Source>>,
     pub table: Table,
 }
 
 impl File {
-    /// The names that are `expected` help to find its header.
+    /// Of a file, a folder or a glob. The names that are `expected` help to find its header.
     pub fn open(path: &Path, expected: &[String], options: &FileOptions) -> Result<Self, Error> {
-        let open = || -> std::io::Result<Arc<dyn Source>> {
-            let (mut file, mut bytes) = (std::fs::File::open(path)?, Vec::new());
-            if file.metadata()?.is_file() {
-                return Ok(Arc::new(file));
-            }
-            // A pipe cannot be read twice.
-            file.read_to_end(&mut bytes)?;
-            Ok(Arc::new(Bytes::from(bytes)))
-        };
-        let source = open().map_err(cannot(format!("read {}", path.display())))?;
         let FileOptions { missing, encoding, dates, decimal, table, spelling } = options.clone();
         let options = table::Options { missing, encoding, dates, decimal, table, spelling };
-        let table = Table::open(source.clone(), expected, options, Interface::Shell, Allowance::unlimited());
+        let (source, table) = match files_named_by(path)? {
+            None => {
+                let source = open(path)?;
+                (
+                    Some(source.clone()),
+                    Table::open(source, expected, options, Interface::Shell, Allowance::unlimited()),
+                )
+            }
+            Some(paths) => {
+                note(format_args!("Reading {}", count(paths.len() as u64, "file")));
+                let files = paths.iter().map(|path| Ok((path.display().to_string(), open(path)?)));
+                let files = files.collect::<Result<_, Error>>()?;
+                (None, Table::open_many(files, expected, options, Interface::Shell, Allowance::unlimited()))
+            }
+        };
         Ok(Self { source, table: table.map_err(invalid)? })
     }
 
@@ -114,12 +119,52 @@ impl File {
 
     /// All of it, if the cluster would find the same header in it, and the same numbers or none.
     pub fn plain_bytes(&self) -> Option<Bytes> {
-        let whole = || table::Cursor::new(self.source.clone(), 0);
+        let source = self.source.as_ref()?;
+        let whole = || table::Cursor::new(source.clone(), 0);
         let is_plain =
             geometry::Table::open(std::io::BufReader::new(whole())).ok()?.header() == self.table.header();
         (is_plain && self.table.options().decimal.is_none()).then_some(())?;
-        let mut bytes = vec![0; self.source.size() as usize];
+        let mut bytes = vec![0; source.size() as usize];
         whole().read_exact(&mut bytes).ok().map(|()| bytes.into())
+    }
+}
+
+fn open(path: &Path) -> Result<Arc<dyn Source>, Error> {
+    let open = || -> std::io::Result<Arc<dyn Source>> {
+        let (mut file, mut bytes) = (std::fs::File::open(path)?, Vec::new());
+        if file.metadata()?.is_file() {
+            return Ok(Arc::new(file));
+        }
+        // A pipe cannot be read twice.
+        file.read_to_end(&mut bytes)?;
+        Ok(Arc::new(Bytes::from(bytes)))
+    };
+    open().map_err(cannot(format!("read {}", path.display())))
+}
+
+/// The files in and below a folder, or those that match a glob, in the order of their paths. Nothing for any other path.
+/// Hidden files are passed over, and in a folder so are marks such as `_SUCCESS`.
+fn files_named_by(path: &Path) -> Result<Option<Vec<PathBuf>>, Error> {
+    let text = path.to_string_lossy();
+    let pattern = match path.exists() {
+        true if path.is_dir() => format!("{}/**/*", glob::Pattern::escape(&text)),
+        false if text.contains(['*', '?', '[']) => text.to_string(),
+        _ => return Ok(None),
+    };
+    let options = glob::MatchOptions { require_literal_leading_dot: true, ..glob::MatchOptions::new() };
+    let found = glob::glob_with(&pattern, options).map_err(|error| invalid(format!("in {text}: {error}")))?;
+    let mut paths: Vec<PathBuf> = found.collect::<Result<_, _>>().map_err(invalid)?;
+    let is_mark = |found: &Path| {
+        found
+            .strip_prefix(path)
+            .is_ok_and(|rest| rest.iter().any(|name| name.as_encoded_bytes().starts_with(b"_")))
+    };
+    paths.retain(|found| !found.is_dir() && !is_mark(found));
+    paths.sort_by(|a, b| a.as_os_str().cmp(b.as_os_str()));
+    if paths.is_empty() {
+        Err(invalid(format!("cannot read {text}: it has no files")))
+    } else {
+        Ok(Some(paths))
     }
 }
 

@@ -36,8 +36,8 @@ impl Rows {
         let lacking = || request.columns.iter().zip(&gaps).filter(|(_, gaps)| !gaps.is_empty());
         if let Some((column, gaps)) = lacking().min_by_key(|(_, gaps)| gaps[0]).filter(|_| !drop_missing) {
             return Err(invalid(format!(
-                "row {}, column `{}` has a missing value; fill it in, remove the row, or pass --drop-missing",
-                gaps[0] + 1,
+                "{}, column `{}` has a missing value; fill it in, remove the row, or pass --drop-missing",
+                file.table.name_row(gaps[0] + 1),
                 column.name
             )));
         }
@@ -87,6 +87,11 @@ impl Rows {
         index + low + 1
     }
 
+    /// What a refusal calls one of them. That names its file, if there are several.
+    pub fn name(&self, index: usize) -> String {
+        self.file.table.name_row(self.number(index))
+    }
+
     /// Their cells in any column of the file.
     fn cells(&self, name: &str, role: Use) -> Result<Cells, Error> {
         let request = Request { columns: vec![Wanted::new(name.trim(), role)], ..Request::default() };
@@ -128,13 +133,12 @@ impl Rows {
 
     /// Words an error in what the cluster is sent with the row and the column of the user's file.
     pub(super) fn locate(&self, mut error: DataError, columns: &[Column]) -> Error {
-        if let DataError::Cell { row, column, .. } = &mut error {
-            *row = self.number(*row - 1);
-            if let Some(found) = columns.iter().find(|it| it.names() == [column.as_str()]) {
-                *column = found.source().into();
-            }
+        let DataError::Cell { row, column, .. } = &mut error else { return invalid(error) };
+        let (ours, theirs) = (format!("row {row}"), self.name(*row - 1));
+        if let Some(found) = columns.iter().find(|it| it.names() == [column.as_str()]) {
+            *column = found.source().into();
         }
-        invalid(error)
+        invalid(error.to_string().replacen(&ours, &theirs, 1))
     }
 
     /// Words the cluster's refusal of a repeated site with the rows of the user's file.
