@@ -398,3 +398,47 @@ fn fits_that_search_have_their_shares_kept_and_start_on_them() {
     // Claims that are not renewed lapse.
     assert_eq!(gang(seen(&mut history, first(), now + Duration::from_secs(2))).len(), 10);
 }
+
+/// Twelve analysts ask for one point after another. Each forecast varies by a tenth, and some are of one dataset.
+#[test]
+fn fits_that_go_on_keep_their_nodes() {
+    for count in [16, 32, 512] {
+        let (mut history, began) = (History::default(), Instant::now());
+        // For each fit: its points so far, its gang while it has one, and the tick at which that ends or it asks again.
+        let mut fits: [(u64, Vec<MemberId>, u64); 12] =
+            std::array::from_fn(|fit| (0, Vec::new(), fit as u64));
+        let (mut last_gangs, mut seats, mut moves) = (BTreeMap::new(), 0, 0);
+        for tick in 0..2_000 {
+            let (mut nodes, mut queues) = (nodes(count), Vec::new());
+            for (fit, (points, gang, due)) in (0..).zip(&mut fits) {
+                if tick == *due && !gang.is_empty() {
+                    (*points, *gang, *due) = (*points + 1, Vec::new(), tick + fit % 2);
+                }
+                let seconds = [50, 50, 50, 70, 70, 90, 90, 90, 90, 110, 130, 150][fit as usize];
+                let seconds = seconds * (95 + (7 * *points + 3 * fit) % 11) / 100;
+                let mut queue = Queue { owner: fit, submitted: *points + 1, ..sized(fit, seconds, 60, 90) };
+                if let Some(job) = queue.jobs.pop_front_if(|_| !gang.is_empty()) {
+                    gang.iter().for_each(|&id| {
+                        nodes[id as usize].runs.push(Tenant { run: fit + 1, owner: fit, memory: GIB })
+                    });
+                    queue.running.push(Running { job, run: fit + 1, width: gang.len(), age: u64::MAX });
+                }
+                queues.extend((tick >= *due || !gang.is_empty()).then_some(queue));
+            }
+            history.complete(&mut queues, |_| true, began + Duration::from_millis(20 * tick));
+            history.warm(&mut nodes);
+            let decisions = admit(nodes, &Absent::default(), queues, &Cuts::new());
+            history.note(&decisions);
+            for decision in decisions {
+                let Decision::Start { place: (fit, _), gang, .. } = decision else { panic!("{decision:?}") };
+                let before = last_gangs.insert(fit, gang.clone()).unwrap_or_default();
+                if tick > 500 {
+                    seats += gang.len();
+                    moves += gang.iter().filter(|node| !before.contains(node)).count();
+                }
+                (fits[fit as usize].1, fits[fit as usize].2) = (gang, tick + 20 + 3 * fit);
+            }
+        }
+        assert!(seats > 500 && 30 * moves < seats, "on {count} nodes, {moves} of {seats} seats moved");
+    }
+}
