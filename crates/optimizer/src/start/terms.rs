@@ -24,12 +24,19 @@ type Column = [f64; PANEL];
 pub struct Rows {
     pub marked: MarkedSites,
     /// The mean's basis, and then the values less their mean by ordinary least squares.
-    pub vectors: Vec<Vec<f64>>,
+    pub vectors: Vec<Entries>,
     /// Empty if the model has no random effects.
     pub levels: Numbering,
     /// For a model of logarithms: the values themselves, and the row of each site among them.
     #[serde(skip)]
     logs: Option<(Arc<Untransformed>, Vec<u32>)>,
+}
+
+/// One for each row. An intercept's would be a quarter of an errand.
+#[derive(Serialize, Deserialize)]
+pub enum Entries {
+    Constant(f64),
+    Listed(Vec<f64>),
 }
 
 /// One block's density, given its neighbours.
@@ -74,12 +81,27 @@ thread_local! {
     static SCRATCH: RefCell<Scratch> = RefCell::default();
 }
 
+impl Entries {
+    fn of(entries: impl Iterator<Item = f64>) -> Self {
+        let entries = entries.collect_vec();
+        entries.iter().all_equal_value().ok().copied().map_or(Self::Listed(entries), Self::Constant)
+    }
+
+    #[inline]
+    pub fn at(&self, row: usize) -> f64 {
+        match self {
+            Self::Constant(entry) => *entry,
+            Self::Listed(entries) => entries[row],
+        }
+    }
+}
+
 impl Rows {
     /// The rows with these indices.
     pub fn new(marked: &MarkedSites, design: &Design, order: Vec<u32>, has_effects: bool) -> Self {
         let (marked, (residual, basis)) = (marked.select(&order), design.vectors().split_at(1));
         let vectors =
-            basis.iter().chain(residual).map(|all| order.iter().map(|&row| all[row as usize]).collect());
+            basis.iter().chain(residual).map(|all| Entries::of(order.iter().map(|&row| all[row as usize])));
         Self {
             vectors: vectors.collect(),
             levels: if has_effects { marked.levels() } else { Numbering::default() },
@@ -125,7 +147,7 @@ impl Rows {
             vectors: self
                 .vectors
                 .iter()
-                .map(|all| kept.iter().map(|&site| all[site as usize]).collect())
+                .map(|all| Entries::of(kept.iter().map(|&site| all.at(site as usize))))
                 .collect(),
             levels: Numbering { of_row, count: self.levels.count },
             logs: None,
@@ -241,7 +263,7 @@ impl Term {
                 (nth + 1).checked_sub(rows.vectors.len()).map(|last| [Vector::Log, Vector::Slope][last]);
             let entry = |site: usize| match logs.zip(kind) {
                 Some(((logs, rows), kind)) => logs.residual(kind, logs.given().row(rows[site] as usize)).0,
-                None => rows.vectors[nth][site],
+                None => rows.vectors[nth].at(site),
             };
             vector.iter_mut().zip(sites.clone()).for_each(|(to, site)| *to = model.scale * entry(site));
         }

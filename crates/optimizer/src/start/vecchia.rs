@@ -94,8 +94,8 @@ impl Vecchia {
     /// Where each row lies under a metric, and its value less the mean by ordinary least squares. None if it is out of scale.
     pub fn rows(&self, metric: &Metric) -> Vec<Row> {
         let Ok(sites) = self.rows.marked.place(metric) else { return Vec::new() };
-        let values = self.rows.vectors[self.rows.vectors.len() - 1].iter().copied();
-        (0..sites.len()).map(|site| sites.placed(site).map(|it| it.hi)).zip(values).collect()
+        let values = &self.rows.vectors[self.rows.vectors.len() - 1];
+        (0..sites.len()).map(|site| (sites.placed(site).map(|it| it.hi), values.at(site))).collect()
     }
 
     /// Takes some climbs side by side, each until it ends, or has had the `most` evaluations, or `is_over` among them all.
