@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use api::Optimize;
 use covariance::{Extension, Model, Role};
 use itertools::Itertools;
-use rayon::prelude::*;
 
 use super::alignments;
 use super::vecchia::Vecchia;
@@ -216,7 +215,7 @@ impl<'a> Survey<'a> {
             let lead = lead.or((!doubtful.is_empty()).then(|| end.last()));
             if matches!(end.state, State::Found(_)) { lead } else { Some(end.inside) }
         };
-        let ends = End::all(options, &top.space, peak, doubtful).into_par_iter().map(further).enumerate();
+        let ends = End::all(options, &top.space, peak, doubtful).into_iter().map(further).enumerate();
         ends.filter_map(|(nth, lead)| Some((nth, lead?))).collect()
     }
 

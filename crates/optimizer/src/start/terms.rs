@@ -17,6 +17,9 @@ use super::sums::Sums;
 /// The gradient alone takes two lanes for each vector. With more it would be no cheaper than the rows of `B`.
 const FEW_VECTORS: usize = PANEL / 2;
 
+/// A thread keeps its memory only after a term of at most this many sites.
+const MOST_KEPT: usize = 192;
+
 type Column = [f64; PANEL];
 
 /// The data, in the order of the blocks.
@@ -240,7 +243,12 @@ impl Term {
                 }
                 Some(sums)
             };
-            models.iter().map(of_model).collect()
+            let sums = models.iter().map(of_model).collect();
+            // The one term of an exact likelihood is large, and few threads work on such terms at a time.
+            if sites.len() > MOST_KEPT {
+                *scratch = Scratch::default();
+            }
+            sums
         })
     }
 

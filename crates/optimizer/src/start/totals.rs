@@ -49,12 +49,13 @@ impl Addends<'_> {
         let groups = models.chunk_by(are_proportional).collect_vec();
         let most_met =
             self.terms.iter().map(|term| term.sites.len()).max().unwrap_or(0).min(self.rows.levels.count);
-        // Each group has tables of its own.
         let side_by_side = |groups: &[&[Model]]| {
             let numbers = self.numbers(most_met) * groups.iter().map(|group| group.len()).sum::<usize>();
             self.of_groups(groups, (NUMBERS_AT_ONCE / numbers).clamp(1, TERMS_AT_ONCE), stop)
         };
-        groups.chunks(rayon::current_num_threads()).flat_map(side_by_side).collect()
+        // Each group has a table of its own, and about one more for each parameter but two. A thread has memory for one.
+        let tables = self.wanted.parameters.len().saturating_sub(1).max(1);
+        groups.chunks(rayon::current_num_threads().div_ceil(tables)).flat_map(side_by_side).collect()
     }
 
     fn of_groups(&self, groups: &[&[Model]], terms_at_once: usize, stop: &CancellationToken) -> Vec<Parts> {
