@@ -127,7 +127,8 @@ pub fn answer(node: &Arc<Node>) {
             let _stop_when_dropped = stop.clone().drop_guard();
             let run = move || {
                 let threads = sizes::search_threads(node.machine.threads, node.account.budget.work);
-                let _held = (turn, node.account.try_reserve(&owner, sizes::errand(threads))?);
+                let _held =
+                    (turn, node.account.try_reserve(&owner, sizes::errand(threads, errand.parameters()))?);
                 node.errands_run.inc();
                 catch_unwind(AssertUnwindSafe(|| errand.run(threads, &stop))).ok()?
             };

@@ -42,6 +42,8 @@ const VECCHIA_SUMS: u64 = 9 << 20;
 const VECCHIA_EFFECTS: u64 = 40 << 20;
 /// What one thread of the warm start has in hand, and the allocator's pages for it. In huge pages we measured 4.7 MiB.
 const VECCHIA_THREAD: u64 = 6 << 20;
+/// For each parameter beyond a plain model's four, the same for a derivative's matrix. Its tables take as much.
+const VECCHIA_PARAMETER: u64 = 3 << 19;
 /// A search's threads take at most this fraction of the memory for work.
 const VECCHIA_THREADS_FRACTION: u64 = 8;
 /// A node's part of a timeline, and a few others' parts on the node that collects them.
@@ -145,9 +147,14 @@ pub fn search_threads(threads: usize, work: u64) -> usize {
     threads.min((work / VECCHIA_THREADS_FRACTION / VECCHIA_THREAD) as usize).max(1)
 }
 
-/// One errand of another node's search: its rows, which came in one message, and its threads.
-pub fn errand(threads: usize) -> u64 {
-    VECCHIA_THREAD * (1 + threads as u64)
+/// The threads that work on a warm start, for a model with so many parameters.
+fn vecchia_threads(threads: u64, parameters: usize) -> u64 {
+    VECCHIA_THREAD * threads + VECCHIA_PARAMETER * (threads + 1) * parameters.saturating_sub(4) as u64
+}
+
+/// One errand of another node's search. Its rows came in one message, and take no more than a further thread.
+pub fn errand(threads: usize, parameters: usize) -> u64 {
+    VECCHIA_THREAD + vecchia_threads(threads as u64, parameters)
 }
 
 /// A [`check`], and the search for a starting point, which also orders and places the sites.
@@ -163,7 +170,7 @@ pub fn search(n: usize, options: &api::Optimize, threads: usize) -> u64 {
         + VECCHIA_ROW * rows.min(VECCHIA_ROWS)
         + sums
         + (VECCHIA_EFFECTS as f64 * share_of_levels.powi(2)) as u64
-        + VECCHIA_THREAD * threads
+        + vecchia_threads(threads, options.model().map_or(0, |model| model.values().len()))
 }
 
 /// A fit's result as JSON, which has the covariance matrix of the mean's coefficients.

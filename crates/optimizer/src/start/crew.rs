@@ -56,6 +56,11 @@ pub struct Receipt {
 }
 
 impl Errand {
+    /// How many its gradients are by.
+    pub fn parameters(&self) -> usize {
+        self.wanted.parameters.len()
+    }
+
     /// Adds it up on so many threads.
     pub fn run(&self, threads: usize, stop: &CancellationToken) -> Option<Subtotals> {
         let addends = Addends { rows: &self.rows, terms: &self.terms, part: self.part, wanted: &self.wanted };
