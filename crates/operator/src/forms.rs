@@ -87,7 +87,13 @@ impl Forms {
         let vectors = self.setup.vectors_in_forms();
         let (mut product, mut squares) = (Dense::zeros(vectors, rows.len() * PANEL), vec![BLANK; SIDE]);
         for c in (0..columns.len()).step_by(SIDE) {
-            for r in if i == j { c } else { 0 }..rows.len() {
+            let reached = match (i == j, entries.covariance.is_diagonal()) {
+                (true, true) => c..rows.len().min(c + SIDE),
+                (true, false) => c..rows.len(),
+                (false, true) => 0..0,
+                (false, false) => 0..rows.len(),
+            };
+            for r in reached {
                 let squares = &mut squares[..SIDE.min(if i == j { r + 1 } else { columns.len() } - c)];
                 entries.generate(rows.start + r, columns.start + c, squares);
                 if let Some(diagonal) = squares.get_mut(r.wrapping_sub(c)).filter(|_| i == j) {

@@ -3,8 +3,9 @@
 //! A parameter of the [metric](geometry::Metric) moves the placed sites. That changes a squared distance by a quadratic
 //! form in the gaps between the two sites, and the covariance by that times its slope.
 
-use geometry::{PARTS, Sites};
-use tile::{PANEL, vectorized};
+use geometry::Sites;
+use itertools::izip;
+use tile::{Aligned, PANEL, vectorized};
 
 use super::kernel::{Column, Columns, Rows};
 use super::{Covariance, Profile, ROUNDOFF};
@@ -65,7 +66,7 @@ impl Directed {
 
     /// Adds its entries to a panel, for sites that are zero after `parts_used` parts.
     pub fn add(&self, parts_used: usize, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
-        let mut slopes = [[0.0; PANEL]; BLOCK_COLUMNS];
+        let Aligned([slopes, gaps @ ..]) = &mut Aligned([[[0.0; PANEL]; BLOCK_COLUMNS]; 4]);
         for (index, block) in panel.chunks_mut(BLOCK_COLUMNS).enumerate() {
             let (columns, slopes) =
                 (columns.map(|part| &part[index * BLOCK_COLUMNS..]), &mut slopes[..block.len()]);
@@ -73,17 +74,21 @@ impl Directed {
             vectorized(
                 #[inline(always)]
                 || {
-                    for (nth, (column, slopes)) in block.iter_mut().zip(&*slopes).enumerate() {
-                        let mut site = [0.0; PARTS];
-                        site.iter_mut().zip(columns).for_each(|(to, part)| *to = part[nth]);
-                        for lane in 0..PANEL {
-                            let gap = |axis: usize| {
-                                (rows[axis][lane] - site[axis]) + (rows[axis + 3][lane] - site[axis + 3])
-                            };
-                            let (x, y, z) = (gap(0), gap(1), gap(2));
-                            column[lane] +=
-                                slopes[lane] * self.share([x, y, z], z.mul_add(z, y.mul_add(y, x * x)));
+                    for (axis, gaps) in gaps.iter_mut().enumerate() {
+                        let (his, los) = (&columns[axis][..block.len()], &columns[axis + 3][..block.len()]);
+                        for (column, hi, lo) in izip!(gaps, his, los) {
+                            for lane in 0..PANEL {
+                                column[lane] = (rows[axis][lane] - hi) + (rows[axis + 3][lane] - lo);
+                            }
+                            // Or the compiler would make vectors across the columns, which it would have to gather.
+                            std::hint::black_box(());
                         }
+                    }
+                    let [x, y, z] = [gaps[0].as_flattened(), gaps[1].as_flattened(), gaps[2].as_flattened()];
+                    for (entry, slope, &x, &y, &z) in
+                        izip!(block.as_flattened_mut(), slopes.as_flattened(), x, y, z)
+                    {
+                        *entry += slope * self.share([x, y, z], z.mul_add(z, y.mul_add(y, x * x)));
                     }
                 },
             );

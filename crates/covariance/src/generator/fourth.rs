@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use geometry::Sites;
-use tile::{PANEL, vectorized};
+use itertools::izip;
+use tile::{Aligned, PANEL, vectorized};
 
 use super::Covariance;
 use super::directed::Directed;
@@ -49,21 +50,29 @@ impl Covariance {
     /// Replaces a block's squared distances by the entries of a derivative that depends on direction.
     #[inline(always)]
     fn with_directed(&self, directed: &Directed, [rows, columns]: [&Placed; 2], block: &mut [Column]) {
-        let [mut slopes, mut shares] = [[[0.0; PANEL]; PANEL]; 2];
-        for (nth, squares) in block.iter().enumerate() {
-            let along = gaps(rows, columns, 0, nth);
-            let (across, time) = (gaps(rows, columns, 1, nth), gaps(rows, columns, 2, nth));
-            for lane in 0..PANEL {
-                shares[nth][lane] = directed.share([along[lane], across[lane], time[lane]], squares[lane]);
+        let Aligned(all) = &mut Aligned([[[0.0; PANEL]; PANEL]; 3]);
+        for (axis, along) in all.iter_mut().enumerate() {
+            for (nth, column) in along[..block.len()].iter_mut().enumerate() {
+                *column = gaps(rows, columns, axis, nth);
             }
-            slopes[nth] = *squares;
+        }
+        // One long loop at a time, or the compiler would make vectors across the columns.
+        let [along, shares, time] = all;
+        let slopes = &mut along[..block.len()];
+        for (along, across, time, &square) in izip!(
+            slopes.as_flattened_mut(),
+            shares.as_flattened_mut(),
+            time.as_flattened(),
+            block.as_flattened()
+        ) {
+            (*across, *along) = (directed.share([*along, *across, *time], square), square);
         }
         self.evaluator.at_squares(self, block);
-        self.evaluator.at_squares(&directed.slope, &mut slopes[..block.len()]);
-        for ((column, slopes), shares) in block.iter_mut().zip(&slopes).zip(&shares) {
-            for lane in 0..PANEL {
-                column[lane] += slopes[lane] * shares[lane];
-            }
+        self.evaluator.at_squares(&directed.slope, slopes);
+        for (entry, slope, share) in
+            izip!(block.as_flattened_mut(), slopes.as_flattened(), shares.as_flattened())
+        {
+            *entry += slope * share;
         }
     }
 }

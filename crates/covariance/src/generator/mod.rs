@@ -156,6 +156,11 @@ impl Covariance {
         self.is_derivative
     }
 
+    /// Whether it is zero off the diagonal, as the derivative by the nugget is.
+    pub fn is_diagonal(&self) -> bool {
+        self.directed.is_none() && self.profiles.iter().all(|profile| profile.factor == 0.0)
+    }
+
     /// The model that it was prepared for.
     pub fn model(&self) -> &Model {
         &self.model

@@ -215,15 +215,18 @@ impl Sites {
     pub fn placed_panel(&self, sites: Range<usize>) -> [[[f64; PANEL]; 4]; 2] {
         let (mut lanes, last) = ([[[0.0; PANEL]; 4]; 2], sites.len() - 1);
         for (nth, part) in self.parts_in(sites.clone()).into_iter().enumerate() {
-            lanes[nth / 3][nth % 3] = part
-                .first_chunk()
-                .copied()
-                .unwrap_or_else(|| std::array::from_fn(|lane| part[lane.min(last)]));
+            let lanes = &mut lanes[nth / 3][nth % 3];
+            match part.first_chunk() {
+                Some(whole) => *lanes = *whole,
+                None => (0..PANEL).for_each(|lane| lanes[lane] = part[lane.min(last)]),
+            }
         }
         if let Some(fourth) = self.fourth.as_ref().map(|all| &all[sites]) {
             let [[.., his], [.., los]] = &mut lanes;
+            let whole = fourth.first_chunk::<PANEL>();
             for lane in 0..PANEL {
-                Twofold { hi: his[lane], lo: los[lane] } = fourth[lane.min(last)];
+                Twofold { hi: his[lane], lo: los[lane] } =
+                    whole.map_or_else(|| fourth[lane.min(last)], |all| all[lane]);
             }
         }
         lanes
