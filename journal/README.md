@@ -29,6 +29,8 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [kept predictors](kept-predictors.md) | a fit chooses its predictors once, and prunes them to each budget |
 | [layers](layers.md) | smooth variables from local kriging weights, for layers, boreholes and rough fields; why cubes stay hard |
 | [centring](centring.md) | taking the sill out before rounding, for smooth fields, small nuggets and long ranges |
+| [self-checking predictors](self-checking-predictors.md) | each block finds out how many kept predictors it needs; when a basis is kept; attempts that were wasted |
+| [the peak margin](peak-margin.md) | the largest eigenvalue of the probes' products halves their margin |
 | [deflation](deflation.md) | a margin that narrows with more probes, and a second pass in place of a second attempt |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
 | [exact](exact.md) | references to 30 digits and by Fourier transform, and a search for the largest error over bound |

@@ -3,6 +3,8 @@
 **Problem.** The regressions are from two fifths to four fifths of an evaluation, and nearly half of that goes on weighing candidates. Every evaluation of a fit
 weighed them again. **The aim was to halve a fit's later evaluations, and it was missed:** with [what else they learn](experience.md), they take about 0.7 of the time.
 
+When they are kept, and how many are taken, has since [changed](self-checking-predictors.md).
+
 All times are processor seconds on a shared and very busy AMD machine, on one thread. The same work varied by a quarter from run to run.
 
 ## What there was to gain

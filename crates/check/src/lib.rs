@@ -368,7 +368,10 @@ impl Defects {
                 }
             }
             (Some(f), None) if sums.remeasured.is_hope && sums.remeasured.parts.has(Parts::DEFLATED) => {
-                (error, moved, form_error) = (f.error / f.hoped_gain(), moved / f.hoped_gain(), Some(0.0));
+                // The far field's rounding is the same in every pass.
+                let rounding = far_field.as_ref().map_or(0.0, |far| far.rounded * size / (1.0 - norm));
+                moved = (moved / f.hoped_gain()).max(rounding);
+                (error, form_error) = (f.error / f.hoped_gain(), Some(0.0));
             }
             _ => {}
         }

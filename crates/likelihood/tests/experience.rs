@@ -4,10 +4,11 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{Spy, Trial, far_field, problem};
+use common::{Spy, Trial, far_field, problem, reshaped};
+use covariance::Model;
 use covariance::simulate::Case;
 use likelihood::graph::{Summary, Tile};
-use likelihood::{Attempt, Experience, Kernels, Verdict};
+use likelihood::{Answer, Attempt, Experience, Kernels, Predictors, Problem, Request, Verdict};
 use ptg::{Node, Outcome};
 
 /// Multiplies what each node says that its regressions have cost.
@@ -36,4 +37,77 @@ fn the_advice_does_not_depend_on_the_nodes_counters() {
         }
     });
     assert_eq!(lost, repeated);
+}
+
+/// A fit on one node.
+struct Fit {
+    problem: Problem,
+    request: Request,
+    answers: Vec<Answer>,
+}
+
+impl Fit {
+    /// On sites whose further columns are made from a number in [0, 1) that is as good as random.
+    fn new(request: Request, more: &str, column: impl Fn(f64) -> f64) -> Self {
+        let place = |[x, y]: [f64; 2]| format!("{x},{y},{}", column((x * 1e5).fract()));
+        let problem = reshaped(request.model, Experience::FEWEST_SITES, place, &format!("x,y,{more}"));
+        let first = Trial::on(1).answer(&problem, Attempt::first(request.clone(), Experience::FEWEST_SITES));
+        Self { problem, request, answers: vec![first] }
+    }
+
+    fn alone(&self, model: Model) -> Attempt {
+        Attempt::first(Request { model, ..self.request.clone() }, Experience::FEWEST_SITES)
+    }
+
+    fn next(&self, model: Model) -> Attempt {
+        let seq = self.answers.len() - 1;
+        let mut attempt =
+            self.alone(model).learning_from(seq as u64, self.answers[seq].experience.as_ref().unwrap());
+        let stored = |seq: u64| -> Predictors { self.answers[seq as usize].predictors.clone().unwrap() };
+        assert!(attempt.supply_predictors(stored(attempt.wanted_predictors().unwrap().seq)));
+        attempt
+    }
+
+    /// The answer at a point, which must pass at once on the predictors that are kept.
+    fn go_to(&mut self, model: Model) -> &Answer {
+        let answer = Trial::on(1).answer(&self.problem, self.next(model));
+        assert!(answer.retries.is_empty() && answer.predictors_from.is_some());
+        self.answers.push(answer);
+        &self.answers[self.answers.len() - 1]
+    }
+
+    /// Nodes that have never seen the anchor must make its basis with the same bits.
+    fn assert_same_on_cold_nodes(&mut self, model: Model) {
+        let cold = Trial { is_cold: true, ..Trial::on(2) }.answer(&self.problem, self.next(model));
+        assert_eq!(self.go_to(model).checksum, cold.checksum);
+    }
+}
+
+#[test]
+fn blocks_add_to_their_predictors_after_a_long_move_and_hand_those_on() {
+    let model = Model::matern(1.0, 0.1, 1.2, 0.05);
+    let mut fit = Fit::new(Request::at(model), "unused", |_| 0.0);
+    let far = model.with("smoothness", 1.05).with("nugget", 0.04);
+    let truth = Trial::on(1).answer(&fit.problem, fit.alone(far));
+    let found = fit.go_to(far);
+    assert!((found.loglik / truth.loglik - 1.0).abs() <= found.error_bound + truth.error_bound);
+    assert!(found.predictors.is_some());
+    assert_eq!(fit.go_to(far.with("range", 0.101)).predictors_from, Some(1));
+}
+
+#[test]
+fn a_layer_keeps_its_predictors_and_their_basis() {
+    let model = Model::matern(1.0, 0.05, 0.5, 0.01);
+    Fit::new(Request::at(model), "z", |drawn| 0.002 * drawn)
+        .assert_same_on_cold_nodes(model.with("range", 0.06));
+}
+
+#[test]
+fn so_does_a_rough_field_with_known_noise() {
+    let model = Model::matern(100.0, 0.2, 0.5, 0.1);
+    let mut request = Request::at(model);
+    request.marks.noise = Some("noise".into());
+    // Its matrix is scaled by another power of four than the anchor's.
+    let next = model.with("variance", 130.0).with("range", 0.26).with("nugget", 0.11);
+    Fit::new(request, "noise", |drawn| 0.1 + drawn).assert_same_on_cold_nodes(next);
 }

@@ -18,7 +18,7 @@ use super::distance::{Signal, distance, distance_in_shape};
 use super::tuning::Tuning;
 
 /// Every node reads the predictors of all the sites, and with more sites than this that is too much.
-const MOST_SITES: usize = 2_000_000;
+const MOST_SITES: usize = 4_000_000;
 /// About what the predictors take in memory, beside the file that they are read from.
 const BYTES_A_SITE: u64 = 12;
 
@@ -38,6 +38,8 @@ const FARTHEST: f64 = 1.4;
 const MOST_RELIEF: f64 = 1.4;
 /// An anchor's budget, as a share of what it needs. That leaves later points some predictors to spare.
 const TIGHTENING: f64 = 0.6;
+/// With less than this share of the anchor's budget, nearly every block would search, and had better start afresh.
+const LEAST_SHARE: f64 = 0.3;
 /// The predictors are stored again if at least this share of the blocks had to search for more.
 const RENEWING: f64 = 0.03;
 /// A block at first leaves out predictors for this share of whatever budget it has beyond the anchor's. Predictors that are
@@ -235,7 +237,7 @@ impl Attempt {
     pub(super) fn choose_predictors(&self, setup: &mut Setup, sites: &geometry::Sites, needed: f64) -> f64 {
         let tuning = self.tuning();
         match self.anchoring() {
-            Anchoring::At(anchor) => {
+            Anchoring::At(anchor) if needed >= LEAST_SHARE * anchor.budget => {
                 let predictors = self.predictors.clone();
                 setup.predictors = Source::Kept {
                     predictors: predictors.expect("an attempt is supplied with the predictors that it wants"),

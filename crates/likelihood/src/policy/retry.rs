@@ -4,7 +4,7 @@
 
 use check::{Checked, Probes, ProductRounding, TOLERANCE};
 use graph::{Failure, Tally};
-use method::Budget;
+use method::{Budget, Extent};
 use problem::Ordered;
 use problem::request::{Method, Places, Product};
 use queries::Gradient;
@@ -114,6 +114,9 @@ impl Failed<'_> {
             {
                 let budget = Budget::Given(self.budget);
                 return Verdict::Again(Attempt { budget, probes: Probes::MOST, ..self.next(reason) });
+            } else if Extent::of(&self.order.sites) == Extent::Cloud {
+                // Elsewhere rounding may be the cause, and tighter regressions often make up for that.
+                return self.give_way(reason, Some(checked));
             }
         }
         self.tightened([AIM * allowed / checked.factor_error, as_it_is], reason, checked)
