@@ -72,3 +72,11 @@ def test_the_shards_of_a_lost_orderer_are_gathered_and_not_made_again(tmp_path):
         again = cluster.evaluate(cluster.new_fit(dataset, other), MODEL, other, nodes=4)
         assert (again["loglik"], again["report"]["retries"]) == (calm["loglik"], [])
         assert nodes_that_ordered(cluster) == [orderer]
+
+
+def test_a_fits_dataset_is_ordered_ahead_by_its_gangs_orderer(tmp_path):
+    with Cluster(3, tmp_path) as cluster:
+        fit = cluster.new_fit(cluster.upload(strip(90_000)), optimize={})
+        wait_until(lambda: cluster.request("GET", f"/v1/fits/{fit}?ended=0&wait=20")["ended"], "an evaluation", 600)
+        [orderer] = nodes_that_ordered(cluster)
+        assert "ordering a dataset ahead" in (tmp_path / f"node-{orderer}.log").read_text()

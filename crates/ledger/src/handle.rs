@@ -496,7 +496,7 @@ impl Ledger {
     }
 
     /// Claims its share of the nodes for a fit that this node drives, and whose evaluations will have about this `demand`.
-    /// Returns those of them that are idle. The claim lasts for a second.
+    /// Returns those of them that are idle, beginning with the one that would order its dataset. The claim lasts for a second.
     pub async fn claim(&self, fit: FitId, demand: Demand) -> Result<Vec<Peer>, Error> {
         let me = self.assignments().borrow().me.ok_or(Error::Superseded)?;
         expect!(Box::pin(self.router.ask(Request::Claim(fit, me.id, demand))).await, Peers)

@@ -29,6 +29,7 @@ pub enum Service {
     Typed,
     Errand,
     Shard,
+    Ahead,
 }
 
 impl Service {

@@ -11,28 +11,34 @@ use std::time::Duration;
 
 use api::Code;
 use futures_util::{FutureExt, StreamExt, stream};
-use ledger::{Digest, Run, RunId};
+use ledger::{Caller, Dataset, Digest, Run, RunId};
 use likelihood::{Attempt, NotStored, Problem};
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::{Lease, Origin};
 use super::content::{Draft, Verified};
 use super::files::{File, Files};
 use super::library::parse;
 use super::offers::{Subscription, deal};
+use super::rows::Rows;
 use super::spread::Sources;
 use super::stored::{Manifest, Offer, Stored};
 use super::view::View;
 use super::{Allotment, Datasets};
+use crate::blocking;
 use crate::memory::sizes;
 
 /// A member makes its own copy once its orderer has been silent for this long, though the ledger has not lost it.
 const PATIENCE: Duration = Duration::from_secs(20);
+const ORDERING: &str = "putting the sites in order";
 const PAUSE: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_secs(4);
 /// A body has about this many shards, unless they would be shorter than the next. Each keeps a file open on the orderer.
 const SHARDS: u64 = 64;
 const SHORTEST_SHARD: u64 = 1 << 20;
+/// What is ordered ahead of a run is given up once nobody has asked for it for this long.
+const AHEAD: Duration = Duration::from_secs(5);
 const GATHERED_AT_ONCE: usize = 4;
 
 impl Datasets {
@@ -49,6 +55,44 @@ impl Datasets {
         }
         let subscription = self.offers.subscribe(run.run, stored.clone());
         Ok(self.take_up(stored, run, attempt).await?.then_some(subscription))
+    }
+
+    /// Begins to make the stored form for a run that is yet to come, if there is memory to spare.
+    pub fn order_ahead(self: &Arc<Self>, caller: Caller, dataset: Dataset, attempt: Attempt) {
+        let stored = self.stored(dataset.hash, &View::of(attempt.request()));
+        let (this, own, mut ahead) = (self.clone(), stored.clone(), stored.ahead.lock());
+        let make = async move {
+            let _turn = own.filling.try_lock().ok()?;
+            (own.head.get().is_none() && !this.unsuited.contains(&dataset.hash)).then_some(())?;
+            let (rows, most_seconds) =
+                (this.obtain(&dataset, &[]).await.ok()?, this.ledger.most_seconds(&caller).await.ok()?);
+            let (account, name, bytes) =
+                (this.account.clone(), caller.owner.clone(), sizes::ordering(dataset.n, attempt.request()));
+            let reservation = Arc::new(blocking(move || account.try_reserve(&name, bytes)).await?);
+            let allotment = Allotment {
+                owner: &caller.owner,
+                reservation,
+                what: ORDERING,
+                most_seconds,
+                spent: Duration::ZERO,
+            };
+            tracing::info!("ordering a dataset ahead of its run");
+            // Like any chore, it gives way to a run that needs its memory. A run that needs its result holds none yet.
+            let is_in_the_way = async {
+                while !this.account.is_in_the_way(&caller.owner) {
+                    sleep(PAUSE).await;
+                }
+            };
+            tokio::select! {
+                made = this.write(&own, (rows, dataset.n), &attempt, allotment) => made.ok()?,
+                () = is_in_the_way => None,
+            }
+        };
+        let making =
+            ahead.upgrade().unwrap_or_else(|| Arc::new(AbortOnDropHandle::new(tokio::spawn(make.map(drop)))));
+        *ahead = Arc::downgrade(&making);
+        let held = (stored.clone(), making);
+        tokio::spawn(sleep(AHEAD).map(move |()| drop(held)));
     }
 
     /// For a run that has started: whenever it has lost a member, sees to it that each shard has two copies again.
@@ -198,6 +242,7 @@ impl Datasets {
         run: &Run,
         attempt: &Attempt,
     ) -> Result<Option<Manifest>, api::Error> {
+        let _ahead = stored.ahead.lock().upgrade();
         let _turn = stored.filling.lock().await;
         if let Some((manifest, _)) = stored.head.get() {
             let gather = |nth: usize| async move {
@@ -224,7 +269,7 @@ impl Datasets {
         attempt: &Attempt,
     ) -> Result<Option<Manifest>, api::Error> {
         let rows = self.obtain(&run.dataset, &[]).await?;
-        let (owner, what, n) = (&run.analyst, "putting the sites in order", run.dataset.n);
+        let (owner, what, n) = (&run.analyst, ORDERING, run.dataset.n);
         let reservation = Arc::new(match sizes::ordering(n, attempt.request()) {
             bytes if bytes <= run.memory => {
                 self.unless_crowded_out(self.account.reserve_for_run(owner, bytes)).await?
@@ -232,8 +277,19 @@ impl Datasets {
             bytes => self.unless_crowded_out(self.account.reserve(owner, bytes, what)).await??,
         });
         reservation.make_room().await;
-        let mut allotment =
+        let allotment =
             Allotment { owner, reservation, what, most_seconds: run.most_seconds, spent: Duration::ZERO };
+        self.write(stored, (rows, n), attempt, allotment).await
+    }
+
+    /// The same, once the `n` rows and the memory are there.
+    async fn write(
+        &self,
+        stored: &Arc<Stored>,
+        (rows, n): (Arc<Rows>, usize),
+        attempt: &Attempt,
+        mut allotment: Allotment<'_>,
+    ) -> Result<Option<Manifest>, api::Error> {
         let (cache, files, attempt, threads) =
             (self.cache.clone(), self.files.clone(), attempt.clone(), self.threads);
         let write = move || {
@@ -253,7 +309,7 @@ impl Datasets {
             Ok(files) => files,
             Err(why) => {
                 tracing::info!(%why, "every member of a gang will hold this dataset");
-                self.unsuited.note(run.dataset.hash, &why);
+                self.unsuited.note(stored.dataset, &why);
                 return Ok(None);
             }
         };

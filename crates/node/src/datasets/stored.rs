@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 use transport::Endpoint;
 
 use super::files::{File, Files, Named};
@@ -85,6 +86,8 @@ pub struct Stored {
     pub view: View,
     /// Held while the files are made or gathered, so that runs share that work.
     pub filling: tokio::sync::Mutex<()>,
+    /// The making of its files ahead of any run. That goes on while somebody holds it.
+    pub ahead: Mutex<Weak<AbortOnDropHandle<()>>>,
     pub head: OnceLock<(Manifest, File)>,
     /// Those that are on this node.
     shards: Mutex<HashMap<Digest, File>>,
@@ -138,11 +141,12 @@ fn take_turn(free_from: &mut Instant, bytes: usize) -> Option<Duration> {
 impl Stored {
     /// With no files yet.
     pub fn new(dataset: Digest, view: View, endpoint: Endpoint) -> Self {
-        let (filling, head, shards, offers, last_offer, has_failed) = Default::default();
+        let (filling, ahead, head, shards, offers, last_offer, has_failed) = Default::default();
         Self {
             dataset,
             view,
             filling,
+            ahead,
             head,
             shards,
             offers,

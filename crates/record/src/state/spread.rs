@@ -181,10 +181,14 @@ impl State {
             && self.members().any(|member| member.zone() != zone && self.can_hold(member, &file.stalled))
     }
 
-    /// See [`Run::orderer`]. Its work could make a voter miss its heartbeats.
+    /// The highest in a gang is its [orderer](Run::orderer). That work could make a voter miss its heartbeats.
+    pub fn rank_as_orderer(&self, address: SocketAddr) -> impl Ord + use<> {
+        (!self.voters.contains(&address), address)
+    }
+
     pub(super) fn line_up_orderers(&self, gang: &[&Member]) -> Arc<[MemberId]> {
         let addresses = gang.iter().map(|member| member.peer.address);
-        let first = addresses.max_by_key(|address| (!self.voters.contains(address), *address));
+        let first = addresses.max_by_key(|&address| self.rank_as_orderer(address));
         let ring = Ring::new(gang.iter().copied().map(Candidate::from), 2);
         self.at(&ring.with_substitutes(&ring.place(first, &[]), OFFERED)).map(|it| it.peer.id).collect()
     }
