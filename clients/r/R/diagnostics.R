@@ -54,7 +54,8 @@ simulate.cholla <- function(object, nsim = 1, seed = NULL, ...) {
   }
   file <- tempfile(fileext = ".csv")
   on.exit(unlink(file), add = TRUE)
-  writeBin(as_csv(object$spatial), file)
+  rows <- do.call(paste, c(unname(lapply(object$spatial$columns, exact)), sep = ","))
+  writeLines(c(header_of(object$spatial), rows), file, useBytes = TRUE)
   flags <- c(
     like = file, missing = "none", dates = "none", draws = sprintf("%.0f", nsim), seed = sample.int(.Machine$integer.max, 1), covariance = object$covariance,
     with = paste0(names(object$parameters), "=", exact(object$parameters), collapse = ","),

@@ -296,25 +296,20 @@ cluster_columns <- function(model, sites, marked, design) {
   stats::setNames(lapply(seq_along(labels), function(column) unname(columns[, column])), make.unique(labels))
 }
 
-as_csv <- function(model) {
-  header <- paste0('"', gsub('"', '""', names(model$columns), fixed = TRUE), '"', collapse = ",")
-  # Making a string is what takes the time, so each has as many cells as sprintf() allows.
-  cells <- function(columns) do.call(sprintf, c(paste(rep("%.17g", length(columns)), collapse = ","), lapply(columns, as.double)))
-  parts <- unname(lapply(split(unname(model$columns), seq_along(model$columns) %/% 90), cells))
-  rows <- if (length(parts) == 1) parts[[1]] else do.call(paste, c(parts, sep = ","))
-  charToRaw(enc2utf8(paste0(c(header, rows), "\n", collapse = "")))
-}
+header_of <- function(model) enc2utf8(paste0('"', gsub('"', '""', names(model$columns), fixed = TRUE), '"', collapse = ","))
 
-# A long table goes in parts, so that a fault costs only one, and its text is never held whole.
+# R is slow at printing numbers, so it sends doubles. A long table goes in parts, so that a fault costs only one.
 upload <- function(cluster, model, loan = NULL) {
-  rows <- length(model$columns$value)
+  rows <- max(lengths(model$columns))
   parts <- min(ceiling(rows / ceiling(UPLOAD_CELLS / length(model$columns))), 1024)
-  if (parts < 2) return(request(cluster, "POST", on_loan("/v1/datasets?missing=none", loan), as_csv(model))$id)
+  send <- function(path, k) {
+    own <- (floor(as.double(rows) * (k - 1) / parts) + 1):floor(as.double(rows) * k / parts)
+    cells <- writeBin(as.double(do.call(rbind, unname(lapply(model$columns, function(it) if (length(it) == 1) it else it[own])))), raw(), endian = "little")
+    request(cluster, "POST", paste0(path, "doubles=", length(model$columns)), c(charToRaw(header_of(model)), as.raw(10), cells))
+  }
+  if (parts < 2) return(send(paste0(on_loan("/v1/datasets?missing=none", loan), "&"), 1)$id)
   path <- paste0("/v1/uploads/", request(cluster, "POST", on_loan("/v1/uploads", loan), list(parts = parts))$id)
   on.exit(exchange(cluster, "DELETE", path, NULL, NULL, seconds = 1))
-  edges <- floor(as.double(rows) * (0:parts) / parts)
-  while (length(missing <- request(cluster, "GET", path)$missing)) for (k in missing) {
-    request(cluster, "POST", paste0(path, "/parts/", k), as_csv(list(columns = lapply(model$columns, `[`, (edges[k] + 1):edges[k + 1]))))
-  }
+  while (length(missing <- request(cluster, "GET", path)$missing)) for (k in missing) send(paste0(path, "/parts/", k, "?"), k)
   request(cluster, "POST", paste0(path, "/finish?missing=none"), raw())$id
 }

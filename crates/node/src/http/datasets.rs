@@ -16,10 +16,12 @@ use serde::Deserialize;
 
 use super::app::App;
 use super::body::Arriving;
+use super::doubles::{Form, Printer};
 use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
 use super::listing::{self, Range};
 use super::loans::Loan;
+use crate::blocking;
 use crate::datasets::{Incoming, LARGEST_FILE, PART, Verified};
 
 /// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
@@ -47,7 +49,7 @@ impl Codes {
 }
 
 /// Upload a CSV file, plain or gzipped. Answers once it is on two disks.
-#[utoipa::path(post, path = "/v1/datasets", tag = "datasets", params(Loan, Codes),
+#[utoipa::path(post, path = "/v1/datasets", tag = "datasets", params(Loan, Codes, Form),
     request_body(content = String, content_type = "text/csv"), responses((status = OK, body = Dataset)))]
 pub async fn upload(
     app: App,
@@ -55,10 +57,12 @@ pub async fn upload(
     Key(key): Key,
     Query(loan): Query<Loan>,
     Query(codes): Query<Codes>,
+    Query(form): Query<Form>,
     body: Body,
 ) -> Reply<Dataset> {
     let (is_screened, incoming) = (codes.are_screened()?, app.node.datasets.receive(&caller, key.clone()));
-    let (upload, _, _arrival) = take_in(&app, incoming, body, is_screened).await.map_err(|it| it.error)?;
+    let (upload, _, _arrival) =
+        take_in(&app, incoming, (body, form), is_screened).await.map_err(|it| it.error)?;
     let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
@@ -75,7 +79,7 @@ pub struct Refusal {
 pub async fn take_in(
     app: &App,
     mut incoming: Incoming,
-    body: Body,
+    (body, form): (Body, Form),
     is_screened: bool,
 ) -> Result<(Upload, Option<Checked>, Arrival), Refusal> {
     let (called_off, owner) = (incoming.called_off(), incoming.owner());
@@ -83,10 +87,15 @@ pub async fn take_in(
     let copied = async {
         let mut body = Arriving::new(body, LARGEST_FILE)?;
         app.holding.reserve(UPLOAD_BYTES).await?;
-        incoming.expect(body.declared().unwrap_or(0)).await?;
-        while let Some(part) = body.next_part(&app.holding).await? {
+        let mut printer = form.printer();
+        incoming.expect(body.declared().filter(|_| printer.is_none()).unwrap_or(0)).await?;
+        while let Some(mut part) = body.next_part(&app.holding).await? {
+            if let Some(mut it) = printer {
+                (part, printer) = blocking(move || (it.print(&part), Some(it))).await;
+            }
             incoming.append(part).await?;
         }
+        printer.map_or(Ok(()), Printer::finish)?;
         app.ledger.confirm_token().await?;
         let check = async |file: Verified| {
             let check = || app.node.datasets.check(&owner, file.clone(), is_screened);

@@ -6,6 +6,7 @@ mod body;
 mod cluster;
 mod covariances;
 mod datasets;
+mod doubles;
 mod errors;
 mod evaluations;
 mod extract;

@@ -7,6 +7,7 @@ use ledger::{Caller, Doubts, MOST_PARTS, Part, Progress, SKETCH, UploadId};
 
 use super::app::App;
 use super::datasets::{Codes, UPLOAD_BYTES, take_in};
+use super::doubles::Form;
 use super::errors::{Reply, not_found};
 use super::extract::{Bearer, Document, Key, Path, Query};
 use super::loans::Loan;
@@ -46,18 +47,19 @@ pub async fn follow_upload(app: App, Bearer(caller): Bearer, Path(id): Path<Uplo
 
 /// Send one part, counted from 1: a CSV file with its own header. Answers once it is on two disks. Bad input ends the upload.
 #[utoipa::path(post, path = "/v1/uploads/{id}/parts/{part}", tag = "datasets",
-    params(("id" = String, Path), ("part" = u64, Path)),
+    params(("id" = String, Path), ("part" = u64, Path), Form),
     request_body(content = String, content_type = "text/csv"), responses((status = OK, body = Upload)))]
 pub async fn send_part(
     app: App,
     Bearer(caller): Bearer,
     Key(key): Key,
     Path((id, part)): Path<(UploadId, usize)>,
+    Query(form): Query<Form>,
     body: Body,
 ) -> Reply<Upload> {
     let number = part.checked_sub(1).ok_or_else(|| not_found("part; they count from 1"))?;
     let incoming = app.node.datasets.receive(&caller, key.clone()).into_part(id, number).await?;
-    let (file, found, _arrival) = match take_in(&app, incoming, body, false).await {
+    let (file, found, _arrival) = match take_in(&app, incoming, (body, form), false).await {
         Ok(taken) => taken,
         Err(refusal) if refusal.is_of_the_file => {
             return Err(refuse(&app, &caller, (id, part), refusal.error).await);
