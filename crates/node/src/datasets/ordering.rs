@@ -67,7 +67,7 @@ impl Datasets {
             let (rows, most_seconds) =
                 (this.obtain(&dataset, &[]).await.ok()?, this.ledger.most_seconds(&caller).await.ok()?);
             let (account, name, bytes) =
-                (this.account.clone(), caller.owner.clone(), sizes::ordering(dataset.n, attempt.request()));
+                (this.account.clone(), caller.owner.clone(), this.ordering(dataset.n, &attempt).1);
             let reservation = Arc::new(blocking(move || account.try_reserve(&name, bytes)).await?);
             let allotment = Allotment {
                 owner: &caller.owner,
@@ -261,6 +261,11 @@ impl Datasets {
         self.make(stored, run, attempt).await
     }
 
+    /// The threads and the bytes that it takes to order `n` rows.
+    fn ordering(&self, n: usize, attempt: &Attempt) -> (usize, u64) {
+        sizes::ordering_on_threads(n, attempt.request(), (self.threads, self.account.budget.work))
+    }
+
     /// Reads the whole dataset, and writes its stored form if it has one.
     async fn make(
         &self,
@@ -270,7 +275,7 @@ impl Datasets {
     ) -> Result<Option<Manifest>, api::Error> {
         let rows = self.obtain(&run.dataset, &[]).await?;
         let (owner, what, n) = (&run.analyst, ORDERING, run.dataset.n);
-        let reservation = Arc::new(match sizes::ordering(n, attempt.request()) {
+        let reservation = Arc::new(match self.ordering(n, attempt).1 {
             bytes if bytes <= run.memory => {
                 self.unless_crowded_out(self.account.reserve_for_run(owner, bytes)).await?
             }
@@ -291,7 +296,7 @@ impl Datasets {
         mut allotment: Allotment<'_>,
     ) -> Result<Option<Manifest>, api::Error> {
         let (cache, files, attempt, threads) =
-            (self.cache.clone(), self.files.clone(), attempt.clone(), self.threads);
+            (self.cache.clone(), self.files.clone(), attempt.clone(), self.ordering(n, attempt).0);
         let write = move || {
             let problem = Problem::new(parse(&cache, &files, &rows)?);
             let length = (sizes::body(n, attempt.request()) / SHARDS).max(SHORTEST_SHARD);

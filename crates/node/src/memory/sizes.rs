@@ -13,6 +13,9 @@ const ROW: u64 = 104;
 const ORDERED: u64 = 130;
 /// A row at the peak of making a stored form, without the mean's basis. In a plane we measured 104, and the sphere adds 96.
 const ORDERING: u64 = 200;
+/// The allocator's pages for a further thread of that, and the fewest sites that are worth one.
+const ORDERING_THREAD: u64 = 6 << 20;
+const ORDERED_A_THREAD: u64 = 32_768;
 /// What a node has for each site of a stored dataset, whether it holds the site or not: the head, and the empty slots of tables.
 const OUTLINED: u64 = 10;
 /// A site of a stored dataset that a node holds, beside the mean's vectors: as it was fetched, as it is used, and in the far field.
@@ -80,9 +83,18 @@ fn labels(n: usize, marks: &Marks) -> u64 {
 }
 
 /// Making the stored form of a dataset, on one node.
-pub fn ordering(n: usize, request: &Request) -> u64 {
+fn ordering(n: usize, request: &Request) -> u64 {
     let (rows, terms) = (n as u64, request.mean.terms() + of_transform(request));
     (dataset(n) + design(n, terms)).max(PARSER + (ORDERING + 8 * terms as u64) * rows)
+}
+
+/// The threads for that, of the `most` that a node with so much memory for `work` has, and the bytes with theirs.
+pub fn ordering_on_threads(n: usize, request: &Request, (most, work): (usize, u64)) -> (usize, u64) {
+    let bytes = ordering(n, request);
+    let further = (most as u64 - 1)
+        .min(work.saturating_sub(bytes) / 8 / ORDERING_THREAD)
+        .min(n as u64 / ORDERED_A_THREAD);
+    (1 + further as usize, bytes + further * ORDERING_THREAD)
 }
 
 /// About the length of that form's body, in a plane.
