@@ -51,8 +51,9 @@ from_utf8 <- function(texts) {
 read_table <- function(paths, expected = character(), is_several = FALSE) {
   contents <- lapply(paths, function(path) readBin(path, "raw", file.size(path)))
   files <- if (is_several) unname(Map(list, as_utf8(paths), lengths(contents)))
-  file <- list2env(list(contents = if (is_several) unlist(contents) else contents[[1]], expected = I(as_utf8(expected)), files = files))
-  answer <- ask_reader(list(expected = file$expected, files = files, read = list(columns = list())), file$contents)
+  file <- list2env(list(contents = if (is_several) unlist(contents) else contents[[1]]))
+  file$question <- list(expected = I(as_utf8(expected)), files = files)
+  answer <- ask_reader(c(file$question, list(read = list(columns = list()))), file$contents)
   names <- from_utf8(answer$header)
   for (name in if (length(answer$undecoded)) setdiff(expected, names)) {
     invalid("no column is named `", name, "`; ", answer$undecoded)
@@ -75,7 +76,7 @@ ask_columns <- function(data, wanted, ...) {
       question$frame <- list(rows = length(data[[names[1]]]), columns = lapply(sent, `[[`, "described"))
       file <- list(contents = unlist(lapply(sent, function(it) writeBin(it$doubles, raw(), endian = "little"))))
     }
-    found[group] <- ask_reader(c(question, list(expected = file$expected, files = file[["files"]])), file$contents)$columns
+    found[group] <- ask_reader(c(question, file$question), file$contents)$columns
   }
   found
 }
