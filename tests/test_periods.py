@@ -64,6 +64,23 @@ def test_a_period_is_each_place_at_each_of_the_datas_times(folder):
         assert raster.read(1, masked=True).count() == len(found)
 
 
+@pytest.mark.parametrize(
+    "times, period, chosen",
+    [
+        ([f"{2000 + year}-01-01" for year in range(11)], "2001-01-01,2003-01-01", [1, 2, 3]),
+        ([f"{2000 + year}-01-01" for year in range(11)], "2001-01-01,2001-12-31", [1]),
+        ([f"{2005 + month / 12:.4f}" for month in range(11)], "2005.1667,2005.3333", [2, 3, 4]),
+    ],
+)
+def test_a_period_has_its_ends_though_the_times_are_only_nearly_even(tmp_path, times, period, chosen):
+    rows = [(x, 0, time, 10 * nth + x) for x in (0, 1) for nth, time in enumerate(times)]
+    pd.DataFrame(rows, columns=["x", "y", "time", "value"]).to_csv(tmp_path / "data.csv", index=False)
+    (tmp_path / "at.csv").write_text("x,y\n0,0\n")
+    model = ["--covariance=spacetime", "--with=time_range=0.01", *POINT[:3], "--nugget=0", "--at", tmp_path / "at.csv"]
+    found = pd.read_csv(io.StringIO(cholla("predict", tmp_path / "data.csv", *model, f"--period={period}").stdout))
+    assert found["mean"][0] == pytest.approx(10 * np.mean(chosen), abs=1e-3)
+
+
 def test_polygons_are_the_labels_of_the_sites_within_them(folder):
     right = by_hand(folder, lambda rows: np.where(rows.x < 0.5, "west", "east"), "--weights=people")
     areas = polygons(folder, square("west", 0, 0.2), square("west", 0.15, 0.3), square("east", 0.3, 1))

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 /// A number may be off its point by this share of a step, as coordinates are that were printed with few digits.
-const SLACK: f64 = 0.01;
+pub const SLACK: f64 = 0.01;
 
 #[derive(Clone, Copy)]
 pub struct Lattice {
@@ -21,8 +21,12 @@ impl Lattice {
         let steps: f64 = gaps().map(|gap| (gap / least).round()).sum();
         let step = (distinct[distinct.len() - 1] - distinct[0]) / steps;
         let lattice = Self { first: distinct[0], step, count: (steps as usize).checked_add(1)? };
-        let is_on = |&number: &f64| (number - lattice.at(lattice.index(number))).abs() <= SLACK * step;
-        distinct.iter().all(is_on).then_some(lattice)
+        distinct.iter().all(|&number| lattice.is_near(number, SLACK)).then_some(lattice)
+    }
+
+    /// Whether a number is within this `share` of a step of a point.
+    pub fn is_near(&self, number: f64, share: f64) -> bool {
+        (number - self.at(self.index(number))).abs() <= share * self.step
     }
 
     /// Of the nearest point.

@@ -3,7 +3,7 @@
 use api::Error;
 use geometry::{Columns, MAX_ROWS, TIME};
 
-use super::lattice::{Lattice, distinct};
+use super::lattice::{Lattice, SLACK, distinct};
 use crate::cli::data::Data;
 use crate::cli::invalid;
 use crate::cli::output::{count, note};
@@ -49,33 +49,46 @@ impl Period {
         let read = |text| data.time_of(text).map_err(|why| invalid(format!("in --period: {why}")));
         let ((first, _), (last, is_dated)) = (read(ends.0)?, read(ends.1)?);
         let own = distinct(&data.dataset.columns(&[TIME.into()]).map_err(invalid)?[0]);
-        let (origin, step) = match (*step, Lattice::through(&own)) {
-            (Some(step), _) if step > 0.0 && step.is_finite() => (first, step),
+        let (origin, step, slack) = match (*step, Lattice::through(&own)) {
+            (Some(step), _) if step > 0.0 && step.is_finite() => (first, step, ROUNDING),
             (Some(_), _) => return Err(invalid("--step must be above 0")),
-            (None, Some(lattice)) => (lattice.first, lattice.step),
+            (None, Some(it)) if own.iter().all(|&time| it.is_near(time, ROUNDING)) => {
+                (it.first, it.step, ROUNDING)
+            }
+            (None, Some(it)) => (it.first, it.step, SLACK),
             (None, None) => return Err(invalid("the data's times are not evenly spaced; give --step")),
         };
-        let steps_to = |time: f64| (time - origin) / step;
         // A last date without a time of day is that whole day.
-        let end = if is_dated && !ends.1.contains(':') {
-            steps_to(last + 1.0) - ROUNDING
-        } else {
-            steps_to(last) + ROUNDING
-        };
-        let start = (steps_to(first) - ROUNDING).ceil();
-        let steps = end.floor() - start + 1.0;
-        if !(1.0..=MAX_ROWS as f64).contains(&steps) {
-            return Err(invalid(format!(
-                "--period must hold from 1 to {MAX_ROWS} times, a step of {step} apart"
-            )));
+        let is_whole_day = is_dated && !ends.1.contains(':');
+        let edges = [
+            first - ROUNDING * step,
+            if is_whole_day { last + 1.0 - ROUNDING * step.min(1.0) } else { last + ROUNDING * step },
+        ];
+        let [start, end] = edges.map(|edge| ((edge - origin) / step).round());
+        let wrong_count =
+            || invalid(format!("--period must hold from 1 to {MAX_ROWS} times, a step of {step} apart"));
+        if !(0.0..=MAX_ROWS as f64).contains(&(end - start)) {
+            return Err(wrong_count());
         }
-        let time = |nth: usize| {
-            let time = origin + (start + nth as f64) * step;
-            let next = own.get(own.partition_point(|&it| it < time - ROUNDING * step));
-            next.copied().filter(|it| (it - time).abs() <= ROUNDING * step).unwrap_or(time)
-        };
-        note(format_args!("The period has {}", count(steps as u64, "time")));
-        Ok(Some(Self { names, times: (0..steps as usize).map(time).collect() }))
+        let mut times = Vec::new();
+        for time in (0..=(end - start) as usize).map(|nth| origin + (start + nth as f64) * step) {
+            let is_near = |other: &f64| (other - time).abs() <= slack * step;
+            let measured =
+                own.get(own.partition_point(|&it| it < time - slack * step)).filter(|it| is_near(it));
+            if measured.is_none() && slack > ROUNDING && edges.iter().any(is_near) {
+                let remedy = "move that end by half a step, or give --step";
+                return Err(invalid(format!(
+                    "the data's times are only nearly even, and one that it lacks is at an end of --period; {remedy}"
+                )));
+            }
+            times
+                .extend(Some(*measured.unwrap_or(&time)).filter(|time| (edges[0]..=edges[1]).contains(time)));
+        }
+        if times.is_empty() {
+            return Err(wrong_count());
+        }
+        note(format_args!("The period has {}", count(times.len() as u64, "time")));
+        Ok(Some(Self { names, times }))
     }
 
     /// Gives a row its first time.
