@@ -31,7 +31,7 @@ families! {
     matern::Matern,
 }
 
-/// Bounds on a correlation as a function of a complex `t`.
+/// Bounds on a correlation, or on a derivative of it, as a function of a complex `t`. Several such bounds may be added up.
 #[derive(Clone, Copy, Debug)]
 pub struct BranchCut {
     /// Positive.
@@ -100,10 +100,10 @@ pub trait Family: Sync {
         None
     }
 
-    /// If the correlation is analytic in `t` but for a cut along the negative numbers, bounds on it there and elsewhere.
+    /// If the curve, without its factor, is analytic in `t` but for a cut along the negative numbers, bounds on it there and elsewhere.
     ///
     /// They sharpen the bound that the Gaussians give, so that the far field needs about a third less work.
-    fn branch_cut(&self, _shape: &[f64]) -> Option<BranchCut> {
+    fn branch_cut(&self, _scaled: &Scaled) -> Option<Vec<BranchCut>> {
         None
     }
 

@@ -19,7 +19,6 @@ pub use precise::{Draw, Draws, Precise, Sample, Sampler, Sampling, Urn};
 pub(crate) use profile::Profile;
 use tile::{Dense, Intact, PANEL, Sealed, Twofold, checksum_of};
 
-use crate::family::Curve;
 use crate::octave::{OCTAVE_SHIFT, Octave, ROUNDOFF, SUM_ROUNDINGS};
 use crate::{BranchCut, Model, Role};
 
@@ -243,14 +242,25 @@ impl Covariance {
         self.directed.is_some()
     }
 
-    /// What the [family says](crate::Family::branch_cut) of the covariance, as a function of `(distance / range)^2`.
-    /// Nothing for a sum of fields, or for a derivative by anything but a variance.
-    pub fn branch_cut(&self) -> Option<BranchCut> {
-        let Profile { model, factor, curve, .. } = self.profiles[0];
-        let is_plain =
-            curve == Curve::Correlation && self.directed.is_none() && self.model.fields().count() == 1;
-        let cut = model.family().branch_cut(model.shape()).filter(|_| is_plain)?;
-        Some(BranchCut { imaginary: factor * cut.imaginary, size: factor * cut.size, ..cut })
+    /// What the [family says](crate::Family::branch_cut) of the covariance: bounds that add up to one on it, each with the range by
+    /// which its `t` is measured. Nothing if it is [directed](Self::is_directed).
+    pub fn branch_cut(&self) -> Option<Vec<(BranchCut, f64)>> {
+        let mut all = Vec::new();
+        for profile @ Profile { model, factor, .. } in self.profiles.iter().filter(|it| it.factor != 0.0) {
+            let times = |cut: BranchCut| BranchCut {
+                imaginary: factor.abs() * cut.imaginary,
+                size: factor.abs() * cut.size,
+                ..cut
+            };
+            all.extend(
+                model
+                    .family()
+                    .branch_cut(&profile.scaled())?
+                    .into_iter()
+                    .map(|cut| (times(cut), model.range())),
+            );
+        }
+        self.directed.is_none().then_some(all)
     }
 
     fn of(model: Model, profiles: Vec<Profile>) -> Self {

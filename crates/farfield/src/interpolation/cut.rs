@@ -28,18 +28,24 @@ const FURTHEST: f64 = 10.8;
 
 /// What depends on the covariance alone.
 pub(super) struct Cut {
-    exponent: f64,
-    range: f64,
     /// On the size of the covariance within that ellipse.
     size: f64,
+    /// They add up to a bound on its imaginary part.
+    laws: Vec<PowerLaw>,
+}
+
+/// Two fields have one each, and a derivative has two.
+const MOST_LAWS: usize = 2;
+
+struct PowerLaw {
+    exponent: f64,
+    range: f64,
     /// For each order from 1: the integral's factor if `sqrt(y^2 + k^2)` is bounded below by `k`, and if by `y`.
     factors: [[f64; 2]; MAX_ORDER],
 }
 
-impl Cut {
-    pub fn new(covariance: &Covariance) -> Option<Self> {
-        let (BranchCut { exponent, imaginary, size }, range) =
-            (covariance.branch_cut()?, covariance.model().range());
+impl PowerLaw {
+    fn new(&(BranchCut { exponent, imaginary, .. }, range): &(BranchCut, f64)) -> Self {
         let of_order = |order: f64| {
             // `|T_p|` is at least `(rho^p - rho^-p) / 2`.
             let scale = 2.0 / PI * imaginary / (1.0 - libm::pow(LEAST_RHO, -2.0 * order));
@@ -50,9 +56,17 @@ impl Cut {
                 _ => f64::INFINITY,
             })
         };
-        let factors = std::array::from_fn(|index| of_order(index as f64 + 1.0));
-        let size = size * libm::pow(1.0 + FURTHEST * (EARTH_RADIUS_KM / range).powi(2), exponent / 2.0);
-        Some(Self { exponent, range, size, factors })
+        Self { exponent, range, factors: std::array::from_fn(|index| of_order(index as f64 + 1.0)) }
+    }
+}
+
+impl Cut {
+    pub fn new(covariance: &Covariance) -> Option<Self> {
+        let cuts = covariance.branch_cut().filter(|cuts| cuts.len() <= MOST_LAWS)?;
+        let size = |(cut, range): &(BranchCut, f64)| {
+            cut.size * libm::pow(1.0 + FURTHEST * (EARTH_RADIUS_KM / range).powi(2), cut.exponent / 2.0)
+        };
+        Some(Self { size: cuts.iter().map(size).sum(), laws: cuts.iter().map(PowerLaw::new).collect() })
     }
 
     /// The error for each order from 1, if no other point is nearer to the side's middle than `x` and `y`.
@@ -65,12 +79,19 @@ impl Cut {
         }
         // The ellipse's major axis is 2 or more, so its `rho` is over 1.8 times that.
         let (stretch, mut closing) = if angle == 0.0 { (1.0, 0.0) } else { (STRETCH, 4.4 * self.size) };
-        let in_ranges = (stretch * q * (half / self.range).powi(2)).max(f64::MIN_POSITIVE);
-        let mut size = libm::pow(in_ranges, self.exponent) * q.sqrt() / to((x - 1.0).max(0.0));
+        let mut sizes = [0.0; MOST_LAWS];
+        for (size, law) in sizes.iter_mut().zip(&self.laws) {
+            let in_ranges = (stretch * q * (half / law.range).powi(2)).max(f64::MIN_POSITIVE);
+            *size = libm::pow(in_ranges, law.exponent) * q.sqrt() / to((x - 1.0).max(0.0));
+        }
         let (decay, closing_decay, sideways) = (1.0 / rho, angle / (1.8 * REACH), q.sqrt() / y);
-        Some(self.factors.iter().map(move |[by_k, by_y]| {
-            (size, closing) = ((size * decay).max(1e-150), (closing * closing_decay).max(1e-150));
-            size * by_k.min(by_y * sideways) + closing
+        Some((0..MAX_ORDER).map(move |index| {
+            closing = (closing * closing_decay).max(1e-150);
+            sizes.iter_mut().zip(&self.laws).fold(closing, |sum, (size, law)| {
+                let [by_k, by_y] = law.factors[index];
+                *size = (*size * decay).max(1e-150);
+                sum + *size * by_k.min(by_y * sideways)
+            })
         }))
     }
 }

@@ -1,5 +1,6 @@
 //! The Matérn family.
 
+mod cut;
 mod descent;
 mod mixture;
 mod series;
@@ -68,13 +69,8 @@ impl Family for Matern {
         Some(weights::between(scaled.curve, order(scaled.shape), rates))
     }
 
-    /// At `t = -k^2` the imaginary part is `pi (k/2)^nu J_nu(k) / Gamma(nu)`, and `|J_nu(k)| <= (k/2)^nu / Gamma(nu + 1)`.
-    /// At `t = z^2` the correlation is `exp(-z)` times the mean of `(1 + 2z / u)^(nu - 1/2)` for `u ~ Gamma(2 nu)`.
-    fn branch_cut(&self, shape: &[f64]) -> Option<BranchCut> {
-        let nu = order(shape);
-        let imaginary =
-            std::f64::consts::PI * libm::pow(0.25, nu) / libm::tgamma(nu) / libm::tgamma(nu + 1.0);
-        Some(BranchCut { exponent: nu, imaginary, size: libm::pow(3.0, nu + 1.0) })
+    fn branch_cut(&self, scaled: &Scaled) -> Option<Vec<BranchCut>> {
+        Some(cut::of(scaled.curve, order(scaled.shape)))
     }
 
     fn tabulate(&self, scaled: &Scaled, start: Twofold) -> Option<Box<Octave>> {
