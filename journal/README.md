@@ -21,6 +21,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [regressions](regressions.md) | single precision, two faults in choosing predictors, and fewer covariances |
 | [arithmetic](arithmetic.md) | where one node's time goes outside the far field: the trace, the basis, and what did not pay |
 | [far-field](far-field.md) | the product in linear time: two bounds on interpolation, two operators, and the argument against faults |
+| [tables-of-differences](tables-of-differences.md) | one polynomial for each pair of boxes, in place of nodes in both; why not equal boxes; fixed neighbours |
 | [far-field-in-a-gang](far-field-in-a-gang.md) | its regions are the spans; a reader makes the moments that it can; what it moves and computes |
 | [pairs](pairs.md) | each pair of cells made once, into one store, with its witness beside it |
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |

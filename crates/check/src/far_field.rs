@@ -70,7 +70,9 @@ impl FarFieldSums {
             sums.iter_mut().zip(row).for_each(|(sum, d)| *sum += d * d / noise.unwrap_or(1.0));
         }
         Self {
-            forms: (0..data).map(|a| errors[1].norms * gram[a * width + a]).collect(),
+            forms: (0..data)
+                .map(|a| errors[1].norms * gram[a * width + a] + errors[1].coefficients[a])
+                .collect(),
             differences: plain,
             noisy_differences: noisy,
             skews: skews.chunks(width).flat_map(|row| &row[data..data + PROBES]).copied().collect(),
@@ -128,7 +130,7 @@ impl FarFieldSums {
             differences: roots(&self.differences),
             noisy_differences: roots(&self.noisy_differences),
             witness: self.witness.clone(),
-            weights: roots(&fine.weights),
+            weights: fine.weights.iter().zip(&fine.coefficients).map(|(a, b)| (a + b).sqrt()).collect(),
         }
     }
 }

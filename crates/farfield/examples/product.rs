@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use covariance::{Covariance, Model};
-use farfield::{ErrorBound, Operator};
+use farfield::Operator;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use tile::PANEL;
@@ -49,12 +49,13 @@ fn main() {
     let errors: Vec<_> = rows.par_iter().flat_map(of_panel).collect();
     let error = (errors.iter().map(|it| it.1 * it.1).sum::<f64>() / errors.len() as f64).sqrt();
     let sum = |part: fn(&farfield::Errors) -> f64| by_region.iter().map(part).sum::<f64>();
-    let bound = ErrorBound::new(&covariance).expect("a Matérn");
     println!(
-        "{}: {:.2} us and {:.0} entries a site. In tolerances: rms error {:.1e}, bound on it {:.1}, norms {:.0}; weights {:.0}",
+        "{}: {:.2} us and a forecast of {:.0} multiply-adds a site. In tolerances: rms error {:.1e}, bound on it {:.1}, norms {:.0}; weights {:.0}",
         arguments.join(" "),
         fastest * 1e6 / n as f64,
-        Operator::entries_for_a_site(&tree, &bound, tolerance),
+        Operator::new(tree.clone(), covariance.clone(), tolerance, width)
+            .expect("a Matérn")
+            .cost_for_a_site(),
         error / tolerance,
         (sum(|it| it.squares) / n as f64).sqrt() / tolerance,
         sum(|it| it.norms) / regions as f64 / tolerance,

@@ -17,8 +17,6 @@ mod treecode;
 
 pub use difference::{Aim, Cuboid, Expander, Expansion, Multipole, Plan};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
-pub use product::{
-    Contents, Errors, MUCH_READ, Operator, Package, Packing, Product, Vectors, Watch, Watched,
-};
+pub use product::{Contents, Errors, MUCH_READ, Operator, Package, Packing, Product, Vectors, Watched};
 pub use tree::{Outline, Tree};
 pub use treecode::{Accuracy, Rows, Sources, Treecode};

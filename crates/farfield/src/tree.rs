@@ -5,6 +5,8 @@
 //! work is cut. Within a region a frame is cut at its middle, which leaves empty space outside the frames. Those cuts
 //! are made when the region is first looked into, so a node of a gang makes only its own and its neighbours'.
 
+pub(crate) mod neighbours;
+
 use std::borrow::Borrow;
 use std::ops::{Index, Range};
 use std::sync::{Arc, OnceLock};
@@ -13,6 +15,7 @@ use geometry::Sites;
 use serde::{Deserialize, Serialize};
 use tile::{Intact, Sealed, checksum_of};
 
+use self::neighbours::Neighbours;
 use crate::Frame;
 use crate::interpolation::{coordinates, margins};
 
@@ -30,6 +33,8 @@ pub struct Tree {
     /// The regions, and then their unions. Each comes after its halves.
     parts: Vec<Cluster>,
     regions: Arc<[OnceLock<Region>]>,
+    /// By part. Each is found when it is first asked for.
+    neighbours: Arc<[OnceLock<Neighbours>]>,
     /// If the tree has been [loosened](Self::loosened), these take the place of the parts.
     loose: Option<Vec<Cluster>>,
     /// Of the margins and the parts.
@@ -126,8 +131,16 @@ impl Tree {
     /// Of the sites that the outline was made from. It reads none of them yet.
     pub fn new(sites: Arc<dyn Borrow<Sites> + Send + Sync>, outline: Outline) -> Self {
         let regions = outline.regions.iter().map(|_| OnceLock::new()).collect();
-        let mut tree =
-            Self { margins: outline.margins, sites, parts: Vec::new(), regions, loose: None, seal: 0 };
+        let neighbours = (1..2 * outline.regions.len()).map(|_| OnceLock::new()).collect();
+        let mut tree = Self {
+            margins: outline.margins,
+            sites,
+            parts: Vec::new(),
+            regions,
+            neighbours,
+            loose: None,
+            seal: 0,
+        };
         let mut corners = Vec::new();
         for (run, own) in outline.regions {
             corners.push(own);
@@ -147,6 +160,7 @@ impl Tree {
             margins: *margins,
             parts: parts.clone(),
             regions: regions.clone(),
+            neighbours: self.neighbours.clone(),
             loose,
             seal: self.seal,
         }
@@ -187,6 +201,19 @@ impl Tree {
     /// The frame round them.
     pub fn frame(&self, part: usize) -> Frame {
         self.parts[part].frame
+    }
+
+    /// The parts whose vectors the pairs of this one may read, and that may read its own. In order.
+    pub fn partners(&self, part: usize) -> &[usize] {
+        &self.neighbours(part).partners
+    }
+
+    pub(crate) fn neighbours(&self, part: usize) -> &Neighbours {
+        self.neighbours[part].get_or_init(|| Neighbours::of(self, part))
+    }
+
+    pub(crate) fn is_spherical(&self) -> bool {
+        self.parts[0].frame.is_spherical()
     }
 
     /// For each row of a region's vectors, the place of its site in the region's [run](Self::run).

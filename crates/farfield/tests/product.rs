@@ -35,7 +35,11 @@ fn shares_of_the_bounds(seed: u64, sites: usize) -> [f64; 3] {
 
     let mut all = Errors::default();
     by_region.iter().for_each(|errors| all.add(errors));
-    let (n, weight, length) = (x.len() as f64, all.weights[vectors - 1].sqrt(), dot(&errors, &errors).sqrt());
+    let (n, weight, length) = (
+        x.len() as f64,
+        (all.weights[vectors - 1] + all.coefficients[vectors - 1]).sqrt(),
+        dot(&errors, &errors).sqrt(),
+    );
     // The reference's entries are rounded too.
     let rounding = all.gain.sqrt() * weight + entry_error * n * n.sqrt();
     let form: f64 = (0..).zip(&by_region).map(|(region, it)| it.norms * tree.run(region).len() as f64).sum();

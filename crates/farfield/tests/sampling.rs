@@ -58,9 +58,21 @@ fn on_every_layout() {
         if is_centred {
             continue;
         }
-        // Interpolation keeps constants, so one error in all entries shows whether each block is counted as often as it is used.
+        // Interpolation keeps constants. So one large error in all entries and tables moves the form by a known amount, and in the
+        // entries alone it shows what share of that they have.
+        let form = |is_planted: fn(Watched) -> bool| {
+            let plant = |watched, numbers: &mut [f64]| {
+                numbers.iter_mut().for_each(|it| *it += f64::from(is_planted(watched)))
+            };
+            let operator = Operator::new(tree.clone(), covariance.clone(), 1e-3, 1).unwrap();
+            tile::dot(&x, &common::multiply_watched((&tree, &operator), &x, 1, &plant).0)
+        };
+        let of_entries = form(|it| matches!(it, Watched::Entries)) - form(|_| false);
+        let of_tables = form(|it| matches!(it, Watched::Table)) - form(|_| false);
+        assert!(((of_entries + of_tables) / x.iter().sum::<f64>().powi(2) - 1.0).abs() < 1e-9, "{layout}");
+        // A tiny error in all entries then shows whether each block is counted as often as it is used.
         let planted = f64::EPSILON / 2.0;
-        let expected = planted * x.iter().sum::<f64>().powi(2);
+        let expected = planted * of_entries;
         let found = measure(1e-100, planted, 2).1.sum - all.sum;
         assert!((found / expected - 1.0).abs() < 1e-3, "{layout}: {found:e} for {expected:e}");
     }

@@ -42,6 +42,7 @@ pub use cast::Cast;
 pub use dense::{Dense, Pivot};
 pub use format::as_kept;
 pub use kernels::bordered::{Bordered, Covariances, Sketch, TARGET_PANELS};
+pub use kernels::convolution::{Convolution, MOST_TERMS, Terms};
 pub use kernels::expansion::{Axis, Fit, Lanes, MOST_ORDER, Monomials, Polynomial};
 pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use kernels::fingerprint::{Fingerprint, fingerprint, fingerprints};
@@ -56,6 +57,7 @@ pub use kernels::ragged::{LaneSums, Strided, add_matrix_product, multiply_both_w
 pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use kernels::trace::Trace;
+pub use kernels::turning::{OVERRUN, Turn, turn, turn_precisely};
 pub use kernels::twofold::vectorized;
 pub use kernels::update::Term;
 pub use kernels::weights::{Norms, Weights};

@@ -35,6 +35,86 @@ pub(super) struct Side {
     pub angle: f64,
 }
 
+/// The covariance between two frames, as a function of three *variables* from -1 to 1. Those are the differences along the
+/// axes. On the sphere they are the difference of the longitudes, the first frame's latitude, and the second's.
+pub(crate) struct Differences {
+    /// Their sides are the variables.
+    pub frames: [Frame; 2],
+    /// For each of the two original frames, what a variable gains as a site goes from its middle to its edge.
+    pub shares: [[f64; 3]; 2],
+}
+
+impl Differences {
+    /// For each variable, the axis of one original frame that moves it.
+    pub fn axes(&self, side: usize) -> [usize; 3] {
+        if side == 1 && self.frames[0].is_spherical() { [0, 2, 1] } else { [0, 1, 2] }
+    }
+
+    /// The orders of the two [frames](Self::frames), from those of the variables.
+    pub fn of_frames(&self, [first, second, third]: Orders) -> [Orders; 2] {
+        match self.frames[0].circles {
+            None => [[first, 1, 1], [1, second, third]],
+            Some(_) => [[first, second, 1], [1, third, 1]],
+        }
+    }
+
+    /// The other way round.
+    pub fn of_variables(&self, [a, b]: [Orders; 2]) -> Orders {
+        if self.frames[0].is_spherical() { [a[0], a[1], b[1]] } else { [a[0], b[1], b[2]] }
+    }
+
+    /// Half the length of each variable, as a distance.
+    pub fn half_sides(&self) -> [f64; 3] {
+        let [a, b] = self.frames.each_ref().map(Frame::half_sides);
+        if self.frames[0].is_spherical() { [a[0], a[1], b[1]] } else { [a[0], b[1], b[2]] }
+    }
+
+    /// The orders of one original frame that a polynomial of these orders in the variables reads.
+    pub fn of_side(&self, side: usize, orders: Orders) -> Orders {
+        self.axes(side).map(|variable| if self.shares[side][variable] == 0.0 { 1 } else { orders[variable] })
+    }
+
+    /// The squared distance at some `nodes` of each variable, in double-double. It is `sum + factor * along`, where `along`
+    /// has a number for each node of the first variable. The other two are listed for the rest, with the second running faster.
+    #[inline(always)]
+    pub fn precise_squares(&self, nodes: [&[Twofold]; 3]) -> (Vec<Twofold>, Vec<[Twofold; 2]>) {
+        let [a, b] = &self.frames;
+        let (mut along, mut rest) =
+            (Vec::with_capacity(nodes[0].len()), Vec::with_capacity(nodes[1].len() * nodes[2].len()));
+        let middle = [0, 1, 2].map(|axis| b.precise_offset(axis, a.centre[axis]));
+        if a.circles.is_none() {
+            for &node in nodes[0] {
+                let gap = middle[0] + node * a.half[0];
+                along.push(gap * gap);
+            }
+            for &node in nodes[2] {
+                let up = middle[2] - node * b.half[2];
+                for &node in nodes[1] {
+                    let across = middle[1] - node * b.half[1];
+                    rest.push([up * up + across * across, 1.0.into()]);
+                }
+            }
+            return (along, rest);
+        }
+        for &node in nodes[0] {
+            let [sine, _] = precise_sin_cos((middle[0] + node * a.half[0]) * 0.5);
+            along.push(sine * sine * 4.0);
+        }
+        let places = |frame: &Frame, nodes: &[Twofold]| -> Vec<_> {
+            let latitudes = nodes.iter().map(|&node| node * frame.half[1] + frame.centre[1]);
+            latitudes.map(|it| precise_sin_cos(it).map(|unit| unit * EARTH_RADIUS_KM)).collect()
+        };
+        let own = places(a, nodes[1]);
+        for [its_height, its_radius] in places(b, nodes[2]) {
+            for &[height, radius] in &own {
+                let (up, out) = (height - its_height, radius - its_radius);
+                rest.push([up * up + out * out, radius * its_radius]);
+            }
+        }
+        (along, rest)
+    }
+}
+
 /// The [nodes](Frame::nodes) of a frame where they would lie without rounding.
 pub(crate) enum PreciseNodes {
     /// Their coordinates along each axis.
@@ -102,6 +182,34 @@ impl Frame {
         Self { half: self.half.map(|half| half * LOOSENING), ..self }
     }
 
+    /// Two frames with three sides between them, whose points are as far apart as any points of these two. Along an axis on
+    /// which only the difference of two places counts, one of them has both sides added up, and the other has none.
+    pub(crate) fn differences(&self, other: &Self) -> Differences {
+        let sums = [0, 1, 2].map(|axis| (self.half[axis] + other.half[axis]) * (1.0 + f64::EPSILON));
+        let share = |frame: &Self, axis: usize| {
+            if frame.half[axis] > 0.0 { frame.half[axis] / sums[axis] } else { 0.0 }
+        };
+        let [own, its] = [self, other].map(|frame| [0, 1, 2].map(|axis| share(frame, axis)));
+        let (halves, shares) = match self.circles {
+            None => (
+                [[sums[0], 0.0, 0.0], [0.0, sums[1], sums[2]]],
+                [[own[0], -own[1], -own[2]], [-its[0], its[1], its[2]]],
+            ),
+            Some(_) => (
+                [[sums[0], self.half[1], 0.0], [0.0, other.half[1], 0.0]],
+                [[own[0], f64::from(own[1] > 0.0), 0.0], [-its[0], 0.0, f64::from(its[1] > 0.0)]],
+            ),
+        };
+        Differences {
+            frames: [Self { half: halves[0], ..*self }, Self { half: halves[1], ..*other }],
+            shares,
+        }
+    }
+
+    pub(crate) fn is_spherical(&self) -> bool {
+        self.circles.is_some()
+    }
+
     /// Half the length of each side, as a distance.
     pub fn half_sides(&self) -> [f64; 3] {
         self.circles.map_or(self.half, |_| self.sides(self).map(|side| side.half))
@@ -119,6 +227,17 @@ impl Frame {
             _ => apart(0).powi(2) + apart(1).powi(2) + apart(2).powi(2),
         };
         square.sqrt() * (1.0 - SLACK)
+    }
+
+    /// The gap, over half the diagonal of the box of all differences between points of the two frames.
+    pub(crate) fn separation(&self, other: &Self) -> f64 {
+        let [own, its] = [self, other].map(Self::half_sides);
+        self.gap(other) / (0..3).map(|axis| (own[axis] + its[axis]).powi(2)).sum::<f64>().sqrt()
+    }
+
+    /// On the sphere, half of its longer side in degrees. Otherwise zero.
+    pub(crate) fn half_angle(&self) -> f64 {
+        self.circles.map_or(0.0, |_| self.half[0].max(self.half[1]))
     }
 
     /// No point of this frame is further than this from a point of the other.
@@ -190,6 +309,23 @@ impl Frame {
     pub(crate) fn unit(&self, sites: &Sites, index: usize) -> [f64; 3] {
         let (point, lost) = (coordinates(sites, index), remainders(sites, index));
         [0, 1, 2].map(|axis| self.in_units(axis, self.precise_offset(axis, point[axis]) + lost[axis]))
+    }
+
+    /// One such coordinate of up to `N` sites. The rest are zero.
+    #[inline(always)]
+    pub(crate) fn units<const N: usize>(&self, axis: usize, sites: &Sites, range: Range<usize>) -> [f64; N] {
+        let mut units = [0.0; N];
+        if let Some(degrees) = sites.degrees() {
+            for (unit, site) in units.iter_mut().zip(range) {
+                *unit = self.in_units(axis, self.precise_offset(axis, degrees[site][axis]));
+            }
+            return units;
+        }
+        let parts = sites.parts_in(range);
+        for ((unit, &hi), &lo) in units.iter_mut().zip(parts[axis]).zip(parts[axis + 3]) {
+            *unit = self.in_units(axis, Twofold::sum_of(hi, -self.centre[axis]) + lo);
+        }
+        units
     }
 
     pub(crate) fn is_before_centre(&self, point: [f64; 3], axis: usize) -> bool {
@@ -276,6 +412,7 @@ impl Frame {
     }
 
     /// The same without rounding.
+    #[inline(always)]
     fn precise_offset(&self, axis: usize, coordinate: f64) -> Twofold {
         let offset = Twofold::sum_of(coordinate, -self.centre[axis]);
         match self.circles {
@@ -285,6 +422,7 @@ impl Frame {
     }
 
     /// It rounds once, so that [loosening](Self::loosened) changes all of its error.
+    #[inline(always)]
     fn in_units(&self, axis: usize, length: Twofold) -> f64 {
         let half = self.half[axis];
         if half == 0.0 {

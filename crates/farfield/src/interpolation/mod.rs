@@ -10,7 +10,7 @@ mod points;
 pub use bound::ErrorBound;
 pub use chebyshev::MAX_ORDER;
 pub use frame::Frame;
-pub(crate) use frame::PreciseNodes;
+pub(crate) use frame::{Differences, PreciseNodes};
 pub(crate) use frame::{coordinates, margins};
 pub use points::Points;
 

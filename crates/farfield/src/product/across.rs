@@ -4,26 +4,13 @@ use covariance::Sample;
 use rustc_hash::FxHashMap;
 use tile::{Doubles, PANEL};
 
-use super::Operator;
 use super::block::{Multiplier, Vectors};
+use super::errors::{Charges, OfVector};
 use super::plan::{Pair, Side, points};
 use super::sampling::{BlockSample, SampledSide};
+use super::{Operator, Watched};
 use crate::tree::Id;
 use crate::{Points, lebesgue};
-
-/// Is shown numbers before they are used, so that a test can spoil them.
-pub type Watch<'a> = &'a dyn Fn(Watched, &mut [f64]);
-
-/// What a [`Watch`] is shown.
-#[derive(Clone, Copy, Debug)]
-pub enum Watched {
-    /// A panel of entries.
-    Entries,
-    /// The vectors at the nodes of a cluster.
-    Weights,
-    /// Their products at its nodes or its sites.
-    Values,
-}
 
 /// The vectors at the points of one side.
 pub(super) enum Weights<'a> {
@@ -60,32 +47,33 @@ impl Grid<'_> {
         }
     }
 
-    /// Its terms of [`Rounding`](super::errors::Rounding). Those of the weights follow from
-    /// `2 |a| |b| <= r |a|^2 + |b|^2 / r`, for any `r`.
-    fn rounding(&self, (_, orders): Side) -> Vec<f64> {
+    /// The weights follow from `2 |a| |b| <= r |a|^2 + |b|^2 / r`, for any `r`.
+    fn charges(&self, (_, orders): Side) -> Charges {
         let magnification = orders.map_or(1.0, lebesgue);
-        // An operator without weights has no norms.
-        let norms = (0..self.moved.len()).map(|vector| self.norms.get(vector).unwrap_or(&0.0));
-        let weights = norms.map(|norm| self.ratios * norm * norm);
-        let moved = self.moved.iter().map(|moved| magnification * moved);
-        weights.chain(moved).chain([self.sample.sum, self.sample.squares]).collect()
+        let of_vector = |(norm, moved)| OfVector {
+            weights: self.ratios * norm * norm,
+            moved: magnification * moved,
+            coefficients: 0.0,
+        };
+        let vectors = self.norms.iter().zip(&self.moved).map(of_vector).collect();
+        Charges { vectors, sample: self.sample, ..Charges::default() }
     }
 }
 
 /// One task's pass over its pairs.
 pub(super) struct Across<'a> {
     pub operator: &'a Operator,
-    pub watch: Watch<'a>,
+    pub vectors: &'a dyn super::Vectors,
 }
 
 impl<'a> Across<'a> {
-    /// Each side that `is_own` is handed to `close` after its last pair, with its values and its [rounding](Grid::rounding).
+    /// Each side that `is_own` is handed to `close` after its last pair, with its values and its charges.
     pub fn multiply(
         &self,
         pairs: &[Pair],
         weights: impl Fn(Side) -> Weights<'a>,
         is_own: impl Fn(Id) -> bool,
-        mut close: impl FnMut(Side, Doubles, &[f64]),
+        mut close: impl FnMut(Side, Doubles, &Charges),
     ) {
         let Operator { width, has_weights, .. } = *self.operator;
         let (mut uses, mut grids) = (FxHashMap::<Side, usize>::default(), FxHashMap::default());
@@ -120,8 +108,8 @@ impl<'a> Across<'a> {
                 if *left > 0 && !is_diagonal {
                     grids.insert(side, grid);
                 } else if let Some(mut values) = grid.values.take() {
-                    (self.watch)(Watched::Values, &mut values);
-                    close(side, values, &grid.rounding(side));
+                    self.vectors.watch(Watched::Values, &mut values);
+                    close(side, values, &grid.charges(side));
                 }
             }
         }
@@ -131,7 +119,7 @@ impl<'a> Across<'a> {
         let tree = &*self.operator.tree;
         let nodes = orders.map(|orders| tree[cluster].frame.nodes(orders));
         let (weights, values, norms, ratios, sampled, sample) = Default::default();
-        let moved = vec![0.0; self.operator.width];
+        let moved = vec![0.0; self.operator.weighed()];
         Grid {
             cluster,
             points: points(tree, side),
@@ -148,7 +136,7 @@ impl<'a> Across<'a> {
 
     fn read(&self, side: Side, mut weights: Weights<'a>, grid: &mut Grid<'a>) {
         if let Weights::AtNodes(weights) = &mut weights {
-            (self.watch)(Watched::Weights, weights);
+            self.vectors.watch(Watched::Weights, weights);
         }
         grid.weights = Some(weights);
         if !self.operator.has_weights {
@@ -194,7 +182,7 @@ impl<'a> Across<'a> {
                 if is_diagonal && *is_lower_half {
                     panel.as_flattened_mut().iter_mut().for_each(|entry| *entry /= 2.0);
                 }
-                (self.watch)(Watched::Entries, panel.as_flattened_mut());
+                self.vectors.watch(Watched::Entries, panel.as_flattened_mut());
                 sample.iter_mut().for_each(|sample| sample.read(index, panel));
             };
             let [of_rows, of_columns] = values.each_mut().map(Option::as_deref_mut);

@@ -1,14 +1,17 @@
-//! The most by which a generated entry of one block is off.
+//! The most by which a generated entry of one block is off, or a value in one table.
 
-use covariance::{Accuracy, Covariance};
+use covariance::{Accuracy, Covariance, Precise};
+use geometry::EARTH_RADIUS_KM;
 
 use super::Operator;
-use super::plan::Pair;
-use crate::Tree;
+use super::table::Grade;
+use crate::{Frame, Tree};
 
 /// The bound on the error of a centred entry is at least this share of the sill. A sample of entries is compared with
 /// values that are good to `2^-68` of the sill, and could not measure a much smaller error.
 const LEAST_CHARGE: f64 = 1.0 / (1_u64 << 58) as f64;
+/// A node in double-double is within this share of its place: of its distance in flat space, and of the sphere's radius.
+const PRECISE_PLACE: f64 = 1.0 / (1_u128 << 96) as f64;
 
 /// The accuracy of a covariance's entries between sites. Its absolute part is in the bound of every block.
 pub(super) fn accuracy(covariance: &Covariance, tree: &Tree) -> Accuracy {
@@ -17,19 +20,38 @@ pub(super) fn accuracy(covariance: &Covariance, tree: &Tree) -> Accuracy {
 }
 
 impl Operator {
-    /// A bound on the error of one entry of a pair's block. It includes the rounding of the places of any interpolation
-    /// nodes.
-    pub(super) fn entry_error(&self, &Pair { sides, .. }: &Pair) -> f64 {
+    /// The largest size of a centred entry between two frames.
+    pub(super) fn variogram(&self, [a, b]: [&Frame; 2]) -> Option<f64> {
+        self.is_centred().then(|| self.covariance.at_squared_distance(a.farthest(b).powi(2)).abs())
+    }
+
+    /// A bound on the error of one entry between two frames with this [variogram](Self::variogram). It includes the rounding of
+    /// the places of the nodes, in those that have some.
+    pub(super) fn entry_error(
+        &self,
+        frames: [&Frame; 2],
+        has_nodes: [bool; 2],
+        variogram: Option<f64>,
+    ) -> f64 {
         let Accuracy { relative, absolute } = self.accuracy;
-        let [a, b] = sides.map(|(cluster, _)| &self.tree[cluster].frame);
-        let variogram =
-            self.is_centred().then(|| self.covariance.at_squared_distance(a.farthest(b).powi(2)).abs());
-        let mut with_nodes =
-            sides.iter().zip([a, b]).filter_map(|(side, frame)| side.1.map(|_| frame)).peekable();
-        let misplacement = match with_nodes.peek() {
-            Some(_) => self.bound.misplacement(with_nodes, a.gap(b), variogram.unwrap_or(f64::INFINITY)),
-            None => 0.0,
+        let with_nodes = frames.into_iter().zip(has_nodes).filter_map(|(frame, has)| has.then_some(frame));
+        let misplacement = match has_nodes {
+            [false, false] => 0.0,
+            _ => self.bound.misplacement(
+                with_nodes,
+                frames[0].gap(frames[1]),
+                variogram.unwrap_or(f64::INFINITY),
+            ),
         };
         absolute + relative * variogram.unwrap_or(0.0) + misplacement
+    }
+
+    /// The same for a value in double-double, between nodes that are at least `gap` apart. Nothing if there are no such values.
+    pub(super) fn precise_error(&self, grade: Grade, gap: f64) -> Option<f64> {
+        let sill = self.covariance.precise().filter(|_| !self.covariance.is_derivative())?.sill().hi;
+        let accuracy = if grade == Grade::Full { Precise::FULL_ACCURACY } else { Precise::ACCURACY };
+        // No Gaussian has a slope above 1 over the distance.
+        let misplacement = PRECISE_PLACE * if self.tree.is_spherical() { EARTH_RADIUS_KM / gap } else { 1.0 };
+        Some(sill * (accuracy + misplacement) + self.placement_error)
     }
 }

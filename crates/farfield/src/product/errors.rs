@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::plan::{Pair, Side, points};
 use super::{Operator, add};
+use crate::lebesgue;
 use crate::tree::Id;
-use crate::{Tree, lebesgue};
 
 /// Bounds on `E`, the true matrix less the operator in exact arithmetic, and on rounding, for the rows of one region.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,64 +17,81 @@ pub struct Errors {
     pub norms: f64,
     /// At least the sum of the squares of the entries of `E`.
     pub squares: f64,
-    /// The most by which the rounding of generated entries moves an entry of an interpolated block, or of any block of a
-    /// centred covariance.
+    /// The most by which rounding moves an entry of an interpolated block, or of any block of a centred covariance.
     pub magnified: f64,
     /// No generated entry was charged a smaller error.
     pub least_rounding: f64,
     /// For each vector. If these add up to `a` and `b` over all regions, the rounding of generated entries moves the
     /// bilinear form of two vectors by at most `sqrt(a b)`.
     pub weights: Vec<f64>,
-    /// The `weights` of any vector add up to at most its squared length times the largest of these.
+    /// The same for the rounding of the tables' coefficients, which no sample measures.
+    pub coefficients: Vec<f64>,
+    /// The `weights` and `coefficients` of any vector add up to at most its squared length times the largest of these.
     pub gain: f64,
-    /// For each vector, the most by which the rounding of generated entries moves its product at one site.
+    /// For each vector, the most by which both kinds of rounding move its product at one site.
     pub moved: Vec<f64>,
     /// If entries were [sampled](super::Operator::sampled): how, and what their rounding did to the quadratic form.
     pub sample: Option<(Sampling, Sample)>,
 }
 
-/// What the sides of one region's pairs say of the rounding of their entries.
-///
-/// A side's terms are a list of numbers: its [weights](Errors::weights), what it adds to [`Errors::moved`] at each of its
-/// sites, and the two sums of its sample.
-pub(super) struct Rounding {
-    weights: Vec<f64>,
-    moved: FxHashMap<Id, Vec<f64>>,
-    sample: Sample,
+/// What the pairs of one cluster add to its [`Errors`], of those that are known only once they have been multiplied.
+#[derive(Clone, Default)]
+pub(super) struct Charges {
+    pub norms: f64,
+    /// For each of its sites.
+    pub squares: f64,
+    pub magnified: f64,
+    pub gain: f64,
+    pub sample: Sample,
+    /// Empty unless the operator has weights.
+    pub vectors: Vec<OfVector>,
 }
 
-impl Rounding {
-    /// For this many vectors.
-    pub fn new(width: usize) -> Self {
-        Self { weights: vec![0.0; width], moved: FxHashMap::default(), sample: Sample::default() }
-    }
+#[derive(Clone, Copy, Default)]
+pub(super) struct OfVector {
+    pub weights: f64,
+    pub coefficients: f64,
+    pub moved: f64,
+}
 
-    /// The length of a side's list.
-    pub fn numbers(width: usize) -> usize {
-        2 * width + 2
-    }
-
-    /// Takes in a side that has these sites of the region. Of all the regions that a side has, only one `counts` its sums.
-    pub fn add(&mut self, sites: Id, terms: &[f64], counts: bool) {
-        let width = self.weights.len();
-        add(self.moved.entry(sites).or_insert_with(|| vec![0.0; width]), &terms[width..]);
-        if counts {
-            add(&mut self.weights, terms);
-            self.sample.add(&Sample { sum: terms[2 * width], squares: terms[2 * width + 1] });
+impl Charges {
+    pub fn add(&mut self, other: &Self) {
+        self.norms += other.norms;
+        self.squares += other.squares;
+        self.magnified = self.magnified.max(other.magnified);
+        self.gain += other.gain;
+        self.sample.add(&other.sample);
+        for (own, its) in self.vectors.iter_mut().zip(&other.vectors) {
+            own.weights += its.weights;
+            own.coefficients += its.coefficients;
+            own.moved += its.moved;
         }
     }
 
-    /// A site is moved by all the sides that it is in.
-    fn most_moved(&self, tree: &Tree) -> Vec<f64> {
-        let (mut most, mut on_path) = (Vec::new(), vec![0.0; self.weights.len()]);
-        for &cluster in self.moved.keys() {
-            on_path.fill(0.0);
-            tree.path(cluster)
-                .filter_map(|id| self.moved.get(&id))
-                .for_each(|moved| add(&mut on_path, moved));
-            keep_larger(&mut most, &on_path);
+    /// As a tile carries them.
+    pub fn numbers(&self) -> Vec<f64> {
+        let Self { norms, squares, magnified, gain, sample, ref vectors } = *self;
+        let vectors = vectors.iter().flat_map(|it| [it.weights, it.coefficients, it.moved]);
+        [norms, squares, magnified, gain, sample.sum, sample.squares].into_iter().chain(vectors).collect()
+    }
+
+    /// Overwrites them with the first of some [numbers](Self::numbers), and returns the rest.
+    pub fn read<'a>(&mut self, numbers: &'a [f64]) -> &'a [f64] {
+        let (&first, rest) = numbers.split_first_chunk().expect("they were written");
+        [self.norms, self.squares, self.magnified, self.gain, self.sample.sum, self.sample.squares] = first;
+        for (own, &its) in self.vectors.iter_mut().zip(rest.as_chunks().0) {
+            [own.weights, own.coefficients, own.moved] = its;
         }
-        most
+        &rest[3 * self.vectors.len()..]
+    }
+
+    /// What they do to the sites of one region in a union. Only one region `counts` the sums over the whole union.
+    pub fn for_region(mut self, counts: bool) -> Self {
+        if !counts {
+            self.sample = Sample::default();
+            self.vectors.iter_mut().for_each(|it| *it = OfVector { moved: it.moved, ..OfVector::default() });
+        }
+        self
     }
 }
 
@@ -84,52 +101,58 @@ fn keep_larger(most: &mut Vec<f64>, others: &[f64]) {
 }
 
 impl Errors {
-    /// From all the pairs that have rows in a region. Nothing unless they have as many entries there as the matrix.
+    /// From all the pairs that have rows in a region, and from the charges of the clusters that have. Nothing unless the pairs
+    /// have as many entries there as the matrix.
     pub(super) fn of<'a>(
         operator: &Operator,
         region: usize,
         pairs: impl Iterator<Item = &'a Pair>,
-        rounding: Rounding,
-        sampling: Option<Sampling>,
+        mut charges: FxHashMap<Id, Charges>,
     ) -> Option<Self> {
-        let (tree, least_rounding) = (&*operator.tree, operator.accuracy.absolute);
-        let (moved, Rounding { weights, sample, .. }) = (rounding.most_moved(tree), rounding);
-        let sample = sampling.map(|sampling| (sampling, sample));
-        let (mut errors, mut entries) =
-            (Self { weights, moved, sample, least_rounding, ..Self::default() }, 0);
-        let size = |(cluster, _): Side| tree[cluster].sites.len();
-        let run = tree.run(region);
+        let (tree, mut entries) = (&*operator.tree, 0);
+        let (size, run) = (|(cluster, _): Side| tree[cluster].sites.len(), tree.run(region));
         let meets_region = |id: Id| tree[id].sites.start < run.end && run.start < tree[id].sites.end;
         let magnification = |(_, orders): Side| orders.map_or(1.0, lebesgue);
-        // For each cluster, its terms of the norms and of the gain.
-        let mut terms = FxHashMap::<Id, [f64; 2]>::default();
-        for &Pair { sides: [a, b], error, rounding, is_dropped } in pairs {
+        for &Pair { sides: [a, b], error, rounding, is_dropped, ref grid } in pairs {
             let ways = [[a, b], [b, a]].into_iter().take(if a == b { 1 } else { 2 });
             for [own, other] in ways.filter(|[own, _]| meets_region(own.0)) {
-                let count = size(own).min(run.len()) * size(other);
-                entries += count;
-                errors.squares += count as f64 * error * error;
+                entries += size(own).min(run.len()) * size(other);
+                let charges = charges.entry(own.0).or_insert_with(|| operator.no_charges());
+                charges.squares += size(other) as f64 * error * error;
+                charges.norms += error * (size(own) as f64 * size(other) as f64).sqrt();
+                if grid.is_some() || is_dropped {
+                    continue;
+                }
                 if own.1.or(other.1).is_some() || operator.is_centred() {
-                    errors.magnified =
-                        errors.magnified.max(rounding * magnification(own) * magnification(other));
+                    charges.magnified =
+                        charges.magnified.max(rounding * magnification(own) * magnification(other));
                 }
-                let [norms, gain] = terms.entry(own.0).or_default();
-                *norms += error * (size(own) as f64 * size(other) as f64).sqrt();
-                if !is_dropped {
-                    let ratio = points(tree, other) as f64 / points(tree, own) as f64;
-                    *gain += rounding * ratio * magnification(own).powi(2) * size(own) as f64;
-                }
+                let ratio = points(tree, other) as f64 / points(tree, own) as f64;
+                charges.gain += rounding * ratio * magnification(own).powi(2) * size(own) as f64;
             }
         }
-        [errors.norms, errors.gain] = [0, 1].map(|nth| {
-            let on_path =
-                |&cluster: &Id| tree.path(cluster).filter_map(|it| Some(terms.get(&it)?[nth])).sum();
-            terms.keys().map(on_path).fold(0.0, f64::max)
-        });
-        (entries == run.len() * size((tree.root(), None))).then_some(errors)
+        let (mut errors, mut all) = (Self::default(), operator.no_charges());
+        for (&cluster, own) in &charges {
+            // A site is charged for all the clusters that it is in.
+            let mut on_path = operator.no_charges();
+            tree.path(cluster).filter_map(|id| charges.get(&id)).for_each(|more| on_path.add(more));
+            (errors.norms, errors.gain) = (errors.norms.max(on_path.norms), errors.gain.max(on_path.gain));
+            keep_larger(&mut errors.moved, &on_path.vectors.iter().map(|it| it.moved).collect::<Vec<_>>());
+            errors.squares += own.squares * tree[cluster].sites.len().min(run.len()) as f64;
+            all.add(own);
+        }
+        (entries == run.len() * size((tree.root(), None))).then(|| Self {
+            magnified: all.magnified,
+            least_rounding: operator.accuracy.absolute,
+            weights: all.vectors.iter().map(|it| it.weights).collect(),
+            coefficients: all.vectors.iter().map(|it| it.coefficients).collect(),
+            sample: operator.sampler.as_ref().map(|sampler| (sampler.sampling.clone(), all.sample)),
+            ..errors
+        })
     }
 
-    /// Takes in those of another region. The `squares`, the `weights` and the sample add up, and of the rest the larger is kept.
+    /// Takes in those of another region. The `squares`, `weights`, `coefficients` and the sample add up, and of the rest the
+    /// larger is kept.
     pub fn add(&mut self, other: &Self) {
         match (&mut self.sample, &other.sample) {
             (sample, more) if self.weights.is_empty() => sample.clone_from(more),
@@ -142,8 +165,12 @@ impl Errors {
         self.gain = self.gain.max(other.gain);
         self.squares += other.squares;
         self.magnified = self.magnified.max(other.magnified);
-        self.weights.resize(self.weights.len().max(other.weights.len()), 0.0);
-        add(&mut self.weights, &other.weights);
+        for (sums, more) in
+            [(&mut self.weights, &other.weights), (&mut self.coefficients, &other.coefficients)]
+        {
+            sums.resize(sums.len().max(more.len()), 0.0);
+            add(sums, more);
+        }
         keep_larger(&mut self.moved, &other.moved);
     }
 }

@@ -1,7 +1,8 @@
 //! A covariance matrix times vectors, as an H²-matrix.
 //!
-//! The matrix is covered with pairs of clusters. Each side of a pair is taken at its sites or at its Chebyshev nodes,
-//! with orders of its own, and a pair of negligible entries is dropped. The work is cut by the [tree](Tree)'s parts:
+//! The matrix is covered with pairs of clusters. Two that are far enough apart have a [table](table), which takes the
+//! moments of one to a polynomial on the other. Otherwise entries are generated, with each side at its sites or at its Chebyshev
+//! nodes. A pair of negligible entries is dropped. The work is cut by the [tree](Tree)'s parts:
 //!
 //! 1. [`Operator::prepare`] makes a part's [`Package`]: the moments of its larger clusters.
 //! 2. [`Operator::export`] picks what the parts on one other node need of it.
@@ -13,7 +14,9 @@
 //! which parts share a node. Vectors have a row for each site of a region, in the [tree's order](Tree::rows).
 
 mod across;
+mod basis;
 mod block;
+mod cost;
 mod entry_error;
 mod errors;
 mod expansion;
@@ -22,6 +25,9 @@ mod moments;
 mod package;
 mod plan;
 mod sampling;
+mod table;
+mod transform;
+mod translate;
 
 use std::sync::{Arc, OnceLock};
 
@@ -31,15 +37,17 @@ use rustc_hash::FxHashMap;
 use tile::Doubles;
 
 use self::across::{Across, Weights};
-pub use self::across::{Watch, Watched};
+use self::basis::Basis;
+use self::errors::Charges;
 pub use self::errors::Errors;
-use self::errors::Rounding;
-use self::expansion::{Expansion, Way};
+use self::expansion::{Expansion, Space, Way};
 use self::export::Exporter;
 use self::moments::{Known, Polynomials, Wanted, gather, largest, made_from};
-pub use self::package::{Contents, Package, Packing, Vectors};
+pub use self::package::{Contents, Package, Packing, Vectors, Watched};
 use self::plan::{Pair, Planner, Side};
+use self::translate::Translation;
 use crate::tree::Id;
+use crate::tree::neighbours::Neighbours;
 use crate::{ErrorBound, Orders, Tree};
 
 /// In a region of at most this many sites, even a small cluster is read by so many others that its moments are kept.
@@ -52,8 +60,11 @@ pub struct Operator {
     covariance: Arc<Covariance>,
     bound: ErrorBound,
     accuracy: Accuracy,
+    /// What the blur of the sites does to an entry.
+    placement_error: f64,
     tolerance: f64,
     width: usize,
+    basis: Basis,
     /// Whether only the blocks below the diagonal are multiplied, and half of those on it.
     is_lower_half: bool,
     /// Whether [`Errors::weights`] and [`Errors::moved`] are wanted. That takes the vectors on both sides of every pair.
@@ -66,9 +77,7 @@ pub struct Operator {
 struct Plan {
     /// The pairs that it makes, whole, with another part.
     far: Vec<Pair>,
-    /// The parts whose blocks with it are left to smaller clusters. It is among them.
-    open: Vec<usize>,
-    /// In a region, the pairs that cover those blocks.
+    /// In a region, the pairs that cover its blocks with the [open](Neighbours::open) parts.
     near: OnceLock<Vec<Pair>>,
     /// The parts that it has a block with, unless that is dropped or left to its halves. In order.
     partners: Vec<usize>,
@@ -96,7 +105,9 @@ impl Operator {
         Some(Self {
             bound: ErrorBound::new(&covariance)?,
             accuracy: entry_error::accuracy(&covariance, &tree),
+            placement_error: covariance.placement_error(tree.all_sites()),
             plans: (0..tree.parts()).map(|_| OnceLock::new()).collect(),
+            basis: plan::basis(&tree, &covariance, tolerance, vectors),
             tree,
             covariance,
             tolerance,
@@ -122,13 +133,11 @@ impl Operator {
         Self { sampler, ..self }
     }
 
-    /// About how many entries a product takes for each site, from a sample of them. By every entry it takes half
-    /// the number of sites.
-    pub fn entries_for_a_site(tree: &Tree, bound: &ErrorBound, tolerance: f64) -> f64 {
+    /// About what its pairs cost for each site, in multiply-adds. It is counted on a sample of the sites.
+    pub fn cost_for_a_site(&self) -> f64 {
         const SAMPLES: usize = 7;
-        let (planner, sites) =
-            (Planner { tree, bound, tolerance, may_drop: true }, tree[tree.root()].sites.len());
-        let share = |sample| planner.share((2 * sample + 1) * sites / (2 * SAMPLES), [tree.root(); 2]);
+        let (root, sites) = (self.tree.root(), self.tree[self.tree.root()].sites.len());
+        let share = |sample| self.planner().share((2 * sample + 1) * sites / (2 * SAMPLES), [root; 2]);
         (0..SAMPLES).map(share).sum::<f64>() / SAMPLES as f64
     }
 
@@ -166,7 +175,7 @@ impl Operator {
         let mut contents = Contents::default();
         if let Some(halves) = tree.halves(part) {
             let Some(orders) = self.plan(part).orders else { return Packing::default() };
-            let mut moments = Expansion::zeros(orders, self.width);
+            let mut moments = Expansion::zeros(orders, self.space());
             for half in halves.map(Id::of_part) {
                 let known = self.known(half.part(), [(half, Some(orders))], vectors);
                 let frames = [whole, half].map(|id| &tree[id].frame);
@@ -206,30 +215,22 @@ impl Operator {
         Packing { contents, numbers }
     }
 
-    /// What its pairs give to a union: their terms of the rounding [`Errors`], and then a polynomial.
-    pub fn distant(&self, union: usize, vectors: &dyn Vectors, watch: Watch) -> Doubles {
-        let (mut result, pairs) =
-            (Doubles::zeros(self.distant_numbers(union)), self.pairs_to_multiply(union));
-        let Some(orders) = self.distant_orders(union) else { return result };
-        let mut polynomial = Expansion::zeros(orders, self.width);
-        self.multiply_pairs(
-            union,
-            &pairs,
-            &self.sources(union, &pairs, vectors),
-            watch,
-            |(_, orders), values, norms| {
-                polynomial.add_values((orders.expect("a union is interpolated"), &values));
-                add(&mut result, norms);
-            },
-        );
-        result[Rounding::numbers(self.width)..].copy_from_slice(&polynomial.numbers);
-        result
+    /// What its pairs give to a union: their charges to its [`Errors`], and then a polynomial.
+    pub fn distant(&self, union: usize, vectors: &dyn Vectors) -> Doubles {
+        let (tree, whole, pairs) = (&*self.tree, Id::of_part(union), self.pairs_to_multiply(union));
+        let Some(orders) = self.distant_orders(union) else { return Doubles::default() };
+        let (wanted, sources) =
+            (Wanted::new(tree, [(whole, Some(orders))]), self.sources(union, &pairs, vectors));
+        let mut polynomials =
+            Polynomials { tree, space: self.space(), wanted: &wanted, by_cluster: FxHashMap::default() };
+        let charges = self.multiply_pairs(union, &pairs, (vectors, &sources), &mut polynomials, &mut []);
+        Doubles::copy_of(&[&charges[&whole].numbers()[..], &polynomials.at(whole).numbers].concat())
     }
 
     /// How many numbers that is.
     pub fn distant_numbers(&self, union: usize) -> usize {
         self.distant_orders(union)
-            .map_or(0, |orders| Rounding::numbers(self.width) + crate::rank(orders) * self.width)
+            .map_or(0, |orders| self.no_charges().numbers().len() + crate::rank(orders) * self.width)
     }
 
     /// The product on a region, with what is [distant](Self::distant) from each union above it that has any.
@@ -239,46 +240,47 @@ impl Operator {
         region: usize,
         vectors: &dyn Vectors,
         distant: &dyn Fn(usize) -> &'a [f64],
-        watch: Watch,
     ) -> Option<Product> {
         let (tree, width, whole) = (&*self.tree, self.width, Id::of_part(region));
-        let (pairs, mut rounding) = (self.pairs_to_multiply(region), Rounding::new(width));
+        let (pairs, mut of_unions) = (self.pairs_to_multiply(region), Vec::new());
         let above = || tree.above(region).filter_map(|union| Some((union, self.distant_orders(union)?)));
         let own = pairs.iter().flat_map(|pair| pair.sides).filter(|side| side.0.part() == region);
         let wanted = Wanted::new(tree, own.chain(above().map(|(_, orders)| (whole, Some(orders)))));
-        let mut polynomials = Polynomials { tree, width, wanted: &wanted, by_cluster: FxHashMap::default() };
+        let mut polynomials =
+            Polynomials { tree, space: self.space(), wanted: &wanted, by_cluster: FxHashMap::default() };
         for (union, orders) in above() {
-            let (terms, polynomial) = distant(union).split_at(Rounding::numbers(self.width));
+            let mut its = self.no_charges();
+            let polynomial = its.read(distant(union));
             let frames = [&tree[Id::of_part(union)].frame, &tree[whole].frame];
             polynomials.at(whole).add_across((orders, polynomial), frames, Way::Down);
-            rounding.add(whole, terms, tree.run(union).start == tree.run(region).start);
+            of_unions
+                .push((Id::of_part(union), its.for_region(tree.run(union).start == tree.run(region).start)));
         }
         let (mut y, mut sources) =
             (Doubles::zeros(tree.run(region).len() * width), self.sources(region, &pairs, vectors));
-        self.multiply_pairs(region, &pairs, &sources, watch, |(id, orders), values, terms| {
-            rounding.add(id, terms, true);
-            match orders {
-                Some(orders) => polynomials.at(id).add_values((orders, &values)),
-                None => add(&mut y[tree.within_region(id).start * width..], &values),
-            }
-        });
+        let mut charges = self.multiply_pairs(region, &pairs, (vectors, &sources), &mut polynomials, &mut y);
+        charges.extend(of_unions);
         polynomials.hand_down(whole, None, &mut y);
         let all = self.pairs(region).chain(tree.above(region).flat_map(|union| self.pairs(union)));
-        let sampling = self.sampler.as_ref().map(|sampler| sampler.sampling.clone());
-        let mut errors = Errors::of(self, region, all, rounding, sampling)?;
-        if !self.has_weights {
-            (errors.weights, errors.moved) = Default::default();
-        }
+        let errors = Errors::of(self, region, all, charges)?;
         Some(Product { x: sources.remove(&region)?.into_rows(), y, errors })
     }
 
     fn planner(&self) -> Planner<'_> {
-        Planner {
-            tree: &self.tree,
-            bound: &self.bound,
-            tolerance: self.tolerance,
-            may_drop: !self.is_centred(),
-        }
+        Planner { operator: self, tree: &self.tree, tolerance: self.tolerance }
+    }
+
+    fn space(&self) -> Space {
+        Space { width: self.width, basis: self.basis }
+    }
+
+    /// For how many vectors the rounding is weighed.
+    fn weighed(&self) -> usize {
+        if self.has_weights { self.width } else { 0 }
+    }
+
+    fn no_charges(&self) -> Charges {
+        Charges { vectors: vec![Default::default(); self.weighed()], ..Charges::default() }
     }
 
     fn is_centred(&self) -> bool {
@@ -286,35 +288,33 @@ impl Operator {
     }
 
     fn with_rounding(&self, mut pairs: Vec<Pair>) -> Vec<Pair> {
-        pairs.iter_mut().for_each(|pair| pair.rounding = self.entry_error(pair));
+        for Pair { sides, rounding, .. } in pairs.iter_mut().filter(|pair| pair.grid.is_none()) {
+            let frames = sides.map(|side| &self.tree[side.0].frame);
+            *rounding = self.entry_error(frames, sides.map(|side| side.1.is_some()), self.variogram(frames));
+        }
         pairs
     }
 
     /// Both parts of a block plan it, and get the same pairs.
     fn plan(&self, part: usize) -> &Plan {
         self.plans[part].get_or_init(|| {
-            let (tree, whole, parent) = (&self.tree, Id::of_part(part), self.tree.above(part).next());
-            let mut others = Vec::new();
-            match parent {
-                None => others.push(part),
-                Some(parent) => self.plan(parent).open.iter().for_each(|&other| match other == parent {
-                    true => others.extend(tree.halves(parent).into_iter().flatten()),
-                    false => others.push(other),
-                }),
-            }
-            let (far, open) = self.planner().cover_with_parts(part, others);
+            let (tree, parent) = (&self.tree, self.tree.above(part).next());
+            let Neighbours { far, open, .. } = tree.neighbours(part);
+            let whole =
+                |&other: &usize| self.planner().whole([part.max(other), part.min(other)].map(Id::of_part));
+            let far = far.iter().map(whole).collect_vec();
             let kept = far.iter().filter(|pair| !pair.is_dropped).map(|pair| pair.seen_from(part));
-            let neighbours = open.iter().copied().filter(|_| !tree.is_union(whole));
+            let neighbours = open.iter().copied().filter(|_| part < tree.regions());
             let partners = kept.clone().map(|[_, other]| other.0.part()).chain(neighbours).sorted().collect();
             let inherited = parent.and_then(|parent| self.plan(parent).orders);
             let orders = kept.map(|[own, _]| own.1).fold(inherited, largest);
-            Plan { far: self.with_rounding(far), open, near: OnceLock::new(), partners, orders }
+            Plan { far: self.with_rounding(far), near: OnceLock::new(), partners, orders }
         })
     }
 
     /// All that have a side in a part.
     fn pairs(&self, part: usize) -> impl Iterator<Item = &Pair> {
-        let Plan { far, open, near, .. } = self.plan(part);
+        let (Plan { far, near, .. }, open) = (self.plan(part), &self.tree.neighbours(part).open);
         let near = near.get_or_init(|| {
             let mut near = Vec::new();
             for &other in open.iter().filter(|_| part < self.tree.regions()) {
@@ -330,12 +330,12 @@ impl Operator {
         !self.is_lower_half || self.tree[rows].sites.start >= self.tree[columns].sites.start
     }
 
-    /// Those that add to the product on a part. Those of one cluster come together, while its vectors are in the cache.
+    /// Those that add to the product on a part, first those with tables. Those of one cluster come together, while its vectors are in the cache.
     fn pairs_to_multiply(&self, part: usize) -> Vec<Pair> {
         let adds = |[own, other]: [Side; 2]| other.0.part() == part || self.takes([own.0, other.0]);
         let place = |pair: &Pair| {
             let sites = &self.tree[pair.seen_from(part)[0].0].sites;
-            (sites.end, sites.len())
+            (pair.grid.is_none(), sites.end, sites.len())
         };
         let all = self.pairs(part).filter(|pair| !pair.is_dropped && adds(pair.seen_from(part)));
         all.copied().sorted_by_key(place).collect()
@@ -362,7 +362,7 @@ impl Operator {
         from: &'a dyn Vectors,
     ) -> Known<'a> {
         Known::new(
-            (&self.tree, self.width),
+            (&self.tree, self.space()),
             (part, from.package(part)),
             &Wanted::new(&self.tree, sides),
             from,
@@ -390,26 +390,42 @@ impl Operator {
     /// The moments that a new package of a part is to have. Those that are not in `old` are made.
     fn moments_in(&self, new: &Contents, old: (usize, Package), vectors: &dyn Vectors) -> Vec<Doubles> {
         let wanted = Wanted::new(&self.tree, new.moments.iter().map(|(&id, &orders)| (id, Some(orders))));
-        let mut known = Known::new((&self.tree, self.width), old, &wanted, vectors);
+        let mut known = Known::new((&self.tree, self.space()), old, &wanted, vectors);
         new.moments.iter().map(|(&id, &orders)| known.take(id, orders)).collect()
     }
 
-    /// Each side in `part` is handed to `close` after its last pair, with its values and its terms of the rounding.
+    /// Adds what the pairs give to the polynomials of a part's clusters, and to `y` at its sites. Returns their charges.
     fn multiply_pairs(
         &self,
         part: usize,
         pairs: &[Pair],
-        sources: &FxHashMap<usize, Known>,
-        watch: Watch,
-        close: impl FnMut(Side, Doubles, &[f64]),
-    ) {
+        (vectors, sources): (&dyn Vectors, &FxHashMap<usize, Known>),
+        polynomials: &mut Polynomials,
+        y: &mut [f64],
+    ) -> FxHashMap<Id, Charges> {
+        let (with_tables, pairs) = pairs.split_at(pairs.partition_point(|pair| pair.grid.is_some()));
+        let mut charges = FxHashMap::default();
+        Translation { operator: self, part, vectors, sources }.multiply(
+            with_tables,
+            polynomials,
+            &mut charges,
+        );
+        polynomials.by_cluster.values_mut().for_each(|it| vectors.watch(Watched::Values, &mut it.numbers));
         let weights = |(id, orders): Side| match (&sources[&id.part()], orders) {
             (known, None) => Weights::AtSites(known.sites(id)),
             (known, Some(orders)) => {
-                Weights::AtNodes(Expansion::at_nodes(known.moments(id, orders), orders, self.width))
+                Weights::AtNodes(Expansion::at_nodes(known.moments(id, orders), orders, self.space()))
             }
         };
-        Across { operator: self, watch }.multiply(pairs, weights, |id| id.part() == part, close);
+        let close = |(id, orders): Side, values: Doubles, more: &Charges| {
+            charges.entry(id).or_insert_with(|| self.no_charges()).add(more);
+            match orders {
+                Some(orders) => polynomials.at(id).add_values((orders, &values)),
+                None => add(&mut y[self.tree.within_region(id).start * self.width..], &values),
+            }
+        };
+        Across { operator: self, vectors }.multiply(pairs, weights, |id| id.part() == part, close);
+        charges
     }
 }
 

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tile::Doubles;
 
-use super::expansion::{Expansion, View, Way};
-use super::package::{Contents, Package, Runs, Vectors};
+use super::expansion::{Expansion, Space, View, Way};
+use super::package::{Contents, Package, Runs, Vectors, Watched};
 use super::plan::Side;
 use crate::tree::Id;
 use crate::{Orders, Tree};
@@ -71,7 +71,7 @@ impl Wanted {
 /// All that one task reads of one part.
 pub(super) struct Known<'a> {
     tree: &'a Tree,
-    width: usize,
+    space: Space,
     package: Package<'a>,
     /// The sites that an export does not bring, and their rows.
     gathered: (Runs, Doubles),
@@ -81,13 +81,14 @@ pub(super) struct Known<'a> {
 
 impl<'a> Known<'a> {
     pub fn new(
-        (tree, width): (&'a Tree, usize),
+        (tree, space): (&'a Tree, Space),
         (part, package): (usize, Package<'a>),
         wanted: &Wanted,
         vectors: &dyn Vectors,
     ) -> Self {
+        let width = space.width;
         let mut known =
-            Self { tree, width, package, gathered: Default::default(), made: FxHashMap::default() };
+            Self { tree, space, package, gathered: Default::default(), made: FxHashMap::default() };
         if !package.contents.is_export {
             let missing =
                 wanted.moments.iter().filter(|&(&id, &it)| package.moments(id, it, width).is_none());
@@ -97,6 +98,7 @@ impl<'a> Known<'a> {
             known.gathered = (runs, rows);
         }
         known.climb(Id::of_part(part), None, wanted);
+        known.made.values_mut().for_each(|made| vectors.watch(Watched::Weights, &mut made.numbers));
         known
     }
 
@@ -107,19 +109,19 @@ impl<'a> Known<'a> {
             _ => (&self.gathered.0, &*self.gathered.1),
         };
         let place = runs.place(self.tree.within_region(id));
-        &rows[place.start * self.width..place.end * self.width]
+        &rows[place.start * self.space.width..place.end * self.space.width]
     }
 
     /// The moments of a cluster that was wanted to these orders at least.
     pub fn moments(&self, id: Id, orders: Orders) -> View<'_> {
-        self.package.moments(id, orders, self.width).unwrap_or_else(|| self.made[&id].view())
+        self.package.moments(id, orders, self.space.width).unwrap_or_else(|| self.made[&id].view())
     }
 
     /// Those of a cluster that was wanted, to just these orders.
     pub fn take(&mut self, id: Id, orders: Orders) -> Doubles {
         match self.made.get_mut(&id).filter(|made| made.orders == orders) {
             Some(made) => std::mem::take(&mut made.numbers),
-            None => Expansion::truncated(self.moments(id, orders), orders, self.width),
+            None => Expansion::truncated(self.moments(id, orders), orders, self.space),
         }
     }
 
@@ -133,8 +135,8 @@ impl<'a> Known<'a> {
         let (tree, frame) = (self.tree, &self.tree[id].frame);
         let orders = largest(outer, wanted.orders(id));
         let mut missing = orders
-            .filter(|&orders| self.package.moments(id, orders, self.width).is_none())
-            .map(|orders| Expansion::zeros(orders, self.width));
+            .filter(|&orders| self.package.moments(id, orders, self.space.width).is_none())
+            .map(|orders| Expansion::zeros(orders, self.space));
         if let Some(moments) = &mut missing
             && let Some(halves) = made_from(tree, id)
         {
@@ -173,7 +175,7 @@ pub(super) fn gather(
 /// The polynomials that pairs have given to the clusters of one region.
 pub(super) struct Polynomials<'a> {
     pub tree: &'a Tree,
-    pub width: usize,
+    pub space: Space,
     pub wanted: &'a Wanted,
     pub by_cluster: FxHashMap<Id, Expansion>,
 }
@@ -181,7 +183,7 @@ pub(super) struct Polynomials<'a> {
 impl Polynomials<'_> {
     /// That of a cluster that is wanted.
     pub fn at(&mut self, id: Id) -> &mut Expansion {
-        self.by_cluster.entry(id).or_insert_with(|| Expansion::zeros(self.wanted.moments[&id], self.width))
+        self.by_cluster.entry(id).or_insert_with(|| Expansion::zeros(self.wanted.moments[&id], self.space))
     }
 
     /// Adds to `y` the values of those in a cluster, and of its parent's.
@@ -189,7 +191,7 @@ impl Polynomials<'_> {
         let (tree, frame, mut own) = (self.tree, &self.tree[id].frame, self.by_cluster.remove(&id));
         if let Some((parent, outer)) = outer {
             let orders = largest(Some(outer.orders), own.as_ref().map(|own| own.orders));
-            let mut sum = Expansion::zeros(orders.expect("the parent's has some"), self.width);
+            let mut sum = Expansion::zeros(orders.expect("the parent's has some"), self.space);
             own.inspect(|own| sum.add(own.view()));
             sum.add_across(outer.view(), [&tree[parent].frame, frame], Way::Down);
             own = Some(sum);
@@ -199,7 +201,11 @@ impl Polynomials<'_> {
                 return halves.into_iter().for_each(|half| self.hand_down(half, Some((id, own)), y));
             }
             let rows = tree.within_region(id);
-            own.evaluate(frame, tree.sites_of(id), &mut y[rows.start * self.width..rows.end * self.width]);
+            own.evaluate(
+                frame,
+                tree.sites_of(id),
+                &mut y[rows.start * self.space.width..rows.end * self.space.width],
+            );
         }
         self.wanted.within(tree, id).for_each(|half| self.hand_down(half, None, y));
     }

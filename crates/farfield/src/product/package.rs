@@ -98,4 +98,20 @@ pub trait Vectors {
     /// Copies the vectors at some sites of a region of this node, a row for each. The sites are given by their places
     /// in the region's [run](crate::Tree::run).
     fn gather(&self, region: usize, sites: &[u32], rows: &mut [f64]);
+
+    /// Is shown numbers before they are used, so that a test can spoil them.
+    fn watch(&self, watched: Watched, numbers: &mut [f64]);
+}
+
+/// What [`Vectors::watch`] is shown.
+#[derive(Clone, Copy, Debug)]
+pub enum Watched {
+    /// A panel of entries.
+    Entries,
+    /// The values that a table is made from.
+    Table,
+    /// The vectors at the nodes of a cluster, or their moments.
+    Weights,
+    /// Their products at its nodes or its sites, or as a polynomial.
+    Values,
 }

@@ -1,25 +1,42 @@
-//! Covers the matrix with pairs of clusters, and chooses the orders of each.
+//! Covers the matrix with pairs of clusters, and chooses how each is multiplied.
 
-use tile::PANEL;
+use covariance::Covariance;
 
+use super::Operator;
+use super::basis::{Basis, MOST_DEGREES};
+use super::block::FEW;
+use super::table::{Grade, Grid};
 use crate::tree::Id;
-use crate::{ErrorBound, MAX_ORDER, Orders, Tree, rank};
+use crate::tree::neighbours::{UNIONS_APART, longest};
+use crate::{Frame, MAX_ORDER, Orders, Tree, lebesgue, rank};
 
-/// A frame is not interpolated unless the gap is this many times its longest half side.
+/// A frame is not taken at its nodes unless the gap is this many times its longest half side.
 const NEAREST: f64 = 1.3;
 /// Nor if that takes more than this many nodes for each site.
 const MOST_NODES: f64 = 0.9;
-/// Frames whose gap is this many times the longest half side gain nothing by being cut.
-const WELL_APART: f64 = 1.5;
-/// What a pair costs besides its entries, in entries.
-const OVERHEAD: f64 = 600.0;
-/// What it costs to bring weights to one node and values back, for each order along each axis.
-const TRANSFORM: f64 = 0.5;
+/// Two frames have no table unless they have this [separation](Frame::separation).
+const LEAST_SEPARATION: f64 = UNIONS_APART / 2.0;
+/// Nor, with many vectors, if that takes more than this many moments for each site. They would outweigh the vectors.
+const MOST_TERMS: f64 = 1.5;
+/// From this many sites on, a cluster keeps further from others, up to twice as far. All clusters within it need its orders.
+const LARGE: f64 = 300.0;
+/// Interpolated frames with this separation gain nothing by being cut.
+const WELL_APART: f64 = 0.7;
+/// A table aims at this share of the tolerance. It uses all of that, and nodes about as much, since their orders are whole.
+const TABLE_SHARE: f64 = 0.4;
+/// The shares of a table's error that may come of interpolation, and of its arithmetic.
+const INTERPOLATION_SHARE: f64 = 0.3;
+const ARITHMETIC_SHARE: f64 = 0.4;
+/// The proved error of interpolation is about 25 times too large. So a table keeps one term fewer than it has nodes for each of
+/// these that the gap, in half sides, is below.
+const SPARED_WITHIN: [f64; 2] = [3.0, 15.0];
+/// Below this tolerance, few tables could be made in double.
+const FINEST_IN_DOUBLE: f64 = 1e-11;
 
-/// A cluster, at the nodes of these orders or else at its sites.
+/// A cluster, at the nodes or with the moments of these orders, or else at its sites.
 pub(super) type Side = (Id, Option<Orders>);
 
-/// How many nodes or sites that makes.
+/// How many nodes, moments or sites that makes.
 pub(super) fn points(tree: &Tree, (cluster, orders): Side) -> usize {
     orders.map_or(tree[cluster].sites.len(), rank)
 }
@@ -28,15 +45,27 @@ pub(super) fn points(tree: &Tree, (cluster, orders): Side) -> usize {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Pair {
     pub sides: [Side; 2],
-    /// A bound on the error of each entry.
+    /// A bound on the error of each entry. With a table it is the tolerance, and any excess is charged later.
     pub error: f64,
     /// A bound on the rounding error of each generated entry. It is filled in once the pair has been chosen.
     pub rounding: f64,
     /// Whether the entries are so small that they count as zero.
     pub is_dropped: bool,
+    /// That of its table. Without one, its entries are generated.
+    pub grid: Option<Grid>,
 }
 
 impl Pair {
+    fn at_sites(clusters: [Id; 2]) -> Self {
+        Self {
+            sides: clusters.map(|cluster| (cluster, None)),
+            error: 0.0,
+            rounding: 0.0,
+            is_dropped: false,
+            grid: None,
+        }
+    }
+
     /// Its sides, with one that lies in this part first.
     pub fn seen_from(&self, part: usize) -> [Side; 2] {
         let [a, b] = self.sides;
@@ -44,52 +73,56 @@ impl Pair {
     }
 }
 
-/// Plans for one tolerance.
+/// Powers, unless hardly a pair would have a table. On the sphere a table has three variables, and few vectors do not repay it.
+pub(super) fn basis(tree: &Tree, covariance: &Covariance, tolerance: f64, vectors: usize) -> Basis {
+    let is_precise = !covariance.is_derivative() && covariance.precise().is_some();
+    let is_repaid = vectors > FEW || !tree.is_spherical();
+    if is_repaid && (is_precise || tolerance > FINEST_IN_DOUBLE) { Basis::Powers } else { Basis::Chebyshev }
+}
+
+/// A pair, and its [cost](Operator::cost).
+type Priced = (Pair, f64);
+
+/// Plans for one operator.
+#[derive(Clone, Copy)]
 pub(super) struct Planner<'a> {
+    pub operator: &'a Operator,
     pub tree: &'a Tree,
-    pub bound: &'a ErrorBound,
     /// On the Frobenius norm of the error of each block.
     pub tolerance: f64,
-    /// Whether small entries may be left out. Those of a centred covariance are not small where the correlation is.
-    pub may_drop: bool,
 }
 
 impl Planner<'_> {
-    /// Takes the blocks between one part and some others. Returns the pairs in which the part is whole, and the parts whose
-    /// blocks are left to its halves, or in a region to [`Self::cover`]. A union is never taken at its sites.
-    pub fn cover_with_parts(&self, part: usize, mut others: Vec<usize>) -> (Vec<Pair>, Vec<usize>) {
-        let (tree, mut far, mut open) = (self.tree, Vec::new(), Vec::new());
-        while let Some(other) = others.pop() {
-            let block = [part.max(other), part.min(other)].map(Id::of_part);
-            let will_do =
-                |pair: &Pair| pair.sides.iter().all(|side| side.1.is_some() || !tree.is_union(side.0));
-            let may_interpolate = tree.is_union(block[0])
-                && block.iter().all(|&id| tree[id].nests)
-                && self.are_well_apart(block);
-            let whole = if may_interpolate { Some(self.cheapest(block)) } else { self.dropped(block) };
-            // Of two unions the larger is cut.
-            let size = |part: usize| (part >= tree.regions(), self.longest(Id::of_part(part)), part);
-            match (whole.filter(|pair| pair.is_dropped || will_do(pair)), tree.halves(other)) {
-                (Some(pair), _) => far.push(pair),
-                (None, Some(halves)) if size(other) > size(part) => others.extend(halves),
-                _ => open.push(other),
-            }
-        }
-        (far, open)
+    /// The pair of two parts that are [far](crate::tree::neighbours) from each other. A union is never taken at its sites, so if the
+    /// tolerance cannot be met, the pair has the least error that can.
+    pub fn whole(&self, clusters: [Id; 2]) -> Pair {
+        let tolerances = std::iter::successors(Some(self.tolerance), |tolerance| Some(8.0 * tolerance));
+        let mut planners = tolerances.take(40).map(|tolerance| Self { tolerance, ..*self });
+        let within = |planner: Self| {
+            planner
+                .dropped(clusters)
+                .or_else(|| planner.tabulated(clusters))
+                .or_else(|| planner.at_nodes(clusters))
+        };
+        planners.find_map(within).unwrap_or_else(|| Pair {
+            sides: clusters.map(|cluster| (cluster, Some([1; 3]))),
+            error: 2.0 * self.operator.bound.largest(0.0),
+            ..Pair::at_sites(clusters)
+        })
     }
 
     /// Covers the block between two clusters within regions as cheaply as it can, and returns the cost.
     pub fn cover(&self, clusters: [Id; 2], pairs: &mut Vec<Pair>) -> f64 {
-        let (whole, first) = (self.cheapest(clusters), pairs.len());
-        if let Some(halves) = self.worth_cutting(&whole) {
-            let cost = halves.map(|half| self.cover(half, pairs)).sum();
-            if cost < self.cost(&whole) {
-                return cost;
+        let ((whole, cost), first) = (self.cheapest(clusters), pairs.len());
+        if let Some(halves) = self.worth_cutting(&whole, cost) {
+            let of_halves = halves.map(|half| self.cover(half, pairs)).sum();
+            if of_halves < cost {
+                return of_halves;
             }
             pairs.truncate(first);
         }
         pairs.push(whole);
-        self.cost(&whole)
+        cost
     }
 
     /// About what one site's share is of the cost of the block between two clusters.
@@ -97,93 +130,110 @@ impl Planner<'_> {
         let Some(&own) = clusters.iter().find(|&&cluster| self.tree[cluster].sites.contains(&site)) else {
             return 0.0;
         };
-        let whole = self.cheapest(clusters);
-        let share =
-            self.cost(&whole) / self.size(own) as f64 / if clusters[0] == clusters[1] { 1.0 } else { 2.0 };
-        self.worth_cutting(&whole)
+        let (whole, cost) = self.cheapest(clusters);
+        let share = cost / self.size(own) as f64 * if clusters[0] == clusters[1] { 2.0 } else { 1.0 };
+        self.worth_cutting(&whole, cost)
             .map_or(share, |halves| share.min(halves.map(|half| self.share(site, half)).sum()))
     }
 
-    /// In entries, each used both ways.
-    pub fn cost(&self, pair: &Pair) -> f64 {
-        let [a, b] = pair.sides.map(|side| self.points(side));
-        let transform =
-            |(_, orders): Side| orders.map_or(0, |orders| rank(orders) * orders.iter().sum::<usize>());
-        let entries = match pair.sides {
-            _ if pair.is_dropped => return 0.0,
-            [first, second] if first == second => a * (a + PANEL) / 2,
-            _ => (a.next_multiple_of(PANEL) * b).min(a * b.next_multiple_of(PANEL)),
-        };
-        entries as f64 + OVERHEAD + TRANSFORM * pair.sides.map(transform).iter().sum::<usize>() as f64
-    }
-
-    fn points(&self, side: Side) -> usize {
-        points(self.tree, side)
-    }
-
-    fn size(&self, cluster: Id) -> usize {
-        self.tree[cluster].sites.len()
-    }
-
-    /// The cheapest way to take a block whole.
-    fn cheapest(&self, clusters: [Id; 2]) -> Pair {
-        if let Some(pair) = self.dropped(clusters) {
-            return pair;
+    /// The cheapest way to take a block whole. Where a table can be had, nodes seldom take less.
+    fn cheapest(&self, clusters: [Id; 2]) -> Priced {
+        let priced = |pair: Pair| (pair, self.operator.cost(&pair));
+        let plain = priced(self.dropped(clusters).unwrap_or(Pair::at_sites(clusters)));
+        if plain.1 < self.operator.trifle(clusters) || clusters[0] == clusters[1] {
+            return plain;
         }
-        let direct = Pair {
-            sides: clusters.map(|cluster| (cluster, None)),
-            error: 0.0,
-            rounding: 0.0,
-            is_dropped: false,
-        };
-        let mut wanted = self.may_interpolate(clusters);
-        while let Some(pair) = self.interpolated(clusters, wanted) {
-            // A side that has fewer sites than nodes is better taken at its sites, which lowers the other's orders.
-            let excess = pair.sides.map(|side| self.points(side) as f64 / self.size(side.0) as f64);
-            match (0..2).filter(|&side| wanted[side]).max_by(|&a, &b| excess[a].total_cmp(&excess[b])) {
-                Some(side) if excess[side] > MOST_NODES => wanted[side] = false,
-                _ if self.cost(&pair) < self.cost(&direct) => return pair,
-                _ => break,
-            }
-        }
-        direct
+        let interpolated = self.tabulated(clusters).or_else(|| self.at_nodes(clusters));
+        interpolated.map(priced).filter(|it| it.1 < plain.1).unwrap_or(plain)
     }
 
-    /// The sides that are far enough from the other frame for interpolation to converge at a useful rate.
-    fn may_interpolate(&self, clusters: [Id; 2]) -> [bool; 2] {
-        let gap = self.gap(clusters);
-        let (tolerance, frame) =
-            (self.entry_tolerance(clusters), |side: usize| &self.tree[clusters[side]].frame);
-        [0, 1].map(|side| {
-            gap > NEAREST * self.longest(clusters[side])
-                && self.bound.guess_rank([frame(side), frame(1 - side)], gap, tolerance)
-                    < self.size(clusters[side])
+    /// Never a block on the diagonal, which has the nugget. Nor one of a centred covariance, whose entries are not small where
+    /// the correlation is.
+    fn dropped(&self, clusters: [Id; 2]) -> Option<Pair> {
+        if self.operator.is_centred() || clusters[0] == clusters[1] {
+            return None;
+        }
+        let error = self.operator.bound.largest(self.gap(clusters));
+        (error <= self.entry_tolerance(clusters)).then(|| Pair {
+            error,
+            is_dropped: true,
+            ..Pair::at_sites(clusters)
         })
     }
 
-    fn are_well_apart(&self, clusters: [Id; 2]) -> bool {
-        self.gap(clusters) > WELL_APART * self.longest(clusters[0]).max(self.longest(clusters[1]))
+    /// Nothing if the frames are too near, or if no arithmetic is fine enough for the tolerance.
+    fn tabulated(&self, clusters: [Id; 2]) -> Option<Pair> {
+        let (operator, [a, b]) = (self.operator, self.frames(clusters));
+        let least = LEAST_SEPARATION * self.caution(clusters[0]).max(self.caution(clusters[1]));
+        if operator.basis != Basis::Powers || a.separation(b).partial_cmp(&least)?.is_lt() {
+            return None;
+        }
+        let (differences, gap, tolerance) =
+            (a.differences(b), a.gap(b), TABLE_SHARE * self.entry_tolerance(clusters));
+        let frames = differences.frames.each_ref();
+        let (orders, interpolation) = operator
+            .bound
+            .choose(frames.map(|it| (it, Some([MAX_ORDER; 3]))), INTERPOLATION_SHARE * tolerance)?;
+        let (nodes, halves) = (differences.of_variables([orders[0]?, orders[1]?]), differences.half_sides());
+        let terms = [0, 1, 2].map(|variable| {
+            let spared = SPARED_WITHIN.iter().filter(|&&ratio| gap < ratio * halves[variable]).count();
+            nodes[variable].saturating_sub(spared).max(nodes[variable].min(2))
+        });
+        let sides = [0, 1].map(|side| (clusters[side], Some(differences.of_side(side, terms))));
+        let is_bulky = |side: &Side| {
+            points(self.tree, *side) as f64 > MOST_TERMS * self.size(side.0) as f64
+                && !self.tree.is_union(side.0)
+        };
+        if operator.width > FEW && sides.iter().any(is_bulky) {
+            return None;
+        }
+        let variogram = operator.variogram([a, b]);
+        let size = variogram.unwrap_or_else(|| operator.bound.largest(gap));
+        let grid = [Grade::Double, Grade::Precise, Grade::Full].into_iter().find_map(|grade| {
+            let of_value = match grade {
+                Grade::Double => operator.entry_error(frames, [true; 2], variogram),
+                _ => operator.precise_error(grade, gap)?,
+            };
+            let of_values = lebesgue(nodes) * of_value;
+            (of_values + grade.of_transform(nodes, size / 2.0) <= ARITHMETIC_SHARE * tolerance)
+                .then_some(Grid { nodes, terms, grade, error: interpolation + of_values })
+        })?;
+        Some(Pair { sides, error: tolerance, grid: Some(grid), ..Pair::at_sites(clusters) })
     }
 
-    fn gap(&self, [a, b]: [Id; 2]) -> f64 {
-        self.tree[a].frame.gap(&self.tree[b].frame)
+    /// With nodes in one frame or in both, and in that of any union.
+    fn at_nodes(&self, clusters: [Id; 2]) -> Option<Pair> {
+        let is_union = clusters.map(|cluster| self.tree.is_union(cluster));
+        let mut wanted =
+            [0, 1].map(|side| is_union[side] || self.may_have_nodes([clusters[side], clusters[1 - side]]));
+        loop {
+            let pair = self.interpolated(clusters, wanted);
+            // A side that has fewer sites than nodes is better taken at its sites, which lowers the other's orders.
+            let excess = |side: usize| {
+                pair.map_or(f64::INFINITY, |pair| {
+                    points(self.tree, pair.sides[side]) as f64 / self.size(clusters[side]) as f64
+                })
+            };
+            let free = (0..2).filter(|&side| wanted[side] && !is_union[side]);
+            match free.max_by(|&a, &b| excess(a).total_cmp(&excess(b))) {
+                Some(side) if excess(side) > MOST_NODES => wanted[side] = false,
+                _ => return pair,
+            }
+        }
     }
 
-    fn longest(&self, cluster: Id) -> f64 {
-        self.tree[cluster].frame.half_sides().into_iter().fold(0.0, f64::max)
-    }
-
-    fn entry_tolerance(&self, [a, b]: [Id; 2]) -> f64 {
-        self.tolerance / (self.size(a) as f64 * self.size(b) as f64).sqrt()
-    }
-
-    /// Never a block on the diagonal, which has the nugget.
-    fn dropped(&self, clusters: [Id; 2]) -> Option<Pair> {
-        let error = self.bound.largest(self.gap(clusters));
-        let pair =
-            Pair { sides: clusters.map(|cluster| (cluster, None)), error, rounding: 0.0, is_dropped: true };
-        (self.may_drop && clusters[0] != clusters[1] && error <= self.entry_tolerance(clusters))
-            .then_some(pair)
+    /// Whether the first is far enough from the second for interpolation to converge at a useful rate. Two small clusters that
+    /// are alike are better cut until they can have tables.
+    fn may_have_nodes(&self, clusters @ [own, other]: [Id; 2]) -> bool {
+        let (frames, size) = (self.frames(clusters), self.size(own));
+        let is_suited = self.operator.basis == Basis::Chebyshev
+            || 2.0 * longest(frames[0]) < longest(frames[1])
+            || size > 3 * self.size(other).min(LARGE as usize);
+        is_suited && {
+            let gap = self.gap(clusters);
+            gap > NEAREST * self.caution(own) * longest(frames[0])
+                && self.operator.bound.guess_rank(frames, gap, self.entry_tolerance(clusters)) < size
+        }
     }
 
     fn interpolated(&self, clusters: [Id; 2], wanted: [bool; 2]) -> Option<Pair> {
@@ -191,20 +241,25 @@ impl Planner<'_> {
             return None;
         }
         // The second frame's errors are magnified by the first's Lebesgue constants, so the larger goes first.
-        let is_swapped = self.longest(clusters[0]) < self.longest(clusters[1]);
-        let order = if is_swapped { [1, 0] } else { [0, 1] };
-        let frames =
-            order.map(|side| (&self.tree[clusters[side]].frame, wanted[side].then_some([MAX_ORDER; 3])));
-        let (orders, error) = self.bound.choose(frames, self.entry_tolerance(clusters))?;
+        let frames = self.frames(clusters);
+        let order = if longest(frames[0]) < longest(frames[1]) { [1, 0] } else { [0, 1] };
+        let frames = order.map(|side| (frames[side], wanted[side].then_some([MAX_ORDER; 3])));
+        let (orders, error) = self.operator.bound.choose(frames, self.entry_tolerance(clusters))?;
         let sides = [0, 1].map(|side| (clusters[side], orders[order[side]]));
-        Some(Pair { sides, error, rounding: 0.0, is_dropped: false })
+        let is_low = |orders: &Orders| orders.iter().map(|order| order - 1).sum::<usize>() <= MOST_DEGREES;
+        (self.operator.basis == Basis::Chebyshev || orders.iter().flatten().all(is_low)).then(|| Pair {
+            sides,
+            error,
+            ..Pair::at_sites(clusters)
+        })
     }
 
     /// The halves of a block, unless they are unlikely to cost less.
-    fn worth_cutting(&self, whole: &Pair) -> Option<impl Iterator<Item = [Id; 2]> + use<>> {
+    fn worth_cutting(&self, whole: &Pair, cost: f64) -> Option<impl Iterator<Item = [Id; 2]> + use<>> {
         let clusters = whole.sides.map(|side| side.0);
-        let is_interpolated = whole.sides.iter().any(|side| side.1.is_some());
-        if whole.is_dropped || is_interpolated && self.are_well_apart(clusters) {
+        let ([a, b], is_interpolated) =
+            (self.frames(clusters), whole.sides.iter().all(|side| side.1.is_some()));
+        if cost < self.operator.trifle(clusters) || is_interpolated && a.separation(b) > WELL_APART {
             return None;
         }
         self.halves(clusters)
@@ -212,14 +267,36 @@ impl Planner<'_> {
 
     /// Cuts the larger of the clusters that may be cut.
     fn halves(&self, [a, b]: [Id; 2]) -> Option<impl Iterator<Item = [Id; 2]> + use<>> {
-        let children = |cluster: Id| self.tree.children(cluster);
+        let (children, [own, its]) =
+            (|cluster: Id| self.tree.children(cluster), self.frames([a, b]).map(longest));
         let halves = match (children(a), children(b)) {
             (Some([low, high]), _) if a == b => [Some([low, low]), Some([high, low]), Some([high, high])],
-            (Some([low, high]), other) if other.is_none() || self.longest(a) >= self.longest(b) => {
+            (Some([low, high]), other) if other.is_none() || own >= its => {
                 [Some([low, b]), Some([high, b]), None]
             }
             (_, other) => other.map(|[low, high]| [Some([a, low]), Some([a, high]), None])?,
         };
         Some(halves.into_iter().flatten())
+    }
+
+    /// How many times as far from others a cluster keeps as a [small](LARGE) one does.
+    fn caution(&self, cluster: Id) -> f64 {
+        (self.size(cluster) as f64 / LARGE).sqrt().clamp(1.0, 2.0)
+    }
+
+    fn size(&self, cluster: Id) -> usize {
+        self.tree[cluster].sites.len()
+    }
+
+    fn frames(&self, clusters: [Id; 2]) -> [&Frame; 2] {
+        clusters.map(|cluster| &self.tree[cluster].frame)
+    }
+
+    fn gap(&self, [a, b]: [Id; 2]) -> f64 {
+        self.tree[a].frame.gap(&self.tree[b].frame)
+    }
+
+    fn entry_tolerance(&self, [a, b]: [Id; 2]) -> f64 {
+        self.tolerance / (self.size(a) as f64 * self.size(b) as f64).sqrt()
     }
 }

@@ -5,7 +5,7 @@ use std::f64::consts::TAU;
 use std::sync::Arc;
 
 use covariance::Covariance;
-use farfield::{Contents, Errors, Operator, Package, Packing, Tree, Vectors, Watch};
+use farfield::{Contents, Errors, Operator, Package, Packing, Tree, Vectors, Watched};
 use geometry::{Hierarchy, Sites};
 use rand::Rng;
 use tile::{CompensatedSum, Doubles, PANEL};
@@ -43,11 +43,15 @@ pub fn layout(name: &str, n: usize, rng: &mut impl Rng) -> Sites {
     }
 }
 
+/// May spoil numbers on the way.
+type Watch<'a> = &'a dyn Fn(Watched, &mut [f64]);
+
 /// One node's view of the vectors.
 struct OnNode<'a> {
     tree: &'a Tree,
     x: &'a [f64],
     width: usize,
+    watch: Watch<'a>,
     /// By part.
     packages: Vec<&'a (Contents, Doubles)>,
 }
@@ -55,6 +59,10 @@ struct OnNode<'a> {
 impl Vectors for OnNode<'_> {
     fn package(&self, part: usize) -> Package<'_> {
         Package { contents: &self.packages[part].0, numbers: &self.packages[part].1 }
+    }
+
+    fn watch(&self, watched: Watched, numbers: &mut [f64]) {
+        (self.watch)(watched, numbers);
     }
 
     fn gather(&self, region: usize, sites: &[u32], rows: &mut [f64]) {
@@ -98,8 +106,8 @@ pub fn multiply_watched(
     }
     for part in 0..tree.parts() {
         let packages = seen(&own, &exports, home(part));
-        own.push(joined(operator.prepare(part, &OnNode { tree, x, width, packages })));
-        let on_owner = OnNode { tree, x, width, packages: own.iter().collect() };
+        own.push(joined(operator.prepare(part, &OnNode { tree, x, width, watch, packages })));
+        let on_owner = OnNode { tree, x, width, watch, packages: own.iter().collect() };
         for node in (0..nodes).filter(|&node| node != home(part)) {
             let is_reader = |reader| home(reader) == node;
             let export =
@@ -107,13 +115,13 @@ pub fn multiply_watched(
             exports.insert([part, node], export.map_or_else(|| Clone::clone(&nothing), joined));
         }
     }
-    let on_home = |part| OnNode { tree, x, width, packages: seen(&own, &exports, home(part)) };
+    let on_home = |part| OnNode { tree, x, width, watch, packages: seen(&own, &exports, home(part)) };
     let unions = tree.regions()..tree.parts();
-    let distant: Vec<_> = unions.map(|union| operator.distant(union, &on_home(union), watch)).collect();
+    let distant: Vec<_> = unions.map(|union| operator.distant(union, &on_home(union))).collect();
     let (mut y, mut errors) = (vec![0.0; x.len()], Vec::new());
     for region in 0..tree.regions() {
         let product = operator
-            .multiply(region, &on_home(region), &|union| &distant[union - tree.regions()], watch)
+            .multiply(region, &on_home(region), &|union| &distant[union - tree.regions()])
             .expect("the pairs cover the matrix");
         for (&site, row) in tree.rows(region).iter().zip(product.y.chunks(width)) {
             y[(tree.run(region).start + site as usize) * width..][..width].copy_from_slice(row);

@@ -25,7 +25,7 @@ mod sources;
 mod tolerances;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use covariance::Covariance;
 use farfield::Tree;
@@ -40,7 +40,7 @@ use tile::{Dense, Intact, STRIP};
 use self::matrix::Matrix;
 pub(super) use self::regions::FEWEST_SITES;
 pub use self::regions::Regions;
-use self::sources::Collecting;
+use self::sources::{Collecting, Source};
 pub use self::tolerances::Aim;
 use super::{Operator, Spans, mean_fit, numbers};
 
@@ -59,6 +59,8 @@ pub struct FarField {
     keeps_terms: bool,
     /// What both operators of `Sigma` multiply by. If it is centred, the sill's part is added to their products.
     covariance: Arc<Covariance>,
+    /// For each part, what its pairs may read. It is listed when it is first asked for.
+    sources: Arc<[OnceLock<Vec<Source>>]>,
 }
 
 /// `Sigma`, and then each derivative. One node's classes share these.
@@ -79,12 +81,21 @@ impl FarField {
         asked: Option<Product>,
         aim: Aim,
     ) -> Option<Self> {
-        let tolerances = aim.expected_tolerances(&setup, order.rows.len());
-        let regions = Regions::if_chosen(problem, &setup, (order, spans.size), asked, tolerances)?;
+        let regions = Regions::if_possible(problem, &setup, (order, spans.size), asked)?;
         let longest = setup.covariance.model().fields().map(|field| field.range()).fold(0.0, f64::max);
         let is_long = regions.tree.diameter() <= MOST_RANGES * longest;
         let covariance = if is_long { setup.centred() } else { &setup.covariance }.clone();
-        Some(Self { setup, covariance, regions, spans, aim, keeps_terms: false })
+        let tolerances = aim.expected_tolerances(&setup, order.rows.len());
+        let sources = (0..regions.tree.parts()).map(|_| OnceLock::new()).collect();
+        (asked.is_some() || regions.is_cheaper(&setup, &covariance, tolerances)).then_some(Self {
+            setup,
+            covariance,
+            regions,
+            spans,
+            aim,
+            keeps_terms: false,
+            sources,
+        })
     }
 
     /// For a graph in which a map reads the [terms](Operator::terms) too, so that they must be kept.

@@ -37,13 +37,9 @@ impl Chain for Preparing<'_> {
         self.matrix.field.home(self.part).node
     }
 
-    fn sources(&self) -> usize {
-        self.matrix.field.tree().halves(self.part).map_or(1, |halves| halves.len())
-    }
-
-    fn source(&self, nth: usize) -> Source {
+    fn sources(&self) -> impl AsRef<[Source]> {
         let halves = self.matrix.field.tree().halves(self.part);
-        halves.map_or(Source::Probes(self.part), |halves| Source::Packages(halves[nth]))
+        halves.map_or(vec![Source::Probes(self.part)], |halves| halves.map(Source::Packages).into())
     }
 
     fn needs(&self, _: &Operator, _: Source) -> bool {
@@ -89,7 +85,7 @@ impl Collector<2> for Packages {
     }
 }
 
-/// Its indices are the matrix, the part, and the node that reads it. Most come to nothing.
+/// Its indices are the matrix, the part, and a node on which it has a partner or its parent.
 pub(super) struct Exports(pub Matrices);
 
 struct Exporting<'a> {
@@ -113,12 +109,12 @@ impl Chain for Exporting<'_> {
         self.matrix.field.home(self.part).node
     }
 
-    fn sources(&self) -> usize {
-        1 + usize::from(self.part < self.matrix.field.tree().regions())
-    }
-
-    fn source(&self, nth: usize) -> Source {
-        [Source::Packages(self.part), Source::Probes(self.part)][nth]
+    fn sources(&self) -> impl AsRef<[Source]> {
+        let is_region = self.part < self.matrix.field.tree().regions();
+        [Source::Packages(self.part)]
+            .into_iter()
+            .chain(is_region.then_some(Source::Probes(self.part)))
+            .collect_vec()
     }
 
     fn needs(&self, _: &Operator, _: Source) -> bool {
@@ -144,9 +140,13 @@ impl Collector<3> for Exports {
     fn range(&self, node: usize) -> impl Iterator<Item = [usize; 3]> + Send + 'static {
         let field = &self.0[0].field;
         let own = (0..field.tree().parts()).filter(|&part| field.home(part).node == node);
-        let readers =
-            (0..field.spans.nodes).filter(|&other| other != node && !field.regions_of(other).is_empty());
-        iproduct!(0..self.0.len(), own.collect_vec(), readers.collect_vec()).map(Into::into)
+        let readers = |part: usize| {
+            let parts = field.tree().partners(part).iter().copied().chain(field.tree().above(part).take(1));
+            let nodes = parts.map(|reader| field.home(reader).node).filter(|&other| other != node);
+            nodes.sorted().dedup().map(move |reader| (part, reader))
+        };
+        let all = iproduct!(0..self.0.len(), own.flat_map(readers).collect_vec());
+        all.map(|(matrix, (part, reader))| [matrix, part, reader])
     }
 
     fn rank(&self, [matrix, part, reader]: [usize; 3]) -> u64 {

@@ -1,9 +1,8 @@
 //! The two classes that multiply: by the pairs of a union of spans, and by those of one span.
 
 use check::{DerivativeSums, FarFieldSums, Sums};
-use farfield::{Operator, Product, Watched};
+use farfield::{Operator, Product};
 use graph::class::{Node, Ran, announce, doubles, finish};
-use graph::faults::{self, Place};
 use graph::{Class, Failure, Stage, Summary};
 use itertools::iproduct;
 use tile::{Dense, PANEL};
@@ -13,16 +12,8 @@ use super::sources::{Chain, Collector, Kept, Source};
 use super::{FarField, Matrices, Matrix, bytes, carry, numbers};
 use crate::add;
 
-fn watch(watched: Watched, numbers: &mut [f64]) {
-    match watched {
-        Watched::Entries => faults::expose(Place::Multiplied, numbers),
-        Watched::Weights => faults::expose(Place::Weights, numbers),
-        Watched::Values => faults::expose(Place::Values, numbers),
-    }
-}
-
-/// The chain of either class. It may read every part's packages, and the vectors on its node. That of a span also
-/// reads what is distant from the unions above it.
+/// The chain of either class. It may read its partners' packages, and their vectors if they are on its node. That of a
+/// span also reads what is distant from the unions above it.
 struct Multiplying<'a> {
     matrix: &'a Matrix,
     part: usize,
@@ -43,21 +34,20 @@ impl Chain for Multiplying<'_> {
         self.matrix.field.home(self.part).node
     }
 
-    fn sources(&self) -> usize {
-        let field = &self.matrix.field;
-        let above = if self.is_region() { field.tree().above(self.part).count() } else { 0 };
-        field.regions_of(self.node()).len() + field.tree().parts() + above
-    }
-
-    fn source(&self, nth: usize) -> Source {
-        let (tree, mut own) = (self.matrix.field.tree(), self.matrix.field.regions_of(self.node()));
-        match nth.checked_sub(own.len()) {
-            None => Source::Probes(own.nth(nth).expect("it was counted")),
-            Some(part) if part < tree.parts() => Source::Packages(part),
-            Some(nth) => {
-                Source::Distant(tree.above(self.part).nth(nth - tree.parts()).expect("it was counted"))
-            }
-        }
+    fn sources(&self) -> impl AsRef<[Source]> {
+        self.matrix.field.sources[self.part].get_or_init(|| {
+            let (tree, own) = (self.matrix.field.tree(), self.matrix.field.regions_of(self.node()));
+            let partners = tree.partners(self.part).iter().copied();
+            let packages =
+                partners.clone().chain((!self.is_region()).then_some(self.part)).map(Source::Packages);
+            let above = tree.above(self.part).filter(|_| self.is_region()).map(Source::Distant);
+            partners
+                .filter(|part| own.contains(part))
+                .map(Source::Probes)
+                .chain(packages)
+                .chain(above)
+                .collect()
+        })
     }
 
     fn needs(&self, operator: &Operator, source: Source) -> bool {
@@ -103,10 +93,14 @@ impl Collector<2> for Distant {
         bytes(numbers(summary)[0] as usize)
     }
 
+    fn last_reader(&self, [matrix, _]: [usize; 2]) -> u64 {
+        self.0[matrix].end()
+    }
+
     fn finish(&self, node: &Node, [matrix, union]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {
         let operators = self.0[matrix].operators(tolerances);
         let [rough, fine] =
-            [0, 1].map(|nth| operators[nth].distant(union, &kept.vectors(&self.0[matrix], nth), &watch));
+            [0, 1].map(|nth| operators[nth].distant(union, &kept.vectors(&self.0[matrix], nth)));
         carry(node, Summary::Numbers([(rough.len() + fine.len()) as f64].into()), &[&rough, &fine])
     }
 }
@@ -173,7 +167,7 @@ impl Collector<2> for Products {
                 let first = nth * operators[0].distant_numbers(union);
                 &kept.tile(Source::Distant(union)).numbers().carried()[first..]
             };
-            operators[nth].multiply(span, &kept.vectors(matrix, nth), &distant, &watch)
+            operators[nth].multiply(span, &kept.vectors(matrix, nth), &distant)
         });
         let [Some(Product { x, mut y, errors }), Some(fine)] = products else { return Err(Failure::Damaged) };
         let (widths, data) = (matrix.widths(), matrix.vectors[1]);

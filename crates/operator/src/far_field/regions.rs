@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use covariance::Covariance;
 use farfield::{ErrorBound, Operator, Outline, Tree};
 use problem::request::Product;
 use problem::setup::Setup;
@@ -12,8 +13,10 @@ pub(crate) const FEWEST_SITES: usize = 10_000;
 /// From this many sites on a surface the far field is the cheaper, whatever the model. A count would make every node
 /// fetch sites from all over the dataset.
 const MOST_COUNTED: usize = 100_000;
-/// What an entry of each operator costs, beside one of the product by every entry.
-const COSTS: [f64; 2] = [1.6, 0.3];
+/// The far field takes this many times as long as its pairs' multiply-adds would, beside a product by every entry.
+const OVERHEAD: f64 = 1.6;
+/// That product takes this many for each entry of the whole matrix, and one more for each vector.
+const EVERY_ENTRY: f64 = 22.0;
 
 /// The tree whose regions are the spans of one order, less its padding. It does not depend on the gang.
 pub struct Regions {
@@ -36,28 +39,40 @@ impl Regions {
         Self { tree: Arc::new(Tree::new(order.clone(), outline)), order, span }
     }
 
-    /// For spans of this many sites, if the far field was asked for or takes less by a count of entries at these
-    /// `tolerances`. A covariance
-    /// without an error bound, or among sites with four coordinates, is always multiplied by every entry.
-    pub fn if_chosen(
+    /// For spans of this many sites, unless the far field cannot be used or is not worth a count. A covariance without an
+    /// error bound, or among sites with four coordinates, is always multiplied by every entry.
+    pub fn if_possible(
         problem: &Problem,
         setup: &Setup,
         (order, span): (&Arc<Ordered>, usize),
         asked: Option<Product>,
-        tolerances: [f64; 2],
     ) -> Option<Arc<Self>> {
         let n = order.rows.len();
+        let matrices = setup.derivatives().map(|(_, derivative)| derivative).chain([&setup.covariance]);
         let is_possible = asked.map_or(n >= FEWEST_SITES, |asked| asked == Product::FarField)
             && !order.sites.has_fourth()
-            && setup.derivatives().all(|(_, derivative)| ErrorBound::new(derivative).is_some());
-        let bound = is_possible.then(|| ErrorBound::new(&setup.covariance))??;
+            && matrices.into_iter().all(|matrix| ErrorBound::new(matrix).is_some());
         let make = || Self::new(order.clone(), span, Outline::new(&order.sites, n, span));
-        let regions =
-            problem.cached(|kept: &Self| Arc::ptr_eq(&kept.order, order) && kept.span == span, make);
-        let cost = |(tolerance, cost)| cost * Operator::entries_for_a_site(&regions.tree, &bound, tolerance);
-        let is_surface = order.sites.parts_used() <= 2 || order.sites.degrees().is_some();
-        let is_plain = asked.is_some() || is_surface && n >= MOST_COUNTED;
-        (is_plain || tolerances.into_iter().zip(COSTS).map(cost).sum::<f64>() < n as f64 / 2.0)
-            .then_some(regions)
+        is_possible
+            .then(|| problem.cached(|kept: &Self| Arc::ptr_eq(&kept.order, order) && kept.span == span, make))
+    }
+
+    /// Whether the far field takes less than every entry, if its two operators have these tolerances.
+    pub(super) fn is_cheaper(
+        &self,
+        setup: &Setup,
+        covariance: &Arc<Covariance>,
+        tolerances: [f64; 2],
+    ) -> bool {
+        let (n, sites) = (self.order.rows.len(), &self.order.sites);
+        let cost = |(tolerance, vectors)| {
+            Operator::new(self.tree.clone(), covariance.clone(), tolerance, vectors)
+                .map_or(f64::INFINITY, |it| it.cost_for_a_site())
+        };
+        let (is_surface, vectors) =
+            (sites.parts_used() <= 2 || sites.degrees().is_some(), [setup.vectors(), setup.data_vectors()]);
+        is_surface && n >= MOST_COUNTED
+            || OVERHEAD * tolerances.into_iter().zip(vectors).map(cost).sum::<f64>()
+                < n as f64 * (EVERY_ENTRY + vectors[0] as f64)
     }
 }

@@ -1,16 +1,18 @@
 //! How a task collects the tiles that it reads. Its chain has a step for each tile that it may read, and one to finish.
 //!
-//! Which of them it does read depends on the tolerances, which are known only once the graph is running.
+//! Those are its [partners](farfield::Tree::partners). Which of them it does read depends on the tolerances, which are known only once the graph is running.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use farfield::{Contents, Operator, Package, Vectors};
+use farfield::{Contents, Operator, Package, Vectors, Watched};
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, inputs, whole};
+use graph::faults::{self, Place};
 use graph::{Class, Failure, Held, Summary, Tile};
 use ptg::{Form, Home, ROUTINE};
 use tile::{PANEL, Precision};
 
+use super::matrix::Phase;
 use super::{Matrices, Matrix};
 
 /// A tile that a task may read.
@@ -41,11 +43,8 @@ pub(super) trait Chain {
     /// Where it lives.
     fn node(&self) -> usize;
 
-    /// How many tiles it may read.
-    fn sources(&self) -> usize;
-
-    /// One of those.
-    fn source(&self, nth: usize) -> Source;
+    /// The tiles that it may read.
+    fn sources(&self) -> impl AsRef<[Source]>;
 
     /// Whether it does read one.
     fn needs(&self, operator: &Operator, source: Source) -> bool;
@@ -54,7 +53,7 @@ pub(super) trait Chain {
     fn is_wanted(&self, operator: &Operator) -> bool;
 
     fn source_of(&self, step: usize) -> Option<Source> {
-        (1..=self.sources()).contains(&step).then(|| self.source(step - 1))
+        self.sources().as_ref().get(step.checked_sub(1)?).copied()
     }
 
     fn tile(&self, source: Source) -> Tile {
@@ -87,7 +86,7 @@ pub(super) trait Chain {
                     let is_missing = |source| {
                         !kept.0.contains_key(&source) && operators.iter().any(|it| self.needs(it, source))
                     };
-                    return match (0..self.sources()).map(|nth| self.source(nth)).any(is_missing) {
+                    return match self.sources().as_ref().iter().copied().any(is_missing) {
                         true => Err(Failure::Damaged),
                         false => Ok(Some(tolerances)),
                     };
@@ -114,8 +113,12 @@ pub(super) trait Collector<const N: usize>: Send + Sync + 'static {
     /// Of another node's copy.
     fn bytes(&self, at: [usize; N], summary: &Summary) -> u64;
 
+    /// Unless the class says otherwise, it is the product on the last span that is a partner of the part.
     fn last_reader(&self, at: [usize; N]) -> u64 {
-        self.matrices()[at[0]].end()
+        let (matrix, part) = (&self.matrices()[at[0]], at[1]);
+        let regions = matrix.field.tree().regions();
+        let last = matrix.field.tree().partners(part).iter().rfind(|&&partner| partner < regions);
+        matrix.rank(Phase::Product, last.copied().unwrap_or(0), 0)
     }
 
     fn is_private(&self) -> bool {
@@ -174,7 +177,7 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
 
     /// The first step only looks at the tolerances, so that a tile that is not wanted waits for nothing else.
     fn steps(&self, at: [usize; N]) -> usize {
-        self.0.chain(at).sources() + 2
+        self.0.chain(at).sources().as_ref().len() + 2
     }
 
     fn inputs(&self, at: [usize; N], step: usize) -> Inputs {
@@ -241,6 +244,15 @@ impl Vectors for OfOperator<'_> {
         let (summary, tile) = &self.kept.0[&Source::Packages(part)];
         let first = self.operator * listing(summary)[0].rows() * self.matrix.widths()[0];
         Package { contents: &listing(summary)[self.operator], numbers: &tile.numbers().carried()[first..] }
+    }
+
+    fn watch(&self, watched: Watched, numbers: &mut [f64]) {
+        let place = match watched {
+            Watched::Entries | Watched::Table => Place::Multiplied,
+            Watched::Weights => Place::Weights,
+            Watched::Values => Place::Values,
+        };
+        faults::expose(place, numbers);
     }
 
     fn gather(&self, span: usize, sites: &[u32], rows: &mut [f64]) {

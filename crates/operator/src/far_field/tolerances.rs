@@ -23,7 +23,7 @@ const BLOCKS_A_SITE: f64 = 40.0;
 /// The bound on the Frobenius norm of the error is about this many tolerances, times the root of the sites.
 const FROBENIUS: f64 = 0.2;
 /// The two products of `x` differ, group by group, by about this many of the rough one's tolerances, times `|x|^2`.
-const WITNESS: f64 = 2e-5;
+const WITNESS: f64 = 1.5e-4;
 /// Below this the rounding of the entries is the larger error, even as a sample measures it.
 const FINEST: f64 = 2e-17;
 /// The two tolerances differ by at least this factor, so that the operators have different nodes.

@@ -106,6 +106,11 @@ impl Precise {
     pub fn full_panel(&self, rows: Points, cols: Points, panel: &mut [TwofoldColumn]) {
         geometry::checkpoint();
         distance::squared(rows, cols, panel);
+        self.fully_at_squared_distances(panel);
+    }
+
+    /// Replaces squared distances by their covariances, as accurately as [`Self::full_panel`] does.
+    pub fn fully_at_squared_distances(&self, panel: &mut [TwofoldColumn]) {
         vectorized(
             #[inline(always)]
             || {

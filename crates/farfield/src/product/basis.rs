@@ -1,0 +1,84 @@
+//! The polynomials that an operator's moments are taken against.
+
+use std::sync::LazyLock;
+
+use crate::MAX_ORDER;
+
+/// A family of polynomials on `[-1, 1]`, none of which is above 1 in size there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Basis {
+    /// These give the weights at nodes of any order, but a table cannot read them.
+    Chebyshev,
+    /// A table reads these. To get weights at nodes from them magnifies their rounding by up to 2.42 for each degree. That is
+    /// harmless where the covariance's coefficients fall faster, until the weights themselves are swamped.
+    Powers,
+}
+
+/// The most degrees, over all axes, at which [`Basis::Powers`] may give weights at nodes.
+pub(super) const MOST_DEGREES: usize = 44;
+
+/// Row `k` has the coefficients of the powers in `T_k`. These whole numbers are below 2^53, so they are exact.
+pub(super) static CHEBYSHEV: LazyLock<[[f64; MAX_ORDER]; MAX_ORDER]> = LazyLock::new(|| {
+    let mut rows = [[0.0; MAX_ORDER]; MAX_ORDER];
+    (rows[0][0], rows[1][1]) = (1.0, 1.0);
+    for (k, j) in itertools::iproduct!(2..MAX_ORDER, 0..MAX_ORDER) {
+        rows[k][j] = j.checked_sub(1).map_or(0.0, |lower| 2.0 * rows[k - 1][lower]) - rows[k - 2][j];
+    }
+    rows
+});
+
+impl Basis {
+    /// Writes the first polynomials at some places, a row for each.
+    #[inline(always)]
+    pub fn evaluate<const N: usize>(self, places: &[f64; N], rows: &mut [[f64; N]]) {
+        let (mut before, mut last) = (*places, [1.0; N]);
+        for row in rows {
+            *row = last;
+            for lane in 0..N {
+                last[lane] = match self {
+                    Self::Chebyshev => 2.0 * places[lane] * last[lane] - before[lane],
+                    Self::Powers => places[lane] * last[lane],
+                };
+            }
+            before = *row;
+        }
+    }
+
+    /// Row `k` has the coefficients of polynomial `k` of `shift + scale * x`.
+    pub fn shifted(self, order: usize, (shift, scale): (f64, f64)) -> Vec<f64> {
+        let mut rows = vec![0.0; order * order];
+        rows[0] = 1.0;
+        for k in 1..order {
+            let (known, row) = rows.split_at_mut(k * order);
+            let last = &known[(k - 1) * order..][..k];
+            if self == Self::Powers {
+                row.iter_mut().zip(last).for_each(|(entry, same)| *entry = shift * same);
+                row[1..]
+                    .iter_mut()
+                    .zip(last)
+                    .for_each(|(entry, lower)| *entry = flushed(*entry + scale * lower));
+                row[0] = flushed(row[0]);
+                continue;
+            }
+            let factor = if k == 1 { 1.0 } else { 2.0 };
+            // `2 x T_j` is `T_(j+1) + T_|j-1|`.
+            for (j, &coefficient) in last.iter().enumerate() {
+                row[j] += factor * shift * coefficient;
+                row[j + 1] += factor / 2.0 * scale * coefficient;
+                row[j.abs_diff(1)] += factor / 2.0 * scale * coefficient;
+            }
+            if k > 1 {
+                row.iter_mut()
+                    .zip(&known[(k - 2) * order..][..k])
+                    .for_each(|(entry, before)| *entry -= before);
+            }
+        }
+        rows
+    }
+}
+
+/// Subnormal numbers are slow. Beside a sum of about 1, a term so small is far below the rounding of the others.
+#[inline(always)]
+pub(super) fn flushed(number: f64) -> f64 {
+    if number.abs() < 1e-90 { 0.0 } else { number }
+}

@@ -1,0 +1,67 @@
+//! What a pair is expected to cost, in multiply-adds of a matrix product. `journal/tables-of-differences.md` has the measurements.
+
+use tile::PANEL;
+
+use super::Operator;
+use super::block::FEW;
+use super::plan::{Pair, Side, points};
+use super::table::{Grade, Grid};
+use crate::rank;
+use crate::tree::Id;
+
+/// Generating an entry.
+const ENTRY: f64 = 22.0;
+/// What a block of entries costs besides those, in entries.
+const OVERHEAD: f64 = 600.0;
+/// What it costs to bring weights to one node and values back, in entries, for each order along each axis.
+const TRANSFORM: f64 = 0.5;
+/// What a table costs besides its nodes.
+const TABLE: f64 = 75_000.0;
+/// To make a moment of one vector and to fetch it from memory.
+const MOMENT: f64 = 18.0;
+/// The share of all products of two clusters' terms that a staircase has, by the number of its long variables.
+const STAIRCASE: [f64; 4] = [1.0, 0.55, 0.27, 0.07];
+/// The same on the sphere.
+const SPHERICAL_STAIRCASE: f64 = 0.22;
+
+impl Operator {
+    /// Of multiplying one way, on average.
+    pub(super) fn cost(&self, pair: &Pair) -> f64 {
+        let making = self.making(pair.sides.map(|side| side.0));
+        // Few vectors do not fill the registers.
+        let vectors = self.width as f64 * if self.width <= FEW { 3.0 } else { 1.0 };
+        let [a, b] = pair.sides.map(|side| points(&self.tree, side));
+        if let Some(Grid { nodes, terms, grade, .. }) = pair.grid {
+            let (value, step) = match grade {
+                Grade::Double => (60.0, 1.5),
+                Grade::Precise => (200.0, 4.0),
+                Grade::Full => (1_200.0, 4.0),
+            };
+            let table = TABLE + rank(nodes) as f64 * (value + step * nodes.iter().sum::<usize>() as f64);
+            let share = match self.tree.is_spherical() {
+                true => SPHERICAL_STAIRCASE,
+                false => STAIRCASE[terms.iter().filter(|&&terms| terms > 2).count()],
+            };
+            return making * table + vectors * (share * (a * b) as f64 + MOMENT * (a + b) as f64);
+        }
+        let transform =
+            |(_, orders): Side| orders.map_or(0, |orders| rank(orders) * orders.iter().sum::<usize>());
+        let entries = match pair.sides {
+            _ if pair.is_dropped => return 0.0,
+            [first, second] if first == second => a * (a + PANEL) / 2,
+            _ => (a.next_multiple_of(PANEL) * b).min(a * b.next_multiple_of(PANEL)),
+        };
+        let transforms = TRANSFORM * pair.sides.map(transform).iter().sum::<usize>() as f64;
+        (making * ENTRY + vectors) * (entries as f64 + OVERHEAD + transforms)
+    }
+
+    /// A block that costs less than this gains nothing by a table, or by being cut.
+    pub(super) fn trifle(&self, clusters: [Id; 2]) -> f64 {
+        2.0 * self.making(clusters) * TABLE
+    }
+
+    /// The share of making a block that falls to each way. Within a region it is made once for both.
+    fn making(&self, [a, b]: [Id; 2]) -> f64 {
+        if a.part() == b.part() { 0.5 } else { 1.0 }
+    }
+}

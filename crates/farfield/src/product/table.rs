@@ -1,0 +1,324 @@
+//! The covariance between two frames as one polynomial in the [differences](Differences) of their points (Lemma 33).
+//!
+//! It is interpolated at a few hundred nodes, where nodes in both frames would take the square of that. Its smallest
+//! Chebyshev coefficients are then dropped, and the sum of their sizes is what that costs. What is left is a
+//! staircase, with about a fifth of the products that nodes would have.
+
+use covariance::Precise;
+use tile::{Convolution, PANEL, Twofold, TwofoldColumn};
+
+use super::transform::{Cube, POWERS, roundings, rule};
+use super::{Operator, Vectors, Watched};
+use crate::interpolation::Differences;
+use crate::{Orders, rank};
+
+const ROUNDOFF: f64 = f64::EPSILON / 2.0;
+/// A coefficient from the transform in double-double is off by this share of the largest value.
+const PRECISE_TRANSFORM: f64 = 1.0 / (1_u128 << 84) as f64;
+/// The threshold for dropping a coefficient is sought by bisection of its logarithm, with these steps up from far below the budget.
+const SEARCH: [f64; 5] = [16.0, 4.0, 2.0, std::f64::consts::SQRT_2, 1.19];
+const LANES: usize = 8;
+
+/// The arithmetic of a table's values and of their transform.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Grade {
+    Double,
+    /// Double-double, from values that are good to [`Precise::ACCURACY`].
+    Precise,
+    /// The same, to [`Precise::FULL_ACCURACY`].
+    Full,
+}
+
+/// How a pair's table is to be made.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Grid {
+    /// The nodes along each variable.
+    pub nodes: Orders,
+    /// The most terms that may be kept along each. The pair's sides have the moments for those.
+    pub terms: Orders,
+    pub grade: Grade,
+    /// The proved error of interpolating at these nodes, with what the errors of the values do.
+    pub error: f64,
+}
+
+impl Grade {
+    /// What the transform adds to the polynomial's error, if no value is further than `largest` from the middle one.
+    pub fn of_transform(self, nodes: Orders, largest: f64) -> f64 {
+        largest
+            * if self == Self::Double {
+                ROUNDOFF * roundings(nodes)
+            } else {
+                PRECISE_TRANSFORM * rank(nodes) as f64
+            }
+    }
+}
+
+/// What a table's polynomial may be off by.
+pub(super) struct TableErrors {
+    /// At any two points of the frames, before its coefficients were rounded.
+    pub anywhere: f64,
+    /// The sum of what rounding did to the coefficients of its powers.
+    pub coefficients: f64,
+}
+
+/// The memory in which tables are made, and the last of them.
+#[derive(Default)]
+pub(super) struct Tabulator {
+    /// The polynomial's derivatives at zero.
+    pub convolution: Convolution,
+    values: Cube,
+    kept: Cube,
+    lengths: Vec<u8>,
+    panel: Vec<[f64; PANEL]>,
+    columns: Vec<TwofoldColumn>,
+}
+
+impl Tabulator {
+    /// Makes a table that is within the tolerance, unless the grid allows too few terms.
+    pub fn make(
+        &mut self,
+        operator: &Operator,
+        (differences, grid): (&Differences, &Grid),
+        tolerance: f64,
+        vectors: &dyn Vectors,
+    ) -> TableErrors {
+        let (nodes, count) = (grid.nodes, rank(grid.nodes));
+        self.values.reuse(nodes);
+        let constant = match operator.covariance.precise().filter(|_| grid.grade != Grade::Double) {
+            Some(precise) => {
+                self.sample_precisely(precise, differences, grid) - operator.covariance.subtracted()
+            }
+            None => self.sample(operator, differences, nodes).into(),
+        };
+        vectors.watch(Watched::Table, &mut self.values.hi[..count]);
+        let largest = tile::vectorized(
+            #[inline(always)]
+            || {
+                self.in_lanes(count, |most, size| if size > most { size } else { most })
+                    .into_iter()
+                    .fold(0.0, f64::max)
+            },
+        );
+        match grid.grade {
+            Grade::Double => self.values.transform(nodes),
+            _ => self.values.transform_precisely(nodes, largest),
+        }
+        let known = grid.error + grid.grade.of_transform(nodes, largest);
+        let (extents, [dropped, size]) = tile::vectorized(
+            #[inline(always)]
+            || self.cut(grid, (0.99 * tolerance - known).max(tolerance / 4.0)),
+        );
+        self.kept.differentiate(extents);
+        let constant = (constant + self.kept.hi[0]).hi;
+        self.kept.hi[0] = constant;
+        self.convolution.set(extents, &self.lengths, &self.kept.hi[..rank(extents)]);
+        // Every other term of a sum is zero. Each of the rest is rounded as it is added, and so are its factor and product.
+        let roundings = 1 + extents.iter().filter(|&&it| it > 1).map(|it| it.div_ceil(2) + 1).sum::<usize>();
+        TableErrors {
+            anywhere: 1.001 * (known + dropped),
+            coefficients: 1.001 * ROUNDOFF * (roundings as f64 * size + constant.abs()),
+        }
+    }
+
+    /// The covariance at every node, less its value at a middle one, which is returned.
+    fn sample(&mut self, operator: &Operator, differences: &Differences, nodes: Orders) -> f64 {
+        let orders @ [of_rows, of_columns] = differences.of_frames(nodes);
+        let [rows, columns] = [0, 1].map(|nth| differences.frames[nth].nodes(orders[nth]));
+        let (fill, values) =
+            (rows.panels(&columns, &operator.covariance), &mut self.values.hi[..rank(nodes)]);
+        self.panel.resize(rank(of_columns), [0.0; PANEL]);
+        // A frame lists its nodes with the last axis running fastest.
+        let (latitudes, count) = (of_rows[1], rank(of_rows));
+        for first in (0..count).step_by(PANEL) {
+            fill(first / PANEL, &mut self.panel);
+            let (length, mut panel) = (PANEL.min(count - first), self.panel.iter());
+            let places: [usize; PANEL] = match latitudes {
+                1 => [first; PANEL],
+                _ => std::array::from_fn(|lane| {
+                    (first + lane) / latitudes + (first + lane) % latitudes * nodes[0]
+                }),
+            };
+            for (j, k) in itertools::iproduct!(0..of_columns[1], 0..of_columns[2]) {
+                let (to, from) = (
+                    &mut values[(k * of_columns[1] + j) * count..],
+                    &panel.next().expect("it was counted")[..length],
+                );
+                match latitudes {
+                    1 => to[first..][..length].copy_from_slice(from),
+                    _ => places.iter().zip(from).for_each(|(&place, &value)| to[place] = value),
+                }
+            }
+        }
+        let middle = values[((nodes[2] / 2) * nodes[1] + nodes[1] / 2) * nodes[0] + nodes[0] / 2];
+        tile::vectorized(
+            #[inline(always)]
+            || values.iter_mut().for_each(|value| *value -= middle),
+        );
+        middle
+    }
+
+    /// The same in double-double, for a covariance that is not centred.
+    fn sample_precisely(&mut self, precise: &Precise, differences: &Differences, grid: &Grid) -> Twofold {
+        let (nodes, count) = (grid.nodes, rank(grid.nodes));
+        let Self { values: Cube { hi, lo, .. }, columns, .. } = self;
+        columns.resize(count.div_ceil(PANEL), TwofoldColumn::default());
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                let (along, rest) = differences.precise_squares(nodes.map(|order| &rule(order).nodes[..]));
+                // A line's last chunk reaches into the next line, which is written later.
+                let chunks: Vec<_> = along
+                    .chunks(LANES)
+                    .map(|it| {
+                        [0, 1].map(|part| {
+                            std::array::from_fn::<_, LANES, _>(|lane| {
+                                let square = it[lane.min(it.len() - 1)];
+                                [square.hi, square.lo][part]
+                            })
+                        })
+                    })
+                    .collect();
+                for (line, &[sum, factor]) in rest.iter().enumerate() {
+                    for (nth, chunk) in chunks.iter().enumerate() {
+                        let (first, mut squares) = (line * nodes[0] + nth * LANES, [[0.0; LANES]; 2]);
+                        for lane in 0..LANES {
+                            // All the terms are positive, so this shorter sum loses nothing.
+                            let term = Twofold { hi: chunk[0][lane], lo: chunk[1][lane] } * factor;
+                            let most = Twofold::sum_of(term.hi, sum.hi);
+                            let square = Twofold::ordered_sum_of(most.hi, most.lo + (term.lo + sum.lo));
+                            (squares[0][lane], squares[1][lane]) = (square.hi, square.lo);
+                        }
+                        hi[first..][..LANES].copy_from_slice(&squares[0]);
+                        lo[first..][..LANES].copy_from_slice(&squares[1]);
+                    }
+                }
+                for part in [&mut *hi, &mut *lo] {
+                    let last = part[count - 1];
+                    part[count..][..PANEL].fill(last);
+                }
+                for (nth, column) in columns.iter_mut().enumerate() {
+                    column.hi.copy_from_slice(&hi[nth * PANEL..][..PANEL]);
+                    column.lo.copy_from_slice(&lo[nth * PANEL..][..PANEL]);
+                }
+            },
+        );
+        match grid.grade {
+            Grade::Full => precise.fully_at_squared_distances(columns),
+            _ => precise.at_squared_distances(columns),
+        }
+        let middle = ((nodes[2] / 2) * nodes[1] + nodes[1] / 2) * nodes[0] + nodes[0] / 2;
+        let middle = columns[middle / PANEL].hi[middle % PANEL];
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                let chunks = hi.as_chunks_mut::<PANEL>().0.iter_mut().zip(lo.as_chunks_mut::<PANEL>().0);
+                for (column, (hi, lo)) in columns.iter().zip(chunks) {
+                    for lane in 0..PANEL {
+                        let most = Twofold::sum_of(column.hi[lane], -middle);
+                        let value = Twofold::sum_of(most.hi, most.lo + column.lo[lane]);
+                        (hi[lane], lo[lane]) = (value.hi, value.lo);
+                    }
+                }
+            },
+        );
+        middle.into()
+    }
+
+    /// Folds the sizes of the first numbers, lane by lane.
+    #[inline(always)]
+    fn in_lanes(&mut self, count: usize, fold: impl Fn(f64, f64) -> f64) -> [f64; LANES] {
+        let mut lanes = [[0.0; LANES]; 4];
+        self.values.hi[count..][..4 * LANES].fill(0.0);
+        for chunk in self.values.hi[..count.next_multiple_of(4 * LANES)].as_chunks::<{ 4 * LANES }>().0 {
+            for (folded, number) in lanes.as_flattened_mut().iter_mut().zip(chunk) {
+                *folded = fold(*folded, number.abs());
+            }
+        }
+        let [a, b, c, d] = lanes;
+        std::array::from_fn(|lane| fold(fold(a[lane], b[lane]), fold(c[lane], d[lane])))
+    }
+
+    /// About the largest size below which the coefficients add up to no more than the budget.
+    #[inline(always)]
+    fn threshold(&mut self, count: usize, budget: f64) -> f64 {
+        let mut threshold = budget / (SEARCH[0] * SEARCH[0]);
+        for factor in SEARCH {
+            let trial = factor * threshold;
+            let mut sums = [0.0; 4 * LANES];
+            for chunk in self.values.hi[..count.next_multiple_of(4 * LANES)].as_chunks::<{ 4 * LANES }>().0 {
+                for (sum, number) in sums.iter_mut().zip(chunk) {
+                    *sum += if number.abs() <= trial { number.abs() } else { 0.0 };
+                }
+            }
+            if total(std::array::from_fn(|lane| {
+                (sums[lane] + sums[lane + 8]) + (sums[lane + 16] + sums[lane + 24])
+            })) <= budget
+            {
+                threshold = trial;
+            }
+        }
+        threshold
+    }
+
+    /// Keeps a staircase of the coefficients. Returns its extents, the sum of the sizes of the others, and the sum of the sizes
+    /// of the coefficients of the powers in its terms.
+    #[inline(always)]
+    fn cut(&mut self, &Grid { nodes, terms, .. }: &Grid, budget: f64) -> (Orders, [f64; 2]) {
+        self.values.hi[rank(nodes)..][..4 * LANES].fill(0.0);
+        let threshold = self.threshold(rank(nodes), budget);
+        let (values, lengths) = (&self.values.hi, &mut self.lengths);
+        lengths.clear();
+        lengths.resize(terms[1] * terms[2], 0);
+        for k in (0..terms[2]).rev() {
+            let mut length = 0;
+            for j in (0..terms[1]).rev() {
+                let line = &values[(k * nodes[1] + j) * nodes[0]..][..terms[0]];
+                length = length.max(lengths.get((k + 1) * terms[1] + j).copied().unwrap_or(0).into());
+                // A coefficient that is not a number is kept, so that it shows.
+                let is_small = |number: &f64| number.abs() <= threshold;
+                length +=
+                    line[length..].iter().rposition(|number| !is_small(number)).map_or(0, |last| last + 1);
+                lengths[k * terms[1] + j] = length as u8;
+            }
+        }
+        lengths[0] = lengths[0].max(1);
+        let extent = |variable: usize, step: usize| {
+            (0..terms[variable]).take_while(|nth| lengths[nth * step] > 0).count()
+        };
+        let extents = [lengths[0].into(), extent(1, 1), extent(2, terms[1])];
+        self.kept.reuse(extents);
+        let (mut dropped, mut size, sizes) = ([0.0; LANES], [0.0; LANES], &POWERS.sizes);
+        for k in 0..nodes[2] {
+            for j in 0..nodes[1] {
+                let is_kept = j < extents[1] && k < extents[2];
+                let length = if is_kept { lengths[k * terms[1] + j] } else { 0 };
+                for first in (0..nodes[0]).step_by(LANES) {
+                    let (from, along) =
+                        (&values[(k * nodes[1] + j) * nodes[0] + first..][..LANES], &sizes[first..][..LANES]);
+                    let ([kept, all], mut to) =
+                        ([length.into(), nodes[0]].map(|end| end as i64 - first as i64), [0.0; LANES]);
+                    for lane in 0..LANES {
+                        let number = if (lane as i64) < all { from[lane] } else { 0.0 };
+                        to[lane] = if (lane as i64) < kept { number } else { 0.0 };
+                        dropped[lane] += (number - to[lane]).abs();
+                        size[lane] += to[lane].abs() * along[lane] * (sizes[j] * sizes[k]);
+                    }
+                    if is_kept && first < extents[0] {
+                        self.kept.hi[(k * extents[1] + j) * extents[0] + first..][..LANES]
+                            .copy_from_slice(&to);
+                    }
+                }
+                if is_kept {
+                    lengths[k * extents[1] + j] = length;
+                }
+            }
+        }
+        lengths.truncate(extents[1] * extents[2]);
+        (extents, [dropped, size].map(total))
+    }
+}
+
+#[inline(always)]
+fn total([a, b, c, d, e, f, g, h]: [f64; LANES]) -> f64 {
+    ((a + e) + (c + g)) + ((b + f) + (d + h))
+}

@@ -1,0 +1,142 @@
+//! Multiplies by the blocks of the pairs that have a [table](super::table), from moments to polynomials.
+//!
+//! A variable of the table is `a u + b v`, for the places `u` and `v` of two sites in their frames. By the binomial theorem,
+//! the block's coefficient of `(a u)^i / i!` times `(b v)^j / j!` is the table's derivative of order `i + j`. So the block times
+//! the moments against the powers of `v` is a convolution.
+
+use rustc_hash::FxHashMap;
+use tile::{MOST_TERMS, Terms};
+
+use super::basis::flushed;
+use super::errors::Charges;
+use super::expansion::View;
+use super::moments::{Known, Polynomials, Wanted};
+use super::plan::Pair;
+use super::table::{Grid, TableErrors, Tabulator};
+use super::{Operator, Vectors};
+use crate::Orders;
+use crate::tree::Id;
+
+/// One task's pass over its pairs with tables.
+pub(super) struct Translation<'a> {
+    pub operator: &'a Operator,
+    pub part: usize,
+    pub vectors: &'a dyn Vectors,
+    /// By part.
+    pub sources: &'a FxHashMap<usize, Known<'a>>,
+}
+
+impl Translation<'_> {
+    /// Adds to the polynomials of the part's clusters, and to their charges.
+    pub fn multiply(
+        &self,
+        pairs: &[Pair],
+        polynomials: &mut Polynomials,
+        charges: &mut FxHashMap<Id, Charges>,
+    ) {
+        let (operator, mut tabulator, sizes) = (self.operator, Tabulator::default(), self.sizes(pairs));
+        for pair in pairs {
+            let (ids, grid) =
+                (pair.sides.map(|side| side.0), pair.grid.as_ref().expect("these pairs have tables"));
+            let errors = self.block((pair, grid), polynomials, &mut tabulator);
+            for [own, other] in [ids, [ids[1], ids[0]]].into_iter().filter(|ids| ids[0].part() == self.part) {
+                let sizes = [own, other].map(|id| sizes.get(&id).map_or(&[][..], Vec::as_slice));
+                let sites = [own, other].map(|id| operator.tree[id].sites.len() as f64);
+                self.charge(
+                    pair,
+                    &errors,
+                    (sites, sizes),
+                    charges.entry(own).or_insert_with(|| operator.no_charges()),
+                );
+            }
+        }
+    }
+
+    fn moments(&self, id: Id, orders: Orders) -> View<'_> {
+        self.sources[&id.part()].moments(id, orders)
+    }
+
+    /// For each cluster and vector, the largest size of a moment that these pairs read. Nothing unless the operator has weights.
+    fn sizes(&self, pairs: &[Pair]) -> FxHashMap<Id, Vec<f64>> {
+        let sides = pairs.iter().flat_map(|pair| pair.sides).filter(|_| self.operator.has_weights);
+        let (read, width) = (Wanted::new(&self.operator.tree, sides), self.operator.width);
+        let largest = |(&id, &orders): (&Id, &Orders)| {
+            let ((held, numbers), mut sizes) = (self.moments(id, orders), vec![0.0_f64; width]);
+            let (lines, length) =
+                if held[2] == orders[2] { (1, orders[1] * orders[2]) } else { (orders[1], orders[2]) };
+            for (i, j) in itertools::iproduct!(0..orders[0], 0..lines) {
+                let line = &numbers[(i * held[1] + j) * held[2] * width..][..length * width];
+                for (vector, size) in sizes.iter_mut().enumerate() {
+                    let larger = |most: f64, it: &f64| if it.abs() > most { it.abs() } else { most };
+                    *size = line[vector..].iter().step_by(width).fold(*size, larger);
+                }
+            }
+            (id, sizes)
+        };
+        read.moments.iter().map(largest).collect()
+    }
+
+    fn block(
+        &self,
+        (pair, grid): (&Pair, &Grid),
+        polynomials: &mut Polynomials,
+        tabulator: &mut Tabulator,
+    ) -> TableErrors {
+        let (operator, ids) = (self.operator, pair.sides.map(|side| side.0));
+        let differences = operator.tree[ids[0]].frame.differences(&operator.tree[ids[1]].frame);
+        let errors = tabulator.make(operator, (&differences, grid), pair.error, self.vectors);
+        let scales =
+            differences.shares.map(|shares| [0, 1, 2].map(|nth| powers(shares[nth], grid.terms[nth])));
+        let counts = [0, 1].map(|side| differences.of_side(side, grid.terms));
+        let terms = |side: usize, held: Orders| {
+            let (axes, strides) = (differences.axes(side), [held[1] * held[2], held[2], 1]);
+            Terms {
+                counts: axes.map(|axis| counts[side][axis]),
+                strides: axes.map(|axis| strides[axis]),
+                scales: &scales[side],
+            }
+        };
+        for [own, other] in [[0, 1], [1, 0]] {
+            if ids[own].part() == self.part && operator.takes([ids[own], ids[other]]) {
+                let (y, (held, x)) = (polynomials.at(ids[own]), self.moments(ids[other], counts[other]));
+                let of_y = terms(own, y.orders);
+                tabulator.convolution.add((&mut y.numbers, of_y), (x, terms(other, held)), operator.width);
+            }
+        }
+        errors
+    }
+
+    /// The plan has charged the pair's tolerance. This adds any excess over that, and the rounding of the coefficients, for
+    /// the first of two clusters with these numbers of sites and [sizes](Self::sizes).
+    fn charge(
+        &self,
+        pair: &Pair,
+        errors: &TableErrors,
+        (sites, sizes): ([f64; 2], [&[f64]; 2]),
+        charges: &mut Charges,
+    ) {
+        let excess = if errors.anywhere <= pair.error { 0.0 } else { errors.anywhere - pair.error };
+        // In the lower half, the side that is not written never hears of the excess. The other pays for both, as
+        // `2 e |x| |y| <= (e^2 / t) |x|^2 + t |y|^2`.
+        let for_both = if self.operator.is_lower_half { 2.0 + excess / pair.error } else { 1.0 };
+        charges.norms += for_both * excess * (sites[0] * sites[1]).sqrt();
+        charges.squares += excess * (errors.anywhere + pair.error) * sites[1];
+        charges.magnified = charges.magnified.max(errors.coefficients);
+        // A moment is about the root of the sites in size, and at most that times the vector's length.
+        let error = errors.coefficients * (sites[1] / sites[0]).sqrt();
+        charges.gain += error * sites[0];
+        for ((vector, own), other) in charges.vectors.iter_mut().zip(sizes[0]).zip(sizes[1]) {
+            vector.coefficients += error * own * own;
+            vector.moved += errors.coefficients * other;
+        }
+    }
+}
+
+/// The first terms of the series of `exp(share)`.
+fn powers(share: f64, count: usize) -> [f64; MOST_TERMS] {
+    let mut powers = [1.0; MOST_TERMS];
+    for nth in 1..count {
+        powers[nth] = flushed(powers[nth - 1] * (share / nth as f64));
+    }
+    powers
+}

@@ -1,0 +1,411 @@
+//! A table in three variables times vectors: `y[a] += sum over b of table[a + b] x[b]`.
+//!
+//! The table is zero outside a *staircase*, a set of indices that is closed downwards. For each tile of `y` the `b` that
+//! reach the staircase are listed first, so that the inner loop is long and has no branch.
+
+use super::family::{Family, Job};
+use super::prefetch::into_l1;
+use super::simd::{AddTo, Isa, Solving, Vector};
+use crate::Doubles;
+
+/// The most indices along one variable.
+pub const MOST_TERMS: usize = 40;
+/// With fewer vectors than this, a register holds neighbouring terms of one vector. Otherwise they come in multiples of it.
+const LANES: usize = 8;
+/// The terms of a tile along the first variable and along the second, for many vectors and for few.
+const TILES: [[usize; 2]; 2] = [[2, 2], [LANES, 4]];
+
+/// How the terms of `x` or of `y` lie in memory. Each term is a row, with a number for each vector.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    /// How many there are along each variable.
+    pub counts: [usize; 3],
+    /// The rows from one to the next, along each variable.
+    pub strides: [usize; 3],
+    /// A term of `x` is multiplied by one of these for each variable before the sum, and a term of `y` after it.
+    pub scales: &'a [[f64; MOST_TERMS]; 3],
+}
+
+impl Terms<'_> {
+    #[inline(always)]
+    fn row(&self, [i, j, k]: [usize; 3]) -> usize {
+        i * self.strides[0] + j * self.strides[1] + k * self.strides[2]
+    }
+
+    #[inline(always)]
+    fn scale(&self, [i, j, k]: [usize; 3]) -> f64 {
+        self.scales[0][i] * (self.scales[1][j] * self.scales[2][k])
+    }
+}
+
+/// A table, and the memory that it is multiplied in.
+#[derive(Default)]
+pub struct Convolution {
+    extents: [usize; 3],
+    /// For each line along the first variable, how much of it is in the staircase.
+    lengths: Vec<u8>,
+    /// With margins of zeros, into which a tile may reach.
+    table: Vec<f64>,
+    strides: [usize; 3],
+    /// The terms of `x` that are in the staircase, with their scales, for a few vectors after another.
+    scaled: Doubles,
+    /// For each line, its first term among those. Then their number.
+    starts: Vec<u32>,
+    /// The corner of each tile, and the end of its list.
+    tiles: Vec<([usize; 3], usize)>,
+    /// A term's place in the table, and in the upper half its place among the `scaled`.
+    list: Vec<u64>,
+}
+
+impl Convolution {
+    /// Takes a table whose first variable runs fastest. No line is longer than one before it in either other variable.
+    pub fn set(&mut self, extents: [usize; 3], lengths: &[u8], numbers: &[f64]) {
+        assert!(extents.iter().all(|extent| (1..=MOST_TERMS).contains(extent)));
+        assert!(
+            lengths.len() == extents[1] * extents[2] && lengths.iter().all(|&it| it as usize <= extents[0])
+        );
+        assert!(lengths.chunks(extents[1]).all(|plane| plane.is_sorted_by(|a, b| a >= b)));
+        assert!(lengths.iter().zip(&lengths[extents[1]..]).all(|(a, b)| a >= b));
+        let margins = [TILES[1][0] - 1, TILES[1][1] - 1, if extents[2] > 1 { TILES[1][1] - 1 } else { 0 }];
+        let [line, lines, planes] = [0, 1, 2].map(|variable| extents[variable] + margins[variable]);
+        (self.extents, self.strides) = (extents, [1, line, line * lines]);
+        lengths.clone_into(&mut self.lengths);
+        self.table.clear();
+        self.table.resize(line * lines * planes, 0.0);
+        for (plane, numbers) in
+            self.table.chunks_mut(line * lines).zip(numbers.chunks(extents[0] * extents[1]))
+        {
+            for (line, numbers) in plane.chunks_mut(line).zip(numbers.chunks(extents[0])) {
+                line[..numbers.len()].copy_from_slice(numbers);
+            }
+        }
+    }
+
+    /// Adds the table's product with `x` to `y`. Both have rows of `width`, which is below 8 or a multiple of it.
+    pub fn add(&mut self, (y, of_y): (&mut [f64], Terms), (x, of_x): (&[f64], Terms), width: usize) {
+        assert!(width < LANES || width.is_multiple_of(LANES));
+        let within = |terms: Terms| [0, 1, 2].map(|nth| terms.counts[nth].min(self.extents[nth]));
+        let (of_y, of_x) = (Terms { counts: within(of_y), ..of_y }, Terms { counts: within(of_x), ..of_x });
+        Family::current().run(Product { convolution: self, y, of_y, x, of_x, width });
+    }
+
+    #[inline(always)]
+    fn length(&self, j: usize, k: usize) -> usize {
+        self.lengths[k * self.extents[1] + j].into()
+    }
+
+    #[inline(always)]
+    fn place(&self, [i, j, k]: [usize; 3]) -> usize {
+        i + j * self.strides[1] + k * self.strides[2]
+    }
+
+    #[inline(always)]
+    fn list_lines(&mut self, of_x: [usize; 3]) {
+        let mut count = 0;
+        self.starts.clear();
+        for k in 0..of_x[2] {
+            for j in 0..of_x[1] {
+                self.starts.push(count);
+                count += self.length(j, k).min(of_x[0]) as u32;
+            }
+        }
+        self.starts.push(count);
+    }
+
+    #[inline(always)]
+    fn sources(&self) -> usize {
+        self.starts[self.starts.len() - 1] as usize
+    }
+
+    /// For tiles that take these `steps` along the variables.
+    #[inline(always)]
+    fn list_tiles(&mut self, [of_y, of_x]: [[usize; 3]; 2], steps: [usize; 3]) {
+        let mut end = 0;
+        self.tiles.clear();
+        for k in (0..of_y[2]).step_by(steps[2]) {
+            for j in (0..of_y[1]).step_by(steps[1]) {
+                for i in (0..self.length(j, k).min(of_y[0])).step_by(steps[0]) {
+                    if self.list.len() < end + self.sources() + MOST_TERMS {
+                        self.list.resize(2 * (end + self.sources() + MOST_TERMS), 0);
+                    }
+                    end = self.list_terms([i, j, k], of_x, end);
+                    self.tiles.push(([i, j, k], end));
+                }
+            }
+        }
+    }
+
+    /// Lists the terms of `x` that a tile's corner meets, from `end` on. Returns the new end.
+    #[inline(always)]
+    fn list_terms(&mut self, [i, j, k]: [usize; 3], of_x: [usize; 3], mut end: usize) -> usize {
+        for plane in 0..of_x[2].min(self.extents[2] - k) {
+            for line in 0..of_x[1].min(self.extents[1] - j) {
+                let length = self.length(j + line, k + plane).saturating_sub(i).min(of_x[0]);
+                if length == 0 {
+                    break;
+                }
+                let first = self.place([0, line, plane]) as u64
+                    | u64::from(self.starts[plane * of_x[1] + line]) << 32;
+                // More are written than are wanted, which spares a branch that could not be foreseen.
+                let mut fill = |terms: std::ops::Range<usize>| {
+                    let items = self.list[end + terms.start..end + terms.end].iter_mut();
+                    items.zip(terms).for_each(|(item, nth)| *item = first + nth as u64 * (1 << 32 | 1));
+                };
+                fill(0..2 * LANES);
+                if length > 2 * LANES {
+                    fill(2 * LANES..MOST_TERMS);
+                }
+                end += length;
+            }
+        }
+        end
+    }
+}
+
+struct Product<'a> {
+    convolution: &'a mut Convolution,
+    y: &'a mut [f64],
+    of_y: Terms<'a>,
+    x: &'a [f64],
+    of_x: Terms<'a>,
+    width: usize,
+}
+
+impl Job for Product<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<I: Isa>(mut self, _: I) {
+        let (counts, lanes) = ([self.of_y.counts, self.of_x.counts], I::Double::LANES);
+        let second = if counts[0][2] > counts[0][1] { 2 } else { 1 };
+        let mut steps = [1; 3];
+        [steps[0], steps[second]] = TILES[usize::from(self.width < LANES)];
+        self.convolution.list_lines(counts[1]);
+        self.convolution.list_tiles(counts, steps);
+        // As many registers of each row as leave room for a tile's sums.
+        let group = match (self.width / lanes, I::Double::COLUMNS) {
+            _ if self.width < LANES => 1,
+            (registers, 8) => lanes * if registers <= 6 { registers } else { 4 },
+            _ => 2 * lanes,
+        };
+        // SAFETY: the argument proves the features, and the lists were made for these tiles.
+        unsafe {
+            self.scale::<I::Double>(group);
+            for column in (0..self.width).step_by(group) {
+                match (group.min(self.width - column) / lanes, I::Double::COLUMNS) {
+                    (0, _) => self.one_vector::<I::Double>(column, second),
+                    (6, 8) => self.many_vectors::<I::Double, 6>([column, group], second),
+                    (5, 8) => self.many_vectors::<I::Double, 5>([column, group], second),
+                    (4, 8) => self.many_vectors::<I::Double, 4>([column, group], second),
+                    (3, 8) => self.many_vectors::<I::Double, 3>([column, group], second),
+                    (2, _) => self.many_vectors::<I::Double, 2>([column, group], second),
+                    _ => self.many_vectors::<I::Double, 1>([column, group], second),
+                }
+            }
+        }
+    }
+}
+
+/// The vectors are taken in groups, of which each starts at a `column`. The small terms are added first.
+///
+/// # Safety
+/// The CPU has the features of `V`. The lists are for tiles of the right one of [`TILES`], along the first variable and the
+/// `second`. A corner and a listed term then add up to a place in the staircase, and the rest of the tile is in its margins.
+impl Product<'_> {
+    /// It reads long rows with the last variable running fastest, which is how moments lie in memory.
+    #[inline(always)]
+    unsafe fn scale<V: Solving<Word = f64>>(&mut self, group: usize) {
+        let (sources, Terms { counts, scales, .. }, width) =
+            (self.convolution.sources(), self.of_x, self.width);
+        let Convolution { scaled, starts, .. } = &mut *self.convolution;
+        let scaled = scaled.reuse(sources * width.next_multiple_of(group));
+        if width < LANES {
+            for (line, ends) in starts.windows(2).enumerate() {
+                let (j, k) = (line % counts[1], line / counts[1]);
+                let (first, others) = (self.of_x.row([0, j, k]), scales[1][j] * scales[2][k]);
+                for vector in 0..width {
+                    let to = &mut scaled[vector * sources..][ends[0] as usize..ends[1] as usize];
+                    for (i, (to, along)) in to.iter_mut().zip(&scales[0]).enumerate() {
+                        *to = self.x[(first + i * self.of_x.strides[0]) * width + vector] * (along * others);
+                    }
+                }
+            }
+            return;
+        }
+        for (i, along) in scales[0].iter().enumerate().take(counts[0]) {
+            for (j, across) in scales[1].iter().enumerate().take(counts[1]) {
+                for (k, up) in scales[2].iter().enumerate().take(counts[2]) {
+                    let source = starts[k * counts[1] + j] as usize + i;
+                    if source >= starts[k * counts[1] + j + 1] as usize {
+                        break;
+                    }
+                    let row = &self.x[self.of_x.row([i, j, k]) * width..][..width];
+                    let mut column = 0;
+                    while column < width {
+                        let count = group.min(width - column);
+                        let to = &mut scaled[column * sources + source * group..][..count];
+                        for lane in 0..count / V::LANES {
+                            // SAFETY: the caller vouches for `V`, and both slices have these numbers.
+                            unsafe {
+                                let numbers = V::load(row.as_ptr().add(column + lane * V::LANES));
+                                numbers
+                                    .mul(V::splat(along * (across * up)))
+                                    .store(to.as_mut_ptr().add(lane * V::LANES));
+                            }
+                        }
+                        column += group;
+                    }
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn many_vectors<V: Solving<Word = f64> + AddTo<f64>, const N: usize>(
+        &mut self,
+        [column, group]: [usize; 2],
+        second: usize,
+    ) {
+        let (Convolution { table, strides, scaled, tiles, list, .. }, count) =
+            (&*self.convolution, N * V::LANES);
+        let scaled = &scaled[column * self.convolution.sources()..];
+        let mut start = 0;
+        for &(corner, end) in tiles {
+            let place: usize = (0..3).map(|variable| corner[variable] * strides[variable]).sum();
+            for line in 0..2 {
+                let first = self.of_y.row(corner) + line * self.of_y.strides[0];
+                for row in [first, first + self.of_y.strides[second]] {
+                    let row = self.y.as_ptr().wrapping_add(row * self.width + column);
+                    (0..count).step_by(LANES).for_each(|lane| into_l1(row.wrapping_add(lane)));
+                }
+            }
+            // SAFETY: the caller vouches for `V` and for the places in the table. Each source has a row of `scaled`.
+            unsafe {
+                let mut sums = [[V::zero(); N]; 4];
+                let lines = [table.as_ptr().add(place), table.as_ptr().add(place + strides[second])];
+                for &item in list[start..end].iter().rev() {
+                    let (at, row) =
+                        (item as u32 as usize, scaled.as_ptr().add((item >> 32) as usize * group));
+                    let mut vectors = [V::zero(); N];
+                    for (nth, vector) in vectors.iter_mut().enumerate() {
+                        *vector = V::load(row.add(nth * V::LANES));
+                    }
+                    for (term, sums) in sums.iter_mut().enumerate() {
+                        let word = V::splat(*lines[term / 2].add(at + term % 2));
+                        for (sum, vector) in sums.iter_mut().zip(vectors) {
+                            *sum = vector.mul_add(word, *sum);
+                        }
+                    }
+                }
+                super::unroll!(term in [0 1 2 3] {
+                    let step = [term % 2, if second == 1 { term / 2 } else { 0 }, if second == 2 { term / 2 } else { 0 }];
+                    let index = [corner[0] + step[0], corner[1] + step[1], corner[2] + step[2]];
+                    if (0..3).all(|variable| index[variable] < self.of_y.counts[variable]) {
+                        let y = self.y[self.of_y.row(index) * self.width + column..][..count].as_mut_ptr();
+                        for (nth, sum) in sums[term].iter().enumerate() {
+                            sum.add_to(y.add(nth * V::LANES), self.of_y.scale(index));
+                        }
+                    }
+                });
+            }
+            start = end;
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn one_vector<V: Solving<Word = f64> + AddTo<f64>>(&mut self, column: usize, second: usize) {
+        let Convolution { table, strides, scaled, tiles, list, .. } = &*self.convolution;
+        let scaled = &scaled[column * self.convolution.sources()..];
+        let mut start = 0;
+        for &(corner, end) in tiles {
+            let place: usize = (0..3).map(|variable| corner[variable] * strides[variable]).sum();
+            let (length, mut tile) = (LANES.min(self.of_y.counts[0] - corner[0]), [[0.0; LANES]; 4]);
+            for lane in (0..length).step_by(V::LANES) {
+                // SAFETY: as above.
+                unsafe {
+                    let (mut sums, first) = ([V::zero(); 4], table.as_ptr().add(place + lane));
+                    for &item in list[start..end].iter().rev() {
+                        let word = V::splat(*scaled.get_unchecked((item >> 32) as usize));
+                        for (line, sum) in sums.iter_mut().enumerate() {
+                            *sum = V::load(first.add(line * strides[second] + item as u32 as usize))
+                                .mul_add(word, *sum);
+                        }
+                    }
+                    for (line, sum) in tile.iter_mut().zip(sums) {
+                        sum.add_to(line.as_mut_ptr().add(lane), 1.0);
+                    }
+                }
+            }
+            for (line, sums) in tile.iter().enumerate().take(self.of_y.counts[second] - corner[second]) {
+                let mut index = corner;
+                index[second] += line;
+                let (first, step) =
+                    (self.of_y.row(index) * self.width + column, self.of_y.strides[0] * self.width);
+                let (scales, others) = (
+                    &self.of_y.scales[0][corner[0]..],
+                    self.of_y.scales[1][index[1]] * self.of_y.scales[2][index[2]],
+                );
+                for (nth, (sum, scale)) in sums[..length].iter().zip(scales).enumerate() {
+                    self.y[first + nth * step] += scale * others * sum;
+                }
+            }
+            start = end;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::iproduct;
+
+    use super::super::family::UNDER_TEST;
+    use super::*;
+
+    #[test]
+    fn every_family_agrees_with_the_definition() {
+        let shapes = [
+            ([21, 18, 1], [[21, 18, 1]; 2]),
+            ([9, 7, 5], [[9, 7, 5], [9, 1, 5]]),
+            ([6, 5, 7], [[6, 1, 7], [6, 5, 1]]),
+            ([40, 1, 1], [[1, 1, 1], [40, 1, 1]]),
+            ([1, 3, 1], [[4, 4, 4]; 2]),
+        ];
+        let scales = [0, 1, 2].map(|variable| std::array::from_fn(|nth| (1 + (nth + variable) % 3) as f64));
+        for (family, (extents, counts), width) in
+            iproduct!(Family::available(), shapes, [1, 3, 8, 40, 48, 56])
+        {
+            UNDER_TEST.set(Some(family));
+            let length = |j: usize, k: usize| usize::saturating_sub(extents[0], j * j / 9 + k);
+            let entry = |[i, j, k]: [usize; 3]| match j < extents[1] && k < extents[2] && i < length(j, k) {
+                true => ((i * 7 + j * 3 + k) % 11) as f64 - 5.0,
+                false => 0.0,
+            };
+            let all = |[a, b, c]: [usize; 3]| iproduct!(0..c, 0..b, 0..a).map(|(k, j, i)| [i, j, k]);
+            let lengths: Vec<_> =
+                all([1, extents[1], extents[2]]).map(|[_, j, k]| length(j, k) as u8).collect();
+            let [of_y, of_x] = counts.map(|counts| Terms {
+                counts,
+                strides: [counts[1] * counts[2], counts[2], 1],
+                scales: &scales,
+            });
+            let x: Vec<_> = (0..all(of_x.counts).count() * width).map(|nth| (nth % 13) as f64).collect();
+            let (mut y, mut convolution) =
+                (vec![1.0; all(of_y.counts).count() * width], Convolution::default());
+            convolution.set(extents, &lengths, &all(extents).map(entry).collect::<Vec<_>>());
+            convolution.add((&mut y, of_y), (&x, of_x), width);
+            for (a, vector) in iproduct!(all(of_y.counts), [0, width / 2, width - 1]) {
+                let term = |b: [usize; 3]| {
+                    entry([0, 1, 2].map(|nth| a[nth] + b[nth]))
+                        * of_x.scale(b)
+                        * x[of_x.row(b) * width + vector]
+                };
+                let sum: f64 = all(of_x.counts).map(term).sum();
+                assert_eq!(
+                    y[of_y.row(a) * width + vector],
+                    1.0 + of_y.scale(a) * sum,
+                    "{extents:?} at {a:?}"
+                );
+            }
+        }
+    }
+}
