@@ -104,6 +104,10 @@ impl Spread {
         self.ends.add(number, sighting);
     }
 
+    pub fn different_codes(&self) -> usize {
+        self.codes.len()
+    }
+
     /// The codes that are far more common than all other numbers of about their size, in the order of their rows.
     /// A pressure of 999 has many neighbours; a concentration of -999 has none.
     pub fn codes_apart(&self, role: Use) -> Vec<Apart<'_>> {

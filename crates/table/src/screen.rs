@@ -53,10 +53,9 @@ impl Screen {
                 self.dates = None;
             }
             let Some(number) = number.filter(|_| self.codes <= MOST_CODES) else { continue };
-            spread.add(number, || {
-                self.codes += 1;
-                Sighting { place: place.into(), text: Cell::Double(number).shown() }
-            });
+            let known = spread.different_codes();
+            spread.add(number, || Sighting { place: place.into(), text: Cell::Double(number).shown() });
+            self.codes += spread.different_codes() - known;
         }
     }
 
