@@ -1,7 +1,7 @@
 //! What the errors `E` of the coarse matrix do to its trace `tr C'EC`, where `C` is its inverse factor (Lemma 29).
 
 use serde::{Deserialize, Serialize};
-use tile::{Dense, Original, dot};
+use tile::{BLANK, Dense, Original, PANEL, add_products, add_products_transposed, dot};
 
 use super::{NORM_MARGIN, ROUNDOFF};
 
@@ -19,18 +19,18 @@ pub struct CoarseError {
 }
 
 impl CoarseError {
-    /// The sums over both halves of the matrix, of a `term` of each square and its error: for the expansions, and for rounding.
-    fn sums(all: &[Self], term: impl Fn(&Self, f64) -> f64) -> [f64; 2] {
+    /// The sums over both halves of the matrix, of the `weight` of each square times a `power` of its error: for the expansions, and for rounding.
+    fn sums(all: &[Self], weight: impl Fn(&Self) -> f64, power: i32) -> [f64; 2] {
         all.iter().fold([0.0; 2], |sums, square @ &Self { cells, expansions, rounding, .. }| {
-            let both = |error| term(square, error) * if cells[0] == cells[1] { 1.0 } else { 2.0 };
-            [sums[0] + both(expansions), sums[1] + both(rounding)]
+            let weight = weight(square) * if cells[0] == cells[1] { 1.0 } else { 2.0 };
+            [sums[0] + weight * expansions.powi(power), sums[1] + weight * rounding.powi(power)]
         })
     }
 
     /// The Frobenius norms of the expansions' errors and of the rounding errors. Times the norm of the inverse, which the
     /// probes estimate, they bound the trace. That estimate includes the densities, so they are divided out here.
     pub fn norms(all: &[Self]) -> [f64; 2] {
-        Self::sums(all, |square, error| (error / square.density).powi(2)).map(f64::sqrt)
+        Self::sums(all, |square| square.density.powi(-2), 2).map(f64::sqrt)
     }
 }
 
@@ -41,20 +41,43 @@ impl CoarseError {
 pub fn weigh_by_inverse(errors: &[CoarseError], [factor, probes, mut solved]: [Dense; 3]) -> [f64; 2] {
     let norm = |matrix: &Dense| matrix.strip_squares().iter().sum::<f64>().sqrt();
     let (order, count) = (factor.rows(), probes.rows() as f64);
-    let mut inverse = Dense::from_fn(order, order, |r, c| f64::from(r == c));
-    inverse.solve_transposed(Original::from(factor).whole());
+    let inverse = transposed_inverse(&factor);
     let (size, lengths, rounding) = (norm(&inverse), norm(&probes), (order + 1) as f64 * ROUNDOFF);
     let (inverse, given) = (Original::from(inverse), norm(&solved));
     solved.add_product_transposed(-1.0, Original::from(probes).whole(), inverse.whole());
     let apart = NORM_MARGIN * (norm(&solved) + rounding * (given + size * lengths)) / count.sqrt();
     let doubt = apart * (2.0 * size + apart) + rounding * size * size;
 
-    let product = Dense::product_transposed(inverse.whole(), inverse.whole());
-    let weighed = CoarseError::sums(errors, |square, error| {
-        let [a, b] = square.cells.map(usize::from);
-        let square = product.squares(a)[b].as_flattened();
-        dot(square, square).sqrt() * error
-    });
-    let norms = CoarseError::sums(errors, |_, error| error * error).map(f64::sqrt);
+    let weighed = CoarseError::sums(
+        errors,
+        |square| {
+            let [a, b] = square.cells.map(usize::from);
+            let (mut square, [left, right]) =
+                (BLANK, [a, b].map(|panel| &inverse.whole().squares(panel)[a.max(b)..]));
+            add_products_transposed(&mut square, left, right);
+            dot(square.as_flattened(), square.as_flattened()).sqrt()
+        },
+        1,
+    );
+    let norms = CoarseError::sums(errors, |_| 1.0, 2).map(f64::sqrt);
     [0, 1].map(|source| weighed[source] + doubt * norms[source])
+}
+
+/// That of a lower triangle of whole squares. It skips the zeros, which are two thirds of a plain solve.
+fn transposed_inverse(factor: &Dense) -> Dense {
+    let (mut inverse, panels) = (Dense::zeros(factor.rows(), factor.cols()), factor.rows() / PANEL);
+    for k in 0..panels {
+        let mut diagonal = Dense::from_fn(PANEL, PANEL, |r, c| f64::from(r == c));
+        diagonal.solve_transposed(
+            Original::from(Dense::from_fn(PANEL, PANEL, |r, c| factor.squares(k)[k][c][r])).whole(),
+        );
+        let negated = [diagonal.squares(0)[0].map(|column| column.map(|entry| -entry))];
+        inverse.squares_mut(k)[k] = diagonal.squares(0)[0];
+        for row in 0..k {
+            let (mut sum, squares) = ([BLANK], inverse.squares_mut(row));
+            add_products_transposed(&mut sum[0], &squares[row..k], &factor.squares(k)[row..k]);
+            add_products(&mut squares[k], &sum, &negated, 1);
+        }
+    }
+    inverse
 }

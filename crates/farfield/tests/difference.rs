@@ -64,13 +64,14 @@ fn the_bound_holds_for_any_boxes_model_and_tolerance() {
         let Some(plan) = expander.plan(&expansion, [&a.cuboid, &b.cuboid], aim, MOST_ORDER) else {
             continue;
         };
-        let (mut quads, mut smooth) = ([Quad::default(); PANEL], [Quad::default()]);
-        let (bound, _) = expander.expand(&expansion, &plan, [&a, &b], &mut quads);
-        assert_eq!(expander.expand(&expansion, &plan, [&a, &b], &mut smooth).0, bound);
-        assert_eq!(
-            smooth[0].map(|column| column.map(f64::to_bits)),
-            quads[0].map(|column| column.map(f64::to_bits))
-        );
+        let ([mut quads, mut some], mask) =
+            ([[Quad::default(); PANEL]; 2], [1, 0x1011, 0x0033, 0x000d, 0x2140][seed as usize % 5]);
+        let bound = expander.expand(&expansion, &plan, [&a, &b], (&mut quads, !0));
+        assert_eq!(expander.expand(&expansion, &plan, [&a, &b], (&mut some, mask)), bound);
+        for bit in (0..PANEL).filter(|bit| mask >> bit & 1 == 1) {
+            let [some, all] = [some[bit], quads[bit]].map(|quad| quad.map(|column| column.map(f64::to_bits)));
+            assert_eq!(some, all);
+        }
         let mut exact = [TwofoldColumn::default(); PANEL];
         Precise::new(&model).unwrap().full_panel((&sites, 0..PANEL), (&sites, PANEL..2 * PANEL), &mut exact);
         for (r, c) in (0..PANEL * PANEL).map(|entry| (entry / PANEL, entry % PANEL)) {

@@ -97,7 +97,10 @@ impl Kept {
 
 impl Intact for Basis {
     fn is_intact(&self) -> bool {
-        self.order.is_intact() && self.scales.is_intact() && self.cuboids.is_intact()
+        self.order.is_intact()
+            && self.scales.is_intact()
+            && self.cuboids.is_intact()
+            && self.moments.is_intact()
     }
 }
 

@@ -31,6 +31,13 @@ impl<T: Cached> Lazy<T> {
         })
     }
 
+    /// Each value that has been made, with its level and its index.
+    pub fn held(&self) -> impl Iterator<Item = (usize, usize, &T)> {
+        self.levels.iter().enumerate().flat_map(|(level, values)| {
+            values.iter().enumerate().filter_map(move |(index, value)| Some((level, index, &**value.get()?)))
+        })
+    }
+
     /// Keeps a value, unless it has that one already.
     pub fn offer(&self, level: usize, index: usize, value: T) {
         self.get_or_make(level, index, || value);

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use farfield::{Cuboid, Expansion, Multipole};
-use geometry::{Hierarchy, SIBLINGS};
+use geometry::Hierarchy;
 use problem::{Cached, Ordered};
 use serde::{Deserialize, Serialize};
-use tile::{MOST_ORDER, PANEL, Sealed};
+use tile::{Intact, MOST_ORDER, PANEL, Sealed};
 
 use crate::lazy::Lazy;
 
@@ -82,15 +82,14 @@ impl Moments {
     pub fn terms(&self, level: usize) -> usize {
         self.expansion().terms(self.most_order(level))
     }
+}
 
-    /// Whether the node's moments of a block's cells are, and still are, what the second computation gave, in the
-    /// boxes that their expansions were planned for.
-    pub fn are_intact(&self, level: usize, block: usize) -> bool {
-        let (count, seal) = (self.cuboids.levels[level - 1].len(), self.expansion().checksum());
-        (block * SIBLINGS..count).take(SIBLINGS).all(|cell| {
-            self.cells.get(level, cell).is_none_or(|OfCell { multipole, checksum }| {
-                multipole.checksum() ^ seal == *checksum && multipole.cuboid == *self.cuboid(level, cell)
-            })
+impl Intact for Moments {
+    /// Whether all that the node has are still what the second computation gave, in the boxes that their expansions were planned for.
+    fn is_intact(&self) -> bool {
+        let seal = self.expansion().checksum();
+        self.cells.held().all(|(level, cell, OfCell { multipole, checksum })| {
+            multipole.checksum() ^ seal == *checksum && multipole.cuboid == *self.cuboid(level, cell)
         })
     }
 }

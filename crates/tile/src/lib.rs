@@ -48,13 +48,14 @@ pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use kernels::fingerprint::{Fingerprint, fingerprint, fingerprints};
 pub use kernels::lower::{Lower, Squares};
 pub use kernels::mixing::{
-    BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, review_blocks, rotate_blocks,
+    BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, Review, review_blocks, rotate_blocks,
 };
 pub use kernels::quads::{
-    QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, Review, SKETCHES, project, review, rotate,
+    Mask, QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, SKETCHES, rotate, rotate_transposed,
 };
 pub use kernels::ragged::{LaneSums, Strided, add_matrix_product, multiply_both_ways};
 pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
+pub use kernels::slots::{Arena, Line, Slots};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use kernels::trace::Trace;
 pub use kernels::turning::{OVERRUN, Turn, turn, turn_precisely};

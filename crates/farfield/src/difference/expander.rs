@@ -5,7 +5,9 @@ use std::sync::{Arc, LazyLock};
 
 use covariance::{Accuracy, Covariance, Precise};
 use geometry::PARTS;
-use tile::{Aligned, Axis, BLANK, MOST_ORDER, PANEL, Polynomial, QUAD, Quad, Square, Twofold, TwofoldColumn};
+use tile::{
+    Aligned, Axis, BLANK, MOST_ORDER, Mask, PANEL, Polynomial, QUAD, Quad, Square, Twofold, TwofoldColumn,
+};
 
 use super::{Cuboid, Expansion, Multipole};
 use crate::ErrorBound;
@@ -157,7 +159,7 @@ impl Expander {
     }
 
     /// Writes the covariances of the sums of two boxes, as [`Polynomial::translate`] does. Returns a bound on their
-    /// error, and about how many products of sixteen numbers they took.
+    /// error.
     ///
     /// If the sums' weights are orthonormal, over `m` and `n` sites, the Frobenius norm of the error is at most
     /// `sqrt(m n)` times the bound. It includes all rounding.
@@ -166,8 +168,8 @@ impl Expander {
         expansion: &Expansion,
         plan: &Plan,
         [a, b]: [&Multipole; 2],
-        quads: &mut [Quad],
-    ) -> (f64, usize) {
+        (quads, mask): (&mut [Quad; PANEL], Mask),
+    ) -> f64 {
         let grid = match &plan.0 {
             Way::Interpolated(grid) => grid,
             &Way::Dropped(largest) => {
@@ -176,9 +178,10 @@ impl Expander {
                     *quad = columns[nth / QUAD]
                         .map(|column| rows[nth % QUAD].map(|row| -self.sill * row * column));
                 }
-                return (largest + 1.001 * ROUNDOFF * CONSTANT_ROUNDINGS * self.sill, 0);
+                return largest + 1.001 * ROUNDOFF * CONSTANT_ROUNDINGS * self.sill;
             }
         };
+        Polynomial::prefetch(&a.moments, &b.moments, mask);
         let Grid { cuboid, orders, tolerance, most_order, .. } = *grid;
         let axes = [0, 1, 2].map(|axis| Axis {
             order: orders[axis],
@@ -196,7 +199,7 @@ impl Expander {
             }
             let fit = polynomial.fit(&expansion.monomials, axes, tolerance, most_order);
             polynomial.add_constant(middle);
-            polynomial.translate(&expansion.monomials, &a.moments, &b.moments, quads);
+            polynomial.translate(&expansion.monomials, &a.moments, &b.moments, (quads, mask));
             (fit, (fit.constant + middle).abs())
         });
         // An error in a value, or in the transform along one axis, is magnified by the axes that come after.
@@ -210,12 +213,11 @@ impl Expander {
         let roundings = constant * CONSTANT_ROUNDINGS
             + fit.variation
                 * (transforming + CONVERSION_ROUNDINGS + 2.0 * terms as f64 + a.roundings_with(b, fit.order));
-        let (of_value, cost_of_line) = match precise {
-            Some(_) => (self.precise_error() + ROUNDOFF * (fit.constant.abs() + fit.variation), 256),
-            None => (self.value_error(constant + fit.variation), 64),
+        let of_value = match precise {
+            Some(_) => self.precise_error() + ROUNDOFF * (fit.constant.abs() + fit.variation),
+            None => self.value_error(constant + fit.variation),
         };
-        let error = grid.error + fit.dropped + lebesgue * of_value + ROUNDOFF * roundings;
-        (1.001 * error, expansion.products(fit.order) + cost_of_line * orders[1] * orders[2])
+        1.001 * (grid.error + fit.dropped + lebesgue * of_value + ROUNDOFF * roundings)
     }
 
     /// The centred covariance at every node, less about its value in the middle, which is returned. The nodes and the values are in

@@ -50,7 +50,7 @@ impl Intake {
         for &extent in self.0.iter().flatten() {
             let smooth = bytemuck::pod_read_unaligned(&next(size_of::<Smooth>())?);
             let whole = (extent == Extent::All).then(|| next(size_of::<Pair>())).transpose()?;
-            matrix.adopt(level, &smooth, whole.as_deref().map(bytemuck::pod_read_unaligned).as_ref());
+            matrix.adopt(level, &smooth, whole.as_deref().map(bytemuck::pod_read_unaligned));
         }
         Ok(())
     }

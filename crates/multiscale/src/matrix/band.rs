@@ -32,7 +32,7 @@ impl Maker<'_> {
         let mut pair = Pair::default();
         for (a, columns) in rows.clone().zip(self.matrix.near_columns(level, rows)) {
             let row = self.matrix.store.row(level, a / SIBLINGS);
-            for &b in columns.iter().rev().take(LONGEST_ROW) {
+            for &(b, _) in columns.iter().rev().take(LONGEST_ROW) {
                 let errors =
                     self.fetch((&row, row.tile(b / SIBLINGS, false)), (level, [a, b]), ALL, &mut pair);
                 let cells = [a as u32, b as u32];
@@ -44,32 +44,40 @@ impl Maker<'_> {
 
 impl Matrix {
     /// Keeps a pair that another node has made, or its smooth quad alone.
-    pub(crate) fn adopt(&self, level: usize, smooth: &Smooth, whole: Option<&Pair>) {
+    pub(crate) fn adopt(&self, level: usize, smooth: &Smooth, whole: Option<Pair>) {
         let cells @ [a, b] = smooth.cells.map(|cell| cell as usize);
-        let (mask, made) = match whole {
-            Some(pair) => (ALL, (&pair.quads[..], &pair.seals[..])),
-            None => (SMOOTH, (&[smooth.quad][..], &[smooth.seal][..])),
-        };
+        let mut pair = whole.unwrap_or_default();
+        (pair.quads[0], pair.seals[0]) = (smooth.quad, smooth.seal);
+        let (mask, made) =
+            (if whole.is_some() { ALL } else { SMOOTH }, (&mut pair.quads[..], &pair.seals[..]));
         let row = self.store.row(level, a / SIBLINGS);
-        row.keep(row.tile(b / SIBLINGS, false).slot(cells), mask, made, smooth.errors, Place::Remembered);
+        row.keep(
+            row.tile(b / SIBLINGS, false).slot(cells),
+            mask,
+            made,
+            [smooth.errors; 2],
+            Place::Remembered,
+        );
     }
 
-    /// For each row, the cells up to it that are near, among the children of those that are near its parent. Without
+    /// For each row, the cells up to it that are near, each with what it hands down. They are among the children of those that are near its parent. Without
     /// expansions all are near, and none is listed.
-    fn near_columns(&self, level: usize, rows: Range<usize>) -> Vec<Vec<usize>> {
+    fn near_columns(&self, level: usize, rows: Range<usize>) -> Vec<Vec<(usize, f64)>> {
         if self.far.is_none() {
             return Vec::new();
         }
         let parents = rows.start / SIBLINGS..rows.end.div_ceil(SIBLINGS);
         let above = (level < self.levels().len()).then(|| self.near_columns(level + 1, parents.clone()));
         let row = |a: usize| {
-            let is_near = |&b: &usize| b <= a && self.plan(level, [a, b], above.is_some()).is_none();
-            let children = |&parent: &usize| parent * SIBLINGS..(parent + 1) * SIBLINGS;
+            let near = |(b, above)| Some((b, self.plan(level, [a, b], above).err()?));
+            let children = |&(parent, above)| {
+                (parent * SIBLINGS..(a + 1).min((parent + 1) * SIBLINGS)).map(move |b| (b, Some(above)))
+            };
             match &above {
                 Some(above) => {
-                    above[a / SIBLINGS - parents.start].iter().flat_map(children).filter(is_near).collect()
+                    above[a / SIBLINGS - parents.start].iter().flat_map(children).filter_map(near).collect()
                 }
-                None => (0..=a).filter(is_near).collect(),
+                None => (0..=a).map(|b| (b, None)).filter_map(near).collect(),
             }
         };
         rows.map(row).collect()

@@ -11,29 +11,24 @@ use graph::faults::{self, Place};
 use operator::Entries;
 use tile::{PANEL, QUAD, Quad};
 
+use super::pair::{Mask, SMOOTH};
 use crate::basis::Basis;
 use crate::detail::detail_variance;
 use crate::moments::order_within;
 
-// An entry's tolerance is the variance of the two cells' details, times the error allowed for each site, times one of these.
+// An entry's tolerance is the variance of the two cells' details, times the error allowed for each site, times these. A pair
+// whose parents are near also keeps to their tolerance, since it is part of theirs. `journal/pairs.md` has the trials.
 
-/// For the regressions, between cells that are three sides apart. At most one of them is near the block, and has
-/// much weight.
-const REGRESSED: f64 = 1e-3;
-/// The first level has three quarters of all expansions, so it is allowed this many times as much.
-const FIRST_LEVEL: f64 = 20.0;
+/// For cells that touch. Both may be in the block itself.
+const TOUCHING: f64 = 3e-4;
+/// The [remoteness](Far::remoteness) of such cells.
+const LEAST_REMOTENESS: f64 = 1.2;
+/// The tolerance grows with the fourth power of the distance, as the weights fall at least as fast, but only this much.
+const MOST_GROWTH: f64 = 3e4;
 /// A mixed variable has weight all over its block, so its pairs are nearer than they look.
 const MIXED: f64 = 0.4;
-/// That tolerance grows with the fourth power of the distance, as the weights fall at least as fast, but only this much.
-const MOST_GROWTH: f64 = 1e3;
-/// For the next level, where both may be in the block itself.
-const HANDED_UP: f64 = 2e-3;
-
-/// The coarse matrix's inverse is at first known only by a loose bound on its norm, so all its entries have one tolerance: this
-/// share of that error, over a guess at that norm.
-const COARSE: f64 = 2e-4;
-/// The pairs that a level hands up cover a quarter as much of the coarse matrix as those of the level above.
-const COARSE_GROWTH: f64 = 2.0;
+/// The first level has three quarters of all expansions, so those of the second and of the others get only these shares.
+const OF_LEVELS: [f64; 3] = [1.0, 0.07, 0.02];
 
 /// With an [influence](crate::influence) most variables of upper levels are slopes. Their variance is
 /// taken to fall behind that of the field's details by this factor at each level.
@@ -56,10 +51,6 @@ pub(super) struct Far {
 struct Cells {
     /// About the standard deviation of each one's details.
     deviations: Vec<f64>,
-    /// What each one's tolerance in the regressions is multiplied by.
-    allowances: Vec<f64>,
-    /// The tolerance of an entry that ends in the coarse matrix.
-    coarse: f64,
     /// For a pair that is not handed up, and for one that is.
     most_orders: [usize; 2],
 }
@@ -87,56 +78,37 @@ impl Far {
                 * (noise / basis.density(level, [cell; 2])
                     + each * detail_variance(covariance, side / QUAD as f64).abs())
         };
-        // Each coarse variable of the padding has variance 1.
-        let each = Hierarchy::sites_in_cell(top);
-        let padding = ((order.sites.len() - order.rows.len()) * PANEL).div_ceil(each) as f64;
-        let of_sites =
-            (0..(order.rows.len() / each).max(1)).map(|cell| PANEL as f64 / variance(top, cell).powi(2));
-        let inverse_norm = (of_sites.sum::<f64>() + padding).sqrt();
         let level = |level: usize| {
             let most = moments.most_order(level);
             let own = if level == 1 { order_within(moments.expansion(), MOST_AT_FIRST_LEVEL) } else { most };
-            let allowance = |cell| {
-                let is_mixed = basis.levels.get(level).is_some_and(|level| level.is_mixed(cell));
-                (if level == 1 { FIRST_LEVEL } else { 1.0 }) * if is_mixed { MIXED } else { 1.0 }
-            };
-            Cells {
-                deviations: cells(level).map(|cell| variance(level, cell).sqrt()).collect(),
-                allowances: cells(level).map(allowance).collect(),
-                coarse: COARSE * allowed / inverse_norm * COARSE_GROWTH.powi((top - level) as i32),
-                most_orders: [own, most],
-            }
+            // Each variable of the padding has variance 1.
+            let whole_cells = order.rows.len() / Hierarchy::sites_in_cell(level);
+            let deviation =
+                |cell| variance(level, cell).min(if cell < whole_cells { f64::INFINITY } else { 1.0 }).sqrt();
+            Cells { deviations: cells(level).map(deviation).collect(), most_orders: [own, most] }
         };
         let levels = (1..=top).map(level).collect();
         Some(Self { expander, basis: basis.clone(), allowed, levels })
     }
 
-    /// Nothing if the cells are too near. A pair is *handed up* if its parents' pair is near, and so is made of it.
-    pub fn plan(&self, level: usize, [a, b]: [usize; 2], is_handed_up: bool) -> Option<Plan> {
-        if a == b {
-            return None;
-        }
-        let Cells { deviations, allowances, coarse, most_orders } = &self.levels[level - 1];
-        let moments = self.basis.moments();
-        let cuboids = [a, b].map(|cell| moments.cuboid(level, cell));
+    /// If the cells are too near, returns the tolerance that they hand down to their children. That of their own parents is
+    /// `above`, unless those are far.
+    pub fn plan(&self, level: usize, cells @ [a, b]: [usize; 2], above: Option<f64>) -> Result<Plan, f64> {
+        let (Cells { deviations, most_orders }, moments) = (&self.levels[level - 1], self.basis.moments());
+        let is_mixed =
+            self.basis.levels.get(level).is_some_and(|level| level.is_mixed(a) || level.is_mixed(b));
+        let growth = (self.remoteness(level, cells) / LEAST_REMOTENESS).powi(2).min(MOST_GROWTH);
+        let share = TOUCHING * (growth * if is_mixed { MIXED } else { 1.0 }).max(1.0);
         let most = MOST_ERROR / Hierarchy::sites_in_cell(level) as f64;
-        let of_details = |share: f64| (share * self.allowed).min(most) * deviations[a] * deviations[b];
-        let mut aim = Aim { wished: f64::INFINITY, needed: f64::INFINITY };
-        if level < self.levels.len() {
-            let growth = (self.remoteness(level, [a, b]) / 8.0).powi(2).min(MOST_GROWTH);
-            let wished = of_details(REGRESSED * growth * allowances[a].min(allowances[b]));
-            aim = Aim { wished, needed: wished };
-        }
-        if is_handed_up || level == self.levels.len() {
-            let needed = aim.needed.min(of_details(HANDED_UP));
-            aim = Aim { wished: needed.min(*coarse), needed };
-        }
-        self.expander.plan(
-            moments.expansion(),
-            cuboids,
-            aim,
-            most_orders[usize::from(is_handed_up || level == self.levels.len())],
-        )
+        let own = (share * self.allowed).min(most) * deviations[a] * deviations[b];
+        let needed = above.map_or(own, |above| above.min(own));
+        let aim = Aim { wished: needed * OF_LEVELS[(level - 1).min(OF_LEVELS.len() - 1)], needed };
+        let most_order = most_orders[usize::from(above.is_some() || level == self.levels.len())];
+        let cuboids = cells.map(|cell| moments.cuboid(level, cell));
+        (a != b)
+            .then(|| self.expander.plan(moments.expansion(), cuboids, aim, most_order))
+            .flatten()
+            .ok_or(needed)
     }
 
     /// About how many cells lie as near to one as the other does: 8 for cells that are three sides apart. Two
@@ -150,11 +122,20 @@ impl Far {
         (level..=self.levels.len()).map(by_ancestors).fold(f64::INFINITY, f64::min)
     }
 
-    /// Writes all sixteen quads, or the smooth one. Returns a bound on the Frobenius norm of their error.
-    pub fn expand(&self, level: usize, cells: [usize; 2], plan: &Plan, quads: &mut [Quad]) -> f64 {
+    /// Writes at least the quads of a mask. Returns a bound on the Frobenius norm of the whole pair's error.
+    pub fn expand(
+        &self,
+        level: usize,
+        cells: [usize; 2],
+        plan: &Plan,
+        (quads, mask): (&mut [Quad; PANEL], Mask),
+    ) -> f64 {
         let multipoles = cells.map(|cell| &self.basis.moments_of(level, cell).multipole);
-        let (error, _) = self.expander.expand(self.basis.moments().expansion(), plan, multipoles, quads);
-        faults::expose(Place::Expanded, quads.as_flattened_mut().as_flattened_mut());
+        let error = self.expander.expand(self.basis.moments().expansion(), plan, multipoles, (quads, mask));
+        faults::expose(
+            Place::Expanded,
+            quads[..if mask == SMOOTH { 1 } else { PANEL }].as_flattened_mut().as_flattened_mut(),
+        );
         error * self.basis.mass(level, cells)
     }
 }

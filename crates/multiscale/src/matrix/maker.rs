@@ -1,5 +1,6 @@
 //! Making a pair of cells, each step with its witness, and choosing what to keep of it.
 
+use std::array::from_fn;
 use std::num::Wrapping;
 
 use farfield::Plan;
@@ -8,14 +9,11 @@ use graph::faults::{self, Place};
 use tile::{Aligned, BLANK, Fingerprint, PANEL, QUAD, Quad, Square};
 
 use super::errors::norm;
-use super::pair::{ALL, Mask, Pair, SMOOTH, mark};
+use super::pair::{ALL, Mask, Pair, SMOOTH, bits, mark};
 use super::store::{Row, Tile};
 use super::{Errors, Matrix, Readers};
 use crate::shape::FIRST_SHARED;
 
-/// A rotation is wrong if it misses its sums by more than this many times the [mass](crate::basis::Basis::mass) of its cells.
-/// In practice rounding does under a quarter of that.
-pub(super) const ROTATION_SLACK: f64 = 64.0 * f64::EPSILON;
 /// Without expansions all pairs are near. A row then keeps no more of them unasked once it takes this much.
 const LONGEST_ROW: usize = 2 << 20;
 
@@ -57,7 +55,7 @@ pub(super) fn children([a, b]: [usize; 2]) -> impl Iterator<Item = ([usize; 2], 
 impl Maker<'_> {
     /// Writes the square of the coarse matrix between cells `a >= b`.
     pub fn coarse(self, cells: [usize; 2], square: &mut Square) -> Given {
-        self.square(self.matrix.levels().len(), cells, square)
+        self.square((self.matrix.levels().len(), cells), ALL, square)
     }
 
     /// Counts a task as done with these blocks.
@@ -72,14 +70,20 @@ impl Maker<'_> {
         self.release(level, self.readers.iter().flat_map(|readers| readers.blocks_of(patch)).copied());
     }
 
-    /// All of a pair above the finest level, as one square.
-    pub(super) fn square(self, level: usize, cells: [usize; 2], square: &mut Square) -> Given {
+    /// Writes some quads of a pair above the finest level into a blank square.
+    pub(super) fn square(
+        self,
+        (level, cells): (usize, [usize; 2]),
+        mask: Mask,
+        square: &mut Square,
+    ) -> Given {
         let (row, mut pair) = (self.matrix.store.row(level, cells[0] / SIBLINGS), Pair::default());
-        let errors = self.fetch((&row, row.tile(cells[1] / SIBLINGS, false)), (level, cells), ALL, &mut pair);
+        let errors =
+            self.fetch((&row, row.tile(cells[1] / SIBLINGS, false)), (level, cells), mask, &mut pair);
         let mut fingerprint = Wrapping(0);
-        for (nth, (quad, seal)) in pair.quads.iter().zip(pair.seals).enumerate() {
-            place(square, [nth % SIBLINGS, nth / SIBLINGS], quad);
-            fingerprint += seal - mark(cells, nth);
+        for bit in bits(mask) {
+            place(square, [bit % SIBLINGS, bit / SIBLINGS], &pair.quads[bit]);
+            fingerprint += pair.seals[bit] - mark(cells, bit);
         }
         Given { fingerprint, errors, size: self.size(square) }
     }
@@ -98,7 +102,7 @@ impl Maker<'_> {
             let kept = if has_room { self.foreseen(level, cells, plan.is_none()) } else { 0 };
             let place = place_of(level, plan.is_none());
             let errors = self.make((level, cells), plan, wanted | kept, pair);
-            row.keep(tile.slot(cells), kept, (&pair.quads, &pair.seals), errors, place);
+            row.keep(tile.slot(cells), kept, (&mut pair.quads, &pair.seals), [errors; 2], place);
             errors
         })
     }
@@ -117,11 +121,11 @@ impl Maker<'_> {
         if kept >> bit & 1 == 0 || kept == SMOOTH && self.readers.is_none() {
             kept |= guess();
         }
-        kept |= if tile.is_near.get() == Some(&true) { SMOOTH } else { 0 };
+        kept |= if matches!(tile.above.get(), Some(Some(_))) { SMOOTH } else { 0 };
         let (kept, mut pair) = (kept & !tile.slot(cells).mask(), Pair::default());
         let place = place_of(level, plan.is_none());
         let errors = self.make((level, cells), plan, kept, &mut pair);
-        row.keep(tile.slot(cells), kept, (&pair.quads, &pair.seals), errors, place);
+        row.keep(tile.slot(cells), kept, (&mut pair.quads, &pair.seals), [errors; 2], place);
     }
 
     /// The quads of a pair that are worth keeping before they are asked for.
@@ -140,14 +144,13 @@ impl Maker<'_> {
     }
 
     fn plan(self, tile: &Tile, level: usize, cells: [usize; 2]) -> Option<Plan> {
-        self.matrix.plan(level, cells, self.are_near(tile, level, cells.map(|cell| cell / SIBLINGS)))
+        self.matrix.plan(level, cells, self.above(tile, level, cells.map(|cell| cell / SIBLINGS))).ok()
     }
 
-    /// Whether a tile's blocks are near, as cells of the next level.
-    pub(super) fn are_near(self, tile: &Tile, level: usize, blocks: [usize; 2]) -> bool {
-        *tile
-            .is_near
-            .get_or_init(|| level < self.matrix.levels().len() && self.matrix.is_near(level + 1, blocks))
+    /// What a tile's blocks hand down, if they are near as cells of the next level.
+    pub(super) fn above(self, tile: &Tile, level: usize, blocks: [usize; 2]) -> Option<f64> {
+        let is_coarse = level == self.matrix.levels().len();
+        *tile.above.get_or_init(|| if is_coarse { None } else { self.matrix.handed_down(level + 1, blocks) })
     }
 
     /// Writes at least the quads of a mask. Their bits and the errors do not depend on the mask.
@@ -158,36 +161,52 @@ impl Maker<'_> {
         mask: Mask,
         pair: &mut Pair,
     ) -> Errors {
-        if let Some(plan) = plan {
-            return self.expand((level, cells), &plan, mask, pair);
+        let (matrix, mut errors) = (self.matrix, Errors::default());
+        if let Some((far, plan)) = matrix.far.as_ref().zip(plan) {
+            self.twice(cells, mask, pair, |quads, is_witness| {
+                let error = far.expand(level, cells, &plan, (quads, mask));
+                matrix.witness(is_witness || error == errors.expansions);
+                errors.expansions = error;
+            });
+            return errors;
         }
-        let Aligned(squares) = &mut Aligned([BLANK]);
-        let [given] = match level {
-            0 => self.generate(cells, squares),
-            _ => [self.assemble(level - 1, cells, &mut squares[0])],
-        };
-        let rotations = cells.map(|cell| self.rotation(level, cell));
-        self.rotate(rotations, (level, cells), (&squares[0], given), mask, pair);
-        // The coarse variables are not rotated.
-        let is_rotated = level < self.matrix.levels().len();
-        if is_rotated { given.errors.rotated(given.size, cells[0] == cells[1]) } else { given.errors }
+        let Aligned([square]) = &mut Aligned([BLANK]);
+        let (rotations, is_diagonal) = (cells.map(|cell| self.rotation(level, cell)), cells[0] == cells[1]);
+        if level > 0 {
+            let given = self.assemble(level - 1, cells, square);
+            self.rotate_given(rotations, (level, cells), (square, given), mask, pair);
+            // The coarse variables are not rotated.
+            let is_rotated = level < matrix.levels().len();
+            return if is_rotated { given.errors.rotated(given.size, is_diagonal) } else { given.errors };
+        }
+        self.twice(cells, mask, pair, |quads, is_witness| {
+            // Only earlier details are predictors, so the later cell's are seldom wanted. It is rotated first.
+            let turned = if matrix.rotates_exactly { cells } else { [cells[1], cells[0]] };
+            self.generate(turned, std::slice::from_mut(square));
+            self.rotate::<true>(quads, mask, square, rotations);
+            if is_witness {
+                errors = self.of_entries(turned, square).0;
+            }
+        });
+        matrix.note_use(level, cells);
+        errors
     }
 
-    /// The seals come from a second expansion.
-    fn expand(self, (level, cells): (usize, [usize; 2]), plan: &Plan, mask: Mask, pair: &mut Pair) -> Errors {
-        let (far, count) =
-            (self.matrix.far.as_ref().expect("it has a plan"), if mask == SMOOTH { 1 } else { PANEL });
-        let mut expansions = 0.0;
+    /// Has a step write the quads of a mask. If the matrix is audited, it is first done as its own witness, which gives the seals.
+    #[inline(always)]
+    fn twice(
+        self,
+        cells: [usize; 2],
+        mask: Mask,
+        pair: &mut Pair,
+        mut step: impl FnMut(&mut [Quad; PANEL], bool),
+    ) {
         if self.matrix.is_audited() {
-            expansions = far.expand(level, cells, plan, &mut pair.quads[..count]);
-            for (nth, (seal, quad)) in pair.seals.iter_mut().zip(&pair.quads[..count]).enumerate() {
-                *seal = tile::fingerprint(quad.as_flattened()) + mark(cells, nth);
-            }
+            step(&mut pair.quads, true);
+            tile::fingerprints(&mut pair.seals, &pair.quads, mask);
+            bits(mask).for_each(|bit| pair.seals[bit] += mark(cells, bit));
         }
-        let again = far.expand(level, cells, plan, &mut pair.quads[..count]);
-        self.matrix.witness(again == expansions);
-        self.matrix.note_use(level, cells);
-        Errors { expansions, rounding: 0.0 }
+        step(std::hint::black_box(&mut pair.quads), false);
     }
 
     /// The smooth part of the covariance of two near blocks, which is that of two cells of the next level.
@@ -207,22 +226,15 @@ impl Maker<'_> {
             }
             errors
         } else if level == 0 {
-            let Aligned(entries) = &mut Aligned([BLANK; SIBLINGS]);
-            let mut given = [Given::default(); SIBLINGS];
-            for child @ ([r, c], cells) in children(blocks) {
-                if c == 0 {
-                    given = self.generate(cells, &mut entries[..if a == b { r + 1 } else { SIBLINGS }]);
-                }
-                let rotations = cells.map(|cell| self.rotation(0, cell));
-                self.rotate(rotations, (0, cells), (&entries[c], given[c]), SMOOTH, &mut pair);
-                all[r * SIBLINGS + c] = given[c].errors.rotated(given[c].size, cells[0] == cells[1]);
-                put(child, &pair.quads[0], pair.seals[0]);
+            if self.matrix.is_audited() {
+                self.project(blocks, &mut pair, square, Some(&mut all));
+                fingerprint = tile::fingerprint(square.as_flattened());
             }
+            self.project(blocks, &mut pair, std::hint::black_box(square), None);
             of_block(all)
         } else {
             let row = self.matrix.store.row(level, a);
             let tile = row.tile(b, false);
-            _ = tile.is_near.set(true);
             for child @ ([r, c], cells) in children(blocks) {
                 all[r * SIBLINGS + c] = self.fetch((&row, tile), (level, cells), SMOOTH, &mut pair);
                 put(child, &pair.quads[0], pair.seals[0]);
@@ -237,39 +249,49 @@ impl Maker<'_> {
         Given { fingerprint, errors, size: self.size(square) }
     }
 
-    /// The entries between cell `a` of the finest level and at most `N` cells from `first` on. Their witness is a second
-    /// generation, since an entry has the same bits each time.
-    pub(super) fn generate<const N: usize>(
+    /// Writes the smooth quads between two blocks of the finest level, and if asked their errors, row after row.
+    fn project(
         self,
-        [a, first]: [usize; 2],
-        squares: &mut [Square],
-    ) -> [Given; N] {
-        let (Matrix { basis, entries, precise, accuracy, .. }, mut given) =
-            (self.matrix, [Given::default(); N]);
-        if self.matrix.is_audited() {
-            entries.generate(a, first, squares);
-            for (b, given, square) in itertools::izip!(first.., &mut given, &mut *squares) {
-                let fingerprint = tile::fingerprint(square.as_flattened());
-                if basis.scales.is_some() {
-                    let [rows, columns] = [a, b].map(|cell| {
-                        &basis.scales_of(cell / SIBLINGS).as_chunks::<PANEL>().0[cell % SIBLINGS]
-                    });
-                    for (entries, column) in square.iter_mut().zip(columns) {
-                        entries.iter_mut().zip(rows).for_each(|(entry, row)| *entry *= row * column);
-                    }
-                }
-                let size = norm(square.as_flattened());
-                *given = Given {
-                    fingerprint,
-                    errors: Errors::of_entries(size, basis.mass(0, [a, b]), *accuracy),
-                    size,
-                };
+        blocks @ [a, b]: [usize; 2],
+        room: &mut Pair,
+        square: &mut Square,
+        mut errors: Option<&mut [Errors; PANEL]>,
+    ) {
+        let Aligned(entries) = &mut Aligned([BLANK; SIBLINGS]);
+        let [rows, columns] = blocks.map(|block| &self.matrix.basis.rotations(0, block).cells);
+        for ([r, c], cells) in children(blocks) {
+            if c == 0 {
+                self.generate(cells, &mut entries[..if a == b { r + 1 } else { SIBLINGS }]);
             }
+            self.rotate::<false>(&mut room.quads, SMOOTH, &entries[c], [&rows[r], &columns[c]]);
+            place(square, [r, c], &room.quads[0]);
+            errors
+                .iter_mut()
+                .for_each(|errors| errors[r * SIBLINGS + c] = self.of_entries(cells, &entries[c]).0);
         }
+        self.matrix.note_use(0, blocks.map(|block| block * SIBLINGS));
+    }
+
+    /// The entries between cell `a` of the finest level and some cells from `first` on. They have the same bits each time.
+    pub(super) fn generate(self, [a, first]: [usize; 2], squares: &mut [Square]) {
+        let Matrix { entries, precise, .. } = self.matrix;
         entries.generate(a, first, squares);
         precise.iter().for_each(|precise| entries.sharpen(precise, a, first, squares));
         faults::expose(Place::Generated, squares.as_flattened_mut().as_flattened_mut());
-        given
+    }
+
+    /// The errors of a square of entries once it is rotated, and its norm with the sites' scales.
+    pub(super) fn of_entries(self, cells: [usize; 2], square: &Square) -> (Errors, f64) {
+        let Matrix { basis, accuracy, .. } = self.matrix;
+        let size = if basis.scales.is_some() {
+            let [rows, columns] =
+                cells.map(|cell| &basis.scales_of(cell / SIBLINGS).as_chunks::<PANEL>().0[cell % SIBLINGS]);
+            let scaled: Square = from_fn(|c| from_fn(|r| rows[r] * square[c][r] * columns[c]));
+            norm(scaled.as_flattened())
+        } else {
+            norm(square.as_flattened())
+        };
+        (Errors::of_entries(size, basis.mass(0, cells), *accuracy).rotated(size, cells[0] == cells[1]), size)
     }
 
     fn size(self, square: &Square) -> f64 {
@@ -284,50 +306,36 @@ impl Maker<'_> {
         }
     }
 
-    /// Writes and seals at least the quads of a mask. The witness reviews them, and the square that they came from.
-    #[inline]
-    pub(super) fn rotate(
+    /// Writes and seals at least the quads of a mask, from a square that must have kept its fingerprint.
+    pub(super) fn rotate_given(
         self,
-        [rows, columns]: [&Square; 2],
+        rotations: [&Square; 2],
         (level, cells): (usize, [usize; 2]),
         (square, given): (&Square, Given),
         mask: Mask,
-        Pair { quads, seals }: &mut Pair,
+        pair: &mut Pair,
     ) {
-        let matrix = self.matrix;
-        let mut settle = |gap: f64, fingerprint: Fingerprint, own: &[Fingerprint]| {
-            matrix.witness(
-                gap <= ROTATION_SLACK * matrix.basis.mass(level, cells) && fingerprint == given.fingerprint,
-            );
-            seals
-                .iter_mut()
-                .zip(own)
-                .enumerate()
-                .for_each(|(nth, (seal, own))| *seal = own + mark(cells, nth));
-        };
-        if mask == SMOOTH {
-            let smooth: &mut [Quad; 1] = quads.first_chunk_mut().expect("a pair has a quad");
-            match matrix.rotates_exactly {
-                true => tile::rotate_exactly(smooth, square, rows, columns),
-                false => *smooth = [tile::project(square, rows, columns)],
-            }
-            faults::expose(Place::Projected, smooth[0].as_flattened_mut());
-            if matrix.is_audited() {
-                let review = tile::review(smooth, square, rows, columns);
-                settle(review.gap, review.square, &review.quads);
-            }
-        } else {
-            match matrix.rotates_exactly {
-                true => tile::rotate_exactly(quads, square, rows, columns),
-                false => tile::rotate(quads, square, rows, columns),
-            }
-            faults::expose(Place::Rotated, quads.as_flattened_mut().as_flattened_mut());
-            if matrix.is_audited() {
-                let review = tile::review(quads, square, rows, columns);
-                settle(review.gap, review.square, &review.quads);
-            }
+        self.twice(cells, mask, pair, |quads, _| self.rotate::<false>(quads, mask, square, rotations));
+        self.matrix.witness(tile::fingerprint(square.as_flattened()) == given.fingerprint);
+        self.matrix.note_use(level, cells);
+    }
+
+    /// An exact rotation is never given the transpose.
+    #[inline]
+    fn rotate<const TRANSPOSED: bool>(
+        self,
+        quads: &mut [Quad; PANEL],
+        mask: Mask,
+        square: &Square,
+        rotations: [&Square; 2],
+    ) {
+        let (count, place) = if mask == SMOOTH { (1, Place::Projected) } else { (PANEL, Place::Rotated) };
+        match self.matrix.rotates_exactly {
+            true => tile::rotate_exactly(&mut quads[..count], square, rotations[0], rotations[1]),
+            false if TRANSPOSED => tile::rotate_transposed(quads, mask, square, rotations),
+            false => tile::rotate(quads, mask, square, rotations),
         }
-        matrix.note_use(level, cells);
+        faults::expose(place, quads[..count].as_flattened_mut().as_flattened_mut());
     }
 }
 

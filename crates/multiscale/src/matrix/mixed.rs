@@ -9,15 +9,19 @@ use std::num::Wrapping;
 
 use geometry::SIBLINGS;
 use graph::faults::{self, Place};
-use tile::{Aligned, BLANK, BLOCK_QUADS, BlockBasis, Fingerprint, PANEL, Quad, Square};
+use tile::{Aligned, BLANK, BLOCK_QUADS, BlockBasis, Fingerprint, MIXED_QUADS, PANEL, QUAD, Quad, Square};
 
 use super::Errors;
-use super::maker::{Given, Maker, ROTATION_SLACK, UNROTATED, children, place_of};
+use super::maker::{Given, Maker, UNROTATED, children, place_of};
 use super::pair::{ALL, Mask, Pair, SMOOTH, mark};
 use super::store::{Row, Tile};
 
-/// As for a rotation, for the sites in a block, which has four times as many sums to miss.
-const MIXING_SLACK: f64 = 2.0 * ROTATION_SLACK;
+/// A mixing is wrong if it misses its sums by more than this many times the [mass](crate::basis::Basis::mass) of its blocks. In
+/// practice rounding does under a quarter of that.
+const MIXING_SLACK: f64 = 128.0 * f64::EPSILON;
+
+/// The quads of a pair that a mixing takes. The smooth variables are made of those alone.
+const MIXED: Mask = 0x0033;
 
 /// For each pair of cells of two blocks, column after column.
 type Masks = [Mask; PANEL];
@@ -37,7 +41,7 @@ impl Maker<'_> {
             let guess = guess();
             masks = masks.map(|mask| mask | guess);
         }
-        if level == 0 || self.are_near(tile, level, blocks) {
+        if level == 0 || self.above(tile, level, blocks).is_some() {
             // The next level will want all the smooth quads.
             let masks = masks.map(|mask| mask | if level > 0 { SMOOTH } else { 0 });
             self.mix_and_keep((row, tile), (level, blocks), masks, None);
@@ -47,7 +51,14 @@ impl Maker<'_> {
         let of_smooth = kept.reduce(Option::and).flatten().unwrap_or_else(|| {
             let mut smooth = Pair::default();
             let errors = self.undo(level + 1, blocks, &mut smooth);
-            keep((row, tile), blocks, [SMOOTH; PANEL], (&smooth.quads, &smooth.seals), errors, Place::Kept);
+            keep(
+                (row, tile),
+                blocks,
+                [SMOOTH; PANEL],
+                (&mut smooth.quads, &smooth.seals),
+                [errors; 2],
+                Place::Kept,
+            );
             errors
         });
         if bit > 0 {
@@ -60,7 +71,7 @@ impl Maker<'_> {
     pub(super) fn hand_up_mixed(self, level: usize, blocks: [usize; 2], smooth: &mut Pair) -> Errors {
         // The finest level is regressed long after, so nothing is kept for it.
         if level == 0 {
-            return self.mix(level, blocks, (&mut smooth.quads, &mut smooth.seals));
+            return self.mix(level, blocks, (&mut smooth.quads, &mut smooth.seals))[0];
         }
         let row = self.matrix.store.row(level, blocks[0]);
         let (tile, mut errors) = (row.tile(blocks[1], true), Errors::default());
@@ -99,7 +110,7 @@ impl Maker<'_> {
             let (Aligned(quads), seals) =
                 (&mut Aligned([Quad::default(); BLOCK_QUADS]), &mut [Wrapping(0); BLOCK_QUADS]);
             let errors = self.mix(level, blocks, (quads, seals));
-            let errors = of_smooth.map_or(errors, |of_smooth| errors.beside(of_smooth));
+            let errors = of_smooth.map_or(errors, |of_smooth| [of_smooth, errors[1].beside(of_smooth)]);
             keep(to, blocks, masks, (quads, seals), errors, place_of(level, of_smooth.is_none()));
         }
     }
@@ -107,30 +118,41 @@ impl Maker<'_> {
     /// Writes the quads of a far pair as they were before its rotation, which are the smooth ones of the blocks below.
     fn undo(self, level: usize, cells: [usize; 2], smooth: &mut Pair) -> Errors {
         let Aligned(square) = &mut Aligned(BLANK);
-        let given = self.square(level, cells, square);
+        let given = self.square((level, cells), ALL, square);
         let Aligned([rows, columns]) = &Aligned(cells.map(|cell| transposed(self.rotation(level, cell))));
-        self.rotate([rows, columns], (level, cells), (square, given), ALL, smooth);
+        self.rotate_given([rows, columns], (level, cells), (square, given), ALL, smooth);
         for ([r, c], child) in children(cells) {
             smooth.seals[c * SIBLINGS + r] += mark(child, 0) - mark(cells, c * SIBLINGS + r);
         }
         given.errors.undone(given.size)
     }
 
-    /// Writes and seals the quads between blocks `a >= b`, as [`tile::rotate_blocks`] orders them.
+    /// Writes and seals the quads between blocks `a >= b`, as [`tile::rotate_blocks`] orders them. Returns the errors of the smooth ones
+    /// alone, and of all that it wrote.
     #[inline(never)]
     fn mix<const N: usize>(
         self,
         level: usize,
         blocks @ [a, b]: [usize; 2],
         (quads, seals): (&mut [Quad; N], &mut [Fingerprint; N]),
-    ) -> Errors {
+    ) -> [Errors; 2] {
         let (matrix, Aligned(squares)) = (self.matrix, &mut Aligned([[BLANK; SIBLINGS]; SIBLINGS]));
         let mut given = [[Given::default(); SIBLINGS]; SIBLINGS];
         for ([r, c], cells) in children(blocks) {
             if level > 0 {
-                given[r][c] = self.square(level, cells, &mut squares[r][c]);
+                given[r][c] =
+                    self.square((level, cells), if N == PANEL { MIXED } else { ALL }, &mut squares[r][c]);
             } else if c == 0 {
-                given[r] = self.generate(cells, &mut squares[r][..if a == b { r + 1 } else { SIBLINGS }]);
+                let squares = &mut squares[r][..if a == b { r + 1 } else { SIBLINGS }];
+                if matrix.is_audited() {
+                    self.generate(cells, squares);
+                    for (b, given, square) in itertools::izip!(cells[1].., &mut given[r], &*squares) {
+                        let (errors, size) = self.of_entries([cells[0], b], square);
+                        *given =
+                            Given { fingerprint: tile::fingerprint(square.as_flattened()), errors, size };
+                    }
+                }
+                self.generate(cells, squares);
             }
         }
         for ([r, c], _) in children(blocks).filter(|&([r, c], _)| a == b && r > c) {
@@ -147,7 +169,7 @@ impl Maker<'_> {
         let place = if N == BLOCK_QUADS { Place::Rotated } else { Place::Projected };
         faults::expose(place, quads.as_flattened_mut().as_flattened_mut());
         if !matrix.is_audited() {
-            return Errors::default();
+            return Default::default();
         }
         let (review, each) = (tile::review_blocks(quads, squares, bases), N / PANEL);
         matrix.note_use(level, blocks.map(|block| block * SIBLINGS));
@@ -159,12 +181,19 @@ impl Maker<'_> {
             let first = (c * SIBLINGS + r) * each;
             (0..each).for_each(|quad| seals[first + quad] = review.quads[first + quad] + mark(cells, quad));
         }
-        let of_cells = children(blocks).map(|(at @ [r, c], cells)| {
-            let Given { errors, size, .. } = given[r][c];
-            (at, if level == 0 { errors.rotated(size, cells[0] == cells[1]) } else { errors })
-        });
+        let of_cells = children(blocks).map(|(at @ [r, c], _)| (at, given[r][c].errors));
         let size = given.as_flattened().iter().map(|given| given.size * given.size).sum::<f64>().sqrt();
-        Errors::of_block(of_cells, a == b).mixed(size, a == b)
+        let squares_of_mixed = |square: &Square| {
+            let columns = square[..MIXED_QUADS * QUAD].iter().map(|column| &column[..MIXED_QUADS * QUAD]);
+            columns.map(|column| tile::dot(column, column)).sum::<f64>()
+        };
+        let of_mixed = if level > 0 {
+            squares.as_flattened().iter().map(squares_of_mixed).sum::<f64>().sqrt()
+        } else {
+            size
+        };
+        let errors = Errors::of_block(of_cells, a == b);
+        [of_mixed, size].map(|size| errors.mixed(size, a == b))
     }
 }
 
@@ -173,13 +202,19 @@ fn keep(
     (row, tile): (&Row, &Tile),
     blocks: [usize; 2],
     masks: Masks,
-    (quads, seals): (&[Quad], &[Fingerprint]),
-    errors: Errors,
+    (quads, seals): (&mut [Quad], &[Fingerprint]),
+    errors: [Errors; 2],
     place: Place,
 ) {
     for ([r, c], cells) in children(blocks) {
         let (nth, each) = (c * SIBLINGS + r, quads.len() / PANEL);
-        row.keep(tile.slot(cells), masks[nth], (&quads[nth * each..], &seals[nth * each..]), errors, place);
+        row.keep(
+            tile.slot(cells),
+            masks[nth],
+            (&mut quads[nth * each..], &seals[nth * each..]),
+            errors,
+            place,
+        );
     }
 }
 

@@ -18,6 +18,7 @@ mod maker;
 mod mixed;
 pub(crate) mod pair;
 mod readers;
+pub(crate) mod slot;
 mod soundness;
 mod store;
 mod table;
@@ -27,6 +28,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use covariance::{Accuracy, Precise};
+use farfield::Plan;
 use geometry::{Level, SIBLINGS};
 use operator::Entries;
 use tile::PANEL;
@@ -138,15 +140,15 @@ impl Matrix {
         self.basis.rotations(level, cell / SIBLINGS).totals[cell % SIBLINGS].hi
     }
 
-    /// Whether a pair above the finest level is put together from its children.
-    fn is_near(&self, level: usize, cells: [usize; 2]) -> bool {
-        let is_handed_up =
-            level < self.levels().len() && self.is_near(level + 1, cells.map(|cell| cell / SIBLINGS));
-        self.plan(level, cells, is_handed_up).is_none()
+    /// If a pair above the finest level is near, and so is put together from its children: the tolerance that those must keep to.
+    fn handed_down(&self, level: usize, cells: [usize; 2]) -> Option<f64> {
+        let above = (level < self.levels().len())
+            .then(|| self.handed_down(level + 1, cells.map(|cell| cell / SIBLINGS)));
+        self.plan(level, cells, above.flatten()).err()
     }
 
-    /// How to expand such a pair, unless it is near. It is handed up if its parents' pair is near.
-    fn plan(&self, level: usize, cells: [usize; 2], is_handed_up: bool) -> Option<farfield::Plan> {
-        self.far.as_ref()?.plan(level, cells, is_handed_up)
+    /// How to expand such a pair, given what its parents [hand down](Self::handed_down). If it is near, what it hands down itself.
+    fn plan(&self, level: usize, cells: [usize; 2], above: Option<f64>) -> Result<Plan, f64> {
+        self.far.as_ref().map_or(Err(0.0), |far| far.plan(level, cells, above))
     }
 }

@@ -17,7 +17,7 @@ use crate::scales::BLOCK;
 use crate::shape::Shape;
 
 pub(super) struct Soundness {
-    /// By level and block: whether its basis or its moments were used since they were last checked.
+    /// By level and block: whether its basis was used since it was last checked.
     is_used: Vec<Vec<AtomicBool>>,
     used: Mutex<Vec<(usize, usize)>>,
     is_damaged: AtomicBool,
@@ -43,7 +43,7 @@ impl Matrix {
         }
     }
 
-    /// Must follow every use of the rotations, the mixings or the moments of these cells.
+    /// Must follow every use of the rotations or the mixings of these cells.
     #[inline]
     pub(crate) fn note_use<const N: usize>(&self, level: usize, cells: [usize; N]) {
         let Some(soundness) = &self.soundness else { return };
@@ -55,8 +55,8 @@ impl Matrix {
         }
     }
 
-    /// Fails unless every witness has agreed, and all that this node has used of the dataset's cache is still sound. The
-    /// log-determinant counts on the basis being orthogonal, and both generations of an expansion read the same moments.
+    /// Fails unless every witness has agreed, and all that this node has used of the basis is still orthogonal. The
+    /// log-determinant counts on that.
     pub(crate) fn check_what_was_used(&self) -> Result<(), Failure> {
         let soundness = self.soundness.as_ref().expect("only an audited matrix is checked");
         let used = std::mem::take(&mut *soundness.used.lock().unwrap_or_else(PoisonError::into_inner));
@@ -64,13 +64,12 @@ impl Matrix {
             soundness.is_used[level][block].store(false, SeqCst);
             let scales =
                 self.basis.scales.as_ref().filter(|_| level == 0).map(|_| self.basis.scales_of(block));
-            let is_sound = (level == self.levels().len()
+            let is_sound = level == self.levels().len()
                 || self
                     .basis
                     .rotations
                     .get(level, block)
-                    .is_none_or(|it| is_orthogonal(it.basis(), scales) && it.has_sound_totals()))
-                && (level == 0 || self.far.is_none() || self.basis.moments().are_intact(level, block));
+                    .is_none_or(|it| is_orthogonal(it.basis(), scales) && it.has_sound_totals());
             self.witness(is_sound);
         }
         if soundness.is_damaged.load(SeqCst) { Err(Failure::Damaged) } else { Ok(()) }

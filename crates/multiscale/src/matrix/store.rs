@@ -10,10 +10,11 @@ use geometry::SIBLINGS;
 use graph::faults::Place;
 use graph::{note_freed, note_kept};
 use rustc_hash::FxHashMap;
-use tile::{Fingerprint, PANEL, Quad};
+use tile::{Arena, Fingerprint, Line, Quad, Slots};
 
 use super::Errors;
-use super::pair::{Mask, Pair, Piece, Slot};
+use super::pair::{Mask, Pair};
+use super::slot::{Slot, lines};
 use super::table::Table;
 use crate::shape::{FIRST_SHARED, Shape};
 
@@ -34,24 +35,24 @@ const STEP: usize = 16 << 10;
 const TILES_IN_ROW: usize = 64;
 
 /// The pairs of cells of two blocks.
-#[derive(Default)]
 pub(crate) struct Tile {
-    slots: [Slot; PANEL],
-    /// Whether the blocks are near, as cells of the next level.
-    pub(super) is_near: OnceLock<bool>,
+    slots: Slots,
+    /// What the blocks [hand down](super::Matrix::handed_down), as cells of the next level.
+    pub(super) above: OnceLock<Option<f64>>,
 }
 
 impl Tile {
     /// That of the cells `a >= b`.
     #[inline(always)]
-    pub fn slot(&self, [a, b]: [usize; 2]) -> &Slot {
-        &self.slots[b % SIBLINGS * SIBLINGS + a % SIBLINGS]
+    pub fn slot(&self, [a, b]: [usize; 2]) -> Slot<'_> {
+        Slot(&self.slots, b % SIBLINGS * SIBLINGS + a % SIBLINGS)
     }
 }
 
 /// The tiles of one block with itself and with earlier ones. They are freed together.
 pub(crate) struct Row {
-    tiles: Table<Box<Tile>>,
+    tiles: Table<Tile>,
+    arena: Arena,
     bytes: AtomicUsize,
     /// What the window takes, if the row is in it.
     window: Option<Arc<AtomicUsize>>,
@@ -61,24 +62,23 @@ impl Row {
     /// Two blocks have a tile for their cells' own variables, and may have another for their mixed ones.
     pub(super) fn tile(&self, block: usize, is_mixed: bool) -> &Tile {
         self.tiles.get_or_make(2 * block as u32 + u32::from(is_mixed), || {
-            self.grow(size_of::<Tile>());
-            Box::default()
+            self.grow(2 * size_of::<Tile>());
+            Tile { slots: Slots::new(&self.arena), above: OnceLock::new() }
         })
     }
 
     /// Keeps those quads of a mask that a slot of this row lacks.
     pub(super) fn keep(
         &self,
-        slot: &Slot,
+        slot: Slot,
         mask: Mask,
-        made: (&[Quad], &[Fingerprint]),
-        errors: Errors,
+        made: (&mut [Quad], &[Fingerprint]),
+        errors: [Errors; 2],
         place: Place,
     ) {
-        let mask = mask & !slot.mask();
-        if mask != 0 {
-            self.grow(Piece::bytes(mask));
-            slot.push(Piece::new(mask, made, errors, place));
+        if mask & !slot.mask() != 0 {
+            self.grow(lines(mask | slot.mask()) * size_of::<Line>());
+            slot.add(mask, made, errors, place);
         }
     }
 
@@ -152,7 +152,12 @@ impl Store {
         let Rows { listed, uses, .. } = &mut *self.rows();
         let listed = listed.entry((level, block)).or_insert_with(|| {
             let window = (level < FIRST_SHARED).then(|| self.window.clone());
-            let row = Arc::new(Row { tiles: Table::new(TILES_IN_ROW), bytes: 0.into(), window });
+            let row = Arc::new(Row {
+                tiles: Table::new(TILES_IN_ROW),
+                arena: Arena::default(),
+                bytes: 0.into(),
+                window,
+            });
             Listed { row, last_use: 0 }
         });
         *uses += 1;

@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 use tile::{Fingerprint, PANEL, QUADS_IN_PANEL, QuadId, Quads};
 
 use super::foresight::Foresight;
-use crate::matrix::pair::{ALL, Kept, SMOOTH, factor_of_mark};
+use crate::matrix::pair::{ALL, SMOOTH, factor_of_mark};
+use crate::matrix::slot::Kept;
 use crate::matrix::{Errors, Tile, View};
 
 /// The quads that a usual regression names.

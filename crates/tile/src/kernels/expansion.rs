@@ -10,7 +10,8 @@ use std::sync::LazyLock;
 use bytemuck::{Pod, Zeroable};
 
 use super::family::{Family, Job};
-use super::quads::{QUAD, QUADS_IN_PANEL, Quad};
+use super::prefetch::into_l2;
+use super::quads::{Mask, QUAD, QUADS_IN_PANEL, Quad};
 use super::simd::{Isa, Solving, Vector};
 use crate::{Aligned, BLANK, PANEL, Square, checksum};
 
@@ -20,6 +21,13 @@ pub const MOST_ORDER: usize = PANEL;
 const GROUP: usize = 2 * QUAD;
 /// Coefficients along each axis. A group reads past the highest degree by less than its size, and finds zeros there.
 const STRIDE: usize = MOST_ORDER + GROUP;
+
+/// The quads of a square but for the first of each column.
+const ROWS_OF_DETAILS: Mask = 0xeeee;
+/// Those in its last eight rows.
+const LOWER_HALF: Mask = 0xcccc;
+/// So many moments of each cell are fetched ahead. Most translations read about that many.
+const USUAL_TERMS: usize = 80;
 
 /// One moment of each of a cell's variables, or values at the nodes of the first axis.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -182,24 +190,33 @@ impl Polynomial {
         })
     }
 
+    /// Asks for the moments that a [translation](Self::translate) is likely to read, so that they arrive during the fit.
+    pub fn prefetch(rows: &[Lanes], columns: &[Lanes], mask: Mask) {
+        for (moments, has_second_half) in [(rows, mask & LOWER_HALF != 0), (columns, mask >> 8 != 0)] {
+            for Lanes(moment) in moments.iter().take(USUAL_TERMS) {
+                into_l2(&moment[0]);
+                into_l2(&moment[if has_second_half { PANEL / 2 } else { 0 }]);
+            }
+        }
+    }
+
     /// Adds a number that was subtracted from all the values before the last fit.
     pub fn add_constant(&mut self, constant: f64) {
         self.constant += constant;
     }
 
-    /// Writes the covariances of two cells' variables as [`rotate`](super::quads::rotate) does, or if there is room
-    /// for only one quad, the first of those with the same bits. The monomials are those of the fit.
+    /// Writes some covariances of two cells' variables, as [`rotate`](super::quads::rotate) does. The monomials are those of the fit.
     pub fn translate(
         &mut self,
         monomials: &Monomials,
         rows: &[Lanes],
         columns: &[Lanes],
-        quads: &mut [Quad],
+        (quads, mask): (&mut [Quad; PANEL], Mask),
     ) {
         let terms = monomials.below[self.order];
         self.spare.resize(self.spare.len().max(terms + GROUP), ZEROS);
         let (rows, columns) = (&rows[..terms], &columns[..terms]);
-        Family::current().run(Translating { polynomial: self, monomials, rows, columns, quads });
+        Family::current().run(Translating { polynomial: self, monomials, rows, columns, quads, mask });
     }
 }
 
@@ -359,7 +376,8 @@ struct Translating<'a> {
     monomials: &'a Monomials,
     rows: &'a [Lanes],
     columns: &'a [Lanes],
-    quads: &'a mut [Quad],
+    quads: &'a mut [Quad; PANEL],
+    mask: Mask,
 }
 
 impl Job for Translating<'_> {
@@ -367,9 +385,9 @@ impl Job for Translating<'_> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) {
-        let Self { polynomial, monomials, rows, columns, quads } = self;
+        let Self { polynomial, monomials, rows, columns, quads, mask } = self;
         let Polynomial { spare: local, coefficients, order, constant, .. } = polynomial;
-        let (terms, is_whole) = (rows.len(), quads.len() > 1);
+        let (terms, is_whole) = (rows.len(), mask & LOWER_HALF != 0);
         // First the local expansion: for each moment of the columns, its coefficient in each row.
         let (mut degree, group) = (0, if is_whole { QUAD } else { GROUP });
         for first in (0..terms).step_by(group) {
@@ -388,6 +406,8 @@ impl Job for Translating<'_> {
             if is_whole {
                 let signs = signs.as_chunks::<QUAD>().0[0];
                 local[first..][..QUAD].copy_from_slice(&combine(isa, rows.len(), |e| &rows[e].0, g, signs));
+            } else if mask & ROWS_OF_DETAILS != 0 {
+                combine_halves(isa, rows, g, signs, local[first..].first_chunk_mut().expect("it is padded"));
             } else {
                 let sums: [_; GROUP] = combine_quads(isa, rows, g);
                 for (nth, Lanes(local)) in local[first..][..GROUP].iter_mut().enumerate() {
@@ -400,7 +420,10 @@ impl Job for Translating<'_> {
         let flat = product(isa, &rows[0].0, &[*constant; PANEL]);
         for (c, quads) in quads.chunks_mut(QUADS_IN_PANEL).enumerate() {
             let weight = |f: usize, v: usize| columns[f].0.as_chunks::<QUAD>().0[c % QUADS_IN_PANEL][v];
-            if is_whole {
+            let wanted = mask >> (c * QUADS_IN_PANEL) & 0xf;
+            if wanted == 0 {
+                continue;
+            } else if wanted > 1 {
                 let four = combine(isa, terms, |f| &local[f].0, weight, [1.0; QUAD]);
                 for (r, quad) in quads.iter_mut().enumerate() {
                     for v in 0..QUAD {
@@ -474,6 +497,32 @@ fn combine<'a, I: Isa, const N: usize>(
         }
     }
     combined
+}
+
+/// Writes the first eight lanes of [`combine`], with the same bits.
+#[inline(always)]
+fn combine_halves<I: Isa>(
+    _: I,
+    lines: &[Lanes],
+    weight: impl Fn(usize, usize) -> f64,
+    factors: [f64; GROUP],
+    combined: &mut [Lanes; GROUP],
+) {
+    for lane in (0..PANEL / 2).step_by(I::Double::LANES) {
+        // SAFETY: the first argument proves the features, and a vector divides half a panel.
+        unsafe {
+            let mut sums = [I::Double::zero(); GROUP];
+            for (term, Lanes(line)) in lines.iter().enumerate() {
+                let line = I::Double::load(line.as_ptr().add(lane));
+                for (nth, sum) in sums.iter_mut().enumerate() {
+                    *sum = line.mul_add(I::Double::splat(weight(term, nth)), *sum);
+                }
+            }
+            for (nth, Lanes(line)) in combined.iter_mut().enumerate() {
+                sums[nth].mul(I::Double::splat(factors[nth])).store(line.as_mut_ptr().add(lane));
+            }
+        }
+    }
 }
 
 /// The first four lanes of [`combine`], with the same bits.

@@ -4,7 +4,7 @@ use std::num::Wrapping;
 
 use super::family::{Family, Job};
 use super::simd::Isa;
-use crate::{PANEL, Quad};
+use crate::{Mask, PANEL, Quad};
 
 /// Fingerprints add up: that of a set of numbers is the sum of those of its parts.
 pub type Fingerprint = Wrapping<u64>;
@@ -14,16 +14,17 @@ pub fn fingerprint(numbers: &[f64]) -> Fingerprint {
     Family::current().run(Sum(numbers))
 }
 
-/// The fingerprint of each quad of a square.
-pub fn fingerprints(quads: &[Quad; PANEL]) -> [Fingerprint; PANEL] {
+/// Writes the fingerprint of each quad of a square that the mask has.
+pub fn fingerprints(sums: &mut [Fingerprint; PANEL], quads: &[Quad; PANEL], mut mask: Mask) {
     crate::vectorized(
         #[inline(always)]
         || {
-            let mut sums = [Fingerprint::default(); PANEL];
-            sums.iter_mut().zip(quads).for_each(|(own, quad)| *own = sum(quad.as_flattened()));
-            sums
+            while mask != 0 {
+                let bit = mask.trailing_zeros() as usize;
+                (sums[bit], mask) = (sum(quads[bit].as_flattened()), mask & (mask - 1));
+            }
         },
-    )
+    );
 }
 
 #[inline(always)]

@@ -7,7 +7,7 @@ use std::array::from_fn;
 
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
-use super::quads::{QUAD, QUADS_IN_PANEL, Quad, Review, combine, fetch, row_sums};
+use super::quads::{QUAD, QUADS_IN_PANEL, Quad, combine, fetch, row_sums};
 use super::real::{add_dots, weighted_sum};
 use super::simd::Isa;
 use crate::{Aligned, BLANK, PANEL, Square, add_products, add_products_transposed};
@@ -192,7 +192,17 @@ impl<const N: usize> Job for Rotate<'_, N> {
     }
 }
 
-/// Reviews the result of [`rotate_blocks`], as [`review`](crate::review) does that of one square.
+/// A second look at some quads, and at the squares that they were rotated from.
+pub struct Review<const N: usize> {
+    /// By how much the sums of their rows, all told, miss what they should be. It is mere rounding if they are right.
+    pub gap: f64,
+    /// Of the squares.
+    pub square: Fingerprint,
+    /// Of each quad.
+    pub quads: [Fingerprint; N],
+}
+
+/// Reviews the result of [`rotate_blocks`], by rotating the sum of the columns, as Huang and Abraham do.
 pub fn review_blocks<const N: usize>(
     quads: &[Quad; N],
     squares: &BlockSquares,

@@ -25,6 +25,7 @@ pub(crate) mod rounded_once;
 mod rows;
 mod simd;
 pub(crate) mod single_solve;
+pub(crate) mod slots;
 pub(crate) mod squares;
 pub(crate) mod trace;
 pub(crate) mod triangular;

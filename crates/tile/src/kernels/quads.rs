@@ -3,9 +3,7 @@
 //! A *rotation* is a square whose entry `[r][v]` is the weight of old variable `r` in new variable `v`.
 
 use super::family::{Family, Job};
-use super::fingerprint::{self, Fingerprint};
 use super::prefetch;
-use super::real::weighted_sum;
 use super::simd::{Isa, Solving, Vector};
 use crate::buffer::LINE;
 use crate::{Aligned, PANEL, Square};
@@ -20,6 +18,9 @@ pub const SKETCHES: usize = 8;
 
 /// Indexed by column, then by row.
 pub type Quad = [[f64; QUAD]; QUAD];
+
+/// A bit for each quad of a square, column after column.
+pub type Mask = u16;
 
 /// Names a stored quad, or its transpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,116 +144,64 @@ pub(super) fn fetch(quad: *const Quad) {
     prefetch::into_l2(quad.cast::<u8>().wrapping_add(LINE));
 }
 
-/// Writes the quads of `rows' square columns`, for two rotations, column after column.
-pub fn rotate(quads: &mut [Quad; PANEL], square: &Square, rows: &Square, columns: &Square) {
-    Family::current().run(Rotate { quads, square, rows, columns });
+/// Writes at least those quads of `rows' square columns` that the mask has, for two rotations. Their bits do not depend on it.
+pub fn rotate(quads: &mut [Quad; PANEL], mask: Mask, square: &Square, [rows, columns]: [&Square; 2]) {
+    Family::current().run(Rotate::<false> { quads, mask, square, rows, columns });
 }
 
-/// The first of those, with the same bits.
-pub fn project(square: &Square, rows: &Square, columns: &Square) -> Quad {
-    Family::current().run(Project { square, rows, columns })
+/// The same from the transpose of the square, and with other roundings. It is quick if few rows of quads are wanted, and
+/// [`rotate`] if few columns are.
+pub fn rotate_transposed(
+    quads: &mut [Quad; PANEL],
+    mask: Mask,
+    square: &Square,
+    [columns, rows]: [&Square; 2],
+) {
+    Family::current().run(Rotate::<true> { quads, mask, square, rows, columns });
 }
 
-struct Project<'a> {
-    square: &'a Square,
-    rows: &'a Square,
-    columns: &'a Square,
-}
-
-impl Job for Project<'_> {
-    type Output = Quad;
-
-    #[inline(always)]
-    fn run<I: Isa>(self, isa: I) -> Quad {
-        let Aligned(half) = &combine(isa, self.square, |c, v| self.columns[c][v]);
-        let mut quad = [[0.0; QUAD]; QUAD];
-        for (r, weights) in self.rows.iter().enumerate() {
-            for (sums, half) in quad.iter_mut().zip(half) {
-                *sums = isa.add_multiple(*sums, weights.as_chunks().0[0], half[r]);
-            }
-        }
-        quad
-    }
-}
-
-struct Rotate<'a> {
+/// The rotations are those of the square as it is given.
+struct Rotate<'a, const TRANSPOSED: bool> {
     quads: &'a mut [Quad; PANEL],
+    mask: Mask,
     square: &'a Square,
     rows: &'a Square,
     columns: &'a Square,
 }
 
-impl Job for Rotate<'_> {
+impl<const TRANSPOSED: bool> Job for Rotate<'_, TRANSPOSED> {
     type Output = ();
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) {
-        for first in (0..PANEL).step_by(QUAD) {
-            let Aligned(half) = &combine(isa, self.square, |c, v| self.columns[c][first + v]);
-            let Aligned(whole) = &combine(isa, self.rows, |r, v| half[v][r]);
-            for (row, quad) in self.quads[first..][..QUADS_IN_PANEL].iter_mut().enumerate() {
-                *quad = std::array::from_fn(|v| whole[v].as_chunks().0[row]);
+        // How far it is in the result to the next quad of a column of the square, and to the next column.
+        let (down, across) = if TRANSPOSED { (QUADS_IN_PANEL, 1) } else { (1, QUADS_IN_PANEL) };
+        for nth in 0..QUADS_IN_PANEL {
+            let wanted = self.mask >> (nth * across) & if TRANSPOSED { 0x1111 } else { 0xf };
+            if wanted == 0 {
+                continue;
+            }
+            let Aligned(half) = &combine(isa, self.square, |c, v| self.columns[c][nth * QUAD + v]);
+            if wanted == 1 {
+                let mut quad = [[0.0; QUAD]; QUAD];
+                for (r, weights) in self.rows.iter().enumerate() {
+                    for (sums, half) in quad.iter_mut().zip(half) {
+                        *sums = isa.add_multiple(*sums, weights.as_chunks().0[0], half[r]);
+                    }
+                }
+                self.quads[nth * across] = if TRANSPOSED { isa.transposed_if(true, &quad) } else { quad };
+            } else {
+                let Aligned(whole) = &combine(isa, self.rows, |r, v| half[v][r]);
+                for row in 0..QUADS_IN_PANEL {
+                    let mut quad = Quad::default();
+                    for v in 0..QUAD {
+                        quad[v] = whole[v].as_chunks().0[row];
+                    }
+                    self.quads[nth * across + row * down] =
+                        if TRANSPOSED { isa.transposed_if(true, &quad) } else { quad };
+                }
             }
         }
-    }
-}
-
-/// A second look at some quads, and at the square that they were rotated from.
-pub struct Review<const N: usize> {
-    /// By how much the sums of their rows, all told, miss what they should be. It is mere rounding if they are right.
-    pub gap: f64,
-    /// Of the square.
-    pub square: Fingerprint,
-    /// Of each quad.
-    pub quads: [Fingerprint; N],
-}
-
-/// Reviews the result of [`project`] or [`rotate`], by rotating the sum of the columns, as Huang and Abraham do.
-pub fn review<const N: usize>(
-    quads: &[Quad; N],
-    square: &Square,
-    rows: &Square,
-    columns: &Square,
-) -> Review<N> {
-    Family::current().run(Reviewing { quads, square, rows, columns })
-}
-
-struct Reviewing<'a, const N: usize> {
-    quads: &'a [Quad; N],
-    square: &'a Square,
-    rows: &'a Square,
-    columns: &'a Square,
-}
-
-impl<const N: usize> Job for Reviewing<'_, N> {
-    type Output = Review<N>;
-
-    #[inline(always)]
-    fn run<I: Isa>(self, isa: I) -> Review<N> {
-        let (across, mut weights) = (const { N.isqrt() }, [0.0; PANEL]);
-        for (weight, row) in weights.iter_mut().zip(self.columns) {
-            let row = row.as_chunks::<QUAD>().0;
-            let [a, b, c, d] = row[1..across].iter().fold(
-                row[0],
-                #[inline(always)]
-                |sum, &more| isa.add_multiple(sum, more, 1.0),
-            );
-            *weight = (a + c) + (b + d);
-        }
-        let (sums, mut gaps) = (weighted_sum(self.rows, &weighted_sum(self.square, &weights)), [0.0; QUAD]);
-        for (row, &sums) in sums.as_chunks().0[..across].iter().enumerate() {
-            let mut missed = sums;
-            for column in 0..across {
-                missed = isa.add_multiple(missed, row_sums(isa, &self.quads[column * across + row]), -1.0);
-            }
-            gaps.iter_mut().zip(missed).for_each(|(gap, missed)| *gap += missed.abs());
-        }
-        let gap = (gaps[0] + gaps[2]) + (gaps[1] + gaps[3]);
-        let mut quads = [Fingerprint::default(); N];
-        for (sum, quad) in quads.iter_mut().zip(self.quads) {
-            *sum = fingerprint::sum(quad.as_flattened());
-        }
-        Review { gap, square: fingerprint::sum(self.square.as_flattened()), quads }
     }
 }
 

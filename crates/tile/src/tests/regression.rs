@@ -47,12 +47,12 @@ fn products_of_squares_match_plain_sums() {
 
 fn rotated(square: &Square, rows: &Square, columns: &Square) -> [Quad; PANEL] {
     let mut quads = Default::default();
-    crate::rotate(&mut quads, square, rows, columns);
+    crate::rotate(&mut quads, !0, square, [rows, columns]);
     quads
 }
 
 #[test]
-fn a_rotated_square_matches_plain_sums_and_starts_with_its_projection() {
+fn a_rotated_square_matches_plain_sums_whatever_part_of_it_is_made() {
     for_each_family(|| {
         let [square, rows, columns] = squares(3, 4).try_into().unwrap();
         let (all, mut quads) = (rotated(&square, &rows, &columns), Quads::default());
@@ -62,7 +62,19 @@ fn a_rotated_square_matches_plain_sums_and_starts_with_its_projection() {
             assert_near(quads.get(id)[w % QUAD][v % QUAD], expected);
             assert_near(quads.get(id.transposed())[v % QUAD][w % QUAD], expected);
         }
-        assert_eq!(crate::project(&square, &rows, &columns), all[0]);
+        for mask in (1..=u16::MAX).step_by(97) {
+            let (mut some, mut sums, mut turned, mut whole) = Default::default();
+            let transpose = from_fn(|c| from_fn(|r| square[r][c]));
+            crate::rotate_transposed(&mut turned, mask, &transpose, [&rows, &columns]);
+            crate::rotate_transposed(&mut whole, !0, &transpose, [&rows, &columns]);
+            crate::rotate(&mut some, mask, &square, [&rows, &columns]);
+            crate::fingerprints(&mut sums, &some, mask);
+            for bit in (0..PANEL).filter(|bit| mask >> bit & 1 == 1) {
+                assert_eq!((some[bit], sums[bit]), (all[bit], crate::fingerprint(all[bit].as_flattened())));
+                assert_eq!(turned[bit], whole[bit]);
+                pairs(QUAD).for_each(|(c, r)| assert_near(turned[bit][c][r], all[bit][c][r]));
+            }
+        }
     });
 }
 
@@ -75,24 +87,6 @@ fn an_exact_rotation_keeps_what_cancels() {
         let mut quads = [Quad::default(); PANEL];
         crate::rotate_exactly(&mut quads, &square, &weights, &weights);
         assert_near(quads[7][2][1] / f64::EPSILON, 0.01);
-    });
-}
-
-#[test]
-fn a_review_finds_any_one_wrong_entry_of_a_rotation() {
-    for_each_family(|| {
-        let [square, rows, columns] = squares(3, 4).try_into().unwrap();
-        let quads = rotated(&square, &rows, &columns);
-        let review = crate::review(&quads, &square, &rows, &columns);
-        assert!(review.gap < 1e-11 && crate::review(&[quads[0]], &square, &rows, &columns).gap < 1e-11);
-        assert_eq!(review.square, crate::fingerprint(square.as_flattened()));
-        assert_eq!(review.quads, quads.map(|quad| crate::fingerprint(quad.as_flattened())));
-        for (quad, entry) in pairs(PANEL) {
-            let mut wrong = quads;
-            wrong[quad].as_flattened_mut()[entry] += 1e-9;
-            assert!(crate::review(&wrong, &square, &rows, &columns).gap > 9e-10);
-            assert!(crate::review(&[wrong[quad]], &square, &rows, &columns).gap > 9e-10);
-        }
     });
 }
 
