@@ -28,6 +28,14 @@ def questions(tmp_path_factory):
 
     (folder("[flat]", ending="csv.gz") / "later/3.csv.gz").rename(root / "[flat]/3.csv.gz")
     (root / "empty").mkdir()
+
+    def two(name, first, second):
+        (root / name).mkdir()
+        for nth, text in enumerate([first, second]):
+            (root / name / f"{nth}.csv").write_text(text)
+        return root / name
+
+    commas, points = "x;y;value\n3;1;1,234\n4;1;2,125\n", "x;y;value\n1;1;1.234\n2;2;2.125\n"
     return {
         "folder": Question(folder("sound"), STATIONS),
         "odd name": Question(root / "[flat]", STATIONS),
@@ -36,6 +44,10 @@ def questions(tmp_path_factory):
         "word": Question(folder("word", with_cell("high")), "later/3.csv: row 2, column"),
         "code": Question(folder("code", with_cell("-9999")), "later/3.csv: row 2, column"),
         "column": Question(folder("column", days[2].rename(columns={"value": "v"})), "3.csv: it needs one column"),
+        "thousands": Question(two("a", commas, "x;y;value\n1;1;1.5\n"), "0.csv: row 1, column"),
+        "decimals": Question(two("b", "x;y;value\n5;1;1,5\n", points), "1.csv: row 1, column"),
+        "stated": Question(two("c", "x,y,value\n1,1,1.5\n", commas), "own file", reading={"decimal": "comma"}),
+        "heights": Question(two("d", "x,y,value\n1,1,1\n", "x,y,z,value\n1,2,3,4\n"), "0.csv: it needs one column"),
         "no match": Question(root / "*.txt", "no file"),
         "empty": Question(root / "empty", "no file"),
     }

@@ -6,6 +6,7 @@ use crate::cells::gaps::Gaps;
 use crate::cells::moments;
 use crate::cells::numbers::{self, Readings};
 use crate::codes::Spread;
+use crate::doubts::Doubts;
 use crate::error::{Sighting, Spot};
 use crate::part::{Cell, Part};
 use crate::{Allowance, Dates, Result, Storage, Use, Wanted};
@@ -74,6 +75,7 @@ pub struct Census<'a> {
     pub tallies: [Tally; 2],
     /// The first number that the marks read differently.
     pub ambiguous: Option<Sighting>,
+    pub doubts: Doubts,
     /// The first cell that is neither a number nor a gap among numbers.
     pub word: Option<Sighting>,
     pub calendar: Calendar,
@@ -114,6 +116,7 @@ impl<'a> Census<'a> {
             has_long_serial: false,
             tallies: Default::default(),
             ambiguous: None,
+            doubts: Doubts::default(),
             word: None,
             calendar: Calendar::default(),
             latest: Vec::new(),
@@ -134,6 +137,7 @@ impl<'a> Census<'a> {
     pub fn add(&mut self, part: &Part, gaps: &Gaps, allowance: &Allowance) -> Result<()> {
         let (known, is_time) = (self.spellings.len(), self.wanted.has(&[Use::Time]));
         let may_be_dates = self.wanted.has(&[Use::Time, Use::Term]);
+        self.doubts.enter(part.file.as_ref());
         self.latest.clear();
         self.latest_spellings.clear();
         each_cell(part, (self.column, self.clock), gaps, |index, cell| {
@@ -173,6 +177,7 @@ impl<'a> Census<'a> {
     /// Returns its likelier value.
     fn add_number(&mut self, cell: Cell, readings: Readings, sighting: &impl Fn() -> Sighting) -> f64 {
         self.numbers += 1;
+        self.doubts.add(readings, sighting);
         self.first_number.get_or_insert_with(sighting);
         for (tally, reading) in self.tallies.iter_mut().zip(readings) {
             let Some(number) = reading else {

@@ -45,6 +45,8 @@ pub(crate) struct InFile {
     /// The rows of the files before it.
     pub before: usize,
     pub name: Arc<str>,
+    /// Whether its separator and its first rows speak for a decimal point, and for a decimal comma.
+    pub shows: [bool; 2],
 }
 
 /// A place in the whole table. It is shown as in its own file.
@@ -63,7 +65,7 @@ impl From<Place> for Spot {
 impl Display for Spot {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match &self.file {
-            Some(InFile { before, name }) => {
+            Some(InFile { before, name, .. }) => {
                 write!(out, "{name}: {}", Place { row: self.place.row - before, ..self.place })
             }
             None => self.place.fmt(out),

@@ -15,6 +15,7 @@
 mod cells;
 mod census;
 mod codes;
+mod doubts;
 mod error;
 mod formats;
 mod levels;

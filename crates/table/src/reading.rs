@@ -64,7 +64,7 @@ impl Table {
         Ok(Self::new(opened, expected, options, interface, allowance))
     }
 
-    /// The same of several files with their names, one after another. The first has the header.
+    /// The same of several files with their names, one after another. Columns are found by name.
     pub fn open_many(
         files: Vec<(String, Arc<dyn Source>)>,
         expected: &[String],

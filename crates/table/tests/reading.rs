@@ -318,3 +318,24 @@ fn only_labels_and_long_rows_need_more_memory_than_the_least() {
         Err(Error::NeedsMemory(_))
     ));
 }
+
+#[test]
+fn each_of_several_files_tells_its_own_decimal_mark() {
+    let read = |files: [&'static str; 2], decimal| {
+        let files = files.map(|text| {
+            (text.len().to_string(), Arc::new(Bytes::from(text)) as Arc<dyn cholla_table::Source>)
+        });
+        let options = Options { decimal, ..Default::default() };
+        let table = Table::open_many(files.into(), &[], options, Interface::Shell, Allowance::unlimited());
+        let request = Request { columns: vec![Wanted::new("value", Use::Number)], ..Default::default() };
+        table.unwrap().collect(&request).ok().map(|mut columns| columns.remove(0).1)
+    };
+    assert_eq!(read(["x,value\n1,1.234\n", "x,value\n1,1.5\n"], None), Some(vec![1.234, 1.5]));
+    assert_eq!(read(["x;value\n1;1,234\n2;0,5\n", "x;value\n1;1,5\n"], None), Some(vec![1.234, 0.5, 1.5]));
+    assert_eq!(read(["x;value\n1;1,234\n", "x;value\n1;1,5\n"], None), None);
+    assert_eq!(
+        read(["x;value\n1;1,234\n", "x;value\n1;1,5\n"], Some(Decimal::Comma)),
+        Some(vec![1.234, 1.5])
+    );
+    assert_eq!(read(["x,value\n1,1.234\n", "x;value\n1;1,5\n"], None), None);
+}

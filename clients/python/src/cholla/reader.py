@@ -53,7 +53,8 @@ class Reader:
     def header(self, file: File) -> tuple[list[str], str | None]:
         """A file's names, and what to say of a name that is not among them."""
         try:
-            answer = self.ask({"expected": file.expected}, file.contents[0][:START_BYTES])
+            start = ({"expected": file.expected}, file.contents[0][:START_BYTES])
+            answer = self.ask(file.question, *file.contents) if file.names else self.ask(*start)
         except InvalidInput:
             answer = self.ask(file.question, *file.contents)
         return answer["header"], answer["undecoded"]

@@ -1,7 +1,8 @@
-//! Several files as one table, as networks publish one a day. The first has the header, and the others' columns are found by name.
+//! Several files as one table, as networks publish one a day. Columns are found by name, and one that is used must be in all.
 //!
 //! Only one is open at a time, so memory does not grow with their number.
 
+use std::collections::HashSet;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use itertools::Itertools;
@@ -18,13 +19,13 @@ pub struct Many {
     expected: Vec<String>,
     options: Options,
     interface: Interface,
-    /// The first file's, with the storage that suits all so far.
+    /// The columns of all the files, so that none is passed over for want of it in the first. Each has the storage that suits all.
     header: Vec<Heading>,
     /// As for one text file, from the file that has most.
     pub marks: [usize; 2],
     pub spares_the_comma: bool,
-    /// How many rows came before each file in the last scan.
-    starts: Mutex<Vec<usize>>,
+    /// As the last scan found them.
+    scanned: Mutex<Vec<InFile>>,
 }
 
 pub fn open(
@@ -41,15 +42,17 @@ pub fn open(
         header: Vec::new(),
         marks: [0; 2],
         spares_the_comma: true,
-        starts: Mutex::default(),
+        scanned: Mutex::default(),
     };
+    let mut known = HashSet::new();
     for nth in 0..many.files.len() {
         let (format, header) = many.open_one(nth, &allowance.rest())?;
         many.marks = [0, 1].map(|mark| many.marks[mark].max(format.marks()[mark]));
         many.spares_the_comma &= format.spares_the_comma();
-        if nth == 0 {
-            many.header.clone_from(&header);
-        }
+        let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
+        allowance.take(new.iter().map(|it| 512 + 4 * it.name.len() as u64).sum())?;
+        known.extend(new.iter().map(|it| alike(&it.name)));
+        many.header.extend(new);
         // A day on which a column happened to be whole.
         for own in many.header.iter_mut().filter(|own| own.storage == Storage::Exact) {
             if find(&header, &own.name).is_some_and(|place| header[place].storage == Storage::Rounded) {
@@ -57,7 +60,6 @@ pub fn open(
             }
         }
     }
-    allowance.take(512 * many.header.len() as u64)?;
     let header = many.header.clone();
     if many.files.is_empty() {
         Err(refused("there is no file to read"))
@@ -68,10 +70,16 @@ pub fn open(
 
 impl Many {
     pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
-        let (mut starts, mut rows) = (Vec::new(), 0);
+        let (mut files, mut rows) = (Vec::new(), 0);
         for (nth, (name, _)) in self.files.iter().enumerate() {
-            let (allowance, file) = (allowance.rest(), InFile { before: rows, name: name.clone() });
+            let allowance = allowance.rest();
             let (format, header) = self.open_one(nth, &allowance)?;
+            let [points, commas] = format.marks();
+            let shows = [
+                points > 0 && commas == 0 || !format.spares_the_comma() && commas < 2,
+                commas > 0 && points == 0,
+            ];
+            let file = InFile { before: rows, name: name.clone(), shows };
             let own: Vec<_> = places
                 .iter()
                 .map(|&place| self.place_in(&header, place))
@@ -84,17 +92,16 @@ impl Many {
                 sink(part).inspect_err(|error| stopped = Some(error.clone()))
             });
             scanned.map_err(|error| stopped.unwrap_or_else(|| named(name, error)))?;
-            starts.push(file.before);
+            files.push(file);
         }
-        *self.starts.lock().unwrap_or_else(PoisonError::into_inner) = starts;
+        *self.scanned.lock().unwrap_or_else(PoisonError::into_inner) = files;
         Ok(())
     }
 
     /// The file of a row of the table, which counts from 1. Nothing until it has been scanned.
     pub fn file_of(&self, row: usize) -> Option<InFile> {
-        let starts = self.starts.lock().unwrap_or_else(PoisonError::into_inner);
-        let nth = starts.partition_point(|&before| before < row).checked_sub(1)?;
-        Some(InFile { before: starts[nth], name: self.files[nth].0.clone() })
+        let files = self.scanned.lock().unwrap_or_else(PoisonError::into_inner);
+        files[..files.partition_point(|file| file.before < row)].last().cloned()
     }
 
     fn open_one(&self, nth: usize, allowance: &Allowance) -> Result<(Format, Vec<Heading>)> {
@@ -105,11 +112,11 @@ impl Many {
 
     /// Where a file with this `header` has the table's column at a `place`.
     fn place_in(&self, header: &[Heading], place: usize) -> Result<usize> {
-        let (Heading { name, storage }, first) = (&self.header[place], &self.files[0].0);
+        let Heading { name, storage } = &self.header[place];
         let column = self.interface.column(name);
         match find(header, name).map(|found| (found, header[found].storage)) {
             None => Err(refused(format!(
-                "it needs one column named {column}, as {first} has; add that, or leave the file out"
+                "it needs one column named {column}, as another file has; add that, or leave the file out"
             ))),
             Some((found, own))
                 if own == *storage || (own, *storage) == (Storage::Exact, Storage::Rounded) =>
@@ -117,7 +124,7 @@ impl Many {
                 Ok(found)
             }
             Some(_) => Err(refused(format!(
-                "its column {column} has another type than in {first}; write all the files alike"
+                "its column {column} has another type than in another file; write all the files alike"
             ))),
         }
     }
@@ -125,9 +132,13 @@ impl Many {
 
 /// The one column with this name, or else the one that has it in another case.
 fn find(header: &[Heading], name: &str) -> Option<usize> {
-    let is_alike = |it: &Heading| folded(&tidied(&it.name)) == folded(&tidied(name));
+    let is_alike = |it: &Heading| alike(&it.name) == alike(name);
     let exact = header.iter().positions(|it| it.name == name).at_most_one().ok()?;
     exact.or_else(|| header.iter().positions(is_alike).exactly_one().ok())
+}
+
+fn alike(name: &str) -> String {
+    folded(&tidied(name))
 }
 
 fn named(file: &str, error: Error) -> Error {

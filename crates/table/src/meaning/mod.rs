@@ -203,8 +203,20 @@ impl Column<'_> {
         Ok((Holds::Numbers { whole: census.are_whole }, Conversion::Numbers(mark)))
     }
 
-    /// The column's own cells tell its decimal mark. If they do not, those of the other columns may.
     fn mark(&self) -> Result<Decimal> {
+        let mark = self.mark_of_all_files()?;
+        match self.census.doubts.against(mark).filter(|_| self.setting.options.decimal != Some(mark)) {
+            None => Ok(mark),
+            Some(cell) => {
+                let [comma, point] = ["comma", "point"].map(|mark| self.option("decimal", mark));
+                let advice = format!("write all the files with one mark, and say {comma} or {point}");
+                Err(self.refusal(cell, format!("may have a decimal mark, or one between thousands, as far as its own file tells; {advice}")))
+            }
+        }
+    }
+
+    /// The column's own cells tell its decimal mark. If they do not, those of the other columns may.
+    fn mark_of_all_files(&self) -> Result<Decimal> {
         let (Setting { options, marks: [points, commas], spares_the_comma, .. }, census) =
             (self.setting, self.census);
         let either =
