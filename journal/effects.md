@@ -52,14 +52,19 @@ On all of PM10 that stricter version took 127, against 293 for 69 folds. The RMS
 
 - Predictions by site have no proved bound, and take a factor of their own beside that of the single rows.
 - The shell, Python and R still each compute their own folds and scores.
-- At 500 levels the forecast of memory is too low. Given 4 GiB, that evaluation was admitted, and began again near its end.
 - There is one set of effects: no slopes, and no crossed terms. Those would be further vectors, with a ridge for each set.
 
-## Where `separable` and `network` would fit
+## The forecast of memory
 
-- They are a further `method::Algorithm`, chosen by the covariance: first a Kalman filter over the times, for up to about 500 stations. `MarkedSites::series` already numbers the stations.
-- There a station's effect is one more state, or a term of the covariance in time, and costs no vector. They should keep the name `effect_variance`, and count no levels when the effects are by site.
-  Effects by another column can still ride along as vectors, since `check::Effects` needs only their Gram matrix.
-- `optimizer::effects::decided` is the one place that chooses the default, and `covariance::too_many_sites` the one message that names `network`.
-- A station's block of the inverse is cheap there, so whole sites can be left out exactly. That would also be a reference for Lemma 32.
-- Ship `separable` only with effects and drift. Alone, its range in time grows to imitate the stations' levels, and its maps get worse.
+It was too low by up to 2.7 times, for two reasons. Each tile of a gradient announces forms among all the vectors, and those are kept to the end. And in space and time the product takes every entry, where the forecast assumed the far field.
+Both are now counted, for the levels' vectors only. In MiB, with the gradient, on one node of four threads, whose further workspaces take about 400 that are set aside apart:
+
+| Stations × times | Method | Old forecast | New | Resident |
+|---|---|---|---|---|
+| 250 × 24 | whole | 957 | 3,028 | 2,335 |
+| 500 × 8 | whole | 1,285 | 4,544 | 3,431 |
+| 250 × 48 | multiscale | 744 | 1,505 | 1,988, or 1,426 on one thread |
+| 500 × 24 | multiscale | 1,654 | 3,503 | 3,962 |
+| 100 × 400 | multiscale | 1,010 | 1,767 | 1,912 |
+
+The cause remains: a sum could be dropped once it has been added. [`network`](network.md) has a station's effect in its state, and takes 330 for 500 × 24.

@@ -25,6 +25,14 @@ const SLOWER: f64 = 4.0;
 const FORM_FLOPS: f64 = 750.0;
 /// What the sums over one span have for each pair of levels of the random effects.
 const LEVEL_PAIR_BYTES: f64 = 170.0;
+/// An entry of a form, with its share of the subtotals.
+const FORM_BYTES: f64 = 8.0 * 4.0 / 3.0;
+/// The whole factor's inverse is measured in the lower half of at most so many groups each way.
+const TRACE_GROUPS: usize = 32;
+/// A product by every entry is cut into at least so many tiles.
+const PRODUCTS: usize = 64;
+/// The copies of the vectors that the multiscale method makes for each derivative.
+const DERIVATIVE_COPIES: usize = 3;
 
 /// An attempt's expected needs, on any gang.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -155,6 +163,24 @@ impl<'a> Forecast<'a> {
         self.attempt.algorithm().spared_alone(&self.job(1))
     }
 
+    /// The memory that the levels of random effects take, beyond that of as many other `vectors` (`journal/effects.md`).
+    fn of_levels(&self, spans: usize, vectors: usize) -> f64 {
+        let (request, levels) = (&self.attempt.request, self.attempt.levels);
+        let (generated, is_by_tiles) = (request.generated().count(), !self.attempt.is_of_second_order());
+        // Each tile that measures a gradient announces forms among all the vectors, which are kept to the end.
+        let (forms, copies) = match is_by_tiles {
+            _ if request.gradient.is_empty() => (0, 0),
+            true => ((1..=spans.min(TRACE_GROUPS)).sum::<usize>() * (generated + 3), 0),
+            false => ((PRODUCTS + spans) * generated, DERIVATIVE_COPIES * generated),
+        };
+        // In space and time the product may take every entry, and each row and column of its tiles then has a copy.
+        let of_product = if request.model.has_time() && !is_by_tiles { 2 * PRODUCTS.isqrt() } else { 0 };
+        let pairs = vectors.pow(2) - (vectors - levels).pow(2);
+        LEVEL_PAIR_BYTES * (spans * levels.pow(2)) as f64
+            + FORM_BYTES * (forms * pairs) as f64
+            + 8.0 * ((copies + of_product) * levels * self.n) as f64
+    }
+
     fn cost(&self, nodes: usize) -> Cost {
         let (request, denser) = (&self.attempt.request, self.attempt.memory_factor);
         let vectors = 1
@@ -167,11 +193,7 @@ impl<'a> Forecast<'a> {
         let workload = Workload { machine, vectors, new_sites: swept, denser, difficulty };
         let (algorithm, job) = (self.attempt.algorithm(), self.job(nodes));
         let cost = algorithm.cost(&job, &workload);
-        let spans = algorithm.layout(&job).spans;
-        let cost = Cost {
-            bytes: cost.bytes + LEVEL_PAIR_BYTES * (spans * self.attempt.levels.pow(2)) as f64,
-            ..cost
-        };
+        let cost = Cost { bytes: cost.bytes + self.of_levels(algorithm.layout(&job).spans, vectors), ..cost };
         let cost = if targets > swept {
             with_map(
                 cost,
