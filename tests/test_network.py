@@ -71,6 +71,11 @@ def model(request):
     return case(*CASES[request.param])
 
 
+def opened_as_it_is(cluster, data):
+    stored = cluster.request("POST", "/v1/datasets?missing=none", data.to_csv(index=False).encode())
+    return cluster.new_fit(stored["id"])
+
+
 def assert_derivatives(answer, names, gradient, information):
     whiten = np.linalg.inv(np.linalg.cholesky(information))
     error = whiten @ ([answer["gradient"][name] for name in names] - gradient)
@@ -177,8 +182,7 @@ def test_rows_that_are_set_aside_and_ranges_without_end_keep_the_promise(cluster
             value=np.where(is_wild, 1e9 * dense.data.height, dense.data.value),
             noise=np.where(is_wild, 1e90, dense.data.noise),
         )
-        stored = cluster.request("POST", "/v1/datasets?missing=none", data.to_csv(index=False).encode())["id"]
-        answer = cluster.evaluate(cluster.new_fit(stored), sound.parameters, **fields)
+        answer = cluster.evaluate(opened_as_it_is(cluster, data), sound.parameters, **fields)
         assert answer["loglik"] == pytest.approx(sound.loglik() - is_wild.sum() * np.log(2e90 * np.pi) / 2, rel=1e-11)
 
 
@@ -241,3 +245,42 @@ def test_a_drift_is_tested_only_at_a_fixed_range(cluster):
     without = fitted(cluster, dense.data, fixed=fixed | {"drift_variance": 0}, **fields)
     assert fit["test"]["statistic"] == pytest.approx(2 * (fit["loglik"] - without["loglik"]), abs=0.02)
     assert fit["test"]["mixture"]
+
+
+def test_data_without_a_drift_has_standard_errors_for_all_else(cluster):
+    dense, _, fields = case({"separable", "effects"}, MEAN)
+    fit = fitted(
+        cluster, dense.data, standard_errors=True, fixed={"drift_variance": 0}, mean=MEAN, covariance="network"
+    )
+    assert {"variance", "time_range"} <= set(fit["uncertainty"]["names"]) and "drift_range" not in fit["uncertainty"][
+        "names"
+    ]
+
+
+def test_a_long_series_keeps_a_narrow_bound(cluster):
+    """Its entries' errors are charged as a share of the matrix. These sites are so far apart that each is an AR(1)."""
+    rng, sites, times, kept = np.random.default_rng(0), 4, 30_000, np.exp(-1 / 3)
+    values = rng.standard_normal((times, sites))
+    data = pd.DataFrame({"x": np.tile(np.arange(sites), times), "y": 0, "time": np.arange(times).repeat(sites)})
+    parameters = {"variance": 1, "range": 1e-3, "smoothness": 0.5, "nugget": 0.1, "time_range": 3}
+    mean, spread, expected = np.zeros(sites, np.longdouble), np.longdouble(1), 0
+    for row in values:
+        expected -= np.sum(np.log(2 * np.pi * (spread + 0.1)) + (row - mean) ** 2 / (spread + 0.1)) / 2
+        gain = spread / (spread + 0.1)
+        mean, spread = kept * (mean + gain * (row - mean)), kept**2 * (1 - gain) * spread + 1 - kept**2
+    new = {"x": [0], "y": [0], "time": [times]}
+    fit = opened_as_it_is(cluster, data.assign(value=values.ravel()))
+    answer = cluster.evaluate(fit, parameters, covariance="separable", predict=new)
+    assert abs(answer["loglik"] / expected - 1) <= answer["error_bound"] < 2e-11
+    assert_within_bounds(cluster, answer["prediction"], np.array([mean[0]], float), np.array([spread], float))
+
+
+def test_a_station_is_known_again_after_rounding_and_a_near_miss_is_told(cluster):
+    dense, new, fields = case({"sphere"}, MEAN)
+    gaps = new[:6]
+    means, errors = dense.krige(gaps)
+    found = evaluate(cluster, dense, fields | {"predict": gaps.assign(lon=gaps.lon + 360 - 360).to_dict("list")})
+    assert_within_bounds(cluster, found["prediction"], means, np.diag(errors))
+    assert (gaps.lon + 360 - 360 != gaps.lon).any() and "warnings" not in found["prediction"]
+    found = evaluate(cluster, dense, fields | {"predict": gaps.astype(np.float32).astype(float).to_dict("list")})
+    assert found["prediction"]["warnings"][0].startswith("6 of the new sites are all but at a station")

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::ops::{Bound, RangeBounds};
 
 /// The most [stations](geometry::Panel::stations) that a panel may have. A time costs their cube.
-pub const MAX_STATIONS: usize = 1_000;
+pub const MAX_STATIONS: usize = 2_000;
 
 /// One named number of a model.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -9,11 +9,11 @@
 
 use std::sync::{Arc, OnceLock};
 
-use check::{Checked, Parts, Setting, Sums};
-use covariance::{Covariance, Pattern};
+use check::{ByPrecision, Checked, Parts, Setting, Sums};
+use covariance::Covariance;
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, finish, inputs};
 use graph::totals::FIRST_NODE;
-use graph::{Class, Failure, LikelihoodGraph, Stage, Summary, Tile};
+use graph::{Class, Failure, LikelihoodGraph, Regressed, Stage, Summary, Tile};
 use method::Factor;
 use operator::Solution;
 use problem::request::{Places, Request};
@@ -25,14 +25,15 @@ use queries::{Answers, Gradient, Prediction};
 use tile::{Intact, Precision, Sealed};
 use tiled::{Arithmetic, Tiling, grid};
 
+use crate::entries::EntryErrors;
 use crate::filter::Filter;
 use crate::left_out::LeftOut;
 use crate::map::{Map, NewSites};
 use crate::matrix::Matrix;
-use crate::solved::Solved;
+use crate::solved::{SPAN, Solved};
 
-/// A report gives the number of stations as the side of a tile, unless the matrix would have more tiles than this.
-const MOST_TILES: usize = 4_096;
+/// The check divides by the error of an entry, so this stands for none.
+const NO_ERROR: f64 = 1e-40;
 
 /// One attempt.
 #[derive(Clone)]
@@ -72,6 +73,11 @@ impl Filtering {
         let solve = || {
             let kept = matrix.steps.iter().map(|step| step.rows.len() * (step.rows.len() + matrix.state()));
             node.memory.take(size_of::<f64>() as u64 * kept.sum::<usize>() as u64)?;
+            let f64 = (matrix.rows() * matrix.state() * (matrix.state() + 2 * matrix.stations())) as u64;
+            node.count_regression(Regressed {
+                flops: ByPrecision { f64, ..Default::default() },
+                ..Default::default()
+            });
             Ok(Solved::new(Filter::new(matrix.clone())?, setup, order))
         };
         solved.get_or_init(solve).as_ref().map_err(|&failure| failure)
@@ -113,22 +119,22 @@ impl Factor for Filtering {
         graph.expect([(Stage::Map, 3.0)]);
     }
 
-    /// Lemma 49.
+    /// Lemmas 49 and 53.
     fn complete(&self, setting: Setting) -> Setting {
         let matrix = &self.0.matrix;
-        let fields = matrix.terms.iter().filter(|term| term.pattern == Pattern::Field);
-        let (fields, total) =
-            (fields.map(|term| matrix.variance(term)).sum::<f64>(), matrix.model.total_variance());
+        let (total, errors) = (matrix.model.total_variance(), EntryErrors::of(matrix));
         let diagonals = matrix.noise.iter().map(|noise| (total + noise) / setting.diagonal);
         // With several nuggets, a row's noise is not what the setup takes it for.
         let (setup, order) = (&self.0.setup, &self.0.order);
+        let of_noise = if order.sites.has_own_noise() { Covariance::NOISE_ERROR } else { 0.0 };
         Setting {
             data_rounding: setup.data_rounding_with(order, |place| matrix.noise[place]).map(Arc::new),
             large_logarithms: diagonals.filter(|&ratio| ratio > 1.0).map(libm::log).sum(),
-            nugget: matrix.noise.iter().copied().fold(f64::INFINITY, f64::min),
-            noise_error: if order.sites.has_own_noise() { Covariance::NOISE_ERROR } else { 0.0 },
-            entry_error: fields * matrix.correlation.entry_error(&matrix.sites) + 3.0 * f64::EPSILON * total,
-            placement_error: fields * matrix.correlation.placement_error(&matrix.sites),
+            nugget: errors.floor,
+            noise_error: of_noise + errors.share.unwrap_or(0.0),
+            entry_error: errors.share.map_or(errors.each, |_| NO_ERROR),
+            placement_error: 0.0,
+            longest_sum: SPAN,
             measurable: Parts::NONE,
             ..setting
         }
@@ -142,10 +148,10 @@ impl Factor for Filtering {
         &self.0.order
     }
 
+    /// That of one time, which is a single tile.
     fn tiling(&self) -> Tiling {
-        let (rows, nodes) = (self.0.matrix.rows(), self.0.nodes);
-        let side = self.0.matrix.stations().max(rows.div_ceil(MOST_TILES));
-        Tiling::new(rows, side, nodes, grid(nodes), Arithmetic::Double)
+        let (stations, nodes) = (self.0.matrix.stations(), self.0.nodes);
+        Tiling::new(stations, stations, nodes, grid(nodes), Arithmetic::Double)
     }
 
     fn open_tiles(&self, workers: usize) -> usize {

@@ -45,7 +45,7 @@ impl Filter {
             let whitener =
                 among.inverse_factor().map_err(|it| Failure::Pivot { site: rows.start + it.index })?;
             let gain = whitener.times(&seen);
-            state.add_product(gain.view().transposed(), &gain.clone().negated());
+            state.add_gram(-1.0, &gain);
             updates.push(Update { whitener, gain });
         }
         Ok(Self { matrix, updates })

@@ -5,10 +5,11 @@ use covariance::{Pattern, Role, SmallFactor};
 use problem::setup::Setup;
 use queries::{Gradient, ShiftSums};
 
+use crate::entries::EntryErrors;
 use crate::filter::Filter;
 use crate::information::{Known, Probing};
 use crate::inverse::Inverse;
-use crate::matrix::Matrix;
+use crate::matrix::{Matrix, Step};
 use crate::product::{Kernel, Operator, Part};
 use crate::rows::{Rows, add, dot};
 use crate::solved::{Solved, Stream};
@@ -156,20 +157,29 @@ impl Derivatives {
         })
     }
 
-    /// Adds the bounds. `entry_error` is that of the matrix, and `of_shift` bounds the derivative by any shift.
+    /// Adds the bounds. `entry_error` is what the check was told, and `of_shift` bounds the derivative by any shift.
     fn bound(&mut self, matrix: &Matrix, checked: &Checked, entry_error: f64, of_shift: f64) {
+        let each = EntryErrors::of(matrix).each;
         let of_entries = |&index: &usize| match (matrix.place_in_space(index), matrix.model.role(index)) {
             (Some(place), _) => {
-                let error = matrix.correlation.relative_derivative(place).derivative_error(&matrix.sites);
-                1.0 + 2.0 * error / entry_error
+                each + 2.0 * matrix.correlation.relative_derivative(place).derivative_error(&matrix.sites)
             }
-            // A slope is made from the correlations themselves, so each step adds to its error.
-            (_, Role::TimeRange) => 1.0 + 2.0 * (matrix.steps.len() + 4) as f64 * f64::EPSILON / entry_error,
+            // A slope is made from the correlations themselves, so each step within its reach adds to its error.
+            (_, Role::TimeRange) => {
+                let block =
+                    matrix.ranges.iter().position(|&range| range == Some(index)).expect("a block has it");
+                let step = |reach: &mut f64, step: &Step| {
+                    *reach = step.links[block].kept.sqrt() * (*reach + 1.0);
+                    Some(*reach)
+                };
+                each + 4.0 * f64::EPSILON * (2.0 + matrix.steps.iter().scan(0.0, step).fold(0.0, f64::max))
+            }
             (_, Role::Shift) => 0.0,
-            _ => (matrix.correlation.entry_error(&matrix.sites) + 2.0 * f64::EPSILON) / entry_error,
+            _ => matrix.correlation.entry_error(&matrix.sites) + 2.0 * f64::EPSILON,
         };
         let Gradient { parameters, information, roundings, .. } = &mut self.gradient;
-        *roundings = parameters.iter().map(|it| of_entries(it) * checked.effect_of_entries()).collect();
+        *roundings =
+            parameters.iter().map(|it| of_entries(it) / entry_error * checked.effect_of_entries()).collect();
         let count = parameters.len();
         let Some(factor) = SmallFactor::new(count, count, |r, c| information[r][c]) else { return };
         let (inverse, length) = (checked.factors_inverse_error(), checked.residual.quadratic.hi.abs().sqrt());

@@ -124,14 +124,16 @@ impl Probing<'_> {
         })
     }
 
-    /// By the jackknife. A singular information has none.
+    /// By the jackknife, and without a parameter that the matrix does not depend on. A singular information has none.
     fn scatter(&self, all: &[Square]) -> f64 {
-        let (order, count) = (self.derivatives.iter().flatten().count(), all.len() as f64);
-        let total = self.mean(all, 1.0);
+        let (total, count) = (self.mean(all, 1.0), all.len() as f64);
+        let is_shown = |&nth: &usize| self.derivatives[nth].is_some() && total[nth][nth] > 0.0;
+        let shown = Vec::from_iter((0..total.len()).filter(is_shown));
+        let order = shown.len();
         let logarithms_of_errors = |own: &Square| {
             let others =
                 self.corrected(square(total.len(), |a, b| (total[a][b] - own[a][b]) / (count - 1.0)));
-            let factor = SmallFactor::new(order, order, |a, b| others[a][b])?;
+            let factor = SmallFactor::new(order, order, |a, b| others[shown[a]][shown[b]])?;
             let variance = |nth| factor.solve((0..order).map(|it| f64::from(it == nth)).collect())[nth];
             Some(Vec::from_iter((0..order).map(|nth| libm::log(variance(nth)) / 2.0)))
         };

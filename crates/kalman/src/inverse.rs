@@ -39,7 +39,7 @@ impl<'a> Inverse<'a> {
         let gain = update.whitener.transposed_times(&update.gain);
         let mut readers = gain.times(&self.later);
         let mut own = readers.times(&gain.transposed());
-        own.add_product(update.whitener.view().transposed(), &update.whitener);
+        own.add_gram(1.0, &update.whitener);
         // `N` becomes `N - H'Z - Z'H`, where `H` is half way to the readers.
         matrix.spread_columns(rows, -0.5, &own, &mut readers);
         let mut by_station = Rows::zeros(matrix.stations(), matrix.state());

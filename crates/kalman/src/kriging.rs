@@ -243,7 +243,7 @@ impl<'a> Past<'a> {
                 values[row][station..].iter_mut().step_by(matrix.stations()).for_each(|value| *value = 1.0);
             }
             let whitened = self.filter.advance(nth, values.entries(), &mut self.means);
-            self.forms.add_product(whitened.view().transposed(), &whitened);
+            self.forms.add_gram(1.0, &whitened);
         }
         let mut earlier = vectors.select(0..used);
         matrix.decay(&between.from_past, &mut earlier);

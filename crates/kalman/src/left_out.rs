@@ -64,7 +64,8 @@ impl LeftOut<'_> {
         let solutions = self.solved.along(self.checked.basis.iter().chain([&self.checked.residual]));
         let blocks = SiteBlocks::new(filter);
         for places in filter.matrix.panel.by_site() {
-            let whitener = blocks.of(&places).inverse_factor().map_err(|_| Failure::Unpredictable)?;
+            let whitener =
+                blocks.of(&places).transposed().inverse_factor().map_err(|_| Failure::Unpredictable)?;
             let own = solutions.select(places.iter().copied());
             // The errors of kriging the mean's terms, and the residual, from the other sites.
             let errors = whitener.transposed_times(&whitener.times(&own));

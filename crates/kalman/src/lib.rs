@@ -10,9 +10,10 @@
 //! |---------------|------------------------------------------------------------------------|
 //! | `rows`        | small matrices, stored by rows                                         |
 //! | `matrix`      | the covariance matrix of a panel                                       |
+//! | `entries`     | what the rounding of its entries can do                                |
 //! | `product`     | it, or a derivative of it, times vectors                               |
 //! | `filter`      | the factor, and the solves with it                                     |
-//! | `inverse`     | the pass from the last time to the first, which gives parts of inverse |
+//! | `inverse`     | the pass from the last time to the first, for parts of the inverse     |
 //! | `solved`      | the check's sums, and the data's solutions                             |
 //! | `information` | Fisher's information, from probes                                      |
 //! | `gradient`    | the derivatives of the log-likelihood                                  |
@@ -25,6 +26,7 @@
 
 mod algorithm;
 mod classes;
+mod entries;
 mod filter;
 mod gradient;
 mod information;

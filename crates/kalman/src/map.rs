@@ -12,6 +12,7 @@ use problem::setup::Setup;
 use queries::Prediction;
 use tile::{Intact, Sealed};
 
+use crate::entries::EntryErrors;
 use crate::kriging::Kriging;
 use crate::rows::Rows;
 use crate::solved::Solved;
@@ -49,6 +50,12 @@ impl Map<'_> {
     pub fn prediction(&self) -> Result<Prediction, Failure> {
         let kriging = Kriging::new(&self.solved.filter, &self.new.panel, &self.new.sites);
         let mut prediction = self.estimates(&kriging)?;
+        if let count @ 1.. = self.new.panel.near_misses {
+            prediction.warnings.push(format!(
+                "{count} of the new sites are all but at a station, yet count as other sites, and so lack its level and \
+                 its drift; if they are that station, give them its coordinates to the last digit"
+            ));
+        }
         if self.new.draws.count > 0 {
             prediction.draws = self.draws(&kriging, &prediction.mean)?;
         }
@@ -67,7 +74,10 @@ impl Map<'_> {
         let explained = kriging.explained();
         let (mut mean, mut variance) = (vec![0.0; count], vec![0.0; count]);
         let (mut bounds, mut discrepancies, mut excess) = ([0.0_f64; 2], [0.0_f64; 2], 0.0_f64);
-        let mut site = Kriged { vectors: Vec::new(), explained: 0.0, slip: 0.0 };
+        // If the check has charged the entries' errors as a share, it has not charged those of a target (Lemma 53).
+        let EntryErrors { each, share, floor } = EntryErrors::of(&solved.filter.matrix);
+        let slip = share.map_or(0.0, |_| each * (1.5 * solved.solutions.count() as f64 / floor).sqrt());
+        let mut site = Kriged { vectors: Vec::new(), explained: 0.0, slip };
         kriging.products(&solved.solutions, |target, products| {
             let row = new.panel.rows[target] as usize;
             let trend = new.targets.trend(setup, row);
@@ -88,9 +98,11 @@ impl Map<'_> {
             excess = excess.max(if is_number { one.excess } else { f64::INFINITY });
         });
         let [of_mean, of_variance] = discrepancies.map(|it| MARGIN * it);
-        if excess > 1.0
-            || of_variance > check::VARIANCE_TOLERANCE * variance.iter().fold(1.0, |most, it| it.max(most))
-        {
+        let (largest, terms) =
+            (variance.iter().fold(1.0, |most, it| it.max(most)), checked.basis.len() as f64);
+        let of_mean = of_mean + 2.0 * slip * checked.residual.quadratic.hi.abs().sqrt();
+        let of_variance = of_variance + 4.0 * slip * (terms * largest).sqrt();
+        if excess > 1.0 || of_variance > check::VARIANCE_TOLERANCE * largest {
             return Err(Failure::Unpredictable);
         }
         // With its bound added, no variance is too small.

@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut, Range};
 
-use tile::{Dense, Original, Pivot, Strided, add_matrix_product, vectorized};
+use tile::{Dense, Original, PANEL, Pivot, Strided, add_matrix_product, vectorized};
 
 /// A right operand with more entries than this does not stay in the cache, and is cut into strips.
 const CACHED: usize = 1 << 16;
@@ -30,7 +30,23 @@ impl Rows {
     }
 
     pub fn of_dense(tile: &Dense) -> Self {
-        Self::from_fn(tile.rows(), tile.cols(), |r, c| tile.get(r, c))
+        let mut all = Self::zeros(tile.rows(), tile.cols());
+        for (panel, rows) in tile.panels().zip(all.entries.chunks_mut(PANEL * tile.cols())) {
+            for (lane, row) in rows.chunks_exact_mut(tile.cols()).enumerate() {
+                row.iter_mut().zip(panel).for_each(|(entry, column)| *entry = column[lane]);
+            }
+        }
+        all
+    }
+
+    /// The transpose of some of its rows, as a tile.
+    pub fn transposed_tile(&self, rows: Range<usize>) -> Dense {
+        Dense::from_panels(self.width, rows.len(), |nth, panel| {
+            let columns = nth * PANEL..self.width.min((nth + 1) * PANEL);
+            for (lanes, row) in panel.iter_mut().zip(rows.clone()) {
+                lanes[..columns.len()].copy_from_slice(&self[row][columns.clone()]);
+            }
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -70,7 +86,14 @@ impl Rows {
     }
 
     pub fn transposed(&self) -> Self {
-        Self::from_fn(self.width, self.count(), |r, c| self.entries[c * self.width + r])
+        let mut other = Self::zeros(self.width, self.count());
+        for (nth, band) in self.entries.chunks(PANEL * self.width).enumerate() {
+            for (column, row) in other.entries.chunks_exact_mut(self.count()).enumerate() {
+                let entries = band[column..].iter().step_by(self.width);
+                row[nth * PANEL..].iter_mut().zip(entries).for_each(|(to, &entry)| *to = entry);
+            }
+        }
+        other
     }
 
     pub fn negated(mut self) -> Self {
@@ -97,6 +120,48 @@ impl Rows {
         add_product(&mut self.entries, a, b);
     }
 
+    /// `self += weight a'a`, for a symmetric matrix and a weight of 1 or -1. A large one takes half the products.
+    pub fn add_gram(&mut self, weight: f64, a: &Self) {
+        let order = self.width;
+        if order <= 3 * STRIP {
+            let mut weighted = a.clone();
+            scale(&mut weighted.entries, weight);
+            return self.add_product(a.view().transposed(), &weighted);
+        }
+        let (mut strip, mut sums) = (Vec::new(), Vec::new());
+        // Each strip of the left operand is read once for each earlier one, so all are packed.
+        let strips = Vec::from_iter((0..order).step_by(STRIP).map(|first| first..order.min(first + STRIP)));
+        let packed = Vec::from_iter(strips.iter().map(|columns| a.strip(columns.clone())));
+        for (nth, columns) in strips.iter().enumerate() {
+            strip.clear();
+            strip.extend(packed[nth].iter().map(|entry| weight * entry));
+            for (rows, left) in strips.iter().zip(&packed).take(nth + 1) {
+                sums.clear();
+                sums.resize(rows.len() * columns.len(), 0.0);
+                add_matrix_product(
+                    &mut sums,
+                    Strided::by_rows(left, rows.len()).transposed(),
+                    &strip,
+                    columns.len(),
+                );
+                for (row, sums) in rows.clone().zip(sums.chunks_exact(columns.len())) {
+                    add(&mut self[row][columns.clone()], 1.0, sums);
+                }
+                for (at, column) in columns.clone().enumerate().filter(|_| rows != columns) {
+                    let sums = sums[at..].iter().step_by(columns.len());
+                    self[column][rows.clone()].iter_mut().zip(sums).for_each(|(entry, sum)| *entry += sum);
+                }
+            }
+        }
+    }
+
+    /// The entries of some columns, by rows.
+    fn strip(&self, columns: Range<usize>) -> Vec<f64> {
+        let mut strip = Vec::with_capacity(self.count() * columns.len());
+        self.entries.chunks_exact(self.width).for_each(|row| strip.extend_from_slice(&row[columns.clone()]));
+        strip
+    }
+
     /// The sum of the products of its entries with another's.
     pub fn inner(&self, other: &Self) -> f64 {
         dot(&self.entries, &other.entries)
@@ -107,10 +172,10 @@ impl Rows {
         (0..self.count()).map(|row| self[row][own] * other[row][its]).sum()
     }
 
-    /// The inverse of its lower Cholesky factor. A pivot fails if it is no more than the rounding of its diagonal entry.
+    /// The inverse of its lower Cholesky factor, from its upper half. A pivot fails if it is no more than the rounding of its diagonal entry.
     pub fn inverse_factor(&self) -> Result<Self, Pivot> {
         let order = self.width;
-        let mut factor = Dense::from_fn(order, order, |r, c| self[r][c]);
+        let mut factor = self.transposed_tile(0..order);
         factor.cholesky()?;
         let is_lost =
             |&index: &usize| factor.get(index, index).powi(2) < 8.0 * f64::EPSILON * self[index][index];
@@ -120,7 +185,9 @@ impl Rows {
         let mut inverse = Dense::zeros(order, order);
         (0..order).for_each(|index| inverse.set(index, index, 1.0));
         inverse.solve(Original::verbatim(factor).whole());
-        Ok(Self::from_fn(order, order, |r, c| if c <= r { inverse.get(r, c) } else { 0.0 }))
+        let mut inverse = Self::of_dense(&inverse);
+        (0..order).for_each(|row| inverse[row][row + 1..].fill(0.0));
+        Ok(inverse)
     }
 }
 
@@ -146,11 +213,10 @@ pub fn add_product(c: &mut [f64], a: Strided, b: &Rows) {
     if b.entries.len() <= CACHED || width <= STRIP {
         return add_matrix_product(c, a, &b.entries, width);
     }
-    let (mut strip, mut sums) = (Vec::new(), Vec::new());
+    let mut sums = Vec::new();
     for first in (0..width).step_by(STRIP) {
         let columns = first..width.min(first + STRIP);
-        strip.clear();
-        b.entries.chunks_exact(width).for_each(|row| strip.extend_from_slice(&row[columns.clone()]));
+        let strip = b.strip(columns.clone());
         sums.clear();
         sums.resize(c.len() / width * columns.len(), 0.0);
         add_matrix_product(&mut sums, a, &strip, columns.len());

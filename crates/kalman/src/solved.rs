@@ -3,13 +3,13 @@
 use check::{Direction, PROBES, Sums};
 use problem::Ordered;
 use problem::setup::Setup;
-use tile::{Dense, Original, Sealed};
+use tile::{Original, Sealed};
 
 use crate::filter::Filter;
 use crate::rows::{Rows, add};
 
 /// The rows whose sums are taken together.
-const SPAN: usize = 2_048;
+pub const SPAN: usize = 2_048;
 
 /// The random streams of an attempt.
 #[derive(Clone, Copy)]
@@ -40,8 +40,7 @@ impl Solved {
         for first in (0..rows).step_by(SPAN) {
             geometry::checkpoint();
             let span = first..rows.min(first + SPAN);
-            let [g, x, z] =
-                [&g, &x, &z].map(|all| Dense::from_fn(all.width(), span.len(), |r, c| all[first + c][r]));
+            let [g, x, z] = [&g, &x, &z].map(|all| all.transposed_tile(span.clone()));
             let x = Original::verbatim(x);
             let mut grams = setup.measure(order, span, x.whole());
             grams.add_residuals(&g, &z);

@@ -53,7 +53,11 @@ impl Directions {
     /// `limit` is where the search would have ended. Nothing if the likelihood is flat in some direction.
     pub fn new(space: &Space, peak: &Point, limit: &[f64]) -> Option<Self> {
         let is_inside = |&axis: &usize| space.bound(limit, axis).or(space.bound(&peak.x, axis)).is_none();
-        let inside = (0..limit.len()).filter(is_inside).collect();
+        // A drift that has no variance has no range either.
+        let has_drift =
+            || [limit, &peak.x].iter().all(|x| space.model(x).value("drift_variance") != Some(0.0));
+        let is_shown = |&axis: &usize| space.axis("drift_range") != Some(axis) || has_drift();
+        let inside = (0..limit.len()).filter(is_inside).filter(is_shown).collect();
         Self::along(inside, limit.len(), |a, b| peak.local.curvature[a][b])
     }
 

@@ -12,7 +12,8 @@ sigma <- signal + diag(ifelse(panel$kind == "cheap", 0.9, 0.1))
 panel$value <- drop(rnorm(nrow(panel)) %*% chol(sigma))
 
 test_that("a network with two kinds of sensors has the dense likelihood", {
-  expected <- -(nrow(panel) * log(2 * pi) + c(determinant(sigma)$modulus) + sum(panel$value * solve(sigma, panel$value))) / 2
+  quadratic <- sum(panel$value * solve(sigma, panel$value))
+  expected <- -(nrow(panel) * log(2 * pi) + c(determinant(sigma)$modulus) + quadratic) / 2
   loglik <- cholla_likelihood(value ~ 0, panel, covariance = "network", nugget_by = ~kind)
   expect_equal(loglik(point), expected, tolerance = 1e-8)
   expect_error(cholla_likelihood(value ~ 0, panel, nugget_by = ~kind), "only the covariances")
@@ -23,6 +24,7 @@ test_that("new sites need no kind, and a fold's measurements have their own nugg
   expect_output(print(fit), "levels cheap, reference")
   expected <- unname(drop(signal[1:5, ] %*% solve(sigma, panel$value)))
   expect_equal(predict(fit, panel[1:5, c("x", "y", "time")])$mean, expected, tolerance = 1e-8)
+  expect_equal(dim(simulate(fit, 2, seed = 1)), c(nrow(panel), 2))
   held <- panel$kind == "reference"
   left <- sigma[held, held] - sigma[held, !held] %*% solve(sigma[!held, !held], sigma[!held, held])
   expect_equal(cholla_validate(fit, groups = panel$kind)$rows$variance[held], unname(diag(left)), tolerance = 1e-6)

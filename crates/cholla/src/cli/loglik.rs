@@ -83,8 +83,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 fn precisions(&api::Report { method, updates, flops, .. }: &api::Report) -> (&'static str, String) {
     let (name, counts) = match method {
         api::Method::Cholesky => ("updates", &[updates.f64, updates.f32, updates.f16, updates.skipped][..]),
-        api::Method::Multiscale => ("flops", &[flops.f64, flops.f32][..]),
-        api::Method::Kalman => ("flops", &[1][..]),
+        api::Method::Multiscale | api::Method::Kalman => ("flops", &[flops.f64, flops.f32][..]),
     };
     let total = counts.iter().sum::<u64>().max(1) as f64;
     let shares = counts.iter().zip(["double", "single", "half", "skipped"]);

@@ -8,6 +8,7 @@ const KINDS = [["d", "double"], ["s", "single"], ["h", "half"], ["b", "bfloat"],
 const SUBJECTS = {
   cholesky: "The whole Cholesky factor: ",
   multiscale: "The multiscale method. Most of its work is on the finer levels, which are not shown. This is only the coarse matrix: ",
+  kalman: "A Kalman filter, which takes one time after another on one node: ",
 };
 /** Only so many runs are asked for their progress. */
 const MOST_ASKED = 6;
