@@ -4,7 +4,7 @@ Times are core-seconds from single runs on a busy machine, with the `quick` prof
 
 ## The problem
 
-On `pm10_germany`, `spacetime` with effects took 113 to fit, and filled gaps to 4.78 µg/m³. A study in NumPy had found that a separable field, a static field, and each site's level and drift reach 4.08:
+On `pm10_germany`, `spacetime` with effects took 113 to fit, and later 56, and filled gaps to 4.78 µg/m³. A study in NumPy had found that a separable field, a static field, and each site's level and drift reach 4.08:
 
 | Model, on 23,230 rows | Log-likelihood | RMSE, station out | RMSE, row out |
 |---|---|---|---|
@@ -64,7 +64,7 @@ With that, and the true length of the sums, the bound is 2e-11.
 ## What is open
 
 - The filter uses one core, and reports no progress within a task. Its products could be cut into tiles by strips of the state, from about 300 stations.
-- `nugget_by` with any other covariance needs a noise by site that depends on the parameters, and its derivative.
+- `nugget_by` without times is a panel of one visit. Beyond 2,000 sites, or with `nested` or `spacetime`, it needs a noise by site that depends on the parameters, and its derivative.
 - A region's draws are all held at once, so the annual map gets 27. Reducing each batch would allow 200, in seven times as long.
 - There is no last resort in double-double, and leaving out whole sites charges no rounding.
 

@@ -18,7 +18,7 @@ class Network(Mixed):
         lags = abs(np.subtract.outer(a.time.to_numpy(float), b.time.to_numpy(float)))
         at_one_site = share_a_level(*(rows.drop(columns="group", errors="ignore") for rows in (a, b)))
         return (
-            field * (p["variance"] * np.exp(-lags / p["time_range"]) + p.get("static_variance", 0))
+            field * (p["variance"] * np.exp(-lags / p.get("time_range", np.inf)) + p.get("static_variance", 0))
             + p.get("effect_variance", 0) * share_a_level(a, b)
             + p.get("drift_variance", 0) * np.exp(-lags / p.get("drift_range", 1)) * at_one_site
         )

@@ -18,6 +18,7 @@ CASES = {
     "effects of groups": ({"group", "twice"}, MEAN),
     "no nugget and nothing that lasts": ({"zeros", "uneven"}, MEAN),
     "a nugget for each kind": ({"kinds", "noise", "twice"}, REML),
+    "kinds without times": ({"kinds", "timeless", "effects", "replicate"}, MEAN),
     "few rows": ({"few", "twice"}, REML),
 }
 
@@ -41,6 +42,10 @@ def case(features, mean, sites=22, times=21, seed=0):
         parameters |= {"static_variance": size / 2, "drift_variance": size / 3, "drift_range": 6}
     if "separable" not in features or "effects" in features:
         parameters["effect_variance"] = size / 4
+    if "timeless" in features:
+        in_time = ("time_range", "static_variance", "drift_variance", "drift_range")
+        parameters, fields["covariance"] = {name: it for name, it in parameters.items() if name not in in_time}, None
+        fields["effects"] = "(site)"
     if "zeros" in features:
         parameters |= {"nugget": 0, "static_variance": 0, "effect_variance": 0}
     if "twice" in features:
@@ -95,9 +100,10 @@ def test_the_likelihood_and_its_derivatives_are_the_dense_ones(cluster, model):
     if dense.mean:
         assert answer["coefficients"]["estimates"] == pytest.approx(dense.coefficients(), rel=1e-8)
         assert answer["coefficients"]["covariance"] == pytest.approx(dense.of_coefficients, rel=1e-8)
-    some = evaluate(cluster, dense, fields | {"gradient": ["time_range"]})
+    one = "range" if fields["covariance"] is None else "time_range"
+    some = evaluate(cluster, dense, fields | {"gradient": [one]})
     assert some["loglik"] == answer["loglik"]
-    assert some["gradient"] == {"time_range": pytest.approx(answer["gradient"]["time_range"], rel=1e-10)}
+    assert some["gradient"] == {one: pytest.approx(answer["gradient"][one], rel=1e-10)}
 
 
 def test_new_sites_and_left_out_rows_are_the_dense_ones(cluster, model):
@@ -160,7 +166,9 @@ def test_a_model_of_logarithms_has_its_jacobian_and_the_derivative_by_its_shift(
     assert answer["prediction"]["mean"] == pytest.approx(np.exp(means + np.diag(errors) / 2) - 2, rel=1e-8)
 
 
-@pytest.mark.parametrize("name", ["restricted, on the sphere", "separable with effects", "a nugget for each kind"])
+@pytest.mark.parametrize(
+    "name", ["restricted, on the sphere", "separable with effects", "a nugget for each kind", "kinds without times"]
+)
 def test_a_fit_ends_at_the_dense_maximum(cluster, name):
     dense, _, fields = case(*CASES[name], sites=30, times=30)
     fit = fitted(cluster, dense.data, standard_errors=True, fixed={"smoothness": 0.9}, **fields)
@@ -231,7 +239,9 @@ def test_nuggets_follow_the_rising_order_of_their_labels_or_else_their_numbers(c
     assert "has 2 levels, but the model has 3" in loglik(some.assign(kind=some.kind * 10))
     assert "at most 8" in loglik(dense.data.assign(kind=np.arange(len(dense.data))))
     assert "say which column" in loglik(dense.data, nugget_by=None)
-    assert "only the covariances" in str(refusal(opened, cluster, dense.data, optimize={"nugget_by": "kind"}))
+    assert "does not go with" in str(
+        refusal(opened, cluster, dense.data, optimize=fields | {"covariance": "spacetime"})
+    )
     asked = {"predict": new.to_dict("list"), "interval": "measurement"}
     assert "several nuggets" in str(refusal(lambda: loglik(dense.data, **asked)))
 

@@ -37,7 +37,7 @@
 #' @param effects Rows that agree in this, as in `~ station`, share a random level of variance `effect_variance`.
 #'   `(1 | station)` in the formula says the same. Unless it is given, or is `"none"`, a fit gives each site an effect where
 #'   sites repeat in time.
-#' @param nugget_by For `"network"` and `"separable"`: each level of this, as in `~ kind`, has its own nugget. In rising order
+#' @param nugget_by Each level of this, as in `~ kind`, has its own nugget. In rising order
 #'   they are `nugget`, `nugget2` and so on.
 #' @param time What a covariance in time, such as `"network"`, takes lags in; by default `~ time`. The date and the time of day may be two
 #'   columns, as in `c("date", "hour")`. Dates are counted in days.

@@ -105,7 +105,7 @@ sites repeat in time.}
 \item{reading}{A list of what a file may leave open: its \code{encoding}, the order of its \code{dates}, its \code{decimal} mark, which
 \code{table} of several, and what to make of labels that differ in \code{spelling}. A refusal says what to give.}
 
-\item{nugget_by}{For \code{"network"} and \code{"separable"}: each level of this, as in \code{~ kind}, has its own nugget. In rising order
+\item{nugget_by}{Each level of this, as in \code{~ kind}, has its own nugget. In rising order
 they are \code{nugget}, \code{nugget2} and so on.}
 }
 \value{

@@ -1,6 +1,6 @@
 //! Evaluations, as they are asked for and answered.
 
-use covariance::{Model, ModelError};
+use covariance::Model;
 use geometry::{Centre, Marks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -103,7 +103,7 @@ pub struct NewEvaluation {
     #[schema(value_type = Option<String>)]
     pub effects: Option<Effects>,
     /// A column of labels, each of which has a nugget of its own: in rising order `nugget`, `nugget2`, `nugget3` and so on.
-    /// Only for the covariances `network` and `separable`.
+    /// Not with `nested` or `spacetime`, and for at most 2,000 stations.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nugget_by: Option<String>,
     // Lets a fold hold a whole replicate. Off, since an unknown label is usually a mistake. Turn it on for
@@ -173,8 +173,8 @@ impl NewEvaluation {
     /// Its covariance and parameters, if they are valid.
     pub fn model(&self) -> Result<Model, Error> {
         let given = self.parameters.model(self.covariance.as_deref(), self.transform)?;
-        if self.nugget_by.is_some() && !given.is_of_panels() {
-            return Err(invalid(ModelError::Nuggets));
+        if self.nugget_by.is_some() {
+            given.with_kinds(2).map_err(invalid)?;
         }
         let model = Effects::added_to(self.effects.as_ref(), given, given.effect_variance().is_some())?;
         model.with_all(Parameters::from(&given).iter()).map_err(invalid)

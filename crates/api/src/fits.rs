@@ -1,6 +1,6 @@
 //! Fits, and how the cluster is to search.
 
-use covariance::{EFFECT_VARIANCE, Model, ModelError};
+use covariance::{EFFECT_VARIANCE, Model};
 use geometry::{Centre, Marks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -79,7 +79,7 @@ pub struct Optimize {
     #[schema(value_type = Option<String>)]
     pub effects: Option<Effects>,
     /// A column of labels, each of which has a nugget of its own: in rising order `nugget`, `nugget2`, `nugget3` and so on.
-    /// Only for the covariances `network` and `separable`.
+    /// Not with `nested` or `spacetime`, and for at most 2,000 stations.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nugget_by: Option<String>,
     /// How many labels that column has, once a search has counted them.
@@ -105,8 +105,8 @@ impl Optimize {
     pub fn model(&self) -> Result<Model, Error> {
         let is_named = [&self.start, &self.fixed].iter().any(|it| it.get(EFFECT_VARIANCE.name).is_some());
         let model = model_named(self.covariance.as_deref(), self.transform)?;
-        if self.nugget_by.is_some() && !model.is_of_panels() {
-            return Err(invalid(ModelError::Nuggets));
+        if self.nugget_by.is_some() {
+            model.with_kinds(2).map_err(invalid)?;
         }
         Effects::added_to(self.effects.as_ref(), model.with_kinds(self.kinds).map_err(invalid)?, is_named)
     }

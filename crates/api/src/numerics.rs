@@ -27,7 +27,7 @@ pub enum Method {
     Cholesky,
     /// By sparse regressions in a wavelet basis. If its check fails, the whole matrix is factored after all.
     Multiscale,
-    /// One time after another, by a Kalman filter. The covariances `network` and `separable` always take it, and no other does.
+    /// One time after another, by a Kalman filter. The covariances `network` and `separable` always take it, as several nuggets do, and nothing else does.
     Kalman,
 }
 

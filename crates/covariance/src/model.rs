@@ -46,7 +46,7 @@ pub enum ModelError {
     UnknownFamily(String),
     /// It cannot have so many nuggets.
     #[error(
-        "only the covariances `network` and `separable` take `nugget_by`, with up to {} levels; with any other, give \
+        "`nugget_by` may have up to {} levels, and does not go with `nested` or `spacetime`; use `network`, or give \
          each level's known error variance as `noise`",
         geometry::MOST_KINDS
     )]
@@ -168,12 +168,13 @@ impl Model {
 
     /// Whether its rows have times.
     pub fn has_time(&self) -> bool {
-        self.has(Extension::Spacetime) || self.is_of_panels()
+        [Extension::Spacetime, Extension::Separable, Extension::Network].iter().any(|&it| self.has(it))
     }
 
-    /// Whether it is a sum of [products](Self::terms) of a covariance in space and an exponential in time.
+    /// Whether it is a sum of [products](Self::terms) of a covariance in space and an exponential in time. One with
+    /// several nuggets counts as that even without times, since only the method for panels has those.
     pub fn is_of_panels(&self) -> bool {
-        self.has(Extension::Separable) || self.has(Extension::Network)
+        self.has(Extension::Separable) || self.has(Extension::Network) || self.kinds() > 1
     }
 
     /// Whether it has random effects that stay out of the matrix, so that their indicators are solved for.
@@ -196,7 +197,10 @@ impl Model {
     pub fn with_kinds(self, kinds: usize) -> Result<Self, ModelError> {
         if kinds <= self.kinds() {
             return Ok(self);
-        } else if !self.is_of_panels() || kinds > geometry::MOST_KINDS {
+        } else if self.has(Extension::Nested)
+            || self.has(Extension::Spacetime)
+            || kinds > geometry::MOST_KINDS
+        {
             return Err(ModelError::Nuggets);
         }
         let wider = Self { further_nuggets: kinds as u8 - 1, values: [0.0; Self::MOST_PARAMETERS], ..self };

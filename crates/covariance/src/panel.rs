@@ -63,7 +63,11 @@ impl Model {
 
     /// The correlation of a panel's fields at one time, as a model with a variance of 1 and no nugget.
     pub fn in_space(&self) -> Self {
-        let name = if self.has(Extension::Anisotropic) { Extension::Anisotropic.name() } else { "matern" };
+        let name = if self.has(Extension::Anisotropic) {
+            Extension::Anisotropic.name()
+        } else {
+            self.family().name()
+        };
         let plain = Self::named(name).expect("it is a covariance");
         let values = Vec::from_iter(plain.names().map(|name| self.value(name).expect("it has that too")));
         plain.with_values(&values).with("variance", 1.0).with("nugget", 0.0)
@@ -95,8 +99,8 @@ impl Model {
 /// Why a panel is refused.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 #[error(
-    "the data have {0} stations, and `network` and `separable` take at most {MAX_STATIONS}; fit one region at a \
-     time, or use the covariance `spacetime`, or `replicate` on the times. A station is a site, or with a column \
-     of effects, a site and a label"
+    "the data have {0} stations, and `network`, `separable` and `nugget_by` take at most {MAX_STATIONS}; fit one \
+     region at a time, or use the covariance `spacetime`, `replicate` on the times, or known `noise`. A station is a \
+     site, or with a column of effects, a site and a label"
 )]
 pub struct TooManyStations(pub usize);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use check::{Checked, Kriged};
+use covariance::Pattern;
 use covariance::simulate::{Located, PanelDraws, Room};
 use geometry::{Panel, Sites};
 use graph::{Failure, WORKSPACE_BYTES, note_scratch};
@@ -50,7 +51,8 @@ impl Map<'_> {
     pub fn prediction(&self) -> Result<Prediction, Failure> {
         let kriging = Kriging::new(&self.solved.filter, &self.new.panel, &self.new.sites);
         let mut prediction = self.estimates(&kriging)?;
-        if let count @ 1.. = self.new.panel.near_misses {
+        let has_own_terms = self.solved.filter.matrix.terms.iter().any(|term| term.pattern != Pattern::Field);
+        if let (count @ 1.., true) = (self.new.panel.near_misses, has_own_terms) {
             prediction.warnings.push(format!(
                 "{count} of the new sites are all but at a station, yet count as other sites, and so lack its level and \
                  its drift; if they are that station, give them its coordinates to the last digit"

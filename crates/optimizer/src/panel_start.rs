@@ -49,6 +49,10 @@ impl Search {
     fn peaks_of_samples(&self, marked: &MarkedSites, ground: &Ground) -> Vec<Value> {
         let (sites, mut peaks) = (marked.site_numbers().count, Vec::<Value>::new());
         for (nth, (stations, rows)) in SAMPLES.into_iter().enumerate() {
+            // Stations with few rows each can be more, for the same work.
+            let affordable =
+                libm::cbrt((stations * stations * rows * sites) as f64 / marked.sites().len() as f64);
+            let stations = stations.max(affordable as usize);
             let starts = match nth {
                 0 => self.guesses(),
                 _ if sites < WORTH_A_SAMPLE * stations => break,
@@ -65,8 +69,8 @@ impl Search {
         let (guess, scales) = (self.space().guess, &self.scales);
         let (step, long) = (scales.time_step.median, scales.duration / 3.0);
         let with = |share: f64, lag: f64, drift: f64| {
-            let model = guess.with("range", share * scales.diameter).with("time_range", lag);
-            model.with_some([("drift_range", drift)]).unwrap_or(model)
+            let values = [("range", share * scales.diameter), ("time_range", lag), ("drift_range", drift)];
+            values.into_iter().fold(guess, |model, value| model.with_some([value]).unwrap_or(model))
         };
         let others = [with(0.5, step, long), with(0.02, step, long), with(0.2, long, step)];
         [guess].into_iter().chain(others.into_iter().filter(|it| it.validate().is_ok())).collect()

@@ -88,7 +88,7 @@ class Model:
         effects: A column of labels. Rows that agree in it share a random level, of variance `effect_variance`, as
             `(1|station)` in a formula also says. Unless it is given, or is "none", `fit` gives each site an effect
             where sites repeat in time.
-        nugget_by: For "network" and "separable", a column of labels that have a nugget each: `nugget`, `nugget2` and so
+        nugget_by: A column of labels that have a nugget each: `nugget`, `nugget2` and so
             on, in the order of `nugget_levels`.
         time: The column that a covariance in time reads, by default `time`, or those of the date and of the time
             of day. Dates are counted in days.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use api::{Effects, Error, Fit};
 use bytes::Bytes;
-use covariance::{Model, ModelError};
+use covariance::Model;
 use geometry::{Centre, Columns, DataError, Dataset, MarkedSites, Marks, TIME};
 use serde::{Deserialize, Serialize};
 use table::{Request, SiteChoice, Sites, Use};
@@ -64,8 +64,7 @@ pub struct ColumnOptions {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub effects: Option<Effects>,
 
-    /// Each level of this column has its own nugget: in rising order nugget, nugget2, nugget3 and so on. For
-    /// `--covariance network` and `separable`
+    /// Each level of this column has its own nugget: in rising order nugget, nugget2, nugget3 and so on
     #[arg(long, value_name = "COLUMN")]
     #[serde(skip_serializing_if = "Option::is_none")]
     nugget_by: Option<String>,
@@ -181,7 +180,7 @@ impl Data {
         let marks = marked.resolved_marks(&model.metric()).map_err(invalid)?;
         let nugget_levels = kinds.map_or(Vec::new(), |at| columns[at].ranks().to_vec());
         match (&options.nugget_by, nugget_levels.len(), model.kinds()) {
-            (Some(_), ..) if !model.is_of_panels() => return Err(invalid(ModelError::Nuggets)),
+            (Some(_), ..) if let Err(why) = model.with_kinds(2) => return Err(invalid(why)),
             (Some(column), levels, nuggets @ 2..) if levels != nuggets => {
                 return Err(invalid(DataError::OtherKinds { column: column.clone(), levels, nuggets }));
             }
