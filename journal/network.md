@@ -67,6 +67,7 @@ With that, and the true length of the sums, the bound is 2e-11.
 - `nugget_by` without times is a panel of one visit. Beyond 2,000 sites, or with `nested` or `spacetime`, it needs a noise by site that depends on the parameters, and its derivative.
 - A region's draws are all held at once, so the annual map gets 27. Reducing each batch would allow 200, in seven times as long.
 - There is no last resort in double-double, and leaving out whole sites charges no rounding.
+- Lemma 53 needs a real nugget. One panel of 48,000 rows, with times that nearly coincide and values that misfit, got a bound of 8.6e-8 at a nugget of 1e-7, and was refused.
 
 ## Large panels
 
