@@ -45,6 +45,7 @@ The table has the expansions' share of the tolerance in a cold evaluation of 40,
 
 *Wrong guess:* that the tolerance could follow the weights, which fall with the eighth power of the distance on even sites. On a raster and on swaths they fall far more slowly at the upper levels.
 With a share of 0.6 the policy took the room from the regressions, which then searched again, and a warm point cost twice as much. The cost is nearly flat in these constants, so we took cautious ones.
+The errors of a derivative's expansions are not measured, so their slack went from 100 to 10, which about undoes the loosening.
 
 ## Proxy sites lost
 
@@ -72,6 +73,13 @@ For cells of 256 sites, 96 proxies reached 1e-10 at three sides, where expansion
 - Each task used to hash all the moments that had been used since the last task, which took 1 µs a site. Now each node does it once, with [the other seals](bug-flipped-bit-in-a-node.md), when the last sum is in.
   So moments are trusted as far as the sites and the generator's tables are: a node must not both damage one and be lost before that.
 - *Not built:* leaving far pairs without a witness, since the probes see a fault in them. That holds only for a pair that is not handed up, and most are. They end on the diagonal of some higher level.
+
+## In a gang
+
+A node is sent just the quads of level 2 that its kept predictors read. *Wrong guess:* that this would do for the top levels too. A block that searched further there made the missing pairs from the sites, with their basis.
+On twelve local nodes at 320,000 sites, after a move of 8%, single patches of level 3 took 0.8 s of a busy machine while the gang waited. So the top levels are sent all that is within reach, and none of their patches is now among the ten longest tasks.
+
+When the basis changes, each node makes it again for its halo, as far as the expansions of level 1 reach. On those twelve nodes the bands then took 32 µs a site. On four nodes that kept their basis they took 7 to 11. Sending the rotations and the moments of level 1 was not tried.
 
 ## Smaller steps
 

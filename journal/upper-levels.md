@@ -1,5 +1,7 @@
 # The upper levels in linear time
 
+[Each pair has since come to be made once](pairs.md), with other tolerances and with its witness beside it.
+
 **Problem.** A square between two cells of an upper level was made from all the entries between their sites. The coarse
 matrix alone was a pass over `n^2 / 2` entries, each further level cost four times the last, and the audit leaned on the product
 by every entry. So there were few levels, and the coarse matrix had 12,500 rows at 800,000 sites.

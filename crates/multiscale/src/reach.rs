@@ -132,7 +132,8 @@ impl Reach {
         rows: &Range<usize>,
     ) -> Option<Extent> {
         let (is_handed_up, own) = (rows.contains(&a), basis.levels.get(level));
-        let read = |cells: [usize; 2]| match readers.filter(|_| own.is_some()) {
+        // A block may search beyond its kept predictors, and a pair of a top level is very dear to make from the sites.
+        let read = |cells: [usize; 2]| match readers.filter(|_| own.is_some() && level < FIRST_TOP) {
             Some(readers) => match readers.mask(level, cells) {
                 0 => None,
                 SMOOTH => Some(Extent::Smooth),

@@ -20,7 +20,7 @@ use crate::request::Request;
 use crate::stations::Merged;
 
 /// The entries of a derivative may be approximated this many times as roughly as those of the covariance.
-pub const DERIVATIVE_SLACK: f64 = 100.0;
+pub const DERIVATIVE_SLACK: f64 = 10.0;
 /// With so many probes a standard error is good to about 2.5%.
 const FEWEST_FORM_PROBES: usize = 40;
 /// The multiscale method may treat noises as equal if they are below this share of the sill.
