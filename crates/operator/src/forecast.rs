@@ -8,13 +8,14 @@ use super::{Products, Spans};
 
 /// Generating an entry takes as long as this many flops.
 const GENERATING: f64 = 63.0;
-/// For each site, the far field generates about this many entries, and multiplies each vector by this many.
-const FAR_FIELD_ENTRIES: [f64; 2] = [11_000.0, 3_500.0];
-/// A node among many is sent this many rows of the vectors for each site along the side of its square of sites. That was
-/// at most a quarter too many on 2 to 256 nodes, but the whole globe takes nearly twice as many (`journal/far-field-in-a-gang.md`).
-const ROWS_ROUND_A_NODE: f64 = 380.0;
-/// The packages and the product come to this many copies of the vectors, with large spans and with small ones.
-const FAR_FIELD_COPIES: [f64; 2] = [2.0, 3.3];
+/// For each site, the far field takes as long as generating this many entries, and multiplying each vector by this many.
+const FAR_FIELD_ENTRIES: [f64; 2] = [7_000.0, 2_600.0];
+/// A node among many is sent this many rows of the vectors for each site along the side of its square of sites. The whole
+/// globe and a layer take half as many again (`journal/tables-of-differences.md`).
+const ROWS_ROUND_A_NODE: f64 = 500.0;
+/// The packages come to this many copies of the vectors, with large spans and with small ones. The product is one more, but a
+/// lone node frees the packages as it makes that.
+const PACKAGE_COPIES: [f64; 2] = [2.2, 3.3];
 
 /// For sites in a plane or on the sphere. A solid cloud may take every entry after all.
 pub struct ProductCost {
@@ -47,7 +48,9 @@ impl ProductCost {
         let across = (spans.nodes.min(regions) as f64).sqrt();
         let sent = ROWS_ROUND_A_NODE * (across - 1.0) / n.sqrt();
         // An export is kept by its owner and by its reader.
-        let kept = FAR_FIELD_COPIES[usize::from(spans.size <= farfield::MUCH_READ)] + 2.0 * sent;
+        let kept = PACKAGE_COPIES[usize::from(spans.size <= farfield::MUCH_READ)]
+            + f64::from(spans.nodes > 1)
+            + 2.0 * sent;
         Self { flops: busiest * n * (GENERATING * generated + multiplying * multiplied), kept, sent }
     }
 }

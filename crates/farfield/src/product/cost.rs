@@ -6,8 +6,8 @@ use super::Operator;
 use super::block::FEW;
 use super::plan::{Pair, Side, points};
 use super::table::{Grade, Grid};
-use crate::rank;
 use crate::tree::Id;
+use crate::{Tree, rank};
 
 /// Generating an entry.
 const ENTRY: f64 = 22.0;
@@ -24,12 +24,20 @@ const STAIRCASE: [f64; 4] = [1.0, 0.55, 0.27, 0.07];
 /// The same on the sphere.
 const SPHERICAL_STAIRCASE: f64 = 0.22;
 
+/// The nodes of about the least table at this tolerance, and what it costs for each vector. It is between two small clusters that
+/// are well apart, where each order gains a digit.
+pub(super) fn least_table(tree: &Tree, tolerance: f64) -> (f64, f64) {
+    let order = (1.0 - libm::log10(tolerance)).clamp(0.0, 20.0);
+    let is_thick = tree.frame(tree.parts() - 1).half_sides().iter().all(|&half| half > 0.0);
+    let (terms, share) =
+        if is_thick { (3.0 * order * order, STAIRCASE[3]) } else { (order * order, STAIRCASE[2]) };
+    (terms * if tree.is_spherical() { order } else { 1.0 }, terms * (share * terms + MOMENT))
+}
+
 impl Operator {
     /// Of multiplying one way, on average.
     pub(super) fn cost(&self, pair: &Pair) -> f64 {
-        let making = self.making(pair.sides.map(|side| side.0));
-        // Few vectors do not fill the registers.
-        let vectors = self.width as f64 * if self.width <= FEW { 3.0 } else { 1.0 };
+        let (making, vectors) = (self.making(pair.sides.map(|side| side.0)), self.vectors());
         let [a, b] = pair.sides.map(|side| points(&self.tree, side));
         if let Some(Grid { nodes, terms, grade, .. }) = pair.grid {
             let (value, step) = match grade {
@@ -55,9 +63,15 @@ impl Operator {
         (making * ENTRY + vectors) * (entries as f64 + OVERHEAD + transforms)
     }
 
-    /// A block that costs less than this gains nothing by a table, or by being cut.
+    /// A block that costs less than this gains nothing by interpolation, or by being cut.
     pub(super) fn trifle(&self, clusters: [Id; 2]) -> f64 {
-        2.0 * self.making(clusters) * TABLE
+        let (nodes, terms) = self.least_table;
+        self.making(clusters) * (2.0 * TABLE + 100.0 * nodes) + self.vectors() * terms
+    }
+
+    /// Few vectors do not fill the registers.
+    fn vectors(&self) -> f64 {
+        self.width as f64 * if self.width <= FEW { 3.0 } else { 1.0 }
     }
 
     /// The share of making a block that falls to each way. Within a region it is made once for both.

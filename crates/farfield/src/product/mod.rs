@@ -51,8 +51,9 @@ use crate::tree::neighbours::Neighbours;
 use crate::{ErrorBound, Orders, Tree};
 
 /// In a region of at most this many sites, even a small cluster is read by so many others that its moments are kept.
-/// Elsewhere each reader makes them, which saves the memory of about one more copy of the vectors.
-pub const MUCH_READ: usize = 2_048;
+pub const MUCH_READ: usize = 1_024;
+/// Elsewhere each reader makes those of a cluster with at most this many, which saves the memory of two more copies of the vectors.
+const REMADE: usize = 192;
 
 /// A symmetric approximation of one covariance matrix, or of one of its derivatives, for a number of vectors.
 pub struct Operator {
@@ -65,20 +66,25 @@ pub struct Operator {
     tolerance: f64,
     width: usize,
     basis: Basis,
+    /// See [`cost::least_table`].
+    least_table: (f64, f64),
     /// Whether only the blocks below the diagonal are multiplied, and half of those on it.
     is_lower_half: bool,
     /// Whether [`Errors::weights`] and [`Errors::moved`] are wanted. That takes the vectors on both sides of every pair.
     has_weights: bool,
     sampler: Option<Sampler>,
     plans: Vec<OnceLock<Plan>>,
+    /// For each region, and for each of its [partners](Tree::partners) that is no later, the pairs that cover their block.
+    covers: Vec<OnceLock<Vec<Cover>>>,
 }
+
+/// It is planned when either of its two regions first needs it.
+type Cover = OnceLock<Vec<Pair>>;
 
 /// The blocks in the rows of one part, other than those that a union above it has taken.
 struct Plan {
     /// The pairs that it makes, whole, with another part.
     far: Vec<Pair>,
-    /// In a region, the pairs that cover its blocks with the [open](Neighbours::open) parts.
-    near: OnceLock<Vec<Pair>>,
     /// The parts that it has a block with, unless that is dropped or left to its halves. In order.
     partners: Vec<usize>,
     /// The orders that its far pairs, and those of the unions above, need of its moments.
@@ -106,7 +112,9 @@ impl Operator {
             bound: ErrorBound::new(&covariance)?,
             accuracy: entry_error::accuracy(&covariance, &tree),
             placement_error: covariance.placement_error(tree.all_sites()),
+            covers: (0..tree.regions()).map(|_| OnceLock::new()).collect(),
             plans: (0..tree.parts()).map(|_| OnceLock::new()).collect(),
+            least_table: cost::least_table(&tree, tolerance),
             basis: plan::basis(&tree, &covariance, tolerance, vectors),
             tree,
             covariance,
@@ -194,8 +202,9 @@ impl Operator {
             contents.moments.extend(orders.map(|orders| (id, orders)));
             left.extend(halves.map(|half| (half, orders)));
         }
-        if tree.run(part).len() <= MUCH_READ {
-            read.moments.iter().for_each(|(&id, &orders)| _ = contents.moments.entry(id).or_insert(orders));
+        let is_kept = |id: Id| tree.run(part).len() <= MUCH_READ || tree[id].sites.len() > REMADE;
+        for (&id, &orders) in read.moments.iter().filter(|(id, _)| is_kept(**id)) {
+            contents.moments.entry(id).or_insert(orders);
         }
         let orders = largest(self.plan(part).orders, read.orders(whole));
         contents.moments.extend(orders.map(|orders| (whole, orders)));
@@ -308,21 +317,28 @@ impl Operator {
             let partners = kept.clone().map(|[_, other]| other.0.part()).chain(neighbours).sorted().collect();
             let inherited = parent.and_then(|parent| self.plan(parent).orders);
             let orders = kept.map(|[own, _]| own.1).fold(inherited, largest);
-            Plan { far: self.with_rounding(far), near: OnceLock::new(), partners, orders }
+            Plan { far: self.with_rounding(far), partners, orders }
         })
     }
 
     /// All that have a side in a part.
     fn pairs(&self, part: usize) -> impl Iterator<Item = &Pair> {
-        let (Plan { far, near, .. }, open) = (self.plan(part), &self.tree.neighbours(part).open);
-        let near = near.get_or_init(|| {
-            let mut near = Vec::new();
-            for &other in open.iter().filter(|_| part < self.tree.regions()) {
-                self.planner().cover([part.max(other), part.min(other)].map(Id::of_part), &mut near);
-            }
-            self.with_rounding(near)
-        });
-        near.iter().chain(far)
+        let open = self.tree.neighbours(part).open.iter().filter(move |_| part < self.tree.regions());
+        open.flat_map(move |&other| self.cover([part.max(other), part.min(other)]))
+            .chain(&self.plan(part).far)
+    }
+
+    /// The pairs between a region and one that is no later.
+    fn cover(&self, regions @ [later, earlier]: [usize; 2]) -> &[Pair] {
+        let partners = self.tree.partners(later);
+        let covers = self.covers[later].get_or_init(|| partners.iter().map(|_| Cover::new()).collect());
+        // A list of partners that has been damaged leaves entries uncovered, which the product reports.
+        let Ok(nth) = partners.binary_search(&earlier) else { return &[] };
+        covers[nth].get_or_init(|| {
+            let mut pairs = Vec::new();
+            self.planner().cover(regions.map(Id::of_part), &mut pairs);
+            self.with_rounding(pairs)
+        })
     }
 
     /// Whether the block with these rows and columns is multiplied.

@@ -16,8 +16,9 @@ const NEAREST: f64 = 1.3;
 const MOST_NODES: f64 = 0.9;
 /// Two frames have no table unless they have this [separation](Frame::separation).
 const LEAST_SEPARATION: f64 = UNIONS_APART / 2.0;
-/// Nor, with many vectors, if that takes more than this many moments for each site. They would outweigh the vectors.
-const MOST_TERMS: f64 = 1.5;
+/// Nor, with many vectors, if a cluster of fewer sites than the first of these would need more moments than the second for each.
+/// They would outweigh the vectors, and save little.
+const BULKY: (usize, f64) = (128, 1.5);
 /// From this many sites on, a cluster keeps further from others, up to twice as far. All clusters within it need its orders.
 const LARGE: f64 = 300.0;
 /// Interpolated frames with this separation gain nothing by being cut.
@@ -164,8 +165,7 @@ impl Planner<'_> {
     /// Nothing if the frames are too near, or if no arithmetic is fine enough for the tolerance.
     fn tabulated(&self, clusters: [Id; 2]) -> Option<Pair> {
         let (operator, [a, b]) = (self.operator, self.frames(clusters));
-        let least = LEAST_SEPARATION * self.caution(clusters[0]).max(self.caution(clusters[1]));
-        if operator.basis != Basis::Powers || a.separation(b).partial_cmp(&least)?.is_lt() {
+        if operator.basis != Basis::Powers || !self.are_apart(clusters) {
             return None;
         }
         let (differences, gap, tolerance) =
@@ -180,9 +180,8 @@ impl Planner<'_> {
             nodes[variable].saturating_sub(spared).max(nodes[variable].min(2))
         });
         let sides = [0, 1].map(|side| (clusters[side], Some(differences.of_side(side, terms))));
-        let is_bulky = |side: &Side| {
-            points(self.tree, *side) as f64 > MOST_TERMS * self.size(side.0) as f64
-                && !self.tree.is_union(side.0)
+        let is_bulky = |side @ &(id, _): &Side| {
+            self.size(id) < BULKY.0 && points(self.tree, *side) as f64 > BULKY.1 * self.size(id) as f64
         };
         if operator.width > FEW && sides.iter().any(is_bulky) {
             return None;
@@ -222,13 +221,14 @@ impl Planner<'_> {
         }
     }
 
-    /// Whether the first is far enough from the second for interpolation to converge at a useful rate. Two small clusters that
+    /// Whether the first is far enough from the second for interpolation to converge at a useful rate. Two clusters that
     /// are alike are better cut until they can have tables.
     fn may_have_nodes(&self, clusters @ [own, other]: [Id; 2]) -> bool {
         let (frames, size) = (self.frames(clusters), self.size(own));
         let is_suited = self.operator.basis == Basis::Chebyshev
             || 2.0 * longest(frames[0]) < longest(frames[1])
-            || size > 3 * self.size(other).min(LARGE as usize);
+            || size > 3 * self.size(other)
+            || self.are_apart(clusters);
         is_suited && {
             let gap = self.gap(clusters);
             gap > NEAREST * self.caution(own) * longest(frames[0])
@@ -277,6 +277,12 @@ impl Planner<'_> {
             (_, other) => other.map(|[low, high]| [Some([a, low]), Some([a, high]), None])?,
         };
         Some(halves.into_iter().flatten())
+    }
+
+    /// Whether they are far enough apart for a table.
+    fn are_apart(&self, clusters: [Id; 2]) -> bool {
+        let [a, b] = self.frames(clusters);
+        a.separation(b) >= LEAST_SEPARATION * self.caution(clusters[0]).max(self.caution(clusters[1]))
     }
 
     /// How many times as far from others a cluster keeps as a [small](LARGE) one does.
