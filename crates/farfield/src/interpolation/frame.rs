@@ -74,6 +74,20 @@ impl Differences {
         self.axes(side).map(|variable| if self.shares[side][variable] == 0.0 { 1 } else { orders[variable] })
     }
 
+    /// The variables at a point of each original frame, without rounding.
+    #[cfg(test)]
+    pub fn precise_variables(&self, points: [[f64; 3]; 2]) -> [Twofold; 3] {
+        let [a, b] = &self.frames;
+        let [own, its] = [0, 1]
+            .map(|side| [0, 1, 2].map(|axis| self.frames[side].precise_offset(axis, points[side][axis])));
+        let scaled = |length: Twofold, half: f64| if half > 0.0 { length / half } else { Twofold::ZERO };
+        let first = scaled(own[0] - its[0], a.half[0]);
+        match a.circles {
+            None => [first, scaled(its[1] - own[1], b.half[1]), scaled(its[2] - own[2], b.half[2])],
+            Some(_) => [first, scaled(own[1], a.half[1]), scaled(its[1], b.half[1])],
+        }
+    }
+
     /// The squared distance at some `nodes` of each variable, in double-double. It is `sum + factor * along`, where `along`
     /// has a number for each node of the first variable. The other two are listed for the rest, with the second running faster.
     #[inline(always)]

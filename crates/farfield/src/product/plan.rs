@@ -31,6 +31,8 @@ const ARITHMETIC_SHARE: f64 = 0.4;
 /// The proved error of interpolation is about 25 times too large. So a table keeps one term fewer than it has nodes for each of
 /// these that the gap, in half sides, is below.
 const SPARED_WITHIN: [f64; 2] = [3.0, 15.0];
+/// With few nodes the terms fall faster than that ratio says.
+const NODES_TO_SPARE_ONE: usize = 6;
 /// Below this tolerance, few tables could be made in double.
 const FINEST_IN_DOUBLE: f64 = 1e-11;
 
@@ -177,7 +179,7 @@ impl Planner<'_> {
         let (nodes, halves) = (differences.of_variables([orders[0]?, orders[1]?]), differences.half_sides());
         let terms = [0, 1, 2].map(|variable| {
             let spared = SPARED_WITHIN.iter().filter(|&&ratio| gap < ratio * halves[variable]).count();
-            nodes[variable].saturating_sub(spared).max(nodes[variable].min(2))
+            nodes[variable] - spared.min(nodes[variable] / NODES_TO_SPARE_ONE)
         });
         let sides = [0, 1].map(|side| (clusters[side], Some(differences.of_side(side, terms))));
         let is_bulky = |side @ &(id, _): &Side| {

@@ -322,3 +322,117 @@ impl Tabulator {
 fn total([a, b, c, d, e, f, g, h]: [f64; LANES]) -> f64 {
     ((a + e) + (c + g)) + ((b + f) + (d + h))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use covariance::{Covariance, Model};
+    use geometry::Sites;
+    use itertools::{Itertools, iproduct};
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::interpolation::coordinates;
+    use crate::tree::Id;
+    use crate::{Outline, Package, Tree};
+
+    const SITES: usize = 128;
+
+    struct NoVectors;
+
+    impl Vectors for NoVectors {
+        fn package(&self, _: usize) -> Package<'_> {
+            unreachable!("a table reads no vector")
+        }
+
+        fn gather(&self, _: usize, _: &[u32], _: &mut [f64]) {}
+
+        fn watch(&self, _: Watched, _: &mut [f64]) {}
+    }
+
+    /// Two boxes of sites, with their corners first.
+    fn draw(rng: &mut impl Rng, is_spherical: bool, is_thick: bool) -> Sites {
+        let size = 10f64.powf(rng.random_range(-3.0..0.5));
+        let halves: [[f64; 3]; 2] = [0; 2].map(|_| [0; 3].map(|_| size * rng.random_range(0.1..1.0)));
+        let (angle, distance) = (rng.random_range(0.0..7.0_f64), size * rng.random_range(3.0..9.0));
+        let first = [rng.random_range(-100.0..100.0), rng.random_range(-55.0..55.0), 0.0];
+        let centres = [first, [first[0] + distance * angle.cos(), first[1] + distance * angle.sin(), 0.0]];
+        let points = iproduct!(0..2, 0..SITES).map(|(side, site)| {
+            [0, 1, 2].map(|axis| {
+                let corner = (site >> axis & 1) as f64 * 2.0 - 1.0;
+                let unit = if site < 8 { corner } else { rng.random_range(-1.0..1.0) };
+                centres[side][axis] + halves[side][axis] * unit * [1.0, 1.0, 0.1 * f64::from(is_thick)][axis]
+            })
+        });
+        if is_spherical {
+            Sites::from_lon_lat(points.map(|[lon, lat, _]| [lon, lat]))
+        } else {
+            Sites::from_points(points)
+        }
+    }
+
+    /// The table's polynomial, from its derivatives at zero.
+    fn evaluate(tabulator: &Tabulator, variables: [Twofold; 3]) -> Twofold {
+        let series = |variable: usize, terms: &mut dyn DoubleEndedIterator<Item = (usize, Twofold)>| {
+            terms
+                .rev()
+                .fold(Twofold::ZERO, |sum, (nth, term)| sum * variables[variable] / (nth + 1) as f64 + term)
+        };
+        let extents = tabulator.convolution.extents();
+        let line = |line: &[f64]| series(0, &mut line.iter().map(|&it| Twofold::from(it)).enumerate());
+        let plane = |plane: &[f64]| series(1, &mut plane.chunks(extents[0]).map(line).enumerate());
+        series(
+            2,
+            &mut tabulator.kept.hi[..rank(extents)].chunks(extents[0] * extents[1]).map(plane).enumerate(),
+        )
+    }
+
+    /// Lemma 33, against values in double-double at pairs of sites.
+    #[test]
+    fn a_table_is_within_its_errors_in_every_grade() {
+        let (mut rng, mut tabulator, mut grades) =
+            (ChaCha8Rng::seed_from_u64(1), Tabulator::default(), Vec::new());
+        for case in 0..300 {
+            let (is_spherical, is_thick) = (case % 3 == 0, case % 3 == 1);
+            let sites = Arc::new(draw(&mut rng, is_spherical, is_thick));
+            let tree = Arc::new(Tree::new(sites.clone(), Outline::new(&sites, 2 * SITES, SITES)));
+            let mut power = |from: f64, to: f64| 10f64.powf(rng.random_range(from..to));
+            let plain = Covariance::new(&Model::matern(
+                1.0,
+                tree.diameter() * power(-1.0, 1.5),
+                power(-0.7, 0.6),
+                0.1,
+            ));
+            let covariance = Arc::new(if case % 2 == 0 { plain.centred().unwrap() } else { plain });
+            let operator = Operator::new(tree.clone(), covariance.clone(), power(-19.0, -4.0), 8).unwrap();
+            let pair = operator.planner().whole([0, 1].map(Id::of_part));
+            let (Some(grid), differences) = (pair.grid, tree.frame(0).differences(&tree.frame(1))) else {
+                continue;
+            };
+            let errors = tabulator.make(&operator, (&differences, &grid), pair.error, &NoVectors);
+            for (row, column) in iproduct!(0..10, SITES..SITES + 10) {
+                let mut exact = [TwofoldColumn::default()];
+                covariance.precise().unwrap().full_panel(
+                    (&sites, row..row + 1),
+                    (&sites, column..column + 1),
+                    &mut exact,
+                );
+                let variables =
+                    differences.precise_variables([row, column].map(|site| coordinates(&sites, site)));
+                let error =
+                    (evaluate(&tabulator, variables) + covariance.subtracted() - exact[0].get(0)).hi.abs();
+                assert!(error <= errors.anywhere + errors.coefficients, "case {case}, {grid:?}: {error:e}");
+            }
+            assert!(
+                errors.anywhere < 8.0 * pair.error,
+                "case {case}, {grid:?}: {:e}",
+                errors.anywhere / pair.error
+            );
+            grades.push(grid.grade as usize);
+        }
+        let counts = grades.into_iter().counts();
+        assert!(counts.len() == 3 && counts.values().all(|&count| count >= 10), "{counts:?}");
+    }
+}

@@ -81,6 +81,11 @@ impl Convolution {
         }
     }
 
+    /// Those that the table was given with.
+    pub fn extents(&self) -> [usize; 3] {
+        self.extents
+    }
+
     /// Adds the table's product with `x` to `y`. Both have rows of `width`, which is below 8 or a multiple of it.
     pub fn add(&mut self, (y, of_y): (&mut [f64], Terms), (x, of_x): (&[f64], Terms), width: usize) {
         assert!(width < LANES || width.is_multiple_of(LANES));
