@@ -151,13 +151,6 @@ impl Scratch {
         }
     }
 
-    /// As many as fit.
-    #[inline(always)]
-    pub fn entries<T: Pod>(&self) -> &[T] {
-        let bytes: &[u8] = bytemuck::cast_slice(&self.0);
-        bytemuck::cast_slice(&bytes[..bytes.len() - bytes.len() % size_of::<T>()])
-    }
-
     #[inline(always)]
     pub fn entries_mut<T: Pod>(&mut self) -> &mut [T] {
         bytemuck::cast_slice_mut(&mut self.0)

@@ -183,7 +183,7 @@ impl<'a> Regressor<'a> {
         faults::expose(Place::Regressed, weights.as_flattened_mut().as_flattened_mut());
         let kept_in = self.round(&mut weights, ROUNDING_SHARE * budget);
         let (mut trace, rounding) = trace::of_block(
-            (&self.nearby, self.bordered),
+            &self.nearby,
             &self.members,
             covariances(&self.nearby, &self.rows, &self.totals),
             &weights,

@@ -5,7 +5,7 @@
 //! (Lemma 28).
 
 use check::SumRounding;
-use tile::{Bordered, Covariances, PANEL, QUAD, QuadId, Square, TARGET_PANELS, Trace, dot};
+use tile::{Covariances, PANEL, QUAD, QuadId, Square, TARGET_PANELS, Trace, dot};
 
 use super::nearby::{Member, Nearby};
 use super::regression::TARGETS;
@@ -17,12 +17,12 @@ type Columns = [f64; TARGET_PANELS * PANEL];
 
 /// The `members` are the targets, then the block's own smooth quads, and then the other predictors.
 pub(super) fn of_block(
-    (nearby, bordered): (&Nearby, &Bordered),
+    nearby: &Nearby,
     members: &[Member],
-    Covariances { rows, totals, sill, .. }: Covariances,
+    Covariances { quads, rows, totals, sill }: Covariances,
     weights: &[Square],
 ) -> (Trace, SumRounding) {
-    let mut trace = bordered.trace(weights);
+    let mut trace = tile::trace_of_form(weights, quads, rows);
     let [deviations, couplings] = bounds_on_entries(nearby, rows, totals);
 
     let sums = weighted(weights, totals, |term| term);

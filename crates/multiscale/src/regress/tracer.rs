@@ -1,30 +1,29 @@
 //! The trace of a finished regression against another matrix than the one that it was made for.
 
-use tile::{Bordered, QUADS_IN_PANEL, Square};
+use tile::{QUADS_IN_PANEL, Square};
 
 use super::Workspace;
 use super::nearby::Nearby;
 use crate::matrix::View;
 
 /// Works on one block.
-pub(crate) struct Tracer<'a>(Nearby<'a>, &'a mut Bordered);
+pub(crate) struct Tracer<'a>(Nearby<'a>);
 
 impl<'a> Tracer<'a> {
     /// For a level of the matrix `D`.
     pub fn new(view: &'a View<'a>, workspace: &'a mut Workspace) -> Self {
-        Self(Nearby::new(view, &mut workspace.foresight), &mut workspace.bordered)
+        Self(Nearby::new(view, &mut workspace.foresight))
     }
 
     /// `tr(U' D U)`, for the `quads` and `weights` of a [`Regression`](super::Regression).
     pub fn trace(&mut self, quads: &[u32], weights: &[Square]) -> f64 {
-        let (Self(nearby, bordered), each) = (self, QUADS_IN_PANEL as u32);
+        let (Self(nearby), each) = (self, QUADS_IN_PANEL as u32);
         let members: Vec<_> =
             quads.iter().map(|quad| nearby.member(quad / each, (quad % each) as u8)).collect();
         let mut rows = vec![Vec::new(); members.len()];
         for (nth, (&member, row)) in members.iter().zip(&mut rows).enumerate() {
             nearby.extend(member, row, &members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
         }
-        bordered.gather(nearby.quads(), &rows);
-        bordered.trace(weights).value
+        tile::unchecked_trace_of_form(weights, nearby.quads(), &rows)
     }
 }

@@ -9,15 +9,14 @@
 use std::array::from_fn;
 
 use super::family::{Family, Job};
-use super::prefetch::{Ahead, into_l2};
+use super::prefetch::Ahead;
 use super::quads::{QUADS_IN_PANEL, QuadId, Quads, SKETCHES};
 use super::real::{Real, SquareOf, dot};
 use super::rows::{BAND, Rows, accumulate, squares_in};
 use super::simd::{Isa, Solving, Vector};
 use super::squares::multiply;
-use super::trace::{Trace, trace_of_form};
 use super::triangular::{factor, substitute};
-use crate::buffer::{LINE, Scratch};
+use crate::buffer::Scratch;
 use crate::{Aligned, BLANK, PANEL, Pivot, Precision, Square};
 
 /// The targets fill this many panels.
@@ -44,21 +43,19 @@ impl Covariances<'_> {
 
     #[inline(always)]
     fn add_sill(&self, [a, b]: [usize; 2], square: &mut Square) {
+        let own = *self.totals_of(a);
         for (column, total) in square.iter_mut().zip(self.totals_of(b)) {
-            column
-                .iter_mut()
-                .zip(self.totals_of(a))
-                .for_each(|(entry, own)| *entry += self.sill * total * own);
+            let mut sums = *column;
+            sums.iter_mut().zip(own).for_each(|(sum, own)| *sum += self.sill * total * own);
+            *column = sums;
             // Or the compiler would take one entry of each column at a time.
-            std::hint::black_box(column);
+            std::hint::black_box(());
         }
     }
 }
 
 /// The factor of a regression. Its memory grows with the largest that it has had.
 pub struct Bordered {
-    /// The squares of `A` on and below the diagonal, row after row. Quads lie scattered, so each is read only once.
-    lower: Scratch,
     /// In the working precision. A panel of predictors in each of the first `capacity` rows, of which the first is
     /// idle; then the targets; then what the predictors leave of the targets' covariance; then the weights being solved for.
     squares: Scratch,
@@ -91,11 +88,9 @@ impl Bordered {
     /// With room for this many panels of predictors.
     pub fn new(capacity: usize) -> Self {
         let side = capacity + TARGET_PANELS;
-        let [mut lower, mut squares] = [(); 2].map(|()| Scratch::default());
-        lower.reserve(side * (side + 1) / 2 * size_of::<Square>() + 4_096);
+        let mut squares = Scratch::default();
         squares.reserve(squares_in(capacity, capacity) * size_of::<Square>() + 4_096);
         Self {
-            lower,
             squares,
             first: Scratch::zeros::<Square>(side),
             reciprocals: vec![[0.0; PANEL]; side],
@@ -124,7 +119,7 @@ impl Bordered {
 
     /// Takes in the rows that are new since the last call. There must be a panel of predictors in all.
     pub fn extend(&mut self, matrix: Covariances) -> Result<(), Pivot> {
-        let panels = self.make_room(matrix.rows) - TARGET_PANELS;
+        let panels = matrix.rows.len() / QUADS_IN_PANEL - TARGET_PANELS;
         assert!(self.panels.max(1) <= panels && panels <= self.capacity);
         if panels == self.panels {
             return Ok(());
@@ -133,20 +128,6 @@ impl Bordered {
         self.run(Extend { matrix, panels })?;
         self.panels = panels;
         Ok(())
-    }
-
-    /// Takes in a whole `A` for its [trace](Self::trace) alone, and forgets any factor.
-    pub fn gather(&mut self, quads: &Quads, rows: &[Vec<QuadId>]) {
-        self.panels = 0;
-        self.make_room(rows);
-        Family::current().run(Gather { quads, rows, lower: self.lower.entries_mut() });
-    }
-
-    /// Returns the panels of those rows.
-    fn make_room(&mut self, rows: &[Vec<QuadId>]) -> usize {
-        let panels = rows.len() / QUADS_IN_PANEL;
-        self.lower.grow_to(panels * (panels + 1) / 2 * size_of::<Square>());
-        panels
     }
 
     /// Writes the targets' rows of the inverse factor, a panel after another. Returns their [`Sketch::rounding`].
@@ -166,11 +147,6 @@ impl Bordered {
                 .zip(weights)
                 .for_each(|(sum, weight)| *sum += matrix.sill * total * weight);
         }
-    }
-
-    /// The trace of `U A U'`, for any `weights`. It does not read the factor.
-    pub fn trace(&self, weights: &[Square]) -> Trace {
-        trace_of_form(weights, self.lower.entries())
     }
 
     fn run<S: Step>(&mut self, step: S) -> S::Output {
@@ -196,18 +172,16 @@ impl<S: Step, T: Real> Job for Working<'_, S, T> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> S::Output {
-        let Self(Bordered { lower, squares, first, reciprocals, variances, capacity, panels, .. }, step, _) =
-            self;
+        let Self(Bordered { squares, first, reciprocals, variances, capacity, panels, .. }, step, _) = self;
         let l = Rows::new(squares.entries_mut(), *capacity);
-        let (lower, first, capacity, panels) = (lower.entries_mut(), first.entries_mut(), *capacity, *panels);
-        step.run(Factor::<I, T> { isa, lower, l, first, reciprocals, variances, capacity, panels })
+        let (first, capacity, panels) = (first.entries_mut(), *capacity, *panels);
+        step.run(Factor::<I, T> { isa, l, first, reciprocals, variances, capacity, panels })
     }
 }
 
 /// A [`Bordered`], as its steps see it.
 struct Factor<'a, I, T> {
     isa: I,
-    lower: &'a mut [Square],
     l: Rows<'a, T>,
     first: &'a mut [Square],
     reciprocals: &'a mut [[f64; PANEL]],
@@ -229,35 +203,16 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
         from_fn(|t| self.capacity + nth * TARGET_PANELS + t)
     }
 
-    /// Reads the square of `A` between two panels, and keeps it. The factor has the targets last, so it may want the
-    /// transpose of one that is kept, and that goes into `spare`.
-    #[inline(always)]
-    fn gather<'s>(
-        isa: I,
-        (matrix, lower): (Covariances, &'s mut [Square]),
-        [a, b]: [usize; 2],
-        spare: &'s mut Square,
-    ) -> &'s Square {
-        let (row, column) = (a.max(b), a.min(b));
-        let kept = &mut lower[row * (row + 1) / 2 + column];
-        matrix.quads.gather::<I, false>(isa, &matrix.rows[row * QUADS_IN_PANEL..], column, kept);
-        if a >= b {
-            return kept;
-        }
-        matrix.quads.gather::<I, true>(isa, &matrix.rows[row * QUADS_IN_PANEL..], column, spare);
-        spare
-    }
-
     /// Makes the first square of a panel's row of the factor, but for the solve.
     #[inline(always)]
-    fn load_first(&mut self, matrix: Covariances, panel: usize, spare: &mut Square) {
-        self.first[panel] = *Self::gather(self.isa, (matrix, self.lower), [panel, TARGET_PANELS], spare);
+    fn load_first(&mut self, matrix: Covariances, panel: usize) {
+        matrix.quads.gather_any(self.isa, matrix.rows, [panel, TARGET_PANELS], &mut self.first[panel]);
         matrix.add_sill([panel, TARGET_PANELS], &mut self.first[panel]);
     }
 
     #[inline(always)]
-    fn eliminate_first(&mut self, matrix: Covariances, panel: usize, spare: &mut Square) {
-        self.load_first(matrix, panel, spare);
+    fn eliminate_first(&mut self, matrix: Covariances, panel: usize) {
+        self.load_first(matrix, panel);
         let [square, pivot] = self.first.get_disjoint_mut([panel, TARGET_PANELS]).expect("they differ");
         substitute::<I, f64, true>(self.isa, square, pivot, &self.reciprocals[TARGET_PANELS]);
     }
@@ -269,9 +224,9 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
         matrix: Covariances,
         [a, b]: [usize; 2],
         [i, j]: [usize; 2],
-        [spare, left]: &mut [Square; 2],
+        [given, left]: &mut [Square; 2],
     ) {
-        let given = Self::gather(self.isa, (matrix, self.lower), [a, b], spare);
+        matrix.quads.gather_any(self.isa, matrix.rows, [a, b], given);
         let mut sills = *matrix.totals_of(b);
         sills.iter_mut().for_each(|total| *total *= -matrix.sill);
         let sides = [(&self.first[a], matrix.totals_of(a)), (&self.first[b], &sills)];
@@ -416,40 +371,6 @@ fn weighted_squares<I: Isa>(_: I, square: &Square, factors: &[f64; PANEL]) -> f6
     }
 }
 
-/// Asks for the quads between two panels, and for the square that will keep them.
-#[inline(always)]
-fn prefetch((quads, rows): (&Quads, &[Vec<QuadId>]), lower: &[Square], [a, b]: [usize; 2]) {
-    quads.prefetch_any(rows, [a, b]);
-    let square = lower.as_ptr().wrapping_add(a.max(b) * (a.max(b) + 1) / 2 + a.min(b));
-    (0..size_of::<Square>() / LINE).for_each(|line| into_l2(square.wrapping_byte_add(line * LINE)));
-}
-
-struct Gather<'a> {
-    quads: &'a Quads<'a>,
-    rows: &'a [Vec<QuadId>],
-    lower: &'a mut [Square],
-}
-
-impl Job for Gather<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<I: Isa>(self, isa: I) {
-        let Self { quads, rows, lower } = self;
-        for a in 0..rows.len() / QUADS_IN_PANEL {
-            for b in 0..=a {
-                prefetch((quads, rows), lower, if b + 2 <= a { [a, b + 2] } else { [a + 1, b + 1 - a] });
-                quads.gather::<I, false>(
-                    isa,
-                    &rows[a * QUADS_IN_PANEL..],
-                    b,
-                    &mut lower[a * (a + 1) / 2 + b],
-                );
-            }
-        }
-    }
-}
-
 struct Extend<'a> {
     matrix: Covariances<'a>,
     panels: usize,
@@ -463,11 +384,11 @@ impl Step for Extend<'_> {
         let (Self { matrix, panels }, Aligned(spare)) = (self, &mut Aligned([BLANK; 2]));
         let (targets, remainder, done) = (f.targets(0), f.targets(1), f.panels.max(1));
         if f.panels == 0 {
-            f.load_first(matrix, TARGET_PANELS, &mut spare[0]);
+            f.load_first(matrix, TARGET_PANELS);
             let failed = |row| Pivot { index: TARGET_PANELS * PANEL + row };
             f.reciprocals[TARGET_PANELS] = factor(&mut f.first[TARGET_PANELS], PANEL).map_err(failed)?;
             for (t, &row) in remainder.iter().enumerate() {
-                f.eliminate_first(matrix, t, &mut spare[0]);
+                f.eliminate_first(matrix, t);
                 for (s, &column) in targets[..=t].iter().enumerate() {
                     f.load(matrix, [t, s], [row, column], spare);
                 }
@@ -482,7 +403,7 @@ impl Step for Extend<'_> {
                 None => (&targets[..], done..panels),
             };
             for &i in band.iter().filter(|_| end.is_some()) {
-                f.eliminate_first(matrix, TARGET_PANELS + i, &mut spare[0]);
+                f.eliminate_first(matrix, TARGET_PANELS + i);
             }
             for j in columns {
                 let band = &band[j.saturating_sub(band[0])..];
@@ -490,7 +411,7 @@ impl Step for Extend<'_> {
                     // The next square of this row, or else the first of the next band.
                     let next =
                         if j < i { [f.panel(i), f.panel(j + 1)] } else { [f.panel(i) + BAND, TARGET_PANELS] };
-                    prefetch((matrix.quads, matrix.rows), f.lower, next);
+                    matrix.quads.prefetch_any(matrix.rows, next);
                     f.load(matrix, [f.panel(i), f.panel(j)], [i, j], spare);
                 }
                 f.eliminate(band, 1, j)?;

@@ -102,6 +102,21 @@ impl<'a> Quads<'a> {
         Family::current().run(Times { quads: self, row, weights, next })
     }
 
+    /// The square between two panels of a matrix that is given by the `rows` of its lower half.
+    #[inline(always)]
+    pub(super) fn gather_any<I: Isa>(
+        &self,
+        isa: I,
+        rows: &[Vec<QuadId>],
+        [a, b]: [usize; 2],
+        square: &mut Square,
+    ) {
+        match a >= b {
+            true => self.gather::<I, false>(isa, &rows[a * QUADS_IN_PANEL..], b, square),
+            false => self.gather::<I, true>(isa, &rows[b * QUADS_IN_PANEL..], a, square),
+        }
+    }
+
     /// Square `j` of the panel that has these four rows of quads. It is transposed if `TRANSPOSED`.
     #[inline(always)]
     pub(super) fn gather<I: Isa, const TRANSPOSED: bool>(

@@ -1,11 +1,12 @@
-//! The trace of a quadratic form in a symmetric matrix, in double.
+//! The trace of a quadratic form in a matrix of quads, in double.
 
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
+use super::quads::{QUADS_IN_PANEL, QuadId, Quads};
 use super::real::folded;
 use super::rows::accumulate;
 use super::simd::{Isa, Solving, Vector};
-use crate::{Aligned, PANEL, Square, TARGET_PANELS};
+use crate::{Aligned, BLANK, PANEL, Square, TARGET_PANELS};
 
 /// The panels of columns that are multiplied at once. Their part of `U` stays in the first cache for all the rows below.
 const RUN: usize = 4;
@@ -23,20 +24,24 @@ pub struct Trace {
     pub fingerprint: Fingerprint,
 }
 
-/// For the [`TARGET_PANELS`] of `U` one after another, and the `lower` squares of `A`, row after row.
-pub(super) fn trace_of_form(u: &[Square], lower: &[Square]) -> Trace {
-    let panels = u.len() / TARGET_PANELS;
-    let u = std::array::from_fn(|t| u[t * panels..][..panels].as_flattened());
-    Family::current().run(Form { u, lower: &lower[..panels * (panels + 1) / 2] })
+/// For the [`TARGET_PANELS`] of `U` one after another, and an `A` given as in [`Covariances`](crate::Covariances).
+pub fn trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> Trace {
+    Family::current().run(Form::<true>::new(u, quads, rows))
+}
+
+/// The [value](Trace::value) alone.
+pub fn unchecked_trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> f64 {
+    Family::current().run(Form::<false>::new(u, quads, rows)).value
 }
 
 type Lanes = [f64; PANEL];
 
 /// The lower half of `A`, with its diagonal squares halved, gives half of the trace.
-struct Form<'a> {
+struct Form<'a, const CHECKED: bool> {
     /// For each panel, by variables.
     u: [&'a [Lanes]; TARGET_PANELS],
-    lower: &'a [Square],
+    quads: &'a Quads<'a>,
+    rows: &'a [Vec<QuadId>],
 }
 
 /// Sums over some entries of `P = U A`, by lane. Let `z` have the largest weight of each variable, and `w` their sum.
@@ -61,14 +66,14 @@ impl Sums {
     }
 }
 
-impl Job for Form<'_> {
+impl<const CHECKED: bool> Job for Form<'_, CHECKED> {
     type Output = Trace;
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Trace {
         let panels = self.u[0].len() / PANEL;
         let (mut totals, mut largest) = (vec![0.0; panels * PANEL], vec![0.0; panels * PANEL]);
-        for (v, (total, largest)) in totals.iter_mut().zip(&mut largest).enumerate() {
+        for (v, (total, largest)) in totals.iter_mut().zip(&mut largest).enumerate().filter(|_| CHECKED) {
             let [a, b, c] = [&self.u[0][v], &self.u[1][v], &self.u[2][v]];
             let Aligned([sums, sizes]) = &mut Aligned([[0.0; PANEL]; 2]);
             for lane in 0..PANEL {
@@ -80,18 +85,33 @@ impl Job for Form<'_> {
             (*total, *largest) = (folded(*sums, |a, b| a + b), folded(*sizes, larger));
         }
         let (mut all, mut fingerprint) = (Sums::default(), Fingerprint::default());
+        let Aligned(squares) = &mut Aligned([BLANK; RUN]);
         for first in (0..panels).step_by(RUN) {
             let mut of_run = Sums::default();
             for i in first..panels {
-                let (row, largest) = (&self.lower[i * (i + 1) / 2..], &largest.as_chunks().0[i]);
+                let (largest, end) = (&largest.as_chunks().0[i], (i + 1).min(first + RUN));
+                let (below, start) = if i + 1 < panels { (i + 1, first) } else { (first + RUN, first + RUN) };
+                for (square, j) in squares.iter_mut().zip(first..end) {
+                    self.quads.gather::<I, false>(isa, &self.rows[i * QUADS_IN_PANEL..], j, square);
+                }
+                for j in start..(below + 1).min(start + RUN) {
+                    self.quads.prefetch_any(self.rows, [below, j]);
+                }
                 let is_diagonal = i < first + RUN;
                 let parts = [(first..i.min(first + RUN), 1.0), (i..i + usize::from(is_diagonal), 0.5)];
                 for (run, share) in parts.into_iter().filter(|(run, _)| !run.is_empty()) {
-                    let (start, columns) = (run.start * PANEL, row[run].as_flattened());
+                    let (start, columns) =
+                        (run.start * PANEL, squares[run.start - first..run.end - first].as_flattened());
                     let mut sums = Sums::default();
-                    fingerprint += fingerprint::sum(columns.as_flattened());
-                    add_checksum(isa, columns, &totals[start..], largest, &mut sums.checksum);
-                    self.multiply(isa, Run { columns, row: i * PANEL, column: start, largest }, &mut sums);
+                    if CHECKED {
+                        fingerprint += fingerprint::sum(columns.as_flattened());
+                        add_checksum(isa, columns, &totals[start..], largest, &mut sums.checksum);
+                    }
+                    self.multiply(
+                        isa,
+                        Run::<CHECKED> { columns, row: i * PANEL, column: start, largest },
+                        &mut sums,
+                    );
                     of_run.add(&sums, share);
                 }
             }
@@ -108,7 +128,7 @@ impl Job for Form<'_> {
 
 /// Some `columns` of a panel of `A`, whose first entry is in this `row` and `column`.
 #[derive(Clone, Copy)]
-struct Run<'a> {
+struct Run<'a, const CHECKED: bool> {
     columns: &'a [Lanes],
     row: usize,
     column: usize,
@@ -116,10 +136,16 @@ struct Run<'a> {
     largest: &'a Lanes,
 }
 
-impl Form<'_> {
+impl<'a, const CHECKED: bool> Form<'a, CHECKED> {
+    fn new(u: &'a [Square], quads: &'a Quads, rows: &'a [Vec<QuadId>]) -> Self {
+        let panels = rows.len() / QUADS_IN_PANEL;
+        assert_eq!(u.len(), TARGET_PANELS * panels);
+        Self { u: std::array::from_fn(|t| u[t * panels..][..panels].as_flattened()), quads, rows }
+    }
+
     /// Adds the sums over a run.
     #[inline(always)]
-    fn multiply<I: Isa>(&self, _: I, run: Run, all: &mut Sums) {
+    fn multiply<I: Isa>(&self, _: I, run: Run<CHECKED>, all: &mut Sums) {
         assert!((run.row + PANEL).max(run.column + run.columns.len()) <= self.u[0].len());
         let (lanes, at) = (I::Double::LANES, |t: usize, lane| {
             self.u[t].as_ptr().cast::<f64>().cast_mut().wrapping_add(lane)
@@ -150,7 +176,7 @@ impl Form<'_> {
     }
 }
 
-impl Run<'_> {
+impl<const CHECKED: bool> Run<'_, CHECKED> {
     /// Adds the sums over `N` rows from the `first` on, and over `M` vectors of `U`, into a vector of `all` from this `lane` on.
     ///
     /// # Safety
@@ -181,6 +207,9 @@ impl Run<'_> {
                     }
                 }
                 add_all(&dots, sums.as_mut_ptr().add(lane));
+                if !CHECKED {
+                    return;
+                }
             }
             let mut weighed = [V::zero(); M];
             for n in 0..N {

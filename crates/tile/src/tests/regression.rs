@@ -188,9 +188,8 @@ fn the_trace_of_a_form_matches_plain_sums() {
             let form = |t| {
                 pairs(whole.rows()).map(|(r, c)| entry(&u, t, r) * whole.get(r, c) * entry(&u, t, c)).sum()
             };
-            let mut bordered = Bordered::new(9);
-            bordered.gather(&quads, &rows);
-            let trace = bordered.trace(&u);
+            let trace = crate::trace_of_form(&u, &quads, &rows);
+            assert_eq!(crate::unchecked_trace_of_form(&u, &quads, &rows), trace.value);
             assert_near(trace.value, sum(TARGET_PANELS * PANEL, form));
             assert_near(trace.again, trace.value);
             let read =
@@ -276,7 +275,7 @@ fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
                 assert!(positions(&image).all(|(t, c)| c < TARGETS || is_near(image.get(t, c), 0.0)));
                 let of_sill = sum(TARGETS, |t| sill * sum(order, |r| entry(&u, t, r) * totals[r]).powi(2));
                 assert_near(
-                    bordered.trace(&u).value + of_sill,
+                    crate::trace_of_form(&u, &quads, rows).value + of_sill,
                     sum(TARGETS, |t| sum(order, |c| image.get(t, c) * entry(&u, t, c))),
                 );
 
