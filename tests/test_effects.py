@@ -252,3 +252,16 @@ def test_the_field_and_the_parameter_must_agree(cluster):
     assert "drop one" in str(refusal(cluster.submit, fit, plain | {"effect_variance": 1}, effects="none"))
     assert "at least 0" in str(refusal(cluster.submit, fit, plain | {"effect_variance": -1}, **fields))
     assert "`sensor`" in cluster.evaluate(fit, plain | {"effect_variance": 1}, effects="sensor")["error"]["message"]
+
+
+@pytest.mark.parametrize("share", [1e5, 1e6])
+def test_the_gradient_by_a_huge_variance_of_effects_is_within_its_bound(cluster, share):
+    """Its terms cancel to a share of about `1 / share**2`, if they are squared before they are added up."""
+    dense, _, fields = case({"group", "scattered"}, REML, share)
+    gradient, information = dense.score()
+    for options in METHODS.values():
+        answer = evaluate(cluster, dense, fields | options | {"gradient": True})
+        error = (answer["gradient"]["effect_variance"] - gradient[-1]) / information[-1, -1] ** 0.5
+        assert abs(error) <= answer["gradient_error_bound"] + 1e-5 <= 0.01
+        estimate = answer["information"]["effect_variance"]["effect_variance"]
+        assert estimate == pytest.approx(information[-1, -1], rel=0.05)

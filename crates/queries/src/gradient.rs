@@ -133,11 +133,11 @@ impl Gradient {
         let by_effects = parameters
             .iter()
             .any(|&index| roles[index] == Role::Effect)
-            .then(|| effects::derivative(setup, all));
+            .then(|| effects::Derivative::new(setup, all));
         let by_effects = |index: usize| by_effects.as_ref().filter(|_| roles[index] == Role::Effect);
         let form_of = |&index: &usize| {
-            if let Some((_, form)) = by_effects(index) {
-                return form.clone();
+            if let Some(derivative) = by_effects(index) {
+                return derivative.form();
             }
             let mut sum = vec![0.0; sums.vectors().pow(2)];
             for (term, weight) in terms(index) {
@@ -153,10 +153,13 @@ impl Gradient {
         within.iter().for_each(|within| within.add_forms(sums, &mut forms));
         let along = |direction: &Direction| -> Vec<f64> {
             let weights = padded(&direction.weights, sums.vectors());
-            forms.iter().map(|matrix| form(matrix, &weights, &weights)).collect()
+            let of_parameter = |(&index, matrix): (&usize, &Vec<f64>)| {
+                by_effects(index).map_or_else(|| form(matrix, &weights, &weights), |it| it.along(direction))
+            };
+            parameters.iter().zip(&forms).map(of_parameter).collect()
         };
         let trace = |&index: &usize| match by_effects(index) {
-            Some(&(trace, _)) => trace,
+            Some(derivative) => derivative.trace(),
             None if roles[index] == Role::Shift => 0.0,
             None => terms(index).iter().map(|&(term, weight)| weight * sums.trace(term)).sum(),
         };
@@ -176,7 +179,9 @@ impl Gradient {
         let mut of_quadratic = Vec::from_iter(along(residual).iter().map(|form| -form));
 
         let subtracted = within.as_ref().filter(|_| !basis.is_empty()).map(Deviations::whole_information);
-        let probed = Probed::new(setup, order, all, &forms, within);
+        let of_effects =
+            parameters.iter().enumerate().find_map(|(place, &index)| Some((place, by_effects(index)?)));
+        let probed = Probed::new(setup, order, all, &forms, within, of_effects);
         let (mut information, scatter) = probed.information(basis);
         let by_shift =
             ShiftSums::of(setup, checked, &forms, (order.rows.len(), removed.len() - setup.effects.levels));
@@ -194,7 +199,7 @@ impl Gradient {
             _ => 0.0,
         });
         let entry_errors: Vec<_> = entry_errors.collect();
-        let place = parameters.iter().position(|&index| roles[index] == Role::Effect);
+        let place = of_effects.map(|(place, it)| (place, it.error(basis.iter().chain([residual]))));
         let removed = Removed {
             effects: &basis[..setup.effects.levels],
             mean: &removed[setup.effects.levels..],
@@ -242,8 +247,8 @@ struct Removed<'a> {
     effects: &'a [Direction],
     /// None but under REML.
     mean: &'a [Direction],
-    /// That of the effects' variance among the gradient's parameters.
-    place: Option<usize>,
+    /// That of the effects' variance among the gradient's parameters, and the rounding of the derivative by it.
+    place: Option<(usize, f64)>,
 }
 
 /// Adds up the errors along combinations of the parameters that are each one standard error long. `entry_errors` has
@@ -272,7 +277,7 @@ fn error_bound(
         excess += half_square - 1.0;
         if let Some(information) = &without_effects {
             let mut traced = combination.clone();
-            place.inspect(|&place| traced[place] = 0.0);
+            place.inspect(|&(place, _)| traced[place] = 0.0);
             unprojected += form(information, &traced, &traced).max(1.0) - 1.0;
         }
         // `x` is off by `U inv(I + F) z`, so `x'Dx / 2` is off by `z'Bw` and a square.
@@ -293,6 +298,7 @@ fn error_bound(
         };
         let rounding: f64 =
             combination.iter().zip(entry_errors).filter(|(_, error)| **error > 0.0).map(of_parameter).sum();
+        let rounding = rounding + place.map_or(0.0, |(place, error)| error * combination[place].abs());
         squares +=
             (removed.iter().chain([&checked.residual]).map(of_direction).sum::<f64>() + rounding + of_shift)
                 .powi(2);

@@ -16,7 +16,7 @@ use problem::setup::Setup;
 use tile::{Dense, Original, dot};
 
 use super::deviations::Deviations;
-use super::effects::prior_rows;
+use super::effects::{self, prior_rows};
 use super::weights::padded;
 
 /// A direction of the mean, of length 1, has no part at the landmarks if what is left of it there is shorter than this.
@@ -50,6 +50,8 @@ pub(super) struct Probed<'a> {
     basis: Option<Vec<Vec<f64>>>,
     /// If rows are merged, and one of the derivatives is by the nugget.
     within: Option<Deviations<'a>>,
+    /// If one is by the variance of random effects, with its place.
+    by_effects: Option<(usize, &'a effects::Derivative)>,
     sums: &'a DerivativeSums,
 }
 
@@ -68,6 +70,7 @@ impl<'a> Probed<'a> {
         Sums { derivatives: sums, moments, .. }: &'a Sums,
         forms: &'a [Vec<f64>],
         within: Option<Deviations<'a>>,
+        by_effects: Option<(usize, &'a effects::Derivative)>,
     ) -> Self {
         let prior = prior_rows(setup, sums.vectors());
         let landmarks = Whitened::new(setup, order, &sums.landmarks, sums.vectors());
@@ -79,7 +82,7 @@ impl<'a> Probed<'a> {
             .for_each(|(sum, (a, b))| *sum += dot(a, b));
         let (data, is_all) = (setup.data_vectors(), sums.landmarks.len() == order.rows.len());
         let basis = landmarks.as_ref().filter(|_| is_all).and_then(|it| it.basis(data));
-        Self { gram, forms, vectors: sums.vectors(), data, landmarks, basis, within, sums }
+        Self { gram, forms, vectors: sums.vectors(), data, landmarks, basis, within, by_effects, sums }
     }
 
     /// Of the contrasts that some directions of the mean do not enter. With it comes its [scatter](super::Gradient::scatter).
@@ -96,15 +99,22 @@ impl<'a> Probed<'a> {
             pairs = (0..basis.len()).cartesian_product(0..basis.len()).collect();
         }
         let landmarks = self.landmarks.as_ref().map(|it| it.without(removed));
-        let products = |(nth, whole): (usize, &Vec<f64>)| -> Vec<f64> {
-            let explained = landmarks.as_ref().map_or(vec![0.0; whole.len()], |it| it.form(nth));
-            let rest: Vec<_> = whole.iter().zip(explained).map(|(whole, part)| whole - part).collect();
-            let image = |probe: &Vec<f64>| rest.chunks(self.vectors).map(|row| dot(probe, row)).collect_vec();
+        let between = |form: &[f64]| -> Vec<f64> {
+            let image = |probe: &Vec<f64>| form.chunks(self.vectors).map(|row| dot(probe, row)).collect_vec();
             let images = probes.iter().map(image).collect_vec();
             pairs
                 .iter()
                 .map(|&(g, h)| dot(&probes[g], &images[h]) / 2.0 + dot(&probes[h], &images[g]) / 2.0)
                 .collect()
+        };
+        let products = |(nth, whole): (usize, &Vec<f64>)| -> Vec<f64> {
+            let explained = landmarks.as_ref().map_or(vec![0.0; whole.len()], |it| it.form(nth));
+            let Some((_, derivative)) = self.by_effects.filter(|&(place, _)| place == nth) else {
+                return between(&whole.iter().zip(explained).map(|(whole, part)| whole - part).collect_vec());
+            };
+            let totals = probes.iter().map(|probe| derivative.totals(probe)).collect_vec();
+            let wholes = pairs.iter().map(|&(g, h)| derivative.between(&totals[g], &totals[h]));
+            wholes.zip(between(&explained)).map(|(whole, part)| whole - part).collect()
         };
         let products: Vec<_> = self.forms.iter().enumerate().map(products).collect();
         let entry = |a: usize, b: usize| {
