@@ -73,16 +73,15 @@ impl DerivativeSums {
         y: &Cast,
         is_landmark: impl Fn(usize) -> bool,
     ) -> Self {
-        let x = Original::from(Dense::from_fn(
-            x.rows(),
-            x.cols(),
-            |r, c| if c < real { x.get(r, c) } else { 0.0 },
-        ));
+        let on_sites = |r, c| if c < real { x.get(r, c) } else { 0.0 };
+        let unpadded =
+            (real < x.cols()).then(|| Original::from(Dense::from_fn(x.rows(), x.cols(), on_sites)));
+        let x = unpadded.as_ref().map_or(x, Original::whole);
         let row = |c| ((first + c) as u32, (0..y.rows()).map(|r| y.get(r, c)).collect());
         let landmarks = (0..real.min(y.cols())).filter(|&c| is_landmark(c)).map(row).collect();
         let mut sums = Self { landmarks, ..Self::default() };
-        sums.add_form(Term::Covariance, 1.0, x.whole(), y);
-        sums.add_form(Term::Identity, 1.0, x.whole(), x.whole());
+        sums.add_form(Term::Covariance, 1.0, x, y);
+        sums.add_form(Term::Identity, 1.0, x, x);
         sums
     }
 

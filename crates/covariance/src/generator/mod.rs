@@ -155,9 +155,11 @@ impl Covariance {
         self.is_derivative
     }
 
-    /// Whether it is zero off the diagonal, as the derivative by the nugget is.
+    /// Whether it is a derivative that is zero off the diagonal, as that by the nugget is.
     pub fn is_diagonal(&self) -> bool {
-        self.directed.is_none() && self.profiles.iter().all(|profile| profile.factor == 0.0)
+        self.is_derivative
+            && self.directed.is_none()
+            && self.profiles.iter().all(|profile| profile.factor == 0.0)
     }
 
     /// The model that it was prepared for.

@@ -211,6 +211,10 @@ impl Maker<'_> {
 
     /// The smooth part of the covariance of two near blocks, which is that of two cells of the next level.
     fn assemble(self, level: usize, blocks @ [a, b]: [usize; 2], square: &mut Square) -> Given {
+        if a != b && self.matrix.entries.covariance.is_diagonal() {
+            *square = BLANK;
+            return Given::default();
+        }
         let (mut fingerprint, mut pair, mut all) = (Wrapping(0), Pair::default(), [Errors::default(); PANEL]);
         let mut put = |(at, cells): ([usize; 2], [usize; 2]), quad: &Quad, seal: Fingerprint| {
             place(square, at, quad);

@@ -102,6 +102,17 @@ impl<'a> Nearby<'a> {
         self.quads.name(quad, is_transposed)
     }
 
+    /// Names a quad of zeros.
+    pub fn zeros(&mut self) -> QuadId {
+        self.sealed.push((&Wrapping(0), &Errors { expansions: 0.0, rounding: 0.0 }));
+        self.quads.name(&[[0.0; tile::QUAD]; tile::QUAD], false)
+    }
+
+    /// Whether the matrix is zero between any two sites, and so between any two blocks.
+    pub fn is_diagonal(&self) -> bool {
+        self.view.matrix().entries.covariance.is_diagonal()
+    }
+
     /// The diagonal of a quad.
     pub fn variances(&self, id: QuadId) -> [f64; tile::QUAD] {
         let quad = self.quads.get(id);

@@ -1,9 +1,10 @@
 //! The trace of a finished regression against another matrix than the one that it was made for.
 
+use geometry::SIBLINGS;
 use tile::{QUADS_IN_PANEL, Square};
 
 use super::Workspace;
-use super::nearby::Nearby;
+use super::nearby::{Member, Nearby};
 use crate::matrix::View;
 
 /// Works on one block.
@@ -21,8 +22,16 @@ impl<'a> Tracer<'a> {
         let members: Vec<_> =
             quads.iter().map(|quad| nearby.member(quad / each, (quad % each) as u8)).collect();
         let mut rows = vec![Vec::new(); members.len()];
+        let (zeros, block) =
+            (nearby.is_diagonal().then(|| nearby.zeros()), |it: Member| it.cell as usize / SIBLINGS);
         for (nth, (&member, row)) in members.iter().zip(&mut rows).enumerate() {
-            nearby.extend(member, row, &members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
+            let columns = &members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)];
+            match zeros {
+                None => nearby.extend(member, row, columns),
+                Some(zeros) => row.extend(columns.iter().map(|&column| {
+                    if block(column) == block(member) { nearby.between(member, column) } else { zeros }
+                })),
+            }
         }
         tile::unchecked_trace_of_form(weights, nearby.quads(), &rows)
     }
