@@ -68,7 +68,9 @@ impl Context {
         let matrix = matrix_of(setup.centred(), allowed);
         let derivatives = setup
             .derivatives()
-            .map(|(term, by)| (term, matrix_of(by, for_derivatives).unaudited()))
+            .map(|(term, by)| {
+                (term, matrix_of(by, for_derivatives).into_derivative(setup.centred(), setup.noise.usual))
+            })
             .collect();
         let (exact_matrix, has_given_up) = Default::default();
         Self {

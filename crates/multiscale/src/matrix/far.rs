@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use covariance::Covariance;
 use farfield::{Aim, Expander, Plan};
 use geometry::{Hierarchy, SIBLINGS};
 use graph::faults::{self, Place};
@@ -44,6 +45,8 @@ pub(super) struct Far {
     basis: Arc<Basis>,
     /// The error that is allowed, for each site.
     allowed: f64,
+    /// The share of that which is aimed at, where rounding lets it.
+    wished: f64,
     /// From level 1.
     levels: Vec<Cells>,
 }
@@ -88,7 +91,18 @@ impl Far {
             Cells { deviations: cells(level).map(deviation).collect(), most_orders: [own, most] }
         };
         let levels = (1..=top).map(level).collect();
-        Some(Self { expander, basis: basis.clone(), allowed, levels })
+        Some(Self { expander, basis: basis.clone(), allowed, wished: 1.0, levels })
+    }
+
+    /// For a derivative of this `covariance`. Its errors count in standard errors, so if the whole field varies by less than
+    /// the noise can tell, they must be smaller in proportion.
+    pub fn into_derivative(self, covariance: &Covariance, noise: f64) -> Self {
+        let top = self.levels.len();
+        let diagonal =
+            |cell| self.basis.moments().cuboid(top, cell).half.map(|half| 4.0 * half * half).iter().sum();
+        let square = (0..self.levels[top - 1].deviations.len()).map(diagonal).fold(0.0, f64::max);
+        let variogram = covariance.at_squared_distance(0.0) - covariance.at_squared_distance(square);
+        Self { wished: (self.basis.order.rows.len() as f64 * variogram.abs() / noise).min(1.0), ..self }
     }
 
     /// If the cells are too near, returns the tolerance that they hand down to their children. That of their own parents is
@@ -102,7 +116,8 @@ impl Far {
         let most = MOST_ERROR / Hierarchy::sites_in_cell(level) as f64;
         let own = (share * self.allowed).min(most) * deviations[a] * deviations[b];
         let needed = above.map_or(own, |above| above.min(own));
-        let aim = Aim { wished: needed * OF_LEVELS[(level - 1).min(OF_LEVELS.len() - 1)], needed };
+        let aim =
+            Aim { wished: needed * self.wished * OF_LEVELS[(level - 1).min(OF_LEVELS.len() - 1)], needed };
         let most_order = most_orders[usize::from(above.is_some() || level == self.levels.len())];
         let cuboids = cells.map(|cell| moments.cuboid(level, cell));
         (a != b)

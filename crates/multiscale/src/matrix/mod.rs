@@ -27,7 +27,7 @@ mod view;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use covariance::{Accuracy, Precise};
+use covariance::{Accuracy, Covariance, Precise};
 use farfield::Plan;
 use geometry::{Level, SIBLINGS};
 use operator::Entries;
@@ -87,8 +87,14 @@ impl Matrix {
         Self { rotates_exactly: true, precise, ..self.unaudited() }
     }
 
+    /// As a derivative of this `covariance`, where a scaled site has this `noise`. It is not audited.
+    pub(crate) fn into_derivative(self, covariance: &Covariance, noise: f64) -> Self {
+        let matrix = self.unaudited();
+        Self { far: matrix.far.map(|far| far.into_derivative(covariance, noise)), ..matrix }
+    }
+
     /// The same numbers, for a reader that takes them on trust.
-    pub(crate) fn unaudited(self) -> Self {
+    fn unaudited(self) -> Self {
         Self { soundness: None, ..self }
     }
 
