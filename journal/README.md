@@ -27,6 +27,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
 | [experience](experience.md) | what one evaluation of a fit hands on to the next |
+| [the regressions' kernels](regression-kernels.md) | single with a trace beats double without; no adjoint pass; two wrong gradients |
 | [kept predictors](kept-predictors.md) | a fit chooses its predictors once, and prunes them to each budget |
 | [layers](layers.md) | smooth variables from local kriging weights, for layers, boreholes and rough fields; why cubes stay hard |
 | [centring](centring.md) | taking the sill out before rounding, for smooth fields, small nuggets and long ranges |
