@@ -46,7 +46,8 @@ const LAST_ROUND: Round = Round { blocks: 32_768, most_evaluations: 6, tolerance
 const MANY_BLOCKS: usize = 6_144;
 /// With at most this many stations, and at least so many rows for each, the approximation is poor.
 const FEW_STATIONS: (usize, usize) = (2_000, 16);
-/// The [`Correction`] is measured on at most this many blocks.
+/// The [`Correction`] is measured on that sample, or on this many blocks if that is more. On a thinner one it would be mostly
+/// noise: the peak of all the sites is far from the sample's own, and the slope there bends with the coordinates.
 const CORRECTION_BLOCKS: usize = 768;
 /// A survey looks at no more blocks than this.
 const SURVEYED_BLOCKS: usize = 96;
@@ -156,7 +157,8 @@ impl Search {
             if climbs.len() > 1 {
                 approximation.suit(&best.model);
             }
-            let likelihood = approximation.likelihood(CORRECTION_BLOCKS, space);
+            let likelihood = approximation
+                .likelihood(Round::eighth(approximation.blocks.count()).max(CORRECTION_BLOCKS), space);
             let beside = |models: &[Model]| likelihood.without_information().evaluate_all(models);
             Correction::measure(&climbs[0].space, likelihood.evaluate(best.model).ok()?, beside)
         });
@@ -274,9 +276,14 @@ impl Approximation<'_> {
 }
 
 impl Round {
+    /// The sample that comes in between, of this many blocks.
+    fn eighth(count: usize) -> usize {
+        count.min(LAST_ROUND.blocks) / 8
+    }
+
     /// For this many blocks.
     fn all(count: usize) -> Vec<Self> {
-        let between = Self { blocks: count.min(LAST_ROUND.blocks) / 8, tolerance: 30.0, ..LAST_ROUND };
+        let between = Self { blocks: Self::eighth(count), tolerance: 30.0, ..LAST_ROUND };
         match count > MANY_BLOCKS {
             // Such a sample leaves about 14 to gain.
             true => vec![FIRST_ROUND, between, Self { tolerance: 50.0, ..LAST_ROUND }],
