@@ -21,7 +21,7 @@ pub use marks::{
 };
 pub use order::{
     Cells, Half, Hierarchy, Level, Preferred, Rotations, SIBLINGS, TileLevels, curve_order, halving_order,
-    strip_order, tile_order,
+    tile_order,
 };
 pub use sites::{Blur, Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_sin_cos, precise_squared_distance};
 pub use stored::Paged;

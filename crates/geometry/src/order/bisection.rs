@@ -86,31 +86,6 @@ pub(super) fn bisect(cell: &mut [Site], first_half: &impl Fn(usize) -> usize) {
     bisect(high, first_half);
 }
 
-/// As [`bisect`], but only down to strips, which takes half of the time. The sites of each are then sorted.
-pub(super) fn bisect_into_strips(cell: &mut [Site]) {
-    crate::in_parallel(cells_of(cell, 8 * SMALLEST_ON_PATH).into_iter(), |cell| {
-        cells_of(cell, tile::STRIP)
-            .into_iter()
-            .for_each(|strip| strip.sort_unstable_by(|a, b| compare(a, b, 0)))
-    });
-}
-
-/// Cuts a cell until no part has more than the `most` sites. Returns the parts, in no order.
-fn cells_of(cell: &mut [Site], most: usize) -> Vec<&mut [Site]> {
-    let (mut large, mut small) = (vec![cell], Vec::new());
-    while let Some(cell) = large.pop() {
-        if cell.len() <= most {
-            small.push(cell);
-            continue;
-        }
-        crate::checkpoint();
-        let (axis, cut) = (longest_axis(&bounds_of(cell)), cut(cell.len(), tile::STRIP));
-        cell.select_nth_unstable_by(cut, |a, b| compare(a, b, axis));
-        large.extend(<[_; 2]>::from(cell.split_at_mut(cut)));
-    }
-    small
-}
-
 fn bounds_of(cell: &[Site]) -> Bounds {
     Bounds::of(cell.iter().map(|site| site.point))
 }

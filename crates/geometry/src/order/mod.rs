@@ -14,7 +14,7 @@ mod neighbours;
 mod rotations;
 mod tile_levels;
 
-use bisection::{Site, bisect, bisect_into_strips, cut};
+use bisection::{Site, bisect, cut};
 pub use halving::{Half, halving_order};
 pub use hierarchy::{Cells, Hierarchy, Level, SIBLINGS};
 pub use rotations::{Preferred, Rotations};
@@ -26,23 +26,15 @@ use crate::Sites;
 ///
 /// Levels end on tile boundaries, so only the last tile can be ragged.
 pub fn tile_order(sites: &Sites, tile: usize) -> Vec<u32> {
-    coarse_to_fine(along_curve(sites), tile, |level| bisect(level, &|sites| cut(sites, tile)))
-}
-
-/// The same for tiles of one strip, where the order within a strip does not matter. It is quicker.
-pub fn strip_order(sites: &Sites) -> Vec<u32> {
-    let mut all = Site::all(sites);
-    bisect_into_strips(&mut all);
-    coarse_to_fine(all, tile::STRIP, bisect_into_strips)
-}
-
-/// For sites that have been bisected into strips.
-fn coarse_to_fine(mut order: Vec<Site>, tile: usize, bisect: impl Fn(&mut [Site])) -> Vec<u32> {
-    let count = order.len();
-    if count > tile {
-        let levels: Vec<_> = TileLevels::new(count, tile).all().collect();
+    let mut order = along_curve(sites);
+    if sites.len() > tile {
+        let levels: Vec<_> = TileLevels::new(sites.len(), tile).all().collect();
         order = maximin::spread_first(&order, levels[0].start * tile);
-        levels.iter().for_each(|level| bisect(&mut order[level.start * tile..count.min(level.end * tile)]));
+        for level in levels {
+            bisect(&mut order[level.start * tile..sites.len().min(level.end * tile)], &|sites| {
+                cut(sites, tile)
+            });
+        }
     }
     order.iter().map(|site| site.index).collect()
 }
@@ -71,7 +63,7 @@ mod tests {
             tile in 1..70usize,
         ) {
             let sites = Sites::from_points(points.iter().map(|point| point.map(f64::from)));
-            for mut order in [curve_order(&sites), strip_order(&sites), tile_order(&sites, tile)] {
+            for mut order in [curve_order(&sites), tile_order(&sites, tile)] {
                 order.sort_unstable();
                 prop_assert!(order.into_iter().eq(0..points.len() as u32));
             }

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::terms::{Rows, Term};
 
 /// The sites in a block.
-pub const BLOCK: usize = tile::STRIP;
+pub const BLOCK: usize = 32;
 /// The sites that a block is conditioned on: the nearest of all earlier ones, then the nearest of ever coarser
 /// ones. Those carry the long scales, which noise hides from close neighbours.
 const GIVEN: [usize; 3] = [96, 32, 16];
@@ -65,7 +65,7 @@ impl Blocks {
                 .map(|&nth| sorted[nth as usize])
                 .collect()
         } else {
-            geometry::strip_order(&sites)
+            geometry::tile_order(&sites, BLOCK)
         };
         let used = if sites.has_fourth() { 4 } else { sites.parts_used().min(3) };
         let (mut axes, mut bounds) = (vec![Vec::new(); used], Vec::new());

@@ -96,8 +96,7 @@ impl Search {
         let (space, mean) = (self.space(), self.options.mean.as_ref());
         let explore = || {
             let approximation = Approximation {
-                blocks: geometry::with_threads(threads, || Blocks::new(&marked, &space.guess, &design))
-                    .ok()?,
+                blocks: Blocks::new(&marked, &space.guess, &design).ok()?,
                 has_few_stations: has_few_stations(&marked),
                 restricted: mean.is_some_and(|mean| mean.reml),
                 marked: &marked,
