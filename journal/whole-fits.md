@@ -11,7 +11,7 @@ of which about 7 were for the gradient. The last evaluation only confirmed a pea
 
 **The true curvature, from the warm start.** Real data do not follow the model, so Fisher's information is not the curvature. On Jason-3's winds it is a third of it in
 one direction, and scoring overshot. Vecchia's approximation has nearly the same misfit. So the warm start measures its own observed information, by differences of
-its gradient on at most 768 blocks, in directions where its Fisher information is the identity (`optimizer/correction.rs`). That matrix has no units, and is applied to the
+its gradient on 768 blocks ([or more](quick-start.md#the-correction-was-noise)), in directions where its Fisher information is the identity (`optimizer/correction.rs`). That matrix has no units, and is applied to the
 exact information. One step then took Jason-3 from 0.07 below its peak to 0.00004, where three had been needed. The matrix is saved with the fit's first evaluation, so a
 node that takes over replays the same path.
 
