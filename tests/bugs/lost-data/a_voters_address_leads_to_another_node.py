@@ -7,6 +7,7 @@ A right cluster takes no answer from another node than it has dialled.
 import time
 
 from _storage_nodes import Nodes, patiently
+from cluster import wait_until
 from samples import sites
 from verdict import verdict
 
@@ -24,7 +25,8 @@ class Crossed(Nodes):
 with Crossed(3, seeds=2) as nodes:
     nodes.found()
     dataset = nodes.upload(sites(50))
-    nodes.restart(2)
+    nodes.start(2)
+    wait_until(lambda: len(nodes.status()["nodes"]) == 3, "the third node to join")
     time.sleep(3)
     voters = len(nodes.status()["voters"])
     nodes.kill(1, 2)
