@@ -123,6 +123,15 @@ pub struct Wanted {
 }
 
 impl Anchoring {
+    /// The budget that an attempt's predictors from this `source` were chosen for, given its `own`. Zero unless they are kept.
+    pub(super) fn budget_of(self, source: &Source, own: f64) -> f64 {
+        match (self, source) {
+            (Self::At(anchor), Source::Kept { .. }) => anchor.budget,
+            (_, Source::Chosen) => 0.0,
+            _ => own,
+        }
+    }
+
     /// The state after an attempt with this `budget` has passed, with a second pass or without, and advises this `tuning`.
     pub(super) fn after(
         self,

@@ -104,7 +104,8 @@ impl Experience {
         let most_probes = if last.is_short_of_memory { setup.probes } else { Probes::MOST };
         let tuning = || {
             let (spending, flops) = (Spending::of(checked, sums, setting), sums.flops);
-            let passed = Passed { setup, sites, budget, checked, spending, flops };
+            let kept_for = last.anchoring.budget_of(&setup.predictors, budget);
+            let passed = Passed { setup, sites, budget, kept_for, checked, spending, flops };
             Tuning::after(&passed, most_probes.count.max(Probes::USUAL.count))
         };
         let tuning = attempt.is_of_second_order().then(tuning).flatten();

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::budget;
 
 /// The share of the tolerance that the next evaluation aims to use, if it is at much the same point. Using all of the
-/// tolerance would save under a tenth of the time, while a miss nearly doubles the time.
-const AIM: f64 = 0.72;
+/// tolerance would save a twentieth of the time, while a miss more than doubles it.
+const AIM: f64 = 0.62;
 /// The same if rounding had to be measured again. With less room to spare, slower parts of the rounding would have to be
 /// measured too.
 const AIM_IF_REMEASURED: f64 = 0.5;
@@ -44,13 +44,15 @@ const TIGHTENING_POWER: f64 = 0.75;
 // Costs are in microseconds of one core, for each site.
 
 /// The cost of the part of the regressions that grows with their accuracy, for each of their flops in double.
-const FLOP_COST: f64 = 60e-6;
+const FLOP_COST: f64 = 40e-6;
 /// That part grows with this power of the inverse budget.
-const COST_POWER: f64 = 0.5;
+const COST_POWER: f64 = 0.3;
 /// The cost of one more vector in the check, on one node.
-const VECTOR_COST: f64 = 0.3;
+const VECTOR_COST: f64 = 0.25;
 /// With this many sites a vector costs twice as much, since the gang is wide and every vector travels.
 const SITES_FOR_TRAFFIC: f64 = 400_000.0;
+/// Kept predictors are too few for a budget below their own. Each halving of it costs this much in searches for more.
+const SEARCH_COST: f64 = 10.0;
 /// The cost of a second pass, besides its vectors.
 const SECOND_PASS_COST: f64 = 15.0;
 
@@ -74,6 +76,8 @@ pub(super) struct Passed<'a> {
     pub setup: &'a Setup,
     pub sites: usize,
     pub budget: f64,
+    /// The budget that the fit's predictors were chosen for, or zero if it keeps none.
+    pub kept_for: f64,
     pub checked: &'a Checked,
     pub spending: Spending,
     /// The flops of its regressions.
@@ -129,8 +133,8 @@ impl Tuning {
     /// tuning was learnt. The further that is, the nearer its budget is to the usual one.
     pub(super) fn afresh_at(self, distance: f64) -> Self {
         let stretch = libm::pow(self.stretch, (1.0 + distance * distance).recip());
-        // Regressions that choose their predictors are too dear for fewer probes to pay.
-        let probes = if self.probes.count < Probes::USUAL.count { Probes::USUAL } else { self.probes };
+        // Regressions that choose their predictors are too dear for the fewest probes to pay.
+        let probes = if self.probes == Probes::FEWEST { Probes::FEW } else { self.probes };
         Self { probes, stretch, ..self }.cautious(distance, 1.0 + CAUTION[0] * distance)
     }
 
@@ -196,6 +200,7 @@ impl Passed<'_> {
     fn cost(&self, step: f64, vectors: usize) -> f64 {
         let (sites, ByPrecision { f64, f32, .. }) = (self.sites as f64, self.flops);
         FLOP_COST * (f64 + f32 / 2) as f64 / sites / step.powf(COST_POWER)
+            + SEARCH_COST * libm::log2(self.kept_for / (step * self.budget)).max(0.0)
             + VECTOR_COST * dearness_of_vectors(sites) * vectors as f64
     }
 }
