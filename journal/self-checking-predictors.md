@@ -46,7 +46,7 @@ So the policy measures how far that logarithm has moved, at the dataset's own sp
 *Wrong guess:* that a rough surface could simply keep its anchor's weights, as a move of 10% had suggested. On `strong` that took 10 second passes in 44 points. Weights that were made for another nugget leave every block the same small dependence on distant data.
 That adds up in few directions, and no tail shows it: the tails grew by a fifth while the probes' term grew ninefold. The term was about 0.2 tolerances plus four times the square of the change in the logarithm above, whatever the budget.
 
-So a surface keeps its weights while that square is below a tenth of the log-likelihood's size for each site. Beyond that it makes them again, and keeps its predictors. With a limit of 0.18 the same 44 points took 2 anchors and no second pass, at 525 kflop.
+So a surface keeps its weights while that square is below 0.12 of the log-likelihood's size for each site. On many sites it is up to 0.35, since on a gang a new basis costs three times as much. A variance 35% larger added 0.1 to 0.5 tolerances on 25,000 to 400,000 sites. Beyond that it makes them again, and keeps its predictors. With a limit of 0.18 the same 44 points took 2 anchors and no second pass, at 525 kflop.
 A layer always keeps its weights, since new ones put its variables in another order. With known noise the weights are kept too, but the scales and so the rotations follow the nugget: Lemma 25 limits them by the present noise.
 
 Weights that are kept are worth having more often. We tried both bases on 26 cases of 16,000 sites:

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use covariance::Model;
+use geometry::Sites;
 use method::{Extent, Factor};
 use problem::predictors::{Choice, Predictors, Source};
 use problem::setup::Setup;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
 use super::distance::{Signal, distance, distance_in_shape};
-use super::tuning::Tuning;
+use super::tuning::{Tuning, dearness_of_vectors};
 
 /// Every node reads the predictors of all the sites, and with more sites than this that is too much.
 const MOST_SITES: usize = 4_000_000;
@@ -47,7 +48,8 @@ const RENEWING: f64 = 0.03;
 const SPARED: f64 = 0.35;
 /// On a surface, kriging weights that were made for another point leave an error in all blocks alike, which none of them
 /// can see. They are made again if the square of their drift exceeds this share of the log-likelihood's size for each site.
-const MOST_DRIFT: f64 = 0.1;
+/// The share grows with the sites up to the second number, since each node of a gang must make those round it too.
+const MOST_DRIFT: [f64; 2] = [0.12, 0.35];
 /// The distance counts towards that drift with this weight. The weights hardly depend on the range or the variance alone.
 const DRIFT_WEIGHT: f64 = 0.2;
 
@@ -206,9 +208,10 @@ impl Anchor {
 
     /// The point whose kriging weights an attempt is to take. In a layer, other weights would put the variables of a cell
     /// in another order, so those stay.
-    fn influence_for(&self, setup: &Setup, extent: Extent) -> Option<Model> {
-        let most = MOST_DRIFT * setup.guess.map_or(0.0, |guess| guess.size);
-        let is_stale = extent == Extent::Surface && self.drift * self.drift > most;
+    fn influence_for(&self, setup: &Setup, sites: &Sites) -> Option<Model> {
+        let share = (MOST_DRIFT[0] * dearness_of_vectors(sites.len() as f64)).min(MOST_DRIFT[1]);
+        let most = share * setup.guess.map_or(0.0, |guess| guess.size);
+        let is_stale = Extent::of(sites) == Extent::Surface && self.drift * self.drift > most;
         self.influence.map(|kept| if is_stale { setup.model } else { kept })
     }
 }
@@ -243,7 +246,7 @@ impl Attempt {
     }
 
     /// Says where the predictors come from, on these `sites`. Returns the budget, given what is `needed`.
-    pub(super) fn choose_predictors(&self, setup: &mut Setup, sites: &geometry::Sites, needed: f64) -> f64 {
+    pub(super) fn choose_predictors(&self, setup: &mut Setup, sites: &Sites, needed: f64) -> f64 {
         let tuning = self.tuning();
         match self.anchoring() {
             Anchoring::At(anchor) if needed >= LEAST_SHARE * anchor.budget => {
@@ -251,7 +254,7 @@ impl Attempt {
                 setup.predictors = Source::Kept {
                     predictors: predictors.expect("an attempt is supplied with the predictors that it wants"),
                     spare: SPARED * (needed / anchor.budget - 1.0).max(0.0),
-                    influence: anchor.influence_for(setup, Extent::of(sites)).map(Box::new),
+                    influence: anchor.influence_for(setup, sites).map(Box::new),
                 };
                 return needed;
             }
