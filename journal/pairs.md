@@ -32,7 +32,7 @@ On roads, where all blocks are mixed, the second step took the expansions from 1
 *Wrong guess:* that the regressions' weights set the accuracy. Four fifths of the expansions were made to 1e-12 or better, for the sake of the coarse matrix, whose first bound knows only the norm of its inverse.
 [The second bound](centring.md) weighs each square by that inverse, and was 10 to 50 times smaller. It was seldom computed, as it took three times the cube of the order in flops. Skipping the zeros takes two thirds of that cube.
 
-So the coarse matrix is now a level like any other, and a pair keeps to the least tolerance among itself and its near ancestors. The errors of sixteen children add in squares, so the tolerance of an entry is handed down unchanged.
+So the coarse matrix is now a level like any other, and a pair keeps to the least tolerance among itself and its near ancestors. The errors of sixteen children add in squares, so it is the tolerance of an entry that is handed down.
 
 The table has the expansions' share of the tolerance in a cold evaluation of 40,000 sites, and a cost that is modelled from the counts.
 
@@ -45,6 +45,11 @@ The table has the expansions' share of the tolerance in a cold evaluation of 40,
 
 *Wrong guess:* that the tolerance could follow the weights, which fall with the eighth power of the distance on even sites. On a raster and on swaths they fall far more slowly at the upper levels.
 With a share of 0.6 the policy took the room from the regressions, which then searched again, and a warm point cost twice as much. The cost is nearly flat in these constants, so we took cautious ones.
+
+*Wrong guess:* that constants from three levels would suit five. At 320,000 medium sites the top levels' tolerances bound everything below, and a warm point had 182 expansions for each cell.
+But the pairs of level 1 are a small part of a top pair. So a tolerance now grows fourfold as it comes down through each top level, and an upper level takes more of what it is handed. That left 145.
+The expansions' share stayed at 0.05, and on six other layouts of 100,000 sites it moved by at most 0.001.
+
 The errors of a derivative's expansions are not measured, so their slack went from 100 to 10, which about undoes the loosening.
 
 ## Proxy sites lost

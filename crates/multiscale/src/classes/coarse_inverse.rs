@@ -9,6 +9,7 @@ use std::sync::Arc;
 use check::{CoarseError, Sums, weigh_by_inverse};
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use graph::{Class, Stage, Summary};
+use problem::aims::Aims;
 use ptg::{Form, Home};
 use tile::{Dense, Original, PANEL, Precision, Sealed};
 use tiled::probing::{self, with_probes};
@@ -17,7 +18,7 @@ use super::coarse;
 use crate::context::Context;
 
 /// The inverse is computed if the norm's bound is above this share of the error that is allowed.
-const WORTH_WEIGHING: f64 = 0.1;
+const WORTH_WEIGHING: f64 = 0.02;
 
 /// Adds up the sums of the coarse matrix's tiles and of its Check sweep. Announces its errors if they are worth weighing.
 pub(super) struct CoarseErrors(pub Arc<Context>);
@@ -65,7 +66,9 @@ impl TaskClass<0> for CoarseErrors {
         let by_norm =
             sums.sensitivity.inverse_norm() * CoarseError::norms(&sums.coarse_errors).iter().sum::<f64>();
         let errors = Sums { coarse_errors: std::mem::take(&mut sums.coarse_errors), ..Sums::default() };
-        announce(if by_norm > WORTH_WEIGHING * self.0.allowed {
+        // The aim of the expansions may have been loosened far beyond that error.
+        let Aims { expansions, far_field } = self.0.setup.aims_with(self.0.shape.n, self.0.budget);
+        announce(if by_norm > WORTH_WEIGHING * expansions.min(far_field) {
             Summary::of_sums(errors)
         } else {
             Summary::Nothing

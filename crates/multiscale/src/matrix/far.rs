@@ -16,6 +16,7 @@ use super::pair::{Mask, SMOOTH};
 use crate::basis::Basis;
 use crate::detail::detail_variance;
 use crate::moments::order_within;
+use crate::shape::FIRST_TOP;
 
 // An entry's tolerance is the variance of the two cells' details, times the error allowed for each site, times these. A pair
 // whose parents are near also keeps to their tolerance, since it is part of theirs. `journal/pairs.md` has the trials.
@@ -28,8 +29,12 @@ const LEAST_REMOTENESS: f64 = 1.2;
 const MOST_GROWTH: f64 = 3e4;
 /// A mixed variable has weight all over its block, so its pairs are nearer than they look.
 const MIXED: f64 = 0.4;
-/// The first level has three quarters of all expansions, so those of the second and of the others get only these shares.
-const OF_LEVELS: [f64; 3] = [1.0, 0.07, 0.02];
+/// The first level has three quarters of all expansions, so those of the second and of the others get only these shares: of
+/// their own tolerance, and of that of their parents.
+const OF_LEVELS: [[f64; 2]; 3] = [[1.0, 1.0], [0.07, 0.5], [0.02, 0.1]];
+/// The first level's pairs are ever less of a near pair of the top levels. So a tolerance grows this much as it is handed down
+/// through each of those.
+const THINNING: f64 = 4.0;
 
 /// With an [influence](crate::influence) most variables of upper levels are slopes. Their variance is
 /// taken to fall behind that of the field's details by this factor at each level.
@@ -115,9 +120,11 @@ impl Far {
         let share = TOUCHING * (growth * if is_mixed { MIXED } else { 1.0 }).max(1.0);
         let most = MOST_ERROR / Hierarchy::sites_in_cell(level) as f64;
         let own = (share * self.allowed).min(most) * deviations[a] * deviations[b];
-        let needed = above.map_or(own, |above| above.min(own));
-        let aim =
-            Aim { wished: needed * self.wished * OF_LEVELS[(level - 1).min(OF_LEVELS.len() - 1)], needed };
+        let above_here =
+            above.map_or(f64::INFINITY, |above| above * if level >= FIRST_TOP { THINNING } else { 1.0 });
+        let (needed, [of_own, of_above]) =
+            (own.min(above_here), OF_LEVELS[(level - 1).min(OF_LEVELS.len() - 1)]);
+        let aim = Aim { wished: self.wished * (of_own * own).min(of_above * above_here), needed };
         let most_order = most_orders[usize::from(above.is_some() || level == self.levels.len())];
         let cuboids = cells.map(|cell| moments.cuboid(level, cell));
         (a != b)
