@@ -19,6 +19,7 @@ a factor of two of that, so kernels alone could only halve the start. The rest h
 | two loops that had not been vectorized | 0.27, 1.4, 4.0, 7.0 |
 
 The starts agree with the former ones to ten digits where the information is not sampled. `bench/peaks.py 77 45 --sites 330,900` found no fit below its peak.
+On twenty faint fields of 700 to 4,000 sites, with nuggets of 3 to 100 times the variance, no fit ended more than 0.0016 below the former program's.
 
 - **The gradient without the information** needs `W'W` once, in place of a product and a solve for each parameter: 3.9 million operations against 9.8. A pass over more than 1,024 terms takes
   the information from an eighth of them, and from no fewer than 1,024. It only sets the length of the step. The survey keeps all of it, since a few blocks may hold all that is known of a nugget.
