@@ -35,6 +35,9 @@ Those then serve both points, which suits a simplex that goes back and forth.
 
 So the policy measures how far that logarithm has moved, at the dataset's own spacings and only between -4 and 4. It adds up what the old basis is likely to have cost, with the searches and second passes that it did cost, and takes a new anchor once that equals the price of one.
 
+*Another wrong guess:* that nothing changes below -4. There the lists are at their shortest, and their tails say little, while the error still grows with the square of the ratio. On one stretch of CO2 that took two second passes in six points, and was slower than choosing afresh.
+So a rise counts at any faintness, and a long step does not take the fewest probes. The next table is from before that.
+
 | Points 17 to 60 of a path | Anchors | Second passes | kflop |
 |---|---|---|---|
 | swaths | 8 | 0 | 348 |

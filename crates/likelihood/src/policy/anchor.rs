@@ -23,10 +23,11 @@ const MOST_SITES: usize = 4_000_000;
 /// About what the predictors take in memory, beside the file that they are read from.
 const BYTES_A_SITE: u64 = 12;
 
-// Two points are *apart* by the larger of their distance and their change of signal, each with its weight.
+// Two points are *apart* by the largest of their distance, their change of signal and its rise, each with its weight.
 
 const DISTANCE_WEIGHT: f64 = 0.6;
 const SIGNAL_WEIGHT: f64 = 0.8;
+const RISE_WEIGHT: f64 = 1.3;
 /// Up to so far apart, the anchor's basis is as good as a new one.
 const NEAR: f64 = 0.3;
 /// Beyond that an evaluation loses the square of the excess times this, in units of what a new anchor costs.
@@ -180,7 +181,9 @@ impl Anchoring {
             return (state, tuning.afresh_at(distance(last, next)));
         };
         let apart = |from: &Model, to: &Model| {
-            (DISTANCE_WEIGHT * distance(from, to)).max(SIGNAL_WEIGHT * signal.change(from, to))
+            (DISTANCE_WEIGHT * distance(from, to))
+                .max(SIGNAL_WEIGHT * signal.change(from, to))
+                .max(RISE_WEIGHT * signal.rise(from, to))
         };
         let [before, now] = [last, next].map(|model| apart(&anchor.model, model));
         let regret = anchor.regret + REGRET * (now - NEAR).max(0.0).powi(2);

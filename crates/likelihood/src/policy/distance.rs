@@ -33,7 +33,7 @@ fn changes(from: &Model, to: &Model) -> impl Iterator<Item = (Role, f64)> {
         .map(move |(index, (&a, &b))| (from.role(index), change(index, a, b)))
 }
 
-/// Beyond these logarithms of the ratio of signal to noise, a level's regressions hardly change with it.
+/// Beyond these logarithms of the ratio of signal to noise, a level's best basis hardly changes with it.
 const SENSITIVE: [f64; 2] = [-4.0, 4.0];
 /// How much a change counts at each level, from the finest. Each has a quarter of the blocks of the one below.
 const LEVELS: [f64; 3] = [1.0, 0.7, 0.4];
@@ -49,10 +49,22 @@ pub(super) struct Signal<'a> {
 }
 
 impl Signal<'_> {
-    /// The largest change in the ratio's logarithm, where that matters.
+    /// The largest change in the ratio's logarithm, where that matters to a basis.
     pub fn change(&self, from: &Model, to: &Model) -> f64 {
+        let clamped = |logarithm: f64| logarithm.clamp(SENSITIVE[0], SENSITIVE[1]);
+        self.largest([from, to], |from, to| (clamped(to) - clamped(from)).abs())
+    }
+
+    /// The largest rise in it, as long as the noise is the larger. However faint the signal, the error that predictors leave grows with its square.
+    pub fn rise(&self, from: &Model, to: &Model) -> f64 {
+        self.largest([from, to], |from, to| to.min(0.0) - from)
+    }
+
+    /// Of a function of the two models' logarithms, over the grains and levels. It is at least zero.
+    fn largest(&self, models: [&Model; 2], of: impl Fn(f64, f64) -> f64) -> f64 {
         let at = |(&grain, (level, weight)): (&f64, (i32, f64))| {
-            weight * (self.logarithm(to, grain, level) - self.logarithm(from, grain, level)).abs()
+            let [from, to] = models.map(|model| self.logarithm(model, grain, level));
+            weight * of(from, to)
         };
         let places = self.grains.iter().flat_map(|grain| std::iter::repeat(grain).zip((0..).zip(LEVELS)));
         places.map(at).fold(0.0, f64::max)
@@ -74,7 +86,7 @@ impl Signal<'_> {
         };
         // A smooth variable of the finest level is the mean of four sites.
         let ratio = detail.max(f64::EPSILON * model.sill()) / libm::scalbn(noise, -2 * (level + 1));
-        libm::log(ratio).clamp(SENSITIVE[0], SENSITIVE[1])
+        libm::log(ratio)
     }
 }
 
@@ -97,6 +109,15 @@ mod tests {
             assert!((doublings(1e-4, 0.0, name, value) - expected).abs() < 0.01, "{name}");
         }
         assert!(doublings(1e-4, 0.0, "smoothness", 0.5) > 4.0);
+    }
+
+    #[test]
+    fn a_rise_counts_however_faint_the_signal() {
+        let (faint, signal) =
+            (Model::matern(1.0, 1.0, 1.5, 1.0), Signal { grains: &[1e-3], nugget: 1.0, noise: 1.0 });
+        let less_faint = faint.with("variance", 2.0);
+        assert!((signal.rise(&faint, &less_faint) - 2_f64.ln()).abs() < 1e-6);
+        assert_eq!([signal.rise(&less_faint, &faint), signal.change(&faint, &less_faint)], [0.0; 2]);
     }
 
     #[test]

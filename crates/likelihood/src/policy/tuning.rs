@@ -34,6 +34,8 @@ const MOST_IDLE: f64 = 5.0;
 const DAMPING: f64 = 0.7;
 /// A budget is smaller by this share for each unit of distance, if the predictors are chosen and if they are kept.
 const CAUTION: [f64; 2] = [0.3, 0.4];
+/// A step that calls for a budget this many times smaller does not take the fewest probes.
+const MOST_CAUTION_FOR_FEWEST: f64 = 1.3;
 /// Regressions whose `|F|^2` is this many times their budget are as large as they may be, so a smaller budget would not
 /// help.
 const SATURATED: f64 = 2.5;
@@ -140,7 +142,13 @@ impl Tuning {
 
     /// The same for an evaluation with kept predictors, whose error is expected to be `wear` times as large besides.
     pub(super) fn kept_at(self, distance: f64, wear: f64) -> Self {
-        self.cautious(distance, wear * (1.0 + CAUTION[1] * distance))
+        let caution = wear * (1.0 + CAUTION[1] * distance);
+        if self.probes != Probes::FEWEST || caution <= MOST_CAUTION_FOR_FEWEST {
+            return self.cautious(distance, caution);
+        }
+        // More probes give that room without a smaller budget, for which the blocks would have to search.
+        let gain = Probes::FEWEST.second_order() / Probes::FEW.second_order();
+        Self { probes: Probes::FEW, ..self }.cautious(distance, caution.max(gain))
     }
 
     /// With a budget that is `caution` times smaller.
