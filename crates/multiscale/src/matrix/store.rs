@@ -120,8 +120,8 @@ struct Rows {
 pub(super) struct Store {
     rows: Mutex<Rows>,
     window: Arc<AtomicUsize>,
-    /// What the window may take without readers.
-    room: usize,
+    /// What the window may take without readers. It is for level 1, and ends when that is forgotten.
+    room: AtomicUsize,
     pub readers: AtomicUsize,
 }
 
@@ -130,7 +130,7 @@ impl Store {
         let [all, halo] = Self::bytes(shape, 1..=1);
         let room = (all / shape.nodes as f64 + if shape.nodes > 1 { halo } else { 0.0 }) as usize;
         let (rows, window, readers) = Default::default();
-        Self { rows, window, room: room.min(WINDOW_BYTES), readers }
+        Self { rows, window, room: room.min(WINDOW_BYTES).into(), readers }
     }
 
     /// About what some levels take over a whole gang, and on each node besides.
@@ -178,13 +178,16 @@ impl Store {
     }
 
     pub fn forget(&self, level: usize) {
+        if level == 1 {
+            self.room.store(0, Relaxed);
+        }
         let forgotten = Vec::from_iter(self.rows().listed.extract_if(|&(its, _), _| its == level));
         drop(forgotten);
     }
 
     /// Makes room in a window that is full.
     pub fn trim(&self) {
-        let room = self.room + READER_BYTES * self.readers.load(Relaxed).max(1);
+        let room = self.room.load(Relaxed) + READER_BYTES * self.readers.load(Relaxed).max(1);
         if self.window.load(Relaxed) > room {
             self.shrink_to(room / 8 * 7);
         }
