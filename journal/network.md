@@ -116,3 +116,9 @@ So the aim is within reach, but not with room to spare. What to build, in order:
 4. `V` from windows, with a lemma that joins Lemmas 8 and 21. Regional outages need a dense block of their own, ordered last.
 
 Noise by row, `nugget_by` and uneven times do not fit that form, and stay with the filter.
+
+## A decay that was rounded away
+
+The check's running sums were doubles at first. Where a step's loss `1 − φ` was below 1e-16, `r − dr` was `r` again, so the check multiplied by a matrix that did not decay.
+That error is linear and symmetric, which is just what the probes' asymmetry cannot show. With 20,000 times and a `drift_range` of 2e16, a log-likelihood was off by 5e-7 under a bound of 4e-9.
+An attack on Lemma 49 found it; 649 drawn panels had not, as none was so long. The sums are now in double-double.

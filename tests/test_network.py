@@ -1,5 +1,6 @@
 """The covariances `separable` and `network` against `dense_network`, alone and with the other options."""
 
+import mpmath
 import numpy as np
 import pandas as pd
 import pytest
@@ -283,6 +284,26 @@ def test_a_long_series_keeps_a_narrow_bound(cluster):
     answer = cluster.evaluate(fit, parameters, covariance="separable", predict=new)
     assert abs(answer["loglik"] / expected - 1) <= answer["error_bound"] < 2e-11
     assert_within_bounds(cluster, answer["prediction"], np.array([mean[0]], float), np.array([spread], float))
+
+
+@pytest.mark.parametrize("drift_range", [1e14, 2e16])
+def test_a_decay_below_rounding_is_not_lost_in_a_long_series(cluster, drift_range):
+    """Each step's loss is too small to change a double, but all of them together move the likelihood by 1e-7."""
+    times, nugget = 20_000, 0.01
+    values = np.linspace(-0.5, 0.5, times) + 0.1 * np.random.default_rng(1).standard_normal(times)
+    with mpmath.workprec(120):
+        kept = mpmath.exp(-1 / mpmath.mpf(drift_range))
+        mean, spread, expected = mpmath.mpf(0), mpmath.mpf(1), 0
+        for value in values.tolist():
+            total = spread + nugget
+            expected -= mpmath.log(2 * mpmath.pi * total) + (value - mean) ** 2 / total
+            mean, spread = kept * (mean + spread / total * (value - mean)), kept**2 * (spread * nugget / total - 1) + 1
+    data = pd.DataFrame({"x": np.repeat([0, 1], times), "y": 0, "time": np.tile(np.arange(times), 2)})
+    parameters = {"variance": 1e-30, "range": 1, "smoothness": 0.5, "nugget": nugget, "time_range": 1}
+    parameters |= {"static_variance": 0, "effect_variance": 0, "drift_variance": 1, "drift_range": drift_range}
+    fit = opened_as_it_is(cluster, data.assign(value=np.r_[values, -values]))
+    answer = cluster.evaluate(fit, parameters, covariance="network")
+    assert abs(answer["loglik"] / float(expected) - 1) <= answer["error_bound"]
 
 
 def test_a_station_is_known_again_after_rounding_and_a_near_miss_is_told(cluster):

@@ -2,7 +2,9 @@
 //!
 //! Each step keeps a lower triangle `T` and a gain `G`. With `m` the state's mean, `U'y` is
 //!
-//!     w = T (y - Z m),      m <- decay(m + G'w).
+//! ```text
+//! w = T (y - Z m),      m <- decay(m + G'w).
+//! ```
 //!
 //! Whatever those numbers are, that is a triangular map whose diagonal is that of the `T` (Lemma 49).
 

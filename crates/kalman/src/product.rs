@@ -4,7 +4,8 @@
 //! stations by a small product. So a row costs about four flops for each station and vector.
 
 use covariance::{Pattern, Role, Term};
-use itertools::Either;
+use itertools::{Either, izip};
+use tile::Twofold;
 
 use crate::matrix::{Link, Matrix};
 use crate::rows::{Rows, add, add_product};
@@ -94,16 +95,30 @@ impl Matrix {
 struct Running {
     kernel: Kernel,
     values: Rows,
+    /// What those have rounded away. Without it a slow decay is lost at every step alike, and no probe would see that.
+    rests: Rows,
     /// Only for a slope.
     slopes: Rows,
 }
 
 impl Running {
+    #[inline(always)]
     fn follow(&mut self, Link { kept, lost, lag }: Link) {
         let (values, slopes) = (self.values.entries_mut(), self.slopes.entries_mut());
         slopes.iter_mut().zip(&*values).for_each(|(slope, value)| *slope = kept * (*slope + lag * value));
         if lost > 0.0 {
-            values.iter_mut().for_each(|value| *value -= lost * *value);
+            for (value, rest) in values.iter_mut().zip(self.rests.entries_mut()) {
+                Twofold { hi: *value, lo: *rest } =
+                    Twofold::sum_of(*value, (*rest - lost * *rest) - lost * *value);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add(&mut self, station: usize, row: &[f64]) {
+        for (value, rest, term) in izip!(&mut self.values[station], &mut self.rests[station], row) {
+            let sum = Twofold::sum_of(*value, *term);
+            Twofold { hi: *value, lo: *rest } = Twofold::sum_of(sum.hi, sum.lo + *rest);
         }
     }
 
@@ -133,8 +148,12 @@ impl Part {
     #[inline(always)]
     fn add_one_side(&self, matrix: &Matrix, is_past: bool, x: &Rows, product: &mut Rows) {
         let zeros = |is_wanted: bool| Rows::zeros(usize::from(is_wanted) * matrix.stations(), x.width());
-        let running =
-            |&kernel: &Kernel| Running { kernel, values: zeros(true), slopes: zeros(kernel.is_slope) };
+        let running = |&kernel: &Kernel| Running {
+            kernel,
+            values: zeros(true),
+            rests: zeros(true),
+            slopes: zeros(kernel.is_slope),
+        };
         let (mut all, mut sums) = (Vec::from_iter(self.kernels.iter().map(running)), zeros(true));
         let steps = matrix.steps.iter();
         for step in if is_past { Either::Left(steps) } else { Either::Right(steps.rev()) } {
@@ -149,7 +168,7 @@ impl Part {
                     add(sums.entries_mut(), running.kernel.weight, running.sums().entries());
                 }
                 for (row, station) in step.rows.clone().zip(stations.clone()) {
-                    add(&mut running.values[station], 1.0, &x[row]);
+                    running.add(station, &x[row]);
                 }
                 if is_past {
                     add(sums.entries_mut(), running.kernel.weight, running.sums().entries());
