@@ -40,3 +40,16 @@ It has no error messages of its own. At the first group with a cell that is no n
 Codes such as -999 are not screened by part. A code that stands apart in the whole does so in some part, so that would be safe for numbers, but `Urban` in one part and `urban` in another would pass.
 So a finish without `missing=none` reads all the text on one node. Our own clients have judged their tables already, and skip that.
 How many sites repeat across parts is estimated from each part's 4,096 least hashes, which the record merges.
+
+## Folders, and the clients
+
+A folder is one table to the crate `table`, so the shell, Python and R needed only to list the files. The first version let all files vote on the decimal mark, as the rows of one file do.
+A `1,234` in one file was then read as 1234 beside another's `1.5`, in silence. It also took the header from the first file, and so dropped a `z` that only later ones had.
+Now a number is read only as its own file shows, and the header is that of all the files. The order of day and month is still settled by all files together, since a day's file cannot tell it.
+
+R spent 70% of its time printing the dataset's numbers. It now sends doubles, which the node prints. Making a model of 500,000 rows went from 3.0 to 1.0 s of R's own processor time, in one run each.
+
+**Not done.** Every client still holds all the columns that a model uses, and Python and R hold the files too. R still sends a file three times, at about 0.1 s each for that size.
+`POST /v1/tables` takes at most 4 GiB, so only the shell reads larger files. To end that, a node must keep a table between questions, in parts, and make the dataset from it without the columns going back,
+wherever the model has no formula. The census of a column would then have to be merged across parts.
+A single request is still one part on one team, however long. The clients do not resume an upload after they themselves have died, though the API allows it.

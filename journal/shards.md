@@ -29,6 +29,28 @@ A profile of the 1.45 s had no peak: a fifth was the text, a fifth the cells' ne
 - The closest pairs are sought by rounded points first, and repeated sites by a sort of bare hashes. Both give the same results.
 - Cells below 1,024 sites, neighbours, grains, pairs and the encoding of records go to all the node's threads. No result depends on their number.
 
+A fit's driver has the dataset ordered while it seeks the start, by the node that the leader expects to be the orderer. If the gang turns out otherwise, that work is wasted. What this gains was not timed.
+
+## Figures
+
+`bench/startup.py` on 800,000 sites, with `quick` builds in turn on a quiet machine of 32 EPYC cores, and new data each time. Seconds in three runs. "Prepare" is from a submission to its first progress.
+Other changes lie between the two commits, and they are most of the gain in opening a fit. The changes above were timed only together.
+
+| | 9ca1d6ed | ac19b3fc |
+|---|---|---|
+| 28 nodes of one thread: prepare | 3.17, 2.15, 2.25 | 1.53, 1.56, 1.71 |
+| of which ordering | 2.18, 1.50, 1.50 | 0.83, 0.84, 0.97 |
+| upload, as one request | 0.91, 0.65, 0.59 | 0.69, 0.65, 0.76 |
+| opening a fit | 1.69, 1.20, 0.77 | 0.10, 0.04, 0.16 |
+| one node of 32 threads: prepare | 1.91, 1.68, 1.57 | 0.68, 0.64, 0.73 |
+| of which ordering | 1.75, 1.51, 1.44 | 0.58, 0.56, 0.63 |
+| upload | 0.49, 0.40, 0.41 | 0.44, 0.43, 0.43 |
+
+The aim was about a second, and it was missed. Nothing was run on separate machines, where the keepers' pace cost most. "Prepare" ends before most chunks are read, so it does not show that cost.
+
+Ten million uniform sites on two nodes of one thread, on a busy machine: 18.5 s of ordering before (one run), and 14.7 and 12.5 s now. I had expected 8. The profile is as flat as at 800,000.
+Thirty-two threads gain only a third, since the top cuts, the mean's basis, the repeats, the cuboids and the writing are still on one.
+
 ## Why the ordering is not distributed yet
 
 The plan was: exact top cuts by distributed selection, one shuffle, and each member finishes its own part, with the order unchanged. **The order cannot stay unchanged.** A cut's direction
