@@ -88,6 +88,8 @@ pub(super) fn dot<T: Real>(a: &[T; PANEL], b: &[T; PANEL]) -> T {
 pub(super) fn add_dots(sums: &mut [f64; PANEL], rows: &SquareOf<f64>, lanes: &[f64; PANEL]) {
     for (sum, row) in sums.iter_mut().zip(rows) {
         *sum += dot(row, lanes);
+        // Or the compiler would take one lane of all the rows at a time, which it would have to gather.
+        std::hint::black_box(());
     }
 }
 
