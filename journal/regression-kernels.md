@@ -35,7 +35,15 @@ Counting would have told: single with a trace is 18 million flops' worth of doub
 | On AVX2 the sums stay in their registers: the weights alone, in µs a block | 91 | 58 |
 | and the trace | 196 | 128 |
 
-The weights and the trace now run at 90% of the peak alone. The factor runs at 72% with its quads in the cache, and at 55% without.
+All together, on 40,000 medium sites against 9ca1d6ed, alternately, in µs a site. The portable kernels, on 16,000 sites, gain nothing that the load would let one see.
+
+| | Factor, weights, trace and norms: before | after | Applying `U`, and sums: before | after |
+|---|---|---|---|---|
+| AVX-512 | 12.0, 12.7, 12.4 | 8.3, 7.7, 8.1 | 5.3, 6.4, 5.9 | 4.1, 3.0, 3.8 |
+| AVX2 | 26, 27, 23 | 16, 20, 15 | 8.3, 10.7, 7.6 | 4.0, 5.4, 3.6 |
+| portable | 59, 78, 72 | 49, 63, 74 | 18, 27, 29 | 22, 26, 37 |
+
+**So the aims of 3.7 and 1.2 were missed.** The weights and the trace now run at 90% of the peak alone. The factor runs at 72% with its quads in the cache, and at 55% without.
 
 **One checksum is enough.** Let `z` have each variable's largest weight. A wrong entry of `P = UA` moves `1'Pz` by at least as much as it moves the trace, so the miss of that one sum is charged.
 
@@ -49,6 +57,8 @@ So the allowance grows with the cube of the order, as the price of double does. 
 
 - **A dense copy of the matrix for the trace** (f3bd96fd). It doubles what a block holds in the cache. The trace was 0.3 quicker, and the factor 1.1 slower.
 - **Fetching the next band's quads from the inner loop.** It gained 5% of the factor with cold quads, which is within the noise. What is left looks like misses of the page tables.
+- **Kept predictors in the order of their quads,** for the cache's sake. No kernel was quicker.
+- **A register tile for 48 vectors in the far field's plain product.** The tile of two vectors is already at the peak, and this gained 0 to 6%.
 - **The range's derivative as `2ν(M(ν + 1) − M(ν))`,** for the Matérn `M`. Only the smoother term would be generated. Its traces and its far field took as long as before.
 
 ## The gradient by one adjoint pass was not built
@@ -56,6 +66,10 @@ So the allowance grows with the cube of the order, as the price of double does. 
 A derivative's traces take about 13 µs a site: 3 for expansions, 2.3 for entries, 1.3 for rotations, 3.3 to store and find quads, and 2.5 for the trace itself. An adjoint pass would add up `S = UU'` by pairs of cells
 and rotate it back, and only entries and expansions would be left for each derivative. But an attempt must have the same bits on any gang, so `S` is added up within a patch, and each patch repeats the pairs
 round its edge, which the node's store makes only once. By my count two derivatives would take 25 against 29. Sending each pair to one owner would take 18, and hold 3 kB a site. It pays from about four derivatives.
+
+**The aim of a gradient three times cheaper was missed by far.** On 40,000 medium sites a warm evaluation with its gradient took 104 to 121 µs a site, against 132 to 141 at ff42fc08. Each derivative still
+takes 12 for its traces and 15 for its far field, though that is a thousand times rougher than the check's. I take most of that to be the near pairs and the planning, which each derivative repeats, but did not measure it.
+One plan and one set of distances for all derivatives is the next thing to try.
 
 A derivative that is diagonal, as the nugget's is with known noise, now makes no pairs between blocks.
 
