@@ -73,6 +73,13 @@ A rough field now takes them from a logarithm of -0.9, where it took them from 2
 - **A second pass** was hoped to lower the far field's rounding, which it cannot. A smooth field with no nugget took one for nothing.
 - **A budget that has fallen** below 0.3 of the anchor's takes a new anchor. That happens when a fit ends where the log-likelihood is near zero.
 
+## Tuning again
+
+With cheaper pairs and factors, five times the budget saves only a tenth of the regressions' time, and a second pass makes an evaluation 2.2 to 2.9 times as long. So the tuning now aims at 0.62 of the tolerance and not 0.72, and takes fewer probes sooner: mostly 46, and 30 on many sites.
+A gradient takes at least 46, for the sake of its information.
+
+Of 60 first points of drawn surfaces with 24,000 sites, all passed at the first attempt, and four measured again. The median bound was a quarter of the tolerance. The looser first budget has a price in that tail: one set of roads with 50,000 sites went from 0.78 tolerances to 1.87, and so to a second pass and a third more memory.
+
 ## What is left
 
 - **A smooth field with no nugget** is bounded by rounding, and not by its factor. With a smoothness of 1.5 the first attempt misses by 3 to 6 in the far field's rounding, and the second takes every entry. A fit remembers that, but the pilot does not foresee it.

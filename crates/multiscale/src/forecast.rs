@@ -19,7 +19,7 @@ const EXPANDING: f64 = 2.4e6;
 /// All the arithmetic takes this many times as long if the sites are not in a plane.
 const IN_SPACE: f64 = 1.5;
 /// Each derivative that is generated adds this share to the time.
-const DERIVING: f64 = 0.45;
+const DERIVING: f64 = 0.8;
 /// A node's *halo* is what it reads round its own sites. For one with `m` sites, that is as much as this many times the
 /// root of `m` more sites would be.
 const HALO: f64 = 200.0;

@@ -160,11 +160,13 @@ impl Tuning {
     /// Sets the probes and the aims at a new point, and returns the budget.
     pub(super) fn apply(&self, setup: &mut Setup, sites: usize, guess: Guess) -> f64 {
         let allowed = budget::allowed_by_pilot(sites, guess);
-        setup.probes = self.probes;
+        // The information that comes with a gradient would scatter too much with the fewest.
+        let is_too_few = self.probes == Probes::FEWEST && !setup.gradient.is_empty();
+        setup.probes = if is_too_few { Probes::FEW } else { self.probes };
         setup.aims =
             Some(Aims { expansions: self.expansions * allowed, far_field: self.far_field * allowed });
         self.reseed(setup);
-        self.stretch * budget::predicted(self.probes, sites, guess)
+        self.stretch * budget::predicted(setup.probes, sites, guess)
     }
 
     /// The tuning may stem from this very point's probes, and the check's margins need a factor that does not.
