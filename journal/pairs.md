@@ -93,6 +93,24 @@ When the basis changes, each node makes it again for its halo, as far as the exp
 - Only earlier details are predictors, so most pairs want only the later cell's smooth variables. That cell is now rotated first, which is a third of the arithmetic.
 - The smooth variables of mixed blocks come from eight variables of each cell, so only those are expanded.
 
+## What it came to
+
+The time of the regressions, the bands and the audit together, in µs a site, on one thread at 65,536 sites. The layouts are `drawn-4171-*`, and each has three runs. The machine had two to five times as many busy threads as cores, so these are rough.
+They are of 9ca1d6ed and e5a059f2, so they include the factor's own arithmetic, and the changes to it and to the choice of predictors. This work was not timed alone.
+
+| | First point: before | after | Fourth point: before | after |
+|---|---|---|---|---|
+| medium | 53, 104, 86 | 51, 73, 65 | 41, 65, 38 | 31, 37, 35 |
+| uniform | 58, 70, 62 | 37, 66, 62 | 31, 40, 30 | 23, 32, 35 |
+| cities | 135, 232, 172 | 120, 168, 112 | 150, 155, 137 | 36, 77, 74 |
+| roads | 64, 91, 71 | 50, 62, 55 | 24, 49, 48 | 18, 28, 27 |
+| raster | 52, 88, 102 | 81, 90, 83 | 102, 52, 51 | 74, 32, 45 |
+| sphere | 281, 215, 205 | 242, 112, 111 | 99, 99, 110 | 137, 139, 128 |
+
+On the sphere the fourth point now chose its predictors afresh, since the first had needed a second pass. The expansions had 0.002 of that point's tolerance.
+
+By a profile, the pairs themselves take about 16 µs a site on a warm medium point, where they took 29. On four nodes that point moved 89 MB, where it had moved 124.
+
 ## What is left
 
 The aim was 7 µs a site, and it was missed. Everything is made twice for its witness, which is about half of the cost. The fit of an expansion runs at about 30% of the core's peak, and its translation at about 50%.
