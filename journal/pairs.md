@@ -109,7 +109,7 @@ They are of 9ca1d6ed and e5a059f2, so they include the factor's own arithmetic, 
 
 On the sphere the fourth point now chose its predictors afresh, since the first had needed a second pass. The expansions had 0.002 of that point's tolerance.
 
-By a profile, the pairs themselves take about 16 µs a site on a warm medium point, where they took 29. On four nodes that point moved 89 MB, where it had moved 124.
+A profile under that load gave the pairs themselves 21 µs a site on a warm medium point, before the tolerances were set. Scaled by how much the load slowed other kernels, that is about 16, where they took 29. On four nodes that point moved 89 MB, where it had moved 124.
 
 ## What is left
 
