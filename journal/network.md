@@ -122,3 +122,6 @@ Noise by row, `nugget_by` and uneven times do not fit that form, and stay with t
 The check's running sums were doubles at first. Where a step's loss `1 − φ` was below 1e-16, `r − dr` was `r` again, so the check multiplied by a matrix that did not decay.
 That error is linear and symmetric, which is just what the probes' asymmetry cannot show. With 20,000 times and a `drift_range` of 2e16, a log-likelihood was off by 5e-7 under a bound of 4e-9.
 An attack on Lemma 49 found it; 649 drawn panels had not, as none was so long. The sums are now in double-double.
+
+The same attack found a second case: a moving field of 6e-17 beside a lasting one of 1 vanished when the two were added, and the error was 2.4 times its bound. The entrywise bound had covered that, and Lemma 53 had dropped it.
+Sums in double-double throughout would slow every panel's check, for a model that nobody fits. A faint term is now charged in full, which costs nothing where it is 1e-30 and falls back to the entrywise bound where it matters.

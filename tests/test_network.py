@@ -306,6 +306,24 @@ def test_a_decay_below_rounding_is_not_lost_in_a_long_series(cluster, drift_rang
     assert abs(answer["loglik"] / float(expected) - 1) <= answer["error_bound"]
 
 
+def test_a_term_below_the_rounding_of_another_is_within_the_bound_or_refused(cluster):
+    """The sites are far apart and the moving field has no memory, so each site has two eigenvalues."""
+    sites, times, faint, nugget = 900, 3, 5e-17, 1e-7
+    values = 1e-3 * nugget**0.5 * np.random.default_rng(1).standard_normal((times, sites))
+    site, time = np.tile(np.arange(sites), times), np.arange(times).repeat(sites)
+    data = pd.DataFrame({"x": site % 32, "y": site // 32, "time": time, "value": values.ravel()})
+    parameters = {"variance": faint, "range": 1e-4, "smoothness": 0.5, "nugget": nugget, "time_range": 1e-4}
+    parameters |= {"static_variance": 1, "effect_variance": 1, "drift_variance": 0, "drift_range": 1}
+    answer = cluster.evaluate(opened_as_it_is(cluster, data), parameters, covariance="network")
+    small, large, along = nugget + faint, nugget + faint + 2 * times, np.sum(values.sum(axis=0) ** 2) / times
+    logdet = sites * (times * np.log(2 * np.pi) + (times - 1) * np.log(small) + np.log(large))
+    expected = -(logdet + (np.sum(values**2) - along) / small + along / large) / 2
+    if answer["state"] == "saved":
+        assert abs(answer["loglik"] / expected - 1) <= answer["error_bound"]
+    else:
+        assert answer["error"]["code"] == "inaccurate"
+
+
 def test_a_station_is_known_again_after_rounding_and_a_near_miss_is_told(cluster):
     dense, new, fields = case({"sphere"}, MEAN)
     gaps = new[:6]

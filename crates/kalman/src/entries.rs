@@ -13,6 +13,8 @@ const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 const CHARGES: f64 = 10.0;
 /// To choose between the two bounds, a row is taken to have at least this much variance given the others.
 const LEAST_LEFT: f64 = 0.01;
+/// A term with less than this share of all the variance may be rounded away in the product, at every row alike.
+const FAINT: f64 = 1e-9;
 
 /// The errors `E` of the matrix that the check multiplies by.
 #[derive(Clone, Copy)]
@@ -32,14 +34,17 @@ impl EntryErrors {
         let each =
             matrix.terms.iter().map(|it| matrix.variance(it) * (of_pattern(it) + 6.0 * ROUNDOFF)).sum();
         let floor = matrix.noise.iter().copied().fold(f64::INFINITY, f64::min);
+        let faint = FAINT * matrix.terms.iter().map(|term| matrix.variance(term)).sum::<f64>();
         let of_term = |term: &Term| {
             let [correlations, failures] = row_sums(matrix, matrix.block_of(term));
             let plain = (of_pattern(term) * correlations + 5.0 * ROUNDOFF * failures) / floor;
             let lasting = of_pattern(term) * matrix.stations() as f64 * totals(matrix);
-            matrix.variance(term) * if term.range.is_none() { plain.min(lasting) } else { plain }
+            let absorbed = if matrix.variance(term) < faint { correlations / floor } else { 0.0 };
+            matrix.variance(term) * (absorbed + if term.range.is_none() { plain.min(lasting) } else { plain })
         };
         let share: f64 = matrix.terms.iter().filter(|term| matrix.variance(term) > 0.0).map(of_term).sum();
-        let is_better = floor > 0.0 && CHARGES * share < each * matrix.rows() as f64 / floor.max(LEAST_LEFT);
+        let is_better =
+            floor > faint && CHARGES * share < each * matrix.rows() as f64 / floor.max(LEAST_LEFT);
         Self { each, share: is_better.then_some(share), floor }
     }
 }
