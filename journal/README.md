@@ -37,7 +37,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
 | [exact](exact.md) | references to 30 digits and by Fourier transform, and a search for the largest error over bound |
 | [review-of-stored-forms](review-of-stored-forms.md) | a review of stored forms, kept predictors, merged stations and the sparse factor |
-| [checks-of-the-numbers](checks-of-the-numbers.md) | the seeds and counts of the runs that followed the fixes of standard errors and log-likelihoods |
+| [checks-of-the-numbers](checks-of-the-numbers.md) | the seeds and counts of the runs that followed the fixes of standard errors and log-likelihoods, and an attack on the newer lemmas |
 | [review](review.md) | two independent readings of the bound: the holes that they found, the term that is tight, and what is still open |
 | [precision-rule](precision-rule.md) † | from the tolerance to the precision of each strip |
 | [low-rank](low-rank.md) † | tiles as `U V'` in three precisions, against sending only the strips that are read |

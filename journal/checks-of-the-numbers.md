@@ -38,3 +38,49 @@ the largest variance, which [is mended](bug-warm-start-in-extreme-units.md).
 
 **Leads.** Three showed: [small variances by the whole factor](bug-small-swept-variances.md), [maps near a log-likelihood of zero](bug-map-near-zero.md) and [draws in a cube](bug-smooth-draws-in-a-volume.md).
 Two stations with known noise now fit in 800 MiB. Five maps in four dimensions gave two warnings, of up to 4%, where the true excess was at most 0.15%. The 2.1% that was once seen there did not show again.
+
+## An attack on the newer lemmas
+
+It covered Lemma 33 and the changes to Lemmas 13, 14, 15, 24, 28 and 29; the witnesses of section 10; and Lemmas 30 to 32 and 49 to 53. Each proof was read against the code that charges it, by someone who wrote neither.
+The runs were on e67dc312, and on 53f2387d where that is said.
+
+**Two errors were over their bounds, both in panels.** In both, a sum rounded a small term away at every row alike. Such an error is linear and symmetric, so Lemma 5 cannot see it. Elsewhere the charge `e` on every entry covers it, but Lemma 53 takes that charge away.
+
+| What was rounded away | The case | Error | Bound |
+|---|---|---|---|
+| [a decay below 1e-16 a step](network.md#a-decay-that-was-rounded-away) | 2 stations, 20,000 times, `drift_range` 2e16, a trend in the values | 5.1e-7 | 3.7e-9 |
+| the same, on 53f2387d | | 2.1e-13 | 2.4e-10 |
+| the moving field, beside the one that lasts | 990 stations, 12 times, `variance` 5e-17, `static_variance` and `effect_variance` 1, nugget 3e-10, values 0 | 4.3e-9 | 2.2e-9 |
+| the same, on 53f2387d | 300 stations, 100 times, `variance` 2e-16, nugget 1e-6, values of 1e-6 | 4.2e-12 | 1.7e-12 |
+
+In the second case both ranges are 1e-4 of a step, so the exact value has a closed form. It takes hundreds of stations, since the lost trace grows with their number and the probes' bound with its root.
+A faint drift in the field's place stayed below 0.07 of the bound.
+
+**Two steps of Lemma 33 were not proved.** Neither gave an error near a bound.
+
+- In double, a later axis rounds in proportion to the earlier axes' coefficients, summed over their index. The largest value does not bound that sum. On 600 drawn tables the sizes of all coefficients added up to at most 2.1 times it,
+  and to 200 times for random signs. The transform's true error was at most 0.08 of its charge, and 0.32 for random signs.
+- The factors `αᵃ/a!` were said to be measured by comparing the two operators. For two equal boxes both operators had the same `α` to the last bit, at each of 100,000 widths. For latitudes it is always 1.
+
+**Constants.** By mpmath, for smoothnesses from 0.01 to 10, the imaginary part of the derivative by the smoothness is at most 0.6 of Lemma 13's bound. That of the slope attains its bound near zero.
+No coefficient of a power in `T₃₉` or below is above 2⁵³/100, and one axis's transform magnifies by at most `√2`. The counts for double-double, for going to powers and for `trace_of_form` were redone by hand.
+
+| Run | Reference | Count | Largest share of the bound |
+|---|---|---|---|
+| `search.py` on rings of up to 20,000 sites, by the far field; seed 700748808 | Fourier | 384, of which 349 by multiscale | 0.31 |
+| the far field on 4,096 or 6,400 sites: lattices, near duplicates, blobs, lines, slabs, both poles, the date line and offsets of 5e6; plain, nested, anisotropic, with known noise or REML | the whole factor in double, less its own bound | 510 | 0.59 |
+| two of those, whose reference had a far wider bound and differed by more than theirs | long double | 2 | 0.003 |
+| a climb from the case with 0.59, on 53f2387d | the whole factor in double | 475 | 0.63 |
+| effects and logarithms on up to 110 rows, with effects from 1e-70 to 1e16 of the variance | mpmath | 182, of which 32 refused | 0.991 |
+| large effects, mostly under REML | mpmath | 365, of which 228 refused | 0.9998 |
+| panels of up to 30,000 rows, with ranges in time up to 1e11 or 1e12 steps | a filter in long double | 232, of which 15 refused | 0.25 |
+| the same, up to 1e18 steps | | 108, of which 4 refused | **4.8** |
+| the same on 53f2387d | | 301, of which 13 refused | 0.044 |
+
+The case with 0.59 has two short lines, far apart, and a long range. Its error is in the log-determinant, and changes neither with the probes nor with the product. On 9ca1d6ed its bound was 280 times smaller.
+That points to the coarse matrix's expansions, whose bound is nearly sharp once Lemma 29 weighs it. The terms were not read.
+
+The share near 1 with large effects is by design, as far as the code shows. A direction's computed length misses 1 by a known amount, and that is charged in full. Adding its logarithm to the determinant would remove that error, and perhaps some of the refusals.
+
+**Not checked.** No fault was planted, so the witnesses were only read. No gradient, prediction or draw was run, so Lemmas 32 and 50 to 52, the derivatives' tables and Lemma 31's gradient were only read too, and of Lemmas 32, 50 and 52 only the proofs.
+Nothing above 20,000 sites was run by multiscale, and no second pass was forced. No table was taken out of the program to be tested alone. The sphere's constants in Lemma 13(b) were not derived again.
