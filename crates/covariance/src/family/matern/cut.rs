@@ -13,7 +13,8 @@ use crate::family::{BranchCut, Curve};
 const BY_ORDER: f64 = 1.82;
 
 pub(super) fn of(curve: Curve, nu: f64) -> Vec<BranchCut> {
-    let log_factor = |nu: f64| libm::log(PI) - nu * libm::log(4.0) - libm::lgamma(nu) - libm::lgamma(nu + 1.0);
+    let log_factor =
+        |nu: f64| libm::log(PI) - nu * libm::log(4.0) - libm::lgamma(nu) - libm::lgamma(nu + 1.0);
     let (factor, size) = (libm::exp(log_factor(nu)), libm::pow(3.0, nu + 1.0));
     match curve {
         Curve::Correlation => vec![BranchCut { exponent: nu, imaginary: factor, size }],
