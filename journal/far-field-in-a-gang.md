@@ -82,4 +82,4 @@ few percent of an evaluation. With a gradient they took less.
   outside any tile.
 - *Derivatives that read the sites of `Sigma`'s exports.* They send their own, for 32 vectors and half of the pairs.
 - *Chains that list only their real sources.* Those depend on the tolerances, so a product's chain has a step for every part, and skips most. At 2,048 spans that is 17 million
-  skipped steps for each matrix, over the whole gang.
+  skipped steps for each matrix, over the whole gang. This was [built later](tables-of-differences.md).

@@ -44,6 +44,32 @@ Pairs with nodes on one side now convert the other way, which is stable up to 44
 **Neighbours follow from the frames alone** (`farfield/src/tree/neighbours.rs`). A product's chain had a step for every part, and there was an export for every part and node. Now each lists a few dozen.
 A package is freed after its last neighbour. A pair with a union can no longer be refused, so where no orders meet the tolerance it takes the error that it can get, and the check is told.
 
+## What it costs
+
+RESULTS
+
+These are multiply-adds for each site and vector, counted on 65,536 uniform sites with 64 vectors. The nodes took 9,200.
+
+| Convolutions | Near entries | Moments and polynomials | Tables, for each site | Generated entries, for each site |
+|---|---|---|---|---|
+| 1,400 | 1,750 | 1,500 to 2,100 | 0.16 | 1,200 |
+
+The dense products run at the pace of the matrix kernel. A convolution runs at half of it: a third of its time goes on fetching the moments, 13 kB for each site.
+The planner's constants (`farfield/src/product/cost.rs`) come from these profiles.
+
+**It moves more, and in a layer it keeps more.** These are rows for each site, at a tolerance of 4e-7:
+
+| | Sent before, and now | Kept before, and now |
+|---|---|---|
+| 98,304 uniform sites on 16 nodes | 2.6, 4.0 | 2.7, 2.2 |
+| 393,216 uniform sites on 21 | 1.6, 2.5 | 1.5, 2.2 |
+| the same in cities | 1.8, 2.6 | 1.1, 2.3 |
+| 49,152 sites on roads, on 8 | 1.9, 2.5 | 2.4, 1.9 |
+| on the globe | 4.3, 5.2 | 2.7, 2.4 |
+| in a layer | 5.1, 6.3 | 4.9, 12 |
+
+A lone node now frees the packages as it makes the product, which is one row. No separation from 0.55 to 1.6 changed the rows sent by more than 5%. Three fifths of them are moments.
+
 ## Where nodes stay
 
 | Pairs | Why |
@@ -57,4 +83,20 @@ A package is freed after its last neighbour. A pair with a union can no longer b
 - *Leaving the compensated transform to the compiler.* It was not vectorized, and took 4.4 µs a site where the kernel takes 0.7.
 - *Fetching the next pair's moments during a convolution.* No gain could be measured.
 - *Planning with the proved bound twice for each candidate, and trying nodes beside every table.* It took 1.4 µs a site for each operator, and now takes 0.5.
+- *No table where a cluster has more moments than 1.5 times its sites.* Layers and fine tolerances went back to plain entries, and the planner searched down to the leaves, for 7 µs a site.
+  The limit now holds only below 128 sites.
+- *Taking the pairs of one source together,* in place of those of one target. No gain could be measured.
 - *Fewer terms than the proved bound suggests.* With the orders for 300 times the tolerance, the bound grew ninefold for 15% less work. Along one side, the sum of the dropped coefficients is nearly as large as that bound.
+
+## Not built
+
+The figures here are estimates.
+
+- *Moments in a staircase.* They are kept and sent as whole boxes of orders, of which a table reads 78% in the plane and under half in a layer. That would take back a third of the new bytes, and most of a layer's new memory.
+- *Moments of lower degree.* Against Chebyshev polynomials, a third of them hardly count. A reader could take those as zero, which needs one more term in Lemma 33.
+- *On the sphere, the mean latitude as the third variable.* It would need 4 nodes, where a latitude needs 11. Lemma 13 does not cover it.
+- *A rougher operator for the probes, by a sharper Lemma 14(b).* Cutting by measured coefficients already brought the true error from 1/600 of its bound to 1/15. What is left is the inequality of Cauchy and Schwarz
+  between `F` and `U'RU`. Random signs would gain 14 times, but a truncation cannot be made unbiased. And the witness now charges the true error, so it would be the limit: at a nugget of 0.002 it already is.
+- *Weighing each box by its own part of `U`.* For a rough field with no nugget it would gain 2.4 times in the tolerance, which is 5% of the work. A smooth field needs the vanishing moments of `U` too.
+- *Tolerances without a barrier.* They come from the size of `x` on all sites. A forecast in their place would need a margin of about ten, which is an eighth more work. And every product still waits for the moments of
+  the top unions, and for the sill's sums. So only the packages, about a seventh of the work, could begin sooner.
