@@ -46,7 +46,21 @@ A package is freed after its last neighbour. A pair with a union can no longer b
 
 ## What it costs
 
-RESULTS
+**The aim was a quarter of the time, and it is missed.** The fine operator takes a little over half, the rough one four fifths, and the sphere gains next to nothing. These are µs a site for one product,
+before and now, with 49,152 sites and the medium model. They are the worse of two and of three runs on a quiet EPYC, which is about half as fast as the machine of the other figures.
+
+| | 48 vectors, at 4e-7 | 1 vector, at 1e-12 | A derivative, both operators | Smoothness 1.5, at 1e-12 and 1e-15 |
+|---|---|---|---|---|
+| uniform | 22.2, 18.0 | 10.8, 6.3 | 16.7, 11.8 | 53.1, 37.6 |
+| cities | 17.7, 19.0 | 8.3, 6.6 | 13.4, 11.4 | 38.9, 35.1 |
+| roads | 12.4, 13.4 | 10.2, 4.9 | 10.7, 6.8 | 36.1, 23.4 |
+| raster | 20.8, 16.7 | 10.0, 6.2 | 14.8, 11.1 | 50.5, 35.0 |
+| the globe | 38.4, 37.2 | 27.9, 29.9 | 30.1, 32.3 | 130.6, 148.5 |
+| part of the Pacific | 21.4, 23.2 | 13.5, 15.7 | 19.5, 20.4 | 58.5, 67.3 |
+| a slab, 32,768 sites | 79.2, 46.9 | 39.4, 17.8 | 50.0, 27.7 | 181.2, 164.7 |
+
+The first of the three runs was the slowest. In the other two, the rough product on roads took 9.3 and in cities 17.5. After these runs the price of a table was doubled, which took an eighth off the fine operator on a busy
+machine, and on the sphere a pair now takes nodes where they are cheaper. That has not been timed on a quiet one.
 
 These are multiply-adds for each site and vector, counted on 65,536 uniform sites with 64 vectors. The nodes took 9,200.
 

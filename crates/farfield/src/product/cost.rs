@@ -15,8 +15,8 @@ const ENTRY: f64 = 22.0;
 const OVERHEAD: f64 = 600.0;
 /// What it costs to bring weights to one node and values back, in entries, for each order along each axis.
 const TRANSFORM: f64 = 0.5;
-/// What a table costs besides its nodes.
-const TABLE: f64 = 75_000.0;
+/// What a table costs besides its nodes, with its planning.
+const TABLE: f64 = 150_000.0;
 /// To make a moment of one vector and to fetch it from memory.
 const MOMENT: f64 = 18.0;
 /// The share of all products of two clusters' terms that a staircase has, by the number of its long variables.
@@ -41,9 +41,9 @@ impl Operator {
         let [a, b] = pair.sides.map(|side| points(&self.tree, side));
         if let Some(Grid { nodes, terms, grade, .. }) = pair.grid {
             let (value, step) = match grade {
-                Grade::Double => (60.0, 1.5),
-                Grade::Precise => (200.0, 4.0),
-                Grade::Full => (1_200.0, 4.0),
+                Grade::Double => (120.0, 3.0),
+                Grade::Precise => (400.0, 8.0),
+                Grade::Full => (2_000.0, 8.0),
             };
             let table = TABLE + rank(nodes) as f64 * (value + step * nodes.iter().sum::<usize>() as f64);
             let share = match self.tree.is_spherical() {
@@ -66,7 +66,7 @@ impl Operator {
     /// A block that costs less than this gains nothing by interpolation, or by being cut.
     pub(super) fn trifle(&self, clusters: [Id; 2]) -> f64 {
         let (nodes, terms) = self.least_table;
-        self.making(clusters) * (2.0 * TABLE + 100.0 * nodes) + self.vectors() * terms
+        self.making(clusters) * (TABLE + 100.0 * nodes) + self.vectors() * terms
     }
 
     /// Few vectors do not fill the registers.

@@ -191,6 +191,7 @@ impl Job for Product<'_> {
         let group = match (self.width / lanes, I::Double::COLUMNS) {
             _ if self.width < LANES => 1,
             (registers, 8) => lanes * if registers <= 6 { registers } else { 4 },
+            (_, 6) => 3 * lanes,
             _ => 2 * lanes,
         };
         // SAFETY: the argument proves the features, and the lists were made for these tiles.
@@ -202,7 +203,7 @@ impl Job for Product<'_> {
                     (6, 8) => self.many_vectors::<I::Double, 6>([column, group], second),
                     (5, 8) => self.many_vectors::<I::Double, 5>([column, group], second),
                     (4, 8) => self.many_vectors::<I::Double, 4>([column, group], second),
-                    (3, 8) => self.many_vectors::<I::Double, 3>([column, group], second),
+                    (3, 6..) => self.many_vectors::<I::Double, 3>([column, group], second),
                     (2, _) => self.many_vectors::<I::Double, 2>([column, group], second),
                     _ => self.many_vectors::<I::Double, 1>([column, group], second),
                 }
