@@ -196,15 +196,16 @@ impl Planner<'_> {
         }
         let variogram = operator.variogram([a, b]);
         let size = variogram.unwrap_or_else(|| operator.bound.largest(gap));
-        let grid = [Grade::Double, Grade::Precise, Grade::Full].into_iter().find_map(|grade| {
-            let of_value = match grade {
-                Grade::Double => operator.entry_error(frames, [true; 2], variogram),
-                _ => operator.precise_error(grade, gap)?,
-            };
-            let of_values = lebesgue(nodes) * of_value;
-            (of_values + grade.of_transform(nodes, size / 2.0) <= ARITHMETIC_SHARE * tolerance)
-                .then_some(Grid { nodes, terms, grade, error: interpolation + of_values })
-        })?;
+        let grid =
+            [Grade::Double, Grade::Precise, Grade::Full].into_iter().find_map(|grade| {
+                let of_value = match grade {
+                    Grade::Double => operator.entry_error(frames, [true; 2], variogram),
+                    _ => operator.precise_error(grade, gap)?,
+                };
+                let of_values = lebesgue(nodes) * of_value;
+                (of_values + grade.of_transform(nodes, size) <= ARITHMETIC_SHARE * tolerance)
+                    .then_some(Grid { nodes, terms, grade, error: interpolation + of_values })
+            })?;
         Some(Pair { sides, error: tolerance, grid: Some(grid), ..Pair::at_sites(clusters) })
     }
 

@@ -42,9 +42,10 @@ pub(super) struct Grid {
 }
 
 impl Grade {
-    /// What the transform adds to the polynomial's error, if no value is further than `largest` from the middle one.
-    pub fn of_transform(self, nodes: Orders, largest: f64) -> f64 {
-        largest
+    /// What the transform adds to the polynomial's error. In double the `magnitude` is the sum of the sizes of all coefficients,
+    /// and otherwise the largest size of a value, both without the middle value.
+    pub fn of_transform(self, nodes: Orders, magnitude: f64) -> f64 {
+        magnitude
             * if self == Self::Double {
                 ROUNDOFF * roundings(nodes)
             } else {
@@ -91,19 +92,18 @@ impl Tabulator {
             None => self.sample(operator, differences, nodes).into(),
         };
         vectors.watch(Watched::Table, &mut self.values.hi[..count]);
-        let largest = tile::vectorized(
-            #[inline(always)]
-            || {
-                self.in_lanes(count, |most, size| if size > most { size } else { most })
-                    .into_iter()
-                    .fold(0.0, f64::max)
-            },
-        );
-        match grid.grade {
-            Grade::Double => self.values.transform(nodes),
-            _ => self.values.transform_precisely(nodes, largest),
-        }
-        let known = grid.error + grid.grade.of_transform(nodes, largest);
+        let magnitude = match grid.grade {
+            Grade::Double => {
+                self.values.transform(nodes);
+                self.fold_sizes(count, |sum, size| sum + size)
+            }
+            _ => {
+                let largest = self.fold_sizes(count, |most, size| if size > most { size } else { most });
+                self.values.transform_precisely(nodes, largest);
+                largest
+            }
+        };
+        let known = grid.error + grid.grade.of_transform(nodes, magnitude);
         let (extents, [dropped, size]) = tile::vectorized(
             #[inline(always)]
             || self.cut(grid, (0.99 * tolerance - known).max(tolerance / 4.0)),
@@ -113,7 +113,10 @@ impl Tabulator {
         self.kept.hi[0] = constant;
         self.convolution.set(extents, &self.lengths, &self.kept.hi[..rank(extents)]);
         // Every other term of a sum is zero. Each of the rest is rounded as it is added, and so are its factor and product.
-        let roundings = 1 + extents.iter().filter(|&&it| it > 1).map(|it| it.div_ceil(2) + 1).sum::<usize>();
+        // The factors of the convolution may have the same bits in both operators, so their roundings are counted too: three
+        // for each degree, and two in the product over the variables of either side.
+        let of_variable = |&extent: &usize| extent.div_ceil(2) + 1 + 3 * (extent - 1);
+        let roundings = 5 + extents.iter().filter(|&&it| it > 1).map(of_variable).sum::<usize>();
         TableErrors {
             anywhere: 1.001 * (known + dropped),
             coefficients: 1.001 * ROUNDOFF * (roundings as f64 * size + constant.abs()),
@@ -224,18 +227,22 @@ impl Tabulator {
         middle.into()
     }
 
-    /// Folds the sizes of the first numbers, lane by lane.
-    #[inline(always)]
-    fn in_lanes(&mut self, count: usize, fold: impl Fn(f64, f64) -> f64) -> [f64; LANES] {
-        let mut lanes = [[0.0; LANES]; 4];
+    /// Folds the sizes of the first numbers, in the same order on every CPU.
+    fn fold_sizes(&mut self, count: usize, fold: impl Fn(f64, f64) -> f64) -> f64 {
         self.values.hi[count..][..4 * LANES].fill(0.0);
-        for chunk in self.values.hi[..count.next_multiple_of(4 * LANES)].as_chunks::<{ 4 * LANES }>().0 {
-            for (folded, number) in lanes.as_flattened_mut().iter_mut().zip(chunk) {
-                *folded = fold(*folded, number.abs());
-            }
-        }
-        let [a, b, c, d] = lanes;
-        std::array::from_fn(|lane| fold(fold(a[lane], b[lane]), fold(c[lane], d[lane])))
+        let chunks = self.values.hi[..count.next_multiple_of(4 * LANES)].as_chunks::<{ 4 * LANES }>().0;
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                let mut lanes = [0.0; 4 * LANES];
+                for chunk in chunks {
+                    for (folded, number) in lanes.iter_mut().zip(chunk) {
+                        *folded = fold(*folded, number.abs());
+                    }
+                }
+                lanes.into_iter().fold(0.0, &fold)
+            },
+        )
     }
 
     /// About the largest size below which the coefficients add up to no more than the budget.

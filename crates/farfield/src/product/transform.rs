@@ -105,8 +105,7 @@ impl Cube {
     }
 }
 
-/// What [`Cube::transform`] can add to the sum of the sizes of the coefficients, in roundoffs of the largest value, if that
-/// sum is taken as a polynomial's value.
+/// What [`Cube::transform`] can add to the sum of the sizes of the coefficients, in roundoffs of that sum.
 ///
 /// Along one variable the transform is orthogonal but for a factor of at most `sqrt(2 / p)`. So after `m` terms its partial sums
 /// have a 1-norm of at most `sqrt(2m)`. Each is rounded once, and so is each product and each entry of the matrix. The
