@@ -27,7 +27,8 @@ So it has the staircase's arithmetic. It pays with half as many moments again, a
 
 **The fine operator's tables are in double-double.** Its tolerance is 1e-15 to 1e-21 for an entry. In double, the noise in some hundred dropped coefficients adds up to more than that.
 With precise values and a compensated transform, the dropped coefficients are the true ones. What is left is the rounding of the kept ones, which is in proportion to each, and is
-charged on the largest moment (Lemma 33). In an evaluation that came to between 1/6 and 1/1,000 of the worst case of the near entries. A table needs no sample.
+charged on the largest moment (Lemma 33). In an evaluation that came to between 1/6 and 1/1,000 of the worst case of the near entries, before the
+factors of the convolution were counted too, which makes it about five times as much. A table needs no sample.
 
 **No table is shared,** so none needs a seal. Two regions each make their own, and the two operators are each other's witness as before. Every CPU must cut a table alike,
 so the transforms round the same way in every family of kernels.
