@@ -42,7 +42,7 @@ Two stations with known noise now fit in 800 MiB. Five maps in four dimensions g
 ## An attack on the newer lemmas
 
 It covered Lemma 33 and the changes to Lemmas 13, 14, 15, 24, 28 and 29; the witnesses of section 10; and Lemmas 30 to 32 and 49 to 53. Each proof was read against the code that charges it, by someone who wrote neither.
-The runs were on e67dc312, and on 53f2387d where that is said.
+The runs were on e67dc312, and on the mends 53f2387d and 0e8e8035 where that is said.
 
 **Two errors were over their bounds, both in panels.** In both, a sum rounded a small term away at every row alike. Such an error is linear and symmetric, so Lemma 5 cannot see it. Elsewhere the charge `e` on every entry covers it, but Lemma 53 takes that charge away.
 
@@ -56,7 +56,10 @@ The runs were on e67dc312, and on 53f2387d where that is said.
 In the second case both ranges are 1e-4 of a step, so the exact value has a closed form. It takes hundreds of stations, since the lost trace grows with their number and the probes' bound with its root.
 A faint drift in the field's place stayed below 0.07 of the bound.
 
-**Two steps of Lemma 33 were not proved.** Neither gave an error near a bound.
+On 0e8e8035, which charges a faint term in full, both of those cases are refused. Three with a larger nugget are within 0.0002 of their bounds. The price is that any variance between about 1e-18 and 1e-9 of the total loses Lemma 53.
+With 4 stations, 50,000 times, a nugget of 0.01 and an `effect_variance` of 1e-10, the bound went from 4.8e-11 to 2.4e-9. Only the two fields share a sum, so charging just those should do.
+
+**Two steps of Lemma 33 were not proved.** Neither gave an error near a bound. Both are now charged; that mend was read, but not run.
 
 - In double, a later axis rounds in proportion to the earlier axes' coefficients, summed over their index. The largest value does not bound that sum. On 600 drawn tables the sizes of all coefficients added up to at most 2.1 times it,
   and to 200 times for random signs. The transform's true error was at most 0.08 of its charge, and 0.32 for random signs.
@@ -76,6 +79,7 @@ No coefficient of a power in `T₃₉` or below is above 2⁵³/100, and one axi
 | panels of up to 30,000 rows, with ranges in time up to 1e11 or 1e12 steps | a filter in long double | 232, of which 15 refused | 0.25 |
 | the same, up to 1e18 steps | | 108, of which 4 refused | **4.8** |
 | the same on 53f2387d | | 301, of which 13 refused | 0.044 |
+| the same on 0e8e8035 | | 127, of which 10 refused | 0.041 |
 
 The case with 0.59 has two short lines, far apart, and a long range. Its error is in the log-determinant, and changes neither with the probes nor with the product. On 9ca1d6ed its bound was 280 times smaller.
 That points to the coarse matrix's expansions, whose bound is nearly sharp once Lemma 29 weighs it. The terms were not read.
