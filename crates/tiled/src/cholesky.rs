@@ -10,7 +10,7 @@
 //! In a sparse factor most panel tiles are tiny beside `L_jj`, which would be most of the traffic. So there TRSM has two
 //! parts. COMPRESS, at step `1 + j`, drops `T` or brings it to low rank. It then jumps to one of three SOLVE steps, which
 //! read `L_jj` in half, single and double. A SOLVE that turns out too coarse leaves the tile to the next. And LOAD
-//! waits for the [outlines](outline) of rows `i` and `j`, which drop the tile or list the updates that it may need.
+//! waits for the outlines of rows `i` and `j`, which drop the tile or list the updates that it may need.
 
 use std::sync::Arc;
 

@@ -5,7 +5,7 @@
 //!
 //! One chain sums a part, and fetches the tiles of the factor that its node lacks. Summing them where they lie would move less,
 //! but the order of the sum, and so the answer's last bits, would then depend on the gang. So with a sparse factor a block has
-//! [three parts](SPARSE_PARTS) on any gang, and the usual gang has three columns of nodes to match.
+//! three parts on any gang, and the usual gang has three columns of nodes to match.
 //!
 //! | tile    | steps                                                                       |
 //! |---------|-----------------------------------------------------------------------------|
