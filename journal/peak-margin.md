@@ -19,7 +19,7 @@ Two steps gave a proof. The shares that would break the bound are a convex set, 
 
 The chance of failure is the same, and no spectrum has a wider bound than before. As a test of the algebra we worked out the constants for a chance of 2%, and simulated nine spectra with 30 and 46 probes, 6,000 times each. The worst failed 0.22% of the time.
 
-By itself, on three paths of 20,000 sites: a first evaluation has 1.8 times the budget and 10 to 13% fewer flops in its regressions. Later ones mostly take 46 probes for the flops that 62 had. No more first attempts missed.
+By itself, on three paths of 20,000 sites: a first evaluation has 1.8 times the budget and 10 to 13% fewer flops in its regressions. Later ones mostly take 46 probes for the flops that 62 had. A few more first points then took a second pass, so that budget has since been [put back](self-checking-predictors.md#tuning-again).
 
 ## What did not work
 

@@ -65,7 +65,7 @@ Weights that are kept are worth having more often. We tried both bases on 26 cas
 | uniform, 1.1, 1.6 | 858, 0.19 | 839, 0.50 |
 | uniform, 1.8, 1.6 | 1,368, 0.07 | 1,717, 0.14 |
 
-A rough field now takes them from a logarithm of -0.9, where it took them from 2.3. The old limit had cost one point of `strong` 3,563 kflop in place of about 700. Smooth fields still gain nothing. The limit for mixing in a layer was tried at three higher values on twelve layers, and stays.
+A rough field whose log-likelihood is below 0.7 a site now takes them from a logarithm of -1.3, where it took them from 2.3 unless that was below 0.1. With a looser budget they gain less than it costs to make them again. The old limit had cost one point of `strong` 3,563 kflop in place of about 700. Smooth fields still gain nothing. The limit for mixing in a layer was tried at three higher values on twelve layers, and stays.
 
 ## Attempts that were wasted
 
@@ -78,7 +78,8 @@ A rough field now takes them from a logarithm of -0.9, where it took them from 2
 With cheaper pairs and factors, five times the budget saves only a tenth of the regressions' time, and a second pass makes an evaluation 2.2 to 2.9 times as long. So the tuning now aims at 0.62 of the tolerance and not 0.72, and takes fewer probes sooner: mostly 46, and 30 on many sites.
 A gradient takes at least 46, for the sake of its information.
 
-Of 60 first points of drawn surfaces with 24,000 sites, all passed at the first attempt, and four measured again. The median bound was a quarter of the tolerance. The looser first budget has a price in that tail: one set of roads with 50,000 sites went from 0.78 tolerances to 1.87, and so to a second pass and a third more memory.
+Of 60 first points of drawn surfaces with 24,000 sites, all passed at the first attempt, and four measured again. The median bound was a quarter of the tolerance. That was with 1.8 times the old first budget, which had a price in that tail: one set of roads with 50,000 sites went from 0.78 tolerances to 1.87, and so to a second pass and a third more memory.
+At 1.25 times those passed, but towns on the sphere still went from 0.35 to 1.02, with an `|F|^2` that pruning did not change: it seems that a few blocks end their search too soon. So a first point has about its old budget again, and the narrower margin goes to fewer probes at later ones.
 
 ## What is left
 

@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::PROBES;
 
-/// The forecasts take the largest eigenvalue of `F^2` to be this share of its Frobenius norm.
-const USUAL_SPIKE: f64 = 0.25;
-
 /// A count of probes, with its margins. Each count is two less than a multiple of 16, to leave room for the values and an
 /// intercept in the kernels' panels.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,10 +78,11 @@ impl Probes {
         self.overlap_margin.sqrt()
     }
 
-    /// Forecasts what the terms of second order in Lemma 8 come to, over `|F^2| / 2`. No bound relies on it.
+    /// Forecasts what the terms of second order in Lemma 8 come to, over `|F^2| / 2`. No bound relies on it. It allows
+    /// for the peaks of many eigenvalues and of one at once, since the factors that miss have their errors in few directions.
     pub fn second_order(self) -> f64 {
         let count = self.count as f64;
-        self.spread_margin + self.peak_margin * (2.0 * count.sqrt() + USUAL_SPIKE * count)
+        self.spread_margin + self.peak_margin * (2.0 * count.sqrt() + count)
     }
 
     /// The same of the terms of third order, over `|F| |F^2|`, if the whitened data have a mean square of `misfit`. The

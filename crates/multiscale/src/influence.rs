@@ -15,7 +15,6 @@ use covariance::{Covariance, Model};
 use geometry::{Bounds, Hierarchy, Level, Preferred, SIBLINGS, Sites};
 use itertools::Itertools;
 use method::Extent;
-use problem::aims::SMALL;
 use problem::setup::Setup;
 use problem::{Cached, Ordered};
 use tile::{Dense, LastUnknowns, PANEL};
@@ -40,8 +39,10 @@ const LEAST_RANGE: f64 = 8.0;
 /// The size of the log-likelihood is at most this for each site. With more, the budget is so loose that distant data does
 /// not matter.
 const MOST_SIZE: f64 = 3.0;
-/// The details have at least this many times the variance of the noise: in general, and if the log-likelihood is [`SMALL`].
-const LEAST_SIGNAL: [f64; 2] = [0.1, 0.05];
+/// The details have at least this many times the variance of the noise: in general, and if that size is below the
+/// next constant.
+const LEAST_SIGNAL: [f64; 2] = [2.5, 0.07];
+const MOST_SIZE_IN_NOISE: f64 = 0.7;
 
 /// Near a block, the field's mean given distant data is about a polynomial in the offsets. Their unit of length is this
 /// many radii of the patch.
@@ -280,7 +281,7 @@ fn fades_slowly(setup: &Setup, grains: &[f64]) -> bool {
         return false;
     }
     let signal = detail_variance(covariance, grain);
-    signal >= LEAST_SIGNAL[usize::from(size < SMALL)] * setup.noise.usual
+    signal >= LEAST_SIGNAL[usize::from(size < MOST_SIZE_IN_NOISE)] * setup.noise.usual
         && covariance.model().range() >= LEAST_RANGE * grain
         && detail_variance(covariance, 2.0 * grain) <= SMOOTHEST * signal
 }
