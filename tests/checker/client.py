@@ -12,7 +12,7 @@ from .record import now
 
 FAILOVER_SECONDS = 4
 ECHO_SHARE = 0.15
-DELETIONS = ("delete_fit", "delete_dataset")
+DELETIONS = ("delete_fit", "delete_dataset", "cancel_upload")
 
 
 class GaveUp(Exception):
@@ -119,7 +119,7 @@ class Client:
     def download(self, file):
         """From another node than the last, since few nodes have a copy."""
         self.hop()
-        self.insist("download", f"/v1/datasets/{file}/content", file=file)
+        self.insist("download", f"/v1/datasets/{file}/content", file=file, expected=self.run.contents.get(file))
 
     def follow(self, fit):
         """Waits for the end of a fit that the cluster optimizes."""

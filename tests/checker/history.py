@@ -163,8 +163,9 @@ class History:
 
 
 def _subjects(exchange):
-    """The fit and the dataset that an exchange needs to exist, as far as the client noted them."""
+    """The fit, the dataset and the upload that an exchange needs to exist, as far as the client noted them."""
     named = [("fit", exchange.get("fit") or exchange.get("reopens")), ("dataset", exchange.get("dataset"))]
+    named += [("upload", exchange.get("upload"))]
     return [subject for subject in named if subject[1]]
 
 

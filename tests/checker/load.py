@@ -14,7 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import eraser, rationed, record, workload
+from . import eraser, piecemeal, rationed, record, workload
 from .client import Client, Denied, GaveUp, is_success, new_key
 
 SHARED_SITES = [40, 300, 700, 1200]
@@ -44,6 +44,7 @@ class Run:
         self.deadline = record.now() + patience
         self.datasets, self.fits, self.ended, self.survivors = [], [], [], []
         self.erased, self.maps = [], []
+        self.contents = {}  # The digest of each dataset that came in parts.
         self.gone = set()  # Nodes known to be destroyed, which the audit need not wait for.
 
     def is_out_of_patience(self):
@@ -68,7 +69,8 @@ class Run:
         jobs += [(multiscale_client, "multiscale", wide, workload.wide_multiscale, 3)]
         jobs += [(multiscale_client, "far-field", wide, workload.far_field, 1)]
         if self.stored_sites:
-            strip = setup.upload(workload.STRIP_FILE, workload.strip(self.stored_sites, self.seed))
+            parts = piecemeal.split(workload.strip(self.stored_sites, self.seed), 2)
+            strip = piecemeal.upload(setup, workload.STRIP_FILE, parts)
             jobs += [(stored_client, "stored", strip)]
         inverted = min(MOST_INVERTED_SITES, self.wide_sites // 3)
         field = setup.upload("field.csv", workload.csv(inverted, self.seed + 1))
@@ -77,6 +79,8 @@ class Run:
         faint = min(STUBBORN_SITES, self.wide_sites)
         jobs += [(stubborn_client, "stubborn", setup.upload("faint.csv", workload.csv(faint, self.seed, 0.05)), faint)]
         jobs += [(eraser.erase, "eraser"), (historian, "historian"), (newcomer, "newcomer")]
+        panel = piecemeal.upload(setup, "panel.csv", piecemeal.split(workload.panel(inverted, self.seed), 3))
+        jobs += [(piecemeal.share_parts, "piecemeal"), (network_client, "network", panel)]
         jobs += [(rationed.fill_quota, "rationed", *rationed.enrol(setup))]
         probed = range(min(len(self.urls), MOST_PROBES))
         jobs += [(probe, f"probe-{node}", node, setup.open_fit(shared[0])) for node in probed]
@@ -85,7 +89,7 @@ class Run:
         self._all_at_once(jobs)
         self.deadline = record.now() + self.patience
         self._all_at_once(
-            [(use_every_dataset, "datasets"), (download_every_map, "maps"), (repeat_calmly, "twins", wide, shared[1])]
+            [(use_every_dataset, "datasets"), (download_every_file, "maps"), (repeat_calmly, "twins", wide, shared[1])]
         )
         self.deadline = record.now() + self.patience
         self._all_at_once([(audit, f"audit-{node}", node) for node in probed])
@@ -193,6 +197,14 @@ def stored_client(client, dataset):
                 run_batch(client, fit, [request], cancels=0)
 
 
+def network_client(client, dataset):
+    fit = client.open_fit(dataset)
+    for _ in itertools.chain([None], rounds(client)):
+        with contextlib.suppress(Denied):
+            run_batch(client, fit, [workload.network(client.rng) for _ in range(3)])
+        client.run.stopping.wait(0.3)
+
+
 def gradient_client(client, dataset):
     fit = client.open_fit(dataset)
     for _ in itertools.chain([None], rounds(client)):
@@ -284,8 +296,8 @@ def use_every_dataset(client):
             client.outcome(fit, client.submit(fit, request))
 
 
-def download_every_map(client):
-    for file in client.run.maps:
+def download_every_file(client):
+    for file in [*client.run.maps, *client.run.contents]:
         client.download(file)
 
 

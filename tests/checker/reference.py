@@ -85,6 +85,12 @@ class Reference:
             matrix[first:last, :last] = _correlation(distances / model["range"], model["smoothness"])
             if "variance2" in model:
                 matrix[first:last, :last] += model["variance2"] * _correlation(distances / model["range2"], model["smoothness2"])
+            if "time_range" in model:
+                lags = abs(table[first:last, 3, None] - table[:last, 3])
+                matrix[first:last, :last] *= np.exp(-lags / model["time_range"]) + model.get("static_variance", 0)
+                if "drift_range" in model:
+                    own = model["effect_variance"] + model["drift_variance"] * np.exp(-lags / model["drift_range"])
+                    matrix[first:last, :last] += (distances == 0) * own
         matrix[np.diag_indices(n)] += model["nugget"]
         upper = linalg.cholesky(matrix.T, overwrite_a=True, check_finite=False)
         whitened = linalg.solve_triangular(upper, table[:, 2], trans="T", check_finite=False)
@@ -117,7 +123,7 @@ class Reference:
 
 def _shape(parameters):
     """The parameters at a variance of 1, as sorted pairs."""
-    scaled = parameters.keys() & {"variance", "variance2", "nugget"}
+    scaled = [name for name in parameters if "variance" in name or name == "nugget"]
     shares = {name: float(f"{parameters[name] / parameters['variance']:.14e}") for name in scaled}
     return tuple(sorted((parameters | shares).items()))
 

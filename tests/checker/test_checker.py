@@ -105,6 +105,9 @@ def test_a_forged_record_is_caught(honest):
     history.acks("count_rationed")[0]["answer"]["fits"].pop()
     assert len(list(ledger.keeps_quota(history))) == 1
 
+    next(it for it in history.acks("download") if it["expected"])["expected"] = "other bytes"
+    assert len(list(ledger.right_content(history))) == 1
+
     # Well within 1e-8, but not within its bound.
     answer = min((it for it in asked if it["loglik"] < -100), key=lambda it: it["error_bound"])
     shift = 3 * (answer["error_bound"] + answers.REFERENCE_ROUNDING) * answer["loglik"]

@@ -32,6 +32,16 @@ def strip(sites, seed):
     return csv(sites, seed, length=sites / STRIP_DENSITY)
 
 
+def panel(rows, seed):
+    """Stations that measure at a dozen uneven times, with gaps, in no order."""
+    rng = random.Random(seed)
+    header, *stations = csv(rows // 10, seed).decode().splitlines()
+    times = [round(day + rng.random(), 3) for day in range(12)]
+    cells = [(*station.rsplit(",", 1), time) for station in stations[:-1] for time in times]
+    lines = [f"{site},{float(level) + rng.gauss(0, 3):.6f},{time}" for site, level, time in rng.sample(cells, rows)]
+    return "\n".join([f"{header},time", *lines]).encode() + b"\n"
+
+
 def parameters(rng, shapes=SHAPES):
     # A nugget of at least 0.5 keeps loglik far from zero, so `inaccurate` has no excuse.
     reach, smoothness, share = rng.choice(shapes)
@@ -91,6 +101,13 @@ def other_covariance(rng, nodes):
     second = {"variance2": first["variance"] / 2, "range2": 0.3, "smoothness2": 1.5}
     name, more = rng.choice([("anisotropic", {"angle": 30, "ratio": 0.4}), ("nested", second)])
     return {"covariance": name, "parameters": first | more} | _any_route(rng, nodes)
+
+
+def network(rng):
+    moving = parameters(rng) | {"time_range": 2}
+    lasting = {f"{term}_variance": moving["variance"] / share for term, share in [("static", 2), ("effect", 4), ("drift", 8)]}
+    name, more = rng.choice([("separable", {}), ("network", lasting | {"drift_range": 5})])
+    return {"covariance": name, "parameters": moving | more} | rng.choice([{}, {"mean": {"intercept": True}}])
 
 
 def _inverted_model(rng):

@@ -61,6 +61,8 @@ def right_method(history, reference):
 
 
 def first_method(request, sites):
+    if request.get("covariance") in ("network", "separable"):
+        return "kalman"
     if request.get("precision") == "double":
         return "cholesky"
     return request.get("method", "multiscale" if sites >= MULTISCALE_SITES and "tile" not in request else "cholesky")

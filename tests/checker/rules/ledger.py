@@ -19,6 +19,13 @@ def never_changes(history):
             yield f"{view.place} had ended, then was {view.evaluation['state']} {_both(history, final, view)}"
 
 
+def right_content(history):
+    """A dataset that came in parts reads back as those parts in their order, whatever else that had them has gone."""
+    for download in history.acks("download"):
+        if download.get("expected") not in (None, download["answer"]["digest"]):
+            yield f"dataset {download['file']} is not what was sent {history.cite(download)}"
+
+
 def never_vanishes(history):
     seen = collections.defaultdict(list)
     for (fit, seq), view in history.first_seen.items():
@@ -45,6 +52,8 @@ def stays_deleted(history):
             continue
         if exchange["op"] == "fits":
             shown = [("fit", fit["id"]) for fit in exchange["answer"]["fits"]]
+        elif exchange["op"] == "progress":
+            shown = [("upload", exchange["upload"])]
         elif exchange["op"] in ("read", "list", "submit"):
             shown = [("fit", exchange["fit"]), ("dataset", exchange.get("dataset"))]
         else:
@@ -91,7 +100,7 @@ def in_order(history):
 
 def once_for_each_key(history):
     for write in history.writes:
-        name = "id" if write.first["op"] in ("upload", "open", "open_rationed") else "seq"
+        name = "id" if write.first["op"] in ("upload", "begin_upload", "part", "open", "open_rationed") else "seq"
         if len(effects := {ack["answer"][name] for ack in write.acks}) > 1:
             yield f"one key had the effects {effects} {history.cite(write.first)}"
     allowed, taken = collections.Counter(), {}
