@@ -215,10 +215,10 @@ def files_appear_whole(cluster, rng, folder):
     out.mkdir()
     command = ["predict", data, *as_flags(point), "--grid", 300, "--server", cluster.urls[0]]
     fits = cluster.request("GET", "/v1/fits")
-    for flag, name in ("--out", "a.parquet"), ("--out", "a.tif"), ("--out", "a.xlsx"), ("--map", "a.jpg"), ("--map", "a.csv"):
+    for flag, name in ("--out", "a.parquet"), ("--out", "a.nc"), ("--out", "a.xlsx"), ("--map", "a.jpg"), ("--map", "a.csv"):
         assert shell(*command, flag, out / name).returncode and not list(out.iterdir()), name
     assert cluster.request("GET", "/v1/fits") == fits, "work was begun"
-    for flag, name in ("--out", "a.csv"), ("--out", "a.csv.gz"), ("--map", "a.png"):
+    for flag, name in ("--out", "a.csv"), ("--out", "a.csv.gz"), ("--out", "a.tif"), ("--map", "a.png"):
         file = out / name
         words = list(map(str, [BINARY, *command, flag, file]))
         subprocess.run(words, check=True, capture_output=True)
