@@ -18,7 +18,7 @@ def split(csv, count):
 
 
 def upload(client, name, parts, encode=lambda part: part):
-    """Each part goes through another node, in no order. None that was acknowledged is sent again, so none may be lost."""
+    """Each part goes through another node, in no order. None is sent again once acknowledged, so none may be lost."""
     header = parts[0].splitlines(keepends=True)[0]
     (client.run.folder / "datasets" / name).write_bytes(header + b"".join(part[len(header) :] for part in parts))
     sent = [encode(part) for part in parts]
@@ -54,7 +54,9 @@ def _one_life(client, name, is_padded):
     client.hop()
     client.exchange(client.node, "progress", f"/v1/uploads/{abandoned}", upload=abandoned)
     fit = client.open_fit(kept)
-    client.outcome(fit, client.submit(fit, {"parameters": workload.parameters(rng), "nodes": len(run.urls), "tile": 64}))
+    client.outcome(
+        fit, client.submit(fit, {"parameters": workload.parameters(rng), "nodes": len(run.urls), "tile": 64})
+    )
     client.download(kept)
     client.download(rng.choice(list(run.contents)))
 
