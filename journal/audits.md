@@ -1,7 +1,59 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. That of 740725f4 has [its own page](audit-of-740725f4.md).
-All but the first ten were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first eleven were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## With parts, shards and panels
+
+The commits run from 8950bf0a to 0e8e8035. No run under faults lost a saved result or gave a wrong answer. Plain use found wrong numbers in periods and folders, which are mended.
+Each seed was drawn at random and run once, on 32 cores with a load of 30 to 150. So no time here is a measurement.
+
+The checker has a client that sends parts through different nodes and deletes what shares them, one for `network` and `separable`, and the rule `right_content`. The audit fits a network with two nuggets.
+
+    G=destroy_zone,zone_power_loss,kill_several,kill_in_repair,kill,pause,wipe,old_disk,torn,kill_all,split,full_disk,blackout_and_wipe,retire,any_old_disk,terminate_some
+    F=destroy_zone,zone_power_loss,isolate_zone,kill_several,kill_in_repair,churn,kill,leave,pause,wipe,old_disk,torn,kill_all,split,amnesia,full_disk,blackout_and_wipe,roll_back,retire,terminate_some,rolling_restart,any_old_disk,former_voters,recover,hung_disk
+    python -m checker --seed S --minutes M --nodes N --zones 3 --wide-sites 6000 --faults $F --stored-sites 80000
+    python -m audit --seed S --minutes 5 --nodes 5
+    python fit_losses.py --seed S --minutes 4 --nodes 6 --out FOLDER
+
+| Run | Commit | Nodes | Seed | Exchanges | Saved | After a loss | Parts | Rules kept |
+|---|---|---|---|---|---|---|---|---|
+| the older checker, 5 minutes, no stored form | 8950bf0a | 3 | 972330 | 23,935 | 5,842 | 229 | | 23 of 23 |
+| checker, 6 minutes of `G` | 8950bf0a | 12 | 383029 | 48,590 | 10,234 | 133 | 331 | 24 of 24 |
+| audit, 15 kinds of fault | 1ad64721 | 5 | 21271 | 29,642 | 3,945 | 34 | | 20 of 20 |
+| `fit_losses.py`, 9 faults | 53f2387d | 6 | 870911 | | 212 | 22 | | all |
+| checker, 5 minutes | 53f2387d | 3 | 883268 | 43,046 | 11,339 | 63 | 549 | 24 of 24 |
+
+So short a run draws only some of its list of faults. One of the audit's 14 corners failed, since it still expected `--out a.tif` to be refused. It now asks that of `a.nc`, and holds a GeoTIFF to appearing whole.
+
+| By searches and separate scripts | Commit | Result |
+|---|---|---|
+| a fit of 800,000 sites on rings (seed 976274), sent in six parts, on 28 nodes, with the leader killed at 34% of the first evaluation | 0e8e8035 | converged in 2 evaluations, with its calm twin's bits; off the exact values by 2.8e-11 and 5.1e-11 |
+| four nodes of ff42fc08, and of 9ca1d6ed, killed amid fits of 90,000 sites, and upgraded; an old dataset used as a part and deleted during a backup; a node wiped; old and new backups restored | 8950bf0a | everything was kept, and all the work ended |
+| `search.py`, 1,536 problems (seed 2631018205), and 96 on rings | 8950bf0a, 10de35cc | none over its bound |
+| `combinations`, 57 cases (seed 552689475) | 8950bf0a | no wrong number. Case 28 is refused for a time of 99 among its new sites, as at 9ca1d6ed |
+| `full_size.py`, 8 cases of 130,000 sites | 1ad64721 | worst error 7.0e-11 |
+| `bench/paths.py` against ff42fc08 on eight surfaces, with gradients (seed 367655) | 1ad64721 | all 64 answers agree |
+| 76 odd models and layouts of 9,000 to 23,000 sites by the far field, against every entry at 9ca1d6ed | 10de35cc | at most 0.08 of the sum of the bounds |
+| 732 extreme small panels against long double, with new sites and left-out rows | 8950bf0a, 53f2387d | log-likelihoods at most 0.07 of their bounds |
+| 81 panels of two stations and 30,000 or 100,000 times, most with next to no nugget | e67dc312 | 33 were right to 2e-15, and **48 were refused** |
+| about 115 extreme gradients, against long double | 53f2387d | one over its bound |
+
+**Found and mended:**
+
+- `--period` dropped an end where the data's times were only nearly even, as yearly dates are. A mean of 20 came out as 25.
+- In a folder, one file's `1.5` made another's `1,234` a thousand. A `z` that the first file lacked was dropped.
+- A station listed at a longitude of 357.123 in place of -2.877 was a new site, and so lost its level and its drift.
+
+**Found and open,** each with a case in `tests/bugs/numbers`:
+
+- With huge effects and a range of 127 widths, a gradient is off by 9.4e-5 standard errors under a bound of 4.1e-5. Before b31bc642 it was off by 340.
+- A panel with a condition of 1e12 and no mean leaves every row without a prediction, and blames a coefficient.
+
+A folder's rows of units are passed over, as a file's are. So files in different units are joined without a word.
+
+**Not covered:** parts in the audit's backups, more than 20 parts, the hour after which an upload lapses, and periods, polygons and folders under faults. Few networks met a loss, since each takes milliseconds.
+These searches missed the two faults in a panel's running sums that the reading of its proofs found: no time range here was long enough, nor any term faint enough.
 
 ## At 9049ab5e
 

@@ -152,3 +152,33 @@ Among the promises, P52 and P53 give up tokens across a restore, as intended. Th
 | `combinations/` | Cases with effects take some numbers, but none that an older test names |
 | later: `a_session_misses_nodes_that_join`, `one_small_node_has_draws_refused`, `a_fill_value_in_a_covariate_*` | Read only. A node still joins, the three nodes have the same memories, and `--missing=none` lets the same values reach the check |
 | later: `test_r.py`, the audit's `keeps_out` | Read only. Every file of R's tests still runs, with no skip. No old token may open a restored cluster |
+
+## After 9ca1d6ed
+
+Someone who wrote none of it read every line that was changed in or taken from a test, up to 8bde0d17, the tests inside Rust's source files included. The Rust and R tests were only read.
+No fault test has another seed, timing or limit, but for the two that come first here.
+
+### Another workload, or weaker
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_point_that_outgrows_its_forecast_*` | a nugget of 1e-6 for 1e-5 | As strict. The old point no longer outgrows. The assertions are the same, and they demand that the new one does. It was run, and passes |
+| `test_upgrade.py` | nodes of 2 GiB for 1 GiB | The new archive has 80,000 sites. The older archives no longer show that they open in 1 GiB. All now have their files downloaded too |
+| `a_late_try_opens_a_fit_that_was_refused` | marked `sometimes` | It failed to show once, under load, and showed in three runs of three since. Its fix will no longer be noticed by the suite |
+| `a_review_finds_any_one_wrong_entry_of_a_rotation` | removed with `tile::review` | A rotation is now made twice. That finds a flipped bit, which the unchanged `multiscale_tampering.rs` plants there, but no error that repeats. The test against plain sums now has partial rotations too |
+| `pairs_take_fewer_bytes_*` and the helper `compressed` in `low_rank.rs` | fixed point in place of three formats | The old limits stand. The new test allows 2.5 times the tolerance, so that tolerance is an aim and no bound. The check is what vouches |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `the_audit_of_a_remade_patch_*`, now `a_patch_that_read_a_wrong_quad_*` | The audit is no longer a task, so the old race cannot arise. The same bit is flipped, and must still stop the attempt |
+| `test_cli.py`, the audit's `files_appear_whole` | `.tif` is now written, so `.nc` stands for a name that is refused |
+| `test_a_long_file_reaches_a_whole_gang_*` | Members fetch numbers, so it demands three copies of the text and fewer than seven, where it demanded seven. Memory and bits are held as before |
+| `a_voters_address_leads_to_another_node` | It waits for the node to join, since that node is never ready now. The verdict is the same |
+| `test_both_keepers_*`, `fit_losses.py`, `spread_tests.rs` | Only names changed. The same nodes are harmed |
+| `the_spread_margins_have_the_stated_confidence` | It follows the new Lemma 4a, to the same chance |
+| `the_norm_is_that_of_the_gram_matrix` | It became `the_norms_of_weights_match_plain_sums` |
+| `farfield/tests/{product,sampling,difference}.rs` | The bound has the tables' term, as the program's has. Entries and tables must together count each block once. More masks are compared bit for bit |
+| `tile/src/tests/regression.rs`, `optimizer/src/tests.rs`, and those of `predictors.rs`, `distance.rs` and `notice.rs` | New interfaces, with the same limits and more assertions |
+| `test_a_lopsided_shift_*`, `too_large_names_less_than_the_cluster_has` | Stricter: the standard error must be withheld, and the case must pass |
