@@ -5,7 +5,7 @@ All but the first eleven were made before [the list of promises](../docs/promise
 
 ## With parts, shards and panels
 
-The commits run from 8950bf0a to 0e8e8035. No run under faults lost a saved result or gave a wrong answer. Plain use found wrong numbers in periods and folders, which are mended.
+The commits run from 8950bf0a to e3556cff. No run under faults lost a saved result or gave a wrong answer. Plain use found wrong numbers in periods and folders, which are mended.
 Each seed was drawn at random and run once, on 32 cores with a load of 30 to 150. So no time here is a measurement.
 
 The checker has a client that sends parts through different nodes and deletes what shares them, one for `network` and `separable`, and the rule `right_content`. The audit fits a network with two nuggets.
@@ -23,8 +23,10 @@ The checker has a client that sends parts through different nodes and deletes wh
 | audit, 15 kinds of fault | 1ad64721 | 5 | 21271 | 29,642 | 3,945 | 34 | | 20 of 20 |
 | `fit_losses.py`, 9 faults | 53f2387d | 6 | 870911 | | 212 | 22 | | all |
 | checker, 5 minutes | 53f2387d | 3 | 883268 | 43,046 | 11,339 | 63 | 549 | 24 of 24 |
+| checker, 4 minutes, side by side with the next | e3556cff | 3 | 379519 | 48,597 | 13,476 | 52 | 713 | 24 of 24 |
+| checker, 4 minutes | e3556cff | 12 | 878641 | 90,979 | 19,840 | 47 | 723 | 24 of 24 |
 
-So short a run draws only some of its list of faults. One of the audit's 14 corners failed, since it still expected `--out a.tif` to be refused. It now asks that of `a.nc`, and holds a GeoTIFF to appearing whole.
+So short a run draws only some of its list of faults, and the last two lost no zone. One of the audit's 14 corners failed, since it still expected `--out a.tif` to be refused. It now asks that of `a.nc`, and holds a GeoTIFF to appearing whole.
 
 | By searches and separate scripts | Commit | Result |
 |---|---|---|
@@ -38,6 +40,9 @@ So short a run draws only some of its list of faults. One of the audit's 14 corn
 | 732 extreme small panels against long double, with new sites and left-out rows | 8950bf0a, 53f2387d | log-likelihoods at most 0.07 of their bounds |
 | 81 panels of two stations and 30,000 or 100,000 times, most with next to no nugget | e67dc312 | 33 were right to 2e-15, and **48 were refused** |
 | about 115 extreme gradients, against long double | 53f2387d | one over its bound |
+
+These were repeated at e3556cff. The fit of 800,000 sites (seed 169381) again had its twin's bits, and was off by at most 1.3e-10. The upgrade from ff42fc08 kept everything.
+Of 35 odd models, 34 agreed, and one was given up after 70 s on both programs. Of 954 panels, one more had left-out rows without a prediction, as below.
 
 **Found and mended:**
 

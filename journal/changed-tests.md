@@ -155,7 +155,7 @@ Among the promises, P52 and P53 give up tokens across a restore, as intended. Th
 
 ## After 9ca1d6ed
 
-Someone who wrote none of it read every line that was changed in or taken from a test, up to 8bde0d17, the tests inside Rust's source files included. The Rust and R tests were only read.
+Someone who wrote none of it read every line that was changed in or taken from a test, up to e3556cff, the tests inside Rust's source files included. The Rust and R tests were only read.
 No fault test has another seed, timing or limit, but for the two that come first here.
 
 ### Another workload, or weaker
