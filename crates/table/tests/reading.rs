@@ -320,7 +320,7 @@ fn only_labels_and_long_rows_need_more_memory_than_the_least() {
 }
 
 #[test]
-fn each_of_several_files_tells_its_own_decimal_mark() {
+fn each_of_several_files_tells_its_own_decimal_mark_and_units() {
     let read = |files: [&'static str; 2], decimal| {
         let files = files.map(|text| {
             (text.len().to_string(), Arc::new(Bytes::from(text)) as Arc<dyn cholla_table::Source>)
@@ -338,4 +338,7 @@ fn each_of_several_files_tells_its_own_decimal_mark() {
         Some(vec![1.234, 1.5])
     );
     assert_eq!(read(["x,value\n1,1.234\n", "x;value\n1;1,5\n"], None), None);
+    let micrograms = "x,y,value\nm,m,\u{b5}g/m\u{b3}\n1,1,2\n";
+    assert_eq!(read([micrograms, "x,y,value\nkm,km,\u{3bc}g/m3\n1,1,3\n"], None), Some(vec![2.0, 3.0]));
+    assert_eq!(read([micrograms, "x,y,value\nm,m,mg/m3\n1,1,3\n"], None), None);
 }

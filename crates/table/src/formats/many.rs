@@ -2,7 +2,7 @@
 //!
 //! Only one is open at a time, so memory does not grow with their number.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use itertools::Itertools;
@@ -70,7 +70,7 @@ pub fn open(
 
 impl Many {
     pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
-        let (mut files, mut rows) = (Vec::new(), 0);
+        let (mut files, mut rows, mut units) = (Vec::new(), 0, HashMap::new());
         for (nth, (name, _)) in self.files.iter().enumerate() {
             let allowance = allowance.rest();
             let (format, header) = self.open_one(nth, &allowance)?;
@@ -85,6 +85,20 @@ impl Many {
                 .map(|&place| self.place_in(&header, place))
                 .try_collect()
                 .map_err(|it| named(name, it))?;
+            for (&place, &own) in places.iter().zip(&own) {
+                let Format::Text(text) = &format else { break };
+                let Some(unit) = text.units.get(own).map(tidied).filter(|unit| !unit.is_empty()) else {
+                    continue;
+                };
+                let (first, other) = units.entry(place).or_insert_with(|| (unit.clone(), name));
+                if folded(first) != folded(&unit) {
+                    let column = self.interface.column(&self.header[place].name);
+                    let [unit, first] = [&unit, &*first].map(|unit| self.interface.cell(unit));
+                    return Err(refused(format!(
+                        "{name}: its column {column} is in {unit}, and that of {other} in {first}; convert one, or write the units alike"
+                    )));
+                }
+            }
             let mut stopped = None;
             let scanned = format.scan(&own, &allowance, &mut |part| {
                 rows += part.rows;

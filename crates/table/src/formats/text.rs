@@ -33,6 +33,8 @@ pub struct Text {
     header: Header,
     /// How many columns of its first rows can only be read with each decimal mark, whether they are wanted or not.
     pub marks: [usize; 2],
+    /// Its row of units, or no cells.
+    pub units: StringRecord,
 }
 
 pub fn open(
@@ -71,7 +73,10 @@ pub fn open(
     let headings =
         header.names.iter().map(|name| Heading { name: name.clone(), storage: Storage::Untyped }).collect();
     let marks = header.decimal_marks(&start);
-    Ok((Format::Text(Text { packed, encoding, header, marks }), headings))
+    let below = splitter(header.separator).from_reader(&start[..]).into_byte_records().nth(header.above + 1);
+    let below = below.and_then(|record| record.ok()).map(StringRecord::from_byte_record_lossy);
+    let units = below.filter(|record| Rows::new(&header).could_be_units(record)).unwrap_or_default();
+    Ok((Format::Text(Text { packed, encoding, header, marks, units }), headings))
 }
 
 fn damaged(place: Option<Place>, cause: io::Error) -> Error {
@@ -253,7 +258,7 @@ impl<'a> Rows<'a> {
             self.footnote.get_or_insert((place, 1));
             return Ok(None);
         } else if record.as_slice().trim_start_matches('\u{feff}') == self.heading.as_slice()
-            || self.are_units(record)
+            || self.records == self.header.above + 2 && self.could_be_units(record)
         {
             return Ok(None);
         }
@@ -280,11 +285,11 @@ impl<'a> Rows<'a> {
         Ok(Some(place))
     }
 
-    /// A row directly below the header that has words, but no number or date.
-    fn are_units(&self, record: &StringRecord) -> bool {
+    /// For the row directly below the header: whether it has words, but no number or date.
+    fn could_be_units(&self, record: &StringRecord) -> bool {
         let is_word = |cell: &str| !Gaps::new(&Options::default()).among_numbers(trimmed(cell));
-        let is_first = self.records == self.header.above + 2 && self.named > 2 && record.len() >= self.named;
-        is_first && !record.iter().any(is_datum) && record.iter().any(is_word)
+        let is_wide = self.named > 2 && record.len() >= self.named;
+        is_wide && !record.iter().any(is_datum) && record.iter().any(is_word)
     }
 
     fn check_quotes(&self, record: &StringRecord, place: Place) -> Result<()> {
