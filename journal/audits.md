@@ -55,7 +55,7 @@ Of 35 odd models, 34 agreed, and one was given up after 70 s on both programs. O
 - With huge effects and a range of 127 widths, a gradient is off by 9.4e-5 standard errors under a bound of 4.1e-5. Before b31bc642 it was off by 340.
 - A panel with a condition of 1e12 and no mean leaves every row without a prediction, and blames a coefficient.
 
-A folder's rows of units are passed over, as a file's are. So files in different units are joined without a word.
+A folder's rows of units were passed over, so files in different units were joined without a word. b19648e4 refuses them; this check was not repeated on it.
 
 **Not covered:** parts in the audit's backups, more than 20 parts, the hour after which an upload lapses, and periods, polygons and folders under faults. Few networks met a loss, since each takes milliseconds.
 These searches missed the two faults in a panel's running sums that the reading of its proofs found: no time range here was long enough, nor any term faint enough.
@@ -98,6 +98,7 @@ The first check since keys, zones, seals and the repair of any number of losses.
 | checker, 30 minutes | 1ddaf8cd | 12 | 665073 | 247,434 | 56,921 | 570 | 11 | 23 of 23 |
 | checker, 30 minutes | 9ca1d6ed | 3 | 488043 | 212,797 | 60,553 | 694 | | **20 of 23** ([why](bug-ready-before-its-vote.md)) |
 | checker, 30 minutes | 9ca1d6ed | 12 | 101752 | 404,120 | 92,186 | 431 | | 23 of 23 |
+| checker, 30 minutes | e67dc312 | 3 | 110243 | 256,549 | 71,112 | 496 | | 23 of 23 |
 | audit, 8 kinds of fault | 1ddaf8cd | 5 | 123402 | 34,571 | 2,418 | 33 | | 20 of 20 |
 | checker, five faults | 926ff327 | 3 | 802176 | 12,190 | 2,795 | 136 | | **22 of 23** |
 
