@@ -88,3 +88,5 @@ At 1.25 times those passed, but towns on the sphere still went from 0.35 to 1.02
 - **A smooth field in a layer** changes its ratio of signal to noise so fast with the smoothness that most early points are anchors.
 - **Second passes** still come at about one early point in ten where weights are kept on uneven sites. The tuning reads one evaluation, and swings between 0.3 and 0.9 of the tolerance.
 - Each node still reads all the predictors. Beyond four million sites they should go with the stored form's chunks.
+
+The limit for a solid is in budgets, and was set while a first budget was 1.7 times looser. When that went back, 5,000 sites in space and time gave way that had passed. The limit is now 1.7 times higher, so the same in absolute terms.

@@ -7,8 +7,8 @@ use method::Extent;
 const HOPELESS: [f64; 2] = [4.0, 64.0];
 const SITES_A_BUDGET: f64 = 12_000.0;
 /// The same in a solid cloud of sites, where between them it is the sites over the next constant.
-const HOPELESS_IN_A_CLOUD: [f64; 2] = [1.2, 6.0];
-const SITES_A_BUDGET_IN_A_CLOUD: f64 = 28_000.0;
+const HOPELESS_IN_A_CLOUD: [f64; 2] = [2.1, 10.5];
+const SITES_A_BUDGET_IN_A_CLOUD: f64 = 16_000.0;
 
 /// The method gives up if blocks that are as large as they may be leave this many times their budget.
 ///
