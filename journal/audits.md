@@ -55,7 +55,8 @@ Of 35 odd models, 34 agreed, and one was given up after 70 s on both programs. O
 - With huge effects and a range of 127 widths, a gradient is off by 9.4e-5 standard errors under a bound of 4.1e-5. Before b31bc642 it was off by 340.
 - A panel with a condition of 1e12 and no mean leaves every row without a prediction, and blames a coefficient.
 
-A folder's rows of units were passed over, so files in different units were joined without a word. b19648e4 refuses them; this check was not repeated on it.
+A folder's rows of units were passed over, so files in different units were joined without a word. b19648e4 refuses them. A further check, at 4a54b138, found that it ignored case, and so joined `mW` with `MW`; that is mended too.
+There the checker kept 24 of 24 rules in two minutes of zones' faults, on 3 nodes (seed 854500102) and on 9 (seed 228664969).
 
 **Not covered:** parts in the audit's backups, more than 20 parts, the hour after which an upload lapses, and periods, polygons and folders under faults. Few networks met a loss, since each takes milliseconds.
 These searches missed the two faults in a panel's running sums that the reading of its proofs found: no time range here was long enough, nor any term faint enough.

@@ -340,5 +340,6 @@ fn each_of_several_files_tells_its_own_decimal_mark_and_units() {
     assert_eq!(read(["x,value\n1,1.234\n", "x;value\n1;1,5\n"], None), None);
     let micrograms = "x,y,value\nm,m,\u{b5}g/m\u{b3}\n1,1,2\n";
     assert_eq!(read([micrograms, "x,y,value\nkm,km,\u{3bc}g/m3\n1,1,3\n"], None), Some(vec![2.0, 3.0]));
+    assert_eq!(read(["x,y,value\nm,m,mW\n1,1,2\n", "x,y,value\nm,m,MW\n1,1,3\n"], None), None);
     assert_eq!(read([micrograms, "x,y,value\nm,m,mg/m3\n1,1,3\n"], None), None);
 }

@@ -6,6 +6,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use itertools::Itertools;
+use unicode_normalization::UnicodeNormalization;
 
 use super::Format;
 use crate::cells::labels::{folded, tidied};
@@ -91,7 +92,7 @@ impl Many {
                     continue;
                 };
                 let (first, other) = units.entry(place).or_insert_with(|| (unit.clone(), name));
-                if folded(first) != folded(&unit) {
+                if first.nfkc().ne(unit.nfkc()) {
                     let column = self.interface.column(&self.header[place].name);
                     let [unit, first] = [&unit, &*first].map(|unit| self.interface.cell(unit));
                     return Err(refused(format!(
