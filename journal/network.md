@@ -59,6 +59,9 @@ With that, and the true length of the sums, the bound is 2e-11.
 
 **A station that was listed with its longitude turned by 360 degrees** counted as a new site, without its level. A new site within rounding of a station now is that station.
 
+**Leave-one-out blamed a coefficient for rounding.** A row has no prediction where its precision is under a hundred times its bound. We took that to mean that the row alone determines a coefficient.
+At a condition of 1e12 the bound itself is that large, at every row. A missing prediction, of a row or of a site, is now refused unless the bound is within a map's tolerance.
+
 **Nuggets go by the order of their labels,** so a fold that lacks a level would have shifted them. The clients therefore send 1, 2, 3, which name their nuggets. A list of levels in each request would have been a further field that every client must keep.
 
 ## What is open

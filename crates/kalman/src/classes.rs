@@ -96,7 +96,7 @@ impl Filtering {
             (None, Places::LeftOut) => {
                 let sites = matrix.panel.by_site().len();
                 let sites_repeat = sites > 1 && Stations::are_few(sites, matrix.rows());
-                Some(Prediction { sites_repeat, ..left_out().rows() })
+                Some(Prediction { sites_repeat, ..left_out().rows()? })
             }
             (None, _) => None,
         })

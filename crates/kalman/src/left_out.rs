@@ -31,7 +31,16 @@ impl LeftOut<'_> {
         Prediction { mean: self.values.clone(), variance, ..Prediction::default() }
     }
 
-    pub fn rows(&self) -> Prediction {
+    /// Whether a coefficient can be why a row has no prediction. It cannot, if rounding hides even the precision of a row that
+    /// says nothing of the mean.
+    fn blame_the_mean(&self) -> Result<(), Failure> {
+        let zeros = vec![0.0; self.solved.solutions.width()];
+        let plain =
+            self.checked.predict(&Kriged { vectors: zeros.clone(), explained: 1.0, slip: 0.0 }, &zeros, 1.0);
+        if plain.excess <= 1.0 { Ok(()) } else { Err(Failure::Unpredictable) }
+    }
+
+    pub fn rows(&self) -> Result<Prediction, Failure> {
         let (filter, unit, mut all) = (&self.solved.filter, self.setup.unit(), self.undetermined());
         let (mut inverse, trend) = (Inverse::new(filter), vec![0.0; self.solved.solutions.width()]);
         while let Some(found) = inverse.retreat() {
@@ -50,11 +59,13 @@ impl LeftOut<'_> {
                     let of_mean = unit * (one.mean_error / least + one.mean.abs() * widening) + rounding;
                     all.mean_error_bound = all.mean_error_bound.max(of_mean);
                     all.variance_error_bound = all.variance_error_bound.max(unit * unit * widening);
+                } else {
+                    self.blame_the_mean()?;
                 }
             }
         }
         all.warnings.extend(queries::unresolved(Some(&self.setup.design), &all.variance));
-        all
+        Ok(all)
     }
 
     /// The mean's coefficients are estimated afresh for each site.
@@ -72,6 +83,7 @@ impl LeftOut<'_> {
             let taken = own.transposed_times(&errors);
             let left = SmallFactor::new(terms, terms, |r, c| f64::from(r == c) - taken[r][c]);
             let Some(left) = left.filter(|it| (0..terms).all(|nth| it.row(nth)[nth].powi(2) > ALONE)) else {
+                self.blame_the_mean()?;
                 continue;
             };
             let moved = left.forward((0..terms).map(|term| taken[term][terms]).collect());
