@@ -146,6 +146,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Expected standard errors scattered (mended, but for one evaluation of a large weak field)](bug-scattered-information.md)
 - [A sound information was withheld when the values were far beyond the model's scale](bug-information-withheld-for-large-values.md)
 - [A gradient on few sites missed its aim](bug-gradient-without-a-margin.md)
+- [Huge effects took a gradient beyond its bound](bug-rounding-of-a-gradients-sums.md)
 - [Leave-one-out gave an infinite variance in place of a huge one (open in some corners)](bug-huge-variance-left-out.md)
 - [A short prediction was refused for its log-likelihood](bug-short-prediction-near-zero.md)
 - [Repeated rows with replicates and no nugget were refused as too large](bug-singular-rows-called-too-large.md)

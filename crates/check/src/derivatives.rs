@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tile::{Cast, Dense, Original, Strided};
 
-use super::{Checked, Defects, Direction, Probes, accumulate};
+use super::{Checked, Defects, Direction, Probes, ROUNDOFF, accumulate};
 
 /// A symmetric matrix `D` that sums are taken of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,7 +33,9 @@ pub struct DerivativeSums {
     traces: BTreeMap<Term, f64>,
     /// Row by row, a matrix whose symmetric part is `X' D X`.
     forms: BTreeMap<Term, Vec<f64>>,
-    /// Likewise of `Y' Q Y - X' Y`, where `Y = A X`, for the matrix `A` that is inverted by tiles. It would be zero if
+    /// The squared length of each vector on the left of a form, and on its right. The form's rounding is in proportion to these.
+    lengths: BTreeMap<Term, [Vec<f64>; 2]>,
+    /// A form of `Y' Q Y - X' Y`, where `Y = A X`, for the matrix `A` that is inverted by tiles. It would be zero if
     /// `Q` were exact.
     inverse_defect: Vec<f64>,
     /// For each of the data's vectors. Interpolation moves `x' D y` by at most the root of the product of two of these.
@@ -62,6 +64,21 @@ impl DerivativeSums {
     /// Adds `weight x y'` to a form, for two blocks with a vector to a row. `y` may lack the last few.
     pub fn add_form(&mut self, term: Term, weight: f64, x: &Cast, y: &Cast) {
         accumulate(self.forms.entry(term).or_default(), &products(weight, x, y));
+        let squares = |block: &Cast| {
+            let square = |r| weight.abs() * (0..block.cols()).map(|c| block.get(r, c).powi(2)).sum::<f64>();
+            (0..y.rows()).map(square).collect()
+        };
+        self.add_lengths(term, &[x, y].map(squares));
+    }
+
+    fn add_lengths(&mut self, term: Term, more: &[Vec<f64>; 2]) {
+        let sums = self.lengths.entry(term).or_default();
+        sums.iter_mut().zip(more).for_each(|(sums, more)| accumulate(sums, more));
+    }
+
+    /// The sum of the sizes of the terms of a direction's `x' D x`, as if nothing in the combination cancelled.
+    pub fn size_of_form(&self, term: Term, along: &Direction) -> f64 {
+        self.lengths[&term].iter().map(|squares| along.reach_of(squares.iter().copied())).product()
     }
 
     /// All that follows from a block of `X` and of `Y = Sigma X` that starts at site `first`. Columns from `real` on
@@ -106,8 +123,19 @@ impl DerivativeSums {
         let half =
             |(a, b)| if a < data && b < data { fine[a * fine_width + b] } else { rough[a * width + b] };
         let form = itertools::iproduct!(0..vectors, 0..vectors).map(|at| 2.0 * half(at)).collect();
-        let bound = |a: usize| norms * x[a..].iter().step_by(width).map(|x| x * x).sum::<f64>();
-        Self { forms: [(term, form)].into(), interpolated: (0..data).map(bound).collect(), ..Self::default() }
+        let squares = |(rows, width): (&[f64], usize)| {
+            Vec::from_iter(
+                (0..data).map(|a| 2.0 * rows[a..].iter().step_by(width).map(|x| x * x).sum::<f64>()),
+            )
+        };
+        let lengths = [(x, width), halves[1]].map(squares);
+        let interpolated = lengths[0].iter().map(|square| norms * square / 2.0).collect();
+        Self {
+            forms: [(term, form)].into(),
+            lengths: [(term, lengths)].into(),
+            interpolated,
+            ..Self::default()
+        }
     }
 
     /// The most by which interpolation has moved `x' D x / 2`, for a direction of the data and any derivative.
@@ -131,6 +159,7 @@ impl DerivativeSums {
     pub fn add(&mut self, other: &Self) {
         other.traces.iter().for_each(|(&term, &trace)| self.add_trace(term, trace));
         other.forms.iter().for_each(|(&term, form)| accumulate(self.forms.entry(term).or_default(), form));
+        other.lengths.iter().for_each(|(&term, lengths)| self.add_lengths(term, lengths));
         accumulate(&mut self.inverse_defect, &other.inverse_defect);
         accumulate(&mut self.interpolated, &other.interpolated);
         self.landmarks.extend_from_slice(&other.landmarks);
@@ -149,9 +178,16 @@ impl Checked {
     }
 
     /// What errors in the entries of a derivative can do to the gradient, if they are as large as the covariance's
-    /// (Lemmas 11 and 22).
+    /// (Lemmas 11 and 22). Each vector's product is rounded by itself, so on one side of a form nothing cancels.
     pub fn effect_of_entries(&self) -> f64 {
-        self.effect_with(self.defects.absolute(&self.residual).powi(2))
+        let form = |along: &Direction| self.defects.absolute(along) * along.reach.solution;
+        self.effect_with(self.basis.iter().chain([&self.residual]).map(form).sum())
+    }
+
+    /// The share of their sizes by which rounding may move the terms of a derivative: in the sums over the sites, in a
+    /// direction's form, and as the directions are added up (Lemma 17).
+    pub fn rounding_of_sums(&self) -> f64 {
+        self.defects.gram_error + (3 * self.residual.weights.len() + 8) as f64 * ROUNDOFF
     }
 
     /// The same for values that fit the model, as those behind the probes do. The information does not depend on the real
@@ -161,13 +197,14 @@ impl Checked {
         let square = probes.clone().map(|probe| squares[probe * (sums.vectors() + 1)]).sum::<f64>()
             / probes.len() as f64;
         // For normal entries of one size, this is the square of their 1-norm.
-        self.effect_with(std::f64::consts::FRAC_2_PI * self.defects.sites * square)
+        let of_values = std::f64::consts::FRAC_2_PI * self.defects.sites * square;
+        let of_mean: f64 = self.basis.iter().map(|along| self.defects.absolute(along).powi(2)).sum();
+        self.effect_with(of_mean + of_values)
     }
 
-    /// For a residual whose `x` has this `square` of its 1-norm.
-    fn effect_with(&self, square: f64) -> f64 {
+    /// The `forms` are the sum over the directions of the product of the 1-norms on either side.
+    fn effect_with(&self, forms: f64) -> f64 {
         let Defects { unseen, entry_error, .. } = self.defects;
-        let forms = self.basis.iter().map(|along| self.defects.absolute(along).powi(2)).sum::<f64>() + square;
         (unseen.worst_trace + entry_error * forms) / 2.0
     }
 

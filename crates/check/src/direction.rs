@@ -56,7 +56,7 @@ impl Direction {
     }
 
     /// Bounds its length in any norm by the triangle inequality, from the squared length of each of the data's vectors.
-    pub(super) fn reach_of(&self, squares: impl Iterator<Item = f64>) -> f64 {
+    pub fn reach_of(&self, squares: impl Iterator<Item = f64>) -> f64 {
         self.weights.iter().zip(squares).map(|(weight, square)| weight.abs() * square.abs().sqrt()).sum()
     }
 }

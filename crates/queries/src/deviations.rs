@@ -39,6 +39,14 @@ impl<'a> Deviations<'a> {
         of_logdet[self.place] += self.unit * self.by_nugget.trace;
     }
 
+    /// Adds the sizes of the terms that they add to the nugget's derivative, with forms along some `directions`.
+    pub fn add_sizes(&self, sums: &DerivativeSums, directions: &[&Direction], sizes: &mut [f64]) {
+        let ByNugget { trace, forms, .. } = &self.by_nugget;
+        let own = |along: &Direction| along.reach_of(forms.iter().copied().step_by(forms.len().isqrt() + 1));
+        let forms = directions.iter().map(|along| own(along).powi(2) + sums.size_of_form(Term::Drift, along));
+        sizes[self.place] += self.unit * (trace.abs() + forms.sum::<f64>());
+    }
+
     /// The nugget's place, and the information that they have on it unless REML takes some off.
     pub fn whole_information(&self) -> (usize, f64) {
         (self.place, self.unit * self.unit * self.by_nugget.squared_norm / 2.0)

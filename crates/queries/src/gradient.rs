@@ -178,6 +178,23 @@ impl Gradient {
         }
         let mut of_quadratic = Vec::from_iter(along(residual).iter().map(|form| -form));
 
+        let directions = Vec::from_iter(basis.iter().chain([residual]));
+        let size = |&(term, weight): &(Term, f64)| {
+            let forms: f64 = directions.iter().map(|along| sums.size_of_form(term, along)).sum();
+            weight.abs() * (sums.trace(term).abs() + forms)
+        };
+        let size = |&index: &usize| match roles[index] {
+            Role::Effect | Role::Shift => 0.0,
+            _ => terms(index).iter().map(size).sum(),
+        };
+        let mut sizes = Vec::from_iter(parameters.iter().map(size));
+        within.iter().for_each(|within| within.add_sizes(sums, &directions, &mut sizes));
+        let sum_error = |(&index, size): (&usize, f64)| match by_effects(index) {
+            Some(derivative) => derivative.error(directions.iter().copied()),
+            None => checked.rounding_of_sums() * size / 2.0,
+        };
+        let sum_errors = Vec::from_iter(parameters.iter().zip(sizes).map(sum_error));
+
         let subtracted = within.as_ref().filter(|_| !basis.is_empty()).map(Deviations::whole_information);
         let of_effects =
             parameters.iter().enumerate().find_map(|(place, &index)| Some((place, by_effects(index)?)));
@@ -199,15 +216,21 @@ impl Gradient {
             _ => 0.0,
         });
         let entry_errors: Vec<_> = entry_errors.collect();
-        let place = of_effects.map(|(place, it)| (place, it.error(basis.iter().chain([residual]))));
+        let place = of_effects.map(|(place, _)| place);
         let removed = Removed {
             effects: &basis[..setup.effects.levels],
             mean: &removed[setup.effects.levels..],
             place,
         };
         let shift_error = by_shift.map(|sums| sums.error(setup, checked));
-        let error_bound =
-            error_bound(checked, sums, &probed, removed, &information, (&entry_errors, shift_error));
+        let error_bound = error_bound(
+            checked,
+            sums,
+            &probed,
+            removed,
+            &information,
+            ([&entry_errors, &sum_errors], shift_error),
+        );
         let mut roundings: Vec<_> =
             entry_errors.iter().map(|error| error * checked.effect_on_fitting_values(sums)).collect();
         if let Some((place, whole)) = subtracted {
@@ -247,20 +270,20 @@ struct Removed<'a> {
     effects: &'a [Direction],
     /// None but under REML.
     mean: &'a [Direction],
-    /// That of the effects' variance among the gradient's parameters, and the rounding of the derivative by it.
-    place: Option<(usize, f64)>,
+    /// That of the effects' variance among the gradient's parameters.
+    place: Option<usize>,
 }
 
 /// Adds up the errors along combinations of the parameters that are each one standard error long. `entry_errors` has
-/// the error of each derivative's entries, as a multiple of the covariance's. If the last parameter is a shift, `shift_error`
-/// bounds the error of the derivative by it.
+/// the error of each derivative's entries, as a multiple of the covariance's, and `sum_errors` the rounding of its sums. If the
+/// last parameter is a shift, `shift_error` bounds the error of the derivative by it.
 fn error_bound(
     checked: &Checked,
     sums: &DerivativeSums,
     probed: &Probed,
     Removed { effects, mean: removed, place }: Removed,
     information: &[Vec<f64>],
-    (entry_errors, shift_error): (&[f64], Option<f64>),
+    ([entry_errors, sum_errors], shift_error): ([&[f64]; 2], Option<f64>),
 ) -> Option<f64> {
     let count = information.len();
     let factor = SmallFactor::new(count, count, |r, c| information[r][c])?;
@@ -277,7 +300,7 @@ fn error_bound(
         excess += half_square - 1.0;
         if let Some(information) = &without_effects {
             let mut traced = combination.clone();
-            place.inspect(|&(place, _)| traced[place] = 0.0);
+            place.inspect(|&place| traced[place] = 0.0);
             unprojected += form(information, &traced, &traced).max(1.0) - 1.0;
         }
         // `x` is off by `U inv(I + F) z`, so `x'Dx / 2` is off by `z'Bw` and a square.
@@ -298,7 +321,8 @@ fn error_bound(
         };
         let rounding: f64 =
             combination.iter().zip(entry_errors).filter(|(_, error)| **error > 0.0).map(of_parameter).sum();
-        let rounding = rounding + place.map_or(0.0, |(place, error)| error * combination[place].abs());
+        let rounding =
+            rounding + combination.iter().zip(sum_errors).map(|(by, error)| by.abs() * error).sum::<f64>();
         squares +=
             (removed.iter().chain([&checked.residual]).map(of_direction).sum::<f64>() + rounding + of_shift)
                 .powi(2);
