@@ -10,6 +10,7 @@ import pytest
 from cluster import Cluster, history, printed, refusal, wait_until
 from old_folders import ARCHIVES, BACKUPS, FixedCluster, download, unpack
 from samples import point
+from test_parts import send, split
 
 each_archive = pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
 
@@ -54,6 +55,17 @@ def assert_nothing_is_lost(cluster, answers):
     assert not list(cluster.directory.glob("node-*/ledger.damaged"))
 
 
+def assert_work_in_parts_goes_on(cluster, answers):
+    (before,) = history(cluster, answers["network"])
+    fit = cluster.new_fit(cluster.request("GET", f"/v1/fits/{answers['network']}")["dataset"])
+    again = cluster.evaluate(fit, before["parameters"], covariance="network")
+    assert again["loglik"] == pytest.approx(before["loglik"], rel=2e-8)
+    path, parts = answers["unfinished"], split(3)
+    wait_until(lambda: cluster.request("GET", path)["missing"] == [2], "the holders to check their parts")
+    send(cluster, path, parts, [2])
+    assert download(cluster, cluster.request("POST", f"{path}/finish")["id"]) == b"".join(parts)
+
+
 @each_archive
 def test_old_folders_open_and_their_work_goes_on(archive, tmp_path):
     answers = unpack(archive, tmp_path)
@@ -84,6 +96,8 @@ def test_old_folders_open_and_their_work_goes_on(archive, tmp_path):
         for fit in answers["open"]:
             before = history(cluster, fit)[9]
             assert cluster.evaluate(fit, before["parameters"])["loglik"] == pytest.approx(before["loglik"], rel=2e-8)
+        if "unfinished" in answers:
+            assert_work_in_parts_goes_on(cluster, answers)
 
 
 @pytest.mark.parametrize("archive", BACKUPS, ids=lambda path: path.name.removesuffix(".tar.xz"))

@@ -20,6 +20,7 @@ from pathlib import Path
 
 from cluster import history, printed, refusal, wait_until
 from samples import POINT, SLOW, point, sites
+from test_parts import begin, send, split, upload
 
 from . import FixedCluster, download
 
@@ -27,6 +28,7 @@ from . import FixedCluster, download
 SNAPSHOT_EVERY = 8192
 # Long answers that compress well. Eight of them are enough to make the ledger move results to pages.
 ONE_PLACE = {"x": [0.5] * 4096, "y": [0.5] * 4096}
+NETWORK = POINT | {"time_range": 2, "static_variance": 1, "drift_variance": 1, "drift_range": 6, "effect_variance": 1}
 
 
 def finished_work(cluster, name, seed, answers):
@@ -94,6 +96,19 @@ def richer_work(cluster, answers):
     return anchored
 
 
+def work_in_parts(cluster, answers):
+    """A panel in three parts with a network model, and an upload that lacks its second part."""
+    draw, note = random.Random(6), ",".join(["-" * 4000] * 3)
+    rows = [f"{k % 5},{k // 5},{hour},{draw.gauss(0, 1):.2f},{note}\n" for hour in range(15) for k in range(20)]
+    parts = [("x,y,time,value,a,b,c\n" + "".join(rows[first : first + 100])).encode() for first in (0, 100, 200)]
+    fit = cluster.new_fit(upload(cluster, parts))
+    assert cluster.evaluate(fit, NETWORK, covariance="network", gradient=True)["state"] == "saved"
+    answers["ended"].append(fit)
+    answers["network"] = fit
+    answers["unfinished"] = begin(cluster, 3)
+    send(cluster, answers["unfinished"], split(3), [1, 3])
+
+
 def point_on_lattice(step):
     return {"variance": 2.0, "range": 30.0 + step, "smoothness": 0.5, "nugget": 0.2}
 
@@ -110,6 +125,7 @@ def make(cluster):
     cluster.request("POST", f"/v1/fits/{endless}/evaluations/0/cancel")
     answers["ended"].append(endless)
     finished_work(cluster, "bob", 2, answers)
+    work_in_parts(cluster, answers)
     anchored = richer_work(cluster, answers)
 
     answers["backed_up_busy"] = cluster.new_fit(large)
