@@ -4,6 +4,7 @@
 //! on the matrix. So elementary functions come from `libm`, not from the platform.
 
 mod effects;
+mod eigenpairs;
 mod expansions;
 mod extension;
 mod family;
@@ -19,6 +20,7 @@ mod small_factor;
 pub mod transformation;
 
 pub use effects::{EFFECT_VARIANCE, MAX_LEVELS, too_many_sites};
+pub use eigenpairs::eigenpairs;
 pub use extension::Extension;
 pub use family::{BranchCut, FAMILIES, Family};
 pub use generator::{

@@ -73,6 +73,13 @@ impl Model {
         plain.with_values(&values).with("variance", 1.0).with("nugget", 0.0)
     }
 
+    /// The place of a parameter in that correlation, if it depends on it.
+    pub fn place_in_space(&self, index: usize) -> Option<usize> {
+        let name = self.names().nth(index)?;
+        let is_variance = matches!(self.role(index), Role::Variance | Role::Nugget);
+        self.in_space().index(name).ok().filter(|_| !is_variance)
+    }
+
     /// How many nuggets a model has, if it has the parameters with these names.
     pub fn nuggets_among<'a>(names: impl IntoIterator<Item = &'a str>) -> usize {
         let count = |name| Some(2 + FURTHER.iter().position(|it| it.name == name)?);

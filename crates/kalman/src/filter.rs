@@ -11,10 +11,10 @@
 use std::sync::Arc;
 
 use graph::Failure;
+use tile::rows::{Rows, add};
 use tile::{Twofold, checksum_of};
 
 use crate::matrix::{Matrix, Step};
-use crate::rows::{Rows, add};
 
 /// What the filter keeps of one step.
 pub struct Update {

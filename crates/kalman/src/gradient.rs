@@ -4,6 +4,7 @@ use check::{Checked, form};
 use covariance::{Pattern, Role, SmallFactor};
 use problem::setup::Setup;
 use queries::{Gradient, ShiftSums};
+use tile::rows::{Rows, add, dot};
 
 use crate::entries::EntryErrors;
 use crate::filter::Filter;
@@ -11,7 +12,6 @@ use crate::information::{Known, Probing};
 use crate::inverse::Inverse;
 use crate::matrix::{Matrix, Step};
 use crate::product::{Kernel, Operator, Part};
-use crate::rows::{Rows, add, dot};
 use crate::solved::{Solved, Stream};
 
 /// What the traces of `U U'` against any [`Operator`] are made from.
@@ -160,7 +160,8 @@ impl Derivatives {
     /// Adds the bounds. `entry_error` is what the check was told, and `of_shift` bounds the derivative by any shift.
     fn bound(&mut self, matrix: &Matrix, checked: &Checked, entry_error: f64, of_shift: f64) {
         let each = EntryErrors::of(matrix).each;
-        let of_entries = |&index: &usize| match (matrix.place_in_space(index), matrix.model.role(index)) {
+        let of_entries = |&index: &usize| match (matrix.model.place_in_space(index), matrix.model.role(index))
+        {
             (Some(place), _) => {
                 each + 2.0 * matrix.correlation.relative_derivative(place).derivative_error(&matrix.sites)
             }

@@ -5,10 +5,10 @@
 
 use covariance::SmallFactor;
 use queries::Gradient;
+use tile::rows::Rows;
 
 use crate::filter::Filter;
 use crate::product::Operator;
-use crate::rows::Rows;
 
 /// The probes that are taken at once.
 pub const BATCH: usize = 16;
@@ -124,25 +124,8 @@ impl Probing<'_> {
         })
     }
 
-    /// By the jackknife, and without a parameter that the matrix does not depend on. A singular information has none.
     fn scatter(&self, all: &[Square]) -> f64 {
-        let (total, count) = (self.mean(all, 1.0), all.len() as f64);
-        let is_shown = |&nth: &usize| self.derivatives[nth].is_some() && total[nth][nth] > 0.0;
-        let shown = Vec::from_iter((0..total.len()).filter(is_shown));
-        let order = shown.len();
-        let logarithms_of_errors = |own: &Square| {
-            let others =
-                self.corrected(square(total.len(), |a, b| (total[a][b] - own[a][b]) / (count - 1.0)));
-            let factor = SmallFactor::new(order, order, |a, b| others[shown[a]][shown[b]])?;
-            let variance = |nth| factor.solve((0..order).map(|it| f64::from(it == nth)).collect())[nth];
-            Some(Vec::from_iter((0..order).map(|nth| libm::log(variance(nth)) / 2.0)))
-        };
-        let Some(all) = all.iter().map(logarithms_of_errors).collect::<Option<Vec<_>>>() else { return 0.0 };
-        let of_parameter = |nth: usize| {
-            let mean = all.iter().map(|it| it[nth]).sum::<f64>() / count;
-            (all.iter().map(|it| (it[nth] - mean).powi(2)).sum::<f64>() * (count - 1.0) / count).sqrt()
-        };
-        (0..order).map(of_parameter).fold(0.0, f64::max)
+        queries::jackknife(all, |nth| self.derivatives[nth].is_some(), |others| self.corrected(others))
     }
 }
 

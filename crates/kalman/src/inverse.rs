@@ -2,8 +2,9 @@
 //!
 //! Let `O` take a state at some step to what it adds to the rows from there on. The pass carries `N = O'UU'O`.
 
+use tile::rows::{Rows, add};
+
 use crate::filter::Filter;
-use crate::rows::{Rows, add};
 
 pub struct Inverse<'a> {
     filter: &'a Filter,

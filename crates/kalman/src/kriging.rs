@@ -11,11 +11,11 @@ use covariance::Pattern;
 use geometry::{Panel, Sites, Station, Visit};
 use itertools::Itertools;
 use tile::Sealed;
+use tile::rows::{Rows, add, dot};
 
 use crate::filter::Filter;
 use crate::inverse::Inverse;
 use crate::matrix::{Links, Matrix};
-use crate::rows::{Rows, add, dot};
 
 /// About the most numbers that wait for a later pass, beside as many as the filter has. A table may have as many.
 pub const WAITING: usize = 1 << 22;

@@ -5,10 +5,10 @@ use covariance::SmallFactor;
 use graph::Failure;
 use problem::setup::Setup;
 use queries::Prediction;
+use tile::rows::{Rows, dot};
 
 use crate::filter::Filter;
 use crate::inverse::Inverse;
-use crate::rows::{Rows, dot};
 use crate::solved::Solved;
 
 /// A site alone determines a coefficient, if the others have less than this share of the information on it.

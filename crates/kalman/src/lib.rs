@@ -8,7 +8,6 @@
 //!
 //! | module        | subject                                                                |
 //! |---------------|------------------------------------------------------------------------|
-//! | `rows`        | small matrices, stored by rows                                         |
 //! | `matrix`      | the covariance matrix of a panel                                       |
 //! | `entries`     | what the rounding of its entries can do                                |
 //! | `product`     | it, or a derivative of it, times vectors                               |
@@ -36,7 +35,6 @@ mod left_out;
 mod map;
 mod matrix;
 mod product;
-mod rows;
 mod sample;
 mod solved;
 

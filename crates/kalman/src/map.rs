@@ -11,11 +11,11 @@ use problem::Targets;
 use problem::request::Draws;
 use problem::setup::Setup;
 use queries::Prediction;
+use tile::rows::Rows;
 use tile::{Intact, Sealed};
 
 use crate::entries::EntryErrors;
 use crate::kriging::Kriging;
-use crate::rows::Rows;
 use crate::solved::Solved;
 
 /// So many targets, evenly spread, are also worked out from their covariances with every row.

@@ -9,9 +9,8 @@ use std::sync::Arc;
 use covariance::{Covariance, Model, Pattern, Term};
 use geometry::{MarkedSites, Moment, Panel, Sites, Station};
 use itertools::Itertools;
+use tile::rows::{Rows, add, scale};
 use tile::{Intact, Sealed, checksum_of};
-
-use crate::rows::{Rows, add, scale};
 
 /// A field that moves, what lasts, and a drift.
 pub const MOST_BLOCKS: usize = 3;

@@ -6,9 +6,9 @@
 use covariance::{Pattern, Role, Term};
 use itertools::{Either, izip};
 use tile::Twofold;
+use tile::rows::{Rows, add, add_product};
 
 use crate::matrix::{Link, Matrix};
-use crate::rows::{Rows, add, add_product};
 
 /// A function of the lag.
 #[derive(Clone, Copy)]
@@ -52,7 +52,7 @@ impl Matrix {
             of_term(term, 1.0, false)
         } else if let Some(term) = self.terms.iter().find(|term| term.range == Some(index)) {
             of_term(term, self.variance(term), true)
-        } else if let Some(place) = self.place_in_space(index) {
+        } else if let Some(place) = self.model.place_in_space(index) {
             let among = Some(self.among(&self.correlation.relative_derivative(place)));
             Part { among, kernels: self.kernels(Pattern::Field) }
         } else {
@@ -64,18 +64,11 @@ impl Matrix {
 
     /// A change in that parameter that moves the scaled matrix by about 1.
     pub fn unit(&self, index: usize) -> f64 {
-        match (self.place_in_space(index), self.model.role(index)) {
+        match (self.model.place_in_space(index), self.model.role(index)) {
             (Some(place), _) => self.correlation.model().unit(place),
             (_, Role::TimeRange) => self.model.values()[index],
             _ => 1.0,
         }
-    }
-
-    /// The place of a parameter in the correlation in space, if that depends on it.
-    pub fn place_in_space(&self, index: usize) -> Option<usize> {
-        let name = self.model.names().nth(index)?;
-        let is_variance = matches!(self.model.role(index), Role::Variance | Role::Nugget);
-        self.correlation.model().index(name).ok().filter(|_| !is_variance)
     }
 
     fn kernels(&self, pattern: Pattern) -> Vec<Kernel> {

@@ -9,11 +9,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use tile::Sealed;
+use tile::rows::Rows;
 
 use crate::filter::Filter;
 use crate::gradient::{Derivatives, Fitted};
 use crate::matrix::Matrix;
-use crate::rows::Rows;
 
 /// Some rows of a dataset.
 pub struct Sample {

@@ -3,10 +3,10 @@
 use check::{Direction, PROBES, Sums};
 use problem::Ordered;
 use problem::setup::Setup;
+use tile::rows::{Rows, add};
 use tile::{Original, Sealed};
 
 use crate::filter::Filter;
-use crate::rows::{Rows, add};
 
 /// The rows whose sums are taken together.
 pub const SPAN: usize = 2_048;

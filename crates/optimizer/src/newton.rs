@@ -2,6 +2,7 @@
 //!
 //! It is measured by differences of the gradient, with one further evaluation for each axis that is free to move.
 
+use covariance::eigenpairs;
 use itertools::Itertools;
 use tile::dot;
 
@@ -14,8 +15,6 @@ const STEP: (f64, f64) = (0.03, 0.003);
 const TOO_LONG: f64 = 0.1;
 /// The tip of a cone has no curvature, so nothing is measured within so many steps of one.
 const FROM_A_TIP: f64 = 10.0;
-/// Jacobi's method has diagonalized a small matrix after so many sweeps.
-const SWEEPS: usize = 12;
 
 /// A measurement of the curvature, under way or complete.
 #[derive(Clone, Debug)]
@@ -88,21 +87,4 @@ impl Gauge {
         let curvature = axes.clone().map(|a| axes.clone().map(|b| entry(a, b)).collect()).collect();
         Quadratic { gradient: self.centre.local.gradient.clone(), curvature }
     }
-}
-
-/// The eigenvalues of a symmetric matrix, each with its unit vector. An axis that is coupled to no other keeps its place.
-fn eigenpairs(mut matrix: Vec<Vec<f64>>) -> Vec<(f64, Vec<f64>)> {
-    let all = 0..matrix.len();
-    let mut vectors = all.clone().map(|a| all.clone().map(|b| f64::from(a == b)).collect_vec()).collect_vec();
-    for (a, b) in (0..SWEEPS).flat_map(|_| all.clone().tuple_combinations()) {
-        let slope =
-            if matrix[a][b] == 0.0 { 0.0 } else { 2.0 * matrix[a][b] / (matrix[a][a] - matrix[b][b]) };
-        let (sin, cos) = libm::sincos(libm::atan(slope) / 2.0);
-        let turned = |x: f64, y: f64| (cos * x + sin * y, cos * y - sin * x);
-        for rows in [&mut matrix, &mut vectors] {
-            all.clone().for_each(|c| (rows[a][c], rows[b][c]) = turned(rows[a][c], rows[b][c]));
-        }
-        matrix.iter_mut().for_each(|row| (row[a], row[b]) = turned(row[a], row[b]));
-    }
-    all.map(|nth| matrix[nth][nth]).zip(vectors).collect()
 }

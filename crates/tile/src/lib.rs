@@ -26,6 +26,7 @@ mod original;
 mod pairs;
 mod precision;
 mod products;
+pub mod rows;
 mod scalar;
 mod sealed;
 mod singles;

@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut, Range};
 
-use tile::{Dense, Original, PANEL, Pivot, Strided, add_matrix_product, vectorized};
+use crate::{Dense, Original, PANEL, Pivot, Strided, add_matrix_product, vectorized};
 
 /// A right operand with more entries than this does not stay in the cache, and is cut into strips.
 const CACHED: usize = 1 << 16;
@@ -17,10 +17,12 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// All zeros.
     pub fn zeros(rows: usize, width: usize) -> Self {
         Self { width, entries: vec![0.0; rows * width] }
     }
 
+    /// Its entries are asked for row by row.
     pub fn from_fn(rows: usize, width: usize, mut entry: impl FnMut(usize, usize) -> f64) -> Self {
         let mut all = Self::zeros(rows, width);
         for (r, row) in all.entries.chunks_exact_mut(width).enumerate() {
@@ -29,6 +31,7 @@ impl Rows {
         all
     }
 
+    /// A copy of a tile.
     pub fn of_dense(tile: &Dense) -> Self {
         let mut all = Self::zeros(tile.rows(), tile.cols());
         for (panel, rows) in tile.panels().zip(all.entries.chunks_mut(PANEL * tile.cols())) {
@@ -49,26 +52,32 @@ impl Rows {
         })
     }
 
+    /// How many rows it has.
     pub fn count(&self) -> usize {
         self.entries.len() / self.width
     }
 
+    /// How many columns.
     pub fn width(&self) -> usize {
         self.width
     }
 
+    /// Row by row.
     pub fn entries(&self) -> &[f64] {
         &self.entries
     }
 
+    /// The same, to write.
     pub fn entries_mut(&mut self) -> &mut [f64] {
         &mut self.entries
     }
 
+    /// The entries of some rows.
     pub fn part(&self, rows: Range<usize>) -> &[f64] {
         &self.entries[rows.start * self.width..rows.end * self.width]
     }
 
+    /// The same, to write.
     pub fn part_mut(&mut self, rows: Range<usize>) -> &mut [f64] {
         &mut self.entries[rows.start * self.width..rows.end * self.width]
     }
@@ -85,6 +94,7 @@ impl Rows {
         Strided::by_rows(&self.entries, self.width)
     }
 
+    /// A copy of its transpose.
     pub fn transposed(&self) -> Self {
         let mut other = Self::zeros(self.width, self.count());
         for (nth, band) in self.entries.chunks(PANEL * self.width).enumerate() {
@@ -96,6 +106,7 @@ impl Rows {
         other
     }
 
+    /// `-self`.
     pub fn negated(mut self) -> Self {
         scale(&mut self.entries, -1.0);
         self
@@ -232,6 +243,7 @@ pub fn add(sums: &mut [f64], weight: f64, more: &[f64]) {
     sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += weight * more);
 }
 
+/// `entries *= factor`.
 #[inline]
 pub fn scale(entries: &mut [f64], factor: f64) {
     if factor != 1.0 {
@@ -239,7 +251,7 @@ pub fn scale(entries: &mut [f64], factor: f64) {
     }
 }
 
-/// In several sums at once, unlike [`tile::dot`].
+/// In several sums at once, unlike [`crate::dot`].
 pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     let ((a, a_tail), (b, b_tail)) = (a.as_chunks::<16>(), b[..a.len()].as_chunks::<16>());
     let add =
@@ -248,5 +260,5 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
         #[inline(always)]
         || a.iter().zip(b).fold([0.0; 16], add),
     );
-    sums.iter().sum::<f64>() + tile::dot(a_tail, b_tail)
+    sums.iter().sum::<f64>() + crate::dot(a_tail, b_tail)
 }
