@@ -98,3 +98,11 @@ that has had no answer yet must still wait for the new leader.
 
 **The 60 s is not.** No living node was silent for 7 s. Nor did any come near its limit of 20,000 open files, though these were idle: the most was 2,031.
 The likeliest cause is still the network, which held up first packets between two machines, since the client was opening a new connection. That is not proved.
+
+## A dead leader is replaced at once
+
+Killing the leader added 2.9 to 5.1 s to an evaluation, of which about 3 were the lease and the election timeout. And a case that kills each leader in turn once failed to get a given voter elected in 16 rounds.
+openraft draws a voter's timeout anew only when it stands. So one that has drawn a long one loses to every restarted node, and the chance of 15 such losses is nearer 1 in 16 than 1 in 32,768.
+
+A voter now pings the leader whenever a connection ends. If the port refuses, it ends the lease as a transfer would, and the voters stand in the order of their addresses, a tick apart (`ledger/src/seat/succession.rs`).
+A transfer straight to the next voter would have skipped the pre-vote, so a firewall that rejects one voter's calls could have deposed a sound leader again and again. A leader that is paused, or whose machine has gone, still costs the timeout.

@@ -43,7 +43,7 @@ impl fmt::Display for Proposal {
     }
 }
 
-/// Raft's settings. A dead leader is replaced in about three quarters of the failure timeout.
+/// Raft's settings. A silent leader is replaced in about three quarters of the failure timeout.
 pub fn settings(config: &Config) -> openraft::Config {
     let timeout = (config.failure_timeout.as_millis() as u64).max(100);
     let (election_min, election_max) = (timeout / 4, timeout * 3 / 8);

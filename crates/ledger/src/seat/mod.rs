@@ -7,6 +7,7 @@ mod backup;
 mod compaction;
 mod network;
 mod outdated;
+mod succession;
 
 use std::io;
 use std::sync::Arc;
@@ -218,6 +219,7 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     tokio::select! {
         () = leader::lead_when_elected(context, &voter) => {}
         _ = compaction::keep_compacting(&context.config, &voter) => {}
+        _ = succession::keep_watching(context, &voter) => {}
     }
     Err(io::Error::other("Raft has stopped"))
 }

@@ -16,7 +16,7 @@ use crate::switchboard::{Switchboard, secret};
 pub const TIMEOUT: Duration = Duration::from_millis(1500);
 pub const PATIENT: Duration = Duration::from_secs(4);
 /// How long anything that should happen may take, on the slowest machine.
-const DEADLINE: Duration = Duration::from_secs(90);
+pub const DEADLINE: Duration = Duration::from_secs(90);
 
 struct Process {
     ledger: Ledger,

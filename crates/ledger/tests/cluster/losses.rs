@@ -27,6 +27,14 @@ fn an_evaluation_survives_the_leader_and_a_spare_takes_its_vote() {
 }
 
 #[test]
+fn a_dead_leader_is_replaced_while_its_lease_lasts() {
+    let mut cluster = Cluster::with(3, 3, |config| config.failure_timeout = 3 * DEADLINE);
+    let leader = cluster.leader();
+    cluster.kill(&[leader]);
+    assert_ne!(cluster.leader(), leader);
+}
+
+#[test]
 fn an_evaluation_keeps_its_run_through_two_losses() {
     let mut cluster = Cluster::new(5);
     let fit = cluster.fit(None);
