@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times evaluations that lose nodes against their calm twins, on a local cluster. Every answer must keep its bits.
 
-    bench/losses.py --nodes 28 --sites 800000 kill leader zone pause term churn
+    bench/losses.py --nodes 28 --sites 800000 kill leader zone pause term churn upgrade
 
 | Fault | Half way through an evaluation on all the nodes |
 |---|---|
@@ -12,6 +12,7 @@
 | `term` | a member gets SIGTERM |
 
 `churn` is a load of several analysts, first calm, and then with a node replaced on an empty disk every few seconds.
+`upgrade` is the same load while each node in turn gets SIGTERM, and comes back as another build.
 """
 
 import argparse
@@ -27,16 +28,20 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import harness
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+from builds import another_build
+
 Json = dict[str, Any]
 SIGNALS = {"pause": signal.SIGSTOP, "term": signal.SIGTERM}
-FAULTS = ["kill", "leader", "zone", "pause", "term", "churn"]
+FAULTS = ["kill", "leader", "zone", "pause", "term"]
+LOADS = ["churn", "upgrade"]
 
 
 class Nodes:
@@ -72,6 +77,14 @@ class Nodes:
         with open(node["data"] + ".log", "ab") as log:
             self.replacements.append(subprocess.Popen(node["command"], stdout=log, stderr=log))
         node["pid"] = self.replacements[-1].pid
+
+    def upgrade(self, url: str, program: str) -> None:
+        self.signal(url, signal.SIGTERM)
+        while any(node["url"] == url for node in self.status()["nodes"]):
+            time.sleep(0.2)
+        self.nodes[url]["command"][0] = program
+        self.replace(url)
+        self.cluster.await_nodes(len(self.nodes))
 
 
 @contextlib.contextmanager
@@ -145,7 +158,7 @@ def time_fault(fault: str, nodes: Nodes, dataset: int, options: argparse.Namespa
     nodes.cluster.await_nodes(options.nodes)
 
 
-def time_churn(nodes: Nodes, options: argparse.Namespace, rng: random.Random) -> None:
+def time_load(fault: str, nodes: Nodes, options: argparse.Namespace, rng: random.Random) -> None:
     analysts = [nodes.cluster.for_new_analyst().client() for _ in range(options.analysts)]
     datasets = [
         client.upload(harness.simulate(options.binary, options.case, options.sites, options.seed + 1 + nth))
@@ -153,43 +166,50 @@ def time_churn(nodes: Nodes, options: argparse.Namespace, rng: random.Random) ->
     ]
     twins: dict[int, list[Any]] = {}
 
-    def analyse(nth: int, seconds: float) -> tuple[float, int]:
+    def analyse(nth: int, goes_on: Callable[[float], bool]) -> tuple[float, int]:
         """Evaluations a second, and the nodes that they lost. One that is under way when the time is up is finished."""
         client, began, lost = analysts[nth], time.monotonic(), list[int]()
-        while not lost or time.monotonic() - began < seconds:
+        while not lost or goes_on(time.monotonic() - began):
             answer = client.evaluate(client.open_fit(datasets[nth]), harness.CASES[options.case], **options.request)
             if bits(answer) != twins.setdefault(nth, bits(answer)):
                 sys.exit(f"WRONG: {answer} differs from {twins[nth]}")
             lost.append(answer["report"]["nodes_lost"])
         return len(lost) / (time.monotonic() - began), sum(lost)
 
-    def load(seconds: float) -> tuple[float, int]:
+    def load(goes_on: Callable[[float], bool]) -> tuple[float, int]:
         with ThreadPoolExecutor(len(analysts)) as pool:
-            ends = list(pool.map(analyse, range(len(analysts)), itertools.repeat(seconds)))
+            ends = list(pool.map(analyse, range(len(analysts)), itertools.repeat(goes_on)))
         return 3600 * sum(rate for rate, _ in ends), sum(lost for _, lost in ends)
 
     def replace_nodes() -> None:
         while not is_over.wait(options.every - 0.5):
             nodes.replace(rng.choice(list(nodes.nodes)), wipe=True)
 
-    load(0)
-    (calm, _), is_over, before = load(options.seconds), threading.Event(), len(nodes.replacements)
-    replacer = threading.Thread(target=replace_nodes)
+    def upgrade_nodes() -> None:
+        data = Path(next(iter(nodes.nodes.values()))["data"])
+        program = options.upgrade_to or another_build(options.binary, data.with_suffix(".log"), data.parent)
+        for url in rng.sample(list(nodes.nodes), len(nodes.nodes)):
+            nodes.upgrade(url, program)
+
+    load(lambda _: False)
+    calm, _ = load(lambda seconds: seconds < options.seconds)
+    is_over, before = threading.Event(), len(nodes.replacements)
+    replacer = threading.Thread(target=replace_nodes if fault == "churn" else upgrade_nodes)
     replacer.start()
     try:
-        rate, lost = load(options.seconds)
+        rate, lost = load(lambda seconds: seconds < options.seconds if fault == "churn" else replacer.is_alive())
     finally:
         is_over.set()
         replacer.join()
     print(
-        f"churn: {calm:.0f} evaluations an hour calm, {rate:.0f} harmed ({rate / calm:.0%});"
+        f"{fault}: {calm:.0f} evaluations an hour calm, {rate:.0f} harmed ({rate / calm:.0%});"
         f" {len(nodes.replacements) - before} nodes replaced, {lost} lost from evaluations, none refused"
     )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("faults", nargs="+", choices=FAULTS)
+    parser.add_argument("faults", nargs="+", choices=FAULTS + LOADS)
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--sites", type=int, default=200_000)
     parser.add_argument("--case", choices=harness.CASES, default="medium")
@@ -202,6 +222,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=120, help="of the calm load, and then of the harmed one")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 24))
     parser.add_argument("--binary", default=harness.BINARY)
+    parser.add_argument("--upgrade-to", help="a later release; by default, a copy that takes itself for one")
     parser.add_argument("--up-flag", action="append", default=[], help="as in --up-flag=--memory=4GiB")
     parser.add_argument("--dir", help="keep the nodes' folders and logs here")
     options = parser.parse_args()
@@ -210,10 +231,10 @@ def main() -> None:
     with started(options) as nodes:
         csv = harness.simulate(options.binary, options.case, options.sites, options.seed)
         dataset = nodes.cluster.client().upload(csv)
-        for fault in [fault for fault in options.faults if fault != "churn"] * options.repeats:
+        for fault in [fault for fault in options.faults if fault in FAULTS] * options.repeats:
             time_fault(fault, nodes, dataset, options, rng)
-        if "churn" in options.faults:
-            time_churn(nodes, options, rng)
+        for fault in [fault for fault in options.faults if fault in LOADS]:
+            time_load(fault, nodes, options, rng)
 
 
 if __name__ == "__main__":

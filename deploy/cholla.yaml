@@ -22,8 +22,6 @@ spec:
   serviceName: cholla-seeds
   # No voter is ready until the others are up.
   podManagementPolicy: Parallel
-  # Nodes of different builds refuse each other, so after a change of image, delete all the pods at once.
-  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: cholla}
   template:

@@ -81,6 +81,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [record-seals](record-seals.md) | a checksum on every record, checked before it is acknowledged or written |
 | [zones](zones.md) | spreading voters and copies, so that no rack holds them all |
 | [upgrades](upgrades.md) | a stored format that later releases can read, and backups |
+| [rolling upgrades](rolling-upgrades.md) | two releases in one cluster |
 | [node](node.md), [datasets](datasets.md), [deletion](deletion.md) | the process and its files |
 | [scrub](scrub.md) | finding and replacing damaged copies |
 | [progress](progress.md) | a progress bar that keeps moving, and notices that give the time left as a range |

@@ -1,8 +1,8 @@
-//! Names the build by a hash of its sources, so that nodes of two versions refuse each other.
+//! Names the build by a hash of its sources, so that nodes of two builds share no gang.
 //!
-//! Nodes must agree on the graphs, the arithmetic, the messages, the ledger's rules and the optimizer's path. Those
-//! run through every crate and several dependencies, so all Rust sources count, with the lock file. To refuse a
-//! node over a changed comment costs a restart; to admit one over a changed message could hang a gang.
+//! A gang must agree on the graphs, the arithmetic and the tiles' bytes. Those run through every crate and several
+//! dependencies, so all Rust sources count, with the lock file. To keep a node out over a changed comment costs an
+//! upgrade; to admit one over a changed message could hang a gang.
 //! Only the command line is left out: nodes need not agree on it, and each edit there would rebuild this crate.
 
 use std::path::{Path, PathBuf};

@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 import founding
+from builds import another_build
 
 from .disk import Disk
 
@@ -23,6 +24,7 @@ class Lab:
         """If `is_alone`, only the first node is started, as its own seed. Each of the `zones` is a run of neighbours."""
         self.flags = flags
         self.binary, self.folder, self.network = binary, Path(folder), network
+        self.programs, self.other_build = {}, None
         self.urls = [f"http://{address}" for address in network.http]
         self.nodes = list(range(len(self.urls)))
         self.zones = [f"rack-{node * zones // len(self.nodes)}" if zones else None for node in self.nodes]
@@ -54,7 +56,7 @@ class Lab:
         return self.folder / f"node-{node}.log"
 
     def start(self, node):
-        command = [*self.network.enter(node), self.binary, "node", "--data", self.disks[node].data]
+        command = [*self.network.enter(node), self.programs.get(node, self.binary), "node", "--data", self.disks[node].data]
         command += ["--listen", self.network.peers[node], "--http", self.network.http[node]]
         command += ["--zone", self.zones[node]] if self.zones[node] else []
         command += ["--seeds", ",".join(self.addresses(self.seeds)), "--threads", "1", "--memory", "2GiB"]
@@ -62,6 +64,11 @@ class Lab:
         environment = os.environ | self.keys
         with self.log(node).open("a") as log:
             self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+
+    def next_build(self):
+        """The program that the first node does not run: its own, or a copy that takes itself for another build."""
+        self.other_build = self.other_build or another_build(self.binary, self.log(0), self.folder)
+        return self.binary if self.programs.get(0) == self.other_build else self.other_build
 
     def kill(self, node):
         if process := self.processes.pop(node, None):

@@ -13,6 +13,7 @@ from .disk import Disk
 from .history import STALL_SECONDS
 
 OF_MEMBERS = ["retire", "retire_in_outage", "terminate_some", "rolling_restart", "any_old_disk", "former_voters", "recover"]
+OF_MEMBERS += ["rolling_upgrade"]
 OF_LINKS = ["slow_link"]
 OF_DISKS = ["hung_disk", "stays_full"]
 OF_PROCESSES = ["crash_loop"]
@@ -119,13 +120,18 @@ class Upheavals:
                 self.lab.processes[node].terminate()
             self.replace(self.await_exits(nodes, may_fail=True))
 
-    def rolling_restart(self):
+    def rolling_upgrade(self):
+        self.rolling_restart(self.lab.next_build())
+
+    def rolling_restart(self, program=None):
         """Each node in turn, as soon as the last is ready. Only one that fails to hand over is a loss."""
         for node in self.victims():
             start = record.now()
             self.lab.terminate(node)
             status = self.lab.processes[node].returncode
             self.archives.append((node, self.lab.disks[node].archive()))
+            if program:
+                self.lab.programs[node] = program
             self.lab.start(node)
             self.await_newcomers([node])
             note = f"node {node} in turn, status {status}"

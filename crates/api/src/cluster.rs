@@ -55,6 +55,9 @@ pub struct Node {
     pub url: String,
     /// The nodes of one zone may all be lost together. It is the node's `--zone`, or else its host.
     pub zone: String,
+    /// Names its program. While these differ, only the nodes of the build with the most threads take work.
+    #[serde(default)]
+    pub build: String,
     /// Its part in the ledger.
     pub role: NodeRole,
     /// It finishes its runs and takes no more.

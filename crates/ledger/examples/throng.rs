@@ -96,6 +96,7 @@ async fn start(nodes: usize, folder: &std::path::Path) -> Result<Vec<Ledger>> {
             arithmetic: String::new(),
             bf16: false,
             zone: None,
+            build: String::new(),
         };
         let (credential, address) = (ledger::Credential::Key(cluster), endpoint.me().address);
         let launch = ledger::Launch { credential, seeds: ledger::Seeds::Others, address };

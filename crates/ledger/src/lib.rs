@@ -41,5 +41,6 @@ pub use disk::founding::{Recovered, force_recovery, found, grow};
 pub use handle::{Ledger, Room};
 pub use identity::{ClusterId, Credential, Holding, Launch, Seeds};
 pub use leader::LONGEST_PAGE;
+pub use record::wire::{PROTOCOL, decode as decode_message, encode as encode_message};
 pub use record::*;
 pub use seat::{Inventory, LEDGER_FILE, inspect_backup, restore_backup};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use record::admission::{Health, Timing};
 use record::state::{Command, Outcome, Query, Ticket};
-pub use record::wire::{decode, encode, length};
+pub use record::wire::{decode, decode_pair, encode, length};
 use record::{Demand, Digest, FitId, Member, MemberId, RunId};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ pub enum Service {
     Surveys,
     Beats,
     Calls,
+    Proofs,
 }
 
 /// A request for the leader.

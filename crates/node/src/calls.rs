@@ -8,6 +8,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use transport::Endpoint;
 
+use super::BUILD_MARK;
+
 /// The longest piece of a file that one answer carries.
 pub const CHUNK: usize = 1 << 20;
 
@@ -37,6 +39,26 @@ impl Service {
     fn carries_files(self) -> bool {
         matches!(self, Self::Chunk | Self::Trace | Self::Excerpt | Self::Part)
     }
+
+    /// Whether a node of another build may answer. The types of such a service change only by the rules for stored ones.
+    fn spans_builds(self) -> bool {
+        use Service::*;
+        matches!(self, Chunk | Keep | Doubt | Part | Typed | Usage | Progress | Trace | Leave)
+    }
+
+    fn encode(self, message: &impl Serialize) -> Bytes {
+        match self.spans_builds() {
+            true => ledger::encode_message(message),
+            false => postcard::to_extend(message, Vec::from(BUILD_MARK)).unwrap_or_default().into(),
+        }
+    }
+
+    fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Option<T> {
+        match self.spans_builds() {
+            true => ledger::decode_message(bytes).ok(),
+            false => postcard::from_bytes(bytes.strip_prefix(BUILD_MARK.as_bytes())?).ok(),
+        }
+    }
 }
 
 /// A request that another node answers.
@@ -52,12 +74,12 @@ pub async fn ask<Q: Question>(
     question: &Q,
     timeout: Duration,
 ) -> Option<Q::Answer> {
-    let (service, request) = (Q::SERVICE as u8, postcard::to_stdvec(question).ok()?.into());
+    let (service, request) = (Q::SERVICE as u8, Q::SERVICE.encode(question));
     let answer = match Q::SERVICE.carries_files() {
         true => endpoint.fetch(to, service, request, timeout).await,
         false => endpoint.call(to, service, request, timeout).await,
     };
-    postcard::from_bytes(&answer.inspect_err(|error| tracing::debug!(%to, %error, "no answer")).ok()?).ok()
+    Q::SERVICE.decode(&answer.inspect_err(|error| tracing::debug!(%to, %error, "no answer")).ok()?)
 }
 
 /// Answers every `Q` with `handler`.
@@ -66,11 +88,11 @@ where
     F: Future<Output = Q::Answer> + Send + 'static,
 {
     endpoint.serve(Q::SERVICE as u8, move |_, request| {
-        let answer = postcard::from_bytes(&request).map(&handler);
+        let answer = Q::SERVICE.decode(&request).map(&handler);
         async move {
             match answer {
-                Ok(answer) => postcard::to_stdvec(&answer.await).unwrap_or_default().into(),
-                Err(_) => Bytes::new(),
+                Some(answer) => Q::SERVICE.encode(&answer.await),
+                None => Bytes::new(),
             }
         }
     });

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Duty, Event};
+use futures_util::future::OptionFuture;
 use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
 use likelihood::{Answer, Verdict};
 use parking_lot::Mutex;
@@ -121,19 +122,23 @@ impl<K: Eq + Hash> Tasks<K> {
 
 /// Replaces an attempt that another build stored by this build's first attempt at the same request.
 async fn start_afresh(node: &Node, run: &Run) {
-    let submission = match records::afresh(run, node.machine) {
-        Ok(submission) => submission,
-        Err(error) => return refuse(node, run.run, &error),
-    };
-    let (reader, submission) = (&Caller { owner: run.analyst.clone(), role: Role::Operator }, &submission);
+    let reader = &Caller { owner: run.analyst.clone(), role: Role::Operator };
     let price = move |run: Run| async move {
+        let sites =
+            OptionFuture::from(run.sites.map(|id| node.ledger.dataset(reader, id))).await.transpose()?;
+        let submission = match records::afresh(&run, sites.as_ref(), node.machine) {
+            Ok(submission) => submission,
+            Err(error) => return Ok(records::refusal(&error)),
+        };
         let is_search = node.ledger.fit(reader, run.fit, Duration::ZERO).await?.spec.is_some();
         let to = records::Destination { fit: run.fit, rows: run.dataset.n, is_search };
         let most_seconds = std::future::ready(Ok(run.most_seconds));
-        Ok(records::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission.clone()).await?)
+        let ledger::Submission { attempt, demand, .. } =
+            records::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission).await?;
+        Ok(ledger::Verdict::Again { attempt, demand })
     };
-    if let Some(ledger::Submission { attempt, demand, .. }) = persevere(node, run.run, price).await {
-        hand_in(node, run.run, ledger::Verdict::Again { attempt, demand });
+    if let Some(verdict) = persevere(node, run.run, price).await {
+        hand_in(node, run.run, verdict);
     }
 }
 

@@ -44,3 +44,8 @@ pub use parts::Node;
 pub use seeds::address_of;
 pub use startup::{start, work};
 pub use tls::TlsError;
+
+/// A hash of the code that the members of a gang must agree on.
+const BUILD: &str = env!("CHOLLA_BUILD");
+/// As much of it as nodes tell each other.
+const BUILD_MARK: &str = BUILD.split_at(16).0;

@@ -20,8 +20,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tile::{Intact, checksum_of};
 
+use super::BUILD_MARK;
 use super::memory::sizes;
-use super::secrets::BUILD;
 use super::traces::Location;
 
 /// The longest side of a tile. In double precision it then has 128 MiB.
@@ -56,6 +56,9 @@ pub struct Asked {
     pub correction: Option<Correction>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leads: Option<Leads>,
+    /// Options of a later release. To compute without them would answer another question.
+    #[serde(flatten)]
+    unknown: serde_json::Map<String, serde_json::Value>,
 }
 
 impl Asked {
@@ -66,7 +69,13 @@ impl Asked {
         let (covariance, parameters) = (api::covariance_of(&model), (&model).into());
         let request = NewEvaluation { covariance, parameters, ..request };
         Ok((
-            Self { request, new_sites: predict.as_ref().map(digest), correction: None, leads: None },
+            Self {
+                request,
+                new_sites: predict.as_ref().map(digest),
+                correction: None,
+                leads: None,
+                unknown: Default::default(),
+            },
             predict,
         ))
     }
@@ -167,29 +176,59 @@ pub fn agree<T: Serialize + DeserializeOwned>(a: &[u8], b: &[u8]) -> bool {
     meaning(a).is_some_and(|a| Some(a) == meaning(b))
 }
 
+/// An attempt as the ledger has it, with what another build needs to make its own.
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    build: String,
+    /// The new sites that the request listed, which [`Asked`] does not keep.
+    new_sites: Option<Arc<Columns>>,
+    /// Without those.
+    attempt: Bytes,
+}
+
+impl Envelope {
+    fn enclose(attempt: Attempt) -> Bytes {
+        let (attempt, new_sites) = attempt.split_off_new_sites();
+        let attempt = postcard::to_stdvec(&attempt).expect("attempts are plain data").into();
+        ledger::encode_message(&Self { build: BUILD_MARK.into(), new_sites, attempt })
+    }
+
+    /// Nothing if it is of format 15 or earlier.
+    fn open(record: &[u8]) -> Option<Self> {
+        ledger::decode_message(record).ok()
+    }
+}
+
 /// The attempt, unless another build stored it.
 pub fn attempt(record: &[u8]) -> Option<Attempt> {
-    postcard::from_bytes(record.strip_prefix(attempt_mark())?).ok()
+    let Envelope { new_sites, attempt, .. } = Envelope::open(record).filter(|it| it.build == BUILD_MARK)?;
+    Some(new_sites.into_iter().fold(postcard::from_bytes(&attempt).ok()?, Attempt::with_new_sites))
 }
 
-/// Begins every attempt that this build stores.
-fn attempt_mark() -> &'static [u8] {
-    &BUILD.as_bytes()[..16]
-}
-
-/// This build's [`submission`] of a request whose attempt another build stored.
-pub fn afresh(run: &ledger::Run, machine: Machine) -> Result<Submission, api::Error> {
+/// This build's [`submission`] of a request whose attempt another build stored. `sites` is the dataset of its new sites.
+pub fn afresh(
+    run: &ledger::Run,
+    sites: Option<&ledger::Dataset>,
+    machine: Machine,
+) -> Result<Submission, api::Error> {
     let asked: Asked = decode(&run.request)?;
-    if asked.new_sites.is_some() || asked.request.predict_at.is_some() {
-        let message = "the cluster was upgraded before this prediction was finished; submit it again";
-        return Err(api::Error::new(Code::Unavailable, message));
+    if let Some(name) = asked.unknown.keys().next() {
+        return Err(unreadable(format_args!("unknown field `{name}`")));
     }
-    Ok(submission(asked.request, census(&run.dataset), None, None, machine)?.0)
+    let mut request = asked.request;
+    if asked.new_sites.is_some() {
+        let message = "the cluster was upgraded before this prediction was finished; submit it again";
+        let listed = Envelope::open(&run.attempt).and_then(|it| it.new_sites);
+        request.predict = Some(listed.ok_or(api::Error::new(Code::Unavailable, message))?.0.clone());
+    }
+    let predict_at = sites.filter(|_| request.predict_at.is_some());
+    Ok(submission(request, census(&run.dataset), predict_at, None, machine)?.0)
 }
 
 fn unreadable(error: impl std::fmt::Display) -> api::Error {
-    let message = format!("a record cannot be read ({error}); run the same version on every node");
-    api::Error::new(Code::Internal, message)
+    let message =
+        format!("a record cannot be read ({error}); try again when every node runs the same release");
+    api::Error::new(Code::Unavailable, message)
 }
 
 pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
@@ -339,8 +378,7 @@ pub async fn refusal_for_the_spare(
 
 /// A submission's `attempt` for a search, which [may borrow](Attempt::borrowing_gradient) its gradient.
 fn for_a_search(record: &[u8]) -> Bytes {
-    let attempt = attempt(record).expect("this build has just stored it").borrowing_gradient();
-    postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data").into()
+    Envelope::enclose(attempt(record).expect("this build has just stored it").borrowing_gradient())
 }
 
 fn digest(columns: &api::NewSites) -> String {
@@ -463,8 +501,7 @@ fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
         let first = columns.0.iter().take(1).map(|(name, column)| (name.clone(), column.clone())).collect();
         attempt = attempt.with_new_sites(Arc::new(Columns(first)));
     }
-    let attempt = postcard::to_extend(&attempt, attempt_mark().to_vec()).expect("attempts are plain data");
-    (attempt.into(), demand)
+    (Envelope::enclose(attempt), demand)
 }
 
 /// A retry that asks for no more memory than the `present` members have, if that is still more than it had `before`.

@@ -7,9 +7,6 @@ use transport::SHORTEST_SECRET;
 
 use super::{Error, Key, Options, cluster_of_token, draw_secret};
 
-/// A hash of the code that nodes must agree on. It is no secret.
-pub const BUILD: &str = env!("CHOLLA_BUILD");
-
 pub struct Secrets {
     key: Option<Key>,
     operator: blake3::Hash,
@@ -45,8 +42,7 @@ impl Secrets {
             Some((key, cluster)) => secret(&key.secret).for_cluster(cluster.0),
             None => secret(&draw_secret()),
         };
-        // A gang of two versions would hang, each member in its own graph.
-        secret.for_version(BUILD)
+        secret.for_version(ledger::PROTOCOL)
     }
 
     /// All that the ledger knows of a token.

@@ -203,6 +203,9 @@ pub enum Error {
         /// The first such, from 1.
         part: usize,
     },
+    /// A voter of another release could not read the command, so it was not logged.
+    #[error("this needs the new release on every voter; send it again when the cluster's upgrade has ended")]
+    UpgradeAwaited,
 }
 
 /// What was not found.
@@ -241,7 +244,7 @@ impl Error {
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
                 "unavailable"
             }
-            Self::BrokenSeal | Self::TooManyUploads { .. } => "unavailable",
+            Self::BrokenSeal | Self::TooManyUploads { .. } | Self::UpgradeAwaited => "unavailable",
             Self::FirstVotersAwaited(_) | Self::TooFewLogs => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } | Self::PartUnread => "over_quota",
             Self::NotFound(_) => "not_found",

@@ -4,6 +4,8 @@
 // The public modules are for `ledger` alone. What other crates use is exported below, and documented.
 #[allow(missing_docs)]
 pub mod admission;
+#[doc(hidden)]
+pub mod compact;
 mod error;
 #[allow(missing_docs)]
 pub mod forgetting;

@@ -65,6 +65,9 @@ pub struct Profile {
     /// The zone that the operator has named. Read it through [`Member::zone`].
     #[serde(default)]
     pub zone: Option<String>,
+    /// Nodes can share a gang only if they agree in this.
+    #[serde(default)]
+    pub build: String,
 }
 
 /// One incarnation of a node.

@@ -88,7 +88,7 @@ pub enum Error {
     )]
     Stranger,
     /// The handshake failed, and the other node has said that it is another version.
-    #[error("that node is build {theirs} and this one is build {ours}; run the same program on every node")]
+    #[error("that node speaks {theirs} and this one {ours}; stop every node, and start them all with one release")]
     OtherVersion {
         /// The start of its version.
         theirs: String,

@@ -2,6 +2,7 @@
 
 use api::NodeRole;
 use indicatif::HumanBytes;
+use itertools::Itertools;
 use serde_json::json;
 
 use super::fit;
@@ -92,6 +93,9 @@ pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
         } else if !status.saved_twice {
             text += "\nNothing is saved twice: losing this node's disk loses every dataset and result.";
         }
+        if !status.nodes.iter().map(|node| &node.build).all_equal() {
+            text += "\nAn upgrade is under way: only the nodes of the build with the most threads take work.";
+        }
         text += &format!("\n\n{}", node_table(status));
         if !status.fits.is_empty() {
             text += &format!("\n\n{}", fit_table(&status.fits));
@@ -171,9 +175,10 @@ fn node_table(status: &api::Status) -> String {
             memory,
             node.runs.to_string(),
             node.zone.clone(),
+            node.build.chars().take(8).collect(),
         ]
     });
-    titled(["NODE", "URL", "LEDGER", "THREADS", "MEMORY", "GANGS", "ZONE"], rows)
+    titled(["NODE", "URL", "LEDGER", "THREADS", "MEMORY", "GANGS", "ZONE", "BUILD"], rows)
 }
 
 fn fit_table(fits: &[api::Fit]) -> String {

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use openraft::EntryPayload;
 use parking_lot::{Mutex, MutexGuard};
 use record::DiskId;
+use record::compact;
 use record::state::PageId;
 use record::stored::{FORMAT, decode, encode, format8};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
@@ -23,7 +24,6 @@ use super::checked::CheckedFile;
 use super::pulse::Pulse;
 use crate::directory::Directory;
 use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
-use crate::wire;
 
 pub const FILE: &str = "ledger.redb";
 /// A file that cannot be used is renamed, never deleted: it may hold the last copy of something.
@@ -290,7 +290,7 @@ fn upgrade(database: &Database) -> Result<(), redb::Error> {
     let format: u32 = match database.begin_read()?.open_table(VALUES) {
         Err(redb::TableError::TableDoesNotExist(_)) => return Ok(()),
         values => match values?.get("format")? {
-            Some(format) => wire::decode(format.value()).unwrap_or(u32::MAX),
+            Some(format) => compact::decode(format.value()).unwrap_or(u32::MAX),
             // Format 8 could write its first values a moment before its number.
             None => format8::FORMAT,
         },
@@ -326,7 +326,7 @@ fn upgrade(database: &Database) -> Result<(), redb::Error> {
             log.insert(index.value(), &*format8::entry(entry.value()).map_err(unreadable)?)?;
         }
     }
-    values.insert("format", &*wire::encode(&FORMAT))?;
+    values.insert("format", &*compact::encode(&FORMAT))?;
     drop((values, log));
     transaction.commit()?;
     tracing::info!("converted the ledger's file");
@@ -360,7 +360,8 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
     }
     for row in transaction.open_table(FENCES)?.iter()? {
         let (voter, raising) = row?;
-        let voter = wire::decode(voter.value()).map_err(|error| redb::Error::Corrupted(error.to_string()))?;
+        let voter =
+            compact::decode(voter.value()).map_err(|error| redb::Error::Corrupted(error.to_string()))?;
         contents.fences.insert(voter, raising.value());
     }
     for row in transaction.open_table(LOG)?.iter()? {
@@ -427,7 +428,7 @@ fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool) -> Result
     let (mut values, mut log) = (transaction.open_table(VALUES)?, transaction.open_table(LOG)?);
     let (mut fences, mut pages) = (transaction.open_table(FENCES)?, transaction.open_table(PAGES)?);
     if values.get("format")?.is_none() {
-        values.insert("format", &*wire::encode(&FORMAT))?;
+        values.insert("format", &*compact::encode(&FORMAT))?;
     }
     for write in writes {
         let (name, value) = match write {
@@ -444,11 +445,11 @@ fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool) -> Result
                 ("purged", encode(&upto))
             }
             Write::Fence(voter, raising) => {
-                fences.insert(&*wire::encode(&voter), raising)?;
+                fences.insert(&*compact::encode(&voter), raising)?;
                 continue;
             }
             Write::Lift(voter, _) => {
-                fences.remove(&*wire::encode(&voter))?;
+                fences.remove(&*compact::encode(&voter))?;
                 continue;
             }
             Write::Page(id, bytes) => {
@@ -506,7 +507,7 @@ mod tests {
         store.close().await;
         let database = Database::open(&path).unwrap();
         let transaction = database.begin_write().unwrap();
-        transaction.open_table(VALUES).unwrap().insert("format", &*wire::encode(&(FORMAT - 1))).unwrap();
+        transaction.open_table(VALUES).unwrap().insert("format", &*compact::encode(&(FORMAT - 1))).unwrap();
         transaction.commit().unwrap();
         drop(database);
         let written = fs::read(&path).unwrap();

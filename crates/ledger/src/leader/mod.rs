@@ -11,6 +11,7 @@ mod probing;
 mod requests;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 mod upkeep;
 mod voters;
 mod zones;
@@ -36,6 +37,7 @@ use tokio_util::sync::CancellationToken;
 use self::complaints::Complaints;
 use self::detector::Detector;
 pub use self::requests::LONGEST_PAGE;
+pub use self::upgrades::proofread;
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::raft::Proposal;
@@ -193,6 +195,9 @@ impl Office {
     }
 
     async fn propose_with(&self, ticket: Option<Ticket>, command: Command) -> Option<Outcome> {
+        if !self.is_understood(&command).await {
+            return Some(Err(crate::Error::UpgradeAwaited));
+        }
         self.voter
             .raft
             .client_write(Proposal { at: self.stamp(), command, ticket })
@@ -359,7 +364,7 @@ impl Office {
             let mut decisions = self.decide(&mut self.history.lock(), now);
             decisions.retain(|decision| now >= settled_at || !matches!(decision, Decision::Refuse { .. }));
             self.history.lock().note(&decisions);
-            if decisions.is_empty() || self.propose(Command::Admit(decisions)).await.is_none() {
+            if decisions.is_empty() || !matches!(self.propose(Command::Admit(decisions)).await, Some(Ok(_))) {
                 drop(timeout(config.tick(), self.voter.record.changed.notified()).await);
             }
         }
@@ -391,12 +396,13 @@ impl Office {
     /// Fills in what only the leader knows of the nodes. Returns whether some that do not answer may yet do so.
     fn describe(&self, nodes: &mut [Node], history: &mut History, now: Instant) -> bool {
         let detector = self.detector.lock();
-        nodes.iter_mut().for_each(|node| node.answering = detector.is_answering(node.peer.id, now));
+        nodes.iter_mut().for_each(|node| node.answering &= detector.is_answering(node.peer.id, now));
         let healths = Vec::from_iter(nodes.iter().map(|node| detector.health(node.peer.id)));
         grade(nodes, &healths);
         let stutterers = nodes.iter_mut().filter(|node| detector.stutters(node.peer.id, now));
         stutterers.for_each(|node| node.speed = node.speed.min(STUTTERING_SPEED));
-        let awaits_some = nodes.iter().any(|node| !node.answering && !detector.refuses(node.peer.id));
+        let is_awaited = |id| !detector.is_answering(id, now) && !detector.refuses(id);
+        let awaits_some = nodes.iter().any(|node| is_awaited(node.peer.id));
         drop(detector);
         self.rates.lock().fill_in(nodes, now);
         history.warm(nodes);

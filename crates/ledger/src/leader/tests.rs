@@ -129,8 +129,8 @@ proptest! {
         present in prop::collection::btree_set(0..25u64, 0..5),
     ) {
         let member = |(id, zone): (u64, &u8)| {
-            let (url, arithmetic, zone) = (String::new(), String::new(), Some(zone.to_string()));
-            let profile = Profile { url, threads: 1, memory: 1, small_lane: 0, arithmetic, bf16: false, zone };
+            let ((url, arithmetic, build), zone) = (Default::default(), Some(zone.to_string()));
+            let profile = Profile { url, threads: 1, memory: 1, small_lane: 0, arithmetic, bf16: false, zone, build };
             Member { peer: peer(id), disk: id, profile, leaving: false }
         };
         let members = Vec::from_iter((0..).zip(&zones).map(member));

@@ -64,6 +64,7 @@ pub fn start(context: &Arc<Context>, Folder { store, .. }: Folder) -> JoinHandle
     context.serve(Service::Raft, network::answer);
     context.serve(Service::Snapshots, network::answer);
     context.serve(Service::Surveys, survey::answer);
+    context.serve(Service::Proofs, leader::proofread);
     tokio::spawn(keep(context.clone(), store))
 }
 

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
 use openraft::raft::*;
-use record::state::{Page, PageId};
+use record::state::{Manifest, Page, PageId, State};
+use record::stored::FORMAT;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -20,7 +21,7 @@ use crate::disk::store::Store;
 use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 use crate::survey::fence;
 use crate::voter::Voter;
-use crate::wire::{Service, decode, encode};
+use crate::wire::{Service, decode, decode_pair, encode};
 
 const CHUNK_BYTES: usize = 4 << 20;
 const PAGES_OFFERED: usize = 4096;
@@ -42,6 +43,8 @@ pub enum Message {
         meta: SnapshotMeta,
         offset: usize,
         bytes: Bytes,
+        /// That of the sender's release.
+        format: u32,
     },
 }
 
@@ -169,7 +172,8 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let chunk = |offset, bytes| Message::Chunk { vote, meta: meta.clone(), offset, bytes };
+        let chunk =
+            |offset, bytes| Message::Chunk { vote, meta: meta.clone(), offset, bytes, format: FORMAT };
         let sending = async {
             self.send_pages(&snapshot).await?;
             for (i, part) in snapshot.chunks(CHUNK_BYTES).enumerate() {
@@ -232,9 +236,13 @@ async fn consult(voter: &Voter, message: Message) -> Option<Bytes> {
             let pages = pages.iter().all(Page::is_intact).then_some(pages)?;
             encode(&voter.store.write(archive::pack(pages).await.ok()?).await.ok()?)
         }
-        Message::Chunk { vote, meta, offset, bytes } => {
+        Message::Chunk { vote, meta, offset, bytes, format } => {
             let whole = voter.incoming.lock().add(vote, &meta, offset, &bytes)?;
             let Some(snapshot) = whole else { return Some(encode(&())) };
+            // An earlier release's snapshot may have fields that have since been dropped.
+            if format > FORMAT {
+                decode_pair::<Manifest, State>(&snapshot).ok()?;
+            }
             // The disk may have gone back since the offer.
             archive::lacking(&voter.store, archive::manifest(&snapshot).ok()?.pages)
                 .is_empty()

@@ -163,6 +163,7 @@ impl Cluster {
             arithmetic: "same".into(),
             bf16: false,
             zone: None,
+            build: String::new(),
         };
         let seeds = (0..self.seeds).map(|seed| self.address(seed)).collect();
         let mut config = Config::new(seeds, profile);

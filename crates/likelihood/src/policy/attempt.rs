@@ -198,6 +198,12 @@ impl Attempt {
         self
     }
 
+    /// The attempt without its new sites, and those.
+    pub fn split_off_new_sites(mut self) -> (Self, Option<Arc<Columns>>) {
+        let columns = self.request.predict.take();
+        (self, columns)
+    }
+
     /// For a gang whose members' kernels round differently. They must still choose the same budget and probes.
     pub fn on_unlike_kernels(self) -> Self {
         Self { has_unlike_kernels: true, ..self }

@@ -186,6 +186,7 @@ fn show(
         address: address.to_string(),
         url: member.profile.url.clone(),
         zone: member.zone().to_string(),
+        build: member.profile.build.clone(),
         role,
         leaving: member.leaving,
         silent,

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use twox_hash::{XxHash3_64, XxHash3_128};
 
 use super::{Command, Key, Order, Page, PageId, Place};
+use crate::compact::encode;
 use crate::record::{DatasetId, FitId, Upload, UploadId};
 use crate::stored;
-use crate::wire::encode;
 use crate::{Error, Kind};
 
 /// Clients' keys kept for each owner, so that one owner's flood cannot push out another's.

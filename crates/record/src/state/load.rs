@@ -102,12 +102,13 @@ impl State {
         self.fits.get(&fit).is_some_and(|series| series.is_open())
     }
 
-    /// The members that take work.
+    /// The members that take work. Those of a rarer build count as quiet.
     pub fn nodes(&self) -> Vec<Node> {
         let tenant = |&run: &RunId| {
             let underway = &self.runs[&run];
             Tenant { run, owner: self.series(underway.place.0).owner_id(), memory: underway.memory }
         };
+        let build = self.commonest_build();
         let staying = self.members.values().filter(|enrolled| !enrolled.member.leaving);
         staying
             .map(|enrolled| {
@@ -115,6 +116,7 @@ impl State {
                 Node {
                     runs: enrolled.runs.iter().map(tenant).collect(),
                     small_lane: profile.small_lane,
+                    answering: build == Some(&profile.build),
                     ..Node::new(peer, profile.threads, profile.memory)
                 }
             })

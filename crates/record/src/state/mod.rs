@@ -7,6 +7,7 @@ mod absences;
 mod accounts;
 mod arrivals;
 mod backups;
+mod builds;
 mod command;
 mod datasets;
 mod deletion;

@@ -86,7 +86,9 @@ impl State {
             }
             let (series, model) = (self.series(*fit), &self.members_of(run).next()?.profile);
             let is_eligible = |Member { peer, profile, .. }: &&Member| {
-                (&profile.arithmetic, profile.bf16) == (&model.arithmetic, model.bf16) && !gang.contains(peer)
+                (&profile.build, &profile.arithmetic, profile.bf16)
+                    == (&model.build, &model.arithmetic, model.bf16)
+                    && !gang.contains(peer)
             };
             Some(Damaged {
                 tenant: Tenant { run, owner: series.owner_id(), memory: *memory },

@@ -111,7 +111,7 @@ impl State {
         let mut of_stripe = parts.iter().enumerate().filter(|(other, _)| stripe(*other) == stripe(nth));
         let first = of_stripe.find_map(|(_, hash)| Some(&self.files[&(*hash)?]));
         // Parts that arrive side by side must agree on a team before any of them is recorded.
-        let seed = blake3::hash(&crate::wire::encode(&(id, stripe(nth)))).into();
+        let seed = blake3::hash(&crate::compact::encode(&(id, stripe(nth)))).into();
         Some(self.targets_beside(first, seed, team_size(parts.len())))
     }
 

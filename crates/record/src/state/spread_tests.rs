@@ -17,6 +17,7 @@ pub(super) fn member(id: MemberId, zone: Option<u64>) -> Member {
         arithmetic: "".into(),
         bf16: true,
         zone,
+        build: String::new(),
     };
     Member { peer: Peer { id, address: address(id) }, disk: id, profile, leaving: false }
 }

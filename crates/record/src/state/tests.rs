@@ -35,6 +35,7 @@ fn member(id: MemberId) -> Member {
         arithmetic: "a".into(),
         bf16: true,
         zone: None,
+        build: String::new(),
     };
     let peer = Peer { id, address: ([127, 0, 0, 1], id as u16 % 10).into() };
     Member { peer, disk: id % 10, profile, leaving: false }
@@ -1306,7 +1307,7 @@ mod late {
                     tickets.remember(ticket, sender, &Ok(Reply::Done));
                 }
             }
-            encode(&tickets).len()
+            crate::compact::encode(&tickets).len()
         };
         assert!(size(1, 50_000, false) < 20);
         assert!(size(1, 3 * tickets::OUTCOMES_KEPT, true) < 6 * tickets::OUTCOMES_KEPT);

@@ -2,13 +2,14 @@
 //!
 //! The encoding is MessagePack with the names of fields and variants. To change a stored type:
 //!
-//! - Give a new field `#[serde(default)]`, with a default that means "as before". Add new variants at the end.
-//! - Never remove a variant or change a field's type. A renamed field needs `#[serde(alias = "old_name")]`.
+//! - Give a new field `#[serde(default, skip_serializing_if = ...)]`, with a default that means "as before" and is left
+//!   out. Add new variants at the end.
+//! - Never remove a variant or a field, or change a field's type. A renamed field keeps `#[serde(rename = "old_name")]`.
 //! - A command that is already in a log must still do what it did, because the log is replayed at every start.
 //!   So a new rule takes effect through a new field of the command, or through state that only a new command sets.
 //! - Raise [`FORMAT`] once in each release that changes any of this, and add a folder to `tests/old_folders`.
 //!
-//! The same types travel between nodes as postcard, which cannot do `skip_serializing_if`, `flatten` or `untagged`.
+//! The same types [travel between nodes](crate::wire) of two releases, where the earlier refuses what it does not know.
 
 pub mod format8;
 
@@ -36,13 +37,17 @@ pub fn encode(value: &impl Serialize) -> Bytes {
 /// Two values, one after the other. They are measured first, because a buffer that grows leaves all its earlier
 /// sizes with the allocator.
 pub fn encode_pair(first: &impl Serialize, second: &impl Serialize) -> Bytes {
-    let mut length = Length(0);
-    append(&mut length, first);
-    append(&mut length, second);
-    let mut bytes = Vec::with_capacity(length.0);
+    let mut bytes = Vec::with_capacity(length(first) + length(second));
     append(&mut bytes, first);
     append(&mut bytes, second);
     bytes.into()
+}
+
+/// The length that [`encode`] would give.
+pub(crate) fn length(value: &impl Serialize) -> usize {
+    let mut length = Length(0);
+    append(&mut length, value);
+    length.0
 }
 
 /// Decodes the first value in `bytes`, and ignores whatever follows.
