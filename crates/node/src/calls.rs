@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use transport::Endpoint;
 
-use super::BUILD_MARK;
+use super::build::BUILD_MARK;
 
 /// The longest piece of a file that one answer carries.
 pub const CHUNK: usize = 1 << 20;

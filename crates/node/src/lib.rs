@@ -3,6 +3,7 @@
 mod ahead;
 mod anchors;
 mod blocking;
+mod build;
 mod calls;
 mod crew;
 #[allow(missing_docs, reason = "public only for the command line")]
@@ -44,8 +45,3 @@ pub use parts::Node;
 pub use seeds::address_of;
 pub use startup::{start, work};
 pub use tls::TlsError;
-
-/// A hash of the code that the members of a gang must agree on.
-const BUILD: &str = env!("CHOLLA_BUILD");
-/// As much of it as nodes tell each other.
-const BUILD_MARK: &str = BUILD.split_at(16).0;

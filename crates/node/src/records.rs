@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tile::{Intact, checksum_of};
 
-use super::BUILD_MARK;
+use super::build::BUILD_MARK;
 use super::memory::sizes;
 use super::traces::Location;
 

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use transport::Endpoint;
 
 use super::anchors::Anchors;
+use super::build::{BUILD, BUILD_MARK};
 use super::datasets::Datasets;
 use super::memory::Account;
 use super::options::{LOOPBACK_RATE, USUAL_NETWORK_RATE, parse_size};
@@ -80,7 +81,7 @@ pub async fn start(
     let memory = budget.memory;
     let arithmetic = tile::arithmetic();
     let cluster = folder.cluster().map(tracing::field::display);
-    tracing::info!(address = %endpoint.me().address, url, cluster, threads, memory, arithmetic, build = super::BUILD, "starting");
+    tracing::info!(address = %endpoint.me().address, url, cluster, threads, memory, arithmetic, build = BUILD, "starting");
     if folder.cluster().is_some() && launch.credential == Credential::Secret {
         tracing::warn!(
             "the secret names no cluster, so no node can join on an empty folder; run `cholla key`"
@@ -98,7 +99,7 @@ pub async fn start(
         arithmetic: arithmetic.into(),
         bf16: tile::has_fast_bf16(),
         zone: options.zone.clone(),
-        build: super::BUILD_MARK.into(),
+        build: BUILD_MARK.into(),
     };
     let mut config = ledger::Config::new(seeds.addresses(), profile);
     config.failure_timeout = failure_timeout;

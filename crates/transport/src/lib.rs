@@ -88,7 +88,9 @@ pub enum Error {
     )]
     Stranger,
     /// The handshake failed, and the other node has said that it is another version.
-    #[error("that node speaks {theirs} and this one {ours}; stop every node, and start them all with one release")]
+    #[error(
+        "that node speaks {theirs} and this one {ours}; stop every node, and start them all with one release"
+    )]
     OtherVersion {
         /// The start of its version.
         theirs: String,
