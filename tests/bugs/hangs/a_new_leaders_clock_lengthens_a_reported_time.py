@@ -3,6 +3,8 @@
 A right program reports no more than its client waited.
 """
 
+import signal
+
 from _clock_ahead import timed_across
 from verdict import verdict
 
@@ -12,5 +14,12 @@ def kill_the_leader(nodes, leader):
     return (leader + 1) % 3
 
 
-said, waited = timed_across(kill_the_leader)
-verdict(not 1 < said <= waited, f"it reports {said} s, and its client waited {waited:.1f} s")
+def silence_the_leader(nodes, leader):
+    """As when its machine dies. The election then takes seconds, which the report must include."""
+    nodes.processes[leader].send_signal(signal.SIGSTOP)
+    return (leader + 1) % 3
+
+
+times = [(least, *timed_across(fault)) for least, fault in [(0.1, kill_the_leader), (1, silence_the_leader)]]
+wrong = [(said, waited) for least, said, waited in times if not least < said <= waited]
+verdict(bool(wrong), f"the seconds that it reports, and that its client waited, are {wrong}")
