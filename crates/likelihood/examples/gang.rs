@@ -1,6 +1,10 @@
-//! Runs one evaluation by the whole factor on a modelled gang of one-core machines, in one thread.
+//! Runs evaluations on a modelled gang of one-core machines.
 //!
-//!     cargo run --release --example gang -- DATA.csv NODES [TILE [RANGE SMOOTHNESS NUGGET]]
+//! ```text
+//! cargo run --release --example gang -- DATA.csv NODES [TILE [RANGE SMOOTHNESS NUGGET]]
+//! ```
+//!
+//! That is one evaluation by the whole factor. With `POINTS=3` it is three of one fit, 1% apart, by the multiscale method.
 //!
 //! The engines and kernels are the real ones, so the answer, the bytes and the notes are exact. The seconds are
 //! modelled: a task takes the processor time that it takes here, and traffic is paid for from the same core.
@@ -8,28 +12,33 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
-use std::sync::Arc;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
+use std::time::Duration;
 
 use covariance::simulate::Case;
 use geometry::Dataset;
 use likelihood::graph::{Class, LikelihoodGraph, Summary, Tile};
 use likelihood::{
     Allowance, Attempt, Ceiling, Evaluation, Gang, Held, Kernels, Method, Pool, Problem, Request, Tally,
-    Verdict,
+    Verdict, stored,
 };
-use ptg::{Action, Engine, Form, Kernel, Limits, Note, Outcome, ROUTINE, Read};
+use ptg::{Action, Engine, Form, Kernel, Limits, Note, Outcome, ROUTINE, Read, Stint};
 use rustix::time::{ClockId, clock_gettime};
 use tile::Precision;
 
 /// What a byte and a parcel cost each end, and the delay between the ends. All times are in nanoseconds.
-const BYTE: f64 = 6.7;
-const PARCEL: u64 = 20_000;
-const LATENCY: u64 = 500_000;
-const NOTE_BYTES: usize = 40;
+const BYTE: f64 = 5.0;
+const PARCEL: u64 = 120_000;
+const LATENCY: u64 = 1_000_000;
 /// The sender, the receiver and the worker take turns of at most this long.
 const TURN: u64 = 1_000_000;
 /// The slowest machine takes this many times as long as the fastest.
-const SLOWEST: f64 = 3.0;
+const SLOWEST: f64 = 2.0;
+/// The tasks that really run at once.
+const THREADS: usize = 4;
 
 enum Message {
     Notes(Vec<Note<Tile, Summary, Precision>>),
@@ -52,9 +61,43 @@ enum Event {
 /// Pieces of work with their costs, by urgency and then by age.
 type Queue = BTreeMap<(u8, u64), (u64, Effect)>;
 
+/// A stint on a thread of its own. The model goes on meanwhile, as far as the stint is sure to last.
+struct Running {
+    tile: Tile,
+    thread: JoinHandle<(Outcome<Kernels>, u64)>,
+    /// Where Linux shows the thread's processor time.
+    clock: Arc<OnceLock<PathBuf>>,
+    /// How much of that the model has paid for.
+    paid: u64,
+}
+
+impl Running {
+    fn start(kernels: Arc<Kernels>, stint: Stint<Kernels>) -> Self {
+        let (tile, clock) = (stint.tile, Arc::<OnceLock<_>>::default());
+        let own = clock.clone();
+        let thread = std::thread::spawn(move || {
+            _ = std::fs::canonicalize("/proc/thread-self/schedstat").map(|path| own.set(path));
+            timed(|| kernels.run(stint))
+        });
+        Self { tile, thread, clock, paid: 0 }
+    }
+
+    /// Waits until it has either ended, or used enough for a further turn.
+    fn lasts_a_turn(&self) -> bool {
+        let used = || std::fs::read_to_string(self.clock.get()?).ok()?.split(' ').next()?.parse().ok();
+        let mut pause = Duration::from_micros(20);
+        while !self.thread.is_finished() && used() < Some(self.paid + 2 * TURN) {
+            std::thread::sleep(pause);
+            pause = Duration::from_millis(1).min(2 * pause);
+        }
+        !self.thread.is_finished()
+    }
+}
+
 struct Machine {
     engine: Engine<Kernels>,
-    kernels: Kernels,
+    kernels: Arc<Kernels>,
+    running: Option<Running>,
     slowness: f64,
     /// Of the worker, the sender and the receiver.
     queues: [Queue; 3],
@@ -70,10 +113,14 @@ struct Machine {
 struct Counts {
     seconds: BTreeMap<Class, f64>,
     bytes: BTreeMap<(Class, Precision), usize>,
-    ends: BTreeMap<Class, f64>,
+    /// The notes and the copies that were about each class.
+    messages: BTreeMap<Class, [usize; 2]>,
+    /// When each machine was last done with a class.
+    ends: BTreeMap<Class, BTreeMap<usize, f64>>,
     /// Tiles of the factor that were kept, and their bytes.
     kept: [usize; 2],
     notes: usize,
+    note_bytes: usize,
     parcels: usize,
     engine_seconds: f64,
     peak_receive: u64,
@@ -140,7 +187,7 @@ impl Model {
                     self.counts.kept =
                         [self.counts.kept[0] + 1, self.counts.kept[1] + data.numbers().bytes()];
                 }
-                self.counts.ends.insert(tile.class, self.now as f64 / 1e9);
+                self.counts.ends.entry(tile.class).or_default().insert(node, self.now as f64 / 1e9);
                 engine.complete(tile, outcome);
             }
             Effect::Received { .. } | Effect::Ran(None) => {}
@@ -158,13 +205,8 @@ impl Model {
         if machine.is_busy {
             return;
         }
-        if machine.queues[0].is_empty()
-            && let Some(stint) = machine.engine.take_stint()
-        {
-            let (tile, (outcome, took)) = (stint.tile, timed(|| machine.kernels.run(stint)));
-            *self.counts.seconds.entry(tile.class).or_default() += took as f64 / 1e9;
-            (0..took / TURN).for_each(|_| self.queue(node, 0, 0, TURN, Effect::Ran(None)));
-            self.queue(node, 0, 0, took % TURN, Effect::Ran(Some((tile, outcome))));
+        if machine.queues[0].is_empty() {
+            self.work(node);
         }
         let machine = &mut self.machines[node];
         let mut in_turn = (0..3).map(|nth| (machine.next_queue + nth) % 3);
@@ -174,6 +216,30 @@ impl Model {
         (machine.is_busy, machine.next_queue) = (true, queue + 1);
         machine.spent[queue.min(1)] += cost;
         self.schedule(cost, node, Event::TurnEnds(effect));
+    }
+
+    /// Queues the worker's next turns.
+    fn work(&mut self, node: usize) -> Option<()> {
+        let mut running = self.machines[node].running.take().or_else(|| {
+            let stint = self.machines[node].engine.take_stint()?;
+            let others = self.machines.iter().flat_map(|machine| &machine.running);
+            while others.clone().filter(|other| !other.thread.is_finished()).count() >= THREADS {
+                std::thread::sleep(Duration::from_micros(200));
+            }
+            Some(Running::start(self.machines[node].kernels.clone(), stint))
+        })?;
+        if running.lasts_a_turn() {
+            running.paid += TURN;
+            self.machines[node].running = Some(running);
+            self.queue(node, 0, 0, TURN, Effect::Ran(None));
+            return Some(());
+        }
+        let (outcome, took) = running.thread.join().expect("no task panics");
+        *self.counts.seconds.entry(running.tile.class).or_default() += took as f64 / 1e9;
+        let rest = took.saturating_sub(running.paid);
+        (0..rest / TURN).for_each(|_| self.queue(node, 0, 0, TURN, Effect::Ran(None)));
+        self.queue(node, 0, 0, rest % TURN, Effect::Ran(Some((running.tile, outcome))));
+        Some(())
     }
 
     fn post_actions(&mut self, node: usize) {
@@ -194,12 +260,20 @@ impl Model {
         }
         for (to, notes) in notes {
             self.counts.notes += notes.len();
-            self.post([node, to], 0, NOTE_BYTES * notes.len(), Message::Notes(notes));
+            for note in &notes {
+                if let Note::Watch(tile) | Note::Await(tile) | Note::Finished(tile, _) = note {
+                    self.counts.messages.entry(tile.class).or_default()[0] += 1;
+                }
+            }
+            let bytes = postcard::to_stdvec(&notes).expect("they are plain data").len();
+            self.counts.note_bytes += bytes;
+            self.post([node, to], 0, bytes, Message::Notes(notes));
         }
     }
 
     fn copy(&mut self, (tile, form): Read<LikelihoodGraph>, data: &Held) -> (Held, usize) {
         let copy = data.in_form(form).expect("a copy is relayed only in its own form");
+        self.counts.messages.entry(tile.class).or_default()[1] += 1;
         for (precision, bytes) in copy.numbers().bytes_by_precision() {
             *self.counts.bytes.entry((tile.class, precision)).or_default() += bytes;
         }
@@ -229,8 +303,18 @@ impl Model {
     }
 
     fn print(&self) {
-        let Counts { seconds, bytes, ends, kept, notes, parcels, engine_seconds, peak_receive } =
-            &self.counts;
+        let Counts {
+            seconds,
+            bytes,
+            messages,
+            ends,
+            kept,
+            notes,
+            note_bytes,
+            parcels,
+            engine_seconds,
+            peak_receive,
+        } = &self.counts;
         let (elapsed, nodes) = (self.now as f64 / 1e9, self.machines.len() as f64);
         let gigabytes = |is_counted: &dyn Fn(Class, Precision) -> bool| {
             let counted = bytes.iter().filter(|((class, precision), _)| is_counted(*class, *precision));
@@ -241,74 +325,121 @@ impl Model {
             [0, 1].map(|nth| self.machines.iter().map(|it| spent(it)[nth]).sum::<f64>() / nodes);
         let busiest = self.machines.iter().map(|it| spent(it).iter().sum()).fold(0.0, f64::max);
         println!(
-            "{elapsed:.1} s; a node: {tasks:.1} s of tasks, {traffic:.1} of traffic; the busiest {busiest:.1}"
+            "{elapsed:.2} s; a node: {tasks:.2} s of tasks, {traffic:.2} of traffic; the busiest {busiest:.2}"
         );
         let [bf16, f16, f32, f64] = Precision::ALL.map(|wanted| gigabytes(&|_, it| it == wanted));
         let (all, halves) = (gigabytes(&|_, _| true), bf16 + f16);
-        println!(
-            "{all:.2} GB: {f64:.2} double, {f32:.2} single, {halves:.2} half; {notes} notes, {parcels} parcels"
-        );
+        println!("{all:.2} GB: {f64:.2} double, {f32:.2} single, {halves:.2} half");
+        println!("{notes} notes of {:.3} GB, {parcels} parcels", *note_bytes as f64 / 1e9);
         let (factor, most) = (kept[1] as f64 / 1e9, peak_receive >> 20);
         println!(
             "{} tiles of {factor:.2} GB; copies at most {most} MiB; engines {engine_seconds:.1} s",
             kept[0]
         );
-        for (class, seconds) in seconds.iter().filter(|(_, seconds)| **seconds > 0.1) {
-            let moved = gigabytes(&|it, _| it == *class);
-            println!("  {class:?}: {seconds:.1} core-s, {moved:.2} GB, ends at {:.1} s", ends[class]);
+        for (class, seconds) in seconds {
+            let (moved, [notes, copies]) =
+                (gigabytes(&|it, _| it == *class).abs(), messages.get(class).copied().unwrap_or_default());
+            let mut ends = Vec::from_iter(ends.get(class).into_iter().flat_map(BTreeMap::values));
+            ends.sort_by(|a, b| a.total_cmp(b));
+            if *seconds > 0.1 || notes > 1_000 {
+                let ends = [0, ends.len() / 2, ends.len() - 1].map(|nth| ends[nth]);
+                println!(
+                    "  {class:?}: {seconds:.1} core-s, {moved:.2} GB in {copies}, {notes} notes, ends at {ends:.2?} s"
+                );
+            }
         }
     }
+}
+
+/// Runs an attempt with a node for each of the `problems`, and prints what it took. Also returns each node's seconds of tasks.
+fn evaluate(problems: &[Arc<Problem>], attempt: &Attempt, shares: &[u16]) -> (Verdict, Vec<f64>) {
+    let gang = Gang { nodes: problems.len(), fast_bf16: tile::has_fast_bf16(), shares };
+    let prepare = |problem: &Arc<Problem>| Evaluation::new(problem, attempt.clone(), gang).unwrap();
+    let machine = |(node, evaluation): (usize, Evaluation)| {
+        let limits = Limits {
+            receive_bytes: 512 << 20,
+            pull_bytes: 64 << 20,
+            open_tiles: evaluation.open_tiles(1),
+            stint_length: 64,
+            fan_out: 4,
+            borrowing_reach: evaluation.borrowing_reach(),
+        };
+        let (graph, memory) = (evaluation.graph(), Allowance::new(Pool::new(u64::MAX, 1, Ceiling::NONE), 0));
+        Machine {
+            engine: Engine::new(graph.clone(), node, limits),
+            // So the answer's rates are the nodes' parts of the work.
+            kernels: Arc::new(Kernels::new(graph, memory, || Tally {
+                task_seconds: 1.0,
+                ..Tally::default()
+            })),
+            running: None,
+            slowness: slowness(node),
+            queues: Default::default(),
+            next_queue: 0,
+            is_busy: false,
+            debt: 0,
+            spent: [0; 2],
+        }
+    };
+    let (machines, took) = timed(|| problems.iter().map(prepare).enumerate().map(machine).collect());
+    let (mut model, evaluation) = (Model { machines, ..Model::default() }, prepare(&problems[0]));
+    let Summary::Ending(ending) = model.run() else { unreachable!("a run ends with its ending") };
+    let (tiling, seconds) = (evaluation.tiling(), took as f64 / 1e9 / problems.len() as f64);
+    println!("tiles of {}, {:?}; {seconds:.3} s to prepare", tiling.tile, tiling.grid);
+    model.print();
+    (evaluation.verdict(&ending), model.machines.iter().map(|it| it.spent[0] as f64 / 1e9).collect())
 }
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let numbers: Vec<f64> = arguments[1..].iter().map(|it| it.parse().expect("a number")).collect();
-    let problem = Problem::new(Dataset::from_csv(&std::fs::read(&arguments[0]).unwrap()).unwrap());
+    let problem = Arc::new(Problem::new(Dataset::from_csv(&std::fs::read(&arguments[0]).unwrap()).unwrap()));
     let (nodes, tile) = (numbers[0] as usize, numbers.get(1).map(|&tile| tile as usize).filter(|&it| it > 0));
-    let model = match numbers[..] {
-        [_, _, range, smoothness, nugget] => covariance::Model::matern(1.0, range, smoothness, nugget),
-        _ => Case::Medium.model(),
+    let points = std::env::var("POINTS").ok().map(|it| it.parse::<u64>().expect("a count"));
+    let method = Some(if points.is_some() { Method::Multiscale } else { Method::Cholesky });
+    let first_attempt = |seq: u64| {
+        let (medium, moved) = (Case::Medium.model(), 1.0 + 0.01 * seq as f64);
+        let model = match numbers[..] {
+            [_, _, range, smoothness, nugget] => {
+                covariance::Model::matern(1.0, moved * range, smoothness, nugget)
+            }
+            _ => covariance::Model::matern(1.0, moved * medium.range(), 0.5, medium.nugget()),
+        };
+        Attempt::first(Request { method, tile, ..Request::at(model) }, problem.dataset().len())
     };
-    let request = Request { method: Some(Method::Cholesky), tile, ..Request::at(model) };
-    let shares: Vec<_> = (0..nodes).map(|node| (1_000.0 / slowness(node)) as u16).collect();
-    // `EQUAL_SHARES` gains only a baseline, and is off since all then wait for the slowest machine: real gangs
-    // were 61 to 66% idle. Set it to see what shares give. See "Shares" in journal/domains.md.
-    let shares = if std::env::var_os("EQUAL_SHARES").is_some() { &[] } else { &shares[..] };
-    let gang = Gang { nodes, fast_bf16: tile::has_fast_bf16(), shares };
-    let evaluation = Evaluation::new(&problem, Attempt::first(request, 0), gang).unwrap();
-    let graph = evaluation.graph();
-    let open_tiles = evaluation.open_tiles(1);
-    let limits = Limits {
-        receive_bytes: 512 << 20,
-        pull_bytes: 64 << 20,
-        open_tiles,
-        stint_length: 64,
-        fan_out: 4,
-        borrowing_reach: 0,
-    };
-    let machine = |node: usize| Machine {
-        engine: Engine::new(Arc::clone(&graph), node, limits),
-        kernels: Kernels::new(
-            graph.clone(),
-            Allowance::new(Pool::new(u64::MAX, 1, Ceiling::NONE), 0),
-            Tally::default,
-        ),
-        slowness: slowness(node),
-        queues: Default::default(),
-        next_queue: 0,
-        is_busy: false,
-        debt: 0,
-        spent: [0; 2],
-    };
-    let mut model = Model { machines: (0..nodes).map(machine).collect(), ..Model::default() };
-    let Summary::Ending(ending) = model.run() else { unreachable!("a run ends with its ending") };
-    println!("{arguments:?}: tiles of {}, {:?}", evaluation.tiling().tile, evaluation.tiling().grid);
-    model.print();
-    match evaluation.verdict(&ending) {
-        Verdict::Answer(it) => {
-            println!("{} within {:.1e}; {:?}", it.loglik, it.error_bound, it.report.updates)
+    let mut problems = vec![problem.clone(); nodes];
+    // By the multiscale method, each node makes its own part of the basis.
+    if points.is_some() {
+        let mut body = Vec::new();
+        let head = stored::store(&problem, &first_attempt(0), &mut |record| body.write_all(record)).unwrap();
+        let body = Arc::new(body);
+        problems.fill_with(|| Arc::new(stored::load(&head, body.clone()).unwrap()));
+    }
+    let mut speeds = Vec::from_iter((0..nodes).map(|node| slowness(node).recip()));
+    let mut answers = Vec::<likelihood::Answer>::new();
+    for seq in 0..points.unwrap_or(1) {
+        let mut attempt = first_attempt(seq);
+        if let Some(experience) = answers.last().and_then(|last| last.experience.as_ref()) {
+            attempt = attempt.learning_from(seq - 1, experience);
         }
-        Verdict::Again(next) => println!("MISSED: {:?}", next.retries()),
-        Verdict::Refused(why) => println!("REFUSED: {why}"),
+        if let Some(wanted) = attempt.wanted_predictors() {
+            assert!(attempt.supply_predictors(answers[wanted.seq as usize].predictors.clone().unwrap()));
+        }
+        let shares = Vec::from_iter(speeds.iter().map(|speed| (1_000.0 * speed) as u16));
+        // `EQUAL_SHARES` gains only a baseline, and is off since all then wait for the slowest machine: real gangs
+        // were 61 to 66% idle. Set it to see what shares give. See "Shares" in journal/domains.md.
+        let shares = if std::env::var_os("EQUAL_SHARES").is_some() { &[] } else { &shares[..] };
+        let (answer, seconds) = match evaluate(&problems, &attempt, shares) {
+            (Verdict::Answer(answer), seconds) => (answer, seconds),
+            (Verdict::Again(next), _) => return println!("MISSED: {:?}", next.retries()),
+            (Verdict::Refused(why), _) => return println!("REFUSED: {why}"),
+        };
+        println!("{} within {:.1e}; {:?}\n", answer.loglik, answer.error_bound, answer.report.updates);
+        // As admission does, by a running mean.
+        let all: f64 = seconds.iter().sum();
+        for (speed, part, seconds) in itertools::izip!(&mut speeds, &answer.rates, &seconds) {
+            *speed = (*speed * part * all / seconds).sqrt();
+        }
+        answers.push(answer);
     }
 }
