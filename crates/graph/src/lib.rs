@@ -35,5 +35,5 @@ pub use self::seal::Seal;
 pub use self::summary::BANDS;
 pub use self::summary::{Ending, Norms, Patch, Summary};
 pub use self::tally::{Bytes, CoreSeconds, Interval, Regressed, Tally};
-pub use self::tile::{Class, Index, Tile};
+pub use self::tile::{Class, Tile};
 pub use self::workspaces::WORKSPACE_BYTES;

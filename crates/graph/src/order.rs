@@ -73,14 +73,20 @@ pub enum Stage {
     Verdict,
 }
 
+/// The bits of each of a rank's first two keys, and of its last.
+const KEY_BITS: [u32; 2] = [18, 19];
 /// The bits of a rank below its stage.
-const WITHIN_STAGE: u32 = 52;
+const WITHIN_STAGE: u32 = 2 * KEY_BITS[0] + KEY_BITS[1];
 
 impl Stage {
-    /// A rank in this stage. The first two keys are tile indices, and the last is below `2^20`.
+    /// The first two keys of a [rank](Self::rank) are below this, and the last below twice this.
+    pub const KEYS: usize = 1 << KEY_BITS[0];
+
+    /// A rank in this stage. A key may also take the bits of the one before it, if that is always zero.
     #[inline]
     pub fn rank(self, major: usize, minor: usize, least: usize) -> u64 {
-        (self as u64) << WITHIN_STAGE | (major as u64) << 36 | (minor as u64) << 20 | least as u64
+        let keys = (major as u64) << KEY_BITS[0] | minor as u64;
+        (self as u64) << WITHIN_STAGE | keys << KEY_BITS[1] | least as u64
     }
 
     /// The rank of its first tile.

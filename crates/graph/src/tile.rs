@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// A tile row or column, a part of the sites, or a node, as it is stored and sent.
-pub type Index = u16;
+type Index = u32;
 
 macro_rules! classes {
     ($($class:ident [$($index:ident),*] $kind:literal $what:literal;)*) => {
@@ -129,7 +129,7 @@ impl Class {
     /// The tile of this class with these indices. Indices that are left out are zero.
     pub fn at(self, indices: impl AsRef<[usize]>) -> Tile {
         let index = |nth| indices.as_ref().get(nth).map_or(0, |&index: &usize| index as Index);
-        debug_assert!(indices.as_ref().iter().all(|&index| index <= Index::MAX.into()));
+        debug_assert!(indices.as_ref().iter().all(|&index| Index::try_from(index).is_ok()));
         Tile { class: self, indices: std::array::from_fn(index), is_second: false }
     }
 }
@@ -137,7 +137,7 @@ impl Class {
 impl Tile {
     /// Its first `N` indices.
     pub fn indices<const N: usize>(self) -> [usize; N] {
-        std::array::from_fn(|nth| self.indices[nth].into())
+        std::array::from_fn(|nth| self.indices[nth] as usize)
     }
 
     /// Whether it belongs to the check's second pass.

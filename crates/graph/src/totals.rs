@@ -22,7 +22,7 @@ use super::classes::LikelihoodGraph;
 use super::failure::Failure;
 use super::order::Stage;
 use super::summary::Summary;
-use super::tile::{Class, Index, Tile};
+use super::tile::{Class, Tile};
 
 /// Where the total and the result live.
 pub const FIRST_NODE: Home = Home { node: 0, strand: 0 };
@@ -100,15 +100,13 @@ struct Subtotals(Vec<(Home, Vec<Tile>)>);
 impl Subtotals {
     /// Returns the few tiles at the top of the tree.
     fn add_tree(&mut self, graph: &LikelihoodGraph, tiles: Vec<Tile>) -> Vec<Tile> {
-        // Both trees together must have no more subtotals than an index can name.
-        let fan_in = FAN_IN.max(4 * tiles.len() / usize::from(Index::MAX) + 1);
         let mut row: Vec<_> = tiles.into_iter().map(|tile| (graph.place(tile), tile)).collect();
-        while row.len() > fan_in {
+        while row.len() > FAN_IN {
             let mut subtotal = |terms: &[(Home, Tile)]| {
                 self.0.push((terms[0].0, terms.iter().map(|term| term.1).collect()));
                 (terms[0].0, Class::Subtotal.at([self.0.len() - 1]))
             };
-            row = row.chunks(fan_in).map(&mut subtotal).collect();
+            row = row.chunks(FAN_IN).map(&mut subtotal).collect();
         }
         row.into_iter().map(|(_, tile)| tile).collect()
     }
@@ -130,7 +128,7 @@ impl TaskClass<1> for Subtotals {
     }
 
     fn rank(&self, [part]: [usize; 1]) -> u64 {
-        Stage::End.rank(0, part, 0)
+        Stage::End.rank(0, 0, part)
     }
 
     /// It takes no time, and brings the news of a failure.

@@ -30,7 +30,7 @@ pub(super) const FIRST_SHARED: usize = 2;
 /// The first level that is nearly all within reach of each of its hosts.
 pub(super) const FIRST_TOP: usize = 3;
 /// In a wider gang the hosts are not chosen by their speed.
-pub(super) const MOST_CHOSEN: usize = 64;
+pub(super) const MOST_CHOSEN: usize = 512;
 
 /// The gang is cut into groups of consecutive nodes, and one node of each group hosts a part of the top levels. This
 /// says which one, counted from the group's first.
@@ -182,7 +182,7 @@ mod tests {
         for (n, nodes) in iproduct!([1, 700, 5_001, 33_000, 210_000, geometry::MAX_ROWS], [1, 3, 21, 300]) {
             let shape = Shape::choose(n, nodes, None, None);
             let patches: Vec<_> = (0..shape.patches()).map(|patch| shape.patch(patch)).collect();
-            assert!(patches.len().max(shape.all_spans()) <= graph::Index::MAX.into());
+            assert!(patches.len().max(shape.all_spans()) <= graph::Stage::KEYS);
             assert!(patches.iter().all(|(_, blocks)| !blocks.is_empty()));
             assert_eq!(patches.iter().map(|(_, blocks)| blocks.len()).sum::<usize>(), shape.blocks());
         }

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-/// A wider gang gets equal stretches. Each of its nodes has too few units for finer shares to matter.
-const MOST_WEIGHED: usize = 128;
+/// As many nodes as the largest cluster has. A wider gang would get equal stretches.
+const MOST_WEIGHED: usize = 1_024;
 /// Times are whole numbers, so that all nodes agree on them. This many of their bits are a fraction.
 const TIME_BITS: u32 = 16;
 
@@ -13,7 +13,7 @@ pub struct Partition {
     units: usize,
     nodes: usize,
     /// Where each node's stretch ends, unless all are equal.
-    ends: Option<[u16; MOST_WEIGHED]>,
+    ends: Option<[u32; MOST_WEIGHED]>,
 }
 
 impl Partition {
@@ -25,18 +25,18 @@ impl Partition {
     /// The same units, so that the last node to finish does so as early as it can. There is a share for each node, and a
     /// cost for each unit.
     pub fn weighed(self, shares: &[u16], costs: &[u16]) -> Self {
-        if self.nodes > MOST_WEIGHED || self.units > u16::MAX.into() {
+        if self.nodes > MOST_WEIGHED {
             return self;
         }
         // Each node in turn takes all that it can finish in this time.
         let ends_within = |time: u64| {
-            let (mut ends, mut next) = ([self.units as u16; MOST_WEIGHED], 0);
+            let (mut ends, mut next) = ([self.units as u32; MOST_WEIGHED], 0);
             for (end, &share) in ends.iter_mut().zip(shares) {
                 let mut room = (time * u64::from(share.max(1))) >> TIME_BITS;
                 while let Some(left) = costs.get(next).and_then(|&cost| room.checked_sub(cost.into())) {
                     (room, next) = (left, next + 1);
                 }
-                *end = next as u16;
+                *end = next as u32;
             }
             (next == self.units).then_some(ends)
         };
@@ -52,7 +52,7 @@ impl Partition {
     #[inline]
     pub fn node_of(&self, unit: usize) -> usize {
         match &self.ends {
-            Some(ends) => ends.partition_point(|&end| usize::from(end) <= unit),
+            Some(ends) => ends[..self.nodes].partition_point(|&end| end as usize <= unit),
             None => unit * self.nodes / self.units,
         }
     }
@@ -60,7 +60,7 @@ impl Partition {
     /// The units of a node.
     pub fn stretch(&self, node: usize) -> Range<usize> {
         let start = |node: usize| match &self.ends {
-            Some(ends) => node.checked_sub(1).map_or(0, |before| ends[before].into()),
+            Some(ends) => node.checked_sub(1).map_or(0, |before| ends[before] as usize),
             None => (node * self.units).div_ceil(self.nodes),
         };
         start(node)..start(node + 1)

@@ -19,7 +19,7 @@ pub type Read<G> = (<G as Graph>::Tile, Form<<G as Graph>::Format>);
 
 /// Priorities from this one up are routine. Smaller ones are on the critical path: their inputs are sent
 /// unasked as soon as they are finished, by the owner itself, and ahead of other transfers.
-pub const ROUTINE: u64 = 1 << 60;
+pub const ROUTINE: u64 = 1 << 63;
 
 /// The most copies that one task can read.
 pub const MAX_READS: usize = 6;

@@ -21,7 +21,7 @@ use super::sweep::{self, Block, Sweep};
 use super::tiling::Tiling;
 
 /// Sorts after every tile column.
-const AFTER_ROW: usize = 1 << 19;
+const AFTER_ROW: usize = Stage::KEYS;
 
 /// A matrix `A` and data `v`, to be factored, solved with and checked.
 pub trait System: Source + Clone {
