@@ -187,7 +187,9 @@ impl Model {
                     self.counts.kept =
                         [self.counts.kept[0] + 1, self.counts.kept[1] + data.numbers().bytes()];
                 }
-                self.counts.ends.entry(tile.class).or_default().insert(node, self.now as f64 / 1e9);
+                if !tile.is_second() {
+                    self.counts.ends.entry(tile.class).or_default().insert(node, self.now as f64 / 1e9);
+                }
                 engine.complete(tile, outcome);
             }
             Effect::Received { .. } | Effect::Ran(None) => {}
@@ -341,7 +343,7 @@ impl Model {
                 (gigabytes(&|it, _| it == *class).abs(), messages.get(class).copied().unwrap_or_default());
             let mut ends = Vec::from_iter(ends.get(class).into_iter().flat_map(BTreeMap::values));
             ends.sort_by(|a, b| a.total_cmp(b));
-            if *seconds > 0.1 || notes > 1_000 {
+            if !ends.is_empty() && (*seconds > 0.1 || notes > 1_000) {
                 let ends = [0, ends.len() / 2, ends.len() - 1].map(|nth| ends[nth]);
                 println!(
                     "  {class:?}: {seconds:.1} core-s, {moved:.2} GB in {copies}, {notes} notes, ends at {ends:.2?} s"

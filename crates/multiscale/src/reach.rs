@@ -1,17 +1,23 @@
 //! Which cells of the upper levels a node is likely to read.
 //!
-//! Predictors are chosen as a regression goes, so this is a guess. It only decides what the node is sent ahead of time.
+//! Unless they are kept, predictors are chosen as a regression goes, so this is a guess. It only decides what the node is sent ahead of time.
 //! Whatever else the node comes to want, it makes for itself from the sites, with the same bits. That is cheap at
 //! level 2 and costs sixteen times as much with each level above, so the guesses for those are generous.
 
 use std::ops::Range;
 
 use geometry::{Level, SIBLINGS};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::basis::Basis;
 use super::matrix::Readers;
-use super::matrix::pair::SMOOTH;
+use super::matrix::pair::{ALL, Mask, SMOOTH};
 use super::shape::{FIRST_SHARED, FIRST_TOP, Shape};
+
+/// The quads of a pair between the details of its first cell and the smooth variables of its second.
+pub(super) const ROW_DETAILS: Mask = 0x000e;
+/// The other way round.
+pub(super) const COLUMN_DETAILS: Mask = 0x1110;
 
 /// Two cells are near, so that their pair is put together from their children, up to about this many hops apart.
 const NEAR_HOPS: u8 = 6;
@@ -22,131 +28,121 @@ fn predictor_hops(level: usize) -> [u8; 2] {
     if level < FIRST_TOP { [4, 8] } else { [12, 12] }
 }
 
-/// How much of a cell or of a pair is read.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Extent {
-    Smooth,
-    All,
-}
-
 /// For each shared level, with the coarse variables last.
 pub(super) struct Reach(Vec<OfLevel>);
 
-/// For each cell of a level.
+/// Some cells of a level.
+#[derive(Default)]
 struct OfLevel {
-    /// How much of it the node's regressions may read.
-    predictors: Vec<Option<Extent>>,
-    /// Whether another node's may read any of it.
-    is_read_elsewhere: Vec<bool>,
-    /// Whether it is near a cell whose pairs the node makes.
-    is_near_rows: Vec<bool>,
-    /// Whether the node takes vectors through its rotation.
-    is_in_span: Vec<bool>,
+    /// Those that the node's regressions may read, and whether that goes for their details too.
+    predictors: FxHashMap<usize, bool>,
+    /// Those of which no other node's regressions read anything.
+    unshared: FxHashSet<usize>,
+    /// Those that are near a cell whose pairs the node makes.
+    near_rows: FxHashSet<usize>,
+    /// Those through whose rotations the node takes vectors.
+    in_spans: FxHashSet<usize>,
 }
 
 impl Reach {
     pub fn new(basis: &Basis, shape: &Shape, node: usize) -> Self {
         let level = |level: usize| {
-            let count = shape.cells_in(level);
             let rows = shape.blocks_of_node(level - 1, node);
             let Some(cells) = basis.levels.get(level) else {
-                let (factors, others) =
-                    (node < shape.tiling.grid.nodes(), shape.tiling.grid.nodes() > 1 || node > 0);
+                let all_if = |is_so: bool| 0..if is_so { shape.cells_in(level) } else { 0 };
+                let factoring = shape.tiling.grid.nodes();
                 return OfLevel {
-                    predictors: vec![factors.then_some(Extent::All); count],
-                    is_read_elsewhere: vec![others; count],
-                    is_near_rows: vec![!rows.is_empty(); count],
-                    is_in_span: vec![false; count],
+                    predictors: all_if(node < factoring).map(|cell| (cell, true)).collect(),
+                    unshared: all_if(factoring == 1 && node == 0).collect(),
+                    near_rows: all_if(!rows.is_empty()).collect(),
+                    ..OfLevel::default()
                 };
             };
             let (blocks, [details, smooth]) = (shape.blocks_of_node(level, node), predictor_hops(level));
             let own = blocks.start * SIBLINGS..blocks.end * SIBLINGS;
-            let extent = |hops: u8| {
-                (hops <= smooth).then_some(if hops <= details { Extent::All } else { Extent::Smooth })
-            };
-            let within = |from: &mut dyn Iterator<Item = usize>, most| -> Vec<_> {
-                hops_from(cells, from, most).into_iter().map(|hops| hops <= most).collect()
-            };
-            let mut is_in_span = vec![false; count];
-            for span in shape.spans_with(level).filter(|&span| shape.home_of_span(span).node == node) {
-                is_in_span[shape.cells(level, span)].fill(true);
-            }
+            let hops = within_hops(cells, own.clone(), smooth);
+            let border = hops.iter().filter(|&(_, &hops)| hops == 1).map(|(&cell, _)| cell);
+            let shared = within_hops(cells, border, smooth);
             OfLevel {
-                predictors: hops_from(cells, own.clone(), smooth).into_iter().map(extent).collect(),
-                is_read_elsewhere: within(&mut (0..count).filter(|cell| !own.contains(cell)), smooth),
-                is_near_rows: within(&mut { rows }, NEAR_HOPS),
-                is_in_span,
+                predictors: hops.into_iter().map(|(cell, hops)| (cell, hops <= details)).collect(),
+                unshared: own.filter(|cell| !shared.contains_key(cell)).collect(),
+                near_rows: within_hops(cells, rows, NEAR_HOPS).into_keys().collect(),
+                in_spans: shape
+                    .spans_of_node(level, node)
+                    .flat_map(|span| shape.cells(level, span))
+                    .collect(),
             }
         };
         Self((FIRST_SHARED..=shape.levels).map(level).collect())
     }
 
-    /// How much of a cell the node's regressions, or its part of the coarse matrix, may read.
-    pub fn predictor(&self, level: usize, cell: usize) -> Option<Extent> {
-        self.0[level - FIRST_SHARED].predictors[cell]
+    /// The cells that the node's regressions, or its part of the coarse matrix, may read.
+    pub fn predictors(&self, level: usize) -> impl Iterator<Item = usize> {
+        self.0[level - FIRST_SHARED].predictors.keys().copied()
     }
 
-    /// Whether those of another node may read it.
+    /// Whether those of another node may read a cell.
     pub fn is_read_elsewhere(&self, level: usize, cell: usize) -> bool {
-        self.0[level - FIRST_SHARED].is_read_elsewhere[cell]
+        !self.0[level - FIRST_SHARED].unshared.contains(&cell)
     }
 
-    /// Whether the node may read a cell's rotation.
-    pub fn has_rotation(&self, level: usize, cell: usize) -> bool {
-        let OfLevel { predictors, is_near_rows, is_in_span, .. } = &self.0[level - FIRST_SHARED];
-        predictors[cell].is_some() || is_near_rows[cell] || is_in_span[cell]
+    /// The cells whose rotations the node may read. Some come more than once.
+    pub fn rotated(&self, level: usize) -> impl Iterator<Item = usize> {
+        let OfLevel { predictors, near_rows, in_spans, .. } = &self.0[level - FIRST_SHARED];
+        predictors.keys().chain(near_rows).chain(in_spans).copied()
     }
 
-    /// Whether it may read the cell's moments. A mixed block below takes its smooth covariances from this level.
-    pub fn has_moments(&self, basis: &Basis, level: usize, cell: usize) -> bool {
-        let OfLevel { predictors, is_near_rows, .. } = &self.0[level - FIRST_SHARED];
-        predictors[cell].is_some() || is_near_rows[cell] && basis.levels[level - 1].has_mixed()
+    /// Likewise for their moments. A mixed block below takes its smooth covariances from this level.
+    pub fn expanded(&self, basis: &Basis, level: usize) -> impl Iterator<Item = usize> {
+        let OfLevel { predictors, near_rows, .. } = &self.0[level - FIRST_SHARED];
+        let of_mixed = basis.levels[level - 1].has_mixed().then_some(near_rows);
+        predictors.keys().chain(of_mixed.into_iter().flatten()).copied()
     }
-}
 
-/// For each cell of a level, how many hops it is from the nearest of some others, or `u8::MAX` beyond the `most`.
-fn hops_from(level: &Level, from: impl Iterator<Item = usize>, most: u8) -> Vec<u8> {
-    let (mut hops, mut edge) = (vec![u8::MAX; level.count()], Vec::from_iter(from));
-    for hop in 0..=most {
-        edge.retain(|&cell| {
-            let is_new = hops[cell] == u8::MAX;
-            hops[cell] = hops[cell].min(hop);
-            is_new
-        });
-        edge = edge
-            .into_iter()
-            .flat_map(|cell| level.neighbours(cell..cell + 1))
-            .map(|cell| cell as usize)
-            .collect();
-    }
-    hops
-}
-
-impl Reach {
-    /// How much of the pair of cells `a >= b` the node reads, given the `rows` whose parents' pairs it makes. It is only a guess
+    /// The quads of the cells `a >= b` that the node reads, given the `rows` whose parents' pairs it makes. It is only a guess
     /// unless the `readers` are known.
-    pub fn extent_of_pair(
+    pub fn quads(
         &self,
         (basis, readers): (&Basis, Option<&Readers>),
         (level, cells @ [a, _]): (usize, [usize; 2]),
         rows: &Range<usize>,
-    ) -> Option<Extent> {
+    ) -> Mask {
         let (is_handed_up, own) = (rows.contains(&a), basis.levels.get(level));
-        // A block may search beyond its kept predictors, and a pair of a top level is very dear to make from the sites.
-        let read = |cells: [usize; 2]| match readers.filter(|_| own.is_some() && level < FIRST_TOP) {
-            Some(readers) => match readers.mask(level, cells) {
-                0 => None,
-                SMOOTH => Some(Extent::Smooth),
-                _ => Some(Extent::All),
+        let read = |cells: [usize; 2]| match readers.filter(|_| own.is_some()) {
+            Some(readers) => readers.mask(level, cells),
+            None => match cells.map(|cell| self.0[level - FIRST_SHARED].predictors.get(&cell)) {
+                [Some(true), Some(true)] => ALL,
+                [Some(true), Some(false)] => SMOOTH | ROW_DETAILS,
+                [Some(false), Some(true)] => SMOOTH | COLUMN_DETAILS,
+                [Some(false), Some(false)] => SMOOTH,
+                _ => 0,
             },
-            None => Some(self.predictor(level, cells[0])?.max(self.predictor(level, cells[1])?)),
         };
         // Whatever is read between two blocks of which one is mixed takes all their pairs in full.
         if own.is_some_and(|own| cells.iter().any(|&cell| own.is_mixed(cell))) {
             let [rows, columns] = cells.map(|cell| (cell - cell % SIBLINGS..).take(SIBLINGS));
-            let is_read = || itertools::iproduct!(rows, columns).any(|pair| read(pair.into()).is_some());
-            return (is_handed_up || is_read()).then_some(Extent::All);
+            let is_read = || itertools::iproduct!(rows, columns).any(|pair| read(pair.into()) != 0);
+            return if is_handed_up || is_read() { ALL } else { 0 };
         }
-        read(cells).or(is_handed_up.then_some(Extent::Smooth))
+        read(cells) | if is_handed_up { SMOOTH } else { 0 }
     }
+}
+
+/// The cells of a level that are at `most` so many hops from some others, each with its hops from the nearest.
+pub(super) fn within_hops(
+    level: &Level,
+    from: impl Iterator<Item = usize>,
+    most: u8,
+) -> FxHashMap<usize, u8> {
+    let mut edge = Vec::from_iter(from);
+    let mut hops = FxHashMap::from_iter(edge.iter().map(|&cell| (cell, 0)));
+    for hop in 1..=most {
+        for cell in std::mem::take(&mut edge).into_iter().flat_map(|cell| level.neighbours(cell..cell + 1)) {
+            hops.entry(cell as usize).or_insert_with(|| {
+                edge.push(cell as usize);
+                hop
+            });
+        }
+    }
+    hops
 }

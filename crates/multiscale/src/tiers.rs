@@ -64,6 +64,13 @@ impl Shape {
         self.tier_with(level).over(level, cells)
     }
 
+    /// Those of them that live on a node.
+    pub fn spans_of_node(&self, level: usize, node: usize) -> Range<usize> {
+        let (Tier { size, spans, .. }, own) = (self.tier_with(level), self.spans.of_node(node));
+        let from = |span: usize| spans.start + self.padded().min(span * self.spans.size).div_ceil(size);
+        from(own.start)..from(own.end)
+    }
+
     /// The levels that a span rotates. It also has the variables of the next, which are not yet rotated.
     pub fn levels_of(&self, span: usize) -> Range<usize> {
         self.tier_of(span).levels

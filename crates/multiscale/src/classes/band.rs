@@ -13,44 +13,67 @@ use graph::class::{
 use graph::{Class, Failure, Held, Records, Stage, Summary, Tile};
 use itertools::Itertools;
 use ptg::{Form, Home, Slice};
-use tile::Precision;
+use tile::{Fingerprint, Precision, Quad};
 
+use super::branch::{BASIS, DATA};
 use crate::context::Context;
 use crate::matrix::Matrix;
 use crate::matrix::band::Smooth;
-use crate::matrix::pair::Pair;
-use crate::reach::Extent;
+use crate::matrix::pair::{ALL, Mask, Pair, SMOOTH, bits};
+use crate::reach::{COLUMN_DETAILS, ROW_DETAILS};
 use crate::shape::{FIRST_SHARED, Shape};
 
 /// The most pairs that a band's tile carries, which is several times the usual.
 const MOST_SENT: usize = 3_500;
 
-/// Each pair is two records: its smooth quad, and all of it.
-const RECORDS: [(Extent, usize); 2] =
-    [(Extent::Smooth, size_of::<Smooth>()), (Extent::All, size_of::<Pair>())];
+/// Each pair is a record for each of these groups of its quads. Most readers want only the first, which the others need too.
+const GROUPS: [Mask; 4] = [SMOOTH, ROW_DETAILS, COLUMN_DETAILS, !(SMOOTH | ROW_DETAILS | COLUMN_DETAILS)];
+const SEALED_QUAD: usize = size_of::<Quad>() + size_of::<Fingerprint>();
 
-fn columns(pairs: usize) -> usize {
-    pairs * RECORDS.iter().map(|&(_, bytes)| Records::columns(bytes)).sum::<usize>()
+fn bytes_of(group: Mask) -> usize {
+    if group == SMOOTH { size_of::<Smooth>() } else { group.count_ones() as usize * SEALED_QUAD }
 }
 
-/// How much a node takes of each pair of a band, and that slice.
-pub(super) struct Intake(Vec<Option<Extent>>, Slice);
+fn columns(pairs: usize) -> usize {
+    pairs * GROUPS.iter().map(|&group| Records::columns(bytes_of(group))).sum::<usize>()
+}
+
+fn write(records: &mut Records, smooth: &Smooth, pair: &Pair) {
+    records.push(bytemuck::bytes_of(smooth).to_vec());
+    for &group in &GROUPS[1..] {
+        let sealed =
+            |bit: usize| [bytemuck::bytes_of(&pair.quads[bit]), bytemuck::bytes_of(&pair.seals[bit])];
+        records.push(bits(group).flat_map(sealed).collect_vec().concat());
+    }
+}
+
+/// The quads that a node takes of each pair of a band, in whole groups, and that slice.
+pub(super) struct Intake(Vec<Mask>, Slice);
 
 impl Intake {
-    fn of(band: Tile, extents: Vec<Option<Extent>>) -> (Self, Reads) {
-        let records = |&wanted| RECORDS.map(|(extent, bytes)| (bytes, Some(extent) <= wanted));
-        let slice = Records::slice(extents.iter().flat_map(records));
+    fn of(band: Tile, mut masks: Vec<Mask>) -> (Self, Reads) {
+        for mask in masks.iter_mut().filter(|mask| **mask != 0) {
+            *mask = GROUPS.iter().filter(|&group| group & *mask != 0).fold(SMOOTH, |all, group| all | group);
+        }
+        let records = |&mask: &Mask| GROUPS.map(|group| (bytes_of(group), group & mask != 0));
+        let slice = Records::slice(masks.iter().flat_map(records));
         let reads = sliced(band, &slice);
-        (Self(extents, slice), reads)
+        (Self(masks, slice), reads)
     }
 
     fn adopt(&self, operands: &[Held], matrix: &Matrix, level: usize) -> Result<(), Failure> {
         let Some(tile) = operands.first() else { return Ok(()) };
-        let mut next = Records::reader(tile, &self.1);
-        for &extent in self.0.iter().flatten() {
-            let smooth = bytemuck::pod_read_unaligned(&next(size_of::<Smooth>())?);
-            let whole = (extent == Extent::All).then(|| next(size_of::<Pair>())).transpose()?;
-            matrix.adopt(level, &smooth, whole.as_deref().map(bytemuck::pod_read_unaligned));
+        let (mut next, mut pair) = (Records::reader(tile, &self.1), Pair::default());
+        for &mask in self.0.iter().filter(|&&mask| mask != 0) {
+            let smooth = bytemuck::pod_read_unaligned(&next(bytes_of(SMOOTH))?);
+            for &group in GROUPS[1..].iter().filter(|&group| group & mask != 0) {
+                for (bit, sealed) in bits(group).zip(next(bytes_of(group))?.chunks(SEALED_QUAD)) {
+                    let (quad, seal) = sealed.split_at(size_of::<Quad>());
+                    pair.quads[bit] = bytemuck::pod_read_unaligned(quad);
+                    pair.seals[bit] = bytemuck::pod_read_unaligned(seal);
+                }
+            }
+            matrix.adopt(level, &smooth, mask, &mut pair);
         }
         Ok(())
     }
@@ -126,13 +149,13 @@ impl TaskClass<2> for Band {
             _ if matrix > 0 => Some(Class::PatchTrace.at(at)),
             _ => (!shape.bands_go_first()).then(|| Class::Patch.at([patch])),
         };
-        inputs([Class::Halo.at([node])].into_iter().chain(pairs))
+        inputs([Class::Halo.at([node, BASIS])].into_iter().chain(pairs))
     }
 
     fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
         match (inputs, &self.inputs(at, step)[..]) {
             ([_, Summary::Band(pairs)], &[_, below]) if !self.0.made_bands().contains(&below.indices()) => {
-                let (intake, reads) = Intake::of(below, vec![Some(Extent::All); pairs.len()]);
+                let (intake, reads) = Intake::of(below, vec![ALL; pairs.len()]);
                 Plan::RunOn(Some(intake), reads)
             }
             _ => Plan::RunOn(None, Reads::new()),
@@ -154,8 +177,7 @@ impl TaskClass<2> for Band {
             if pairs.len() < MOST_SENT
                 && self.0.reach(home).is_read_elsewhere(below + 1, smooth.cells[0] as usize)
             {
-                records.push(bytemuck::bytes_of(smooth).to_vec());
-                records.push(bytemuck::bytes_of(pair).to_vec());
+                write(&mut records, smooth, pair);
                 pairs.push(smooth.cells);
             }
         });
@@ -184,9 +206,14 @@ impl Bands {
         self.bands[node][level].get_or_init(|| {
             let (shape, reach) = (&self.context.shape, self.context.reach(node));
             let own = shape.blocks_of_node(level - 1, node);
-            let rows = (0..shape.cells_in(level))
-                .filter(|&row| own.contains(&row) || reach.predictor(level, row).is_some());
-            rows.map(|row| shape.patch_with(level - 1, row * SIBLINGS)).dedup().collect()
+            let read = match self.context.readers(0, level, node).filter(|_| level < shape.levels) {
+                Some(readers) => (shape.patches_of_node(level, node))
+                    .flat_map(|patch| readers.blocks_of(patch))
+                    .flat_map(|block| (block * SIBLINGS..).take(SIBLINGS))
+                    .collect_vec(),
+                None => reach.predictors(level).collect(),
+            };
+            own.chain(read).map(|row| shape.patch_with(level - 1, row * SIBLINGS)).sorted().dedup().collect()
         })
     }
 
@@ -204,18 +231,17 @@ impl Bands {
             None => Class::Patch.at([patches.start + step]),
             Some(Some(&patch)) => Class::Band.at([matrix, patch]),
             Some(None) if matrix > 0 => Class::Bands.at([matrix - 1, level, node]),
-            Some(None) => Class::Halo.at([node]),
+            Some(None) => Class::Halo.at([node, DATA]),
         }
     }
 
-    /// How much of each of a band's pairs the node is to be sent.
-    fn extents(&self, [matrix, level, node]: [usize; 3], pairs: &[[u32; 2]]) -> Vec<Option<Extent>> {
+    /// The quads of each of a band's pairs that the node is to be sent.
+    fn masks(&self, [matrix, level, node]: [usize; 3], pairs: &[[u32; 2]]) -> Vec<Mask> {
         let (Context { shape, basis, .. }, reach) = (&*self.context, self.context.reach(node));
         let blocks = if level < shape.levels { shape.blocks_of_node(level, node) } else { 0..0 };
         let rows = blocks.start * SIBLINGS..blocks.end * SIBLINGS;
         let known = (&**basis, self.context.readers(matrix, level, node));
-        let of_pair =
-            |pair: &[u32; 2]| reach.extent_of_pair(known, (level, pair.map(|cell| cell as usize)), &rows);
+        let of_pair = |pair: &[u32; 2]| reach.quads(known, (level, pair.map(|cell| cell as usize)), &rows);
         pairs.iter().map(of_pair).collect()
     }
 }
@@ -257,7 +283,7 @@ impl TaskClass<3> for Bands {
                 let is_at_hand = shape.home_of_patch(patch).node == node
                     && self.context.made_bands().contains(&band.indices());
                 let (intake, reads) =
-                    Intake::of(band, if is_at_hand { Vec::new() } else { self.extents(at, pairs) });
+                    Intake::of(band, if is_at_hand { Vec::new() } else { self.masks(at, pairs) });
                 Plan::RunOn(Some(intake), reads)
             }
             _ => Plan::Skip,

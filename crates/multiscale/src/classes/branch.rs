@@ -4,13 +4,17 @@
 //! through most of the dataset. So the node that has a *branch*, which is a top cell with all the cells under it, makes
 //! that, and the others take slices. These tiles only fill what each node keeps: see [`reach`](crate::reach).
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use farfield::{Cuboid, Multipole};
 use geometry::{Hierarchy, Rotations, SIBLINGS};
-use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, columns_in, finish, inputs, sliced};
+use graph::class::{
+    Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, columns_in, finish, inputs, sliced,
+};
 use graph::{Class, Records, Stage, Summary};
+use itertools::Itertools;
 use ptg::{Form, Home, Slice};
+use rustc_hash::FxHashSet;
 use tile::{Lanes, Mixing, PANEL, Precision, Square, TwofoldColumn};
 
 use crate::context::{BlockData, Context};
@@ -18,7 +22,7 @@ use crate::moments::OfCell;
 use crate::shape::FIRST_SHARED;
 
 /// One record of a branch's tile, by its level and its block or cell.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Part {
     Rotations(usize, usize),
     Data(usize, usize),
@@ -59,21 +63,33 @@ impl Part {
         }
     }
 
-    /// Whether a node may read it.
-    fn is_in_reach(self, context: &Context, node: usize) -> bool {
-        let reach = context.reach(node);
-        let cells = |block: usize| (block * SIBLINGS..).take(SIBLINGS);
-        // The coarse variables' data and totals are the smooth part of the top level's.
-        let is_coarse =
-            |level, block| level + 1 == context.shape.levels && reach.predictor(level + 1, block).is_some();
+    /// Those of the basis, or of the data, that a node may read.
+    fn in_reach(context: &Context, [node, kind]: [usize; 2]) -> FxHashSet<Self> {
+        let (reach, top, mut parts) = (context.reach(node), context.shape.levels, FxHashSet::default());
+        for level in FIRST_SHARED..top {
+            // The coarse variables' data and totals are the smooth part of the top level's.
+            let (coarse, block) =
+                (reach.predictors(top).filter(|_| level + 1 == top), |cell| cell / SIBLINGS);
+            match kind {
+                DATA => parts
+                    .extend(reach.predictors(level).map(block).chain(coarse).map(|it| Self::Data(level, it))),
+                _ => parts.extend(
+                    reach.rotated(level).map(block).chain(coarse).map(|it| Self::Rotations(level, it)),
+                ),
+            }
+        }
+        for level in (FIRST_SHARED..=top).filter(|_| kind == BASIS && context.matrix.has_expansions()) {
+            parts.extend(reach.expanded(&context.basis, level).map(|cell| Self::Moments(level, cell)));
+        }
+        parts
+    }
+
+    fn branch(self, top: usize) -> usize {
         match self {
-            Self::Rotations(level, block) => {
-                cells(block).any(|cell| reach.has_rotation(level, cell)) || is_coarse(level, block)
+            Self::Rotations(level, block) | Self::Data(level, block) => {
+                Self::Moments(level + 1, block).branch(top)
             }
-            Self::Data(level, block) => {
-                cells(block).any(|cell| reach.predictor(level, cell).is_some()) || is_coarse(level, block)
-            }
-            Self::Moments(level, cell) => reach.has_moments(&context.basis, level, cell),
+            Self::Moments(level, cell) => cell / SIBLINGS.pow((top - level) as u32),
         }
     }
 
@@ -203,64 +219,95 @@ impl TaskClass<1> for Branches {
     }
 }
 
-/// What one node takes from the branches: a step for each, and one to finish.
-pub(super) struct Halos(pub Arc<Context>);
+/// The second index of a halo. The basis is mostly at hand from the last evaluation, and then the bands wait for no other node.
+pub(super) const BASIS: usize = 0;
+pub(super) const DATA: usize = 1;
 
-impl TaskClass<1> for Halos {
+/// What one node takes from the branches: a step to begin, one for each that has a part which it lacks, and one to finish.
+pub(super) struct Halos {
+    context: Arc<Context>,
+    /// By node and kind.
+    lacking: Vec<[OnceLock<Lacking>; 2]>,
+}
+
+/// What is in a node's reach, and has not been kept from earlier evaluations.
+struct Lacking {
+    parts: FxHashSet<Part>,
+    branches: Vec<usize>,
+}
+
+impl Halos {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { lacking: (0..context.shape.nodes).map(|_| Default::default()).collect(), context }
+    }
+
+    fn lacking(&self, at @ [node, kind]: [usize; 2]) -> &Lacking {
+        self.lacking[node][kind].get_or_init(|| {
+            let mut parts = Part::in_reach(&self.context, at);
+            parts.retain(|part| !part.is_at_hand(&self.context));
+            let branches = parts.iter().map(|part| part.branch(self.context.shape.levels));
+            Lacking { branches: branches.sorted_unstable().dedup().collect(), parts }
+        })
+    }
+
+    fn branch_of(&self, at: [usize; 2], step: usize) -> Option<usize> {
+        self.lacking(at).branches.get(step.checked_sub(1)?).copied()
+    }
+}
+
+impl TaskClass<2> for Halos {
     /// The last step has none.
     type Task = Option<(Vec<Part>, Slice)>;
     type State = ();
 
     const CLASS: Class = Class::Halo;
 
-    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        std::iter::once([node])
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        [[node, BASIS], [node, DATA]].into_iter()
     }
 
-    fn home(&self, [node]: [usize; 1]) -> Home {
+    fn home(&self, [node, _]: [usize; 2]) -> Home {
         Home { node, strand: 0 }
     }
 
-    fn rank(&self, [node]: [usize; 1]) -> u64 {
-        Stage::Basis.rank(1, node, 0)
+    fn rank(&self, [node, kind]: [usize; 2]) -> u64 {
+        Stage::Basis.rank(1, node, kind)
     }
 
-    fn steps(&self, _: [usize; 1]) -> usize {
-        self.0.shape.cells_in(self.0.shape.levels) + 1
+    fn steps(&self, at: [usize; 2]) -> usize {
+        self.lacking(at).branches.len() + 2
     }
 
-    fn inputs(&self, at: [usize; 1], step: usize) -> Inputs {
-        inputs((step + 1 < self.steps(at)).then(|| Class::Branch.at([step])))
+    /// A task that awaits the data has the basis too.
+    fn inputs(&self, at @ [node, kind]: [usize; 2], step: usize) -> Inputs {
+        let basis = (step > 0 && kind == DATA).then(|| Class::Halo.at([node, BASIS]));
+        inputs(self.branch_of(at, step).map(|branch| Class::Branch.at([branch])).or(basis))
     }
 
-    /// The slice leaves out what the node has kept from earlier evaluations.
-    fn plan(&self, [node]: [usize; 1], branch: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        let (context, parts) = (&*self.0, || Part::all(&self.0, branch));
-        match inputs {
-            [] => return Plan::Run(None),
-            [Summary::Something] if parts().any(|part| part.is_in_reach(context, node)) => {}
-            _ => return Plan::Skip,
-        }
-        let all: Vec<_> = parts()
-            .map(|part| (part, part.is_in_reach(context, node) && !part.is_at_hand(context)))
-            .collect();
+    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let (Some(branch), [Summary::Something]) = (self.branch_of(at, step), inputs) else {
+            return if step + 1 == self.steps(at) { Plan::RunOn(None, Reads::new()) } else { Plan::Skip };
+        };
+        let (context, lacking) = (&*self.context, &self.lacking(at).parts);
+        let is_wanted = |part: Part| lacking.contains(&part) && !part.is_at_hand(context);
+        let all = Vec::from_iter(Part::all(context, branch).map(|part| (part, is_wanted(part))));
         let slice = Records::slice(all.iter().map(|&(part, is_wanted)| (part.bytes(context), is_wanted)));
         let wanted = all.into_iter().filter_map(|(part, is_wanted)| is_wanted.then_some(part));
         let reads = sliced(Class::Branch.at([branch]), &slice);
         Plan::RunOn(Some((wanted.collect(), slice)), reads)
     }
 
-    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+    fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
         0
     }
 
-    fn run(&self, _: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+    fn run(&self, _: &Node, _: [usize; 2], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         for step in steps {
             let Some((parts, slice)) = step.task else { return announce(Summary::Nothing) };
             let Some(tile) = step.operands.first() else { continue };
             let mut next = Records::reader(tile, slice);
             for part in parts {
-                part.adopt(&self.0, &next(part.bytes(&self.0))?);
+                part.adopt(&self.context, &next(part.bytes(&self.context))?);
             }
         }
         Ok(None)

@@ -55,8 +55,7 @@ impl TaskClass<2> for Coarse {
     }
 
     fn inputs(&self, at: [usize; 2], _: usize) -> Inputs {
-        let node = self.home(at).node;
-        inputs([gathered(0, self.0.shape.levels, node).unwrap_or(Class::Halo.at([node]))])
+        inputs(gathered(0, self.0.shape.levels, self.home(at).node))
     }
 
     fn plan(&self, _: [usize; 2], _: usize, _: &[&Summary]) -> Plan<()> {

@@ -60,7 +60,7 @@ pub(super) fn add_to(
     let (matrix, all_double) = (coarse::Coarse(context.clone()), Rule::new(tiling.tile, 0.0, false));
     graph.cache = Some(context.clone());
     graph.add(branch::Branches(context.clone()));
-    graph.add(branch::Halos(context.clone()));
+    graph.add(branch::Halos::new(context.clone()));
     graph.add(patch::Patches(context.clone()));
     graph.add(band::Band(context.clone()));
     graph.add(band::Bands::new(context.clone()));

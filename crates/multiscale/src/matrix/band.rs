@@ -10,7 +10,7 @@ use geometry::SIBLINGS;
 use graph::faults::Place;
 use tile::{Fingerprint, Quad};
 
-use super::pair::{ALL, Pair, SMOOTH};
+use super::pair::{ALL, Mask, Pair};
 use super::{Errors, Maker, Matrix};
 
 /// A row has at most this many pairs, which only a solid cloud reaches. The others are made where they are wanted.
@@ -43,13 +43,11 @@ impl Maker<'_> {
 }
 
 impl Matrix {
-    /// Keeps a pair that another node has made, or its smooth quad alone.
-    pub(crate) fn adopt(&self, level: usize, smooth: &Smooth, whole: Option<Pair>) {
+    /// Keeps some quads of a pair that another node has made: the smooth one, and the others of the mask from `pair`.
+    pub(crate) fn adopt(&self, level: usize, smooth: &Smooth, mask: Mask, pair: &mut Pair) {
         let cells @ [a, b] = smooth.cells.map(|cell| cell as usize);
-        let mut pair = whole.unwrap_or_default();
         (pair.quads[0], pair.seals[0]) = (smooth.quad, smooth.seal);
-        let (mask, made) =
-            (if whole.is_some() { ALL } else { SMOOTH }, (&mut pair.quads[..], &pair.seals[..]));
+        let made = (&mut pair.quads[..], &pair.seals[..]);
         let row = self.store.row(level, a / SIBLINGS);
         row.keep(
             row.tile(b / SIBLINGS, false).slot(cells),

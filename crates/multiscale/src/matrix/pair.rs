@@ -12,7 +12,7 @@ pub(crate) const ALL: Mask = Mask::MAX;
 
 /// The quads that a mask has.
 #[inline]
-pub(super) fn bits(mut mask: Mask) -> impl Iterator<Item = usize> {
+pub(crate) fn bits(mut mask: Mask) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let bit = (mask != 0).then_some(mask.trailing_zeros() as usize);
         mask &= mask.wrapping_sub(1);

@@ -71,7 +71,7 @@ impl Readers {
     }
 
     /// The blocks that a patch was first expected to read.
-    pub(super) fn blocks_of(&self, patch: usize) -> &[usize] {
+    pub fn blocks_of(&self, patch: usize) -> &[usize] {
         self.of_patches[patch].get().map_or(&[], Vec::as_slice)
     }
 

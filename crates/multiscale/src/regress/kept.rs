@@ -10,6 +10,7 @@ use tile::{Pivot, QUADS_IN_PANEL, Square};
 
 use super::regression::{Regressor, TARGETS};
 use super::selection::search_on;
+use crate::shape::FIRST_SHARED;
 
 /// The *tail* is the last of this many parts of the predictors.
 const PARTS: usize = 8;
@@ -41,7 +42,9 @@ pub(super) fn take(
         let tail = taken - taken.div_ceil(PARTS)..taken;
         let explained = tail.clone().map(|nth| regressor.loss(&weights, OWN + nth)).sum::<f64>() / budget;
         let is_last = taken == ranked.quads.len();
-        if is_last && explained > ENOUGH.max(WORN * ranked.losses[tail].iter().sum::<f64>()) {
+        // At the shared levels a node is sent just the quads that the kept predictors read. Others would be dear to make.
+        let may_search = is_last && regressor.nearby.level() < FIRST_SHARED;
+        if may_search && explained > ENOUGH.max(WORN * ranked.losses[tail].iter().sum::<f64>()) {
             let unexplained = search_on(regressor, block, ROOM * budget)?;
             return Ok((regressor.weights(budget)?, Some(unexplained)));
         } else if is_last || explained <= ENOUGH {

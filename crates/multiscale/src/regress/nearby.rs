@@ -64,6 +64,10 @@ impl<'a> Nearby<'a> {
         &self.view.matrix().levels()[self.view.level]
     }
 
+    pub fn level(&self) -> usize {
+        self.view.level
+    }
+
     /// Those that have been named so far.
     pub fn quads(&self) -> &Quads<'a> {
         &self.quads
