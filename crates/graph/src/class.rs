@@ -65,7 +65,12 @@ pub trait TaskClass<const N: usize>: Send + Sync + 'static {
         false
     }
 
-    /// The only later steps that may run, if the summaries of the first step's inputs [show that](ptg::Graph::listed).
+    /// The step that may [list the later ones](ptg::Graph::gate).
+    fn gate(&self, _at: [usize; N]) -> usize {
+        0
+    }
+
+    /// The only later steps that may run, if the summaries of that step's inputs [show that](ptg::Graph::listed).
     fn listed(&self, _at: [usize; N], _inputs: &[&Summary]) -> Option<Vec<u32>> {
         None
     }

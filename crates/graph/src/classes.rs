@@ -187,6 +187,10 @@ impl Graph for LikelihoodGraph {
         self.class(tile).reads_ahead(tile, step as usize, first)
     }
 
+    fn gate(&self, tile: Tile) -> u32 {
+        self.class(tile).gate(tile) as u32
+    }
+
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>> {
         self.class(tile).listed(tile, inputs)
     }
@@ -277,6 +281,7 @@ pub(super) trait AnyClass: Send + Sync {
     fn inputs(&self, tile: Tile, step: usize) -> Inputs;
     fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool;
     fn reads_ahead(&self, tile: Tile, step: usize, first: &Summary) -> bool;
+    fn gate(&self, tile: Tile) -> usize;
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>>;
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph>;
     fn bytes(&self, tile: Tile, form: Form<Precision>, summary: &Summary) -> u64;
@@ -334,6 +339,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
 
     fn reads_ahead(&self, tile: Tile, step: usize, first: &Summary) -> bool {
         self.0.reads_ahead(tile.indices(), step, first)
+    }
+
+    fn gate(&self, tile: Tile) -> usize {
+        self.0.gate(tile.indices())
     }
 
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>> {

@@ -97,9 +97,12 @@ impl AnyClass for Second {
         step > 0 && self.class.reads_ahead(tile, step - 1, first)
     }
 
-    /// The first step reads only the total, so all are taken.
-    fn listed(&self, _: Tile, _: &[&Summary]) -> Option<Vec<u32>> {
-        None
+    fn gate(&self, tile: Tile) -> usize {
+        1 + self.class.gate(tile)
+    }
+
+    fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>> {
+        Some(self.class.listed(tile, inputs)?.into_iter().map(|step| 1 + step).collect())
     }
 
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph> {

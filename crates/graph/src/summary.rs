@@ -47,6 +47,8 @@ pub enum Summary {
     Choice(Arc<Choice>),
     /// Covariances between these pairs of near cells, for other nodes to keep.
     Band(Arc<[[u32; 2]]>),
+    /// Some spans, each with a patch that reaches it from afar.
+    Strays(Arc<[[u32; 2]]>),
     /// Vectors on some parts of the sites, side by side.
     Parts {
         /// Which parts, in order.

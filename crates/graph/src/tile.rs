@@ -57,6 +57,7 @@ classes! {
     Coarse [i, j] "coarse" "tile ({i}, {j}) of the coarse matrix";
     CoarseErrors [] "check" "the errors of the coarse matrix";
     CoarseInverse [] "check" "the inverse of the coarse matrix";
+    Strays [level, node] "back" "list {node} of the far patches of level {level} and the next";
     Probes [span] "back" "the probes of span {span}";
     Residual [span] "check" "the residuals of span {span}";
     SpanSums [span] "check" "the sums over span {span}";

@@ -122,10 +122,12 @@ impl Shape {
         (0..self.levels).map(|level| self.patches_in(level)).sum()
     }
 
-    /// The blocks of a level in one span are a patch. So patches do not depend on the gang, and nor does any sum.
+    /// The blocks of a level in one span are a patch. So patches do not depend on the gang, and nor does any sum. One of
+    /// a top level exchanges vectors with dozens of spans, so it has several blocks.
     fn blocks_in_patch(&self, level: usize) -> usize {
         let is_halved = level == 0 && self.spans.size > FINEST_PATCH;
-        (self.spans.size >> usize::from(is_halved)).div_ceil(Hierarchy::sites_in_cell(level + 1))
+        let fewest = if level < FIRST_TOP { 1 } else { SIBLINGS };
+        (self.spans.size >> usize::from(is_halved)).div_ceil(Hierarchy::sites_in_cell(level + 1)).max(fewest)
     }
 
     pub fn patches_in(&self, level: usize) -> usize {

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use geometry::{Hierarchy, SIBLINGS};
+use itertools::Itertools;
 use ptg::Home;
 use tile::PANEL;
 
@@ -64,6 +65,12 @@ impl Shape {
         self.tier_with(level).over(level, cells)
     }
 
+    /// The same for a sorted list of cells.
+    pub fn spans_of_cells(&self, level: usize, cells: &[u32]) -> impl Iterator<Item = usize> {
+        let tier = self.tier_with(level);
+        cells.iter().map(move |&cell| tier.over(level, cell as usize..cell as usize + 1).start).dedup()
+    }
+
     /// Those of them that live on a node.
     pub fn spans_of_node(&self, level: usize, node: usize) -> Range<usize> {
         let (Tier { size, spans, .. }, own) = (self.tier_with(level), self.spans.of_node(node));
@@ -74,6 +81,11 @@ impl Shape {
     /// The levels that a span rotates. It also has the variables of the next, which are not yet rotated.
     pub fn levels_of(&self, span: usize) -> Range<usize> {
         self.tier_of(span).levels
+    }
+
+    /// The first level of each tier.
+    pub fn first_levels(&self) -> impl DoubleEndedIterator<Item = usize> + Clone + use<> {
+        (0..self.levels).step_by(HEIGHT)
     }
 
     /// The spans of the tier below that hand their smooth variables to this one.

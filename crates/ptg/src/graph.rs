@@ -87,7 +87,13 @@ pub trait Graph: Sized + 'static {
         false
     }
 
-    /// The only later steps that may run, in order, given the summaries of the first step's inputs. `None` stands for all.
+    /// The step that may [list](Self::listed) the later ones. Until it is planned, the engine asks nothing about their inputs.
+    /// It must not be one that is [cancelled](Self::cancels) or jumped over.
+    fn gate(&self, _tile: Self::Tile) -> u32 {
+        0
+    }
+
+    /// The only later steps that may run, in order, given the summaries of that step's inputs. `None` stands for all.
     /// The engine skips the others without a look at their inputs. The list must have every step that finishes the tile or
     /// is jumped to.
     fn listed(&self, _tile: Self::Tile, _inputs: &[&Self::Summary]) -> Option<Vec<u32>> {

@@ -11,6 +11,7 @@
 //! | `Coarse`         |                     |                               | a tile of the coarse matrix                |
 //! | `CoarseErrors`   | tile, coarse block  | their sums                    | its errors, if their first bound is large  |
 //! | `CoarseInverse`  | tile, coarse block  | the factor, the Back sweep    | those errors, weighed by its inverse       |
+//! | `Strays`         | patch, or node      | what it reaches               | the patches that reach a span from afar    |
 //! | `Probes`         | patch, coarse block | `PatchProbes`, the Back sweep | `X = U [w G]` on a span                    |
 //! | `Residual`       | term of the product | that term                     | `Sigma X - [v 0]` on a span, in wavelets   |
 //! | `SpanSums`       |                     |                               | the sums that its `Residual` has taken     |
@@ -37,6 +38,7 @@ mod patch_check;
 mod probes;
 mod residual;
 mod retrace;
+mod strays;
 mod traces;
 
 use std::sync::Arc;
@@ -102,7 +104,11 @@ fn patches_in_order(shape: &Shape) -> Vec<usize> {
 fn add_pass(graph: &mut LikelihoodGraph, context: &Arc<Context>, operator: &dyn Operator) -> Vec<Tile> {
     let (shape, tiling) = (context.shape, context.shape.tiling);
     graph.add(probes::OfPatch(context.clone()));
-    graph.add(probes::OnSpan(context.clone()));
+    let near = strays::Near::new(context.clone());
+    if context.setup.deflated == 0 {
+        graph.add(strays::Strays(near.clone()));
+    }
+    graph.add(probes::OnSpan(context.clone(), near));
     let products = operator.add_to(graph);
     let below = |span| shape.spans_under(span).map(|below| Class::Residual.at([below])).collect();
     let terms = (0..shape.spans.count()).map(|span| operator.terms(span));

@@ -61,11 +61,11 @@ impl<const IMAGES: bool> TaskClass<1> for PatchChecks<IMAGES> {
     }
 
     /// So a patch waits only for the spans that it reaches.
-    fn cancels(&self, [patch]: [usize; 1], step: usize, input: &Summary) -> bool {
-        let (Summary::Patch(regressed), Some(span)) = (input, self.spans(patch).nth(step - 1)) else {
-            return false;
-        };
-        self.reached_in(patch, regressed, span).is_empty()
+    fn listed(&self, at @ [patch]: [usize; 1], inputs: &[&Summary]) -> Option<Vec<u32>> {
+        let (shape, first, regressed) = (&self.0.shape, self.spans(patch).start, announced(inputs[0]));
+        let steps =
+            shape.spans_of_cells(shape.level_of(patch).0, &regressed.cells).map(|span| 1 + span - first);
+        Some(steps.chain([self.steps(at) - 1]).map(|step| step as u32).collect())
     }
 
     fn plan(&self, [patch]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, columns_in, doubles, finish, inputs, sliced};
 use graph::{Class, Held, Patch, Seal, Stage, Summary};
-use itertools::Itertools;
 use operator::add;
 use ptg::{Form, Home, Slice};
 use tile::{Dense, PANEL, Precision, QUAD, QUADS_IN_PANEL, Weights};
 
 use super::columns::{Block, announced, blocks_of_pass, inputs_of_pass, within};
 use super::patch;
+use super::strays::Near;
 use crate::context::Context;
 use crate::wavelets;
 
@@ -80,9 +80,9 @@ impl TaskClass<1> for OfPatch {
     }
 }
 
-/// A step for each patch of the span's tier, then for each tile above that overlaps the span, and one to finish. A
-/// finished tile has vectors on the cells of the span's first level.
-pub(super) struct OnSpan(pub Arc<Context>);
+/// A step to begin, one for each patch near the span and each tile above it, one to list its [strays](super::strays), one for
+/// each patch that may be among those, and one to finish. A finished tile has vectors on the cells of the span's first level.
+pub(super) struct OnSpan(pub Arc<Context>, pub Arc<Near>);
 
 pub(super) enum Task {
     /// Add some quads of a level, which are this slice of the input.
@@ -97,9 +97,9 @@ impl TaskClass<1> for OnSpan {
 
     const CLASS: Class = Class::Probes;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
         let shape = self.0.shape;
-        (0..shape.levels).rev().map(move |level| shape.spans_with(level)).dedup().flatten().map(|span| [span])
+        shape.first_levels().rev().flat_map(move |level| shape.spans_of_node(level, node)).map(|span| [span])
     }
 
     fn home(&self, [span]: [usize; 1]) -> Home {
@@ -108,8 +108,8 @@ impl TaskClass<1> for OnSpan {
 
     fn rank(&self, [span]: [usize; 1]) -> u64 {
         match self.0.shape.levels_of(span) {
-            levels if levels.start == 0 => Stage::Probes.rank(0, span, 0),
-            levels => Stage::UpperProbes.rank(self.0.shape.levels - levels.end, span, 0),
+            levels if levels.start == 0 => Stage::Probes.rank(1, span, 0),
+            levels => Stage::UpperProbes.rank(1 + self.0.shape.levels - levels.end, span, 0),
         }
     }
 
@@ -117,29 +117,42 @@ impl TaskClass<1> for OnSpan {
         Stage::Product.end()
     }
 
-    fn steps(&self, [span]: [usize; 1]) -> usize {
-        self.patches(span).len() + self.above(span).1.len() + 1
+    fn steps(&self, at @ [span]: [usize; 1]) -> usize {
+        self.gate(at) + self.patches(span).len() + 2
     }
 
-    fn inputs(&self, [span]: [usize; 1], step: usize) -> Inputs {
-        let patches = self.patches(span);
-        inputs(match step.checked_sub(patches.len()) {
-            None => Some(Class::PatchProbes.at([patches.start + step])),
-            Some(nth) => {
-                let (class, mut tiles) = self.above(span);
-                tiles.nth(nth).map(|tile| class.at([tile]))
-            }
+    fn inputs(&self, at @ [span]: [usize; 1], step: usize) -> Inputs {
+        let (shape, near, (class, above)) = (&self.0.shape, self.1.patches(span), self.above(span));
+        let of_patch = |patch| Class::PatchProbes.at([patch]);
+        inputs(match step.checked_sub(self.gate(at)) {
+            None if step == 0 => None,
+            None if step <= near.len() => Some(of_patch(near[step - 1])),
+            None => Some(class.at([above.start + step - 1 - near.len()])),
+            Some(0) => Some(Class::Strays.at([shape.levels_of(span).start, shape.nodes])),
+            Some(later) => self.patches(span).nth(later - 1).map(of_patch),
         })
     }
 
+    fn gate(&self, [span]: [usize; 1]) -> usize {
+        1 + self.1.patches(span).len() + self.above(span).1.len()
+    }
+
+    fn listed(&self, at @ [span]: [usize; 1], inputs: &[&Summary]) -> Option<Vec<u32>> {
+        let [Summary::Strays(all)] = inputs else { return None };
+        let (gate, first) = (self.gate(at) as u32, self.patches(span).start as u32);
+        let own =
+            all[all.partition_point(|it| it[0] < span as u32)..].iter().take_while(|it| it[0] == span as u32);
+        Some(own.map(|[_, patch]| gate + 1 + patch - first).chain([self.steps(at) as u32 - 1]).collect())
+    }
+
     fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
-        let (shape, patches) = (&self.0.shape, self.patches(span));
+        let (shape, index) = (&self.0.shape, || self.inputs([span], step)[0].indices::<1>()[0]);
         let (level, quads) = match inputs {
-            [] => return Plan::Run(Task::Synthesize),
-            [Summary::Parts { parts, .. }] => (shape.level_of(patches.start + step).0, parts.clone()),
+            [] if step > 0 => return Plan::Run(Task::Synthesize),
+            [] | [Summary::Strays(_)] => return Plan::Skip,
+            [Summary::Parts { parts, .. }] => (shape.level_of(index()).0, parts.clone()),
             _ => {
-                let (level, tile) =
-                    (shape.levels_of(span).end, self.above(span).1.start + step - patches.len());
+                let (level, tile) = (shape.levels_of(span).end, index());
                 let cells =
                     if level == shape.levels { shape.coarse_cells(tile) } else { shape.cells(level, tile) };
                 (level, quads_of(cells).map(|quad| quad as u32).collect())

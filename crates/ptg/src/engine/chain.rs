@@ -36,7 +36,7 @@ pub(super) struct Chain<K: Kernel> {
     /// A borrowed tile is in none.
     pub lane: Option<usize>,
     pub steps: u32,
-    /// See [`Graph::listed`]. It is known once the first step is planned.
+    /// See [`Graph::listed`]. It is known once the gate is planned, and then has the steps up to that too.
     pub listed: Option<Vec<u32>>,
     /// Every step before this one has been skipped or handed to a worker, and never is again.
     pub applied: u32,

@@ -66,7 +66,11 @@ impl<K: Kernel> Engine<K> {
         let chain = &self.chains[&tile];
         let is_gated = chain.next == 0 && !self.graph.inputs(tile, 0).is_empty();
         let steps = std::iter::successors(Some(chain.next), |&step| Some(chain.after(step)));
-        let end = if is_gated { 1 } else { chain.steps };
+        let end = match self.graph.gate(tile) {
+            _ if is_gated => 1,
+            gate @ 1.. if chain.next <= gate => gate + 1,
+            _ => chain.steps,
+        };
         for step in Vec::from_iter(steps.take_while(|&step| step < end)) {
             let inputs = self.graph.inputs(tile, step);
             if self.is_cancelled(tile, step, &inputs) {
@@ -129,8 +133,10 @@ impl<K: Kernel> Engine<K> {
                 return true;
             }
             let plan = self.graph.plan(tile, index, &summaries);
-            if index == 0 && !matches!(plan, Plan::Conclude(_)) {
-                chain.listed = self.graph.listed(tile, &summaries);
+            let is_gate = !matches!(plan, Plan::Conclude(_)) && index == self.graph.gate(tile);
+            if is_gate {
+                chain.listed =
+                    self.graph.listed(tile, &summaries).map(|later| (0..=index).chain(later).collect());
             }
             drop(summaries);
             let branch = matches!(plan, Plan::Branch(..)).then_some(index);
@@ -150,7 +156,7 @@ impl<K: Kernel> Engine<K> {
             } else {
                 chain.next = next;
             }
-            if index == 0 && !inputs.is_empty() {
+            if index == 0 && !inputs.is_empty() || index > 0 && is_gate {
                 self.watch_inputs(tile);
             }
         }
