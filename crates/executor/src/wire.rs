@@ -70,7 +70,7 @@ impl<P: Program> Batch<P> {
     ///
     /// Fails if a tile cannot be had in the form that was asked for.
     pub fn post(self, endpoint: &Endpoint) -> Result<(), String> {
-        let post = |to: usize, priority, load, head: Head<P>, body| {
+        let parcel = |to: usize, priority, load, head: Head<P>, body| {
             let head = Bytes::from(postcard::to_stdvec(&(self.run, head)).expect("a head is plain data"));
             self.program.observe(Observation::SentNotes(head.len()));
             let load = if matches!(load, Load::Notes) && head.len() > NOTE_BYTES_A_PARCEL {
@@ -79,29 +79,38 @@ impl<P: Program> Batch<P> {
                 load
             };
             let receipt = Some(self.links[to].receipt(load));
-            endpoint.post(&self.gang[to], Parcel { priority, head, body, receipt });
+            Parcel { priority, head, body, receipt }
         };
         let encode = |tile, form, data| {
             let bytes = self.program.encode(tile, form, &data);
             bytes.ok_or_else(|| format!("{tile} cannot be sent in the form that was asked for"))
         };
-        let mut notes = Vec::new();
+        let (mut notes, mut copies) = (Vec::new(), BTreeMap::<usize, Vec<_>>::new());
         for action in self.actions {
-            match action {
-                Action::Tell(to, note) => notes.push((to, note)),
+            let (to, copy) = match action {
+                Action::Tell(to, note) => {
+                    notes.push((to, note));
+                    continue;
+                }
                 Action::Offer(to, tile, summary, data) => {
-                    post(to, 1, Load::Bulk, Head::Offer(tile, summary), encode(tile, Form::Whole, data)?);
+                    (to, (1, Head::Offer(tile, summary), (tile, Form::Whole), data))
                 }
                 Action::Send(order, data) => {
                     let priority = if order.priority < ptg::ROUTINE { 1 } else { 2 };
-                    let body = encode(order.tile, order.form.clone(), data)?;
-                    post(order.reader, priority, Load::Bulk, Head::Copy(order.tile, order.form), body);
+                    (order.reader, (priority, Head::Copy(order.tile, order.form.clone()), order.read(), data))
                 }
-            }
+            };
+            copies.entry(to).or_default().push(copy);
         }
-        by_peer(notes).for_each(|(to, some)| post(to, 0, Load::Notes, Head::Notes(some), Bytes::new()));
-        by_peer(self.repeats)
-            .for_each(|(to, some)| post(to, 0, Load::Repeats, Head::Repeats(some), Bytes::new()));
+        let post = |to, load, head| endpoint.post(&self.gang[to], parcel(to, 0, load, head, Bytes::new()));
+        by_peer(notes).for_each(|(to, some)| post(to, Load::Notes, Head::Notes(some)));
+        by_peer(self.repeats).for_each(|(to, some)| post(to, Load::Repeats, Head::Repeats(some)));
+        for (to, copies) in copies {
+            let parcels = copies.into_iter().map(|(priority, head, (tile, form), data)| {
+                Ok(parcel(to, priority, Load::Bulk, head, encode(tile, form, data)?))
+            });
+            endpoint.post_together(&self.gang[to], parcels.collect::<Result<_, String>>()?);
+        }
         Ok(())
     }
 }

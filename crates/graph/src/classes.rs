@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use itertools::Itertools;
-use ptg::{Form, Graph, Home, Kernel, Outcome, Read, Stint};
+use ptg::{Form, Graph, Home, Kernel, Outcome, ROUTINE, Read, Stint};
 use tile::Precision;
 
 use super::class::{Finished, Inputs, Node, Plan, Reads, Step, TaskClass, whole};
@@ -169,6 +169,14 @@ impl Graph for LikelihoodGraph {
             true => Stage::Remeasure.start(),
             false => self.class(tile).priority(tile, step as usize),
         }
+    }
+
+    /// The end of the tile's stage, if that is announced together.
+    fn news_waits_until(&self, tile: Tile) -> u64 {
+        let pass = if tile.is_second() { Stage::SecondPass.start() } else { 0 };
+        let rank = self.rank(tile) - pass;
+        let stage = Stage::ANNOUNCED_TOGETHER.into_iter().find(|it| (it.start()..it.end()).contains(&rank));
+        stage.map_or(0, |stage| ROUTINE + pass + stage.end())
     }
 
     fn steps(&self, tile: Tile) -> u32 {

@@ -89,6 +89,21 @@ impl Stage {
         (self as u64) << WITHIN_STAGE | keys << KEY_BITS[1] | least as u64
     }
 
+    /// The stages whose tiles other nodes read by the dozen, and need all of before they can go on.
+    pub(super) const ANNOUNCED_TOGETHER: [Self; 11] = [
+        Self::Basis,
+        Self::Regress,
+        Self::Bands,
+        Self::UpperPatches,
+        Self::UpperProbes,
+        Self::FinestPatches,
+        Self::Packages,
+        Self::Residual,
+        Self::PatchCheck,
+        Self::DerivativePackages,
+        Self::Choice,
+    ];
+
     /// The rank of its first tile.
     #[inline]
     pub fn start(self) -> u64 {

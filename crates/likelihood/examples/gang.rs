@@ -11,7 +11,7 @@
 //! The machines get shares by their speeds, unless `EQUAL_SHARES` is set.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -133,6 +133,8 @@ struct Model {
     events: HashMap<u64, (usize, Event)>,
     now: u64,
     sequence: u64,
+    /// The machines that the present actions have been posted to. Those for one machine share a parcel.
+    addressed: BTreeSet<usize>,
     counts: Counts,
 }
 
@@ -245,6 +247,7 @@ impl Model {
     }
 
     fn post_actions(&mut self, node: usize) {
+        self.addressed.clear();
         let mut notes = BTreeMap::<usize, Vec<_>>::new();
         for action in self.machines[node].engine.actions().collect::<Vec<_>>() {
             match action {
@@ -284,8 +287,9 @@ impl Model {
     }
 
     fn post(&mut self, [from, to]: [usize; 2], urgency: u8, bytes: usize, message: Message) {
-        self.counts.parcels += 1;
-        let cost = PARCEL + (bytes as f64 * BYTE) as u64;
+        let is_first = self.addressed.insert(to);
+        self.counts.parcels += usize::from(is_first);
+        let cost = u64::from(is_first) * PARCEL + (bytes as f64 * BYTE) as u64;
         let mut piece = |cost, message| {
             self.queue(from, 1, urgency, cost, Effect::Sent { to, urgency, cost, message });
         };

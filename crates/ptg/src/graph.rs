@@ -69,6 +69,12 @@ pub trait Graph: Sized + 'static {
     /// Orders a task, its claim to room and its transfers among others that are ready. Smaller goes first.
     fn priority(&self, tile: Self::Tile, step: u32) -> u64;
 
+    /// The news that a tile is finished waits while its owner has ready tasks whose priority is below this. The news of many
+    /// tiles then goes in one message, and so do the pulls that follow. That pays if its readers need them all anyway.
+    fn news_waits_until(&self, _tile: Self::Tile) -> u64 {
+        0
+    }
+
     /// The length of a tile's chain. Its last task must finish the tile.
     fn steps(&self, tile: Self::Tile) -> u32;
 

@@ -165,11 +165,19 @@ impl Endpoint {
     /// Queues a parcel for that incarnation alone, from any thread, without waiting. It is lost if the
     /// queue is full or the connection breaks under it, so whoever needs it must ask again.
     pub fn post(&self, to: &Peer, parcel: Parcel) {
-        let Parcel { priority, head, body, receipt } = parcel;
-        let frame = Frame { kind: Kind::Parcel, call: 0, head, body, receipt };
-        if let Err(error) = self.with_link(Route::Parcels(*to), |link| link.post(priority, frame)) {
-            tracing::debug!(%to, %error, "a parcel was dropped");
-            self.shared.counters.lock().parcels_dropped += 1;
+        self.post_together(to, vec![parcel]);
+    }
+
+    /// The same for several, of which the small ones share a packet.
+    pub fn post_together(&self, to: &Peer, parcels: Vec<Parcel>) {
+        let count = parcels.len();
+        let frames = parcels.into_iter().map(|Parcel { priority, head, body, receipt }| {
+            (priority, Frame { kind: Kind::Parcel, call: 0, head, body, receipt })
+        });
+        let queued = self.with_link(Route::Parcels(*to), |link| Ok(link.post(frames)));
+        if queued != Ok(count) {
+            tracing::debug!(%to, count, ?queued, "parcels were dropped");
+            self.shared.counters.lock().parcels_dropped += (count - queued.unwrap_or(0)) as u64;
         }
     }
 

@@ -107,12 +107,14 @@ impl Link {
         Self { shared, searches, route, me, state: Mutex::default(), queued: Notify::new() }
     }
 
-    pub fn post(&self, priority: u64, frame: Frame) -> Result<(), Error> {
+    /// Queues frames with their priorities, and returns how many there was room for.
+    pub fn post(&self, frames: impl Iterator<Item = (u64, Frame)>) -> usize {
         let mut state = self.state.lock();
         state.pulse.wanted();
-        state.push(priority, frame)?;
+        let queued = frames.filter_map(|(priority, frame)| state.push(priority, frame).ok()).count();
+        drop(state);
         self.queued.notify_one();
-        Ok(())
+        queued
     }
 
     pub fn call(&self, request: Bytes) -> Result<oneshot::Receiver<Answer>, Error> {

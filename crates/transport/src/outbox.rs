@@ -9,7 +9,7 @@ const CAPACITY: usize = 1 << 30;
 /// Charged for each frame, so that empty ones are bounded too.
 const OVERHEAD: usize = 1 << 10;
 /// A batch cannot be overtaken, so it stops growing at this size.
-const BATCH_BYTES: usize = 64 << 10;
+const BATCH_BYTES: usize = 256 << 10;
 /// Three slices a frame stay within one `writev`.
 pub(crate) const BATCH_FRAMES: usize = 256;
 

@@ -20,6 +20,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 /// Left to itself, rustls reads 4 KiB at a system call. This is about one record, and no more, since a leader has
 /// thousands of connections.
 const READ_BUFFER: usize = 16 << 10;
+/// Left to itself, it writes 64 KiB at a time, and each write ends in a short packet. This takes memory only while it is used.
+const WRITE_BUFFER: usize = 512 << 10;
 const EXPORTER: &[u8] = b"EXPORTER-Channel-Binding";
 
 pub(crate) type ReadHalf<'a> = Box<dyn AsyncRead + Send + Unpin + 'a>;
@@ -33,13 +35,15 @@ pub(crate) struct Stream {
 impl Stream {
     pub async fn dialled(socket: TcpStream, tls: &Tls) -> io::Result<Self> {
         let name = ServerName::from(socket.peer_addr()?.ip());
-        let tls = tls.connector.connect(name, BufReader::with_capacity(READ_BUFFER, socket)).await?;
+        let mut tls = tls.connector.connect(name, BufReader::with_capacity(READ_BUFFER, socket)).await?;
+        tls.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER));
         let binding = tls.get_ref().1.export_keying_material([0; 32], EXPORTER, None);
         Ok(Self { tls: Box::new(tls.into()), binding: binding.map_err(io::Error::other)? })
     }
 
     pub async fn accepted(socket: TcpStream, tls: &Tls) -> io::Result<Self> {
-        let tls = tls.acceptor.accept(BufReader::with_capacity(READ_BUFFER, socket)).await?;
+        let mut tls = tls.acceptor.accept(BufReader::with_capacity(READ_BUFFER, socket)).await?;
+        tls.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER));
         let binding = tls.get_ref().1.export_keying_material([0; 32], EXPORTER, None);
         Ok(Self { tls: Box::new(tls.into()), binding: binding.map_err(io::Error::other)? })
     }

@@ -128,7 +128,9 @@ impl TaskClass<2> for Strays {
             match step.task {
                 Some(strays) => all.extend_from_slice(strays),
                 None => {
-                    return announce(Summary::Strays(all.iter().copied().sorted_unstable().dedup().collect()));
+                    return announce(Summary::Strays(
+                        all.iter().copied().sorted_unstable().dedup().collect(),
+                    ));
                 }
             }
         }

@@ -18,7 +18,7 @@ mod planning;
 mod store;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -84,6 +84,8 @@ pub struct Engine<K: Kernel> {
     /// Stints that workers have.
     running: usize,
     actions: Vec<Action<K>>,
+    /// Finished tiles with their watchers, by the priority that their news [waits until](Graph::news_waits_until).
+    news: BTreeMap<u64, Vec<(Node, Tile<K>)>>,
     quiet_ticks: u32,
     /// See [`Self::set_frugal`].
     is_frugal: bool,
@@ -108,6 +110,7 @@ impl<K: Kernel> Engine<K> {
             copies: Copies::default(),
             store: Store::default(),
             actions: Vec::new(),
+            news: BTreeMap::new(),
             quiet_ticks: 0,
             is_frugal: false,
         };
@@ -381,13 +384,26 @@ impl<K: Kernel> Engine<K> {
         if self.graph.is_private(tile) {
             self.store.free_after(tile, self.graph.last_reader(tile));
         }
+        let until = self.graph.news_waits_until(tile);
         for (watcher, awaits) in self.store.finish(tile, data.clone()) {
             match data.as_ref().filter(|_| awaits && self.ownership.is_member(watcher)) {
                 Some(data) => self.actions.push(Action::Offer(watcher, tile, summary.clone(), data.clone())),
-                None => self.tell(watcher, Note::Finished(tile, summary.clone())),
+                None if awaits || until == 0 => self.tell(watcher, Note::Finished(tile, summary.clone())),
+                None => self.news.entry(until).or_default().push((watcher, tile)),
             }
         }
         self.learn(tile, summary);
+    }
+
+    /// Sends the news that need wait no longer.
+    fn break_news(&mut self) {
+        let next = self.next_priority().unwrap_or(u64::MAX);
+        while let Some(due) = self.news.first_entry().filter(|news| *news.key() <= next) {
+            for (watcher, tile) in due.remove() {
+                let summary = self.catalog.get(tile).expect("a node never forgets its own tiles").clone();
+                self.tell(watcher, Note::Finished(tile, summary));
+            }
+        }
     }
 
     fn take_loaned(&mut self, from: Node, tile: Tile<K>, summary: Summary<K>, data: Option<K::Data>) {

@@ -38,6 +38,7 @@ impl<K: Kernel> Engine<K> {
             self.tell(self.owner(order.tile), Note::Pull(order));
         }
         self.trade();
+        self.break_news();
     }
 
     fn may_pull(&self) -> bool {
