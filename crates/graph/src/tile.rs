@@ -49,7 +49,7 @@ classes! {
     Check [t] "check" "block {t} of the check sweep";
 
     Branch [cell] "regress" "the basis under top cell {cell}";
-    Halo [node, kind] "regress" "part {kind} of the basis and data round the cells of node {node}";
+    Halo [node] "regress" "the basis round the cells of node {node}";
     Patch [patch] "regress" "the regressions of patch {patch}";
     PatchProbes [patch] "back" "the probes of patch {patch}";
     Band [matrix, patch] "regress" "the near pairs of matrix {matrix} above patch {patch}";

@@ -15,7 +15,6 @@ use itertools::Itertools;
 use ptg::{Form, Home, Slice};
 use tile::{Fingerprint, Precision, Quad};
 
-use super::branch::{BASIS, DATA};
 use crate::context::Context;
 use crate::matrix::Matrix;
 use crate::matrix::band::Smooth;
@@ -149,7 +148,7 @@ impl TaskClass<2> for Band {
             _ if matrix > 0 => Some(Class::PatchTrace.at(at)),
             _ => (!shape.bands_go_first()).then(|| Class::Patch.at([patch])),
         };
-        inputs([Class::Halo.at([node, BASIS])].into_iter().chain(pairs))
+        inputs([Class::Halo.at([node])].into_iter().chain(pairs))
     }
 
     fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
@@ -231,7 +230,7 @@ impl Bands {
             None => Class::Patch.at([patches.start + step]),
             Some(Some(&patch)) => Class::Band.at([matrix, patch]),
             Some(None) if matrix > 0 => Class::Bands.at([matrix - 1, level, node]),
-            Some(None) => Class::Halo.at([node, DATA]),
+            Some(None) => Class::Halo.at([node]),
         }
     }
 

@@ -8,9 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use farfield::{Cuboid, Multipole};
 use geometry::{Hierarchy, Rotations, SIBLINGS};
-use graph::class::{
-    Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, columns_in, finish, inputs, sliced,
-};
+use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, columns_in, finish, inputs, sliced};
 use graph::{Class, Records, Stage, Summary};
 use itertools::Itertools;
 use ptg::{Form, Home, Slice};
@@ -63,22 +61,18 @@ impl Part {
         }
     }
 
-    /// Those of the basis, or of the data, that a node may read.
-    fn in_reach(context: &Context, [node, kind]: [usize; 2]) -> FxHashSet<Self> {
+    /// Those that a node may read.
+    fn in_reach(context: &Context, node: usize) -> FxHashSet<Self> {
         let (reach, top, mut parts) = (context.reach(node), context.shape.levels, FxHashSet::default());
         for level in FIRST_SHARED..top {
             // The coarse variables' data and totals are the smooth part of the top level's.
             let (coarse, block) =
-                (reach.predictors(top).filter(|_| level + 1 == top), |cell| cell / SIBLINGS);
-            match kind {
-                DATA => parts
-                    .extend(reach.predictors(level).map(block).chain(coarse).map(|it| Self::Data(level, it))),
-                _ => parts.extend(
-                    reach.rotated(level).map(block).chain(coarse).map(|it| Self::Rotations(level, it)),
-                ),
-            }
+                (|| reach.predictors(top).filter(|_| level + 1 == top), |cell| cell / SIBLINGS);
+            parts.extend(reach.predictors(level).map(block).chain(coarse()).map(|it| Self::Data(level, it)));
+            parts
+                .extend(reach.rotated(level).map(block).chain(coarse()).map(|it| Self::Rotations(level, it)));
         }
-        for level in (FIRST_SHARED..=top).filter(|_| kind == BASIS && context.matrix.has_expansions()) {
+        for level in (FIRST_SHARED..=top).filter(|_| context.matrix.has_expansions()) {
             parts.extend(reach.expanded(&context.basis, level).map(|cell| Self::Moments(level, cell)));
         }
         parts
@@ -219,77 +213,66 @@ impl TaskClass<1> for Branches {
     }
 }
 
-/// The second index of a halo. The basis is mostly at hand from the last evaluation, and then the bands wait for no other node.
-pub(super) const BASIS: usize = 0;
-pub(super) const DATA: usize = 1;
-
-/// What one node takes from the branches: a step to begin, one for each that has a part which it lacks, and one to finish.
+/// What one node takes from the branches: a step to begin, one for each in its reach, and one to finish.
 pub(super) struct Halos {
     context: Arc<Context>,
-    /// By node and kind.
-    lacking: Vec<[OnceLock<Lacking>; 2]>,
-}
-
-/// What is in a node's reach, and has not been kept from earlier evaluations.
-struct Lacking {
-    parts: FxHashSet<Part>,
-    branches: Vec<usize>,
+    /// By node: the parts in its reach, and their branches.
+    in_reach: Vec<OnceLock<(FxHashSet<Part>, Vec<usize>)>>,
 }
 
 impl Halos {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { lacking: (0..context.shape.nodes).map(|_| Default::default()).collect(), context }
+        Self { in_reach: (0..context.shape.nodes).map(|_| OnceLock::new()).collect(), context }
     }
 
-    fn lacking(&self, at @ [node, kind]: [usize; 2]) -> &Lacking {
-        self.lacking[node][kind].get_or_init(|| {
-            let mut parts = Part::in_reach(&self.context, at);
-            parts.retain(|part| !part.is_at_hand(&self.context));
+    fn in_reach(&self, node: usize) -> &(FxHashSet<Part>, Vec<usize>) {
+        self.in_reach[node].get_or_init(|| {
+            let parts = Part::in_reach(&self.context, node);
             let branches = parts.iter().map(|part| part.branch(self.context.shape.levels));
-            Lacking { branches: branches.sorted_unstable().dedup().collect(), parts }
+            let branches = branches.sorted_unstable().dedup().collect();
+            (parts, branches)
         })
     }
 
-    fn branch_of(&self, at: [usize; 2], step: usize) -> Option<usize> {
-        self.lacking(at).branches.get(step.checked_sub(1)?).copied()
+    fn branch_of(&self, node: usize, step: usize) -> Option<usize> {
+        self.in_reach(node).1.get(step.checked_sub(1)?).copied()
     }
 }
 
-impl TaskClass<2> for Halos {
+impl TaskClass<1> for Halos {
     /// The last step has none.
     type Task = Option<(Vec<Part>, Slice)>;
     type State = ();
 
     const CLASS: Class = Class::Halo;
 
-    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
-        [[node, BASIS], [node, DATA]].into_iter()
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        std::iter::once([node])
     }
 
-    fn home(&self, [node, _]: [usize; 2]) -> Home {
+    fn home(&self, [node]: [usize; 1]) -> Home {
         Home { node, strand: 0 }
     }
 
-    fn rank(&self, [node, kind]: [usize; 2]) -> u64 {
-        Stage::Basis.rank(1, node, kind)
+    fn rank(&self, [node]: [usize; 1]) -> u64 {
+        Stage::Basis.rank(1, node, 0)
     }
 
-    fn steps(&self, at: [usize; 2]) -> usize {
-        self.lacking(at).branches.len() + 2
+    fn steps(&self, [node]: [usize; 1]) -> usize {
+        self.in_reach(node).1.len() + 2
     }
 
-    /// A task that awaits the data has the basis too.
-    fn inputs(&self, at @ [node, kind]: [usize; 2], step: usize) -> Inputs {
-        let basis = (step > 0 && kind == DATA).then(|| Class::Halo.at([node, BASIS]));
-        inputs(self.branch_of(at, step).map(|branch| Class::Branch.at([branch])).or(basis))
+    fn inputs(&self, [node]: [usize; 1], step: usize) -> Inputs {
+        inputs(self.branch_of(node, step).map(|branch| Class::Branch.at([branch])))
     }
 
-    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        let (Some(branch), [Summary::Something]) = (self.branch_of(at, step), inputs) else {
-            return if step + 1 == self.steps(at) { Plan::RunOn(None, Reads::new()) } else { Plan::Skip };
+    /// The slice leaves out what the node has kept from earlier evaluations.
+    fn plan(&self, at @ [node]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let (Some(branch), [Summary::Something]) = (self.branch_of(node, step), inputs) else {
+            return if step + 1 == self.steps(at) { Plan::Run(None) } else { Plan::Skip };
         };
-        let (context, lacking) = (&*self.context, &self.lacking(at).parts);
-        let is_wanted = |part: Part| lacking.contains(&part) && !part.is_at_hand(context);
+        let (context, (in_reach, _)) = (&*self.context, self.in_reach(node));
+        let is_wanted = |part: Part| in_reach.contains(&part) && !part.is_at_hand(context);
         let all = Vec::from_iter(Part::all(context, branch).map(|part| (part, is_wanted(part))));
         let slice = Records::slice(all.iter().map(|&(part, is_wanted)| (part.bytes(context), is_wanted)));
         let wanted = all.into_iter().filter_map(|(part, is_wanted)| is_wanted.then_some(part));
@@ -297,11 +280,11 @@ impl TaskClass<2> for Halos {
         Plan::RunOn(Some((wanted.collect(), slice)), reads)
     }
 
-    fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
         0
     }
 
-    fn run(&self, _: &Node, _: [usize; 2], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+    fn run(&self, _: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         for step in steps {
             let Some((parts, slice)) = step.task else { return announce(Summary::Nothing) };
             let Some(tile) = step.operands.first() else { continue };
