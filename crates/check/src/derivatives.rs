@@ -1,11 +1,12 @@
 //! What the graph measures for the gradient, summed over sites. `queries/gradient.rs` turns it into
 //! the gradient and its bound (Lemma 22).
 
+use std::array::from_fn;
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tile::{Cast, Dense, Original, Strided};
+use tile::{Cast, Dense, Original, PANEL, Strided};
 
 use super::{Checked, Defects, Direction, Probes, ROUNDOFF, accumulate};
 
@@ -31,6 +32,8 @@ pub enum Term {
 pub struct DerivativeSums {
     /// `tr(Q D)`.
     traces: BTreeMap<Term, f64>,
+    /// The most by which the expansions of `D` have moved each of those.
+    trace_errors: BTreeMap<Term, f64>,
     /// Row by row, a matrix whose symmetric part is `X' D X`.
     forms: BTreeMap<Term, Vec<f64>>,
     /// The squared length of each vector on the left of a form, and on its right. The form's rounding is in proportion to these.
@@ -61,12 +64,24 @@ impl DerivativeSums {
         *self.traces.entry(term).or_default() += trace;
     }
 
+    /// Adds a bound on what expansions have done to a part of a term's trace.
+    pub fn add_trace_error(&mut self, term: Term, error: f64) {
+        *self.trace_errors.entry(term).or_default() += error;
+    }
+
+    /// The sum of those.
+    pub fn trace_error(&self, term: Term) -> f64 {
+        self.trace_errors.get(&term).copied().unwrap_or(0.0)
+    }
+
     /// Adds `weight x y'` to a form, for two blocks with a vector to a row. `y` may lack the last few.
     pub fn add_form(&mut self, term: Term, weight: f64, x: &Cast, y: &Cast) {
         accumulate(self.forms.entry(term).or_default(), &products(weight, x, y));
         let squares = |block: &Cast| {
-            let square = |r| weight.abs() * (0..block.cols()).map(|c| block.get(r, c).powi(2)).sum::<f64>();
-            (0..y.rows()).map(square).collect()
+            let add =
+                |sums: [f64; PANEL], column: &[f64; PANEL]| from_fn(|r| sums[r] + column[r] * column[r]);
+            let of_panel = |panel| block.squares(panel).as_flattened().iter().fold([0.0; PANEL], add);
+            (0..).flat_map(of_panel).take(y.rows()).map(|square| weight.abs() * square).collect()
         };
         self.add_lengths(term, &[x, y].map(squares));
     }
@@ -158,6 +173,7 @@ impl DerivativeSums {
     /// Adds the sums over other sites.
     pub fn add(&mut self, other: &Self) {
         other.traces.iter().for_each(|(&term, &trace)| self.add_trace(term, trace));
+        other.trace_errors.iter().for_each(|(&term, &error)| self.add_trace_error(term, error));
         other.forms.iter().for_each(|(&term, form)| accumulate(self.forms.entry(term).or_default(), form));
         other.lengths.iter().for_each(|(&term, lengths)| self.add_lengths(term, lengths));
         accumulate(&mut self.inverse_defect, &other.inverse_defect);

@@ -18,6 +18,8 @@ use super::{CoarseError, Group, Parts, ROUNDOFF, Setting, Sums, accumulate};
 pub const ROTATION_ROUNDINGS: f64 = 2.0 * 20.0;
 /// Likewise for a mixing, whose order is 32.
 pub const MIXING_ROUNDINGS: f64 = 2.0 * 38.0;
+/// What the inner product with a derivative's entries adds at the finest level (Lemma 41).
+const INNER_PRODUCT_ROUNDINGS: f64 = 6.0;
 /// When a trace is taken again, each step that makes the matrix is rounded once, where the first was charged at least this many
 /// roundoffs of the same norm (Lemma 19).
 const GAIN_OF_RETRACING: f64 = 20.0;
@@ -91,7 +93,9 @@ impl Sensitivity {
     pub fn add_regressions(&mut self, levels: &[Level], mass: impl Fn(usize) -> f64, groups: &[Group]) {
         let level = levels.len() - 1;
         let mixed = levels.iter().filter(|level| level.has_mixed()).count();
-        let roundings = levels.len() as f64 * ROTATION_ROUNDINGS + mixed as f64 * MIXING_ROUNDINGS;
+        let of_products = if level == 0 { INNER_PRODUCT_ROUNDINGS } else { 0.0 };
+        let roundings =
+            levels.len() as f64 * ROTATION_ROUNDINGS + mixed as f64 * MIXING_ROUNDINGS + of_products;
         let (mut columns, mut together) = ([0.0; TARGET_PANELS * PANEL], 0.0);
         for group in groups {
             let root = group.cells.clone().map(&mass).sum::<f64>().sqrt();

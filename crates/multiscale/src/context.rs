@@ -59,7 +59,6 @@ pub(super) struct Context {
 impl Context {
     pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64) -> Self {
         let Aims { expansions: allowed, far_field } = setup.aims_with(shape.n, budget);
-        // The errors of a derivative's expansions are not measured, so those are not loosened with the covariance's.
         let for_derivatives = DERIVATIVE_SLACK * allowed.min(far_field);
         let matrix_of = |covariance: &Arc<covariance::Covariance>, allowed| {
             let entries = Entries { order: basis.order.clone(), covariance: covariance.clone() };
@@ -134,7 +133,7 @@ impl Context {
 
     /// Takes note of the quads of each block of a finished patch, for its traces against the derivatives.
     pub fn note_predictors(&self, patch: usize, quads: &[Vec<u32>]) {
-        if !self.derivatives.is_empty() {
+        if !self.derivatives.is_empty() && self.shape.level_of(patch).0 > 0 {
             let first = self.shape.patch(patch).1.start;
             self.readers.add(patch, |block| quads[block - first].iter().copied());
         }

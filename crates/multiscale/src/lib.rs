@@ -8,6 +8,7 @@
 //! The trace of `F` can be computed exactly, so the error in the log-likelihood is of second order in `F`. That
 //! is why so few predictors will do. See `journal/multiscale.md`, and `classes` for the graph.
 
+mod adjoint;
 mod algorithm;
 mod basis;
 mod classes;

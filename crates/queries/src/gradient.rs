@@ -191,7 +191,7 @@ impl Gradient {
         within.iter().for_each(|within| within.add_sizes(sums, &directions, &mut sizes));
         let sum_error = |(&index, size): (&usize, f64)| match by_effects(index) {
             Some(derivative) => derivative.error(directions.iter().copied()),
-            None => checked.rounding_of_sums() * size / 2.0,
+            None => (checked.rounding_of_sums() * size + sums.trace_error(Term::By(index))) / 2.0,
         };
         let sum_errors = Vec::from_iter(parameters.iter().zip(sizes).map(sum_error));
 
@@ -275,8 +275,8 @@ struct Removed<'a> {
 }
 
 /// Adds up the errors along combinations of the parameters that are each one standard error long. `entry_errors` has
-/// the error of each derivative's entries, as a multiple of the covariance's, and `sum_errors` the rounding of its sums. If the
-/// last parameter is a shift, `shift_error` bounds the error of the derivative by it.
+/// the error of each derivative's entries, as a multiple of the covariance's, and `sum_errors` what its expansions and the
+/// rounding of its sums can do. If the last parameter is a shift, `shift_error` bounds the error of the derivative by it.
 fn error_bound(
     checked: &Checked,
     sums: &DerivativeSums,

@@ -83,7 +83,8 @@ pub(super) fn add_to(
         graph.expect([(Stage::Traces, 0.25 * derivatives), (Stage::DerivativeForm, 0.12 * derivatives)]);
         graph.add(traces::PatchTraces(context.clone()));
         let traces = itertools::iproduct!(&patches, 0..context.matrices());
-        let traces = traces.map(|(&patch, matrix)| Class::PatchTrace.at([matrix, patch]));
+        let traces = traces.map(|(&patch, matrix)| [matrix, patch]).filter(|&at| traces::exists(&shape, at));
+        let traces = traces.map(|at| Class::PatchTrace.at(at));
         let inverse = inverse::add_to(graph, tiling, all_double, context.setup.vectors(), matrix);
         let forms = operator.add_forms(graph);
         graph.measure_for_gradient(inverse.into_iter().chain(traces).chain(forms));

@@ -17,12 +17,19 @@ use super::band::{self, LAST_TURN};
 use super::coarse::Coarse;
 use super::columns::{Block, announced, blocks};
 use super::patch;
+use crate::adjoint;
 use crate::context::Context;
 use crate::matrix::Maker;
 use crate::regress::{Tracer, Workspace};
+use crate::shape::Shape;
 
 /// Its indices are the matrix and the patch. The covariance matrix itself goes with the identity.
 pub(super) struct PatchTraces(pub Arc<Context>);
+
+/// At the finest level, the first derivative's tile has [all of them](adjoint).
+pub(super) fn exists(shape: &Shape, [matrix, patch]: [usize; 2]) -> bool {
+    matrix <= 1 || !patch::is_finest(shape, patch)
+}
 
 impl TaskClass<2> for PatchTraces {
     type Task = Arc<Patch>;
@@ -32,12 +39,10 @@ impl TaskClass<2> for PatchTraces {
 
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
         let shape = self.0.shape;
-        (0..self.0.matrices()).flat_map(move |matrix| {
-            (1..shape.levels)
-                .chain([0])
-                .flat_map(move |level| shape.patches_of(level))
-                .map(move |patch| [matrix, patch])
-        })
+        let patches = (1..shape.levels).chain([0]).flat_map(move |level| shape.patches_of(level));
+        itertools::iproduct!(0..self.0.matrices(), patches)
+            .map(Into::into)
+            .filter(move |&at| exists(&shape, at))
     }
 
     fn home(&self, [_, patch]: [usize; 2]) -> Home {
@@ -50,14 +55,16 @@ impl TaskClass<2> for PatchTraces {
         match (matrix, self.0.shape.level_of(patch).0) {
             (0, level) => Stage::Traces.rank(usize::from(level == 0), patch, 0),
             (_, 1) => band::rank(matrix, 0, patch, 0),
-            (_, level) => band::rank(matrix, LAST_TURN - usize::from(level > 0), patch, 0),
+            (_, 0) => band::rank(self.0.derivatives.len(), LAST_TURN, patch, 0),
+            _ => band::rank(matrix, LAST_TURN - 1, patch, 0),
         }
     }
 
     fn progress(&self, [matrix, patch]: [usize; 2]) -> f64 {
-        let is_finest = self.0.shape.level_of(patch).0 == 0;
-        let of_matrix = (f64::from(is_finest) + patch::progress(&self.0.shape, patch)) / 2.0;
-        matrix.checked_sub(1).map_or(0.0, |done| (done as f64 + of_matrix) / self.0.derivatives.len() as f64)
+        let (shape, derivatives) = (&self.0.shape, self.0.derivatives.len());
+        let done =
+            matrix.checked_sub(1).map(|done| if patch::is_finest(shape, patch) { derivatives } else { done });
+        done.map_or(0.0, |done| (done as f64 + patch::progress(shape, patch)) / (derivatives + 1) as f64)
     }
 
     fn may_lend(&self, [matrix, patch]: [usize; 2]) -> bool {
@@ -87,12 +94,24 @@ impl TaskClass<2> for PatchTraces {
         let (level, mut sums) = (context.shape.patch(nth).0, DerivativeSums::default());
         let blocks = patch.quads.iter().zip(blocks(patch, steps[0].operand(0), context.setup.panels())?);
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
+            if matrix > 0 && level == 0 {
+                let (terms, entries): (Vec<_>, Vec<_>) =
+                    context.derivatives.iter().map(|(term, matrix)| (*term, &matrix.entries)).unzip();
+                let traces = adjoint::traces(
+                    &context.basis,
+                    &entries,
+                    blocks.map(|(quads, it)| (&quads[..], it.weights)),
+                );
+                return terms.into_iter().zip(traces).for_each(|(term, trace)| sums.add_trace(term, trace));
+            }
             if let Some((term, _)) = matrix.checked_sub(1).map(|nth| &context.derivatives[nth]) {
                 let maker = context.maker(matrix, nth);
-                let trace = |(quads, block): (&Vec<u32>, Block)| {
-                    Tracer::new(&maker.view(level), workspace).trace(quads, &block.weights)
-                };
-                sums.add_trace(*term, blocks.map(trace).sum());
+                for (quads, block) in blocks {
+                    let (trace, error) =
+                        Tracer::new(&maker.view(level), workspace).trace(quads, &block.weights);
+                    sums.add_trace(*term, trace);
+                    sums.add_trace_error(*term, error);
+                }
                 return maker.release_patch(level, nth);
             }
             // The patch's share of the log-determinant has its trace against the covariance matrix in it.
@@ -145,11 +164,16 @@ impl Differentiable for Coarse {
                 itertools::iproduct!(0..rows.len(), 0..columns.len()).filter(|&(r, c)| i != j || r >= c)
             {
                 let square = &mut tile.squares_mut(r)[c];
-                Maker { matrix, readers: None }.coarse([rows.start + r, columns.start + c], square);
-                // It stands for its mirror image too.
-                if i == j && r > c {
-                    square.as_flattened_mut().iter_mut().for_each(|entry| *entry *= 2.0);
-                }
+                let given =
+                    Maker { matrix, readers: None }.coarse([rows.start + r, columns.start + c], square);
+                // It may stand for its mirror image too.
+                let (times, inverse) =
+                    (if i == j && r > c { 2.0 } else { 1.0 }, q.squares(r)[c].as_flattened());
+                square.as_flattened_mut().iter_mut().for_each(|entry| *entry *= times);
+                sums.add_trace_error(
+                    *term,
+                    weight * times * dot(inverse, inverse).sqrt() * given.errors.expansions,
+                );
             }
             sums.add_trace(*term, weight * q.inner_product(Original::from(tile).whole()));
         }

@@ -45,6 +45,9 @@ const MOST_ERROR: f64 = 1e-4;
 /// At the first level, making a pair from entries and keeping it is cheaper than any expansion of more products.
 const MOST_AT_FIRST_LEVEL: usize = 4_200;
 
+/// The error that is allowed in a derivative's trace: for each site, and in all. It adds about 0.005 to a gradient's bound.
+const IN_A_DERIVATIVE: (f64, f64) = (2e-5, 4.0);
+
 pub(super) struct Far {
     expander: Expander,
     basis: Arc<Basis>,
@@ -99,15 +102,19 @@ impl Far {
         Some(Self { expander, basis: basis.clone(), allowed, wished: 1.0, levels })
     }
 
-    /// For a derivative of this `covariance`. Its errors count in standard errors, so if the whole field varies by less than
-    /// the noise can tell, they must be smaller in proportion.
+    /// For a derivative of this `covariance`. Its errors count in standard errors. So they must be smaller if a range is beyond
+    /// the sites, or if the whole field varies by less than the noise can tell.
     pub fn into_derivative(self, covariance: &Covariance, noise: f64) -> Self {
         let top = self.levels.len();
         let diagonal =
             |cell| self.basis.moments().cuboid(top, cell).half.map(|half| 4.0 * half * half).iter().sum();
         let square = (0..self.levels[top - 1].deviations.len()).map(diagonal).fold(0.0, f64::max);
         let variogram = covariance.at_squared_distance(0.0) - covariance.at_squared_distance(square);
-        Self { wished: (self.basis.order.rows.len() as f64 * variogram.abs() / noise).min(1.0), ..self }
+        let range = covariance.model().fields().map(|field| field.range()).fold(0.0, f64::max);
+        let seen = (self.levels[top - 1].deviations.len() as f64 * square / (range * range)).min(1.0);
+        let sites = self.basis.order.rows.len() as f64;
+        let allowed = self.allowed.max(seen * IN_A_DERIVATIVE.0.min(IN_A_DERIVATIVE.1 / sites));
+        Self { allowed, wished: (sites * variogram.abs() / noise).min(1.0), ..self }
     }
 
     /// If the cells are too near, returns the tolerance that they hand down to their children. That of their own parents is

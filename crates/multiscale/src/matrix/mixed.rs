@@ -12,6 +12,7 @@ use graph::faults::{self, Place};
 use tile::{Aligned, BLANK, BLOCK_QUADS, BlockBasis, Fingerprint, MIXED_QUADS, PANEL, QUAD, Quad, Square};
 
 use super::Errors;
+use super::errors::norm;
 use super::maker::{Given, Maker, UNROTATED, children, place_of};
 use super::pair::{ALL, Mask, Pair, SMOOTH, mark};
 use super::store::{Row, Tile};
@@ -124,7 +125,7 @@ impl Maker<'_> {
         for ([r, c], child) in children(cells) {
             smooth.seals[c * SIBLINGS + r] += mark(child, 0) - mark(cells, c * SIBLINGS + r);
         }
-        given.errors.undone(given.size)
+        given.errors.undone(norm(square.as_flattened()))
     }
 
     /// Writes and seals the quads between blocks `a >= b`, as [`tile::rotate_blocks`] orders them. Returns the errors of the smooth ones
@@ -168,8 +169,10 @@ impl Maker<'_> {
         }
         let place = if N == BLOCK_QUADS { Place::Rotated } else { Place::Projected };
         faults::expose(place, quads.as_flattened_mut().as_flattened_mut());
+        let errors =
+            Errors::of_block(children(blocks).map(|(at @ [r, c], _)| (at, given[r][c].errors)), a == b);
         if !matrix.is_audited() {
-            return Default::default();
+            return [errors; 2];
         }
         let (review, each) = (tile::review_blocks(quads, squares, bases), N / PANEL);
         matrix.note_use(level, blocks.map(|block| block * SIBLINGS));
@@ -181,7 +184,6 @@ impl Maker<'_> {
             let first = (c * SIBLINGS + r) * each;
             (0..each).for_each(|quad| seals[first + quad] = review.quads[first + quad] + mark(cells, quad));
         }
-        let of_cells = children(blocks).map(|(at @ [r, c], _)| (at, given[r][c].errors));
         let size = given.as_flattened().iter().map(|given| given.size * given.size).sum::<f64>().sqrt();
         let squares_of_mixed = |square: &Square| {
             let columns = square[..MIXED_QUADS * QUAD].iter().map(|column| &column[..MIXED_QUADS * QUAD]);
@@ -192,7 +194,6 @@ impl Maker<'_> {
         } else {
             size
         };
-        let errors = Errors::of_block(of_cells, a == b);
         [of_mixed, size].map(|size| errors.mixed(size, a == b))
     }
 }

@@ -55,7 +55,7 @@ pub(crate) struct Matrix {
     /// Without it all cells are near.
     far: Option<Far>,
     store: Store,
-    /// Nothing if it is not audited. Then no step has a witness, and seals and errors mean nothing.
+    /// Nothing if it is not audited. Then no step has a witness, and seals and errors of rounding mean nothing.
     soundness: Option<Soundness>,
     /// Whether a rotation is made in double-double, and rounded once.
     rotates_exactly: bool,

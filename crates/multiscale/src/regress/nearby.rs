@@ -136,7 +136,7 @@ impl<'a> Nearby<'a> {
     /// its weights.
     pub fn audit(&self, members: &[Member], rows: &[Vec<QuadId>], groups: &[Group]) -> Audit {
         let factor = |member: &Member| factor_of_mark(member.cell as usize, member.quad.into());
-        let (mut sealed, mut of_columns, mut errors) = (Wrapping(0), Wrapping(0), Errors::default());
+        let (mut sealed, mut of_columns) = (Wrapping(0), Wrapping(0));
         for (first, panel) in (0..).step_by(QUADS_IN_PANEL).zip(members.chunks(QUADS_IN_PANEL)) {
             of_columns += panel.iter().map(factor).sum::<Fingerprint>();
             for (member, row) in panel.iter().zip(&rows[first..]) {
@@ -148,6 +148,12 @@ impl<'a> Nearby<'a> {
                 }
             }
         }
+        Audit { sealed, errors: self.errors(members, rows, groups) }
+    }
+
+    /// The [errors](Audit::errors) alone.
+    pub fn errors(&self, members: &[Member], rows: &[Vec<QuadId>], groups: &[Group]) -> Errors {
+        let mut errors = Errors::default();
         // Of two mixed blocks, the errors of the details include those of the smooth variables. So a detail stands for its group.
         let mut standing = Vec::from_iter(groups.iter().map(|group| (group.first, group.norm)));
         for (nth, member) in members.iter().enumerate().filter(|(_, member)| member.quad > 0) {
@@ -166,7 +172,7 @@ impl<'a> Nearby<'a> {
             errors.expansions += of_a * of_row.expansions;
             errors.rounding += of_a * of_row.rounding;
         }
-        Audit { sealed, errors }
+        errors
     }
 
     /// Finds a tile if it is new, or else makes a quad of it.

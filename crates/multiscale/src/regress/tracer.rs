@@ -1,5 +1,6 @@
 //! The trace of a finished regression against another matrix than the one that it was made for.
 
+use check::Group;
 use geometry::SIBLINGS;
 use tile::{QUADS_IN_PANEL, Square};
 
@@ -16,8 +17,9 @@ impl<'a> Tracer<'a> {
         Self(Nearby::new(view, &mut workspace.foresight))
     }
 
-    /// `tr(U' D U)`, for the `quads` and `weights` of a [`Regression`](super::Regression).
-    pub fn trace(&mut self, quads: &[u32], weights: &[Square]) -> f64 {
+    /// `tr(U' D U)`, for the `quads` and `weights` of a [`Regression`](super::Regression). With it comes the most by which
+    /// the expansions of `D` have moved it.
+    pub fn trace(&mut self, quads: &[u32], weights: &[Square]) -> (f64, f64) {
         let (Self(nearby), each) = (self, QUADS_IN_PANEL as u32);
         let members: Vec<_> =
             quads.iter().map(|quad| nearby.member(quad / each, (quad % each) as u8)).collect();
@@ -33,6 +35,7 @@ impl<'a> Tracer<'a> {
                 })),
             }
         }
-        tile::unchecked_trace_of_form(weights, nearby.quads(), &rows)
+        let errors = nearby.errors(&members, &rows, &Group::all(nearby.cells(), quads, weights));
+        (tile::unchecked_trace_of_form(weights, nearby.quads(), &rows), errors.expansions)
     }
 }

@@ -4,8 +4,8 @@ use std::array::from_fn;
 
 use super::*;
 use crate::{
-    Aligned, BLANK, BLOCK_QUADS, BlockBasis, Bordered, Covariances, Mixing, PANEL, QUAD, Quad, QuadId, Quads,
-    SKETCHES, Sketch, Square, TARGET_PANELS, Weights,
+    Aligned, BLANK, BLOCK_QUADS, BlockBasis, Bordered, Covariances, InverseBlock, Mixing, PANEL, QUAD, Quad,
+    QuadId, Quads, SKETCHES, Sketch, SortedWeights, Square, TARGET_PANELS, Weights,
 };
 
 fn squares(count: usize, seed: usize) -> Vec<Square> {
@@ -316,6 +316,49 @@ fn a_bordered_factor_refuses_what_is_not_positive_definite() {
                         .extend(Covariances { quads: &quads, rows: &rows, totals: &[0.0; 80], sill: 0.0 })
                         .is_err()
                 );
+            }
+        }
+    });
+}
+
+#[test]
+fn the_inverse_between_two_blocks_matches_products_of_weights_on_the_sites() {
+    for_each_family(|| {
+        let quads = [37, 0, 5, 6, 16, 28, 15, 32, 3, 20, 46, 9];
+        let (weights, rotations, mixing) = (squares(9, 1), squares(12, 2), squares(4, 3));
+        let (sorted, mixing) =
+            (SortedWeights::new(&quads, &weights), [[mixing[0], mixing[1]], [mixing[2], mixing[3]]]);
+        let places = Vec::from_iter(sorted.quads().iter().map(|quad| *quad as u16 / 16));
+        let mut sums: [InverseBlock; 3] = Default::default();
+        for mixed in 0..8 {
+            let bases: [_; 3] = from_fn(|block| BlockBasis {
+                rotations: &rotations.as_chunks().0[block],
+                mixing: (mixed >> block & 1 == 1).then_some(&mixing),
+            });
+            let mut on_sites = [[[BLANK; 4]; 3]; TARGET_PANELS];
+            for (panel, weights) in on_sites.iter_mut().zip(weights.chunks(3)) {
+                let variables = panel.as_flattened_mut().as_flattened_mut().as_chunks_mut::<QUAD>().0;
+                quads
+                    .iter()
+                    .zip(weights.as_flattened().as_chunks().0)
+                    .for_each(|(&quad, its)| variables[quad as usize] = *its);
+                bases.iter().zip(panel).for_each(|(basis, cells)| basis.synthesize(cells));
+            }
+            for earlier in 0..3 {
+                sorted.add_products([earlier, 2], &places, &mut sums);
+                for later in earlier..3 {
+                    let mut found = [[BLANK; 4]; 4];
+                    sums[later]
+                        .drain([bases[later], bases[earlier]], &mut |[r, c], square| found[r][c] = *square);
+                    for (i, j) in pairs(4 * PANEL) {
+                        let weight = |t: usize, block: usize, site: usize| {
+                            on_sites[t / PANEL][block][site / PANEL][site % PANEL][t % PANEL]
+                        };
+                        let expected =
+                            sum(TARGET_PANELS * PANEL, |t| weight(t, later, i) * weight(t, earlier, j));
+                        assert_near(found[i / PANEL][j / PANEL][i % PANEL][j % PANEL], expected);
+                    }
+                }
             }
         }
     });
