@@ -48,6 +48,7 @@ pub use kernels::expansion::{Axis, Fit, Lanes, MOST_ORDER, Monomials, Polynomial
 pub use kernels::family::{arithmetic, has_fast_bf16};
 pub use kernels::fingerprint::{Fingerprint, fingerprint, fingerprints};
 pub use kernels::inverse::{InverseBlock, SortedWeights};
+pub use kernels::lines::{LineMatrix, multiply_lines};
 pub use kernels::lower::{Lower, Squares};
 pub use kernels::mixing::{
     BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, Review, review_blocks, rotate_blocks,

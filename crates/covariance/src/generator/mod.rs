@@ -314,6 +314,11 @@ impl Covariance {
         }
     }
 
+    /// Replaces squared distances by [their covariances](Self::at_squared_distance).
+    pub fn at_squared_distances(&self, panel: &mut [[f64; PANEL]]) {
+        self.evaluator.at_squares(self, panel);
+    }
+
     /// A block of the covariance matrix, with the nugget wherever the row's index is the column's.
     pub fn tile(&self, sites: &Sites, rows: Range<usize>, cols: Range<usize>) -> Dense {
         Dense::from_panels(rows.len(), cols.len(), self.panels(sites, rows, cols))

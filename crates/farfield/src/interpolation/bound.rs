@@ -141,14 +141,40 @@ impl ErrorBound {
     /// orders that it may have, or none if it is to be taken at its sites. Nothing if those are too few.
     pub fn choose(
         &self,
+        frames: [(&Frame, Option<Orders>); 2],
+        tolerance: f64,
+    ) -> Option<([Option<Orders>; 2], f64)> {
+        self.search(frames, tolerance, |_, _| ())
+    }
+
+    /// The orders that [`Self::choose`] gives both frames for the first tolerance, and their error. With them come lower orders, at
+    /// which the error along each side by itself is within the second.
+    pub(crate) fn for_table(
+        &self,
+        frames: [&Frame; 2],
+        tolerances: [f64; 2],
+    ) -> Option<([[Orders; 2]; 2], f64)> {
+        let mut lower = [[1; 3]; 2];
+        let note =
+            |[frame, axis]: [usize; 2], error: f64| lower[frame][axis] += usize::from(error > tolerances[1]);
+        let ([a, b], error) =
+            self.search(frames.map(|it| (it, Some([MAX_ORDER; 3]))), tolerances[0], note)?;
+        Some(([[a?, b?], lower], error))
+    }
+
+    /// As [`Self::choose`]. It `notes` the error of each order that is too low, with its frame and its axis.
+    #[inline(always)]
+    fn search(
+        &self,
         [(a, of_a), (b, of_b)]: [(&Frame, Option<Orders>); 2],
         tolerance: f64,
+        mut note: impl FnMut([usize; 2], f64),
     ) -> Option<([Option<Orders>; 2], f64)> {
         let (gap, sides, mut orders) = (a.gap(b), [a.sides(b), b.sides(a)], [of_a, of_b]);
         let with_length = |frame: usize| sides[frame].iter().filter(|side| side.half > 0.0).count();
         let mut left: usize = (0..2).filter(|&frame| orders[frame].is_some()).map(with_length).sum();
         let (mut magnified, mut total) = (1.0, 0.0);
-        for ((frames, sides), orders) in [[a, b], [b, a]].into_iter().zip(sides).zip(&mut orders) {
+        for (nth, frames, sides, orders) in itertools::izip!(0..2, [[a, b], [b, a]], sides, &mut orders) {
             for ((axis, side), order) in sides.into_iter().enumerate().zip(orders.iter_mut().flatten()) {
                 if side.half == 0.0 {
                     *order = 1;
@@ -156,9 +182,13 @@ impl ErrorBound {
                 }
                 let share = (tolerance - total) / left as f64 / magnified;
                 let error;
-                (*order, error) = (1..=*order)
-                    .zip(self.by_order(frames, (axis, side), gap))
-                    .find(|&(_, error)| error <= share)?;
+                (*order, error) =
+                    (1..=*order).zip(self.by_order(frames, (axis, side), gap)).find(|&(_, error)| {
+                        error <= share || {
+                            note([nth, axis], error);
+                            false
+                        }
+                    })?;
                 total += magnified * error;
                 (magnified, left) = (magnified * rule(*order).lebesgue, left - 1);
             }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tile::Twofold;
 
 use super::chebyshev::rule;
-use super::{Orders, Points, rank};
+use super::{MAX_ORDER, Orders, Points, rank};
 
 /// Covers the rounding of a side's length, or of a gap.
 const SLACK: f64 = 8.0 * f64::EPSILON;
@@ -47,26 +47,16 @@ pub(crate) struct Differences {
 impl Differences {
     /// For each variable, the axis of one original frame that moves it.
     pub fn axes(&self, side: usize) -> [usize; 3] {
-        if side == 1 && self.frames[0].is_spherical() { [0, 2, 1] } else { [0, 1, 2] }
+        if side == 1 && self.is_spherical() { [0, 2, 1] } else { [0, 1, 2] }
     }
 
-    /// The orders of the two [frames](Self::frames), from those of the variables.
-    pub fn of_frames(&self, [first, second, third]: Orders) -> [Orders; 2] {
-        match self.frames[0].circles {
-            None => [[first, 1, 1], [1, second, third]],
-            Some(_) => [[first, second, 1], [1, third, 1]],
-        }
+    pub fn is_spherical(&self) -> bool {
+        self.frames[0].is_spherical()
     }
 
-    /// The other way round.
+    /// The orders of the variables, from those of the two [frames](Self::frames).
     pub fn of_variables(&self, [a, b]: [Orders; 2]) -> Orders {
-        if self.frames[0].is_spherical() { [a[0], a[1], b[1]] } else { [a[0], b[1], b[2]] }
-    }
-
-    /// Half the length of each variable, as a distance.
-    pub fn half_sides(&self) -> [f64; 3] {
-        let [a, b] = self.frames.each_ref().map(Frame::half_sides);
-        if self.frames[0].is_spherical() { [a[0], a[1], b[1]] } else { [a[0], b[1], b[2]] }
+        if self.is_spherical() { [a[0], a[1], b[1]] } else { [a[0], b[1], b[2]] }
     }
 
     /// The orders of one original frame that a polynomial of these orders in the variables reads.
@@ -110,22 +100,54 @@ impl Differences {
             }
             return (along, rest);
         }
-        for &node in nodes[0] {
-            let [sine, _] = precise_sin_cos((middle[0] + node * a.half[0]) * 0.5);
-            along.push(sine * sine * 4.0);
-        }
-        let places = |frame: &Frame, nodes: &[Twofold]| -> Vec<_> {
-            let latitudes = nodes.iter().map(|&node| node * frame.half[1] + frame.centre[1]);
-            latitudes.map(|it| precise_sin_cos(it).map(|unit| unit * EARTH_RADIUS_KM)).collect()
-        };
-        let own = places(a, nodes[1]);
-        for [its_height, its_radius] in places(b, nodes[2]) {
+        let (along, [own, its]) = self.on_the_sphere(nodes);
+        for [its_height, its_radius] in its {
             for &[height, radius] in &own {
                 let (up, out) = (height - its_height, radius - its_radius);
                 rest.push([up * up + out * out, radius * its_radius]);
             }
         }
         (along, rest)
+    }
+
+    /// Writes those on the sphere in double. Each is within seven roundoffs of itself, as that between two sites is.
+    #[inline(always)]
+    pub fn squared_chords(&self, nodes: [&[Twofold]; 3], squares: &mut [f64]) {
+        let ((along, [own, its]), mut chords) = (self.on_the_sphere(nodes), [0.0; MAX_ORDER]);
+        chords.iter_mut().zip(&along).for_each(|(chord, precise)| *chord = precise.hi);
+        let (gap, mut first) = (|a: Twofold, b: Twofold| (a.hi - b.hi) + (a.lo - b.lo), 0);
+        for &[its_height, its_radius] in &its {
+            for &[height, radius] in &own {
+                let (up, out) = (gap(height, its_height), gap(radius, its_radius));
+                let (sum, factor) = (up.mul_add(up, out * out), radius.hi * its_radius.hi);
+                // A line reaches into the next, which is written later.
+                for (square, chord) in squares[first..][..MAX_ORDER].iter_mut().zip(&chords) {
+                    *square = factor.mul_add(*chord, sum);
+                }
+                first += along.len();
+            }
+        }
+    }
+
+    /// The squared chord of a unit circle at each difference of the longitudes, and the height and the radius of each latitude.
+    #[inline(always)]
+    fn on_the_sphere(&self, nodes: [&[Twofold]; 3]) -> (Vec<Twofold>, [Vec<[Twofold; 2]>; 2]) {
+        let ([a, b], mut angles) = (&self.frames, nodes.concat());
+        let middles = [b.precise_offset(0, a.centre[0]) * 0.5, a.centre[1].into(), b.centre[1].into()];
+        let (halves, ends) =
+            ([a.half[0] / 2.0, a.half[1], b.half[1]], [nodes[0].len(), angles.len() - nodes[2].len()]);
+        for (nth, angle) in angles.iter_mut().enumerate() {
+            let variable = ends.partition_point(|&end| end <= nth);
+            *angle = *angle * halves[variable] + middles[variable];
+        }
+        let (mut all, mut along) = (precise_sin_cos(&angles), Vec::with_capacity(ends[0]));
+        for &[sine, _] in &all[..ends[0]] {
+            along.push(sine * sine * 4.0);
+        }
+        for unit in all[ends[0]..].as_flattened_mut() {
+            *unit = *unit * EARTH_RADIUS_KM;
+        }
+        (along, [all[ends[0]..ends[1]].to_vec(), all[ends[1]..].to_vec()])
     }
 }
 
@@ -299,7 +321,9 @@ impl Frame {
         };
         match self.circles {
             None => PreciseNodes::Flat([0, 1, 2].map(|axis| along(axis).collect())),
-            Some(_) => PreciseNodes::Spherical([0, 1].map(|axis| along(axis).map(precise_sin_cos).collect())),
+            Some(_) => {
+                PreciseNodes::Spherical([0, 1].map(|axis| precise_sin_cos(&Vec::from_iter(along(axis)))))
+            }
         }
     }
 
@@ -381,31 +405,33 @@ impl Frame {
                 let half_chord = EARTH_RADIUS_KM * libm::sin(apart(1).to_radians() / 2.0);
                 [along, 2.0 * libm::asinh(half_chord / (own * its).sqrt()).to_degrees()]
             }
-            (Some(_), Some([least, _])) => {
-                let furthest = self.offset(0, other.centre[0]).abs() + self.half[0] + other.half[0];
-                if furthest > 80.0 {
-                    return [0.0; 2];
-                }
-                // In the plane of a meridian, a point of another longitude lies nearer to its pole.
-                let poleward = |lat: f64| {
-                    let (sin, cos) = libm::sincos(lat.to_radians());
-                    libm::atan2(sin, cos * libm::cos(furthest.to_radians())).to_degrees()
-                };
-                let [south, north] = [-1.0, 1.0].map(|way| other.centre[1] + way * other.half[1]);
-                let nearest = if self.centre[1] < south {
-                    south.min(poleward(south))
-                } else {
-                    north.max(poleward(north))
-                };
-                // It is no further off than the point itself, and those latitudes are rounded.
-                let beyond =
-                    (nearest - self.centre[1]) * (other.centre[1] - self.centre[1]).signum() - 90.0 * SLACK;
-                let across = least / EARTH_RADIUS_KM * libm::sin(apart(2).to_radians());
-                [beyond.min(along).max(0.0), across.to_degrees()]
-            }
+            (Some(_), Some([least, _])) => self.singular_latitude(other, least / EARTH_RADIUS_KM),
             _ => [along, (apart(1).powi(2) + apart(2).powi(2)).sqrt()],
         };
         place.map(|length| length * (1.0 - SLACK) / self.half[axis])
+    }
+
+    /// That [singularity](Self::singularity) along a meridian, in degrees. No latitude of the other frame has a smaller `cosine`.
+    ///
+    /// Drop the perpendicular from a point to the meridian's great circle. The singularity's real part is the latitude of the foot,
+    /// and the hyperbolic tangent of its imaginary part is the sine of the perpendicular.
+    fn singular_latitude(&self, other: &Self, cosine: f64) -> [f64; 2] {
+        let furthest = (self.offset(0, other.centre[0]).abs() + self.half[0] + other.half[0]) * (1.0 + SLACK);
+        let turns = [self.apart(other, 0), furthest.min(180.0)].map(|it| libm::sincos(it.to_radians()));
+        let across = (cosine * turns[0].0.min(turns[1].0 - SLACK)).max(0.0);
+        // Mirrored, so that the other frame is to the north. The foot is monotonic in the turn and in the latitude.
+        let way = (other.centre[1] - self.centre[1]).signum();
+        let (own, south) = (way * self.centre[1], way * other.centre[1] - other.half[1]);
+        let (sin, cos) = libm::sincos(south.to_radians());
+        let foot = |(_, turn): (f64, f64)| libm::atan2(sin, cos * turn).to_degrees();
+        let beyond = match (turns[1].1 > 0.0, south > 0.0) {
+            (true, is_north) => foot(turns[usize::from(!is_north)]) - own,
+            // Some feet lie beyond the pole, and they may be nearer the other way round.
+            (false, true) => (foot(turns[0]).min(90.0) - own).min(180.0 + own),
+            (false, false) if turns[0].1 < 0.0 => 90.0 - own.abs(),
+            (false, false) => 0.0,
+        };
+        [(beyond - 180.0 * SLACK).max(0.0), (across + across.powi(3) / 3.0).to_degrees()]
     }
 
     /// At most the distance between the centres along an axis of the chart.

@@ -4,13 +4,13 @@ use covariance::Sample;
 use rustc_hash::FxHashMap;
 use tile::{Doubles, PANEL};
 
-use super::block::{Multiplier, Vectors};
+use super::block::{FEW, Multiplier, Vectors};
 use super::errors::{Charges, OfVector};
-use super::plan::{Pair, Side, points};
+use super::plan::{Pair, Side, magnification, points};
 use super::sampling::{BlockSample, SampledSide};
-use super::{Operator, Watched};
+use super::{Operator, Watched, add};
+use crate::Points;
 use crate::tree::Id;
-use crate::{Points, lebesgue};
 
 /// The vectors at the points of one side.
 pub(super) enum Weights<'a> {
@@ -48,8 +48,8 @@ impl Grid<'_> {
     }
 
     /// The weights follow from `2 |a| |b| <= r |a|^2 + |b|^2 / r`, for any `r`.
-    fn charges(&self, (_, orders): Side) -> Charges {
-        let magnification = orders.map_or(1.0, lebesgue);
+    fn charges(&self, side: Side) -> Charges {
+        let magnification = magnification(side);
         let of_vector = |(norm, moved)| OfVector {
             weights: self.ratios * norm * norm,
             moved: magnification * moved,
@@ -63,16 +63,16 @@ impl Grid<'_> {
 /// One task's pass over its pairs.
 pub(super) struct Across<'a> {
     pub operator: &'a Operator,
+    pub part: usize,
     pub vectors: &'a dyn super::Vectors,
 }
 
 impl<'a> Across<'a> {
-    /// Each side that `is_own` is handed to `close` after its last pair, with its values and its charges.
+    /// Each side in the part is handed to `close` after its last pair, with its values and its charges.
     pub fn multiply(
         &self,
         pairs: &[Pair],
         weights: impl Fn(Side) -> Weights<'a>,
-        is_own: impl Fn(Id) -> bool,
         mut close: impl FnMut(Side, Doubles, &Charges),
     ) {
         let Operator { width, has_weights, .. } = *self.operator;
@@ -84,7 +84,7 @@ impl<'a> Across<'a> {
             let is_diagonal = sides[0] == sides[1];
             let mut both = sides.map(|side| grids.remove(&side).unwrap_or_else(|| self.open(side)));
             let takes = [0, 1].map(|nth| self.operator.takes([sides[nth].0, sides[1 - nth].0]));
-            let is_written = [0, 1].map(|nth| takes[nth] && is_own(sides[nth].0));
+            let is_written = [0, 1].map(|nth| takes[nth] && sides[nth].0.part() == self.part);
             for (nth, grid) in both.iter_mut().enumerate() {
                 if (has_weights || is_written[1 - nth]) && grid.weights.is_none() {
                     self.read(sides[nth], weights(sides[nth]), grid);
@@ -93,7 +93,14 @@ impl<'a> Across<'a> {
                     grid.values = Some(Doubles::zeros(grid.points * width));
                 }
             }
-            self.block(&mut both, is_written, (is_diagonal, rounding), &mut multiplier);
+            if has_weights
+                && width <= FEW
+                && self.operator.is_shared(sides.map(|side| side.0), self.part, self.vectors)
+            {
+                self.shared_block(&mut both, rounding, &mut multiplier);
+            } else {
+                self.block(&mut both, is_written, (is_diagonal, rounding), &mut multiplier);
+            }
             let ratio = both[1].points as f64 / both[0].points as f64;
             let error = rounding * if is_diagonal { 0.5 } else { 1.0 };
             both[0].ratios += error * ratio;
@@ -115,9 +122,9 @@ impl<'a> Across<'a> {
         }
     }
 
-    fn open(&self, side @ (cluster, orders): Side) -> Grid<'a> {
+    fn open(&self, side @ (cluster, degrees): Side) -> Grid<'a> {
         let tree = &*self.operator.tree;
-        let nodes = orders.map(|orders| tree[cluster].frame.nodes(orders));
+        let nodes = degrees.map(|degrees| tree[cluster].frame.nodes(degrees.orders()));
         let (weights, values, norms, ratios, sampled, sample) = Default::default();
         let moved = vec![0.0; self.operator.weighed()];
         Grid {
@@ -156,6 +163,23 @@ impl<'a> Across<'a> {
             let rows = grid.weights().chunks(self.operator.width);
             SampledSide::new(side, rows.map(|row| tile::dot(&sampler.sampling.combination, row)))
         });
+    }
+
+    /// With few vectors, nearly all the work is to generate the entries. So the first of two parts multiplies both ways.
+    fn shared_block(&self, both: &mut [Grid; 2], error: f64, multiplier: &mut Multiplier) {
+        let pair = [both[0].cluster, both[1].cluster];
+        let [own, other] = if pair[0].part() == self.part { [0, 1] } else { [1, 0] };
+        let left = self.operator.values.take_or_leave(pair, self.part, || {
+            both[other].values = Some(Doubles::zeros(both[other].points * self.operator.width));
+            self.block(both, [true; 2], (false, error), multiplier);
+            let values = both[other].values.take().expect("the block leaves them");
+            let bytes = size_of_val(&values[..]);
+            ((values, std::mem::take(&mut both[other].sample)), bytes)
+        });
+        if let Some((values, sample)) = left {
+            add(both[own].values.as_mut().expect("a part's own side is written"), &values);
+            both[own].sample.add(&sample);
+        }
     }
 
     fn block(

@@ -44,13 +44,13 @@ impl Basis {
         }
     }
 
-    /// Row `k` has the coefficients of polynomial `k` of `shift + scale * x`.
-    pub fn shifted(self, order: usize, (shift, scale): (f64, f64)) -> Vec<f64> {
-        let mut rows = vec![0.0; order * order];
-        rows[0] = 1.0;
-        for k in 1..order {
-            let (known, row) = rows.split_at_mut(k * order);
-            let last = &known[(k - 1) * order..][..k];
+    /// Writes in row `k` the coefficients of polynomial `k` of `shift + scale * x`.
+    pub fn shift(self, (shift, scale): (f64, f64), rows: &mut [[f64; MAX_ORDER]]) {
+        rows.fill([0.0; MAX_ORDER]);
+        rows[0][0] = 1.0;
+        for k in 1..rows.len() {
+            let (known, rest) = rows.split_at_mut(k);
+            let (last, row) = (&known[k - 1][..k], &mut rest[0]);
             if self == Self::Powers {
                 row.iter_mut().zip(last).for_each(|(entry, same)| *entry = shift * same);
                 row[1..]
@@ -68,12 +68,9 @@ impl Basis {
                 row[j.abs_diff(1)] += factor / 2.0 * scale * coefficient;
             }
             if k > 1 {
-                row.iter_mut()
-                    .zip(&known[(k - 2) * order..][..k])
-                    .for_each(|(entry, before)| *entry -= before);
+                row.iter_mut().zip(&known[k - 2][..k]).for_each(|(entry, before)| *entry -= before);
             }
         }
-        rows
     }
 }
 

@@ -20,9 +20,9 @@ const TABLE: f64 = 150_000.0;
 /// To make a moment of one vector and to fetch it from memory.
 const MOMENT: f64 = 18.0;
 /// The share of all products of two clusters' terms that a staircase has, by the number of its long variables.
-const STAIRCASE: [f64; 4] = [1.0, 0.55, 0.27, 0.07];
+const STAIRCASE: [f64; 4] = [1.0, 0.55, 0.34, 0.11];
 /// The same on the sphere.
-const SPHERICAL_STAIRCASE: f64 = 0.22;
+const SPHERICAL_STAIRCASE: f64 = 0.36;
 
 /// The nodes of about the least table at this tolerance, and what it costs for each vector. It is between two small clusters that
 /// are well apart, where each order gains a digit.
@@ -30,14 +30,15 @@ pub(super) fn least_table(tree: &Tree, tolerance: f64) -> (f64, f64) {
     let order = (1.0 - libm::log10(tolerance)).clamp(0.0, 20.0);
     let is_thick = tree.frame(tree.parts() - 1).half_sides().iter().all(|&half| half > 0.0);
     let (terms, share) =
-        if is_thick { (3.0 * order * order, STAIRCASE[3]) } else { (order * order, STAIRCASE[2]) };
+        if is_thick { (2.0 * order * order, STAIRCASE[3]) } else { (0.85 * order * order, STAIRCASE[2]) };
     (terms * if tree.is_spherical() { order } else { 1.0 }, terms * (share * terms + MOMENT))
 }
 
 impl Operator {
     /// Of multiplying one way, on average.
     pub(super) fn cost(&self, pair: &Pair) -> f64 {
-        let (making, vectors) = (self.making(pair.sides.map(|side| side.0)), self.vectors());
+        let (making, vectors) =
+            (self.making(pair.sides.map(|side| side.0), pair.grid.is_some()), self.vectors());
         let [a, b] = pair.sides.map(|side| points(&self.tree, side));
         if let Some(Grid { nodes, terms, grade, .. }) = pair.grid {
             let (value, step) = match grade {
@@ -53,7 +54,7 @@ impl Operator {
             return making * table + vectors * (share * (a * b) as f64 + MOMENT * (a + b) as f64);
         }
         let transform =
-            |(_, orders): Side| orders.map_or(0, |orders| rank(orders) * orders.iter().sum::<usize>());
+            |(_, degrees): Side| degrees.map_or(0, |it| it.len() * it.orders().iter().sum::<usize>());
         let entries = match pair.sides {
             _ if pair.is_dropped => return 0.0,
             [first, second] if first == second => a * (a + PANEL) / 2,
@@ -66,7 +67,7 @@ impl Operator {
     /// A block that costs less than this gains nothing by interpolation, or by being cut.
     pub(super) fn trifle(&self, clusters: [Id; 2]) -> f64 {
         let (nodes, terms) = self.least_table;
-        self.making(clusters) * (TABLE + 100.0 * nodes) + self.vectors() * terms
+        self.making(clusters, true) * (TABLE + 100.0 * nodes) + self.vectors() * terms
     }
 
     /// Few vectors do not fill the registers.
@@ -74,8 +75,13 @@ impl Operator {
         self.width as f64 * if self.width <= FEW { 3.0 } else { 1.0 }
     }
 
-    /// The share of making a block that falls to each way. Within a region it is made once for both.
-    fn making(&self, [a, b]: [Id; 2]) -> f64 {
-        if a.part() == b.part() { 0.5 } else { 1.0 }
+    /// The share of making a table or a block that falls to each way. Within a region it is made once for both. Between two it
+    /// mostly is, but for the entries of many vectors.
+    fn making(&self, [a, b]: [Id; 2], is_table: bool) -> f64 {
+        match a.part() == b.part() {
+            true => 0.5,
+            false if is_table || self.width <= FEW => 0.6,
+            false => 1.0,
+        }
     }
 }

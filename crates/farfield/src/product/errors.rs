@@ -4,9 +4,8 @@ use covariance::{Sample, Sampling};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::plan::{Pair, Side, points};
+use super::plan::{Pair, Side, magnification, points};
 use super::{Operator, add};
-use crate::lebesgue;
 use crate::tree::Id;
 
 /// Bounds on `E`, the true matrix less the operator in exact arithmetic, and on rounding, for the rows of one region.
@@ -112,7 +111,6 @@ impl Errors {
         let (tree, mut entries) = (&*operator.tree, 0);
         let (size, run) = (|(cluster, _): Side| tree[cluster].sites.len(), tree.run(region));
         let meets_region = |id: Id| tree[id].sites.start < run.end && run.start < tree[id].sites.end;
-        let magnification = |(_, orders): Side| orders.map_or(1.0, lebesgue);
         for &Pair { sides: [a, b], error, rounding, is_dropped, ref grid } in pairs {
             let ways = [[a, b], [b, a]].into_iter().take(if a == b { 1 } else { 2 });
             for [own, other] in ways.filter(|[own, _]| meets_region(own.0)) {

@@ -1,22 +1,22 @@
 //! Vectors on a cluster, as sums against polynomials, and the transpose of each step.
 //!
-//! The *moments* of `x` are `sum_i x_i P_j(u_i) P_k(v_i) P_l(w_i)`, for the polynomials of a [`Basis`]. Those below any orders
-//! give the weights that interpolation puts on the nodes of those orders, and the moments in any frame further out, both
-//! exactly. On the way back the same arrays hold a polynomial's *coefficients*.
+//! The *moments* of `x` are `sum_i x_i P_j(u_i) P_k(v_i) P_l(w_i)`, for the polynomials of a [`Basis`] along each axis. Those in
+//! any [`Staircase`] give the same moments in any frame further out, and those in a box give the weights that interpolation puts
+//! on its nodes, both exactly. On the way back the same arrays hold a polynomial's *coefficients*.
 
 use std::ops::Range;
 
 use geometry::Sites;
-use tile::{Doubles, Strided, add_matrix_product};
+use itertools::{Itertools, iproduct};
+use tile::{Doubles, LineMatrix, Strided, add_matrix_product};
 
 use super::basis::{Basis, CHEBYSHEV};
-use crate::interpolation::chebyshev::rule;
-use crate::{Frame, MAX_ORDER, Orders, rank};
+use super::staircase::Staircase;
+use super::transform::rule;
+use crate::{Frame, MAX_ORDER, Orders};
 
 /// The sites whose polynomials are computed at once.
 const BATCH: usize = 32;
-/// A triangular matrix is multiplied in bands of this many rows.
-const BAND: usize = 6;
 /// Shorter rows do not fill a register.
 const SHORTEST_ROW: usize = 8;
 
@@ -25,7 +25,8 @@ const SHORTEST_ROW: usize = 8;
 pub(super) struct Space {
     /// The numbers in a row.
     pub width: usize,
-    pub basis: Basis,
+    /// Along each axis.
+    pub bases: [Basis; 3],
 }
 
 /// Towards the nodes, or back towards the sites.
@@ -35,20 +36,20 @@ pub(super) enum Way {
     Down,
 }
 
-/// The orders and the numbers of an expansion.
-pub(super) type View<'a> = (Orders, &'a [f64]);
+/// The degrees and the numbers of an expansion.
+pub(super) type View<'a> = (Staircase, &'a [f64]);
 
-/// For each index below some orders, a number for each vector.
+/// For each of some degrees, a number for each vector.
 pub(super) struct Expansion {
-    pub orders: Orders,
-    width: usize,
-    basis: Basis,
+    pub degrees: Staircase,
+    space: Space,
     pub numbers: Doubles,
 }
 
-/// The polynomials at a batch of sites, a row for each index.
-#[derive(Default)]
+/// The polynomials at a batch of sites, a row for each degree.
 struct AtSites {
+    /// Those of the staircase that are not empty.
+    lines: Vec<([usize; 2], usize)>,
     /// Along each axis.
     along: [Vec<[f64; BATCH]>; 3],
     /// Their products over all axes. With few vectors, over all but the first.
@@ -56,68 +57,58 @@ struct AtSites {
 }
 
 impl Expansion {
-    pub fn zeros(orders: Orders, Space { width, basis }: Space) -> Self {
-        Self { orders, width, basis, numbers: Doubles::zeros(rank(orders) * width) }
-    }
-
-    fn space(&self) -> Space {
-        Space { width: self.width, basis: self.basis }
+    pub fn zeros(degrees: Staircase, space: Space) -> Self {
+        Self { degrees, space, numbers: Doubles::zeros(degrees.len() * space.width) }
     }
 
     /// Adds the moments of `x`, which has a row for each of these sites.
     ///
-    /// Few vectors make too short a row for a matrix product, so then the later axes join the row.
+    /// Few vectors make too short a row for a matrix product, so then a row is a whole line, padded to the longest.
     pub fn add_sites(&mut self, frame: &Frame, (sites, range): (&Sites, Range<usize>), x: &[f64]) {
-        let (width, mut at, mut rows) = (self.width, AtSites::default(), Vec::new());
+        let (width, mut at) = (self.space.width, self.at_sites());
+        let row = if width < SHORTEST_ROW { at.along[0].len() * width } else { 0 };
+        let [mut padded, mut rows] = [at.lines.len(), BATCH].map(|count| Doubles::zeros(count * row));
         for (batch, x) in range.clone().step_by(BATCH).zip(x.chunks(BATCH * width)) {
             self.polynomials(frame, sites, batch..range.end.min(batch + BATCH), &mut at);
+            let products = Strided::by_rows(&at.products, BATCH);
             if width >= SHORTEST_ROW {
-                add_matrix_product(&mut self.numbers, Strided::by_rows(&at.products, BATCH), x, width);
+                add_matrix_product(&mut self.numbers, products, x, width);
                 continue;
             }
-            let (inner, row) = (at.products.as_chunks::<BATCH>().0, self.numbers.len() / self.orders[0]);
-            rows.resize(x.len() / width * row, 0.0);
             for (site, (row, x)) in rows.chunks_exact_mut(row).zip(x.chunks_exact(width)).enumerate() {
                 for (vector, x) in x.iter().enumerate() {
-                    inner
-                        .iter()
-                        .enumerate()
-                        .for_each(|(nth, terms)| row[nth * width + vector] = terms[site] * x);
+                    let terms = at.along[0].iter().enumerate();
+                    terms.for_each(|(nth, terms)| row[nth * width + vector] = terms[site] * x);
                 }
             }
-            add_matrix_product(
-                &mut self.numbers,
-                Strided::by_rows(at.along[0].as_flattened(), BATCH),
-                &rows,
-                row,
-            );
+            add_matrix_product(&mut padded, products, &rows[..x.len() / width * row], row);
+        }
+        for (line, padded) in at.runs(width).zip(padded.chunks(row.max(1))) {
+            self.numbers[line].iter_mut().zip(padded).for_each(|(sum, more)| *sum += more);
         }
     }
 
     /// Adds the polynomial's values at these sites to `y`.
     pub fn evaluate(&self, frame: &Frame, (sites, range): (&Sites, Range<usize>), y: &mut [f64]) {
-        let (width, mut at, mut rows) = (self.width, AtSites::default(), Doubles::default());
+        let (width, mut at) = (self.space.width, self.at_sites());
+        let row = if width < SHORTEST_ROW { at.along[0].len() * width } else { 0 };
+        let [mut padded, mut rows] = [at.lines.len(), BATCH].map(|count| Doubles::zeros(count * row));
+        for (line, padded) in at.runs(width).zip(padded.chunks_mut(row.max(1))) {
+            padded[..line.len()].copy_from_slice(&self.numbers[line]);
+        }
         for (batch, y) in range.clone().step_by(BATCH).zip(y.chunks_mut(BATCH * width)) {
             self.polynomials(frame, sites, batch..range.end.min(batch + BATCH), &mut at);
             if width >= SHORTEST_ROW {
-                add_matrix_product(
-                    y,
-                    Strided::by_rows(&at.products, BATCH).transposed(),
-                    &self.numbers,
-                    width,
-                );
+                let products = Strided::by_rows(&at.products, BATCH).transposed();
+                add_matrix_product(y, products, &self.numbers, width);
                 continue;
             }
-            let (inner, row) = (at.products.as_chunks::<BATCH>().0, self.numbers.len() / self.orders[0]);
-            rows.reuse(row * BATCH).fill(0.0);
-            let coefficients = Strided::by_rows(&self.numbers, row).transposed();
-            add_matrix_product(&mut rows, coefficients, at.along[0].as_flattened(), BATCH);
+            rows.fill(0.0);
+            add_matrix_product(&mut rows, Strided::by_rows(&padded, row).transposed(), &at.products, BATCH);
             for vector in 0..width {
-                let mut sums = [0.0; BATCH];
+                let (mut sums, rows) = ([0.0; BATCH], rows.as_chunks::<BATCH>().0[vector..].iter());
                 // The small terms first.
-                for (terms, row) in
-                    inner.iter().zip(rows.as_chunks::<BATCH>().0[vector..].iter().step_by(width)).rev()
-                {
+                for (terms, row) in at.along[0].iter().zip(rows.step_by(width)).rev() {
                     (0..BATCH).for_each(|site| sums[site] += terms[site] * row[site]);
                 }
                 y[vector..].iter_mut().step_by(width).zip(sums).for_each(|(y, sum)| *y += sum);
@@ -125,29 +116,31 @@ impl Expansion {
         }
     }
 
+    fn at_sites(&self) -> AtSites {
+        let lines = self.degrees.lines().filter(|line| line.1 > 0).collect_vec();
+        let rows = if self.space.width < SHORTEST_ROW { lines.len() } else { self.degrees.len() };
+        let along = self.degrees.orders().map(|order| vec![[1.0; BATCH]; order]);
+        AtSites { lines, along, products: Doubles::zeros(rows * BATCH) }
+    }
+
     fn polynomials(&self, frame: &Frame, sites: &Sites, range: Range<usize>, at: &mut AtSites) {
-        let first = if self.width < SHORTEST_ROW { 1 } else { self.orders[0] };
-        let products =
-            at.products.reuse(first * self.orders[1] * self.orders[2] * BATCH).as_chunks_mut::<BATCH>().0;
+        let longest = if self.space.width < SHORTEST_ROW { 1 } else { MAX_ORDER };
         tile::vectorized(
             #[inline(always)]
             || {
                 for (axis, along) in at.along.iter_mut().enumerate() {
-                    along.resize(self.orders[axis], [1.0; BATCH]);
                     if along.len() > 1 {
-                        self.basis.evaluate(&frame.units(axis, sites, range.clone()), along);
+                        self.space.bases[axis].evaluate(&frame.units(axis, sites, range.clone()), along);
                     }
                 }
-                let mut products = products.iter_mut();
-                for a in &at.along[0][..first] {
-                    for b in &at.along[1] {
-                        for (c, product) in at.along[2].iter().zip(&mut products) {
-                            let mut terms = [0.0; BATCH];
-                            for site in 0..BATCH {
-                                terms[site] = a[site] * b[site] * c[site];
-                            }
-                            *product = terms;
-                        }
+                let mut products = at.products.as_chunks_mut::<BATCH>().0.iter_mut();
+                for &([j, k], length) in &at.lines {
+                    let mut later = at.along[1][j];
+                    later.iter_mut().zip(&at.along[2][k]).for_each(|(term, factor)| *term *= factor);
+                    for (first, product) in at.along[0][..length.min(longest)].iter().zip(&mut products) {
+                        let mut terms = later;
+                        terms.iter_mut().zip(first).for_each(|(term, factor)| *term *= factor);
+                        *product = terms;
                     }
                 }
             },
@@ -155,141 +148,121 @@ impl Expansion {
     }
 
     pub fn view(&self) -> View<'_> {
-        (self.orders, &self.numbers)
+        (self.degrees, &self.numbers)
     }
 
-    /// Adds another, at the indices that both have.
-    pub fn add(&mut self, (orders, numbers): View) {
-        let shared = [0, 1, 2].map(|axis| self.orders[axis].min(orders[axis]));
-        // Where the last axes agree, two axes make one run.
-        let (rows, run) = match self.orders[2] == orders[2] {
-            true => (1, shared[1] * shared[2] * self.width),
-            false => (shared[1], shared[2] * self.width),
-        };
-        for (i, j) in itertools::iproduct!(0..shared[0], 0..rows) {
-            let [own, its] = [self.orders, orders].map(|orders| (i * orders[1] + j) * orders[2] * self.width);
-            super::add(&mut self.numbers[own..][..run], &numbers[its..][..run]);
-        }
+    /// Adds another, at the degrees that both have.
+    pub fn add(&mut self, (degrees, numbers): View) {
+        let ([own, its], width) = ([self.degrees, degrees].map(Staircase::orders), self.space.width);
+        let starts = [self.degrees, degrees].map(Staircase::starts);
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for (k, j) in iproduct!(0..own[2].min(its[2]), 0..own[1].min(its[1])) {
+                    let run = |starts: &[u32]| starts[0] as usize * width..starts[1] as usize * width;
+                    let sums = &mut self.numbers[run(&starts[0][k * own[1] + j..])];
+                    for (sum, more) in sums.iter_mut().zip(&numbers[run(&starts[1][k * its[1] + j..])]) {
+                        *sum += more;
+                    }
+                }
+            },
+        );
     }
 
-    /// The numbers of an expansion at the indices below these orders.
-    pub fn truncated(whole: View, orders: Orders, space: Space) -> Doubles {
-        let mut part = Self::zeros(orders, space);
+    /// A copy of an expansion, with these degrees.
+    pub fn truncated(whole: View, degrees: Staircase, space: Space) -> Self {
+        let mut part = Self::zeros(degrees, space);
         part.add(whole);
-        part.numbers
-    }
-
-    /// The weights of the nodes of these orders, from moments that have at least those.
-    pub fn at_nodes(moments: View, orders: Orders, space: Space) -> Doubles {
-        // One matrix for both steps would spread the rounding of the highest degrees over all of them.
-        let converted = (space.basis == Basis::Powers).then(|| {
-            let mut converted = Self::zeros(orders, space);
-            converted.add_transformed(
-                moments,
-                [Matrix::Lower(CHEBYSHEV.as_flattened(), MAX_ORDER); 3],
-                Way::Up,
-            );
-            converted
-        });
-        let (mut weights, moments) =
-            (Self::zeros(orders, space), converted.as_ref().map_or(moments, Self::view));
-        weights.add_transformed(
-            moments,
-            orders.map(|order| Matrix::Full(&rule(order).coefficients)),
-            Way::Up,
-        );
-        weights.numbers
-    }
-
-    /// Adds the coefficients of the polynomial that has these values at its nodes.
-    pub fn add_values(&mut self, values: View) {
-        let matrices = values.0.map(|order| Matrix::Full(&rule(order).coefficients));
-        if self.basis == Basis::Chebyshev {
-            return self.add_transformed(values, matrices, Way::Down);
-        }
-        let mut series = Self::zeros(values.0, self.space());
-        series.add_transformed(values, matrices, Way::Down);
-        self.add_transformed(
-            series.view(),
-            [Matrix::Lower(CHEBYSHEV.as_flattened(), MAX_ORDER); 3],
-            Way::Down,
-        );
+        part
     }
 
     /// Adds moments from an inner frame to these in an outer, or coefficients from the outer to these in the inner.
-    /// The inner have at least the orders of the outer.
+    /// The inner have at least the degrees of the outer.
     pub fn add_across(&mut self, other: View, [outer, inner]: [&Frame; 2], way: Way) {
-        let orders = if way == Way::Up { self.orders } else { other.0 };
-        let matrices = [0, 1, 2].map(|axis| self.basis.shifted(orders[axis], outer.place(inner, axis)));
-        self.add_transformed(other, [0, 1, 2].map(|axis| Matrix::Lower(&matrices[axis], orders[axis])), way);
-    }
-
-    /// Applies a square matrix along each axis on the way up, and its transpose on the way down. Only the source has
-    /// more orders than the matrices on the way up, and only the result on the way down. So the last axis goes first
-    /// on the way up and last on the way down, and nothing need be copied to cut it short or to pad it.
-    fn add_transformed(&mut self, source: View, matrices: [Matrix; 3], way: Way) {
-        let orders = if way == Way::Up { self.orders } else { source.0 };
-        let axes = if way == Way::Up { [2, 1, 0] } else { [0, 1, 2] };
-        let mut axes = axes
-            .into_iter()
-            .filter(|&axis| axis == 0 || source.0[axis].max(self.orders[axis]) > 1)
-            .peekable();
-        let mut latest: Option<Self> = None;
-        while let Some(axis) = axes.next() {
-            let from = latest.as_ref().map_or(source, Self::view);
-            if axes.peek().is_none() {
-                return self.add_along(from, (orders, axis), matrices[axis], way);
-            }
-            let mut next = Self::zeros(orders, self.space());
-            next.add_along(from, (orders, axis), matrices[axis], way);
-            latest = Some(next);
+        let mut moved =
+            Self::truncated(other, if way == Way::Up { self.degrees } else { other.0 }, self.space);
+        let (starts, entries) = (moved.degrees.starts(), &mut [[0.0; MAX_ORDER]; MAX_ORDER]);
+        for (axis, order) in moved.degrees.orders().into_iter().enumerate().filter(|it| it.1 > 1) {
+            self.space.bases[axis].shift(outer.place(inner, axis), &mut entries[..order]);
+            moved.multiply(
+                (axis, &starts),
+                LineMatrix { entries, is_lower: true, is_transposed: way == Way::Down },
+            );
         }
+        self.add(moved.view());
     }
 
-    /// One such step, at the indices below `orders`. After the axis, both have just those.
-    fn add_along(
-        &mut self,
-        (from, numbers): View,
-        (orders, axis): (Orders, usize),
-        matrix: Matrix,
-        way: Way,
-    ) {
-        let (order, row) = (orders[axis], orders[axis + 1..].iter().product::<usize>() * self.width);
-        let before = [0, 1].map(|outer| if outer < axis { orders[outer] } else { 1 });
-        for (i, j) in itertools::iproduct!(0..before[0], 0..before[1]) {
-            let [own, its] = [self.orders, from].map(|orders| (i * orders[1] + j) * orders[2] * self.width);
-            let (to, from) = (&mut self.numbers[own..][..order * row], &numbers[its..][..order * row]);
-            matrix.add_product(to, from, [order, row], way);
+    /// The weights of the nodes of these orders, from moments that have at least that box.
+    pub fn at_nodes((degrees, moments): View, orders: Orders, space: Space) -> Doubles {
+        let (mut weights, bases) = Self::for_nodes(orders, space);
+        for (row, place) in weights.numbers.chunks_mut(space.width).zip(in_order_of_nodes(degrees, orders)) {
+            row.copy_from_slice(&moments[place * space.width..][..space.width]);
         }
+        weights.between_nodes_and_moments(bases, Way::Up);
+        weights.numbers
     }
-}
 
-/// A square matrix, row by row.
-#[derive(Clone, Copy)]
-enum Matrix<'a> {
-    Full(&'a [f64]),
-    /// With zeros above the diagonal, and rows that start this far apart.
-    Lower(&'a [f64], usize),
-}
+    /// Adds the coefficients of the polynomial that has these values at the nodes of these orders.
+    pub fn add_values(&mut self, orders: Orders, values: &[f64]) {
+        let ((mut series, bases), width) = (Self::for_nodes(orders, self.space), self.space.width);
+        series.numbers.copy_from_slice(values);
+        series.between_nodes_and_moments(bases, Way::Down);
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for (row, place) in series.numbers.chunks(width).zip(in_order_of_nodes(self.degrees, orders))
+                {
+                    for (sum, more) in self.numbers[place * width..].iter_mut().zip(row) {
+                        *sum += more;
+                    }
+                }
+            },
+        );
+    }
 
-impl Matrix<'_> {
-    /// Of the matrix on the way up, and of its transpose on the way down.
-    fn add_product(self, to: &mut [f64], from: &[f64], [order, row]: [usize; 2], way: Way) {
-        let (entries, stride, band) = match self {
-            Self::Full(entries) => (entries, order, order),
-            Self::Lower(entries, stride) => (entries, stride, if row < SHORTEST_ROW { order } else { BAND }),
-        };
-        for (first, to) in (0..order).step_by(band).zip(to.chunks_mut(band * row)) {
-            match way {
-                Way::Up => {
-                    let from = &from[..order.min(first + band) * row];
-                    add_matrix_product(to, Strided::by_rows(&entries[first * stride..], stride), from, row);
-                }
-                Way::Down => {
-                    let matrix = Strided::by_rows(&entries[first * stride + first..], stride).transposed();
-                    add_matrix_product(to, matrix, &from[first * row..], row);
-                }
+    /// Zeros that lie as nodes are listed, with the axes the other way round. Returns the basis along each of those too.
+    fn for_nodes(orders: Orders, space: Space) -> (Self, [Basis; 3]) {
+        let axes = if orders[2] > 1 { [2, 1, 0] } else { [1, 0, 2] };
+        (
+            Self::zeros(Staircase::boxed(axes.map(|axis| orders[axis])), space),
+            axes.map(|axis| space.bases[axis]),
+        )
+    }
+
+    /// Powers go by way of Chebyshev polynomials. One matrix for both steps would spread the rounding of the highest degrees over
+    /// all of them.
+    fn between_nodes_and_moments(&mut self, bases: [Basis; 3], way: Way) {
+        let (starts, orders, is_transposed) =
+            (self.degrees.starts(), self.degrees.orders(), way == Way::Down);
+        for (is_lower, axis) in iproduct!([!is_transposed, is_transposed], 0..3) {
+            if orders[axis] > 1 && (!is_lower || bases[axis] == Basis::Powers) {
+                let entries = if is_lower { &*CHEBYSHEV } else { rule(orders[axis]).coefficients() };
+                self.multiply((axis, &starts), LineMatrix { entries, is_lower, is_transposed });
             }
         }
     }
+
+    fn multiply(&mut self, (axis, starts): (usize, &[u32]), matrix: LineMatrix) {
+        let [places, ends] = self.degrees.lines_along(axis, starts);
+        tile::multiply_lines(&mut self.numbers, self.space.width, [&places, &ends], matrix);
+    }
+}
+
+impl AtSites {
+    /// The numbers of each line.
+    fn runs(&self, width: usize) -> impl Iterator<Item = Range<usize>> {
+        self.lines
+            .iter()
+            .scan(0, move |end, (_, length)| Some(std::mem::replace(end, *end + length * width)..*end))
+    }
+}
+
+/// The places in a staircase of the degrees below some orders, with the last axis running fastest.
+fn in_order_of_nodes(degrees: Staircase, orders: Orders) -> Vec<usize> {
+    let (starts, lines) = (degrees.starts(), degrees.orders()[1]);
+    let firsts =
+        iproduct!(0..orders[1], 0..orders[2]).map(|(j, k)| starts[k * lines + j] as usize).collect_vec();
+    let mut places = Vec::with_capacity(crate::rank(orders));
+    (0..orders[0]).for_each(|i| places.extend(firsts.iter().map(|first| first + i)));
+    places
 }

@@ -7,25 +7,26 @@ use rustc_hash::FxHashMap;
 
 use super::moments::{Wanted, largest, made_from};
 use super::package::{Contents, Package, Runs};
+use super::staircase::Staircase;
+use crate::Tree;
 use crate::tree::Id;
-use crate::{Orders, Tree, rank};
 
 #[derive(Clone, Copy)]
 enum Choice {
     /// Its sites, which give everything in it.
     Sites,
     /// Its moments, if any are wanted, and whatever is read within it.
-    Moments(Option<Orders>),
-    /// Its halves, which must then give these orders.
-    Halves([Id; 2], Orders),
+    Moments(Option<Staircase>),
+    /// Its halves, which must then give these degrees.
+    Halves([Id; 2], Staircase),
 }
 
 pub(super) struct Exporter<'a> {
     tree: &'a Tree,
     wanted: &'a Wanted,
     package: Package<'a>,
-    /// By cluster, and by the orders that its parent wants of it.
-    best: FxHashMap<(Id, Option<Orders>), (usize, Choice)>,
+    /// By cluster, and by the degrees that its parent wants of it.
+    best: FxHashMap<(Id, Option<Staircase>), (usize, Choice)>,
 }
 
 impl<'a> Exporter<'a> {
@@ -41,33 +42,33 @@ impl<'a> Exporter<'a> {
         while let Some((id, outer)) = left.pop() {
             match exporter.best(id, outer).1 {
                 Choice::Sites => sites.push(tree.within_region(id)),
-                Choice::Moments(orders) => {
-                    contents.moments.extend(orders.map(|orders| (id, orders)));
+                Choice::Moments(degrees) => {
+                    contents.moments.extend(degrees.map(|degrees| (id, degrees)));
                     left.extend(wanted.within(tree, id).map(|half| (half, None)));
                 }
-                Choice::Halves(halves, orders) => left.extend(halves.map(|half| (half, Some(orders)))),
+                Choice::Halves(halves, degrees) => left.extend(halves.map(|half| (half, Some(degrees)))),
             }
         }
         Contents { sites: Runs::new(sites), ..contents }
     }
 
     /// The way that takes the fewest rows, and their number.
-    fn best(&mut self, id: Id, outer: Option<Orders>) -> (usize, Choice) {
+    fn best(&mut self, id: Id, outer: Option<Staircase>) -> (usize, Choice) {
         if let Some(&known) = self.best.get(&(id, outer)) {
             return known;
         }
-        let (tree, orders) = (self.tree, largest(outer, self.wanted.orders(id)));
+        let (tree, degrees) = (self.tree, largest(outer, self.wanted.degrees(id)));
         let mut ways = vec![(tree[id].sites.len(), Choice::Sites)];
         if !self.wanted.sites.contains(&id) {
-            let halves = orders.and_then(|orders| Some((made_from(tree, id)?, orders)));
+            let halves = degrees.and_then(|degrees| Some((made_from(tree, id)?, degrees)));
             // The owner makes a small cluster's moments for the occasion, but not a large one's.
-            if halves.is_none_or(|(_, orders)| self.package.moments(id, orders, 0).is_some()) {
+            if halves.is_none_or(|(_, degrees)| self.package.moments(id, degrees, 0).is_some()) {
                 let within: usize = self.wanted.within(tree, id).map(|half| self.best(half, None).0).sum();
-                ways.push((orders.map_or(0, rank) + within, Choice::Moments(orders)));
+                ways.push((degrees.map_or(0, Staircase::len) + within, Choice::Moments(degrees)));
             }
-            if let Some((halves, orders)) = halves {
-                let rows = halves.into_iter().map(|half| self.best(half, Some(orders)).0).sum();
-                ways.push((rows, Choice::Halves(halves, orders)));
+            if let Some((halves, degrees)) = halves {
+                let rows = halves.into_iter().map(|half| self.best(half, Some(degrees)).0).sum();
+                ways.push((rows, Choice::Halves(halves, degrees)));
             }
         }
         let best = ways.into_iter().min_by_key(|way| way.0).expect("the sites will always do");

@@ -21,17 +21,19 @@ mod entry_error;
 mod errors;
 mod expansion;
 mod export;
+mod handover;
 mod moments;
 mod package;
 mod plan;
 mod sampling;
+mod staircase;
 mod table;
 mod transform;
 mod translate;
 
 use std::sync::{Arc, OnceLock};
 
-use covariance::{Accuracy, Covariance, Sampler};
+use covariance::{Accuracy, Covariance, Sample, Sampler};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use tile::Doubles;
@@ -42,18 +44,23 @@ use self::errors::Charges;
 pub use self::errors::Errors;
 use self::expansion::{Expansion, Space, Way};
 use self::export::Exporter;
+use self::handover::Handover;
 use self::moments::{Known, Polynomials, Wanted, gather, largest, made_from};
 pub use self::package::{Contents, Package, Packing, Vectors, Watched};
 use self::plan::{Pair, Planner, Side};
+use self::staircase::Staircase;
+use self::table::Table;
 use self::translate::Translation;
 use crate::tree::Id;
 use crate::tree::neighbours::Neighbours;
-use crate::{ErrorBound, Orders, Tree};
+use crate::{ErrorBound, Tree};
 
 /// In a region of at most this many sites, even a small cluster is read by so many others that its moments are kept.
 pub const MUCH_READ: usize = 1_024;
 /// Elsewhere each reader makes those of a cluster with at most this many, which saves the memory of two more copies of the vectors.
 const REMADE: usize = 192;
+/// The most bytes of tables, and of values, that wait for their second part, for each of a node's sites.
+const HANDED_OVER: usize = 256;
 
 /// A symmetric approximation of one covariance matrix, or of one of its derivatives, for a number of vectors.
 pub struct Operator {
@@ -76,6 +83,9 @@ pub struct Operator {
     plans: Vec<OnceLock<Plan>>,
     /// For each region, and for each of its [partners](Tree::partners) that is no later, the pairs that cover their block.
     covers: Vec<OnceLock<Vec<Cover>>>,
+    tables: Handover<Table>,
+    /// For few vectors, what a block of entries gives to the second part's side.
+    values: Handover<(Doubles, Sample)>,
 }
 
 /// It is planned when either of its two regions first needs it.
@@ -87,8 +97,8 @@ struct Plan {
     far: Vec<Pair>,
     /// The parts that it has a block with, unless that is dropped or left to its halves. In order.
     partners: Vec<usize>,
-    /// The orders that its far pairs, and those of the unions above, need of its moments.
-    orders: Option<Orders>,
+    /// The degrees that its far pairs, and those of the unions above, need of its moments.
+    degrees: Option<Staircase>,
 }
 
 /// One region's share of a product.
@@ -123,6 +133,8 @@ impl Operator {
             is_lower_half: false,
             has_weights: true,
             sampler: None,
+            tables: Handover::default(),
+            values: Handover::default(),
         })
     }
 
@@ -162,7 +174,7 @@ impl Operator {
 
     /// Whether a part has a package. That of a union is made from those of its halves.
     pub fn has_package(&self, part: usize) -> bool {
-        part < self.tree.regions() || self.plan(part).orders.is_some()
+        part < self.tree.regions() || self.plan(part).degrees.is_some()
     }
 
     /// Whether a union has any pair to multiply in [`Self::distant`].
@@ -182,32 +194,34 @@ impl Operator {
         let (tree, whole) = (&*self.tree, Id::of_part(part));
         let mut contents = Contents::default();
         if let Some(halves) = tree.halves(part) {
-            let Some(orders) = self.plan(part).orders else { return Packing::default() };
-            let mut moments = Expansion::zeros(orders, self.space());
+            let Some(degrees) = self.plan(part).degrees else { return Packing::default() };
+            let mut moments = Expansion::zeros(degrees, self.space());
             for half in halves.map(Id::of_part) {
-                let known = self.known(half.part(), [(half, Some(orders))], vectors);
+                let known = self.known(half.part(), [(half, Some(degrees))], vectors);
                 let frames = [whole, half].map(|id| &tree[id].frame);
-                moments.add_across(known.moments(half, orders), frames, Way::Up);
+                moments.add_across(known.moments(half, degrees), frames, Way::Up);
             }
-            contents.moments.insert(whole, orders);
+            contents.moments.insert(whole, degrees);
             return Packing { contents, numbers: vec![moments.numbers] };
         }
-        // A half gets the orders of the cluster round it, so that an export may send it in place of that.
+        self.tables.widen(HANDED_OVER * tree.run(part).len());
+        self.values.widen(HANDED_OVER * tree.run(part).len());
+        // A half gets the degrees of the cluster round it, so that an export may send it in place of that.
         let read = Wanted::new(tree, self.sides(part, |_| true));
         let mut left = vec![(whole, None)];
         while let Some((id, outer)) = left.pop() {
-            let (Some(halves), orders) = (made_from(tree, id), largest(outer, read.orders(id))) else {
+            let (Some(halves), degrees) = (made_from(tree, id), largest(outer, read.degrees(id))) else {
                 continue;
             };
-            contents.moments.extend(orders.map(|orders| (id, orders)));
-            left.extend(halves.map(|half| (half, orders)));
+            contents.moments.extend(degrees.map(|degrees| (id, degrees)));
+            left.extend(halves.map(|half| (half, degrees)));
         }
         let is_kept = |id: Id| tree.run(part).len() <= MUCH_READ || tree[id].sites.len() > REMADE;
-        for (&id, &orders) in read.moments.iter().filter(|(id, _)| is_kept(**id)) {
-            contents.moments.entry(id).or_insert(orders);
+        for (&id, &degrees) in read.moments.iter().filter(|(id, _)| is_kept(**id)) {
+            contents.moments.entry(id).or_insert(degrees);
         }
-        let orders = largest(self.plan(part).orders, read.orders(whole));
-        contents.moments.extend(orders.map(|orders| (whole, orders)));
+        let degrees = largest(self.plan(part).degrees, read.degrees(whole));
+        contents.moments.extend(degrees.map(|degrees| (whole, degrees)));
         let nothing = Package { contents: &Contents::default(), numbers: &[] };
         Packing { numbers: self.moments_in(&contents, (part, nothing), vectors), contents }
     }
@@ -216,7 +230,8 @@ impl Operator {
     pub fn export(&self, part: usize, vectors: &dyn Vectors, is_reader: impl Fn(usize) -> bool) -> Packing {
         let (tree, own) = (&*self.tree, (part, vectors.package(part)));
         let parent = tree.above(part).next().filter(|&parent| is_reader(parent));
-        let for_parent = parent.and_then(|parent| Some((Id::of_part(part), Some(self.plan(parent).orders?))));
+        let for_parent =
+            parent.and_then(|parent| Some((Id::of_part(part), Some(self.plan(parent).degrees?))));
         let contents =
             Exporter::choose(tree, own, &Wanted::new(tree, self.sides(part, &is_reader).chain(for_parent)));
         let mut numbers = vec![gather(tree, (part, &contents.sites), self.width, vectors)];
@@ -227,9 +242,9 @@ impl Operator {
     /// What its pairs give to a union: their charges to its [`Errors`], and then a polynomial.
     pub fn distant(&self, union: usize, vectors: &dyn Vectors) -> Doubles {
         let (tree, whole, pairs) = (&*self.tree, Id::of_part(union), self.pairs_to_multiply(union));
-        let Some(orders) = self.distant_orders(union) else { return Doubles::default() };
+        let Some(degrees) = self.distant_degrees(union) else { return Doubles::default() };
         let (wanted, sources) =
-            (Wanted::new(tree, [(whole, Some(orders))]), self.sources(union, &pairs, vectors));
+            (Wanted::new(tree, [(whole, Some(degrees))]), self.sources(union, &pairs, vectors));
         let mut polynomials =
             Polynomials { tree, space: self.space(), wanted: &wanted, by_cluster: FxHashMap::default() };
         let charges = self.multiply_pairs(union, &pairs, (vectors, &sources), &mut polynomials, &mut []);
@@ -238,8 +253,8 @@ impl Operator {
 
     /// How many numbers that is.
     pub fn distant_numbers(&self, union: usize) -> usize {
-        self.distant_orders(union)
-            .map_or(0, |orders| self.no_charges().numbers().len() + crate::rank(orders) * self.width)
+        self.distant_degrees(union)
+            .map_or(0, |degrees| self.no_charges().numbers().len() + degrees.len() * self.width)
     }
 
     /// The product on a region, with what is [distant](Self::distant) from each union above it that has any.
@@ -252,16 +267,16 @@ impl Operator {
     ) -> Option<Product> {
         let (tree, width, whole) = (&*self.tree, self.width, Id::of_part(region));
         let (pairs, mut of_unions) = (self.pairs_to_multiply(region), Vec::new());
-        let above = || tree.above(region).filter_map(|union| Some((union, self.distant_orders(union)?)));
+        let above = || tree.above(region).filter_map(|union| Some((union, self.distant_degrees(union)?)));
         let own = pairs.iter().flat_map(|pair| pair.sides).filter(|side| side.0.part() == region);
-        let wanted = Wanted::new(tree, own.chain(above().map(|(_, orders)| (whole, Some(orders)))));
+        let wanted = Wanted::new(tree, own.chain(above().map(|(_, degrees)| (whole, Some(degrees)))));
         let mut polynomials =
             Polynomials { tree, space: self.space(), wanted: &wanted, by_cluster: FxHashMap::default() };
-        for (union, orders) in above() {
+        for (union, degrees) in above() {
             let mut its = self.no_charges();
             let polynomial = its.read(distant(union));
             let frames = [&tree[Id::of_part(union)].frame, &tree[whole].frame];
-            polynomials.at(whole).add_across((orders, polynomial), frames, Way::Down);
+            polynomials.at(whole).add_across((degrees, polynomial), frames, Way::Down);
             of_unions
                 .push((Id::of_part(union), its.for_region(tree.run(union).start == tree.run(region).start)));
         }
@@ -280,7 +295,15 @@ impl Operator {
     }
 
     fn space(&self) -> Space {
-        Space { width: self.width, basis: self.basis }
+        // A table has each latitude for a variable of its own, so it needs no powers of those.
+        let later = if self.tree.is_spherical() { Basis::Chebyshev } else { self.basis };
+        Space { width: self.width, bases: [self.basis, later, later] }
+    }
+
+    /// Whether a pair has another part on this node, which multiplies by the same block.
+    fn is_shared(&self, pair: [Id; 2], own: usize, vectors: &dyn Vectors) -> bool {
+        let is_at_hand = |part: usize| part != own && !vectors.package(part).contents.is_export;
+        !self.is_lower_half && pair.into_iter().map(Id::part).any(is_at_hand)
     }
 
     /// For how many vectors the rounding is weighed.
@@ -315,9 +338,9 @@ impl Operator {
             let kept = far.iter().filter(|pair| !pair.is_dropped).map(|pair| pair.seen_from(part));
             let neighbours = open.iter().copied().filter(|_| part < tree.regions());
             let partners = kept.clone().map(|[_, other]| other.0.part()).chain(neighbours).sorted().collect();
-            let inherited = parent.and_then(|parent| self.plan(parent).orders);
-            let orders = kept.map(|[own, _]| own.1).fold(inherited, largest);
-            Plan { far: self.with_rounding(far), partners, orders }
+            let inherited = parent.and_then(|parent| self.plan(parent).degrees);
+            let degrees = kept.map(|[own, _]| own.1).fold(inherited, largest);
+            Plan { far: self.with_rounding(far), partners, degrees }
         })
     }
 
@@ -367,7 +390,7 @@ impl Operator {
         ways.filter(is_read).map(|[own, _]| own)
     }
 
-    fn distant_orders(&self, union: usize) -> Option<Orders> {
+    fn distant_degrees(&self, union: usize) -> Option<Staircase> {
         self.pairs_to_multiply(union).iter().map(|pair| pair.seen_from(union)[0].1).fold(None, largest)
     }
 
@@ -405,9 +428,9 @@ impl Operator {
 
     /// The moments that a new package of a part is to have. Those that are not in `old` are made.
     fn moments_in(&self, new: &Contents, old: (usize, Package), vectors: &dyn Vectors) -> Vec<Doubles> {
-        let wanted = Wanted::new(&self.tree, new.moments.iter().map(|(&id, &orders)| (id, Some(orders))));
+        let wanted = Wanted::new(&self.tree, new.moments.iter().map(|(&id, &degrees)| (id, Some(degrees))));
         let mut known = Known::new((&self.tree, self.space()), old, &wanted, vectors);
-        new.moments.iter().map(|(&id, &orders)| known.take(id, orders)).collect()
+        new.moments.iter().map(|(&id, &degrees)| known.take(id, degrees)).collect()
     }
 
     /// Adds what the pairs give to the polynomials of a part's clusters, and to `y` at its sites. Returns their charges.
@@ -427,20 +450,22 @@ impl Operator {
             &mut charges,
         );
         polynomials.by_cluster.values_mut().for_each(|it| vectors.watch(Watched::Values, &mut it.numbers));
-        let weights = |(id, orders): Side| match (&sources[&id.part()], orders) {
+        let weights = |(id, degrees): Side| match (&sources[&id.part()], degrees) {
             (known, None) => Weights::AtSites(known.sites(id)),
-            (known, Some(orders)) => {
-                Weights::AtNodes(Expansion::at_nodes(known.moments(id, orders), orders, self.space()))
-            }
+            (known, Some(degrees)) => Weights::AtNodes(Expansion::at_nodes(
+                known.moments(id, degrees),
+                degrees.orders(),
+                self.space(),
+            )),
         };
-        let close = |(id, orders): Side, values: Doubles, more: &Charges| {
+        let close = |(id, degrees): Side, values: Doubles, more: &Charges| {
             charges.entry(id).or_insert_with(|| self.no_charges()).add(more);
-            match orders {
-                Some(orders) => polynomials.at(id).add_values((orders, &values)),
+            match degrees {
+                Some(degrees) => polynomials.at(id).add_values(degrees.orders(), &values),
                 None => add(&mut y[self.tree.within_region(id).start * self.width..], &values),
             }
         };
-        Across { operator: self, vectors }.multiply(pairs, weights, |id| id.part() == part, close);
+        Across { operator: self, part, vectors }.multiply(pairs, weights, close);
         charges
     }
 }

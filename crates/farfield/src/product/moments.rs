@@ -12,18 +12,19 @@ use tile::Doubles;
 use super::expansion::{Expansion, Space, View, Way};
 use super::package::{Contents, Package, Runs, Vectors, Watched};
 use super::plan::Side;
+use super::staircase::Staircase;
+use crate::Tree;
 use crate::tree::Id;
-use crate::{Orders, Tree};
 
 /// A cluster of at most this many sites has about as many moments, so they are made from its sites.
 const SMALL: usize = 384;
 
-/// For each interpolated cluster, the largest orders at which it is.
-pub(super) type Needs = BTreeMap<Id, Orders>;
+/// For each interpolated cluster, all the degrees that are read of it.
+pub(super) type Needs = BTreeMap<Id, Staircase>;
 
-/// The least orders that have both.
-pub(super) fn largest(a: Option<Orders>, b: Option<Orders>) -> Option<Orders> {
-    a.into_iter().chain(b).reduce(|a, b| [0, 1, 2].map(|axis| a[axis].max(b[axis])))
+/// The least degrees that have both.
+pub(super) fn largest(a: Option<Staircase>, b: Option<Staircase>) -> Option<Staircase> {
+    a.into_iter().chain(b).reduce(Staircase::union)
 }
 
 /// The halves whose moments give those of a cluster. Nothing if they come from its sites.
@@ -44,9 +45,9 @@ pub(super) struct Wanted {
 impl Wanted {
     pub fn new(tree: &Tree, sides: impl IntoIterator<Item = Side>) -> Self {
         let mut wanted = Self::default();
-        for (id, orders) in sides {
-            match largest(orders, orders.and(wanted.orders(id))) {
-                Some(orders) => _ = wanted.moments.insert(id, orders),
+        for (id, degrees) in sides {
+            match largest(degrees, degrees.and(wanted.degrees(id))) {
+                Some(degrees) => _ = wanted.moments.insert(id, degrees),
                 None => _ = wanted.sites.insert(id),
             }
             for outer in tree.path(id).skip(1).take_while(|outer| outer.part() == id.part()) {
@@ -58,7 +59,7 @@ impl Wanted {
         wanted
     }
 
-    pub fn orders(&self, id: Id) -> Option<Orders> {
+    pub fn degrees(&self, id: Id) -> Option<Staircase> {
         self.moments.get(&id).copied()
     }
 
@@ -112,16 +113,16 @@ impl<'a> Known<'a> {
         &rows[place.start * self.space.width..place.end * self.space.width]
     }
 
-    /// The moments of a cluster that was wanted to these orders at least.
-    pub fn moments(&self, id: Id, orders: Orders) -> View<'_> {
-        self.package.moments(id, orders, self.space.width).unwrap_or_else(|| self.made[&id].view())
+    /// The moments of a cluster that was wanted to these degrees at least.
+    pub fn moments(&self, id: Id, degrees: Staircase) -> View<'_> {
+        self.package.moments(id, degrees, self.space.width).unwrap_or_else(|| self.made[&id].view())
     }
 
-    /// Those of a cluster that was wanted, to just these orders.
-    pub fn take(&mut self, id: Id, orders: Orders) -> Doubles {
-        match self.made.get_mut(&id).filter(|made| made.orders == orders) {
+    /// Those of a cluster that was wanted, to just these degrees.
+    pub fn take(&mut self, id: Id, degrees: Staircase) -> Doubles {
+        match self.made.get_mut(&id).filter(|made| made.degrees == degrees) {
             Some(made) => std::mem::take(&mut made.numbers),
-            None => Expansion::truncated(self.moments(id, orders), orders, self.space),
+            None => Expansion::truncated(self.moments(id, degrees), degrees, self.space).numbers,
         }
     }
 
@@ -130,20 +131,20 @@ impl<'a> Known<'a> {
         self.gathered.1
     }
 
-    /// Makes the wanted moments in a cluster, and its own to the `outer` orders at least.
-    fn climb(&mut self, id: Id, outer: Option<Orders>, wanted: &Wanted) {
+    /// Makes the wanted moments in a cluster, and its own to the `outer` degrees at least.
+    fn climb(&mut self, id: Id, outer: Option<Staircase>, wanted: &Wanted) {
         let (tree, frame) = (self.tree, &self.tree[id].frame);
-        let orders = largest(outer, wanted.orders(id));
-        let mut missing = orders
-            .filter(|&orders| self.package.moments(id, orders, self.space.width).is_none())
-            .map(|orders| Expansion::zeros(orders, self.space));
+        let degrees = largest(outer, wanted.degrees(id));
+        let mut missing = degrees
+            .filter(|&degrees| self.package.moments(id, degrees, self.space.width).is_none())
+            .map(|degrees| Expansion::zeros(degrees, self.space));
         if let Some(moments) = &mut missing
             && let Some(halves) = made_from(tree, id)
         {
             for half in halves {
-                self.climb(half, orders, wanted);
-                moments.add_across(self.moments(half, moments.orders), [frame, &tree[half].frame], Way::Up);
-                if wanted.orders(half).is_none() {
+                self.climb(half, degrees, wanted);
+                moments.add_across(self.moments(half, moments.degrees), [frame, &tree[half].frame], Way::Up);
+                if wanted.degrees(half).is_none() {
                     self.made.remove(&half);
                 }
             }
@@ -190,8 +191,8 @@ impl Polynomials<'_> {
     pub fn hand_down(&mut self, id: Id, outer: Option<(Id, &Expansion)>, y: &mut [f64]) {
         let (tree, frame, mut own) = (self.tree, &self.tree[id].frame, self.by_cluster.remove(&id));
         if let Some((parent, outer)) = outer {
-            let orders = largest(Some(outer.orders), own.as_ref().map(|own| own.orders));
-            let mut sum = Expansion::zeros(orders.expect("the parent's has some"), self.space);
+            let degrees = largest(Some(outer.degrees), own.as_ref().map(|own| own.degrees));
+            let mut sum = Expansion::zeros(degrees.expect("the parent's has some"), self.space);
             own.inspect(|own| sum.add(own.view()));
             sum.add_across(outer.view(), [&tree[parent].frame, frame], Way::Down);
             own = Some(sum);

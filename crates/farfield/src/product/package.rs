@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tile::Doubles;
 
 use super::expansion::View;
+use super::staircase::Staircase;
 use crate::tree::Id;
-use crate::{Orders, rank};
 
 /// What a package has rows for, in their order. A row has a number for each vector.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,13 +16,13 @@ pub struct Contents {
     /// Whether it is for another node, which has no other way to the part's vectors.
     pub(super) is_export: bool,
     pub(super) sites: Runs,
-    pub(super) moments: BTreeMap<Id, Orders>,
+    pub(super) moments: BTreeMap<Id, Staircase>,
 }
 
 impl Contents {
     /// How many rows that makes.
     pub fn rows(&self) -> usize {
-        self.sites.len() + self.moments.values().copied().map(rank).sum::<usize>()
+        self.sites.len() + self.moments.values().copied().map(Staircase::len).sum::<usize>()
     }
 }
 
@@ -81,11 +81,11 @@ pub struct Package<'a> {
 }
 
 impl<'a> Package<'a> {
-    /// The moments of a cluster, if it has them to these orders at least.
-    pub(super) fn moments(self, cluster: Id, orders: Orders, width: usize) -> Option<View<'a>> {
+    /// The moments of a cluster, if it has them to these degrees at least.
+    pub(super) fn moments(self, cluster: Id, degrees: Staircase, width: usize) -> Option<View<'a>> {
         let Contents { sites, moments, .. } = self.contents;
-        let own = moments.get(&cluster).filter(|own| (0..3).all(|axis| own[axis] >= orders[axis]))?;
-        let before: usize = moments.range(..cluster).map(|(_, &orders)| rank(orders)).sum();
+        let own = moments.get(&cluster).filter(|own| own.holds(degrees))?;
+        let before: usize = moments.range(..cluster).map(|(_, &degrees)| degrees.len()).sum();
         Some((*own, &self.numbers[(sites.len() + before) * width..]))
     }
 }

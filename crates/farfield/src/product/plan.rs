@@ -5,10 +5,11 @@ use covariance::Covariance;
 use super::Operator;
 use super::basis::{Basis, MOST_DEGREES};
 use super::block::FEW;
+use super::staircase::Staircase;
 use super::table::{Grade, Grid};
 use crate::tree::Id;
 use crate::tree::neighbours::{UNIONS_APART, longest};
-use crate::{Frame, MAX_ORDER, Orders, Tree, lebesgue, rank};
+use crate::{Frame, MAX_ORDER, Orders, Tree, lebesgue};
 
 /// A frame is not taken at its nodes unless the gap is this many times its longest half side.
 const NEAREST: f64 = 1.3;
@@ -28,20 +29,23 @@ const TABLE_SHARE: f64 = 0.4;
 /// The shares of a table's error that may come of interpolation, and of its arithmetic.
 const INTERPOLATION_SHARE: f64 = 0.3;
 const ARITHMETIC_SHARE: f64 = 0.4;
-/// The proved error of interpolation is about 25 times too large. So a table keeps one term fewer than it has nodes for each of
-/// these that the gap, in half sides, is below.
-const SPARED_WITHIN: [f64; 2] = [3.0, 15.0];
-/// With few nodes the terms fall faster than that ratio says.
-const NODES_TO_SPARE_ONE: usize = 6;
+/// A table has as many terms along a variable as would make the proved error there this many times its tolerance. The true error is
+/// about a 25th of the proved.
+const OVERSTATED: f64 = 2.0;
 /// Below this tolerance, few tables could be made in double.
 const FINEST_IN_DOUBLE: f64 = 1e-11;
 
-/// A cluster, at the nodes or with the moments of these orders, or else at its sites.
-pub(super) type Side = (Id, Option<Orders>);
+/// A cluster, with the moments of these degrees or at the nodes of their box, or else at its sites.
+pub(super) type Side = (Id, Option<Staircase>);
 
 /// How many nodes, moments or sites that makes.
-pub(super) fn points(tree: &Tree, (cluster, orders): Side) -> usize {
-    orders.map_or(tree[cluster].sites.len(), rank)
+pub(super) fn points(tree: &Tree, (cluster, degrees): Side) -> usize {
+    degrees.map_or_else(|| tree[cluster].sites.len(), Staircase::len)
+}
+
+/// The most by which interpolating from its nodes magnifies errors.
+pub(super) fn magnification((_, degrees): Side) -> f64 {
+    degrees.map_or(1.0, |degrees| lebesgue(degrees.orders()))
 }
 
 /// A block of the matrix and its mirror image.
@@ -108,7 +112,7 @@ impl Planner<'_> {
                 .or_else(|| planner.at_nodes(clusters))
         };
         planners.find_map(within).unwrap_or_else(|| Pair {
-            sides: clusters.map(|cluster| (cluster, Some([1; 3]))),
+            sides: clusters.map(|cluster| (cluster, Some(Staircase::boxed([1; 3])))),
             error: 2.0 * self.operator.bound.largest(0.0),
             ..Pair::at_sites(clusters)
         })
@@ -179,15 +183,16 @@ impl Planner<'_> {
         let (differences, gap, tolerance) =
             (a.differences(b), a.gap(b), TABLE_SHARE * self.entry_tolerance(clusters));
         let frames = differences.frames.each_ref();
-        let (orders, interpolation) = operator
+        let ([nodes, terms], interpolation) = operator
             .bound
-            .choose(frames.map(|it| (it, Some([MAX_ORDER; 3]))), INTERPOLATION_SHARE * tolerance)?;
-        let (nodes, halves) = (differences.of_variables([orders[0]?, orders[1]?]), differences.half_sides());
-        let terms = [0, 1, 2].map(|variable| {
-            let spared = SPARED_WITHIN.iter().filter(|&&ratio| gap < ratio * halves[variable]).count();
-            nodes[variable] - spared.min(nodes[variable] / NODES_TO_SPARE_ONE)
-        });
-        let sides = [0, 1].map(|side| (clusters[side], Some(differences.of_side(side, terms))));
+            .for_table(frames, [INTERPOLATION_SHARE, OVERSTATED].map(|share| share * tolerance))?;
+        let [nodes, terms] = [nodes, terms].map(|orders| differences.of_variables(orders));
+        let [own, its] = [0, 1].map(|side| differences.of_side(side, terms));
+        let first = Staircase::oval(own);
+        let sides = [
+            (clusters[0], Some(first)),
+            (clusters[1], Some(if its == own { first } else { Staircase::oval(its) })),
+        ];
         let is_bulky = |side @ &(id, _): &Side| {
             self.size(id) < BULKY.0 && points(self.tree, *side) as f64 > BULKY.1 * self.size(id) as f64
         };
@@ -254,7 +259,7 @@ impl Planner<'_> {
         let order = if longest(frames[0]) < longest(frames[1]) { [1, 0] } else { [0, 1] };
         let frames = order.map(|side| (frames[side], wanted[side].then_some([MAX_ORDER; 3])));
         let (orders, error) = self.operator.bound.choose(frames, self.entry_tolerance(clusters))?;
-        let sides = [0, 1].map(|side| (clusters[side], orders[order[side]]));
+        let sides = [0, 1].map(|side| (clusters[side], orders[order[side]].map(Staircase::boxed)));
         let is_low = |orders: &Orders| orders.iter().map(|order| order - 1).sum::<usize>() <= MOST_DEGREES;
         (self.operator.basis == Basis::Chebyshev || orders.iter().flatten().all(is_low)).then(|| Pair {
             sides,

@@ -28,11 +28,12 @@ impl SampledSide {
 
     #[inline(always)]
     fn point(&self, tree: &Tree, index: usize) -> [Twofold; 4] {
-        let (cluster, Some(orders)) = self.side else {
+        let (cluster, Some(degrees)) = self.side else {
             let (sites, own) = tree.sites_of(self.side.0);
             return sites.placed(own.start + index);
         };
-        let [x, y, z] = self.nodes.get_or_init(|| tree[cluster].frame.precise_nodes(orders)).get(index);
+        let [x, y, z] =
+            self.nodes.get_or_init(|| tree[cluster].frame.precise_nodes(degrees.orders())).get(index);
         [x, y, z, Twofold::ZERO]
     }
 }

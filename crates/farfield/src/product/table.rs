@@ -7,10 +7,11 @@
 use covariance::Precise;
 use tile::{Convolution, PANEL, Twofold, TwofoldColumn};
 
+use super::staircase::in_oval;
 use super::transform::{Cube, POWERS, roundings, rule};
 use super::{Operator, Vectors, Watched};
 use crate::interpolation::Differences;
-use crate::{Orders, rank};
+use crate::{MAX_ORDER, Orders, rank};
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// A coefficient from the transform in double-double is off by this share of the largest value.
@@ -34,7 +35,7 @@ pub(super) enum Grade {
 pub(super) struct Grid {
     /// The nodes along each variable.
     pub nodes: Orders,
-    /// The most terms that may be kept along each. The pair's sides have the moments for those.
+    /// The most terms that may be kept along each. The pair's sides have the moments in their [oval](in_oval).
     pub terms: Orders,
     pub grade: Grade,
     /// The proved error of interpolating at these nodes, with what the errors of the values do.
@@ -55,6 +56,7 @@ impl Grade {
 }
 
 /// What a table's polynomial may be off by.
+#[derive(Clone, Copy, Default)]
 pub(super) struct TableErrors {
     /// At any two points of the frames, before its coefficients were rounded.
     pub anywhere: f64,
@@ -62,11 +64,20 @@ pub(super) struct TableErrors {
     pub coefficients: f64,
 }
 
+/// A copy of a table, as a [`Convolution`] is given it.
+pub(super) struct Table {
+    extents: Orders,
+    lengths: Vec<u8>,
+    numbers: Vec<f64>,
+    errors: TableErrors,
+}
+
 /// The memory in which tables are made, and the last of them.
 #[derive(Default)]
 pub(super) struct Tabulator {
-    /// The polynomial's derivatives at zero.
+    /// The polynomial's derivatives at zero. Along a latitude, its Chebyshev coefficients take their place.
     pub convolution: Convolution,
+    pub errors: TableErrors,
     values: Cube,
     kept: Cube,
     lengths: Vec<u8>,
@@ -82,7 +93,7 @@ impl Tabulator {
         (differences, grid): (&Differences, &Grid),
         tolerance: f64,
         vectors: &dyn Vectors,
-    ) -> TableErrors {
+    ) {
         let (nodes, count) = (grid.nodes, rank(grid.nodes));
         self.values.reuse(nodes);
         let constant = match operator.covariance.precise().filter(|_| grid.grade != Grade::Double) {
@@ -106,9 +117,12 @@ impl Tabulator {
         let known = grid.error + grid.grade.of_transform(nodes, magnitude);
         let (extents, [dropped, size]) = tile::vectorized(
             #[inline(always)]
-            || self.cut(grid, (0.99 * tolerance - known).max(tolerance / 4.0)),
+            || self.cut((differences, grid), (0.99 * tolerance - known).max(tolerance / 4.0)),
         );
-        self.kept.differentiate(extents);
+        match differences.is_spherical() {
+            true => self.kept.differentiate_lines(extents),
+            false => self.kept.differentiate(extents),
+        }
         let constant = (constant + self.kept.hi[0]).hi;
         self.kept.hi[0] = constant;
         self.convolution.set(extents, &self.lengths, &self.kept.hi[..rank(extents)]);
@@ -116,42 +130,55 @@ impl Tabulator {
         // The factors of the convolution may have the same bits in both operators, so their roundings are counted too: three
         // for each degree, and two in the product over the variables of either side.
         let of_variable = |&extent: &usize| extent.div_ceil(2) + 1 + 3 * (extent - 1);
-        let roundings = 5 + extents.iter().filter(|&&it| it > 1).map(of_variable).sum::<usize>();
-        TableErrors {
+        let in_powers = &extents[..if differences.is_spherical() { 1 } else { 3 }];
+        let roundings = 5 + in_powers.iter().filter(|&&it| it > 1).map(of_variable).sum::<usize>();
+        self.errors = TableErrors {
             anywhere: 1.001 * (known + dropped),
             coefficients: 1.001 * ROUNDOFF * (roundings as f64 * size + constant.abs()),
-        }
+        };
+    }
+
+    /// A copy of the last table, and its bytes.
+    pub fn copy(&self) -> (Table, usize) {
+        let extents = self.convolution.extents();
+        let (lengths, numbers) = (self.lengths.clone(), self.kept.hi[..rank(extents)].to_vec());
+        let bytes = size_of::<Table>() + lengths.len() + size_of_val(&numbers[..]);
+        (Table { extents, lengths, numbers, errors: self.errors }, bytes)
+    }
+
+    /// As if it had made this table.
+    pub fn adopt(&mut self, table: &Table) {
+        self.convolution.set(table.extents, &table.lengths, &table.numbers);
+        self.errors = table.errors;
     }
 
     /// The covariance at every node, less its value at a middle one, which is returned.
     fn sample(&mut self, operator: &Operator, differences: &Differences, nodes: Orders) -> f64 {
-        let orders @ [of_rows, of_columns] = differences.of_frames(nodes);
-        let [rows, columns] = [0, 1].map(|nth| differences.frames[nth].nodes(orders[nth]));
-        let (fill, values) =
-            (rows.panels(&columns, &operator.covariance), &mut self.values.hi[..rank(nodes)]);
-        self.panel.resize(rank(of_columns), [0.0; PANEL]);
-        // A frame lists its nodes with the last axis running fastest.
-        let (latitudes, count) = (of_rows[1], rank(of_rows));
-        for first in (0..count).step_by(PANEL) {
-            fill(first / PANEL, &mut self.panel);
-            let (length, mut panel) = (PANEL.min(count - first), self.panel.iter());
-            let places: [usize; PANEL] = match latitudes {
-                1 => [first; PANEL],
-                _ => std::array::from_fn(|lane| {
-                    (first + lane) / latitudes + (first + lane) % latitudes * nodes[0]
-                }),
-            };
-            for (j, k) in itertools::iproduct!(0..of_columns[1], 0..of_columns[2]) {
-                let (to, from) = (
-                    &mut values[(k * of_columns[1] + j) * count..],
-                    &panel.next().expect("it was counted")[..length],
-                );
-                match latitudes {
-                    1 => to[first..][..length].copy_from_slice(from),
-                    _ => places.iter().zip(from).for_each(|(&place, &value)| to[place] = value),
+        let (count, values) = (rank(nodes), &mut self.values.hi);
+        if differences.is_spherical() {
+            tile::vectorized(
+                #[inline(always)]
+                || differences.squared_chords(nodes.map(|order| &rule(order).nodes[..]), values),
+            );
+            let last = values[count - 1];
+            values[count..][..PANEL].fill(last);
+            operator.covariance.at_squared_distances(&mut values.as_chunks_mut().0[..count.div_ceil(PANEL)]);
+        } else {
+            let [a, b] = &differences.frames;
+            let [rows, columns] = [a.nodes([nodes[0], 1, 1]), b.nodes([1, nodes[1], nodes[2]])];
+            let fill = rows.panels(&columns, &operator.covariance);
+            self.panel.resize(nodes[1] * nodes[2], [0.0; PANEL]);
+            // A line's last panel reaches into the next line, which is written later.
+            for first in (0..nodes[0]).step_by(PANEL).rev() {
+                fill(first / PANEL, &mut self.panel);
+                // A frame lists its nodes with the last axis running fastest.
+                for (k, j) in itertools::iproduct!(0..nodes[2], 0..nodes[1]) {
+                    values[(k * nodes[1] + j) * nodes[0] + first..][..PANEL]
+                        .copy_from_slice(&self.panel[j * nodes[2] + k]);
                 }
             }
         }
+        let values = &mut values[..count];
         let middle = values[((nodes[2] / 2) * nodes[1] + nodes[1] / 2) * nodes[0] + nodes[0] / 2];
         tile::vectorized(
             #[inline(always)]
@@ -270,7 +297,15 @@ impl Tabulator {
     /// Keeps a staircase of the coefficients. Returns its extents, the sum of the sizes of the others, and the sum of the sizes
     /// of the coefficients of the powers in its terms.
     #[inline(always)]
-    fn cut(&mut self, &Grid { nodes, terms, .. }: &Grid, budget: f64) -> (Orders, [f64; 2]) {
+    fn cut(
+        &mut self,
+        (differences, &Grid { nodes, terms, .. }): (&Differences, &Grid),
+        budget: f64,
+    ) -> (Orders, [f64; 2]) {
+        let longest = |j: usize, k: usize| match differences.is_spherical() {
+            true => in_oval([terms[0], terms[1], 1], [j, 0]).min(in_oval([terms[0], terms[2], 1], [k, 0])),
+            false => in_oval(terms, [j, k]),
+        };
         self.values.hi[rank(nodes)..][..4 * LANES].fill(0.0);
         let threshold = self.threshold(rank(nodes), budget);
         let (values, lengths) = (&self.values.hi, &mut self.lengths);
@@ -279,7 +314,7 @@ impl Tabulator {
         for k in (0..terms[2]).rev() {
             let mut length = 0;
             for j in (0..terms[1]).rev() {
-                let line = &values[(k * nodes[1] + j) * nodes[0]..][..terms[0]];
+                let line = &values[(k * nodes[1] + j) * nodes[0]..][..longest(j, k)];
                 length = length.max(lengths.get((k + 1) * terms[1] + j).copied().unwrap_or(0).into());
                 // A coefficient that is not a number is kept, so that it shows.
                 let is_small = |number: &f64| number.abs() <= threshold;
@@ -295,6 +330,7 @@ impl Tabulator {
         let extents = [lengths[0].into(), extent(1, 1), extent(2, terms[1])];
         self.kept.reuse(extents);
         let (mut dropped, mut size, sizes) = ([0.0; LANES], [0.0; LANES], &POWERS.sizes);
+        let later = if differences.is_spherical() { &[1.0; MAX_ORDER] } else { sizes };
         for k in 0..nodes[2] {
             for j in 0..nodes[1] {
                 let is_kept = j < extents[1] && k < extents[2];
@@ -308,7 +344,7 @@ impl Tabulator {
                         let number = if (lane as i64) < all { from[lane] } else { 0.0 };
                         to[lane] = if (lane as i64) < kept { number } else { 0.0 };
                         dropped[lane] += (number - to[lane]).abs();
-                        size[lane] += to[lane].abs() * along[lane] * (sizes[j] * sizes[k]);
+                        size[lane] += to[lane].abs() * along[lane] * (later[j] * later[k]);
                     }
                     if is_kept && first < extents[0] {
                         self.kept.hi[(k * extents[1] + j) * extents[0] + first..][..LANES]
@@ -380,20 +416,19 @@ mod tests {
         }
     }
 
-    /// The table's polynomial, from its derivatives at zero.
-    fn evaluate(tabulator: &Tabulator, variables: [Twofold; 3]) -> Twofold {
-        let series = |variable: usize, terms: &mut dyn DoubleEndedIterator<Item = (usize, Twofold)>| {
-            terms
-                .rev()
-                .fold(Twofold::ZERO, |sum, (nth, term)| sum * variables[variable] / (nth + 1) as f64 + term)
-        };
-        let extents = tabulator.convolution.extents();
-        let line = |line: &[f64]| series(0, &mut line.iter().map(|&it| Twofold::from(it)).enumerate());
-        let plane = |plane: &[f64]| series(1, &mut plane.chunks(extents[0]).map(line).enumerate());
-        series(
-            2,
-            &mut tabulator.kept.hi[..rank(extents)].chunks(extents[0] * extents[1]).map(plane).enumerate(),
-        )
+    /// The table's polynomial.
+    fn evaluate(tabulator: &Tabulator, variables: [Twofold; 3], is_spherical: bool) -> Twofold {
+        let [a, b, c] = [0, 1, 2].map(|nth| {
+            let (variable, mut terms) = (variables[nth], vec![1.0.into(), variables[nth]]);
+            for k in 2..MAX_ORDER {
+                terms.push(match is_spherical && nth > 0 {
+                    true => variable * terms[k - 1] * 2.0 - terms[k - 2],
+                    false => variable * terms[k - 1] / k as f64,
+                });
+            }
+            terms.into_iter().take(tabulator.convolution.extents()[nth])
+        });
+        iproduct!(c, b, a).zip(&tabulator.kept.hi).map(|((c, b, a), &number)| a * b * c * number).sum()
     }
 
     /// Lemma 33, against values in double-double at pairs of sites.
@@ -418,7 +453,8 @@ mod tests {
             let (Some(grid), differences) = (pair.grid, tree.frame(0).differences(&tree.frame(1))) else {
                 continue;
             };
-            let errors = tabulator.make(&operator, (&differences, &grid), pair.error, &NoVectors);
+            tabulator.make(&operator, (&differences, &grid), pair.error, &NoVectors);
+            let errors = tabulator.errors;
             for (row, column) in iproduct!(0..10, SITES..SITES + 10) {
                 let mut exact = [TwofoldColumn::default()];
                 covariance.precise().unwrap().full_panel(
@@ -428,8 +464,10 @@ mod tests {
                 );
                 let variables =
                     differences.precise_variables([row, column].map(|site| coordinates(&sites, site)));
-                let error =
-                    (evaluate(&tabulator, variables) + covariance.subtracted() - exact[0].get(0)).hi.abs();
+                let error = (evaluate(&tabulator, variables, is_spherical) + covariance.subtracted()
+                    - exact[0].get(0))
+                .hi
+                .abs();
                 assert!(error <= errors.anywhere + errors.coefficients, "case {case}, {grid:?}: {error:e}");
             }
             assert!(

@@ -5,7 +5,7 @@
 use std::sync::{LazyLock, OnceLock};
 
 use geometry::precise_sin_cos;
-use tile::{Aligned, OVERRUN, Turn, Twofold};
+use tile::{Aligned, OVERRUN, Strided, Turn, Twofold, add_matrix_product};
 
 use super::basis::CHEBYSHEV;
 use crate::{MAX_ORDER, Orders, rank};
@@ -16,11 +16,19 @@ pub(super) struct Rule {
     matrix: [Turn; 2],
 }
 
+impl Rule {
+    /// Row `j` has the coefficients of the Lagrange polynomial of node `j`, in double.
+    pub fn coefficients(&self) -> &[[f64; MAX_ORDER]; MAX_ORDER] {
+        &self.matrix[0].0
+    }
+}
+
 pub(super) fn rule(order: usize) -> &'static Rule {
     static RULES: [OnceLock<Box<Rule>>; MAX_ORDER] = [const { OnceLock::new() }; MAX_ORDER];
     RULES[order - 1].get_or_init(|| {
-        let cosine = |step: usize| precise_sin_cos(Twofold::from(90.0 * step as f64) / order as f64)[1];
-        let cosines: Vec<_> = (0..4 * order).map(cosine).collect();
+        let angles =
+            Vec::from_iter((0..4 * order).map(|step| Twofold::from(90.0 * step as f64) / order as f64));
+        let cosines = Vec::from_iter(precise_sin_cos(&angles).into_iter().map(|[_, cosine]| cosine));
         let entry = |node: usize, k: usize| match node < order && k < order {
             true => cosines[(2 * node + 1) * k % (4 * order)] * if k == 0 { 1.0 } else { 2.0 } / order as f64,
             false => Twofold::ZERO,
@@ -77,6 +85,23 @@ impl Cube {
     /// From coefficients to the polynomial's derivatives at zero.
     pub fn differentiate(&mut self, orders: Orders) {
         self.multiply(orders, |_| &POWERS.derivatives);
+    }
+
+    /// The same along the first variable alone.
+    pub fn differentiate_lines(&mut self, orders @ [order, ..]: Orders) {
+        let (count, [to, matrix]) = (rank(orders), &mut self.spare);
+        matrix.resize(matrix.len().max(order * order), 0.0);
+        for (row, whole) in matrix.chunks_mut(order).zip(&POWERS.derivatives.0[..order]) {
+            row.copy_from_slice(&whole[..order]);
+        }
+        to[..count].fill(0.0);
+        add_matrix_product(
+            &mut to[..count],
+            Strided::by_rows(&self.hi, order),
+            &matrix[..order * order],
+            order,
+        );
+        std::mem::swap(&mut self.hi, to);
     }
 
     fn multiply(&mut self, orders: Orders, matrix: impl Fn(usize) -> &'static Turn) {

@@ -7,14 +7,14 @@
 use rustc_hash::FxHashMap;
 use tile::{MOST_TERMS, Terms};
 
-use super::basis::flushed;
+use super::basis::{Basis, flushed};
 use super::errors::Charges;
 use super::expansion::View;
 use super::moments::{Known, Polynomials, Wanted};
 use super::plan::Pair;
+use super::staircase::Staircase;
 use super::table::{Grid, TableErrors, Tabulator};
 use super::{Operator, Vectors};
-use crate::Orders;
 use crate::tree::Id;
 
 /// One task's pass over its pairs with tables.
@@ -52,20 +52,19 @@ impl Translation<'_> {
         }
     }
 
-    fn moments(&self, id: Id, orders: Orders) -> View<'_> {
-        self.sources[&id.part()].moments(id, orders)
+    fn moments(&self, id: Id, degrees: Staircase) -> View<'_> {
+        self.sources[&id.part()].moments(id, degrees)
     }
 
     /// For each cluster and vector, the largest size of a moment that these pairs read. Nothing unless the operator has weights.
     fn sizes(&self, pairs: &[Pair]) -> FxHashMap<Id, Vec<f64>> {
         let sides = pairs.iter().flat_map(|pair| pair.sides).filter(|_| self.operator.has_weights);
         let (read, width) = (Wanted::new(&self.operator.tree, sides), self.operator.width);
-        let largest = |(&id, &orders): (&Id, &Orders)| {
-            let ((held, numbers), mut sizes) = (self.moments(id, orders), vec![0.0_f64; width]);
-            let (lines, length) =
-                if held[2] == orders[2] { (1, orders[1] * orders[2]) } else { (orders[1], orders[2]) };
-            for (i, j) in itertools::iproduct!(0..orders[0], 0..lines) {
-                let line = &numbers[(i * held[1] + j) * held[2] * width..][..length * width];
+        let largest = |(&id, &degrees): (&Id, &Staircase)| {
+            let ((held, numbers), mut sizes) = (self.moments(id, degrees), vec![0.0_f64; width]);
+            let starts = held.starts();
+            for ([j, k], length) in degrees.lines().filter(|line| line.1 > 0) {
+                let line = &numbers[starts[k * held.orders()[1] + j] as usize * width..][..length * width];
                 for (vector, size) in sizes.iter_mut().enumerate() {
                     let larger = |most: f64, it: &f64| if it.abs() > most { it.abs() } else { most };
                     *size = line[vector..].iter().step_by(width).fold(*size, larger);
@@ -84,26 +83,42 @@ impl Translation<'_> {
     ) -> TableErrors {
         let (operator, ids) = (self.operator, pair.sides.map(|side| side.0));
         let differences = operator.tree[ids[0]].frame.differences(&operator.tree[ids[1]].frame);
-        let errors = tabulator.make(operator, (&differences, grid), pair.error, self.vectors);
-        let scales =
-            differences.shares.map(|shares| [0, 1, 2].map(|nth| powers(shares[nth], grid.terms[nth])));
-        let counts = [0, 1].map(|side| differences.of_side(side, grid.terms));
-        let terms = |side: usize, held: Orders| {
-            let (axes, strides) = (differences.axes(side), [held[1] * held[2], held[2], 1]);
-            Terms {
-                counts: axes.map(|axis| counts[side][axis]),
-                strides: axes.map(|axis| strides[axis]),
-                scales: &scales[side],
-            }
+        let make = |it: &mut Tabulator| it.make(operator, (&differences, grid), pair.error, self.vectors);
+        if operator.is_shared(ids, self.part, self.vectors) {
+            let left = operator.tables.take_or_leave(ids, self.part, || {
+                make(tabulator);
+                tabulator.copy()
+            });
+            left.inspect(|table| tabulator.adopt(table));
+        } else {
+            make(tabulator);
+        }
+        let scale = |share: f64, nth: usize| match operator.space().bases[nth] {
+            Basis::Powers => powers(share, grid.terms[nth]),
+            Basis::Chebyshev => [1.0; MOST_TERMS],
         };
+        let scales = differences.shares.map(|shares| [0, 1, 2].map(|nth| scale(shares[nth], nth)));
+        let counts = [0, 1].map(|side| differences.of_side(side, grid.terms));
         for [own, other] in [[0, 1], [1, 0]] {
             if ids[own].part() == self.part && operator.takes([ids[own], ids[other]]) {
-                let (y, (held, x)) = (polynomials.at(ids[own]), self.moments(ids[other], counts[other]));
-                let of_y = terms(own, y.orders);
-                tabulator.convolution.add((&mut y.numbers, of_y), (x, terms(other, held)), operator.width);
+                let read = pair.sides[other].1.expect("a table reads moments");
+                let (y, (held, x)) = (polynomials.at(ids[own]), self.moments(ids[other], read));
+                let starts = [y.degrees, held].map(Staircase::starts);
+                let [of_y, of_x] = [(own, y.degrees, &starts[0]), (other, held, &starts[1])].map(
+                    |(side, degrees, starts)| {
+                        let (axes, strides) = (differences.axes(side), [0, 1, degrees.orders()[1]]);
+                        Terms {
+                            counts: axes.map(|axis| counts[side][axis]),
+                            starts,
+                            strides: [strides[axes[1]], strides[axes[2]]],
+                            scales: &scales[side],
+                        }
+                    },
+                );
+                tabulator.convolution.add((&mut y.numbers, of_y), (x, of_x), operator.width);
             }
         }
-        errors
+        tabulator.errors
     }
 
     /// The plan has charged the pair's tolerance. This adds any excess over that, and the rounding of the coefficients, for

@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use tile::Twofold;
+use tile::{PANEL, Twofold, TwofoldColumn};
 use twofloat::TwoFloat;
 
 /// Radius of the sphere on which longitude and latitude are placed.
@@ -28,12 +28,35 @@ pub(super) fn position(lon: f64, lat: f64) -> [TwoFloat; 3] {
     [cos_lat * cos_lon, cos_lat * sin_lon, sin_lat].map(|unit| unit * EARTH_RADIUS_KM)
 }
 
-/// The sine and the cosine of an angle in degrees that one double cannot hold.
-pub fn precise_sin_cos(degrees: Twofold) -> [Twofold; 2] {
-    let (sin, cos) = sin_cos(degrees.hi);
-    // The square of this step is below 1e-30.
-    let step = degrees.lo.to_radians();
-    [sin + cos * step, cos - sin * step].map(|it| Twofold { hi: it.hi(), lo: it.lo() })
+/// The sine and the cosine of each of some angles in degrees, which one double cannot hold.
+pub fn precise_sin_cos(degrees: &[Twofold]) -> Vec<[Twofold; 2]> {
+    let (mut all, series) = (Vec::with_capacity(degrees.len()), SERIES.as_chunks::<2>().0);
+    tile::vectorized(
+        #[inline(always)]
+        || {
+            for some in degrees.chunks(PANEL) {
+                let (mut quarters, [mut angles, mut squares, mut cos, mut sin]) =
+                    ([0.0; PANEL], [TwofoldColumn::default(); 4]);
+                for (lane, &degrees) in some.iter().enumerate() {
+                    quarters[lane] = (degrees.hi / 90.0 + 0.5).floor();
+                    angles.set(lane, degrees - 90.0 * quarters[lane]);
+                    squares.set(lane, angles.get(lane) * angles.get(lane));
+                }
+                for terms in series.iter().rev() {
+                    for (sums, term) in [&mut cos, &mut sin].into_iter().zip(terms) {
+                        let term = Twofold { hi: term.hi(), lo: term.lo() };
+                        for lane in 0..PANEL {
+                            sums.set(lane, sums.get(lane) * squares.get(lane) + term);
+                        }
+                    }
+                }
+                for (lane, &quarters) in quarters[..some.len()].iter().enumerate() {
+                    all.push(turned((sin.get(lane) * angles.get(lane), cos.get(lane)), quarters).into());
+                }
+            }
+        },
+    );
+    all
 }
 
 /// Reduces in degrees, which is exact, so that longitudes 180 and -180 are one site, as is a pole.
@@ -45,7 +68,12 @@ pub(crate) fn sin_cos(degrees: f64) -> (TwoFloat, TwoFloat) {
         (sin * square + odd, cos * square + even)
     };
     let (sin, cos) = SERIES.as_chunks().0.iter().rfold((zero, zero), step);
-    let sin = sin * angle;
+    turned((sin * angle, cos), quarters)
+}
+
+/// The sine and the cosine some quarters of a turn further.
+#[inline(always)]
+fn turned<T: std::ops::Neg<Output = T>>((sin, cos): (T, T), quarters: f64) -> (T, T) {
     match (quarters as i64).rem_euclid(4) {
         0 => (sin, cos),
         1 => (cos, -sin),

@@ -20,8 +20,10 @@ const TILES: [[usize; 2]; 2] = [[2, 2], [LANES, 4]];
 pub struct Terms<'a> {
     /// How many there are along each variable.
     pub counts: [usize; 3],
-    /// The rows from one to the next, along each variable.
-    pub strides: [usize; 3],
+    /// The first row of each line along the first variable. A line has at least the terms that are in the table's staircase.
+    pub starts: &'a [u32],
+    /// The lines from one to the next, along the second variable and the third.
+    pub strides: [usize; 2],
     /// A term of `x` is multiplied by one of these for each variable before the sum, and a term of `y` after it.
     pub scales: &'a [[f64; MOST_TERMS]; 3],
 }
@@ -29,7 +31,7 @@ pub struct Terms<'a> {
 impl Terms<'_> {
     #[inline(always)]
     fn row(&self, [i, j, k]: [usize; 3]) -> usize {
-        i * self.strides[0] + j * self.strides[1] + k * self.strides[2]
+        self.starts[j * self.strides[0] + k * self.strides[1]] as usize + i
     }
 
     #[inline(always)]
@@ -218,52 +220,53 @@ impl Job for Product<'_> {
 /// The CPU has the features of `V`. The lists are for tiles of the right one of [`TILES`], along the first variable and the
 /// `second`. A corner and a listed term then add up to a place in the staircase, and the rest of the tile is in its margins.
 impl Product<'_> {
-    /// It reads long rows with the last variable running fastest, which is how moments lie in memory.
     #[inline(always)]
     unsafe fn scale<V: Solving<Word = f64>>(&mut self, group: usize) {
         let (sources, Terms { counts, scales, .. }, width) =
             (self.convolution.sources(), self.of_x, self.width);
         let Convolution { scaled, starts, .. } = &mut *self.convolution;
         let scaled = scaled.reuse(sources * width.next_multiple_of(group));
-        if width < LANES {
-            for (line, ends) in starts.windows(2).enumerate() {
-                let (j, k) = (line % counts[1], line / counts[1]);
-                let (first, others) = (self.of_x.row([0, j, k]), scales[1][j] * scales[2][k]);
+        for (k, j) in (0..counts[2]).flat_map(|k| (0..counts[1]).map(move |j| (k, j))) {
+            let [start, end] = [0, 1].map(|next| starts[k * counts[1] + j + next] as usize);
+            let line = &self.x[self.of_x.row([0, j, k]) * width..][..(end - start) * width];
+            let others = scales[1][j] * scales[2][k];
+            if width < LANES {
                 for vector in 0..width {
-                    let to = &mut scaled[vector * sources..][ends[0] as usize..ends[1] as usize];
+                    let to = &mut scaled[vector * sources..][start..end];
                     for (i, (to, along)) in to.iter_mut().zip(&scales[0]).enumerate() {
-                        *to = self.x[(first + i * self.of_x.strides[0]) * width + vector] * (along * others);
+                        *to = line[i * width + vector] * (along * others);
                     }
                 }
+                continue;
             }
-            return;
-        }
-        for (i, along) in scales[0].iter().enumerate().take(counts[0]) {
-            for (j, across) in scales[1].iter().enumerate().take(counts[1]) {
-                for (k, up) in scales[2].iter().enumerate().take(counts[2]) {
-                    let source = starts[k * counts[1] + j] as usize + i;
-                    if source >= starts[k * counts[1] + j + 1] as usize {
-                        break;
-                    }
-                    let row = &self.x[self.of_x.row([i, j, k]) * width..][..width];
-                    let mut column = 0;
-                    while column < width {
-                        let count = group.min(width - column);
-                        let to = &mut scaled[column * sources + source * group..][..count];
-                        for lane in 0..count / V::LANES {
-                            // SAFETY: the caller vouches for `V`, and both slices have these numbers.
-                            unsafe {
-                                let numbers = V::load(row.as_ptr().add(column + lane * V::LANES));
-                                numbers
-                                    .mul(V::splat(along * (across * up)))
-                                    .store(to.as_mut_ptr().add(lane * V::LANES));
-                            }
+            for (i, along) in scales[0][..end - start].iter().enumerate() {
+                let (row, mut column) = (&line[i * width..][..width], 0);
+                while column < width {
+                    let count = group.min(width - column);
+                    let to = &mut scaled[column * sources + (start + i) * group..][..count];
+                    for lane in 0..count / V::LANES {
+                        // SAFETY: the caller vouches for `V`, and both slices have these numbers.
+                        unsafe {
+                            let numbers = V::load(row.as_ptr().add(column + lane * V::LANES));
+                            numbers.mul(V::splat(along * others)).store(to.as_mut_ptr().add(lane * V::LANES));
                         }
-                        column += group;
                     }
+                    column += group;
                 }
             }
         }
+    }
+
+    /// The rows of `y` in one line of a tile, from its corner on, that the table reaches.
+    #[inline(always)]
+    fn reached(&self, corner: [usize; 3], (second, line): (usize, usize)) -> std::ops::Range<usize> {
+        let ([i, j, k], counts) = (corner, self.of_y.counts);
+        let [j, k] = if second == 1 { [j + line, k] } else { [j, k + line] };
+        if j >= counts[1] || k >= counts[2] {
+            return 0..0;
+        }
+        let first = self.of_y.row([0, j, k]);
+        first + i..first + self.convolution.length(j, k).min(counts[0])
     }
 
     #[inline(always)]
@@ -278,12 +281,10 @@ impl Product<'_> {
         let mut start = 0;
         for &(corner, end) in tiles {
             let place: usize = (0..3).map(|variable| corner[variable] * strides[variable]).sum();
-            for line in 0..2 {
-                let first = self.of_y.row(corner) + line * self.of_y.strides[0];
-                for row in [first, first + self.of_y.strides[second]] {
-                    let row = self.y.as_ptr().wrapping_add(row * self.width + column);
-                    (0..count).step_by(LANES).for_each(|lane| into_l1(row.wrapping_add(lane)));
-                }
+            let rows = [self.reached(corner, (second, 0)), self.reached(corner, (second, 1))];
+            for row in [rows[0].start, rows[0].start + 1, rows[1].start, rows[1].start + 1] {
+                let row = self.y.as_ptr().wrapping_add(row * self.width + column);
+                (0..count).step_by(LANES).for_each(|lane| into_l1(row.wrapping_add(lane)));
             }
             // SAFETY: the caller vouches for `V` and for the places in the table. Each source has a row of `scaled`.
             unsafe {
@@ -306,8 +307,9 @@ impl Product<'_> {
                 super::unroll!(term in [0 1 2 3] {
                     let step = [term % 2, if second == 1 { term / 2 } else { 0 }, if second == 2 { term / 2 } else { 0 }];
                     let index = [corner[0] + step[0], corner[1] + step[1], corner[2] + step[2]];
-                    if (0..3).all(|variable| index[variable] < self.of_y.counts[variable]) {
-                        let y = self.y[self.of_y.row(index) * self.width + column..][..count].as_mut_ptr();
+                    let row = rows[term / 2].start + term % 2;
+                    if row < rows[term / 2].end {
+                        let y = self.y[row * self.width + column..][..count].as_mut_ptr();
                         for (nth, sum) in sums[term].iter().enumerate() {
                             sum.add_to(y.add(nth * V::LANES), self.of_y.scale(index));
                         }
@@ -345,14 +347,13 @@ impl Product<'_> {
             for (line, sums) in tile.iter().enumerate().take(self.of_y.counts[second] - corner[second]) {
                 let mut index = corner;
                 index[second] += line;
-                let (first, step) =
-                    (self.of_y.row(index) * self.width + column, self.of_y.strides[0] * self.width);
+                let rows = self.reached(corner, (second, line));
                 let (scales, others) = (
                     &self.of_y.scales[0][corner[0]..],
                     self.of_y.scales[1][index[1]] * self.of_y.scales[2][index[2]],
                 );
-                for (nth, (sum, scale)) in sums[..length].iter().zip(scales).enumerate() {
-                    self.y[first + nth * step] += scale * others * sum;
+                for (row, (sum, scale)) in rows.zip(sums.iter().zip(scales)) {
+                    self.y[row * self.width + column] += scale * others * sum;
                 }
             }
             start = end;
@@ -389,9 +390,11 @@ mod tests {
             let all = |[a, b, c]: [usize; 3]| iproduct!(0..c, 0..b, 0..a).map(|(k, j, i)| [i, j, k]);
             let lengths: Vec<_> =
                 all([1, extents[1], extents[2]]).map(|[_, j, k]| length(j, k) as u8).collect();
-            let [of_y, of_x] = counts.map(|counts| Terms {
-                counts,
-                strides: [counts[1] * counts[2], counts[2], 1],
+            let starts = counts.map(|[a, b, c]| Vec::from_iter((0..b * c).map(|line| (line * a) as u32)));
+            let [of_y, of_x] = [0, 1].map(|nth| Terms {
+                counts: counts[nth],
+                starts: &starts[nth],
+                strides: [1, counts[nth][1]],
                 scales: &scales,
             });
             let x: Vec<_> = (0..all(of_x.counts).count() * width).map(|nth| (nth % 13) as f64).collect();

@@ -8,15 +8,15 @@ use super::family::{Family, Job};
 use super::simd::{Isa, Vector};
 use crate::Aligned;
 
-/// The lines that are multiplied together.
-const LINES: usize = 6;
+/// The most lines that are multiplied together.
+const LINES: usize = 8;
 /// A step reads and writes up to this far beyond the numbers. What it writes there means nothing.
 pub const OVERRUN: usize = LINES * MOST_TERMS;
 
 /// A row for each index that is summed over.
 pub type Turn = Aligned<[[f64; MOST_TERMS]; MOST_TERMS]>;
 
-/// For an axis of this `order`, and `lines` along it. Each product is rounded before it is added.
+/// For an axis of this `order`, and `lines` along it.
 pub fn turn(from: &[f64], to: &mut [f64], matrix: &Turn, [order, lines]: [usize; 2]) {
     assert!(order <= MOST_TERMS && from.len().min(to.len()) >= order * lines + OVERRUN);
     let (from, to) = ([from.as_ptr(); 2], [to.as_mut_ptr(); 2]);
@@ -57,9 +57,10 @@ impl<const IS_PRECISE: bool> Job for Turning<'_, IS_PRECISE> {
         // SAFETY: the argument proves the features, and the lengths were checked.
         unsafe {
             match (IS_PRECISE, I::Double::LANES) {
-                (true, 2) => self.all::<Fused, 3>(),
+                (_, 2) => self.all::<Fused, 3>(),
                 (true, 4) => self.all::<I::Double, 3>(),
-                _ => self.all::<I::Double, LINES>(),
+                (true, _) => self.all::<I::Double, 6>(),
+                (false, _) => self.all::<I::Double, LINES>(),
             }
         }
     }
@@ -77,8 +78,8 @@ impl<const IS_PRECISE: bool> Turning<'_, IS_PRECISE> {
             for lane in (0..order).step_by(V::LANES).rev() {
                 // SAFETY: the caller vouches for both. A row of the matrix is a whole number of registers.
                 unsafe {
-                    // A multiply-add by one of these is compiled to an addition, a subtraction or a product.
-                    let (plus, minus, nothing) = (V::splat(1.0), V::splat(-1.0), V::splat(-0.0));
+                    // A multiply-add by one of these is compiled to an addition or a subtraction.
+                    let (plus, minus) = (V::splat(1.0), V::splat(-1.0));
                     let (mut hi, mut lo) = ([V::splat(bias); N], [V::zero(); N]);
                     for index in 0..order {
                         let row = V::load(matrix[0].0.as_flattened().as_ptr().add(index * MOST_TERMS + lane));
@@ -87,7 +88,7 @@ impl<const IS_PRECISE: bool> Turning<'_, IS_PRECISE> {
                         for line in 0..N {
                             let value = V::splat(*from[0].add(index * lines + first + line));
                             if !IS_PRECISE {
-                                hi[line] = value.mul_add(row, nothing).mul_add(plus, hi[line]);
+                                hi[line] = value.mul_add(row, hi[line]);
                                 continue;
                             }
                             let (next, value_lo) =

@@ -1,0 +1,144 @@
+//! Multiplies the lines of a ragged array by the leading part of one square matrix, in place.
+
+use super::convolution::MOST_TERMS;
+use super::family::{Family, Job};
+use super::simd::{Isa, Solving, Vector};
+
+/// A square matrix, of which a line takes as many rows and columns as it is long.
+#[derive(Clone, Copy)]
+pub struct LineMatrix<'a> {
+    /// Row by row.
+    pub entries: &'a [[f64; MOST_TERMS]; MOST_TERMS],
+    /// Whether they are zero above the diagonal.
+    pub is_lower: bool,
+    /// Whether the lines are multiplied by their transpose.
+    pub is_transposed: bool,
+}
+
+/// The `numbers` are in rows of `width`. Each line is a list of `rows`, up to the next of the `ends`. If the matrix is lower
+/// triangular, the bits of a number do not depend on how long its line is.
+pub fn multiply_lines(numbers: &mut [f64], width: usize, [rows, ends]: [&[u32]; 2], matrix: LineMatrix) {
+    Family::current().run(Lines { numbers, width, rows, ends, matrix });
+}
+
+struct Lines<'a> {
+    numbers: &'a mut [f64],
+    width: usize,
+    rows: &'a [u32],
+    ends: &'a [u32],
+    matrix: LineMatrix<'a>,
+}
+
+impl Job for Lines<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<I: Isa>(mut self, _: I) {
+        let (lanes, count, mut start) = (I::Double::LANES, self.numbers.len() / self.width, 0);
+        assert!(self.rows.iter().all(|&row| (row as usize) < count));
+        for &end in self.ends {
+            let (line, mut column) =
+                (&self.rows[std::mem::replace(&mut start, end as usize)..end as usize], 0);
+            assert!(line.len() <= MOST_TERMS);
+            while column < self.width {
+                // SAFETY: the argument proves the features, and the rows have these columns.
+                column += unsafe {
+                    match (self.width - column) / lanes {
+                        0 => self.multiply::<I::Lane, 1, 8>(line, column),
+                        1 => self.multiply::<I::Double, 1, 4>(line, column),
+                        2 | 4 => self.multiply::<I::Double, 2, 4>(line, column),
+                        _ => self.multiply::<I::Double, 3, 4>(line, column),
+                    }
+                };
+            }
+        }
+    }
+}
+
+impl Lines<'_> {
+    /// Takes `N` registers of each row from a `column` on, and makes `BAND` rows at a time. Returns how many columns that was.
+    ///
+    /// # Safety
+    /// The CPU has the features of `V`. The line has at most [`MOST_TERMS`] rows, which exist and have those columns.
+    #[inline(always)]
+    unsafe fn multiply<V: Solving<Word = f64>, const N: usize, const BAND: usize>(
+        &mut self,
+        line: &[u32],
+        column: usize,
+    ) -> usize {
+        const { assert!(MOST_TERMS.is_multiple_of(BAND)) };
+        let (LineMatrix { entries, is_lower, is_transposed }, numbers) =
+            (self.matrix, self.numbers.as_mut_ptr());
+        let (across, along) = if is_transposed { (1, MOST_TERMS) } else { (MOST_TERMS, 1) };
+        let at =
+            |row: u32, nth: usize| numbers.wrapping_add(row as usize * self.width + column + nth * V::LANES);
+        let mut old = [[std::mem::MaybeUninit::<V>::uninit(); N]; MOST_TERMS];
+        // SAFETY: as the caller vouches. A band lies within the matrix, and only the rows of `old` that were written are read.
+        unsafe {
+            for (old, &row) in old.iter_mut().zip(line) {
+                for (nth, old) in old.iter_mut().enumerate() {
+                    old.write(V::load(at(row, nth)));
+                }
+            }
+            for first in (0..line.len()).step_by(BAND) {
+                let terms = match (is_lower, is_transposed) {
+                    (true, false) => 0..line.len().min(first + BAND),
+                    (true, true) => first..line.len(),
+                    (false, _) => 0..line.len(),
+                };
+                let mut sums = [[V::zero(); N]; BAND];
+                for term in terms {
+                    let words = entries.as_flattened().as_ptr().add(first * across + term * along);
+                    for (row, sums) in sums.iter_mut().enumerate() {
+                        let word = V::splat(*words.add(row * across));
+                        for (sum, old) in sums.iter_mut().zip(old.get_unchecked(term)) {
+                            *sum = old.assume_init().mul_add(word, *sum);
+                        }
+                    }
+                }
+                for (row, sums) in sums.iter().enumerate() {
+                    if let Some(&row) = line.get(first + row) {
+                        for (nth, sum) in sums.iter().enumerate() {
+                            sum.store(at(row, nth));
+                        }
+                    }
+                }
+            }
+        }
+        N * V::LANES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::array::from_fn;
+
+    use itertools::{Itertools, iproduct};
+
+    use super::super::family::UNDER_TEST;
+    use super::*;
+
+    #[test]
+    fn every_family_agrees_with_the_definition() {
+        let (rows, ends) = ((0..61).map(|nth| nth * 7 % 61).collect_vec(), [1, 1, 41, 48, 61]);
+        for (family, width, is_lower, is_transposed) in
+            iproduct!(Family::available(), [1, 3, 8, 40, 48], [false, true], [false, true])
+        {
+            UNDER_TEST.set(Some(family));
+            let entry =
+                |r: usize, c: usize| if is_lower && c > r { 0.0 } else { ((3 * r + c) % 7) as f64 - 2.0 };
+            let entries = &from_fn(|r| from_fn(|c| entry(r, c)));
+            let old = (0..rows.len() * width).map(|nth| (nth % 13) as f64).collect_vec();
+            let mut new = old.clone();
+            multiply_lines(&mut new, width, [&rows, &ends], LineMatrix { entries, is_lower, is_transposed });
+            for (start, end) in [0].into_iter().chain(ends).tuple_windows() {
+                let line = &rows[start as usize..end as usize];
+                for (r, vector) in iproduct!(0..line.len(), 0..width) {
+                    let at = |nth: usize| line[nth] as usize * width + vector;
+                    let term = |c| old[at(c)] * if is_transposed { entry(c, r) } else { entry(r, c) };
+                    assert_eq!(new[at(r)], (0..line.len()).map(term).sum::<f64>());
+                }
+            }
+        }
+    }
+}
