@@ -18,6 +18,8 @@ const OVERLAPPING: [(usize, f64); 3] = [(PROBES, 37.0), (46, 14.0), (62, INVERSE
 pub const INVERSE_MARGIN: f64 = 8.6;
 /// The two products are compared in groups of this many sites.
 const GROUP: usize = 1_024;
+/// The rough operator's own error in a form is seldom above this many times the root of the sum of its terms' squares.
+const SCATTER: f64 = 4.0;
 
 /// Sums over regions. A list has a number for each of the data's vectors, unless it says otherwise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub struct FarFieldSums {
     noisy_differences: Vec<f64>,
     /// `|x . d|`, added up over groups of sites, for each `x` and each `d`.
     witness: Vec<f64>,
+    /// Likewise `x . d` itself, and the sum of the squares of its terms.
+    net_witness: [Vec<f64>; 2],
     /// `Ug . d`, for each of the data's vectors and each of the first [`PROBES`] probes.
     skews: Vec<f64>,
     /// `Ug . Uh`, for pairs of the [`OVERLAPPING`] probes.
@@ -64,6 +68,10 @@ impl FarFieldSums {
             accumulate(&mut witness, &of_data);
             accumulate(&mut skews, &more);
         }
+        let x_squares = Vec::from_iter(x.chunks(width).flat_map(|row| &row[..data]).map(|x| x * x));
+        let (d_squares, mut squares) =
+            (Vec::from_iter(differences.iter().map(|d| d * d)), vec![0.0; data * data]);
+        add_matrix_product(&mut squares, Strided::by_rows(&d_squares, data).transposed(), &x_squares, data);
         let [mut plain, mut noisy] = [vec![0.0; data], vec![0.0; data]];
         for (row, noise) in differences.chunks(data).zip(large_noises) {
             let sums = if noise.is_some() { &mut noisy } else { &mut plain };
@@ -78,6 +86,7 @@ impl FarFieldSums {
             skews: skews.chunks(width).flat_map(|row| &row[data..data + PROBES]).copied().collect(),
             overlaps: (data..data + overlapping).flat_map(|a| &gram[a * width..][data..a]).copied().collect(),
             witness,
+            net_witness: [skews.chunks(width).flat_map(|row| &row[..data]).copied().collect(), squares],
             errors,
         }
     }
@@ -86,6 +95,7 @@ impl FarFieldSums {
     pub fn add(&mut self, other: &Self) {
         self.errors.iter_mut().zip(&other.errors).for_each(|(errors, more)| errors.add(more));
         accumulate(&mut self.witness, &other.witness);
+        self.net_witness.iter_mut().zip(&other.net_witness).for_each(|(sums, more)| accumulate(sums, more));
         accumulate(&mut self.forms, &other.forms);
         accumulate(&mut self.differences, &other.differences);
         accumulate(&mut self.noisy_differences, &other.noisy_differences);
@@ -103,6 +113,17 @@ impl FarFieldSums {
     pub(super) fn entry_rounding(&self, setting: &Setting) -> EntryRounding {
         let [_, fine] = &self.errors;
         EntryRounding::new(&fine.weights, fine.sample.as_ref(), fine.least_rounding, setting)
+    }
+
+    /// A fault in the fine operator could cancel the rough one's error in every group, if there are few or if it is in a large block.
+    /// It cannot also cancel the scatter of that error from site to site.
+    fn witnessed(&self) -> Vec<f64> {
+        let [sums, squares] = &self.net_witness;
+        let larger = |(by_groups, sum, squares): (&f64, &f64, &f64)| {
+            let in_all = sum.abs() + SCATTER * squares.sqrt();
+            if in_all < *by_groups { *by_groups } else { in_all }
+        };
+        itertools::izip!(&self.witness, sums, squares).map(larger).collect()
     }
 
     /// Lemma 14. `seen` bounds the spectral norm of the `F` that the probes saw.
@@ -129,7 +150,7 @@ impl FarFieldSums {
             forms: roots(&self.forms),
             differences: roots(&self.differences),
             noisy_differences: roots(&self.noisy_differences),
-            witness: self.witness.clone(),
+            witness: self.witnessed(),
             weights: fine.weights.iter().zip(&fine.coefficients).map(|(a, b)| (a + b).sqrt()).collect(),
         }
     }
@@ -158,7 +179,7 @@ pub(super) struct FarFieldBounds {
     differences: Vec<f64>,
     noisy_differences: Vec<f64>,
     weights: Vec<f64>,
-    /// [`FarFieldSums::witness`], for each pair of the data's vectors.
+    /// [`FarFieldSums::witnessed`], for each pair of the data's vectors.
     witness: Vec<f64>,
 }
 

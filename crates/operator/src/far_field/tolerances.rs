@@ -24,6 +24,8 @@ const BLOCKS_A_SITE: f64 = 40.0;
 const FROBENIUS: f64 = 0.2;
 /// The two products of `x` differ, group by group, by about this many of the rough one's tolerances, times `|x|^2`.
 const WITNESS: f64 = 1.5e-4;
+/// With fewer sites than this, less of that difference cancels.
+const MANY_SITES: f64 = 40_000.0;
 /// Below this the rounding of the entries is the larger error, even as a sample measures it.
 const FINEST: f64 = 2e-17;
 /// The two tolerances differ by at least this factor, so that the operators have different nodes.
@@ -156,7 +158,8 @@ impl Aim {
         let by_nugget = FROBENIUS * n.sqrt() / setup.noise.least;
         // An error in `F` counts as its product with `|F|`.
         let for_probes = share / self.squared_norm.sqrt() / by_nugget.min(BLOCKS_A_SITE * inverse_norm);
-        let rough = ROUGHEST.min(for_probes).min(share / (WITNESS * squares)).max(APART * FINEST);
+        let for_witness = share / (WITNESS * squares) * (n / MANY_SITES).sqrt().min(1.0);
+        let rough = ROUGHEST.min(for_probes).min(for_witness).max(APART * FINEST);
         [rough, (rough / APART).min(share / (BLOCKS_A_SITE * squares)).max(FINEST)]
     }
 
