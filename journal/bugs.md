@@ -281,8 +281,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Draws with the most neighbours took a small node beyond its memory](bug-largest-blocks-outgrow-a-node.md)
 - [Small gradients side by side took a node beyond its memory](bug-small-gradients-side-by-side.md)
 - [A pause was charged to the quota of seconds (open in part)](bug-pause-charged.md)
-- [A map counts twice against the quota while it is stored (open)](bug-map-counts-twice.md)
-- [Draws within the quota of seconds are stopped on a wide gang (open)](bug-draws-and-the-seconds-quota.md)
+- [A map counts twice against the quota while it is stored](bug-map-counts-twice.md)
+- [Draws within the quota of seconds are stopped on a wide gang](bug-draws-and-the-seconds-quota.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
 - [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)

@@ -29,6 +29,7 @@ pub enum Service {
     Predictors,
     Part,
     Typed,
+    Spent,
     Errand,
     Shard,
     Ahead,

@@ -28,6 +28,8 @@ const STUCK_PAUSE: Duration = Duration::from_secs(2);
 const LACKS_AT_ONCE: usize = 16;
 /// For each loss, one member may do the lost one's part besides its own, and again whatever that one had been sent.
 const PARTS_FOR_A_LOSS: f64 = 2.0;
+/// A gang spends at least this share of its limit before its members add up their times again.
+const LEAST_BETWEEN_LOOKS: f64 = 0.05;
 
 /// Follows the ledger's assignments for as long as the node runs.
 pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating>>) {
@@ -170,8 +172,12 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     start.await;
     let stop_if_dear = async {
         let Some(most) = run.most_seconds else { return };
-        let limit = OVERRUN * most as f64 * node.machine.threads as f64 / run.width as f64;
-        overruns(&stopwatch, limit, || assigned(&node, run.run).map_or(0, |now| now.handovers.len())).await;
+        let limit = OVERRUN * most as f64 * node.machine.threads as f64;
+        let look = || async {
+            let Some(now) = assigned(&node, run.run) else { return (0, 0.0) };
+            (now.handovers.len(), node.spent_by_others(&now).await)
+        };
+        overruns(&stopwatch, (limit, run.width), look).await;
         refuse(&node, run.run, &overrun("this evaluation", most));
     };
     let stop_if_stuck = async {
@@ -189,14 +195,20 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     std::future::pending().await
 }
 
-/// Returns once a run has spent more than its `limit` of seconds on this node, and what its `losses` may add to that.
-async fn overruns(stopwatch: &Stopwatch, limit: f64, losses: impl Fn() -> usize) {
-    let passes = |limit| stopwatch.passes(Duration::try_from_secs_f64(limit).unwrap_or(Duration::MAX));
-    let mut allowed_for = None;
-    while let count = losses()
-        && allowed_for.replace(count) < Some(count)
-    {
-        passes((1.0 + PARTS_FOR_A_LOSS * count as f64) * limit).await;
+/// Returns once the `width` members of a run have spent more than its `limit` of seconds, and what its losses may add to that.
+/// `look` gives the losses, and what the other members have spent. It is asked whenever this one has used its part of what was left.
+async fn overruns<F: Future<Output = (usize, f64)>>(
+    stopwatch: &Stopwatch,
+    (limit, width): (f64, usize),
+    look: impl Fn() -> F,
+) {
+    let (mut own, mut left) = (0.0, limit);
+    while left >= 0.0 {
+        let next = own + left.max(LEAST_BETWEEN_LOOKS * limit) / width as f64;
+        stopwatch.passes(Duration::try_from_secs_f64(next).unwrap_or(Duration::MAX)).await;
+        let (losses, others) = look().await;
+        own = stopwatch.seconds();
+        left = (1.0 + PARTS_FOR_A_LOSS * losses as f64) * limit - others - own;
     }
 }
 
@@ -402,13 +414,21 @@ async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<
 mod tests {
     use super::*;
 
+    /// In a gang of four that may spend 40 seconds.
+    async fn is_stopped(own: u64, others: u64, losses: usize) -> bool {
+        let (stopwatch, look) = (Stopwatch::default(), || std::future::ready((losses, others as f64)));
+        stopwatch.add(Duration::from_secs(own));
+        tokio::time::timeout(Duration::ZERO, overruns(&stopwatch, (40.0, 4), look)).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_member_may_spend_what_the_others_do_not() {
+        assert!(!is_stopped(36, 3, 0).await && is_stopped(38, 3, 0).await);
+    }
+
     #[tokio::test]
     async fn an_heir_has_time_for_the_lost_members_part_too() {
-        let is_stopped = async |seconds, losses| {
-            let stopwatch = Stopwatch::default();
-            stopwatch.add(Duration::from_secs(seconds));
-            tokio::time::timeout(Duration::ZERO, overruns(&stopwatch, 10.0, || losses)).await.is_ok()
-        };
+        let is_stopped = async |seconds, losses| is_stopped(seconds, 3 * seconds, losses).await;
         assert!(!is_stopped(9, 0).await && is_stopped(11, 0).await);
         assert!(!is_stopped(21, 1).await && is_stopped(31, 1).await);
         assert!(!is_stopped(69, 3).await && is_stopped(71, 3).await);

@@ -60,6 +60,15 @@ impl Question for HowFar {
     type Answer = Progress;
 }
 
+#[derive(Serialize, Deserialize)]
+struct HowDear(RunId);
+
+impl Question for HowDear {
+    const SERVICE: Service = Service::Spent;
+    /// Seconds of processor time.
+    type Answer = Option<f64>;
+}
+
 /// Addressed to one incarnation.
 #[derive(Serialize, Deserialize)]
 struct Leave(u64);
@@ -76,6 +85,11 @@ pub(super) fn answer(node: &Arc<Node>) {
     calls::answer(&node.endpoint, move |HowFar(run)| {
         let this = this.clone();
         async move { this.own_progress(run).await }
+    });
+    let this = node.clone();
+    calls::answer(&node.endpoint, move |HowDear(run)| {
+        let this = this.clone();
+        async move { this.executor.inspect(run, |it, _| it.stopwatch.seconds()).await }
     });
     let this = node.clone();
     calls::answer(&node.endpoint, move |Leave(id)| {
@@ -123,6 +137,15 @@ impl Node {
             None => Some(format!("node {}, which is slow to answer", member.peer.address)),
         });
         Progress { done, waiting_for, notice, still_for: Duration::ZERO }
+    }
+
+    /// The processor time that the other members have spent on a run, as far as they answer.
+    pub async fn spent_by_others(&self, run: &Run) -> f64 {
+        let (question, me) = (&HowDear(run.run), self.endpoint.me());
+        let others = Vec::from_iter(run.survivors().into_iter().filter(|&it| it != me).map(|it| it.address));
+        let ask = |address| calls::ask(&self.endpoint, address, question, USAGE_TIMEOUT);
+        let answers: Vec<_> = stream::iter(others).map(ask).buffered(USAGES_AT_ONCE).collect().await;
+        answers.into_iter().flatten().flatten().sum()
     }
 
     /// What a run waits for, if every member has long had nothing to do and nothing on its way. The first of them asks.

@@ -83,9 +83,10 @@ pub(super) async fn store(node: &Node, run: &Run, answer: Arc<Answer>) -> Result
         prediction.further.iter().for_each(|(_, column)| _ = write!(text, ",{:?}", column[row]));
         prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
     };
-    let incoming = table(node.datasets.receive(&owner, None), header, rows, write).await?;
+    let incoming = table(node.datasets.receive(&owner, None).prepaid(), header, rows, write).await?;
     let (upload, _arrival) = node.datasets.copy(incoming, |_| census(rows)).await?;
-    Ok(node.ledger.record_dataset(&owner, None, Upload { result_of: Some(run.run), ..upload }).await?.id)
+    let upload = Upload { result_of: Some(run.run), is_prepaid: true, ..upload };
+    Ok(node.ledger.record_dataset(&owner, None, upload).await?.id)
 }
 
 fn prediction_of(answer: &Answer) -> &Prediction {

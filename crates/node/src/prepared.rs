@@ -42,6 +42,10 @@ impl Stopwatch {
         self.0.send_modify(|spent| *spent += time);
     }
 
+    pub fn seconds(&self) -> f64 {
+        self.0.borrow().as_secs_f64()
+    }
+
     pub async fn passes(&self, limit: Duration) {
         _ = self.0.subscribe().wait_for(|&spent| spent > limit).await;
     }

@@ -208,6 +208,9 @@ pub struct Upload {
     /// Nothing if the file was not read. A dataset that its owner has already can lose its doubts, but gains none.
     #[serde(default)]
     pub doubts: Option<Doubts>,
+    /// Its charge replaces what the evaluation was charged for its result. In an earlier release's log, both stand until that ends.
+    #[serde(default)]
+    pub is_prepaid: bool,
 }
 
 /// An upload in parts that is about to begin.

@@ -30,6 +30,7 @@ pub struct Incoming {
     arrival: Arrival,
     size: u64,
     ahead: u64,
+    most_charged: u64,
     fate: Fate,
     /// Its upload and its place in that, if it is a part.
     part: Option<(UploadId, usize)>,
@@ -85,6 +86,11 @@ impl Incoming {
         Self { ahead: 0, ..self }
     }
 
+    /// For a file whose room its owner has been charged for already. One byte tells the ledger that it is arriving.
+    pub fn prepaid(self) -> Self {
+        Self { ahead: 0, most_charged: 1, ..self }
+    }
+
     /// Charges all of a file whose length is known, so that one which cannot fit is refused before it is sent.
     pub async fn expect(&mut self, size: u64) -> Result<(), api::Error> {
         self.allow(size, 0).await
@@ -107,7 +113,7 @@ impl Incoming {
 
     async fn allow(&mut self, size: u64, ahead: u64) -> Result<(), api::Error> {
         if self.excess.is_none() {
-            match self.arrival.allow(size, ahead).await {
+            match self.arrival.allow(size.min(self.most_charged), ahead).await {
                 Err(refusal @ ledger::Error::OverQuota { used, .. }) => {
                     let (_, required) = self.ledger.upload_targets(Digest::default()).await?;
                     let own = owned_by(&self.ledger, self.arrival.caller()).await?;
@@ -150,6 +156,7 @@ impl Datasets {
             arrival: Arrival::new(&self.ledger, caller).with_key(key),
             size: 0,
             ahead: CHARGED_AHEAD,
+            most_charged: u64::MAX,
             fate,
             part: None,
             excess: None,
@@ -231,6 +238,7 @@ impl Datasets {
         };
         let holders = arrival.during(hash, self.replicate((hash, size), typed, targets)).await?;
         let upload = Upload {
+            is_prepaid: false,
             hash,
             n,
             repeats,

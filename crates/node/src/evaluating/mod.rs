@@ -28,7 +28,7 @@ pub struct Evaluating {
     kernels: Kernels,
     may_borrow: bool,
     meter: Arc<Meter>,
-    stopwatch: Arc<Stopwatch>,
+    pub stopwatch: Arc<Stopwatch>,
     /// What was last shown.
     shown: Mutex<Option<Progress>>,
     /// Last, so that its memory is given back after it has been freed.

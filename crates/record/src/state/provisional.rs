@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use super::accounts::dataset_cost;
 use super::keys::Subject;
 use super::{Place, State};
 use crate::Error;
@@ -32,7 +33,12 @@ impl State {
     pub(super) fn record_upload(&mut self, caller: &Caller, upload: Upload) -> Result<Subject, Error> {
         let place = |run| self.runs.get(&run).map(|underway| underway.place).ok_or(Error::Superseded);
         let evaluation = upload.result_of.map(place).transpose()?;
-        self.record_for(caller, upload, evaluation).map(Subject::Dataset)
+        let payer = upload.result_of.filter(|_| upload.is_prepaid);
+        let id = self.record_for(caller, upload, evaluation)?;
+        if let Some(bytes) = payer.and_then(|run| self.runs.get_mut(&run)?.task.result_bytes.take()) {
+            self.refund(&caller.owner, &dataset_cost(bytes));
+        }
+        Ok(Subject::Dataset(id))
     }
 
     /// For an evaluation that has ended, and had these new `sites`. If it is saved, its result stays for good.
