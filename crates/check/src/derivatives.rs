@@ -4,9 +4,10 @@
 use std::array::from_fn;
 use std::collections::BTreeMap;
 
+use farfield::{Form, Forms};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tile::{Cast, Dense, Original, PANEL, Strided};
+use tile::{Cast, Dense, Original, PANEL};
 
 use super::{Checked, Defects, Direction, Probes, ROUNDOFF, accumulate};
 
@@ -117,40 +118,25 @@ impl DerivativeSums {
         sums
     }
 
-    /// From `X` on a region, and from a rough and a fine `L X` there, where `L + L'` is `D`. Each has rows of some width, a row
-    /// for each site, and `X` is as wide as the rough product. Of these `vectors` the first few are the `data`'s. The fine product
-    /// has only those, with errors of these [`norms`](farfield::Errors::norms).
+    /// From one region's share of the forms of some terms, by the far field's two operators. The rough has all the `vectors`, and the
+    /// fine only the first few, which are the `data`'s.
     ///
-    /// The two operators cut `D` into different halves, so `a'Lb` and `b'La` must come from the same one.
+    /// The two cut `D` into different halves, so the entries `(a, b)` and `(b, a)` must come from the same one.
     pub fn of_region(
-        term: Term,
-        x: &[f64],
-        halves: [(&[f64], usize); 2],
+        terms: impl Iterator<Item = Term>,
+        [rough, fine]: [Forms; 2],
         [vectors, data]: [usize; 2],
-        norms: f64,
     ) -> Self {
-        let [(_, width), (_, fine_width)] = halves;
-        let [rough, fine] = halves.map(|(y, its_width)| {
-            let mut form = vec![0.0; width * its_width];
-            tile::add_matrix_product(&mut form, Strided::by_rows(x, width).transposed(), y, its_width);
-            form
-        });
-        let half =
-            |(a, b)| if a < data && b < data { fine[a * fine_width + b] } else { rough[a * width + b] };
-        let form = itertools::iproduct!(0..vectors, 0..vectors).map(|at| 2.0 * half(at)).collect();
-        let squares = |(rows, width): (&[f64], usize)| {
-            Vec::from_iter(
-                (0..data).map(|a| 2.0 * rows[a..].iter().step_by(width).map(|x| x * x).sum::<f64>()),
-            )
-        };
-        let lengths = [(x, width), halves[1]].map(squares);
-        let interpolated = lengths[0].iter().map(|square| norms * square / 2.0).collect();
-        Self {
-            forms: [(term, form)].into(),
-            lengths: [(term, lengths)].into(),
-            interpolated,
-            ..Self::default()
+        let mut sums = Self { interpolated: fine.errors[..data].to_vec(), ..Self::default() };
+        for (term, rough, fine) in itertools::izip!(terms, rough.forms, fine.forms) {
+            let entry = |(a, b)| {
+                let Form { matrix, squares } = if a < data && b < data { &fine } else { &rough };
+                matrix[a * squares[0].len() + b]
+            };
+            sums.forms.insert(term, itertools::iproduct!(0..vectors, 0..vectors).map(entry).collect());
+            sums.lengths.insert(term, fine.squares.map(|squares| squares[..data].to_vec()));
         }
+        sums
     }
 
     /// The most by which interpolation has moved `x' D x / 2`, for a direction of the data and any derivative.

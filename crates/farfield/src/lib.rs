@@ -17,6 +17,8 @@ mod treecode;
 
 pub use difference::{Aim, Cuboid, Expander, Expansion, Multipole, Plan};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
-pub use product::{Contents, Errors, MUCH_READ, Operator, Package, Packing, Product, Vectors, Watched};
+pub use product::{
+    Contents, Errors, Form, Forms, MUCH_READ, Operator, Package, Packing, Product, Vectors, Watched,
+};
 pub use tree::{Outline, Tree};
 pub use treecode::{Accuracy, Rows, Sources, Treecode};

@@ -5,7 +5,7 @@ mod common;
 use std::sync::Arc;
 
 use covariance::{Covariance, Model};
-use farfield::{Errors, Operator};
+use farfield::{Errors, Operator, Tree};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tile::{PANEL, dot};
@@ -101,11 +101,56 @@ fn the_bits_do_not_depend_on_the_gang_and_the_lower_half_gives_the_same_form() {
         let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 0.3 * unit, 0.5, 0.1)));
         let operator = || Operator::new(tree.clone(), covariance.clone(), 1e-5, vectors).unwrap();
         let x = signs(sites.len() * vectors, &mut rng);
-        let [whole, half] = [operator(), operator().lower_half()].map(|operator| {
-            let [one, three, many] = [1, 3, 23].map(|nodes| common::multiply(&tree, &operator, &x, nodes).0);
-            assert!(one == three && one == many, "{layout}");
-            dot(&x, &one)
-        });
+        let [one, three, many] = [1, 3, 23].map(|nodes| common::multiply(&tree, &operator(), &x, nodes).0);
+        assert!(one == three && one == many, "{layout}");
+        let whole = dot(&x, &one);
+        let operator = Operator::for_forms(tree.clone(), &[(covariance.clone(), 1e-5)], vectors).unwrap();
+        let [one, three, many] = [1, 3, 23].map(|nodes| forms((&tree, &operator), &x, nodes).0.remove(0));
+        assert!(one == three && one == many, "{layout}");
+        let half = one.iter().step_by(vectors + 1).sum::<f64>() / 2.0;
         assert!((2.0 * half / whole - 1.0).abs() < 1e-11, "{layout}: {half} is not half of {whole}");
+    }
+}
+
+/// Each derivative's form, and each vector's error.
+fn forms((tree, operator): (&Tree, &Operator), x: &[f64], nodes: usize) -> (Vec<Vec<f64>>, Vec<f64>) {
+    let all = common::by_region((tree, operator), x, nodes, &|_, _| (), |region, vectors, distant| {
+        operator.forms(region, vectors, &|union| &distant[union - tree.regions()])
+    });
+    let total = |part: &dyn Fn(&farfield::Forms) -> &[f64]| {
+        Vec::from_iter((0..part(&all[0]).len()).map(|nth| all.iter().map(|it| part(it)[nth]).sum::<f64>()))
+    };
+    ((0..all[0].forms.len()).map(|nth| total(&|it| &it.forms[nth].matrix)).collect(), total(&|it| &it.errors))
+}
+
+/// Lemma 34. Each derivative has a tolerance of its own, and is held to that.
+#[test]
+fn the_forms_of_all_derivatives_are_within_their_errors() {
+    for (seed, layout) in (0..22).zip(common::LAYOUTS.into_iter().cycle()) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (sites, tree) = common::tree_of(&common::layout(layout, 5_000, &mut rng), 1 + seed as usize);
+        let mut between = |low: f64, high: f64| low * (high / low).powf(rng.random());
+        let unit = if sites.degrees().is_some() { 1e4 } else { 1.0 };
+        let covariance =
+            Covariance::new(&Model::matern(1.0, unit * between(0.01, 3.0), between(0.1, 4.0), 0.1));
+        let tolerance = between(1e-12, 1e-2);
+        let shares = [between(1e-3, 1.0), 1.0, between(1e-3, 1.0), 1.0];
+        let derivatives =
+            [0, 1, 2, 3].map(|nth| (Arc::new(covariance.relative_derivative(nth)), shares[nth] * tolerance));
+        let vectors = [1, 3, 8][seed as usize % 3];
+        let (operator, x) = (
+            Operator::for_forms(tree.clone(), &derivatives, vectors).unwrap(),
+            signs(sites.len() * vectors, &mut rng),
+        );
+        let (forms, errors) = forms((&tree, &operator), &x, 3);
+        let x = Vec::from_iter(x.into_iter().step_by(vectors));
+        for ((derivative, _), share, form) in itertools::izip!(derivatives, shares, forms) {
+            let exact = (0..x.len())
+                .step_by(PANEL)
+                .flat_map(|row| common::by_every_entry(&derivative, &sites, row, &x));
+            let error = (x.iter().zip(exact).map(|(x, y)| x * y).sum::<f64>() - form[0]).abs();
+            let bound = share * errors[0] + derivative.derivative_error(&sites) * (x.len() as f64).powi(2);
+            assert!(error <= bound, "seed {seed}: {error:e} over {bound:e}");
+        }
     }
 }

@@ -9,7 +9,7 @@ pub(crate) const NEGLIGIBLE: f64 = 1e-30;
 
 /// Which of a family's functions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub(crate) enum Curve {
+pub enum Curve {
     /// [`Family::correlation`](crate::Family::correlation).
     Correlation,
     /// [`Family::slope`](crate::Family::slope).

@@ -167,9 +167,14 @@ impl Covariance {
         &self.model
     }
 
-    /// Its model's covariance in double-double, if the family has that.
+    /// Its model's covariance in double-double, if the family has that. For a derivative it is that derivative, to a sixteenth of its
+    /// [error](Self::derivative_error) in double, or nothing if it is [directed](Self::is_directed).
     pub fn precise(&self) -> Option<&Arc<Precise>> {
-        self.precise.get_or_init(|| Precise::new(&self.model).map(Arc::new)).as_ref()
+        let make = || match self.is_derivative {
+            true => Precise::of(&self.model, self.profiles.clone()).filter(|_| self.directed.is_none()),
+            false => Precise::new(&self.model),
+        };
+        self.precise.get_or_init(|| make().map(Arc::new)).as_ref()
     }
 
     /// A bound on the error of every entry of the covariance among these sites, the rounding of their distances

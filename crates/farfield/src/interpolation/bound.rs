@@ -48,9 +48,18 @@ type Decays = Box<[OnceLock<Box<Decay>>]>;
 impl ErrorBound {
     /// Nothing if the covariance's family does not say how it is made of Gaussians.
     pub fn new(covariance: &Covariance) -> Option<Self> {
-        let first = -4 * libm::ilogb(covariance.model().range()) - BINS as i32 / 2;
-        let weight = |bin| covariance.gaussian_weight([edge(first, bin), edge(first, bin + 1)]);
-        let weights: Vec<_> = (0..BINS).map(|bin| Some(weight(bin)?.max(FLOOR))).collect::<Option<_>>()?;
+        Self::for_each_of(&[(covariance, 1.0)])
+    }
+
+    /// Bounds that hold for each of some derivatives of one model, times its factor.
+    pub(crate) fn for_each_of(all: &[(&Covariance, f64)]) -> Option<Self> {
+        let first = -4 * libm::ilogb(all[0].0.model().range()) - BINS as i32 / 2;
+        let weight = |bin| {
+            let rates = [edge(first, bin), edge(first, bin + 1)];
+            all.iter()
+                .try_fold(FLOOR, |most, (it, factor)| Some(most.max(factor * it.gaussian_weight(rates)?)))
+        };
+        let weights: Vec<_> = (0..BINS).map(weight).collect::<Option<_>>()?;
         let mut tails = vec![[weights[0], weights[BINS - 1]]; BINS];
         for bin in 1..BINS {
             tails[bin][0] = tails[bin - 1][0] + weights[bin];
@@ -66,8 +75,8 @@ impl ErrorBound {
             tails,
             largest: unknown((BINS / 2) << GAP_BITS),
             decays: unknown(BINS * ANGLES),
-            cut: Cut::new(covariance),
-            is_directed: covariance.is_directed(),
+            cut: Cut::new(all),
+            is_directed: all.iter().any(|it| it.0.is_directed()),
         })
     }
 

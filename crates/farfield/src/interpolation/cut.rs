@@ -34,8 +34,8 @@ pub(super) struct Cut {
     laws: Vec<PowerLaw>,
 }
 
-/// Two fields have one each, and a derivative has two.
-const MOST_LAWS: usize = 2;
+/// Two fields have one each, and the derivatives of each have five.
+const MOST_LAWS: usize = 10;
 
 struct PowerLaw {
     exponent: f64,
@@ -61,12 +61,24 @@ impl PowerLaw {
 }
 
 impl Cut {
-    pub fn new(covariance: &Covariance) -> Option<Self> {
-        let cuts = covariance.branch_cut().filter(|cuts| cuts.len() <= MOST_LAWS)?;
+    /// For the sum of some covariances, each times a factor.
+    pub fn new(all: &[(&Covariance, f64)]) -> Option<Self> {
+        let mut cuts = Vec::new();
+        for (covariance, factor) in all {
+            let times = |cut: BranchCut| BranchCut {
+                imaginary: factor * cut.imaginary,
+                size: factor * cut.size,
+                ..cut
+            };
+            cuts.extend(covariance.branch_cut()?.into_iter().map(|(cut, range)| (times(cut), range)));
+        }
         let size = |(cut, range): &(BranchCut, f64)| {
             cut.size * libm::pow(1.0 + FURTHEST * (EARTH_RADIUS_KM / range).powi(2), cut.exponent / 2.0)
         };
-        Some(Self { size: cuts.iter().map(size).sum(), laws: cuts.iter().map(PowerLaw::new).collect() })
+        (cuts.len() <= MOST_LAWS).then(|| Self {
+            size: cuts.iter().map(size).sum(),
+            laws: cuts.iter().map(PowerLaw::new).collect(),
+        })
     }
 
     /// The error for each order from 1, if no other point is nearer to the side's middle than `x` and `y`.

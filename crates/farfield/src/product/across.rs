@@ -1,6 +1,6 @@
 //! Multiplies by the blocks of some pairs, from weights at their points to values there.
 
-use covariance::Sample;
+use covariance::{Covariance, Sample};
 use rustc_hash::FxHashMap;
 use tile::{Doubles, PANEL};
 
@@ -63,6 +63,7 @@ impl Grid<'_> {
 /// One task's pass over its pairs.
 pub(super) struct Across<'a> {
     pub operator: &'a Operator,
+    pub covariance: &'a Covariance,
     pub part: usize,
     pub vectors: &'a dyn super::Vectors,
 }
@@ -189,7 +190,10 @@ impl<'a> Across<'a> {
         (is_diagonal, error): (bool, f64),
         multiplier: &mut Multiplier,
     ) {
-        let Operator { tree, covariance, is_lower_half, sampler, .. } = self.operator;
+        let (Operator { tree, is_lower_half, sampler, .. }, covariance) = (self.operator, self.covariance);
+        if covariance.is_diagonal() && !is_diagonal {
+            return;
+        }
         let [a, b] = [both[0].points, both[1].points];
         // Rows are padded to whole panels, and columns are not.
         let order =

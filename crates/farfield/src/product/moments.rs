@@ -63,6 +63,11 @@ impl Wanted {
         self.moments.get(&id).copied()
     }
 
+    /// Those that have moments.
+    pub fn sides(&self) -> impl Iterator<Item = Side> {
+        self.moments.iter().map(|(&id, &degrees)| (id, Some(degrees)))
+    }
+
     /// The halves of a cluster, if something within it is read.
     pub fn within(&self, tree: &Tree, id: Id) -> impl Iterator<Item = Id> + use<> {
         self.above.contains(&id).then(|| tree.children(id)).flatten().into_iter().flatten()

@@ -1,12 +1,10 @@
 //! Covers the matrix with pairs of clusters, and chooses how each is multiplied.
 
-use covariance::Covariance;
-
-use super::Operator;
 use super::basis::{Basis, MOST_DEGREES};
 use super::block::FEW;
 use super::staircase::Staircase;
 use super::table::{Grade, Grid};
+use super::{Kernel, Operator};
 use crate::tree::Id;
 use crate::tree::neighbours::{UNIONS_APART, longest};
 use crate::{Frame, MAX_ORDER, Orders, Tree, lebesgue};
@@ -32,6 +30,8 @@ const ARITHMETIC_SHARE: f64 = 0.4;
 /// A table has as many terms along a variable as would make the proved error there this many times its tolerance. The true error is
 /// about a 25th of the proved.
 const OVERSTATED: f64 = 2.0;
+/// A form is charged the rounding of every entry at its worst. So no entry need be nearer than this share of that.
+const LEAST_IN_FORMS: f64 = 0.25;
 /// Below this tolerance, few tables could be made in double.
 const FINEST_IN_DOUBLE: f64 = 1e-11;
 
@@ -81,8 +81,8 @@ impl Pair {
 }
 
 /// Powers, unless hardly a pair would have a table. On the sphere a table has three variables, and few vectors do not repay it.
-pub(super) fn basis(tree: &Tree, covariance: &Covariance, tolerance: f64, vectors: usize) -> Basis {
-    let is_precise = !covariance.is_derivative() && covariance.precise().is_some();
+pub(super) fn basis(tree: &Tree, kernels: &[Kernel], tolerance: f64, vectors: usize) -> Basis {
+    let is_precise = kernels.iter().all(Kernel::is_precise);
     let is_repaid = vectors > FEW || !tree.is_spherical();
     if is_repaid && (is_precise || tolerance > FINEST_IN_DOUBLE) { Basis::Powers } else { Basis::Chebyshev }
 }
@@ -201,17 +201,21 @@ impl Planner<'_> {
         }
         let variogram = operator.variogram([a, b]);
         let size = variogram.unwrap_or_else(|| operator.bound.largest(gap));
-        let grid =
-            [Grade::Double, Grade::Precise, Grade::Full].into_iter().find_map(|grade| {
-                let of_value = match grade {
-                    Grade::Double => operator.entry_error(frames, [true; 2], variogram),
-                    _ => operator.precise_error(grade, gap)?,
-                };
-                let of_values = lebesgue(nodes) * of_value;
-                (of_values + grade.of_transform(nodes, size) <= ARITHMETIC_SHARE * tolerance)
-                    .then_some(Grid { nodes, terms, grade, error: interpolation + of_values })
-            })?;
-        Some(Pair { sides, error: tolerance, grid: Some(grid), ..Pair::at_sites(clusters) })
+        let with_arithmetic = |grade: Grade| {
+            let of_value = match grade {
+                Grade::Double => operator.entry_error(frames, [true; 2], variogram),
+                _ => operator.precise_error(grade, gap)?,
+            };
+            let of_values = lebesgue(nodes) * of_value;
+            let grid = Grid { nodes, terms, grade, error: interpolation + of_values };
+            let error = (1.0 - ARITHMETIC_SHARE) * tolerance + of_values + grade.of_transform(nodes, size);
+            Some(Pair { sides, error: error.max(tolerance), grid: Some(grid), ..Pair::at_sites(clusters) })
+        };
+        // A derivative has no better values. Even magnified by interpolation, their errors are about those of an entry in double.
+        let is_best = |grade| grade == Grade::Precise && operator.is_lower_half;
+        [Grade::Double, Grade::Precise, Grade::Full]
+            .into_iter()
+            .find_map(|grade| with_arithmetic(grade).filter(|pair| pair.error <= tolerance || is_best(grade)))
     }
 
     /// With nodes in one frame or in both, and in that of any union.
@@ -317,6 +321,8 @@ impl Planner<'_> {
     }
 
     fn entry_tolerance(&self, [a, b]: [Id; 2]) -> f64 {
-        self.tolerance / (self.size(a) as f64 * self.size(b) as f64).sqrt()
+        let least =
+            if self.operator.is_lower_half { LEAST_IN_FORMS * self.operator.accuracy.absolute } else { 0.0 };
+        least.max(self.tolerance / (self.size(a) as f64 * self.size(b) as f64).sqrt())
     }
 }

@@ -4,12 +4,12 @@
 //! Chebyshev coefficients are then dropped, and the sum of their sizes is what that costs. What is left is a
 //! staircase, with about a fifth of the products that nodes would have.
 
-use covariance::Precise;
+use covariance::{Covariance, Precise};
 use tile::{Convolution, PANEL, Twofold, TwofoldColumn};
 
 use super::staircase::in_oval;
 use super::transform::{Cube, POWERS, roundings, rule};
-use super::{Operator, Vectors, Watched};
+use super::{Kernel, Vectors, Watched};
 use crate::interpolation::Differences;
 use crate::{MAX_ORDER, Orders, rank};
 
@@ -89,18 +89,16 @@ impl Tabulator {
     /// Makes a table that is within the tolerance, unless the grid allows too few terms.
     pub fn make(
         &mut self,
-        operator: &Operator,
+        &Kernel { ref covariance, factor, .. }: &Kernel,
         (differences, grid): (&Differences, &Grid),
         tolerance: f64,
         vectors: &dyn Vectors,
     ) {
         let (nodes, count) = (grid.nodes, rank(grid.nodes));
         self.values.reuse(nodes);
-        let constant = match operator.covariance.precise().filter(|_| grid.grade != Grade::Double) {
-            Some(precise) => {
-                self.sample_precisely(precise, differences, grid) - operator.covariance.subtracted()
-            }
-            None => self.sample(operator, differences, nodes).into(),
+        let constant = match covariance.precise().filter(|_| grid.grade != Grade::Double) {
+            Some(precise) => self.sample_precisely(precise, differences, grid) - covariance.subtracted(),
+            None => self.sample(covariance, differences, nodes).into(),
         };
         vectors.watch(Watched::Table, &mut self.values.hi[..count]);
         let magnitude = match grid.grade {
@@ -114,7 +112,8 @@ impl Tabulator {
                 largest
             }
         };
-        let known = grid.error + grid.grade.of_transform(nodes, magnitude);
+        let tolerance = tolerance / factor;
+        let known = grid.error / factor + grid.grade.of_transform(nodes, magnitude);
         let (extents, [dropped, size]) = tile::vectorized(
             #[inline(always)]
             || self.cut((differences, grid), (0.99 * tolerance - known).max(tolerance / 4.0)),
@@ -133,8 +132,8 @@ impl Tabulator {
         let in_powers = &extents[..if differences.is_spherical() { 1 } else { 3 }];
         let roundings = 5 + in_powers.iter().filter(|&&it| it > 1).map(of_variable).sum::<usize>();
         self.errors = TableErrors {
-            anywhere: 1.001 * (known + dropped),
-            coefficients: 1.001 * ROUNDOFF * (roundings as f64 * size + constant.abs()),
+            anywhere: 1.001 * factor * (known + dropped),
+            coefficients: 1.001 * factor * ROUNDOFF * (roundings as f64 * size + constant.abs()),
         };
     }
 
@@ -153,7 +152,7 @@ impl Tabulator {
     }
 
     /// The covariance at every node, less its value at a middle one, which is returned.
-    fn sample(&mut self, operator: &Operator, differences: &Differences, nodes: Orders) -> f64 {
+    fn sample(&mut self, covariance: &Covariance, differences: &Differences, nodes: Orders) -> f64 {
         let (count, values) = (rank(nodes), &mut self.values.hi);
         if differences.is_spherical() {
             tile::vectorized(
@@ -162,11 +161,11 @@ impl Tabulator {
             );
             let last = values[count - 1];
             values[count..][..PANEL].fill(last);
-            operator.covariance.at_squared_distances(&mut values.as_chunks_mut().0[..count.div_ceil(PANEL)]);
+            covariance.at_squared_distances(&mut values.as_chunks_mut().0[..count.div_ceil(PANEL)]);
         } else {
             let [a, b] = &differences.frames;
             let [rows, columns] = [a.nodes([nodes[0], 1, 1]), b.nodes([1, nodes[1], nodes[2]])];
-            let fill = rows.panels(&columns, &operator.covariance);
+            let fill = rows.panels(&columns, covariance);
             self.panel.resize(nodes[1] * nodes[2], [0.0; PANEL]);
             // A line's last panel reaches into the next line, which is written later.
             for first in (0..nodes[0]).step_by(PANEL).rev() {
@@ -370,7 +369,7 @@ fn total([a, b, c, d, e, f, g, h]: [f64; LANES]) -> f64 {
 mod tests {
     use std::sync::Arc;
 
-    use covariance::{Covariance, Model};
+    use covariance::Model;
     use geometry::Sites;
     use itertools::{Itertools, iproduct};
     use rand::{Rng, SeedableRng};
@@ -379,7 +378,7 @@ mod tests {
     use super::*;
     use crate::interpolation::coordinates;
     use crate::tree::Id;
-    use crate::{Outline, Package, Tree};
+    use crate::{Operator, Outline, Package, Tree};
 
     const SITES: usize = 128;
 
@@ -436,7 +435,7 @@ mod tests {
     fn a_table_is_within_its_errors_in_every_grade() {
         let (mut rng, mut tabulator, mut grades) =
             (ChaCha8Rng::seed_from_u64(1), Tabulator::default(), Vec::new());
-        for case in 0..300 {
+        for case in 0..400 {
             let (is_spherical, is_thick) = (case % 3 == 0, case % 3 == 1);
             let sites = Arc::new(draw(&mut rng, is_spherical, is_thick));
             let tree = Arc::new(Tree::new(sites.clone(), Outline::new(&sites, 2 * SITES, SITES)));
@@ -447,13 +446,17 @@ mod tests {
                 power(-0.7, 0.6),
                 0.1,
             ));
-            let covariance = Arc::new(if case % 2 == 0 { plain.centred().unwrap() } else { plain });
+            let covariance = Arc::new(match case {
+                300.. => plain.relative_derivative(1 + case % 2),
+                _ if case % 2 == 0 => plain.centred().unwrap(),
+                _ => plain,
+            });
             let operator = Operator::new(tree.clone(), covariance.clone(), power(-19.0, -4.0), 8).unwrap();
             let pair = operator.planner().whole([0, 1].map(Id::of_part));
             let (Some(grid), differences) = (pair.grid, tree.frame(0).differences(&tree.frame(1))) else {
                 continue;
             };
-            tabulator.make(&operator, (&differences, &grid), pair.error, &NoVectors);
+            tabulator.make(&operator.kernels[0], (&differences, &grid), pair.error, &NoVectors);
             let errors = tabulator.errors;
             for (row, column) in iproduct!(0..10, SITES..SITES + 10) {
                 let mut exact = [TwofoldColumn::default()];
@@ -462,6 +465,13 @@ mod tests {
                     (&sites, column..column + 1),
                     &mut exact,
                 );
+                if covariance.is_derivative() {
+                    let in_double = covariance.at_squared_distance(sites.squared_distance(row, column));
+                    assert!(
+                        (exact[0].get(0) - in_double).hi.abs() <= covariance.derivative_error(&sites),
+                        "case {case}"
+                    );
+                }
                 let variables =
                     differences.precise_variables([row, column].map(|site| coordinates(&sites, site)));
                 let error = (evaluate(&tabulator, variables, is_spherical) + covariance.subtracted()

@@ -14,12 +14,13 @@ use super::moments::{Known, Polynomials, Wanted};
 use super::plan::Pair;
 use super::staircase::Staircase;
 use super::table::{Grid, TableErrors, Tabulator};
-use super::{Operator, Vectors};
+use super::{Kernel, Operator, Vectors};
 use crate::tree::Id;
 
 /// One task's pass over its pairs with tables.
 pub(super) struct Translation<'a> {
     pub operator: &'a Operator,
+    pub kernel: &'a Kernel,
     pub part: usize,
     pub vectors: &'a dyn Vectors,
     /// By part.
@@ -43,7 +44,7 @@ impl Translation<'_> {
                 let sizes = [own, other].map(|id| sizes.get(&id).map_or(&[][..], Vec::as_slice));
                 let sites = [own, other].map(|id| operator.tree[id].sites.len() as f64);
                 self.charge(
-                    pair,
+                    (pair, other.part() != self.part),
                     &errors,
                     (sites, sizes),
                     charges.entry(own).or_insert_with(|| operator.no_charges()),
@@ -83,7 +84,7 @@ impl Translation<'_> {
     ) -> TableErrors {
         let (operator, ids) = (self.operator, pair.sides.map(|side| side.0));
         let differences = operator.tree[ids[0]].frame.differences(&operator.tree[ids[1]].frame);
-        let make = |it: &mut Tabulator| it.make(operator, (&differences, grid), pair.error, self.vectors);
+        let make = |it: &mut Tabulator| it.make(self.kernel, (&differences, grid), pair.error, self.vectors);
         if operator.is_shared(ids, self.part, self.vectors) {
             let left = operator.tables.take_or_leave(ids, self.part, || {
                 make(tabulator);
@@ -125,7 +126,7 @@ impl Translation<'_> {
     /// the first of two clusters with these numbers of sites and [sizes](Self::sizes).
     fn charge(
         &self,
-        pair: &Pair,
+        (pair, is_across): (&Pair, bool),
         errors: &TableErrors,
         (sites, sizes): ([f64; 2], [&[f64]; 2]),
         charges: &mut Charges,
@@ -133,7 +134,8 @@ impl Translation<'_> {
         let excess = if errors.anywhere <= pair.error { 0.0 } else { errors.anywhere - pair.error };
         // In the lower half, the side that is not written never hears of the excess. The other pays for both, as
         // `2 e |x| |y| <= (e^2 / t) |x|^2 + t |y|^2`.
-        let for_both = if self.operator.is_lower_half { 2.0 + excess / pair.error } else { 1.0 };
+        let is_alone = self.operator.is_lower_half && is_across;
+        let for_both = if is_alone { 2.0 + excess / pair.error } else { 1.0 };
         charges.norms += for_both * excess * (sites[0] * sites[1]).sqrt();
         charges.squares += excess * (errors.anywhere + pair.error) * sites[1];
         charges.magnified = charges.magnified.max(errors.coefficients);
@@ -142,6 +144,9 @@ impl Translation<'_> {
         charges.gain += error * sites[0];
         for ((vector, own), other) in charges.vectors.iter_mut().zip(sizes[0]).zip(sizes[1]) {
             vector.coefficients += error * own * own;
+            if is_alone {
+                vector.coefficients += error * sites[0] / sites[1] * other * other;
+            }
             vector.moved += errors.coefficients * other;
         }
     }

@@ -95,6 +95,26 @@ pub fn multiply_watched(
     nodes: usize,
     watch: Watch,
 ) -> (Vec<f64>, Vec<Errors>) {
+    let mut y = vec![0.0; x.len()];
+    let errors = by_region((tree, operator), x, nodes, watch, |region, vectors, distant| {
+        let product = operator.multiply(region, vectors, &|union| &distant[union - tree.regions()])?;
+        let width = product.y.len() / tree.run(region).len();
+        for (&site, row) in tree.rows(region).iter().zip(product.y.chunks(width)) {
+            y[(tree.run(region).start + site as usize) * width..][..width].copy_from_slice(row);
+        }
+        Some(product.errors)
+    });
+    (y, errors)
+}
+
+/// Takes all steps but the last, for which `finish` is given each region, its vectors, and what is distant from each union.
+pub fn by_region<T>(
+    (tree, operator): (&Tree, &Operator),
+    x: &[f64],
+    nodes: usize,
+    watch: Watch,
+    mut finish: impl FnMut(usize, &dyn Vectors, &[Doubles]) -> Option<T>,
+) -> Vec<T> {
     let n = tree.run(tree.parts() - 1).len();
     let (width, home) = (x.len() / n, |part: usize| tree.run(part).start * nodes / n);
     let joined = |Packing { contents, numbers }| {
@@ -118,17 +138,9 @@ pub fn multiply_watched(
     let on_home = |part| OnNode { tree, x, width, watch, packages: seen(&own, &exports, home(part)) };
     let unions = tree.regions()..tree.parts();
     let distant: Vec<_> = unions.map(|union| operator.distant(union, &on_home(union))).collect();
-    let (mut y, mut errors) = (vec![0.0; x.len()], Vec::new());
-    for region in 0..tree.regions() {
-        let product = operator
-            .multiply(region, &on_home(region), &|union| &distant[union - tree.regions()])
-            .expect("the pairs cover the matrix");
-        for (&site, row) in tree.rows(region).iter().zip(product.y.chunks(width)) {
-            y[(tree.run(region).start + site as usize) * width..][..width].copy_from_slice(row);
-        }
-        errors.push(product.errors);
-    }
-    (y, errors)
+    (0..tree.regions())
+        .map(|region| finish(region, &on_home(region), &distant).expect("the pairs cover the matrix"))
+        .collect()
 }
 
 /// The first vector's product with a panel of rows from `first` on, by every entry.

@@ -1,8 +1,7 @@
-//! The two operators of `Sigma`, or of one of its derivatives.
+//! The two operators of `Sigma`, or of all its derivatives.
 
 use std::sync::{Arc, OnceLock};
 
-use check::Term;
 use covariance::Covariance;
 use farfield::Operator;
 use graph::Stage;
@@ -27,9 +26,6 @@ pub(super) struct Matrix {
     pub field: FarField,
     /// Its place among the [`Matrices`].
     pub index: usize,
-    /// Nothing for `Sigma`.
-    pub derivative: Option<Term>,
-    covariance: Arc<Covariance>,
     /// How many of the first vectors the rough operator multiplies, and the fine.
     pub vectors: [usize; 2],
     /// Made once their tolerances are known.
@@ -39,18 +35,16 @@ pub(super) struct Matrix {
 impl Matrix {
     pub fn all(field: &FarField) -> Matrices {
         let setup = &field.setup;
-        let derivatives =
-            setup.derivatives().map(|(term, derivative)| (Some(term), derivative, setup.vectors_in_forms()));
-        let all = [(None, &field.covariance, setup.vectors())].into_iter().chain(derivatives).enumerate();
-        let matrix = |(index, (derivative, covariance, vectors))| Self {
+        let all = [setup.vectors()]
+            .into_iter()
+            .chain(setup.derivatives().take(1).map(|_| setup.vectors_in_forms()));
+        let matrix = |(index, vectors)| Self {
             field: field.clone(),
             index,
-            derivative,
-            covariance: Arc::clone(covariance),
             vectors: [vectors, setup.data_vectors()],
             operators: OnceLock::new(),
         };
-        all.map(matrix).collect()
+        all.enumerate().map(matrix).collect()
     }
 
     /// The numbers in a row of each operator's vectors.
@@ -58,8 +52,8 @@ impl Matrix {
         self.vectors.map(Operator::width)
     }
 
-    /// The rank of one of its tiles. A derivative's come after all of the check's, and so fill idle time. In a gang, those
-    /// that other nodes wait for go before the traces. A lone node takes the derivatives in turn, which needs less memory.
+    /// The rank of one of its tiles. The derivatives' come after all of the check's, and so fill idle time. In a gang, those
+    /// that other nodes wait for go before the traces. A lone node makes them last, which needs less memory.
     pub fn rank(&self, phase: Phase, part: usize, least: usize) -> u64 {
         match (self.index, phase) {
             (0, Phase::Product) => Stage::Product.rank(0, part, least),
@@ -79,40 +73,36 @@ impl Matrix {
     /// What the sill adds to each vector's product at every site, from the summary of the `Tolerances`.
     pub fn of_sill(&self, tolerances: &[f64]) -> Vec<f64> {
         // The sill of two fields is not a double. Rounding it first would be a symmetric error, which the check cannot see.
-        let sill = self.covariance.subtracted();
+        let sill = self.field.covariance.subtracted();
         tolerances[2..][..self.vectors[0]].iter().map(|&total| (sill * total).hi).collect()
     }
 
     /// The rough and the fine, from the summary of the `Tolerances`.
     pub fn operators(&self, tolerances: &[f64]) -> &[Operator; 2] {
         self.operators.get_or_init(|| {
-            let of_sigma = [tolerances[0], tolerances[1]];
-            let sampling = tolerances[2 + self.field.setup.vectors()..]
-                .split_first()
-                .filter(|_| self.derivative.is_none());
-            let tree = &self.field.regions.tree;
-            let as_derivative = || for_a_derivative(of_sigma, self.covariance.swing(tree.diameter()));
-            let tolerances = match self.derivative {
-                Some(_) => as_derivative(),
-                None if self.field.setup.implies_a_derivative() => {
-                    std::array::from_fn(|nth| as_derivative()[nth].min(of_sigma[nth]))
-                }
-                None => of_sigma,
+            let FarField { setup, regions, covariance, .. } = &self.field;
+            let trees = [Arc::new(regions.tree.loosened()), regions.tree.clone()];
+            let as_derivative = |it: &Covariance| {
+                for_a_derivative([tolerances[0], tolerances[1]], it.swing(regions.tree.diameter()))
             };
-            let trees = [Arc::new(tree.loosened()), tree.clone()];
             let operator = |nth: usize| {
-                let whole = Operator::new(
-                    trees[nth].clone(),
-                    self.covariance.clone(),
-                    tolerances[nth],
-                    self.vectors[nth],
-                )?;
-                Some(if self.derivative.is_some() { whole.lower_half() } else { whole })
+                let (tree, vectors) = (trees[nth].clone(), self.vectors[nth]);
+                if self.index > 0 {
+                    let derivatives = setup.derivatives().map(|(_, it)| (it.clone(), as_derivative(it)[nth]));
+                    return Operator::for_forms(tree, &Vec::from_iter(derivatives), vectors);
+                }
+                let implied = setup.implies_a_derivative().then(|| as_derivative(covariance)[nth]);
+                Operator::new(
+                    tree,
+                    covariance.clone(),
+                    implied.into_iter().fold(tolerances[nth], f64::min),
+                    vectors,
+                )
             };
             let [rough, fine] = [0, 1]
                 .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
-            let sampler =
-                sampling.and_then(|(&quantum, combination)| self.field.setup.sampler(quantum, combination));
+            let sampling = tolerances[2 + setup.vectors()..].split_first().filter(|_| self.index == 0);
+            let sampler = sampling.and_then(|(&quantum, combination)| setup.sampler(quantum, combination));
             [rough.without_weights(), fine.sampled(sampler)]
         })
     }

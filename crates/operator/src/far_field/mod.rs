@@ -4,7 +4,7 @@
 //! is given the rough product of the probes and the fine product of the data. The two products of the data share no
 //! entry, node or sum, so their difference is the witness against faults.
 //!
-//! Each derivative of `Sigma` is one more *matrix*, with two operators of its own. Of its product only `X' D X` is kept.
+//! The derivatives `D` of `Sigma` together are a second *matrix*, whose two operators give only `X' D X`.
 //!
 //! The regions of the tree are the spans, and live with them. A *part* is a region, or a union of regions.
 //!
@@ -63,7 +63,7 @@ pub struct FarField {
     sources: Arc<[OnceLock<Vec<Source>>]>,
 }
 
-/// `Sigma`, and then each derivative. One node's classes share these.
+/// `Sigma`, and then any derivatives. One node's classes share these.
 type Matrices = Arc<[Matrix]>;
 
 impl Intact for FarField {
@@ -147,7 +147,8 @@ impl Operator for FarField {
 
     /// The product's classes take them.
     fn add_forms(&self, _: &mut LikelihoodGraph) -> Vec<Tile> {
-        let all = itertools::iproduct!(0..self.tree().regions(), 1..=self.setup.derivatives().count());
+        let all =
+            itertools::iproduct!(0..self.tree().regions(), 1..=self.setup.derivatives().take(1).count());
         all.map(|(span, matrix)| Class::SpanProduct.at([matrix, span])).collect()
     }
 

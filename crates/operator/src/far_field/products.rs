@@ -105,7 +105,7 @@ impl Collector<2> for Distant {
     }
 }
 
-/// `Sigma X` on a span, with the check's sums over it; or a derivative's part of `X' D X`.
+/// `Sigma X` on a span, with the check's sums over it; or its part of each derivative's `X' D X`.
 pub(super) struct Products(pub Matrices);
 
 impl Products {
@@ -162,20 +162,24 @@ impl Collector<2> for Products {
     fn finish(&self, node: &Node, [matrix, span]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {
         let matrix = &self.0[matrix];
         let operators = matrix.operators(tolerances);
-        let products = [0, 1].map(|nth| {
-            let distant = |union| {
-                let first = nth * operators[0].distant_numbers(union);
-                &kept.tile(Source::Distant(union)).numbers().carried()[first..]
-            };
-            operators[nth].multiply(span, &kept.vectors(matrix, nth), &distant)
+        let distant = [0, 1].map(|nth| {
+            move |union| {
+                &kept.tile(Source::Distant(union)).numbers().carried()
+                    [nth * operators[0].distant_numbers(union)..]
+            }
         });
-        let [Some(Product { x, mut y, errors }), Some(fine)] = products else { return Err(Failure::Damaged) };
-        let (widths, data) = (matrix.widths(), matrix.vectors[1]);
-        if let Some(term) = matrix.derivative {
-            let halves = [(&y[..], widths[0]), (&fine.y[..], widths[1])];
-            let derivatives = DerivativeSums::of_region(term, &x, halves, matrix.vectors, fine.errors.norms);
+        if matrix.index > 0 {
+            let forms =
+                [0, 1].map(|nth| operators[nth].forms(span, &kept.vectors(matrix, nth), &distant[nth]));
+            let [Some(rough), Some(fine)] = forms else { return Err(Failure::Damaged) };
+            let terms = matrix.field.setup.derivatives().map(|(term, _)| term);
+            let derivatives = DerivativeSums::of_region(terms, [rough, fine], matrix.vectors);
             return announce(Summary::of_sums(Sums { derivatives, ..Sums::default() }));
         }
+        let products =
+            [0, 1].map(|nth| operators[nth].multiply(span, &kept.vectors(matrix, nth), &distant[nth]));
+        let [Some(Product { x, mut y, errors }), Some(fine)] = products else { return Err(Failure::Damaged) };
+        let (widths, data) = (matrix.widths(), matrix.vectors[1]);
         let mut differences = Vec::with_capacity(y.len() / widths[0] * data);
         for (rough, fine) in y.chunks_mut(widths[0]).zip(fine.y.chunks(widths[1])) {
             let pairs = rough.iter_mut().zip(&fine[..data]);

@@ -166,13 +166,7 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
 
     fn progress(&self, at: [usize; N]) -> f64 {
         let own = self.0.matrices()[0].field.regions_of(self.home(at).node);
-        if C::CLASS != Class::SpanProduct {
-            return 0.0;
-        }
-        let (of_matrix, derivatives) =
-            ((at[1] - own.start) as f64 / own.len() as f64, self.0.matrices().len() - 1);
-        // All the derivatives share one stage.
-        at[0].checked_sub(1).map_or(of_matrix, |done| (done as f64 + of_matrix) / derivatives as f64)
+        if C::CLASS == Class::SpanProduct { (at[1] - own.start) as f64 / own.len() as f64 } else { 0.0 }
     }
 
     /// The first step only looks at the tolerances, so that a tile that is not wanted waits for nothing else.

@@ -11,6 +11,9 @@ use crate::family::{BranchCut, Curve};
 /// The derivative of `L` by `nu` is the covariance of that cosine with `log(1 - S^2)`, whose variance is below `pi^2 / 3`. What
 /// is over the root of that covers the error of a difference quotient below.
 const BY_ORDER: f64 = 1.82;
+/// For a complex `nu` on a circle of radius `min(nu / 2, 1 / 4)`, the density of `u` has a total size below 1.42, and the imaginary
+/// power a size below 1.49. So the correlation is within this many times its bound for the real part, and Cauchy's estimate applies.
+const BY_CAUCHY: f64 = 2.2;
 
 pub(super) fn of(curve: Curve, nu: f64) -> Vec<BranchCut> {
     let log_factor =
@@ -30,7 +33,7 @@ pub(super) fn of(curve: Curve, nu: f64) -> Vec<BranchCut> {
             let term = |power: f64| BranchCut {
                 exponent: nu + power,
                 imaginary: factor * (1.0 / spread + BY_ORDER) / 2.0 * libm::exp(power * slope),
-                size: f64::INFINITY,
+                size: if power > 0.0 { BY_CAUCHY * libm::pow(3.0, nu + 1.0 + spread) / spread } else { 0.0 },
             };
             vec![term(-spread), term(spread)]
         }

@@ -105,7 +105,7 @@ impl Family for Matern {
     }
 
     fn expansions(&self) -> Option<Expand> {
-        Some(|shape, start| descent::Descent::to(order(shape), start).expansions())
+        Some(|shape, curve, start| series::expansions(curve, order(shape), start))
     }
 }
 

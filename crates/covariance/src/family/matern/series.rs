@@ -5,6 +5,7 @@ use std::array::from_fn;
 use tile::Twofold;
 
 use super::descent::Descent;
+use crate::expansions::{Expansions, expansion_middle};
 use crate::family::{Curve, NEGLIGIBLE, Scaled};
 use crate::octave::{GROUP, GROUP_TERMS, Octave, Piece, Series, group_middle, piece_offset, pieces};
 
@@ -42,8 +43,7 @@ pub(super) fn octave(scaled: &Scaled, smoothness: f64, start: Twofold) -> Box<Oc
             })
         }
         Curve::ByShape(_) => {
-            // Adding or subtracting this step is exact.
-            let step = (smoothness + STEP * smoothness) - smoothness;
+            let step = step(smoothness);
             let descents = [smoothness - step, smoothness + step].map(descent);
             of_derivative(scaled, |middle| {
                 let [below, above] = descents.each_ref().map(|it| it.series::<GROUP_TERMS>(middle));
@@ -51,6 +51,30 @@ pub(super) fn octave(scaled: &Scaled, smoothness: f64, start: Twofold) -> Box<Oc
             })
         }
     }
+}
+
+/// The same curves in double-double.
+pub(super) fn expansions(curve: Curve, smoothness: f64, start: Twofold) -> Box<Expansions> {
+    let at = |smoothness| Descent::to(smoothness, start).expansions();
+    let each = |term: &dyn Fn(usize, usize) -> Twofold| Box::new(from_fn(|part| from_fn(|k| term(part, k))));
+    match curve {
+        Curve::Correlation => at(smoothness),
+        Curve::Slope => {
+            let f = at(smoothness);
+            let next = |part: usize, k: usize| f[part].get(k + 1).copied().unwrap_or_default();
+            each(&|part, k| next(part, k) * (expansion_middle(part) * (k + 1) as f64) + f[part][k] * k as f64)
+        }
+        Curve::ByShape(_) => {
+            let step = step(smoothness);
+            let [below, above] = [smoothness - step, smoothness + step].map(at);
+            each(&|part, k| (above[part][k] - below[part][k]) / (2.0 * step))
+        }
+    }
+}
+
+/// Adding or subtracting it is exact.
+fn step(smoothness: f64) -> f64 {
+    (smoothness + STEP * smoothness) - smoothness
 }
 
 /// `at` gives the correlation at the middle of a group, and the derivative's Taylor series there.

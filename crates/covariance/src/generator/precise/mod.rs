@@ -64,9 +64,14 @@ impl Precise {
 
     /// Nothing if the model's family has no [expansions](crate::Family::expansions).
     pub fn new(model: &Model) -> Option<Self> {
+        Self::of(model, model.fields().map(Profile::covariance).collect())
+    }
+
+    /// The sum of some of its fields' profiles, none of which is centred.
+    pub(super) fn of(model: &Model, profiles: Vec<Profile>) -> Option<Self> {
         let octaves = || Box::new([const { OnceLock::new() }; OCTAVES]);
         model.family().expansions().map(|expand| Self {
-            profiles: model.fields().map(Profile::covariance).collect::<Vec<_>>().into(),
+            profiles: profiles.into(),
             expand,
             octaves: octaves(),
         })
@@ -168,13 +173,13 @@ impl Precise {
         for profile in self.profiles.iter() {
             let (model, terms) = (&profile.model, expansions.as_flattened_mut());
             if exponent == 0 {
-                terms.iter_mut().step_by(TERMS).for_each(|constant| *constant += model.variance());
+                terms.iter_mut().step_by(TERMS).for_each(|constant| *constant += profile.at_zero());
             } else if let Some(start) = profile.start_of_octave(exponent) {
-                let given = (self.expand)(model.shape(), start);
+                let given = (self.expand)(model.shape(), profile.curve, start);
                 terms
                     .iter_mut()
                     .zip(given.as_flattened())
-                    .for_each(|(sum, &term)| *sum += term * model.variance());
+                    .for_each(|(sum, &term)| *sum += term * profile.factor);
             }
         }
         let pieces = std::array::from_fn(|piece| {
