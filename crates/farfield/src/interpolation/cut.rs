@@ -94,7 +94,7 @@ impl Cut {
         let mut sizes = [0.0; MOST_LAWS];
         for (size, law) in sizes.iter_mut().zip(&self.laws) {
             let in_ranges = (stretch * q * (half / law.range).powi(2)).max(f64::MIN_POSITIVE);
-            *size = libm::pow(in_ranges, law.exponent) * q.sqrt() / to((x - 1.0).max(0.0));
+            *size = power_at_most(in_ranges, law.exponent) * q.sqrt() / to((x - 1.0).max(0.0));
         }
         let (decay, closing_decay, sideways) = (1.0 / rho, angle / (1.8 * REACH), q.sqrt() / y);
         Some((0..MAX_ORDER).map(move |index| {
@@ -105,5 +105,33 @@ impl Cut {
                 sum + *size * by_k.min(by_y * sideways)
             })
         }))
+    }
+}
+
+/// A little more than a normal number to a positive power. Parabolas stand for the logarithm and the exponential within an octave.
+fn power_at_most(base: f64, exponent: f64) -> f64 {
+    const OCTAVE: f64 = (1_u64 << 52) as f64;
+    let (octave, part) =
+        ((base.to_bits() >> 52) as i32 - 1_023, (base.to_bits() % (1 << 52)) as i64 as f64 / OCTAVE);
+    let doublings = exponent * (f64::from(octave) + part + 0.3466 * part * (1.0 - part) + 0.008) + 1_023.0;
+    let (octave, part) = match doublings {
+        ..1.0 => return f64::MIN_POSITIVE,
+        1.0..2_047.0 if base.is_finite() => (doublings as u32, doublings - f64::from(doublings as u32)),
+        _ => return f64::INFINITY,
+    };
+    f64::from_bits(u64::from(octave) << 52) * (1.0 + part - 0.3 * part * (1.0 - part))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_quick_power_is_a_little_too_large() {
+        for (step, exponent) in itertools::iproduct!(-20_000..5_000, [0.01, 0.5, 1.37, 6.0]) {
+            let base = libm::exp(f64::from(step) / 500.0);
+            let ratio = power_at_most(base, exponent) / libm::pow(base, exponent);
+            assert!((1.0..1.1).contains(&ratio), "{base} to {exponent}: {ratio}");
+        }
     }
 }

@@ -167,14 +167,16 @@ impl PreciseNodes {
             Self::Flat([x, y, z]) => {
                 [x[index / z.len() / y.len()], y[index / z.len() % y.len()], z[index % z.len()]]
             }
-            Self::Spherical([lon, lat]) => {
-                let ([sin_lon, cos_lon], [sin_lat, cos_lat]) =
-                    (lon[index / lat.len()], lat[index % lat.len()]);
-                let circle = cos_lat * EARTH_RADIUS_KM;
-                [circle * cos_lon, circle * sin_lon, sin_lat * EARTH_RADIUS_KM]
-            }
+            Self::Spherical([lon, lat]) => in_space(lon[index / lat.len()], lat[index % lat.len()]),
         }
     }
+}
+
+/// The point of the sphere with these sines and cosines of its longitude and its latitude.
+#[inline(always)]
+fn in_space([sin_lon, cos_lon]: [Twofold; 2], [sin_lat, cos_lat]: [Twofold; 2]) -> [Twofold; 3] {
+    let circle = cos_lat * EARTH_RADIUS_KM;
+    [circle * cos_lon, circle * sin_lon, sin_lat * EARTH_RADIUS_KM]
 }
 
 impl Frame {
@@ -293,8 +295,9 @@ impl Frame {
         let along = |axis: usize| rule(orders[axis]).nodes.iter().map(move |node| node * self.half[axis]);
         let [lon, lat, z] = self.centre;
         if self.circles.is_none() {
-            let offsets = itertools::iproduct!(along(0), along(1), along(2)).map(<[f64; 3]>::from);
-            return Points::new([lon, lat, z, 0.0, 0.0, 0.0], offsets);
+            let ([a, b, c], half) = (orders.map(|order| &rule(order).nodes[..]), self.half);
+            let offset = |[i, j, k]: [usize; 3]| [a[i] * half[0], b[j] * half[1], c[k] * half[2]];
+            return Points::new([lon, lat, z, 0.0, 0.0, 0.0], orders, offset);
         }
         // The changes in the cosine and sine of an angle, which keep their relative accuracy in a small frame.
         let changes = |[cos, sin]: [f64; 2], degrees: f64| {
@@ -302,15 +305,18 @@ impl Frame {
             let (versine, sine) = (2.0 * libm::sin(angle / 2.0).powi(2), libm::sin(angle));
             [-cos * versine - sin * sine, cos * sine - sin * versine]
         };
-        let (sin_lon, cos_lon) = libm::sincos(turn(lon, 0.0).to_radians());
-        let (cos_lat, sin_lat) = (cosine(lat), libm::sin(lat.to_radians()));
+        let centre = precise_sin_cos(&[lon.into(), lat.into()]);
+        let [[sin_lon, cos_lon], [sin_lat, cos_lat]] =
+            [centre[0], centre[1]].map(|units| units.map(|it| it.hi));
         let by_lon: Vec<_> = along(0).map(|step| changes([cos_lon, sin_lon], step)).collect();
         let by_lat: Vec<_> = along(1).map(|step| changes([cos_lat, sin_lat], step)).collect();
-        let offsets = itertools::iproduct!(&by_lon, &by_lat, along(2)).map(|([x, y], [out, up], _)| {
-            [out * cos_lon + (cos_lat + out) * x, out * sin_lon + (cos_lat + out) * y, *up]
-                .map(|unit| unit * EARTH_RADIUS_KM)
-        });
-        Points::new(Sites::from_lon_lat([[lon, lat]]).parts().map(|part| part[0]), offsets)
+        let offset = |[i, j, _]: [usize; 3]| {
+            let ([x, y], [out, up]) = (by_lon[i], by_lat[j]);
+            let [x, y] = [out * cos_lon + (cos_lat + out) * x, out * sin_lon + (cos_lat + out) * y];
+            [x * EARTH_RADIUS_KM, y * EARTH_RADIUS_KM, up * EARTH_RADIUS_KM]
+        };
+        let [x, y, z] = in_space(centre[0], centre[1]);
+        Points::new([x.hi, y.hi, z.hi, x.lo, y.lo, z.lo], orders, offset)
     }
 
     /// The same in double-double. On the sphere the third order must be 1.

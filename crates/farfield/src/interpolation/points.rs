@@ -10,6 +10,8 @@ use covariance::Covariance;
 use geometry::{PARTS, Sites};
 use tile::PANEL;
 
+use super::{Orders, rank};
+
 /// Points in space.
 #[derive(Clone, Debug)]
 pub struct Points {
@@ -20,8 +22,19 @@ pub struct Points {
 }
 
 impl Points {
-    pub(super) fn new(anchor: [f64; PARTS], offsets: impl Iterator<Item = [f64; 3]>) -> Self {
-        Self { anchor: Some(anchor), parts: by_part(offsets) }
+    /// The nodes of these orders, from the `offset` of each. The last axis runs fastest.
+    #[inline(always)]
+    pub(super) fn new(anchor: [f64; PARTS], orders: Orders, offset: impl Fn([usize; 3]) -> [f64; 3]) -> Self {
+        let mut parts = vec![0.0; PARTS * rank(orders)];
+        let (x, rest) = parts.split_at_mut(rank(orders));
+        let (y, z) = rest.split_at_mut(rank(orders));
+        for (k, i) in itertools::iproduct!(0..orders[2], 0..orders[0]) {
+            for j in 0..orders[1] {
+                let node = (i * orders[1] + j) * orders[2] + k;
+                [x[node], y[node], z[node]] = offset([i, j, k]);
+            }
+        }
+        Self { anchor: Some(anchor), parts }
     }
 
     /// Some sites, for the side of a pair that is not interpolated.
@@ -47,29 +60,20 @@ impl Points {
     /// The parts of the points' offsets from an anchor, if there is one.
     fn seen_from(&self, anchor: Option<[f64; PARTS]>) -> Cow<'_, [f64]> {
         let Some(anchor) = anchor.filter(|_| anchor != self.anchor) else { return Cow::from(&self.parts) };
-        let parts = parts(&self.parts);
-        let points = (0..self.count()).map(|index| parts.map(|part| part[index]));
-        Cow::from(match self.anchor.map(|own| difference(own, anchor)) {
-            Some(shift) => by_part(points.map(|offset| [0, 1, 2].map(|axis| offset[axis] + shift[axis]))),
-            None => by_part(points.map(|site| difference(site, anchor))),
-        })
+        let (own, mut moved) = (parts(&self.parts), vec![0.0; self.parts.len()]);
+        for (axis, moved) in moved.chunks_mut(self.count().max(1)).take(3).enumerate() {
+            let from_anchor = |hi: f64, lo: f64| (hi - anchor[axis]) + (lo - anchor[axis + 3]);
+            let points = itertools::izip!(moved, own[axis], own[axis + 3]);
+            match self.anchor.map(|own| from_anchor(own[axis], own[axis + 3])) {
+                Some(shift) => points.for_each(|(moved, offset, _)| *moved = offset + shift),
+                None => points.for_each(|(moved, &hi, &lo)| *moved = from_anchor(hi, lo)),
+            }
+        }
+        Cow::from(moved)
     }
-}
-
-fn by_part(offsets: impl Iterator<Item = [f64; 3]>) -> Vec<f64> {
-    let count = offsets.size_hint().0;
-    let mut parts = vec![0.0; PARTS * count];
-    offsets.enumerate().for_each(|(index, offset)| {
-        (0..3).for_each(|axis| parts[axis * count + index] = offset[axis]);
-    });
-    parts
 }
 
 fn parts(all: &[f64]) -> [&[f64]; PARTS] {
     let count = all.len() / PARTS;
     std::array::from_fn(|part| &all[part * count..][..count])
-}
-
-fn difference(a: [f64; PARTS], b: [f64; PARTS]) -> [f64; 3] {
-    [0, 1, 2].map(|axis| (a[axis] - b[axis]) + (a[axis + 3] - b[axis + 3]))
 }

@@ -8,7 +8,7 @@ use super::block::{FEW, Multiplier, Vectors};
 use super::errors::{Charges, OfVector};
 use super::plan::{Pair, Side, magnification, points};
 use super::sampling::{BlockSample, SampledSide};
-use super::{Operator, Watched, add};
+use super::{Operator, Watched, add, totals};
 use crate::Points;
 use crate::tree::Id;
 
@@ -150,16 +150,7 @@ impl<'a> Across<'a> {
         if !self.operator.has_weights {
             return;
         }
-        let mut norms = vec![0.0; self.operator.width];
-        tile::vectorized(
-            #[inline(always)]
-            || {
-                for row in grid.weights().chunks(norms.len()) {
-                    norms.iter_mut().zip(row).for_each(|(norm, weight)| *norm += weight.abs());
-                }
-            },
-        );
-        grid.norms = norms;
+        grid.norms = totals(grid.weights(), self.operator.width, f64::abs);
         grid.sampled = self.operator.sampler.as_ref().map(|sampler| {
             let rows = grid.weights().chunks(self.operator.width);
             SampledSide::new(side, rows.map(|row| tile::dot(&sampler.sampling.combination, row)))

@@ -41,6 +41,8 @@ impl Basis {
                 };
             }
             before = *row;
+            // Or the compiler would make vectors across the rows, which it would have to gather.
+            std::hint::black_box(());
         }
     }
 

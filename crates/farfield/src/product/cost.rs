@@ -19,6 +19,10 @@ const TRANSFORM: f64 = 0.5;
 const TABLE: f64 = 150_000.0;
 /// To make a moment of one vector and to fetch it from memory.
 const MOMENT: f64 = 18.0;
+/// A cluster needs about this many nodes for each moment that a table would read.
+const NODES_A_MOMENT: f64 = 0.9;
+/// To plan a block takes longer than is saved, if it costs less than this many of the least tables.
+const SELDOM_BEATEN: f64 = 3.3;
 /// The share of all products of two clusters' terms that a staircase has, by the number of its long variables.
 const STAIRCASE: [f64; 4] = [1.0, 0.55, 0.34, 0.11];
 /// The same on the sphere.
@@ -67,7 +71,16 @@ impl Operator {
     /// A block that costs less than this gains nothing by interpolation, or by being cut.
     pub(super) fn trifle(&self, clusters: [Id; 2]) -> f64 {
         let (nodes, terms) = self.least_table;
-        self.making(clusters, true) * (TABLE + 100.0 * nodes) + self.vectors() * terms
+        SELDOM_BEATEN * (self.making(clusters, true) * (TABLE + 100.0 * nodes) + self.vectors() * terms)
+    }
+
+    /// About the least that nodes could cost in place of a pair's table.
+    pub(super) fn least_by_nodes(&self, pair: &Pair) -> f64 {
+        let fewest = |side: Side| {
+            (NODES_A_MOMENT * points(&self.tree, side) as f64).min(self.tree[side.0].sites.len() as f64)
+        };
+        let making = self.making(pair.sides.map(|side| side.0), false);
+        (making * ENTRY + self.vectors()) * (fewest(pair.sides[0]) * fewest(pair.sides[1]) + 2.0 * OVERHEAD)
     }
 
     /// Few vectors do not fill the registers.

@@ -141,6 +141,8 @@ impl Expansion {
                         let mut terms = later;
                         terms.iter_mut().zip(first).for_each(|(term, factor)| *term *= factor);
                         *product = terms;
+                        // Or the compiler would make vectors across the degrees, which it would have to gather.
+                        std::hint::black_box(());
                     }
                 }
             },

@@ -12,7 +12,7 @@ use tile::{Doubles, Strided, add_matrix_product};
 
 use super::errors::Charges;
 use super::expansion::Expansion;
-use super::{Errors, Kernel, Operator, Vectors};
+use super::{Errors, Kernel, Operator, Vectors, add, totals};
 use crate::Tree;
 use crate::tree::Id;
 
@@ -43,20 +43,10 @@ impl Form {
         for (x, y) in x.chunks(ROWS * width).zip(y.chunks(ROWS * width)) {
             add_matrix_product(&mut self.matrix, Strided::by_rows(x, width).transposed(), y, width);
         }
-        tile::vectorized(
-            #[inline(always)]
-            || {
-                let weights = [2.0 / sites as f64, 2.0 * sites as f64];
-                for (squares, rows, weight) in itertools::izip!(&mut self.squares, [x, y], weights) {
-                    for row in rows.chunks(width) {
-                        squares
-                            .iter_mut()
-                            .zip(row)
-                            .for_each(|(sum, number)| *sum += weight * number * number);
-                    }
-                }
-            },
-        );
+        let weights = [2.0 / sites as f64, 2.0 * sites as f64];
+        for (squares, rows, weight) in itertools::izip!(&mut self.squares, [x, y], weights) {
+            add(squares, &totals(rows, width, |number| weight * number * number));
+        }
     }
 }
 

@@ -523,3 +523,19 @@ fn add(sums: &mut [f64], more: &[f64]) {
         || sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more),
     );
 }
+
+/// For each of the vectors in some rows, the sum of a `term` of its numbers.
+#[inline(always)]
+fn totals(rows: &[f64], width: usize, term: impl Fn(f64) -> f64) -> Vec<f64> {
+    // Few vectors do not fill a register, so several rows are taken as one.
+    let mut sums = vec![0.0; if width <= block::FEW { 32 * width } else { width }];
+    tile::vectorized(
+        #[inline(always)]
+        || {
+            for row in rows.chunks(sums.len()) {
+                sums.iter_mut().zip(row).for_each(|(sum, &number)| *sum += term(number));
+            }
+        },
+    );
+    (0..width).map(|vector| sums[vector..].iter().step_by(width).sum()).collect()
+}

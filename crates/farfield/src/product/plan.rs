@@ -143,21 +143,17 @@ impl Planner<'_> {
             .map_or(share, |halves| share.min(halves.map(|half| self.share(site, half)).sum()))
     }
 
-    /// The cheapest way to take a block whole. Where a table can be had, nodes seldom take less, except on the sphere.
+    /// The cheapest way to take a block whole.
     fn cheapest(&self, clusters: [Id; 2]) -> Priced {
         let priced = |pair: Pair| (pair, self.operator.cost(&pair));
         let plain = priced(self.dropped(clusters).unwrap_or(Pair::at_sites(clusters)));
         if plain.1 < self.operator.trifle(clusters) || clusters[0] == clusters[1] {
             return plain;
         }
-        let tabulated = self.tabulated(clusters);
-        let at_nodes =
-            (tabulated.is_none() || self.tree.is_spherical()).then(|| self.at_nodes(clusters)).flatten();
-        tabulated
-            .into_iter()
-            .chain(at_nodes)
-            .map(priced)
-            .fold(plain, |best, it| if it.1 < best.1 { it } else { best })
+        let tabulated = self.tabulated(clusters).map(priced);
+        let is_beatable = tabulated.is_none_or(|(pair, cost)| self.operator.least_by_nodes(&pair) < cost);
+        let at_nodes = is_beatable.then(|| self.at_nodes(clusters)).flatten().map(priced);
+        tabulated.into_iter().chain(at_nodes).fold(plain, |best, it| if it.1 < best.1 { it } else { best })
     }
 
     /// Never a block on the diagonal, which has the nugget. Nor one of a centred covariance, whose entries are not small where

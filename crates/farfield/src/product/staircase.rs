@@ -115,11 +115,12 @@ impl Staircase {
             if axis == 1 { [(lines, 1), (planes, lines)] } else { [(planes, lines), (lines, 1)] };
         let (mut places, mut ends) = (Vec::with_capacity(self.len()), Vec::with_capacity(self.len()));
         for first in (0..sheets).map(|sheet| sheet * apart) {
+            let mut crossed = count;
             for i in 0..starts[first + 1] - starts[first] {
-                let crossed = (0..count).map(|nth| first + nth * step);
-                places.extend(
-                    crossed.map_while(|line| Some(starts[line] + i).filter(|&it| it < starts[line + 1])),
-                );
+                while starts[first + (crossed - 1) * step] + i >= starts[first + (crossed - 1) * step + 1] {
+                    crossed -= 1;
+                }
+                places.extend((0..crossed).map(|nth| starts[first + nth * step] + i));
                 ends.push(places.len() as u32);
             }
         }

@@ -4,6 +4,11 @@ use super::convolution::MOST_TERMS;
 use super::family::{Family, Job};
 use super::simd::{Isa, Solving, Vector};
 
+/// The most doubles in a register.
+const WIDEST: usize = 8;
+/// The rows of a line that are made together.
+const BAND: usize = 4;
+
 /// A square matrix, of which a line takes as many rows and columns as it is long.
 #[derive(Clone, Copy)]
 pub struct LineMatrix<'a> {
@@ -15,7 +20,7 @@ pub struct LineMatrix<'a> {
     pub is_transposed: bool,
 }
 
-/// The `numbers` are in rows of `width`. Each line is a list of `rows`, up to the next of the `ends`. If the matrix is lower
+/// The `numbers` are in rows of `width`, which is below 8 or a multiple of it. Each line is a list of `rows`, up to the next of the `ends`. If the matrix is lower
 /// triangular, the bits of a number do not depend on how long its line is.
 pub fn multiply_lines(numbers: &mut [f64], width: usize, [rows, ends]: [&[u32]; 2], matrix: LineMatrix) {
     Family::current().run(Lines { numbers, width, rows, ends, matrix });
@@ -36,6 +41,11 @@ impl Job for Lines<'_> {
     fn run<I: Isa>(mut self, _: I) {
         let (lanes, count, mut start) = (I::Double::LANES, self.numbers.len() / self.width, 0);
         assert!(self.rows.iter().all(|&row| (row as usize) < count));
+        if self.width < WIDEST {
+            // SAFETY: the argument proves the features.
+            return unsafe { self.one_by_one::<I::Double>() };
+        }
+        assert!(self.width.is_multiple_of(WIDEST));
         for &end in self.ends {
             let (line, mut column) =
                 (&self.rows[std::mem::replace(&mut start, end as usize)..end as usize], 0);
@@ -44,10 +54,9 @@ impl Job for Lines<'_> {
                 // SAFETY: the argument proves the features, and the rows have these columns.
                 column += unsafe {
                     match (self.width - column) / lanes {
-                        0 => self.multiply::<I::Lane, 1, 8>(line, column),
-                        1 => self.multiply::<I::Double, 1, 4>(line, column),
-                        2 | 4 => self.multiply::<I::Double, 2, 4>(line, column),
-                        _ => self.multiply::<I::Double, 3, 4>(line, column),
+                        1 => self.multiply::<I::Double, 1>(line, column),
+                        2 | 4 => self.multiply::<I::Double, 2>(line, column),
+                        _ => self.multiply::<I::Double, 3>(line, column),
                     }
                 };
             }
@@ -56,12 +65,54 @@ impl Job for Lines<'_> {
 }
 
 impl Lines<'_> {
-    /// Takes `N` registers of each row from a `column` on, and makes `BAND` rows at a time. Returns how many columns that was.
+    /// With short rows, a register holds neighbouring numbers of one line.
+    ///
+    /// # Safety
+    /// The CPU has the features of `V`.
+    #[inline(always)]
+    unsafe fn one_by_one<V: Solving<Word = f64>>(&mut self) {
+        let LineMatrix { entries, is_transposed, .. } = self.matrix;
+        let lines = self
+            .ends
+            .iter()
+            .scan(0, |start, &end| Some(&self.rows[std::mem::replace(start, end as usize)..*start]));
+        let mut transposed = Vec::new();
+        if !is_transposed {
+            transposed.resize(lines.clone().map(<[u32]>::len).max().unwrap_or(0), [0.0; MOST_TERMS]);
+            for (row, entries) in entries[..transposed.len()].iter().enumerate() {
+                transposed.iter_mut().zip(entries).for_each(|(column, &entry)| column[row] = entry);
+            }
+        }
+        let columns = if is_transposed { &entries[..] } else { &transposed };
+        let (mut old, mut new) = ([0.0; MOST_TERMS], [0.0; MOST_TERMS]);
+        for line in lines {
+            for vector in 0..self.width {
+                for (old, &row) in old.iter_mut().zip(line) {
+                    *old = self.numbers[row as usize * self.width + vector];
+                }
+                for lane in (0..line.len()).step_by(V::LANES) {
+                    // SAFETY: the caller vouches for `V`. The line is no longer than a column, which is a whole number of registers.
+                    unsafe {
+                        let mut sum = V::zero();
+                        for (column, &old) in columns[..line.len()].iter().zip(&old) {
+                            sum = V::load(column.as_ptr().add(lane)).mul_add(V::splat(old), sum);
+                        }
+                        sum.store(new.as_mut_ptr().add(lane));
+                    }
+                }
+                for (&new, &row) in new.iter().zip(line) {
+                    self.numbers[row as usize * self.width + vector] = new;
+                }
+            }
+        }
+    }
+
+    /// Takes `N` registers of each row from a `column` on, and makes [`BAND`] rows at a time. Returns how many columns that was.
     ///
     /// # Safety
     /// The CPU has the features of `V`. The line has at most [`MOST_TERMS`] rows, which exist and have those columns.
     #[inline(always)]
-    unsafe fn multiply<V: Solving<Word = f64>, const N: usize, const BAND: usize>(
+    unsafe fn multiply<V: Solving<Word = f64>, const N: usize>(
         &mut self,
         line: &[u32],
         column: usize,
