@@ -74,7 +74,7 @@ At a condition of 1e12 the bound itself is that large, at every row. A missing p
 
 ## Large panels
 
-The aim is 20,000 sensors for 24 hours, with a tenth missing, in 1,200 core-seconds. **That is not built,** and such data is refused. The filter would take about three days an evaluation.
+The aim is 20,000 sensors for 24 hours, with a tenth missing, in 1,200 core-seconds. The filter would take about three days an evaluation. This was the study for it; [what was built](large-panels.md) differs.
 
 Write `Σ = A ⊗ K + N ⊗ I`, and `P` for the inverse of the complete panel. With `Q'AQ = diag(λ)` and `Q'NQ = I`, the log-determinant is a sum of `log det(λK + I)`. Gauss's rule in `log λ` needs seven to nine of those, each a usual checked evaluation.
 With `H` the block of `P` among the gaps, the observed rows have `log det Σ + log det H`. That last term is the risk.

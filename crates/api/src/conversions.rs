@@ -22,6 +22,7 @@ impl From<api::Method> for Method {
             api::Method::Cholesky => Self::Cholesky,
             api::Method::Multiscale => Self::Multiscale,
             api::Method::Kalman => Self::Kalman,
+            api::Method::Kronecker => Self::Kronecker,
         }
     }
 }
@@ -32,6 +33,7 @@ impl From<Method> for api::Method {
             Method::Cholesky | Method::DoubleDouble => Self::Cholesky,
             Method::Multiscale => Self::Multiscale,
             Method::Kalman => Self::Kalman,
+            Method::Kronecker => Self::Kronecker,
         }
     }
 }

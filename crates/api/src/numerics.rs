@@ -27,8 +27,10 @@ pub enum Method {
     Cholesky,
     /// By sparse regressions in a wavelet basis. If its check fails, the whole matrix is factored after all.
     Multiscale,
-    /// One time after another, by a Kalman filter. The covariances `network` and `separable` always take it, as several nuggets do, and nothing else does.
+    /// One time after another, by a Kalman filter. The covariances `network` and `separable` take it up to 2,000 stations, as several nuggets do, and nothing else does.
     Kalman,
+    /// By modes in time, and sparse regressions in space. Those two covariances take it for more stations.
+    Kronecker,
 }
 
 /// How the check multiplies by the covariance matrix. Both keep the 1e-8 promise.

@@ -20,6 +20,7 @@ mod grams;
 mod groups;
 mod kriging;
 mod measure;
+mod modes;
 mod moments;
 mod parts;
 mod probes;
@@ -51,6 +52,7 @@ pub use self::far_field::{FarFieldSums, INVERSE_MARGIN};
 pub use self::grams::Grams;
 pub use self::groups::Group;
 pub use self::kriging::{Kriged, VARIANCE_TOLERANCE};
+pub use self::modes::{FormBounds, ModeSums};
 pub use self::moments::Moments;
 pub use self::parts::Parts;
 pub use self::probes::Probes;
@@ -120,6 +122,8 @@ pub struct Sums {
     pub sensitivity: Sensitivity,
     /// `None` if the product with `Sigma` took every entry.
     pub far_field: Option<FarFieldSums>,
+    /// Only for a panel that is taken apart into modes. They then replace all the other sums of probes.
+    pub modes: Option<Box<ModeSums>>,
     /// A sample of entries, if that product had one. The far field keeps its own.
     pub sample: Option<(Sampling, Sample)>,
     /// What was measured again, if anything.
@@ -152,6 +156,7 @@ impl Sums {
         self.defect += other.defect;
         self.sensitivity.add(&other.sensitivity);
         other.far_field.iter().for_each(|more| self.far_field.get_or_insert_default().add(more));
+        other.modes.iter().for_each(|more| self.modes.get_or_insert_default().add(more));
         self.sample = self.sample.take().or_else(|| other.sample.clone());
         self.remeasured.add(&other.remeasured);
         self.additions += 1 + other.additions;
@@ -311,6 +316,8 @@ struct Defects {
     padded: f64,
     /// `None` if the product with `Sigma` took every entry.
     far_field: Option<FarFieldBounds>,
+    /// Those of a panel's modes, which replace all the others in a quadratic form.
+    of_modes: Option<FormBounds>,
     /// That of the second pass. It is a witness to faults in that pass's product.
     second_far_field: Option<FarFieldBounds>,
     /// By how many times a second pass might yet lower the factor's error. No bound relies on it.
@@ -423,6 +430,7 @@ impl Defects {
                 sites,
                 padded: setting.padded as f64,
                 far_field,
+                of_modes: None,
                 second_far_field,
                 hoped_gain,
                 squared_norm,
@@ -476,6 +484,9 @@ impl Defects {
 
     /// Bounds the error in `a' inv(Sigma) b` (Lemma 16).
     fn error(&self, a: &Direction, b: &Direction) -> Terms {
+        if let Some(bounds) = &self.of_modes {
+            return bounds.error(a, b);
+        }
         let both_ways = |term: fn(&Direction, &Direction) -> f64| term(a, b) / 2.0 + term(b, a) / 2.0;
         let norms = self.absolute(a) * self.absolute(b);
         let far_field = self.far_field.as_ref().filter(|_| self.precise_error.is_none());
@@ -565,7 +576,12 @@ impl Checked {
     pub fn new(sums: &Sums, setting: &Setting) -> Self {
         let (mut grams, &Setting { log_volume, restricted, effects, .. }) = (sums.grams.clone(), setting);
         let log_scale = setting.log_scale().hi;
-        let (defects, mut logdet) = Defects::measure(sums, &mut grams, setting);
+        let (mut defects, mut logdet) = Defects::measure(sums, &mut grams, setting);
+        if let Some(modes) = &sums.modes {
+            let norms;
+            (logdet, norms) = modes.logdet(sums, setting);
+            (defects.norm, defects.size, defects.of_modes) = (norms.largest, norms.size, modes.forms.clone());
+        }
         let precision = effects.precision(&grams.quadratic);
         let gram = grams.quadratic.iter().map(|entry| entry.hi).collect();
         effects.add_ridge(&mut grams.quadratic);

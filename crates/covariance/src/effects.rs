@@ -3,7 +3,7 @@
 //! That adds `effect_variance Z Z'` to the matrix, where `Z` has an indicator for each level. No entry of it is generated.
 //! The indicators join the [design](crate::Design), and are regressed on with a ridge. See `journal/effects.md`.
 
-use crate::{Domain, MAX_STATIONS, Parameter, Role};
+use crate::{Domain, Parameter, Role};
 
 /// The most levels that a model may have. Each is one more vector to solve for, and judging those takes their cube.
 pub const MAX_LEVELS: usize = 500;
@@ -20,7 +20,6 @@ pub const EFFECT_VARIANCE: Parameter = Parameter {
 pub fn too_many_sites(series: usize) -> String {
     format!(
         "the data return to {series} sites, and at most {MAX_LEVELS} can have effects. So nothing lasts at a site in this \
-         model, and a mean over a period gets no interval. Use the covariance `network`, which takes up to \
-         {MAX_STATIONS} sites, or fit one region at a time"
+         model, and a mean over a period gets no interval. Use the covariance `network`"
     )
 }

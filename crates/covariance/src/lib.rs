@@ -28,7 +28,7 @@ pub use generator::{
 };
 pub use mean::{Design, Logs, MAX_COVARIATES, Mean, MeanError, SHOW_SPREAD, Untransformed, trust};
 pub use model::{Model, ModelError};
-pub use panel::{Pattern, Term, TooManyStations};
+pub use panel::{Irregularity, Pattern, Term, TooManyStations};
 pub use parameter::{Domain, MAX_STATIONS, Parameter, Role, Search, Transform};
 pub use small_factor::SmallFactor;
 pub use transformation::{Jacobian, Marginal, NoLogarithm, Transformation, Vector};

@@ -3,7 +3,8 @@
 //! Such a covariance is a sum of terms. Each is a variance, times a pattern among the stations, times an exponential
 //! correlation in time. No placement makes that a function of distance, so these models have a method of their own.
 
-use geometry::{MarkedSites, Station};
+use geometry::{MarkedSites, Panel, Station};
+use itertools::Itertools;
 
 use crate::nuggets::FURTHER;
 use crate::{EFFECT_VARIANCE, Extension, MAX_STATIONS, Model, Parameter, Role};
@@ -103,11 +104,59 @@ impl Model {
     }
 }
 
-/// Why a panel is refused.
+/// A panel beyond the filter's reach may have this many times. Their eigenvectors take the cube of that.
+const MAX_TIMES: usize = 400;
+
+/// What keeps a panel from the one method for more than [`MAX_STATIONS`] stations.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Irregularity {
+    /// It has known noise, or several nuggets.
+    #[error("all rows must have one nugget; drop `noise` and `nugget_by`")]
+    Noise,
+    /// Its effects are not those of its sites.
+    #[error("each site must have an effect of its own; drop the column of `effects`")]
+    Levels,
+    /// These two rows, counted from 1, are of one station and one time.
+    #[error("no two rows may share a site and a time, as data rows {0} and {1} do; average such rows")]
+    Repeat(usize, usize),
+    /// It has this many times.
+    #[error(
+        "they must share at most {MAX_TIMES} times, counted in each replicate, and these have {0}; round the times to \
+         hours or days, or take a shorter period"
+    )]
+    Times(usize),
+    /// It has this percentage of gaps.
+    #[error(
+        "at most a third of the pairs of a station and a time may be gaps, and {0:.0}% are; drop the stations or the \
+         times that have few rows"
+    )]
+    Gaps(f64),
+}
+
+impl Irregularity {
+    /// The first that a `panel` of these `rows` has, if it has any.
+    pub fn of(rows: &MarkedSites, panel: &Panel, kinds: usize) -> Option<Self> {
+        let gaps = 1.0 - panel.rows.len() as f64 / (panel.stations.len() as f64 * panel.visits.len() as f64);
+        let is_own = |pattern: Pattern| panel.stations.iter().map(|it| pattern.label(it)).all_unique();
+        let mut later = panel.visits.iter().flat_map(|visit| visit.rows.clone().skip(1));
+        if kinds > 1 || rows.sites().noise().is_some() {
+            Some(Self::Noise)
+        } else if !(is_own(Pattern::Site) && is_own(Pattern::Level)) {
+            Some(Self::Levels)
+        } else if let Some(at) = later.find(|&at| panel.station_of[at - 1] == panel.station_of[at]) {
+            Some(Self::Repeat(panel.rows[at - 1] as usize + 1, panel.rows[at] as usize + 1))
+        } else if panel.visits.len() > MAX_TIMES {
+            Some(Self::Times(panel.visits.len()))
+        } else {
+            (3.0 * gaps > 1.0).then_some(Self::Gaps(100.0 * gaps))
+        }
+    }
+}
+
+/// Why a panel of so many stations is refused.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 #[error(
-    "the data have {0} stations, and `network`, `separable` and `nugget_by` take at most {MAX_STATIONS}; fit one \
-     region at a time, or use the covariance `spacetime`, `replicate` on the times, or known `noise`. A station is a \
-     site, or with a column of effects, a site and a label"
+    "the data have {0} stations, and with more than {MAX_STATIONS} {1}. Or else fit one region at a time, or use the \
+     covariance `spacetime`, or `replicate` on the times"
 )]
-pub struct TooManyStations(pub usize);
+pub struct TooManyStations(pub usize, pub Irregularity);

@@ -20,8 +20,8 @@ pub use marks::{
     Visit, compare_kinds,
 };
 pub use order::{
-    Cells, Half, Hierarchy, Level, Preferred, Rotations, SIBLINGS, TileLevels, curve_order, halving_order,
-    tile_order,
+    Cells, Half, Hierarchy, Level, Preferred, Rotations, SIBLINGS, TileLevels, curve_cut, curve_order,
+    halving_order, tile_order,
 };
 pub use sites::{Blur, Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_sin_cos, precise_squared_distance};
 pub use stored::Paged;

@@ -93,6 +93,7 @@ classes! {
     ExtendedKriged [batch] "krige" "batch {batch} of the predictions in double-double";
 
     Filter [] "panel" "the Kalman filter and its check";
+    Round [round, task] "regress" "task {task} of round {round} of a large panel";
 
     Inverse [i, j] "gradient" "tile ({i}, {j}) of the inverse factor";
     Drawn [t] "gradient" "block {t} of the drawn fields";

@@ -230,6 +230,7 @@ impl Evaluation {
             probes = setup.probes.count,
             budget = format_args!("{:.2e}", self.budget),
             defect = format_args!("{:.2e}", checked.squared_norm()),
+            defects = ?sums.modes.as_ref().map(|it| it.defects()),
             predictors = %self.setup.predictors,
             loglik = checked.loglik,
             "the bound is {}",

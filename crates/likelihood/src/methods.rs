@@ -4,8 +4,8 @@ use method::Algorithm;
 use problem::request::Method;
 
 /// A request that names no method begins with the first of these that [asks for it](Algorithm::is_first_choice).
-pub(crate) const ALL: [Method; 4] =
-    [Method::Multiscale, Method::Cholesky, Method::DoubleDouble, Method::Kalman];
+pub(crate) const ALL: [Method; 5] =
+    [Method::Multiscale, Method::Cholesky, Method::DoubleDouble, Method::Kalman, Method::Kronecker];
 
 pub(crate) fn algorithm(method: Method) -> &'static dyn Algorithm {
     match method {
@@ -13,6 +13,7 @@ pub(crate) fn algorithm(method: Method) -> &'static dyn Algorithm {
         Method::Multiscale => &multiscale::ByWavelets,
         Method::DoubleDouble => &extended::InDoubleDouble,
         Method::Kalman => &kalman::ByFilter,
+        Method::Kronecker => &kronecker::ByModes,
     }
 }
 

@@ -224,6 +224,13 @@ fn nor_do_they_change_a_panel_with_its_gradient_or_its_predictions() {
     all_survive(seeds("0..60"), &subjects);
 }
 
+#[test]
+fn nor_a_large_panel_with_gaps_and_its_gradient() {
+    let (problem, attempt) = common::large_panel();
+    common::assert_well_formed(&problem, &attempt, 3);
+    all_survive(seeds("0..24"), &[(problem, Box::new(move |_| attempt.clone()))]);
+}
+
 /// As [`survives`], while idle nodes borrow tiles. Returns whether any was made by a borrower.
 fn survives_loans(seed: u64, draw: Draw, subjects: &[Subject]) -> Result<bool, String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);

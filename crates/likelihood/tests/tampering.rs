@@ -221,3 +221,20 @@ fn wrong_lists_cost_a_retry_that_has_none() {
         assert_eq!(spy.seen.get(), 0);
     }
 }
+
+#[test]
+fn a_flipped_bit_in_any_round_of_a_large_panel_is_caught() {
+    let ((problem, attempt), trial) = (common::large_panel(), Trial::on(2));
+    let (truth, mut harmless) = (trial.answer(&problem, attempt.clone()), Vec::new());
+    for round in (0..17).chain(71..85) {
+        let tamper = Tamper { harm: Harm::FlippedBit(20), tile: Class::Round.at([round, 0]), step: 0 };
+        match trial.run(&problem, attempt.clone(), tamper).unwrap().0 {
+            Verdict::Answer(it) if it.loglik == truth.loglik && it.gradient == truth.gradient => {
+                harmless.push(round)
+            }
+            verdict => assert!(matches!(verdict, Verdict::Again(next) if next.follows_damage()), "{round}"),
+        }
+    }
+    // The check's last round makes no parcel, and nobody reads the first parcel of the information's last.
+    assert_eq!(harmless, [9, 83]);
+}

@@ -224,7 +224,7 @@ impl Search {
             &components::effects::decided(&Optimize { kinds: marked.kinds(), ..options.clone() }, &marked)?;
         let levels = options.model()?.effect_variance().map_or(0, |_| marked.levels().count);
         if options.model()?.is_of_panels() {
-            components::panel::check(&marked)?;
+            components::panel::check(&options.model()?, &marked)?;
         } else if levels > MAX_LEVELS {
             return Err(invalid(MeanError::TooManyLevels(levels)));
         }

@@ -28,8 +28,10 @@ pub enum Method {
     Multiscale,
     /// As a whole, in double-double. It is the last resort for a small matrix.
     DoubleDouble,
-    /// One time after another, by a Kalman filter. It takes the models of panels, and no other method does.
+    /// One time after another, by a Kalman filter. It takes only the models of panels.
     Kalman,
+    /// Likewise, but for many stations: by modes in time, and sparse regressions in space.
+    Kronecker,
 }
 
 /// How the check multiplies by the covariance matrix.

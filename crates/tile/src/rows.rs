@@ -106,6 +106,24 @@ impl Rows {
         other
     }
 
+    /// Its first few rows.
+    pub fn truncated(mut self, rows: usize) -> Self {
+        self.entries.truncate(rows * self.width);
+        self
+    }
+
+    /// Copies the lower half of a square matrix to the upper.
+    pub fn mirror(&mut self) {
+        let order = self.width;
+        for first in (0..order).step_by(PANEL) {
+            for row in first..order {
+                for column in first..row.min(first + PANEL) {
+                    self.entries[column * order + row] = self.entries[row * order + column];
+                }
+            }
+        }
+    }
+
     /// `-self`.
     pub fn negated(mut self) -> Self {
         scale(&mut self.entries, -1.0);

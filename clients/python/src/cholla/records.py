@@ -8,7 +8,7 @@ import pandas as pd
 
 from .covariance import Parameters
 
-Method: TypeAlias = Literal["cholesky", "multiscale", "kalman"]
+Method: TypeAlias = Literal["cholesky", "multiscale", "kalman", "kronecker"]
 Product: TypeAlias = Literal["every_entry", "far_field"]
 Information: TypeAlias = Literal["expected", "observed"]
 Interval: TypeAlias = Literal["field", "measurement"]

@@ -83,7 +83,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
 fn precisions(&api::Report { method, updates, flops, .. }: &api::Report) -> (&'static str, String) {
     let (name, counts) = match method {
         api::Method::Cholesky => ("updates", &[updates.f64, updates.f32, updates.f16, updates.skipped][..]),
-        api::Method::Multiscale | api::Method::Kalman => ("flops", &[flops.f64, flops.f32][..]),
+        api::Method::Multiscale | api::Method::Kalman | api::Method::Kronecker => {
+            ("flops", &[flops.f64, flops.f32][..])
+        }
     };
     let total = counts.iter().sum::<u64>().max(1) as f64;
     let shares = counts.iter().zip(["double", "single", "half", "skipped"]);
@@ -114,6 +116,7 @@ fn summary(evaluation: &Evaluation, sites: u64) -> String {
         api::Method::Cholesky => format!("tiles of {}", report.tile),
         api::Method::Multiscale => "wavelets, by the multiscale method".into(),
         api::Method::Kalman => "steps of a Kalman filter".into(),
+        api::Method::Kronecker => "modes in time, and windows in space".into(),
     };
     let rows = [
         ("log-likelihood", format!("{loglik:.6}  (relative error at most {bound:.1e})")),

@@ -31,6 +31,7 @@ mod staircase;
 mod table;
 mod transform;
 mod translate;
+mod whole;
 
 use std::sync::{Arc, OnceLock};
 

@@ -44,9 +44,14 @@ pub fn curve_order(sites: &Sites) -> Vec<u32> {
     along_curve(sites).iter().map(|site| site.index).collect()
 }
 
+/// That order halves the sites again and again. This is how many of a cell's go to its first half.
+pub fn curve_cut(sites: usize) -> usize {
+    cut(sites, tile::STRIP)
+}
+
 fn along_curve(sites: &Sites) -> Vec<Site> {
     let mut all = Site::all(sites);
-    bisect(&mut all, &|sites| cut(sites, tile::STRIP));
+    bisect(&mut all, &curve_cut);
     all
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use check::Probes;
-use covariance::{MAX_LEVELS, MAX_STATIONS, MeanError, TooManyStations};
+use covariance::{MAX_LEVELS, MAX_STATIONS, MeanError};
 use geometry::{Census, Columns};
 use graph::Tally;
 use method::{Algorithm, Budget, CheckOrder, Job, Overrides, PanelSize, Predicts};
@@ -156,9 +156,16 @@ impl Attempt {
         let mut next = Self { only_counts: false, ..self.clone() };
         next.request.predict.take_if(|_| self.request.places != Places::Listed);
         if self.request.model.is_of_panels() {
-            let panel = PanelSize::of(&self.placed(problem)?.as_deref().unwrap_or(problem).panel());
-            if panel.stations > MAX_STATIONS {
-                return Err(Refusal::Input(TooManyStations(panel.stations).to_string()));
+            let placed = self.placed(problem)?;
+            let problem = placed.as_deref().unwrap_or(problem);
+            let panel = PanelSize::of(&problem.panel());
+            if kronecker::takes(&self.request, problem).map_err(Refusal::Input)? {
+                return Ok(Some(Self {
+                    panel,
+                    method: Method::Kronecker,
+                    budget: Budget::Given(1.0),
+                    ..next
+                }));
             }
             return Ok((!self.panel.covers(panel)).then_some(Self { panel, ..next }));
         }

@@ -220,6 +220,13 @@ impl Failed<'_> {
 
     /// Its method, which approximates, gives way to its fallback.
     pub fn give_way(self, reason: Reason, measured: Option<&Checked>) -> Verdict {
+        if self.attempt.algorithm().takes_panels() && self.attempt.panel.stations > covariance::MAX_STATIONS {
+            return Verdict::Refused(match measured.map(|checked| refusal(checked, self.order.rows.len())) {
+                _ if reason == Reason::Damaged => Refusal::Damaged,
+                None | Some(Refusal::IllConditioned { .. }) => Refusal::LargePanel,
+                Some(other) => other,
+            });
+        }
         let fallback = self.attempt.algorithm().fallback(self.budget, measured);
         self.fall_back(reason, fallback.expect("a method that approximates has a fallback"))
     }

@@ -1,6 +1,6 @@
 //! How an attempt ends.
 
-use covariance::MeanError;
+use covariance::{MAX_STATIONS, MeanError};
 use graph::Interval;
 use problem::predictors::Predictors;
 use queries::{Coefficients, Gradient, Prediction};
@@ -174,6 +174,14 @@ pub enum Refusal {
         "the evaluation was stuck each time that it was started ({0}); check the network, and else please report it"
     )]
     Stuck(String),
+    /// The one method for so many stations has not reached the tolerance.
+    #[error(
+        "1e-8 cannot be vouched for in a panel of so many stations at these parameters: either the nugget is next to \
+         nothing, or each gap depends on thousands of others, as in a very weak field or an outage of a whole region; \
+         raise the nugget, drop the times of such outages, or take a shorter period, or one region of up to \
+         {MAX_STATIONS} stations at a time"
+    )]
+    LargePanel,
 }
 
 impl From<MeanError> for Refusal {
@@ -192,6 +200,7 @@ impl Refusal {
             | Self::NearZero { .. }
             | Self::Overflow
             | Self::Unpredictable
+            | Self::LargePanel
             | Self::TooSmooth => "inaccurate",
             Self::ReceiveBudget { .. } | Self::OutOfMemory => "too_large",
             Self::Damaged | Self::Bug(_) | Self::Stuck(_) => "internal",

@@ -72,6 +72,29 @@ pub fn reshaped(model: Model, sites: usize, place: impl Fn([f64; 2]) -> String, 
     Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
 }
 
+/// A panel of two regions with gaps, and an attempt at its gradient by the method for many stations.
+pub fn large_panel() -> (Problem, Attempt) {
+    let row = |nth: u32| {
+        let (station, value) = (nth / 3, 2.0 * f64::from(nth * nth).sin());
+        format!("{},{},{},{value}\n", station * 61 % 997, station * station % 991, nth % 3)
+    };
+    let rows = (0..1_590).filter(|nth| nth % 11 > 0).map(row);
+    let csv = String::from_iter(["x,y,time,value\n".into()].into_iter().chain(rows));
+    let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
+    let model =
+        Model::named("network").unwrap().with_values(&[1.0, 300.0, 0.7, 1.0, 2.0, 0.1, 0.2, 9.0, 0.1]);
+    let request = Request { method: Some(Method::Kronecker), gradient: vec![0, 1, 3], ..Request::at(model) };
+    let attempt = Attempt::first_on(
+        request,
+        geometry::Census { rows: problem.dataset().len(), repeats: 0, checks_labels: true },
+    )
+    .counted(&problem)
+    .unwrap()
+    .unwrap();
+    assert_eq!(attempt.method(), Method::Kronecker);
+    (problem, attempt)
+}
+
 pub fn attempt(model: Model, precision: Mode, tile: usize) -> Attempt {
     Attempt::first(Request { precision, tile: Some(tile), ..Request::at(model) }, 0)
 }

@@ -1,7 +1,7 @@
 //! The starts of a network's further terms, and of further nuggets. Their bounds are those of random effects, and of a range in time.
 
 use api::{Error, Parameters, invalid};
-use covariance::{Extension, MAX_STATIONS, Model, Role, Search, TooManyStations, Transform};
+use covariance::{Extension, Irregularity, MAX_STATIONS, Model, Role, Search, TooManyStations, Transform};
 use geometry::{MarkedSites, Panel};
 
 use super::Component;
@@ -15,10 +15,11 @@ const FIRST_DRIFT: (f64, f64) = (10.0, 0.3);
 const LEAST_OFFSET: f64 = 0.01;
 
 /// Refuses a panel that no evaluation would take.
-pub fn check(marked: &MarkedSites) -> Result<(), Error> {
-    match Panel::of(marked).stations.len() {
-        ..=MAX_STATIONS => Ok(()),
-        stations => Err(invalid(TooManyStations(stations))),
+pub fn check(model: &Model, marked: &MarkedSites) -> Result<(), Error> {
+    let panel = Panel::of(marked);
+    match Irregularity::of(marked, &panel, model.kinds()).filter(|_| panel.stations.len() > MAX_STATIONS) {
+        Some(why) => Err(invalid(TooManyStations(panel.stations.len(), why))),
+        None => Ok(()),
     }
 }
 

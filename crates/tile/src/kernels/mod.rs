@@ -15,6 +15,7 @@ pub(crate) mod expansion;
 pub(crate) mod family;
 pub(crate) mod fingerprint;
 pub(crate) mod inverse;
+mod inverse_factor;
 pub(crate) mod lines;
 pub(crate) mod lower;
 pub(crate) mod mixing;

@@ -9,6 +9,7 @@ const SUBJECTS = {
   cholesky: "The whole Cholesky factor: ",
   multiscale: "The multiscale method. Most of its work is on the finer levels, which are not shown. This is only the coarse matrix: ",
   kalman: "A Kalman filter, which takes one time after another on one node: ",
+  kronecker: "A large panel. Its work is in windows of stations, which are not shown. This is only its matrix in time: ",
 };
 /** Only so many runs are asked for their progress. */
 const MOST_ASKED = 6;

@@ -1,0 +1,365 @@
+//! Which rounds an attempt has. They come in four *lanes*, which share only the factors:
+//!
+//! | lane        | vectors                     | finds                                               |
+//! |-------------|-----------------------------|-----------------------------------------------------|
+//! | check       | the check's probes          | the images of `F`, then `V`, then the images of `G` |
+//! | solution    | the data's                  | the quadratic forms                                 |
+//! | traces      | probes at the gaps          | the gaps' part of the gradient's traces             |
+//! | information | probes of the observed rows | Fisher's information                                |
+
+use std::sync::Arc;
+
+use check::{Checked, Parts as Measurable, Probes, Setting, Sums};
+use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, finish, inputs, sliced};
+use graph::totals::FIRST_NODE;
+use graph::{Class, Failure, LikelihoodGraph, Stage, Summary, Tile};
+use method::Factor;
+use operator::Solution;
+use problem::Ordered;
+use ptg::{Form, Home, Slice};
+use queries::Answers;
+use tile::{Intact, Precision, Sealed};
+use tiled::{Arithmetic, Tiling, grid};
+
+use crate::exchange::Source::{Dealt, Own, Shared};
+use crate::exchange::{self, Exchange, Made, Parcel, Round, Source};
+use crate::gradient::{Parts, TRACE_PROBES, information_probes};
+use crate::ground::Stream;
+use crate::rounds::{Announced, Refined, Run, Solving, Task};
+use crate::vectors::{Batches, Reaches};
+
+/// The most steps of the solution. It usually converges in five.
+const REFINEMENTS: usize = 10;
+/// The round that makes `U`.
+const FACTOR: usize = 0;
+const PLAIN: Solving = Solving { are_gaps: false, inform: false };
+
+/// One attempt.
+pub struct Program {
+    pub run: Arc<Run>,
+    pub order: Arc<Ordered>,
+    pub probes: Probes,
+    pub nodes: usize,
+}
+
+/// The rounds so far.
+struct Builder<'a> {
+    run: &'a Arc<Run>,
+    rounds: Vec<Round>,
+    /// Those whose tasks have parts of the check's sums.
+    measured: Vec<usize>,
+    /// The parcels that have [parts](Parts) of the gradient.
+    parts: Vec<Source>,
+}
+
+type Outcome = Result<Made, Failure>;
+
+impl Builder<'_> {
+    fn batches(&self, vectors: usize) -> Batches {
+        Batches::new(vectors, self.run.panel.stations.len(), self.run.panel.visits.len())
+    }
+
+    fn has_gaps(&self) -> bool {
+        self.run.panel.rows.len() < self.run.panel.stations.len() * self.run.panel.visits.len()
+    }
+
+    fn add(
+        &mut self,
+        (tasks, batches): (usize, Batches),
+        sources: Vec<Source>,
+        kernel: impl Fn(&Task, Vec<Vec<Parcel>>) -> Outcome + Send + Sync + 'static,
+    ) -> usize {
+        let run = self.run.clone();
+        let kernel = move |node: &Node, number, given| {
+            kernel(&Task { run: &run, ground: run.ground()?, node, number, batches }, given)
+        };
+        self.rounds.push(Round {
+            tasks,
+            sources,
+            kernel: Box::new(kernel),
+            duration: batches.vectors as f64,
+        });
+        self.rounds.len() - 1
+    }
+
+    /// Adds a round with a task for each region, and returns its number.
+    fn by_region<const N: usize>(
+        &mut self,
+        batches: Batches,
+        sources: [Source; N],
+        kernel: impl Fn(&Task, [Vec<Parcel>; N]) -> Outcome + Send + Sync + 'static,
+    ) -> usize {
+        let kernel =
+            move |task: &Task, given: Vec<_>| kernel(task, given.try_into().expect("it has as many sources"));
+        self.add((self.run.regions(), batches), sources.into(), kernel)
+    }
+
+    /// The same with a task for each batch, which is told the regions' reaches too.
+    fn by_batch<const N: usize>(
+        &mut self,
+        batches: Batches,
+        sources: [Source; N],
+        kernel: impl Fn(&Task, [Vec<Parcel>; N], &[Reaches; 3]) -> Outcome + Send + Sync + 'static,
+    ) -> usize {
+        let kernel = move |task: &Task, mut given: Vec<Vec<_>>| {
+            let reaches = Reaches::of_parcels(&given.remove(0));
+            kernel(task, given.try_into().expect("it has as many sources"), &reaches)
+        };
+        let sources = [Shared(FACTOR, Announced::Reaches as usize)].into_iter().chain(sources).collect();
+        self.add((batches.count(), batches), sources, kernel)
+    }
+
+    fn solve(&mut self, batches: Batches, values: usize, inform: bool) -> usize {
+        self.by_region(batches, [Dealt(values, 0)], move |task, [values]| {
+            task.solve(values, Solving { inform, ..PLAIN })
+        })
+    }
+
+    /// `UU'` times what a round has at the gaps.
+    fn solve_fills(&mut self, batches: Batches, fills: usize) -> usize {
+        let spread =
+            self.by_batch(batches, [Dealt(fills, 0)], |task, [fills], reaches| task.spread(&fills, reaches));
+        self.solve(batches, spread, false)
+    }
+
+    /// `VV'` times the gaps' entries of some `weights`, and of any `before`. `V` is made in the round `of_gaps`.
+    fn fill(
+        &mut self,
+        batches: Batches,
+        (weights, before): (usize, Source),
+        of_gaps: usize,
+        inform: bool,
+    ) -> usize {
+        let picked =
+            self.by_batch(batches, [Dealt(weights, 0), before], |task, [weights, before], reaches| {
+                task.pick(weights, before.first().map_or(&[], |it| it), reaches)
+            });
+        self.by_region(batches, [Dealt(picked, 0), Source::after(of_gaps)], move |task, [picked, _]| {
+            task.solve(picked, Solving { are_gaps: true, inform })
+        })
+    }
+
+    /// Returns the round that makes `V`, if there are gaps.
+    fn check(&mut self, probes: Probes) -> Option<usize> {
+        let batches = self.batches(probes.count);
+        self.by_region(batches, [], |task, []| task.factor());
+        self.parts.push(Shared(FACTOR, Announced::Traces as usize));
+        let drawn = self.by_region(batches, [Source::after(FACTOR)], |task, _| task.draw(Stream::Complete));
+        let products =
+            self.by_batch(batches, [Dealt(drawn, 0)], |task, [drawn], reaches| task.multiply(drawn, reaches));
+        let sources = [Dealt(products, 0), Dealt(products, self.run.regions())];
+        let of_gaps = self
+            .by_region(batches, sources, |task, [products, at_gaps]| task.check_complete(products, &at_gaps));
+        self.measured.extend([FACTOR, products, of_gaps]);
+        self.rounds[FACTOR].duration *= 8.0;
+        if !self.has_gaps() {
+            return None;
+        }
+        self.rounds[of_gaps].duration *= 12.0;
+        let first = self.solve_fills(batches, of_gaps);
+        let corrected =
+            self.by_batch(batches, [Dealt(of_gaps, 0), Dealt(first, 0)], |task, [fills, solved], reaches| {
+                task.correct(&fills, solved, reaches)
+            });
+        let second = self.solve(batches, corrected, false);
+        let picked = self
+            .by_batch(batches, [Dealt(second, 0)], |task, [solved], reaches| task.pick(solved, &[], reaches));
+        let images = self.by_region(batches, [Dealt(picked, 0)], |task, [picked]| task.check_gaps(&picked));
+        self.measured.extend([corrected, images]);
+        Some(of_gaps)
+    }
+
+    fn solution(&mut self, of_gaps: Option<usize>) {
+        let (vectors, regions) = (self.run.setup.data_vectors(), self.run.regions());
+        let (batches, own) =
+            (Batches { vectors, each: vectors }, |step, it: Refined| Own(step, regions + it as usize));
+        let mut steps =
+            vec![self.by_batch(batches, [], |task, [], reaches| task.refine(None, false, reaches))];
+        for nth in 1..=REFINEMENTS {
+            let (step, mut changes) = (steps[nth - 1], [Source::None; 2]);
+            let solved = self.solve(batches, step, false);
+            if let Some(of_gaps) = of_gaps {
+                let fills = self.fill(batches, (solved, own(step, Refined::OnGaps)), of_gaps, false);
+                changes = [fills, self.solve_fills(batches, fills)].map(|round| Dealt(round, 0));
+            }
+            let sources = [own(step, Refined::Solution), Dealt(solved, 0), changes[0], changes[1]];
+            steps.push(self.by_batch(
+                batches,
+                sources,
+                move |task, [before, solved, fills, for_fills], reaches| {
+                    task.refine(
+                        Some((&before[0], [&solved, &fills, &for_fills])),
+                        nth == REFINEMENTS,
+                        reaches,
+                    )
+                },
+            ));
+        }
+        self.parts.extend(steps.iter().map(|&step| own(step, Refined::Forms)));
+        self.measured.extend(steps);
+    }
+
+    fn traces(&mut self, of_gaps: usize) {
+        let batches = self.batches(TRACE_PROBES);
+        let drawn = self.by_region(batches, [Source::after(of_gaps)], |task, _| task.draw_gaps());
+        let solved = self.solve_fills(batches, drawn);
+        let forms =
+            self.by_batch(batches, [Dealt(solved, 0)], |task, [solved], reaches| task.trace(solved, reaches));
+        self.parts.push(Shared(forms, 0));
+    }
+
+    fn information(&mut self, of_gaps: Option<usize>) {
+        // Each probe has an image under every derivative, so a batch takes fewer.
+        let batches = self.batches(information_probes(self.run.panel.rows.len()));
+        let batches = Batches { each: batches.each.div_ceil(2), ..batches };
+        let drawn =
+            self.by_region(batches, [Source::after(FACTOR)], |task, _| task.draw(Stream::Information));
+        let explained = of_gaps.map_or(Source::None, |of_gaps| {
+            let fills = self.fill(batches, (drawn, Source::None), of_gaps, false);
+            Dealt(self.solve_fills(batches, fills), 0)
+        });
+        let images =
+            self.by_batch(batches, [Dealt(drawn, 0), explained], |task, [drawn, explained], reaches| {
+                task.differentiate(&drawn, &explained, reaches)
+            });
+        let batches = batches.times(self.run.setup.gradient.len());
+        let solved = self.solve(batches, images, true);
+        let filled = of_gaps.map(|of_gaps| self.fill(batches, (solved, Source::None), of_gaps, true));
+        self.parts.extend([solved].into_iter().chain(filled).map(|round| Shared(round, batches.count())));
+    }
+
+    /// Adds the lanes of the gradient, and a last round that adds up its parts.
+    fn gradient(&mut self, of_gaps: Option<usize>) {
+        of_gaps.inspect(|&of_gaps| self.traces(of_gaps));
+        self.information(of_gaps);
+        self.add((1, self.batches(1)), self.parts.clone(), |task, given| {
+            let mut parts = Parts::zeros(task.ground);
+            given.iter().flatten().for_each(|parcel| parts.add(parcel));
+            Ok(vec![parts.parcel()].into())
+        });
+    }
+}
+
+impl Program {
+    fn built(&self) -> Builder<'_> {
+        let mut builder =
+            Builder { run: &self.run, rounds: Vec::new(), measured: Vec::new(), parts: Vec::new() };
+        let of_gaps = builder.check(self.probes);
+        builder.solution(of_gaps);
+        if !self.run.setup.gradient.is_empty() {
+            builder.gradient(of_gaps);
+        }
+        builder
+    }
+}
+
+impl Factor for Program {
+    fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
+        let Builder { rounds, measured, .. } = self.built();
+        let exchange = Exchange::new(rounds, self.nodes);
+        let measured = measured.into_iter().flat_map(|round| exchange.tiles(round)).collect();
+        graph.add(exchange);
+        graph.expect([(Stage::Factor, 1.0)]);
+        measured
+    }
+
+    fn add_solutions(&self, _: &mut LikelihoodGraph) -> Vec<Solution> {
+        unreachable!("it answers its queries itself")
+    }
+
+    fn add_answers(&self, graph: &mut LikelihoodGraph, setting: Arc<Sealed<Setting>>) {
+        let parts = Class::Round.at([self.built().rounds.len() - 1, 0]);
+        graph.add(Queries { run: self.run.clone(), setting, parts });
+    }
+
+    fn complete(&self, setting: Setting) -> Setting {
+        let cells = self.run.panel.stations.len() * self.run.panel.visits.len();
+        Setting { longest_sum: cells, measurable: Measurable::NONE, ..setting }
+    }
+
+    fn is_intact(&self) -> bool {
+        self.run.is_intact()
+    }
+
+    fn order(&self) -> &Arc<Ordered> {
+        &self.order
+    }
+
+    /// That of the matrices in time, each of which is a single tile.
+    fn tiling(&self) -> Tiling {
+        let times = self.run.panel.visits.len();
+        Tiling::new(times, times, self.nodes, grid(self.nodes), Arithmetic::Double)
+    }
+
+    fn open_tiles(&self, workers: usize) -> usize {
+        4 * workers
+    }
+
+    /// That of one parcel, if a region reaches all the variables of a small panel, and a few thousand of a large one.
+    fn least_receive_bytes(&self) -> u64 {
+        let (Run { setup, panel, .. }, regions) = (&*self.run, self.run.regions());
+        let (stations, times) = (panel.stations.len(), panel.visits.len());
+        let each = Batches::new(self.probes.count, stations, times).each;
+        let vectors = each.max(each.div_ceil(2) * setup.gradient.len()).max(setup.data_vectors());
+        (size_of::<f64>() * vectors * times * (2 * stations).min(stations / regions + 6_000)) as u64
+    }
+}
+
+/// The answers, if the check has passed.
+struct Queries {
+    run: Arc<Run>,
+    setting: Arc<Sealed<Setting>>,
+    /// The tile that has the sum of the gradient's parts.
+    parts: Tile,
+}
+
+impl TaskClass<0> for Queries {
+    type Task = (Arc<Sealed<Sums>>, Slice);
+    type State = ();
+
+    const CLASS: Class = Class::Map;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
+        std::iter::once([])
+    }
+
+    fn home(&self, []: [usize; 0]) -> Home {
+        FIRST_NODE
+    }
+
+    fn rank(&self, []: [usize; 0]) -> u64 {
+        Stage::Map.start()
+    }
+
+    fn steps(&self, []: [usize; 0]) -> usize {
+        1
+    }
+
+    fn inputs(&self, []: [usize; 0], _: usize) -> Inputs {
+        inputs([Class::WithGradient.at([]), self.parts])
+    }
+
+    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let Some(sums) = inputs[0].sums() else { return Plan::Conclude(Summary::Nothing) };
+        let slice = exchange::slice_of(inputs[1], 0);
+        let reads: Reads = sliced(self.parts, &slice);
+        Plan::RunOn((sums.clone(), slice), reads)
+    }
+
+    /// Only the result reads it, which has the same home.
+    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, node: &Node, []: [usize; 0], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        let ((sums, slice), ground) = (steps[0].task, self.run.ground()?);
+        let checked = Checked::new(sums, &self.setting);
+        if !checked.suffices(&self.setting) {
+            return announce(Summary::Nothing);
+        }
+        let mut parts = Parts::zeros(ground);
+        parts.add(&exchange::read(slice, steps[0].operands)?);
+        let answers = Answers { gradient: parts.gradient(ground, &checked, &self.setting), prediction: None };
+        finish(Summary::Something, node.keep_verbatim(answers.into_tile())?)
+    }
+}

@@ -1,0 +1,410 @@
+//! What the tasks of each round do. A round has a task for each region, or else one for each batch of vectors.
+//!
+//! A region's columns are never sent. They stay in a cache, and an heir that needs them makes them again, with the same bits.
+//! A task that is sent no vectors makes none, so the rounds after a solution has converged cost nothing.
+
+use std::sync::{Arc, OnceLock};
+
+use check::{ModeSums, Moments, Sums};
+use geometry::Panel;
+use graph::class::Node;
+use graph::{Failure, Regressed};
+use itertools::Itertools;
+use problem::Source;
+use problem::setup::Setup;
+use tile::rows::Rows;
+use tile::{Intact, Sealed};
+
+use crate::columns::{Columns, places_in, union};
+use crate::complete::Complete;
+use crate::entries::variables;
+use crate::exchange::{Made, Parcel};
+use crate::gaps::{self, Probes};
+use crate::gradient::Parts;
+use crate::ground::{Ground, Stream};
+use crate::modes::InSpace;
+use crate::solution::Solution;
+use crate::vectors::{Batches, Reaches};
+use crate::windows::{self, Window};
+
+/// One attempt on one node.
+pub struct Run {
+    pub setup: Arc<Setup>,
+    pub panel: Arc<Sealed<Panel>>,
+    source: Arc<Source>,
+    budget: f64,
+    ground: OnceLock<Result<Ground, Failure>>,
+    regions: Vec<OnceLock<Result<Region, Failure>>>,
+}
+
+struct Region {
+    complete: Complete,
+    /// Those of its gaps.
+    windows: Vec<Window>,
+    /// The variables of all its windows, of both kinds.
+    variables: Vec<u32>,
+    gaps: Vec<u32>,
+    of_gaps: OnceLock<Result<Columns, Failure>>,
+}
+
+/// The parcels of the [first round](Task::factor).
+#[derive(Clone, Copy)]
+pub enum Announced {
+    Reaches,
+    Traces,
+}
+
+/// The parcels that a [step of the solution](Task::refine) has after those for the regions.
+#[derive(Clone, Copy)]
+pub enum Refined {
+    Solution,
+    OnGaps,
+    Forms,
+}
+
+impl Intact for Run {
+    fn is_intact(&self) -> bool {
+        let regions = self.regions.iter().filter_map(OnceLock::get).flatten();
+        let mut columns =
+            regions.flat_map(|it| it.of_gaps.get().into_iter().flatten().chain([&it.complete.columns]));
+        columns.all(Intact::is_intact)
+            && self.ground.get().into_iter().flatten().all(Intact::is_intact)
+            && self.panel.is_intact()
+    }
+}
+
+impl Run {
+    pub fn new(
+        setup: Arc<Setup>,
+        source: Arc<Source>,
+        panel: Arc<Sealed<Panel>>,
+        (regions, budget): (usize, f64),
+    ) -> Self {
+        let regions = (0..regions).map(|_| OnceLock::new()).collect();
+        Self { setup, panel, source, budget, ground: OnceLock::new(), regions }
+    }
+
+    pub fn regions(&self) -> usize {
+        self.regions.len()
+    }
+
+    pub fn ground(&self) -> Result<&Ground, Failure> {
+        let new = || {
+            Ground::new(
+                self.setup.clone(),
+                (&self.source.dataset.marked(), &self.panel),
+                self.regions(),
+                self.budget,
+            )
+        };
+        kept(&self.ground, new)
+    }
+}
+
+fn kept<T>(
+    slot: &OnceLock<Result<T, Failure>>,
+    new: impl FnOnce() -> Result<T, Failure>,
+) -> Result<&T, Failure> {
+    slot.get_or_init(new).as_ref().map_err(|&failure| failure)
+}
+
+fn of_modes(found: ModeSums) -> Sums {
+    Sums { modes: Some(found.into()), ..Sums::default() }
+}
+
+fn moments(probes: &Rows, images: &Rows) -> Moments {
+    let [g, z] = [probes, images].map(|all| all.transposed_tile(0..all.count()));
+    Moments::of(&g, z, 0, 0)
+}
+
+/// One task of a round.
+pub struct Task<'a> {
+    pub run: &'a Run,
+    pub ground: &'a Ground,
+    pub node: &'a Node,
+    /// That of its region, or of its batch.
+    pub number: usize,
+    /// The vectors that the round works on.
+    pub batches: Batches,
+}
+
+type Outcome = Result<Made, Failure>;
+
+/// The tasks of a region.
+impl Task<'_> {
+    fn region(&self) -> Result<&Region, Failure> {
+        kept(&self.run.regions[self.number], || {
+            let (ground, cell) = (self.ground, self.ground.regions[self.number]);
+            let mut makers = ground.correlations.each_ref().map(|it| it.maker());
+            let own = windows::of_complete(ground, &mut makers[0], cell)?;
+            let windows = windows::of_gaps(ground, &mut makers[0], cell)?;
+            let complete = Complete::new(ground, &mut makers, &own)?;
+            tracing::debug!(
+                order = own.iter().map(|it| variables(&ground.cells, &it.pieces).len()).sum::<usize>()
+                    / own.len(),
+                "complete window"
+            );
+            self.keep(&complete.columns, &complete.sums)?;
+            let each = windows
+                .iter()
+                .map(|it| [variables(&ground.cells, &it.pieces), gaps::gaps_in(ground, it)])
+                .collect_vec();
+            let variables = union(each.iter().map(|it| &it[0]).chain([&complete.columns.reach]));
+            Ok(Region {
+                gaps: union(each.iter().map(|it| &it[1])),
+                complete,
+                windows,
+                variables,
+                of_gaps: OnceLock::new(),
+            })
+        })
+    }
+
+    fn keep(&self, columns: &Columns, sums: &Sums) -> Result<(), Failure> {
+        self.node.count_regression(Regressed { flops: sums.flops, ..Default::default() });
+        self.node.memory.take(columns.bytes())
+    }
+
+    fn of_gaps(&self) -> Result<&Columns, Failure> {
+        let region = self.region()?;
+        kept(&region.of_gaps, || {
+            let (columns, sums) = gaps::factor(self.ground, &region.windows, None)?;
+            self.keep(&columns, &sums).map(|()| columns)
+        })
+    }
+
+    /// Normal vectors with a row for each of some columns, as often as they are asked for.
+    fn probes(&self, stream: Stream, columns: &Columns) -> impl FnMut() -> Rows + use<> {
+        let (mut draw, rows, width) =
+            (self.ground.draw(stream, self.number), columns.count(), self.batches.vectors);
+        move || Rows::from_fn(rows, width, |_, _| draw())
+    }
+
+    /// Chooses its windows, and makes its columns of `U`.
+    pub fn factor(&self) -> Outcome {
+        let (Region { complete, variables, gaps, .. }, mut parts) =
+            (self.region()?, Parts::zeros(self.ground));
+        parts.traces.entries_mut().copy_from_slice(&complete.traces);
+        let reaches = Reaches::parcel([&complete.columns.reach, variables, gaps]);
+        Ok(Made { parcels: vec![reaches, parts.parcel()], sums: Some(complete.sums.clone()) })
+    }
+
+    /// `Ug`.
+    pub fn draw(&self, stream: Stream) -> Outcome {
+        let columns = &self.region()?.complete.columns;
+        let mut probes = self.probes(stream, columns);
+        let modes = (0..self.ground.grid.times()).map(|mode| columns.colour(mode, &probes()));
+        Ok(self.batches.split(&modes.collect_vec()).into())
+    }
+
+    /// From `Sigma Ug`, and from `Ug` at the gaps: the images of `F`, its columns of `V` with their excess, and then `Vg`.
+    pub fn check_complete(&self, products: Vec<Parcel>, at_gaps: &[Parcel]) -> Outcome {
+        let Region { complete: Complete { columns, .. }, windows, variables, gaps, of_gaps } =
+            self.region()?;
+        let products = self.batches.join(&{ products }, variables.len(), self.ground.grid.times());
+        let (mut probes, mut found) = (self.probes(Stream::Complete, columns), ModeSums::default());
+        let places = places_in(variables, &columns.reach).collect_vec();
+        for (mode, product) in products.iter().enumerate() {
+            found
+                .complete
+                .add(&moments(&probes(), &columns.whiten(mode, &product.select(places.iter().copied()))));
+        }
+        if gaps.is_empty() {
+            return Ok(Made { parcels: Vec::new(), sums: Some(of_modes(found)) });
+        }
+        let at_gaps = (&gaps[..], self.batches.join(at_gaps, gaps.len(), 1).remove(0));
+        let (columns, mut sums) =
+            gaps::factor(self.ground, windows, Some(&Probes { products: (variables, products), at_gaps }))?;
+        sums.add(&of_modes(found));
+        let columns = kept(of_gaps, || self.keep(&columns, &sums).map(|()| columns))?;
+        let drawn = columns.colour(0, &self.probes(Stream::Gaps, columns)());
+        Ok(Made { parcels: self.batches.split(&[drawn]), sums: Some(sums) })
+    }
+
+    /// From `HVg`: the images of `G`.
+    pub fn check_gaps(&self, products: &[Parcel]) -> Outcome {
+        let (columns, mut found) = (self.of_gaps()?, ModeSums::default());
+        if columns.count() > 0 {
+            let images = columns.whiten(0, &self.batches.join(products, columns.reach.len(), 1)[0]);
+            found.gaps = moments(&self.probes(Stream::Gaps, columns)(), &images);
+        }
+        Ok(Made { parcels: Vec::new(), sums: Some(of_modes(found)) })
+    }
+
+    /// `V` times the probes of the traces.
+    pub fn draw_gaps(&self) -> Outcome {
+        let columns = self.of_gaps()?;
+        Ok(self
+            .batches
+            .split(&[columns.colour(0, &self.ground.trace_probes(self.number, columns.count()))])
+            .into())
+    }
+
+    /// `UU'` times some values, or if they `are_gaps`, `VV'`. If they `inform`, they are the derivatives' images, and a last
+    /// parcel has what they add to the information.
+    pub fn solve(&self, values: Vec<Parcel>, Solving { are_gaps, inform }: Solving) -> Outcome {
+        if values[0].is_empty() {
+            return Ok(Made::default());
+        }
+        let (columns, layers, sign) = match are_gaps {
+            true => (self.of_gaps()?, 1, -1.0),
+            false => (&self.region()?.complete.columns, self.ground.grid.times(), 1.0),
+        };
+        let (mut all, mut parts) =
+            (self.batches.join(&{ values }, columns.reach.len(), layers), Parts::zeros(self.ground));
+        for (layer, values) in all.iter_mut().enumerate() {
+            let whitened = columns.whiten(layer, values);
+            if inform {
+                parts.add_information(sign, &whitened);
+            }
+            *values = columns.colour(layer, &whitened);
+        }
+        Ok(self.batches.split(&all).into_iter().chain(inform.then(|| parts.parcel())).collect_vec().into())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Solving {
+    pub are_gaps: bool,
+    pub inform: bool,
+}
+
+/// The tasks of a batch.
+impl Task<'_> {
+    fn vectors(&self) -> usize {
+        self.batches.range(self.number).len()
+    }
+
+    /// Of the widest batch, so that all are multiplied by the very same matrix.
+    fn columns(&self) -> usize {
+        self.batches.each * self.ground.grid.times()
+    }
+
+    /// The complete panel's matrix times some weights, and `epsilon` of Lemma 57.
+    fn times(&self, weights: &Rows) -> Result<(Rows, f64), Failure> {
+        let (Ground { modes, grid, correlations, sites, .. }, ground) = (self.ground, self.ground);
+        let (product, errors) = ground.product(InSpace::Correlation, self.columns()).times(weights)?;
+        let rounding = errors.magnified.max(correlations[0].covariance.entry_error(sites));
+        let error = modes.length() * (errors.squares.sqrt() + grid.stations() as f64 * rounding);
+        Ok((ground.add_noise(weights, product), error))
+    }
+
+    /// From `Ug`: for each region its product with the matrix, and then for each its entries at the gaps.
+    pub fn multiply(&self, drawn: Vec<Parcel>, [columns, windows, gaps]: &[Reaches; 3]) -> Outcome {
+        let weights = columns.weights(self.ground, &{ drawn }, self.vectors());
+        let (product, operator) = self.times(&weights)?;
+        let mut parcels = windows.deal(&self.ground.cells.up(&product));
+        parcels.extend(gaps.deal(&self.ground.at_gaps(&weights)));
+        Ok(Made { parcels, sums: Some(of_modes(ModeSums { operator, ..ModeSums::default() })) })
+    }
+
+    /// Takes values at the gaps to the complete panel.
+    pub fn spread(&self, fills: &[Parcel], [columns, _, gaps]: &[Reaches; 3]) -> Outcome {
+        if fills.iter().all(Vec::is_empty) {
+            return Ok(Made::default());
+        }
+        let Ground { grid, cells, .. } = self.ground;
+        let mut values = Rows::zeros(grid.stations(), self.vectors() * grid.times());
+        self.ground.add_fills(1.0, &gaps.fills(self.ground, fills, self.vectors()), &mut values);
+        Ok(columns.deal(&cells.up(&values)).into())
+    }
+
+    /// From such values `b`, and from `UU'b`: the values that `UU'` takes to `U (I - F) U'b`.
+    pub fn correct(
+        &self,
+        fills: &[Parcel],
+        solved: Vec<Parcel>,
+        [columns, _, gaps]: &[Reaches; 3],
+    ) -> Outcome {
+        let (product, operator) = self.times(&columns.weights(self.ground, &{ solved }, self.vectors()))?;
+        let mut values = product.negated();
+        self.ground.add_fills(2.0, &gaps.fills(self.ground, fills, self.vectors()), &mut values);
+        let sums = Some(of_modes(ModeSums { operator, ..ModeSums::default() }));
+        Ok(Made { parcels: columns.deal(&self.ground.cells.up(&values)), sums })
+    }
+
+    /// The entries of some weights at the gaps, added to any that were there `before`.
+    pub fn pick(&self, solved: Vec<Parcel>, before: &[f64], [columns, _, gaps]: &[Reaches; 3]) -> Outcome {
+        if solved[0].is_empty() {
+            return Ok(Made::default());
+        }
+        let mut picked = self.ground.at_gaps(&columns.weights(self.ground, &{ solved }, self.vectors()));
+        tile::rows::add(picked.entries_mut(), 1.0, before);
+        Ok(gaps.deal(&picked).into())
+    }
+
+    /// The forms of the traces' probes with each derivative.
+    pub fn trace(&self, solved: Vec<Parcel>, [columns, ..]: &[Reaches; 3]) -> Outcome {
+        let x = columns.weights(self.ground, &{ solved }, self.vectors());
+        let (mut parts, mut derivatives) = (Parts::zeros(self.ground), 0..);
+        self.ground.differentiate(&x, self.columns(), |image| {
+            let (forms, nth) = (self.ground.gram(&x, &image), derivatives.next().expect("it has no end"));
+            self.batches
+                .range(self.number)
+                .enumerate()
+                .for_each(|(own, probe)| parts.of_gaps[probe][nth] = forms[own][own]);
+        })?;
+        Ok(vec![parts.parcel()].into())
+    }
+
+    /// From `Ug`, and from what the gaps explain of it: the images of the rest under each derivative.
+    pub fn differentiate(
+        &self,
+        drawn: &[Parcel],
+        explained: &[Parcel],
+        [columns, ..]: &[Reaches; 3],
+    ) -> Outcome {
+        let (ground, count, times) = (self.ground, self.ground.derivatives.len(), self.ground.grid.times());
+        let [mut x, explained] = [drawn, explained].map(|it| columns.weights(ground, it, self.vectors()));
+        tile::rows::add(x.entries_mut(), -1.0, { explained }.entries());
+        let (mut images, mut first) = (Rows::zeros(x.count(), count * x.width()), 0);
+        ground.differentiate(&x, self.columns(), |image| {
+            for (all, own) in
+                images.entries_mut().chunks_mut(count * times).zip(image.entries().chunks(times))
+            {
+                all[first..first + times].copy_from_slice(own);
+            }
+            first += times;
+        })?;
+        Ok(columns.deal(&ground.cells.up(&{ images })).into())
+    }
+
+    /// One step of the solution. From the one `before`, it adds the regions' solution for its residuals, and takes off their
+    /// changes of the fills and their solution for those. If that has converged, or `is_last`, it is checked.
+    pub fn refine(
+        &self,
+        before: Option<(&[f64], [&[Parcel]; 3])>,
+        is_last: bool,
+        [columns, _, gaps]: &[Reaches; 3],
+    ) -> Outcome {
+        let (ground, vectors) = (self.ground, self.vectors());
+        let solution = match before {
+            None => Solution::first(ground),
+            Some(([], _)) => return Ok(Made::default()),
+            Some((parcel, [for_residuals, fills, for_fills])) => {
+                let Solution { mut weights, fills: mut all } = Solution::of_parcel(ground, parcel);
+                for (sign, solved) in [(1.0, for_residuals), (-1.0, for_fills)] {
+                    tile::rows::add(
+                        weights.entries_mut(),
+                        sign,
+                        columns.weights(ground, solved, vectors).entries(),
+                    );
+                }
+                tile::rows::add(all.entries_mut(), -1.0, gaps.fills(ground, fills, vectors).entries());
+                Solution { weights, fills: all }
+            }
+        };
+        if !is_last && let Some(residuals) = solution.residuals(ground)? {
+            let mut parcels = columns.deal(&ground.cells.up(&residuals));
+            parcels.extend([solution.parcel(), ground.at_gaps(&solution.weights).entries().to_vec()]);
+            return Ok(parcels.into());
+        }
+        let (x, mut parts, mut forms) = (&solution.weights, Parts::zeros(ground), Vec::new());
+        ground
+            .differentiate(x, x.width(), |image| forms.extend_from_slice(ground.gram(x, &image).entries()))?;
+        parts.forms.entries_mut().copy_from_slice(&forms);
+        let mut parcels = vec![Vec::new(); self.run.regions() + Refined::Forms as usize];
+        parcels.push(parts.parcel());
+        Ok(Made { parcels, sums: Some(solution.check(ground)?) })
+    }
+}

@@ -1,0 +1,168 @@
+//! The solutions for the data, by iterative refinement, and the check of their quadratic forms (Lemma 58).
+//!
+//! Each vector has its gaps *filled*, and is solved for in the complete panel. The right fills leave no weight on a gap.
+
+use check::{FormBounds, Grams, ModeSums, Sums};
+use graph::Failure;
+use itertools::Itertools;
+use tile::Twofold;
+use tile::rows::{Rows, add, dot};
+
+use crate::ROUNDOFF;
+use crate::exchange::Parcel;
+use crate::ground::Ground;
+use crate::modes::InSpace;
+use crate::vectors::add_mixed;
+
+/// The refinement ends when this share of the allowed error is left, relative to each vector's form.
+const CONVERGED: f64 = 1e-3;
+/// The fine operator aims at this share of it.
+const FINE: f64 = 1e-4;
+/// The operator that is its witness is this many times as rough.
+const ROUGHER: f64 = 16.0;
+/// The two are compared over about so many cells at a time.
+const GROUP: usize = 1_024;
+
+pub struct Solution {
+    /// A batch.
+    pub weights: Rows,
+    /// A row for each gap.
+    pub fills: Rows,
+}
+
+impl Solution {
+    /// No weights, and each station's mean in its gaps.
+    pub fn first(ground: &Ground) -> Self {
+        let (Ground { grid, setup, .. }, vectors) = (ground, ground.setup.data_vectors());
+        let mut fills = Rows::zeros(grid.gaps(), vectors);
+        for (station, vector) in itertools::iproduct!(0..grid.stations(), 0..vectors) {
+            let (rows, gaps) = (grid.rows_of(station).flatten(), grid.gaps_of(station..station + 1));
+            let sum: f64 = rows.map(|row| setup.value_in_row(vector, row)).sum();
+            gaps.clone().for_each(|gap| fills[gap][vector] = sum / (grid.times() - gaps.len()) as f64);
+        }
+        Self { weights: Rows::zeros(grid.stations(), vectors * grid.times()), fills }
+    }
+
+    pub fn parcel(&self) -> Parcel {
+        [self.weights.entries(), self.fills.entries()].concat()
+    }
+
+    pub fn of_parcel(Ground { grid, setup, .. }: &Ground, parcel: &[f64]) -> Self {
+        let (vectors, mut numbers) = (setup.data_vectors(), parcel.iter());
+        let mut next = |_, _| *numbers.next().expect("the parcel has them all");
+        let weights = Rows::from_fn(grid.stations(), vectors * grid.times(), &mut next);
+        Self { weights, fills: Rows::from_fn(grid.gaps(), vectors, next) }
+    }
+
+    /// The filled values, by time.
+    fn filled(&self, Ground { grid, setup, .. }: &Ground) -> Rows {
+        let (mut all, mut gaps) = (Rows::zeros(grid.stations(), self.weights.width()), 0);
+        for station in 0..grid.stations() {
+            for (time, row) in grid.rows_of(station).enumerate() {
+                for (vector, entry) in all[station][time..].iter_mut().step_by(grid.times()).enumerate() {
+                    *entry =
+                        row.map_or_else(|| self.fills[gaps][vector], |row| setup.value_in_row(vector, row));
+                }
+                gaps += usize::from(row.is_none());
+            }
+        }
+        all
+    }
+
+    /// The same in modes, and what the weights leave of them, if they have this `product` with the correlation.
+    fn values_and_residuals(&self, ground: &Ground, product: Rows) -> [Rows; 2] {
+        let mut values = Rows::zeros(product.count(), product.width());
+        add_mixed(&mut values, &self.filled(ground), &ground.modes.vectors);
+        let mut residuals = ground.add_noise(&self.weights, product).negated();
+        add(residuals.entries_mut(), 1.0, values.entries());
+        [values, residuals]
+    }
+
+    /// The residuals, unless they and the weights on the gaps are small enough.
+    pub fn residuals(&self, ground: &Ground) -> Result<Option<Rows>, Failure> {
+        let product = match self.weights.entries().iter().all(|&weight| weight == 0.0) {
+            true => self.weights.clone(),
+            false => ground.product(InSpace::Correlation, self.weights.width()).times(&self.weights)?.0,
+        };
+        let [values, residuals] = self.values_and_residuals(ground, product);
+        let (left, forms) = (self.left_out(ground, &residuals), ground.gram(&values, &self.weights));
+        let share = CONVERGED * ground.allowed / (ground.grid.stations() * ground.grid.times()) as f64;
+        Ok((0..forms.width()).any(|it| left[it][it] > share * forms[it][it]).then_some(residuals))
+    }
+
+    /// A Gram matrix whose lengths bound what the forms leave out.
+    fn left_out(&self, ground: &Ground, residuals: &Rows) -> Rows {
+        let (model, on_gaps) = (ground.model(), ground.at_gaps(&self.weights));
+        // The trace of the covariance matrix of the gaps.
+        let largest = ground.grid.gaps() as f64 * (model.total_variance() + model.nugget());
+        let mut gram = ground.gram(residuals, residuals);
+        tile::rows::scale(gram.entries_mut(), 3.0);
+        add(gram.entries_mut(), 3.0 * largest, on_gaps.transposed_times(&on_gaps).entries());
+        gram
+    }
+
+    /// The quadratic forms, with their bounds. They hold for any weights and any fills.
+    pub fn check(&self, ground: &Ground) -> Result<Sums, Failure> {
+        let (Ground { grid, setup, modes, .. }, x) = (ground, &self.weights);
+        let (vectors, times, stations) = (setup.data_vectors(), grid.times(), grid.stations() as f64);
+        let mut squares = vec![0.0; x.width()];
+        x.entries()
+            .chunks(x.width())
+            .for_each(|row| squares.iter_mut().zip(row).for_each(|(sum, x)| *sum += x * x));
+        let tolerance = FINE * ground.allowed / dot(&modes.values, &squares).max(stations);
+        let [fine, witness] =
+            [(&ground.far_field, 1.0), (&ground.far_field.loosened(), ROUGHER)].map(|(far, factor)| {
+                far.product(&ground.correlations[0].covariance, factor * tolerance, x.width()).times(x)
+            });
+        let ((product, errors), (mut differences, _)) = (fine?, witness?);
+        for (differences, product) in
+            differences.entries_mut().chunks_mut(times).zip(product.entries().chunks(times))
+        {
+            itertools::izip!(differences, product, &modes.values)
+                .for_each(|(it, own, value)| *it = value * (*it - own));
+        }
+        let [values, residuals] = self.values_and_residuals(ground, product);
+
+        let (mut grams, mut witness) = (Grams::zeros(vectors), vec![0.0; vectors * vectors]);
+        let group = GROUP.div_ceil(times);
+        for some in (0..x.count()).step_by(group).map(|first| first..x.count().min(first + group)) {
+            let [x, values, residuals, differences] =
+                [x, &values, &residuals, &differences].map(|all| all.select(some.clone()));
+            let parts =
+                [ground.gram(&values, &x), ground.gram(&x, &residuals), ground.gram(&x, &differences)];
+            for (nth, (form, witness)) in grams.quadratic.iter_mut().zip(&mut witness).enumerate() {
+                *form += Twofold::sum_of(parts[0].entries()[nth], parts[1].entries()[nth]);
+                *witness += parts[2].entries()[nth].abs();
+            }
+        }
+        grams.residual = self.left_out(ground, &residuals).entries().to_vec();
+        let rows = (0..grid.stations()).flat_map(|station| grid.rows_of(station).flatten()).collect_vec();
+        grams.jacobian = setup.jacobian(rows.iter());
+
+        let mut bounds = FormBounds { share: modes.share, witness, ..FormBounds::default() };
+        let all = [x, &values, &residuals, &differences, &self.filled(ground)].map(|it| ground.gram(it, it));
+        let (basis, model) = (modes.vectors.inner(&modes.vectors).sqrt(), ground.model());
+        let deviation = (grid.gaps() as f64 * (model.total_variance() + model.nugget())).sqrt();
+        for vector in 0..vectors {
+            let [x, value, residual, difference, filled] =
+                all.each_ref().map(|gram| gram[vector][vector].sqrt());
+            let sizes: f64 = rows.iter().map(|&row| setup.design.size(vector, row as usize).powi(2)).sum();
+            let given = sizes.sqrt() / if vector == 0 { setup.unit() } else { 1.0 };
+            let of_residual = 8.0 * ROUNDOFF * (x + value + residual);
+            let of_sums = (group * times) as f64 * ROUNDOFF * (value + residual);
+            bounds.vectors.push(basis * ROUNDOFF * (given + times as f64 * filled) + of_residual + of_sums);
+            let (mut in_form, mut in_product) = (0.0, 0.0);
+            for (column, value) in (vector * times..).zip(&modes.values) {
+                let rounding = errors.weights[column] + errors.coefficients[column];
+                in_form += value * (errors.norms * squares[column] + rounding);
+                let moved = errors.norms * squares[column].sqrt() + errors.moved[column] * stations.sqrt();
+                in_product += (value * moved).powi(2);
+            }
+            let on_gaps = deviation * times as f64 * ROUNDOFF * basis * x;
+            bounds.operator.push(f64::sqrt(in_form));
+            bounds.residuals.push(2.0 * (f64::sqrt(in_product) + difference + of_residual + on_gaps));
+        }
+        let found = ModeSums { forms: Some(bounds), ..ModeSums::default() };
+        Ok(Sums { log_pivots: modes.logdet * stations, grams, modes: Some(found.into()), ..Sums::default() })
+    }
+}

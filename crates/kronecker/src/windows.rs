@@ -1,0 +1,274 @@
+//! Choosing each block's *window*: the stations and the moments that stand for all the others in its regression.
+//!
+//! A window begins coarse. It is solved for a few modes and a few random sums of the block's stations. A cell is split if its
+//! highest moments matter in those solutions, and loses the moments that do not. The check trusts none of this.
+
+use std::ops::Range;
+
+use graph::Failure;
+use itertools::Itertools;
+use tile::rows::{Rows, dot};
+use tile::{Dense, Original, PANEL};
+
+use crate::cells::{Cells, MOMENTS, RANKS};
+use crate::entries::{Maker, Piece, of_mode};
+use crate::ground::{Ground, Stream};
+
+/// The most stations in a block of the complete panel, and in one of the gaps unless its halo is wide.
+const BLOCKS: [usize; 2] = [192, 256];
+/// Two blocks try a window together if theirs have this many times their stations.
+const WIDE: usize = 7;
+/// At first a cell is split if it is within this share of its diagonal from the block.
+const NEAR: f64 = 0.3;
+const SHARES: Shares = Shares { complete: 0.025, excess: 0.012, halo: 0.075 };
+/// Moments are dropped if they are worth less than this share of what would split their cell.
+const WORTH_KEEPING: f64 = 0.1;
+/// One mode stands for all whose values are within this factor.
+const ALIKE: f64 = 8.0;
+const MOST_SPLITS: usize = 16;
+/// A window may have this many variables, and a halo with its block this many gaps.
+const MOST_VARIABLES: usize = 4_000;
+pub const MOST_GAPS: usize = 9_000;
+
+/// Of a block's [budget](Search::budget).
+struct Shares {
+    /// A cell is split if its highest moments are worth more to the complete panel.
+    complete: f64,
+    /// The same for the gaps.
+    excess: f64,
+    /// What all the gaps outside the halo may be worth.
+    halo: f64,
+}
+
+/// The pieces end with the stations of a halo, and then with those of the block.
+pub struct Window {
+    /// The cell that the block is.
+    pub block: usize,
+    pub pieces: Vec<Piece>,
+    /// How many of the pieces come before the halo. The block's gaps are regressed on those of the halo.
+    pub outer: usize,
+}
+
+/// Those of the complete panel, for the blocks of a region. They have only earlier stations.
+pub fn of_complete(ground: &Ground, maker: &mut Maker, region: usize) -> Result<Vec<Window>, Failure> {
+    let blocks = ground.cells.within(region, BLOCKS[0]);
+    blocks.into_iter().map(|block| Search { ground, block, is_for_gaps: false }.window(maker)).collect()
+}
+
+/// Those for the gaps in a cell. They have stations all round.
+pub fn of_gaps(ground: &Ground, maker: &mut Maker, cell: usize) -> Result<Vec<Window>, Failure> {
+    let (cells, whole) = (&*ground.cells, Search { ground, block: cell, is_for_gaps: true });
+    let gaps = whole.gaps(cell);
+    let is_large = cells.size(cell) > BLOCKS[1] || gaps > MOST_GAPS / 8;
+    let halves = match cells[cell].halves {
+        _ if gaps == 0 => return Ok(Vec::new()),
+        Some(halves) if is_large => halves,
+        _ => return Ok(vec![whole.window(maker)?]),
+    };
+    let mut apart = of_gaps(ground, maker, halves[0])?;
+    apart.extend(of_gaps(ground, maker, halves[1])?);
+    // Two blocks whose windows are far wider than they are do better to share one.
+    let order = |window: &Window| window.pieces.iter().map(|it| it.variables(cells).len()).sum::<usize>();
+    if let [first, second] = &apart[..]
+        && order(first) + order(second) > WIDE * cells.size(cell)
+        && let Ok(shared) = whole.window(maker)
+        && order(&shared).pow(3) < order(first).pow(3) + order(second).pow(3)
+    {
+        return Ok(vec![shared]);
+    }
+    Ok(apart)
+}
+
+struct Search<'a> {
+    ground: &'a Ground,
+    block: usize,
+    is_for_gaps: bool,
+}
+
+/// The solutions in a window. A column is one random sum in one mode, scaled so that the squares add up to losses.
+struct Sketch {
+    /// What each variable is worth to the trace of the defect.
+    worth: Vec<f64>,
+    /// The squares of a station's row, times its gaps, are what it is worth in the halo.
+    pull: Rows,
+}
+
+impl Search<'_> {
+    fn gaps(&self, cell: usize) -> usize {
+        self.ground.grid.gaps_of(self.ground.cells[cell].stations.clone()).len()
+    }
+
+    fn is_earlier(&self, cell: usize) -> bool {
+        self.ground.cells[cell].stations.start < self.ground.cells[self.block].stations.start
+    }
+
+    /// This block's share of what a defect's square may come to. The bound grows with that over the root of its rank.
+    fn budget(&self) -> f64 {
+        let Ground { grid, cells, allowed, .. } = self.ground;
+        let rank = (grid.stations() * grid.times()) as f64 / 100.0;
+        let total = allowed * rank.sqrt();
+        total / (1.0 + 4.0 * total).cbrt() * cells.size(self.block) as f64 / grid.stations() as f64
+    }
+
+    fn window(&self, maker: &mut Maker) -> Result<Window, Failure> {
+        let (cells, mut outer, mut halo) = (&*self.ground.cells, Vec::new(), Vec::new());
+        let (own, budget) = (leaves(cells, self.block), self.budget());
+        let share = if self.is_for_gaps { SHARES.excess } else { SHARES.complete };
+        let (to_split, to_keep) = (share * budget, WORTH_KEEPING * share * budget);
+        self.cover(cells.root(), &mut outer);
+        for round in 1.. {
+            let sketch = self.sketch(&maker.among(&[&outer[..], &own].concat()))?;
+            let places = places(cells, &outer);
+            let beyond =
+                |places: &Range<usize>, rank| sketch.worth[places.clone()][rank..].iter().sum::<f64>();
+            let splits =
+                |(piece, places): (&Piece, _)| piece.moments.is_some() && beyond(places, RANKS[1]) > to_split;
+            if round < MOST_SPLITS && outer.iter().zip(&places).any(splits) {
+                let split = |it @ (&piece, _): (&Piece, _)| match cells[piece.cell].halves {
+                    _ if !splits(it) => vec![piece],
+                    Some(halves) => halves.map(|cell| Piece { cell, ..piece }).into(),
+                    None => leaves(cells, piece.cell),
+                };
+                outer = outer.iter().zip(&places).flat_map(split).collect();
+                self.refuse_crowds(&outer, &[])?;
+                continue;
+            }
+            let kept = |(&piece, places): (&Piece, &Range<usize>)| {
+                let enough = [0].into_iter().chain(RANKS).find(|&rank| beyond(places, rank) <= to_keep);
+                (
+                    Piece { moments: piece.moments.map(|all| enough.unwrap_or(all)), ..piece },
+                    sketch.pull.select(places.clone()),
+                )
+            };
+            let mut pulled = outer.iter().zip(&places).map(kept).collect_vec();
+            if self.is_for_gaps {
+                halo = self.take_halo(&mut pulled, SHARES.halo * budget);
+            }
+            outer = pulled.into_iter().map(|it| it.0).filter(|piece| piece.moments != Some(0)).collect();
+            break;
+        }
+        halo.extend(own);
+        self.refuse_crowds(&outer, &halo)?;
+        Ok(Window { block: self.block, outer: outer.len(), pieces: [outer, halo].concat() })
+    }
+
+    fn refuse_crowds(&self, outer: &[Piece], inner: &[Piece]) -> Result<(), Failure> {
+        let variables: usize =
+            outer.iter().chain(inner).map(|it| it.variables(&self.ground.cells).len()).sum();
+        let gaps: usize = inner.iter().filter(|_| self.is_for_gaps).map(|it| self.gaps(it.cell)).sum();
+        if variables > MOST_VARIABLES || gaps > MOST_GAPS { Err(Failure::Crowded) } else { Ok(()) }
+    }
+
+    /// Adds the largest cells within one that are not near the block.
+    fn cover(&self, cell: usize, pieces: &mut Vec<Piece>) {
+        let (block, its) = (&self.ground.cells[self.block], &self.ground.cells[cell]);
+        let holds_block = its.stations.contains(&block.stations.start);
+        if cell == self.block || !(holds_block || self.is_for_gaps || self.is_earlier(cell)) {
+            return;
+        }
+        let is_near = its.bounds.squared_gap(&block.bounds).sqrt() < NEAR * its.bounds.diagonal();
+        match its.halves {
+            Some(halves) if is_near || holds_block => {
+                halves.into_iter().for_each(|half| self.cover(half, pieces))
+            }
+            _ => pieces.push(Piece { cell, moments: (!is_near).then_some(MOMENTS) }),
+        }
+    }
+
+    fn sketch(&self, correlations: &Rows) -> Result<Sketch, Failure> {
+        let (order, own) = (correlations.width(), self.ground.cells.size(self.block));
+        let mut draw = self.ground.draw(Stream::Sketch, self.block);
+        let signs = Dense::from_fn(PANEL, order, |_, c| if c + own < order { 0.0 } else { draw().signum() });
+        let typical = typical(&self.ground.modes.values, self.ground.grid.stations());
+        let mut sketch = Sketch { worth: vec![0.0; order], pull: Rows::zeros(order, PANEL * typical.len()) };
+        // The trace of the inverse over the block, in all modes.
+        let mut trace = 0.0;
+        for (nth, (value, modes)) in typical.into_iter().enumerate() {
+            let (mut factor, mut solved, weight) =
+                (of_mode(correlations, value), signs.clone(), modes / PANEL as f64);
+            factor.cholesky().map_err(|_| Failure::Crowded)?;
+            let factor = Original::verbatim(factor);
+            if self.is_for_gaps {
+                solved.solve_transposed(factor.whole());
+                trace += weight * solved.strip_squares().iter().sum::<f64>();
+            }
+            solved.solve(factor.whole());
+            for (variable, row) in solved.panels().flatten().enumerate() {
+                sketch.worth[variable] +=
+                    weight * dot(row, row) * (1.0 + value * correlations[variable][variable]);
+                tile::rows::add(&mut sketch.pull[variable][nth * PANEL..], weight.sqrt(), row);
+            }
+        }
+        if self.is_for_gaps {
+            let gaps = self.gaps(self.block) as f64;
+            tile::rows::scale(&mut sketch.worth, gaps / trace);
+            tile::rows::scale(sketch.pull.entries_mut(), (2.0 * gaps * own as f64).sqrt() / trace);
+        }
+        Ok(sketch)
+    }
+
+    /// Takes out the earlier leaves whose gaps pull hardest, until the rest are within the `budget`.
+    fn take_halo(&self, pieces: &mut Vec<(Piece, Rows)>, budget: f64) -> Vec<Piece> {
+        let (cells, mut halo) = (&*self.ground.cells, Vec::new());
+        // Within an outage no row screens one gap from another, so all of it goes into the halo.
+        let outages =
+            |cell: usize| self.ground.outages.iter().filter(move |it| cells[cell].stations.contains(&it[0]));
+        let own = self
+            .ground
+            .grid
+            .gaps_of(cells[self.block].stations.clone())
+            .counts_by(|it| self.ground.grid.gap(it)[1]);
+        let usual = 2 * self.gaps(self.block) / self.ground.grid.times() + PANEL / 2;
+        let times = outages(self.block)
+            .map(|it| it[1])
+            .chain(own.into_iter().filter(|it| it.1 > usual).map(|it| it.0))
+            .collect_vec();
+        let of_gap = |(piece, pull): &(Piece, Rows)| {
+            if self.is_earlier(piece.cell) && outages(piece.cell).any(|it| times.contains(&it[1])) {
+                return f64::INFINITY;
+            }
+            let counts = self.is_earlier(piece.cell) && self.gaps(piece.cell) > 0;
+            if counts { pull.inner(pull) / cells.size(piece.cell) as f64 } else { 0.0 }
+        };
+        let mut pulls = pieces.iter().map(of_gap).collect_vec();
+        while pulls.iter().zip(&*pieces).map(|(pull, it)| pull * self.gaps(it.0.cell) as f64).sum::<f64>()
+            > budget
+            && halo.len() * PANEL <= MOST_VARIABLES
+        {
+            let hardest = pulls.iter().position_max_by(|a, b| a.total_cmp(b)).expect("some pull is left");
+            let (_, (piece, pull)) = (pulls.swap_remove(hardest), pieces.swap_remove(hardest));
+            let Some(halves) = cells[piece.cell].halves else {
+                halo.push(Piece { moments: None, ..piece });
+                continue;
+            };
+            let shares = cells[piece.cell].weights.times(&pull);
+            for (cell, rows) in halves.into_iter().zip([0..MOMENTS, MOMENTS..2 * MOMENTS]) {
+                pieces.push((Piece { cell, ..piece }, shares.select(rows)));
+                pulls.extend(pieces.last().map(of_gap));
+            }
+        }
+        halo
+    }
+}
+
+fn leaves(cells: &Cells, cell: usize) -> Vec<Piece> {
+    cells.within(cell, 0).into_iter().map(|cell| Piece { cell, moments: None }).collect()
+}
+
+/// Those of each piece's variables in a window.
+fn places(cells: &Cells, pieces: &[Piece]) -> Vec<Range<usize>> {
+    let counts = pieces.iter().map(|piece| piece.variables(cells).len());
+    counts.scan(0, |next, count| Some(std::mem::replace(next, *next + count)..*next)).collect()
+}
+
+/// A few of some rising `values`, each with the number that it stands for.
+fn typical(mut values: &[f64], stations: usize) -> Vec<(f64, f64)> {
+    let mut all = Vec::new();
+    while let Some(&least) = values.first() {
+        let most = ALIKE * least.max(1.0 / stations as f64);
+        let (alike, rest) = values.split_at(values.partition_point(|&it| it <= most));
+        all.push((alike[alike.len() / 2], alike.len() as f64));
+        values = rest;
+    }
+    all
+}

@@ -1,0 +1,31 @@
+# Large panels
+
+Times are core-seconds from single runs on a machine with a load of 50 on 32 cores, with the `quick` profile.
+
+## The problem
+
+The Kalman filter is cubic in the stations, and so stopped at 2,000. We wanted 20,000 sensors for 24 hours, with a tenth missing, fitted in 1,200 core-seconds. [The study](network.md#large-panels) had shown that the gaps' block `H` can be taken from windows.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| seven to nine multiscale factors and Gauss's rule, as the study planned | needs a graph with several factors, a proof for the rule and another for the inverse, and the windows besides. Not built |
+| **windows for both factors,** one regression for each mode | the entries are shared by all modes, and there is no rule. Chosen |
+| a dense `H` in single | 4e13 flops at 48,000 gaps, and cubic |
+| far cells' gaps as predictors in `V` | their entries of `H` are outside the window's space, which makes the trace's error of first order |
+| a task for each mode | every node would need every window's entries, or be sent the factor |
+
+The last three were decided by argument.
+
+- **The quadratic form needs no factor** (Lemma 58). Its bound takes the residual's plain length, which costs one or two more steps of refinement, of under a second each.
+- **The gaps' part of the gradient is left to 32 probes,** since the windows' own solutions would have tripled their cost. Neighbouring gaps get orthogonal rows of a Hadamard matrix.
+  On 1,000 stations the gradient is then within 0.02 standard errors of the filter's.
+- **The columns are kept in single.** Their traces are taken afterwards, so that costs no term of the bound.
+
+## What failed
+
+**A floor under the defect.** With at most six rounds of splitting, `|F|²` on 5,000 stations stayed at 0.08 however small the budget. We suspected the entries, and then the indicator. The effective rank of `F²` was 190, which pointed to eight blocks.
+A block that is the first of a large cell extrapolates, and its weights lie all along the edge of the earlier stations. With ten rounds it is 0.015.
+
+**The far field's tolerance** was a hundred times too loose at first, and its term was 18 tolerances. It enters three times: in `F`, in `G`, and in the excess.

@@ -1,0 +1,129 @@
+"""The method for panels of many stations, against `dense_network` and against the Kalman filter."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import scipy.linalg
+from cluster import refusal
+from dense_network import Network
+from test_effects import MEAN, REML, evaluate, fitted, opened
+
+BY_MODES = {"method": "kronecker"}
+# Each has its features and its mean.
+CASES = {
+    "complete": ({"complete"}, None),
+    "with gaps": (set(), MEAN),
+    "restricted, on the sphere": ({"sphere", "uneven"}, REML),
+    "separable and smooth, in towns": ({"separable", "smooth", "towns"}, MEAN),
+    "replicates": ({"replicate", "anisotropic"}, REML),
+    "along a road, with an outage": ({"road", "outage"}, MEAN),
+}
+
+
+def case(features, mean, sites=550, times=4, seed=0):
+    """A panel in no order, as a dense model; and the fields of a request."""
+    rng, size = np.random.default_rng(seed), 37.0
+    site, moment = np.divmod(np.arange(sites * times), times)
+    places = rng.random((sites, 2)) * [1, "road" not in features]
+    if "towns" in features:
+        places[100:] = places[rng.integers(5, size=sites - 100)] + rng.normal(0, 0.02, (sites - 100, 2))
+    axes, width = (["lon", "lat"], 111) if "sphere" in features else (["x", "y"], 1)
+    table = pd.DataFrame(places[site], columns=axes).assign(height=rng.random(len(site)))
+    table["time"] = 1e4 + (rng.exponential(size=times) if "uneven" in features else np.ones(times)).cumsum()[moment]
+    parameters = {"variance": size, "range": 0.2 * width, "smoothness": 2.2 if "smooth" in features else 0.6}
+    parameters["nugget"] = 0.2 * size
+    fields = {"mean": mean, "covariance": "separable" if "separable" in features else "network"}
+    if "anisotropic" in features:
+        parameters |= {"ratio": 0.5, "angle": 30}
+        fields["covariance"] += ",anisotropic"
+    parameters["time_range"] = 1.5
+    if "separable" not in features:
+        parameters |= {"static_variance": size / 2, "drift_variance": size / 3, "drift_range": 6}
+        parameters["effect_variance"] = size / 4
+    if "replicate" in features:
+        table["day"], fields["replicate"] = moment // (times - 1), "day"
+    is_gap = rng.random(len(site)) < 0.1 * ("complete" not in features)
+    if "outage" in features:
+        is_gap |= (places[site, 0] < 0.3) & (moment == 1)
+    data = table[~is_gap].sample(frac=1, random_state=seed)
+    values = np.linalg.cholesky(Network(data, parameters).sigma) @ rng.standard_normal(len(data))
+    return Network(data.assign(value=values + bool(mean) * (50 + 4 * data.height)), parameters, mean), fields
+
+
+@pytest.fixture(scope="module", params=CASES)
+def model(request):
+    return case(*CASES[request.param], times=5 if request.param == "replicates" else 4)
+
+
+def assert_same_gradient(answer, exact):
+    names = list(exact["gradient"])
+    information = np.array([[exact["information"][a][b] for b in names] for a in names])
+    whiten = np.linalg.inv(np.linalg.cholesky(information))
+    error = np.linalg.norm(whiten @ [answer["gradient"][name] - exact["gradient"][name] for name in names])
+    assert error <= min(answer["gradient_error_bound"], 0.1) and answer["gradient_error_bound"] < 0.6
+    if "information" in answer:
+        ratios = scipy.linalg.eigvalsh([[answer["information"][a][b] for b in names] for a in names], information)
+        assert 0.7 < ratios.min() and ratios.max() < 1.4
+
+
+def test_the_likelihood_is_the_dense_one_and_its_gradient_that_of_the_filter(cluster, model):
+    dense, fields = model
+    answer = evaluate(cluster, dense, fields | BY_MODES | {"gradient": True, "nodes": 2})
+    assert answer["report"]["method"] == "kronecker"
+    assert abs(answer["loglik"] / dense.loglik() - 1) <= answer["error_bound"] <= 1e-8
+    assert answer["logdet"] == pytest.approx(np.linalg.slogdet(dense.sigma)[1], rel=2e-8)
+    if dense.mean:
+        assert answer["coefficients"]["estimates"] == pytest.approx(dense.coefficients(), rel=1e-7)
+        assert answer["coefficients"]["covariance"] == pytest.approx(dense.of_coefficients, rel=1e-7)
+    assert_same_gradient(answer, evaluate(cluster, dense, fields | {"gradient": True}))
+    assert evaluate(cluster, dense, fields | BY_MODES | {"nodes": 1})["loglik"] == answer["loglik"]
+
+
+def test_a_model_of_logarithms_is_that_of_the_filter(cluster):
+    dense, fields = case(set(), REML, sites=300)
+    is_variance = {name: "variance" in name or name == "nugget" for name in dense.parameters}
+    small = {name: value / 400 ** is_variance[name] for name, value in dense.parameters.items()} | {"shift": 2}
+    fit = opened(cluster, dense.data.assign(value=np.exp(dense.data.value / 20) - 2))
+    request = fields | {"transform": "log", "gradient": True}
+    answer, exact = (cluster.evaluate(fit, small, **request, **method) for method in (BY_MODES, {}))
+    assert answer["report"]["method"] == "kronecker"
+    assert abs(answer["loglik"] / exact["loglik"] - 1) <= answer["error_bound"] + exact["error_bound"]
+    assert_same_gradient(answer, exact)
+
+
+def test_a_fit_ends_at_the_maximum(cluster):
+    dense, fields = case({"separable"}, MEAN, sites=300)
+    fit, exact = (fitted(cluster, dense.data, **fields, **method) for method in (BY_MODES, {}))
+    assert fit["loglik"] == pytest.approx(Network(dense.data, fit["parameters"], MEAN).loglik(), rel=1e-8)
+    assert fit["loglik"] == pytest.approx(exact["loglik"], abs=0.01)
+
+
+def many_stations(stations=2_100, times=2):
+    rng = np.random.default_rng(3)
+    rows = pd.DataFrame(rng.random((stations, 2)).repeat(times, axis=0), columns=["x", "y"])
+    rows = rows.assign(time=np.tile(np.arange(times), stations), value=3 * rng.standard_normal(len(rows)))
+    parameters = {"variance": 5, "range": 0.1, "smoothness": 0.5, "nugget": 5, "time_range": 2}
+    return rows.drop(index=rows.index[::11]), parameters
+
+
+def test_it_is_chosen_for_more_stations_than_the_filter_takes(cluster):
+    dense = Network(*many_stations())
+    answer = evaluate(cluster, dense, {"covariance": "separable"})
+    assert answer["report"]["method"] == "kronecker"
+    assert abs(answer["loglik"] / dense.loglik() - 1) <= answer["error_bound"] <= 1e-8
+
+
+def test_what_it_cannot_do_is_refused_with_a_remedy(cluster):
+    rows, parameters = many_stations()
+    count = np.arange(len(rows))
+    for data, fields, remedy in [
+        (rows.assign(noise=1.0), {"noise": "noise"}, "drop `noise`"),
+        (pd.concat([rows, rows[:1].assign(value=1.0)]), {}, f"data rows 1 and {len(rows) + 1} do"),
+        (rows.assign(time=count), {}, "round the times"),
+        (rows.assign(time=count % 4), {}, "55% are"),
+    ]:
+        error = cluster.evaluate(opened(cluster, data), parameters, covariance="separable", **fields)["error"]
+        assert error["code"] == "invalid_input" and remedy in error["message"] and "2100 stations" in error["message"]
+        assert remedy in str(refusal(opened, cluster, data, optimize=fields | {"covariance": "network"}))
+    error = cluster.evaluate(opened(cluster, rows), parameters | {"nugget": 0}, covariance="separable")["error"]
+    assert error["code"] == "inaccurate" and "raise the nugget" in error["message"]
