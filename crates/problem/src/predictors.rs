@@ -15,12 +15,13 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tile::QUADS_IN_PANEL;
 
-/// A loss is stored as its logarithm to base 2, in this many bits.
+/// A loss is stored in this many bits, as the place of the nearest of the [`LOSSES`].
 const LOSS_BITS: u32 = 4;
+/// Logarithms to base 2 of multiples of a block's budget. They reach far up, since a fit that has passed near a
+/// log-likelihood of zero may go on with a hundred times the budget, and its predictors must still be in order.
+const LOSSES: [i32; 1 << LOSS_BITS] = [-10, -7, -5, -4, -3, -2, -1, 0, 1, 2, 3, 4, 6, 8, 10, 13];
 /// The largest stored number stands for any greater loss too, so such a predictor is never left out.
 const ESSENTIAL: u32 = (1 << LOSS_BITS) - 1;
-/// The stored number of a loss that is the block's whole budget.
-const WHOLE_BUDGET: i32 = 12;
 /// The least useful predictors are never taken, as far as their losses add up to this share of the budget.
 const USELESS: f64 = 0.05;
 /// But this many always are, if there are so many. What they explain shows whether more are needed.
@@ -49,7 +50,7 @@ impl OfBlock {
         let pack = |(quad, loss): (u32, f64)| {
             let exponent = ((loss * std::f64::consts::SQRT_2).to_bits() >> 52) as i32 - 1023;
             let gap = quad - std::mem::replace(&mut next, quad + 1);
-            gap << LOSS_BITS | (exponent + WHOLE_BUDGET).clamp(0, ESSENTIAL as i32) as u32
+            gap << LOSS_BITS | LOSSES.windows(2).filter(|two| two[0] + two[1] <= 2 * exponent).count() as u32
         };
         Self(quads.sorted_by_key(|&(quad, _)| quad).map(pack).collect())
     }
@@ -72,7 +73,7 @@ impl OfBlock {
             return None;
         }
         quads.sort_by_key(|&(loss, _)| ESSENTIAL - loss);
-        let size = |loss: u32| 2_f64.powi(loss as i32 - WHOLE_BUDGET);
+        let size = |loss: u32| 2_f64.powi(LOSSES[loss as usize]);
         let left_by = |spare: f64| {
             let mut lost = 0.0;
             let is_spared = |&&(loss, _): &&(u32, u32)| {
@@ -219,6 +220,12 @@ mod tests {
         assert_eq!(ranked(&quads, 0.0).unwrap().quads, [3, 20, 159, 30, 31, 32, 33, 8, 252, 180, 7, 0]);
         let starts = [0.0, 0.4, 0.5, f64::INFINITY].map(|spare| ranked(&quads, spare).unwrap().start);
         assert_eq!(starts, [12, 12, 8, 8]);
+    }
+
+    #[test]
+    fn they_are_still_in_order_for_a_thousand_times_the_budget() {
+        let quads = Vec::from_iter((0..8).map(|quad| (quad, 4_f64.powi(quad as i32))));
+        assert_eq!(ranked(&quads, 0.0).unwrap().quads[2..], [5, 4, 3, 2, 1, 0]);
     }
 
     #[test]

@@ -51,7 +51,8 @@ pub(super) fn take(
             return Ok((weights, None));
         }
         let more = taken as f64 * ((explained / ENOUGH).powf(DECAY.recip()) - 1.0);
-        wanted =
-            (taken + 1 + (more as usize).min(taken)).next_multiple_of(QUADS_IN_PANEL).min(ranked.quads.len());
+        wanted = (taken + 1 + (more as usize).min(taken / 2))
+            .next_multiple_of(QUADS_IN_PANEL)
+            .min(ranked.quads.len());
     }
 }
