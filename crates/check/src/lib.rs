@@ -62,7 +62,7 @@ pub use self::remeasured::Remeasured;
 use self::rounding::Unseen;
 pub use self::rounding::{MIXING_ROUNDINGS, ROTATION_ROUNDINGS, Sensitivity, SumRounding};
 use self::sampled::EntryRounding;
-pub use self::spending::Spending;
+pub use self::spending::{Spectrum, Spending};
 pub use self::terms::Terms;
 pub use self::within::{Member, Within};
 
@@ -282,8 +282,10 @@ struct LogDeterminant {
 /// What turns the products `z'Fg` into a bound on `|Fz|`, for a residual `z` (Lemma 16).
 #[derive(Clone, Copy, Debug, Serialize)]
 struct ImageBound {
-    /// The factor on their root mean square.
-    margin: f64,
+    /// Their margin for a vector is the factor on the products' root mean square.
+    probes: Probes,
+    /// An estimate of the effective rank of `F^2`. No bound relies on it.
+    rank: f64,
     /// The factor on the length of `z`, for the errors of the images and of the matrix that the probes saw.
     unseen: f64,
     /// If a second pass has given `Fz`, its error is at most this times the reach of `z`.
@@ -409,7 +411,8 @@ impl Defects {
             second_order.as_ref().filter(|_| form_error.is_none()).map_or(1.0, |f| f.hoped_gain());
         let squared_norm = second_order.as_ref().map_or(0.0, |f| f.squared_norm);
         let image = second_order.map(|f| ImageBound {
-            margin: f.probes.vector_margin(),
+            probes: f.probes,
+            rank: f.rank,
             unseen: f.probes.vector_margin() * f.damage + interpolated + unseen.norm,
             form_error,
         });
@@ -467,13 +470,13 @@ impl Defects {
 
     /// Bounds what the computed quadratic form leaves out of `z' inv(I + F) z`, between two directions (Lemmas 16 and 8a).
     fn left_out(&self, a: &Direction, b: &Direction) -> f64 {
-        let Some(ImageBound { margin, unseen, form_error }) = self.image else {
+        let Some(ImageBound { probes, unseen, form_error, .. }) = self.image else {
             return a.residual * b.residual / (1.0 - self.norm);
         };
         let [image_a, image_b] = [a, b].map(|along| {
             let rounding = self.gram_error + 2.0 * along.weights.len() as f64 * ROUNDOFF;
             let probed = along.probed + rounding * along.reach.residual * self.size;
-            (margin * probed + unseen * along.residual).min(self.norm * along.residual)
+            (probes.vector_margin() * probed + unseen * along.residual).min(self.norm * along.residual)
         });
         let Some(form_error) = form_error else {
             return (image_a * b.residual).min(image_b * a.residual) / (1.0 - self.norm);

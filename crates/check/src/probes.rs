@@ -81,8 +81,13 @@ impl Probes {
     /// Forecasts what the terms of second order in Lemma 8 come to, over `|F^2| / 2`. No bound relies on it. It allows
     /// for the peaks of many eigenvalues and of one at once, since the factors that miss have their errors in few directions.
     pub fn second_order(self) -> f64 {
+        self.second_order_with(1.0)
+    }
+
+    /// The same if the largest eigenvalue has this share of `|F^2|`.
+    pub(super) fn second_order_with(self, spike: f64) -> f64 {
         let count = self.count as f64;
-        self.spread_margin + self.peak_margin * (2.0 * count.sqrt() + count)
+        self.spread_margin + self.peak_margin * (2.0 * count.sqrt() + spike * count)
     }
 
     /// The same of the terms of third order, over `|F| |F^2|`, if the whitened data have a mean square of `misfit`. The

@@ -1,19 +1,57 @@
 //! What a check that has passed spent its tolerance on, grouped by what would change each part. No bound relies on it.
 
-use super::{Checked, Remeasured, Setting, Sums, TOLERANCE, Terms};
+use serde::{Deserialize, Serialize};
+
+use super::{Checked, Probes, Remeasured, Setting, Sums, TOLERANCE, Terms};
 
 /// If the worst case of rounding takes less than this share, a better factor can do without measuring it again.
 const MOST_ROUNDING: f64 = 0.6;
 
-/// The terms of the bound in groups, as shares of the tolerance. All but `deflated` are from before any second pass.
+/// What the probes saw of the eigenvalues of `F`, but for their scale. It forecasts their terms for any count of probes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spectrum {
+    /// The effective rank of `F^2`.
+    pub rank: f64,
+    /// The share of `|F^2|` that its largest eigenvalue seems to have.
+    pub spike: f64,
+    /// The mean square of the whitened data, as the residual's term of Lemma 16 shows it.
+    pub misfit: f64,
+}
+
+impl Spectrum {
+    /// From the `terms` that these `probes` gave, for this `|F|^2` and rank.
+    fn of(terms: &Terms, probes: Probes, squared_norm: f64, rank: f64) -> Self {
+        let with = |spike, misfit| Self { rank, spike, misfit }.terms(probes, squared_norm);
+        let [flat, spiky, fitting] = [with(0.0, 0.0), with(1.0, 0.0), with(0.0, 1.0)];
+        // What no spike explains, such as the images' own errors, is put down to the rank.
+        let excess = (terms.probes / spiky).max(1.0);
+        Self {
+            rank: rank / (excess * excess),
+            spike: ((terms.probes - flat) / (spiky - flat)).clamp(0.0, 1.0),
+            misfit: terms.residual / (fitting - flat) / excess,
+        }
+    }
+
+    /// The probes' terms and the residual's, in twice the log-likelihood.
+    fn terms(self, probes: Probes, squared_norm: f64) -> f64 {
+        let third = probes.third_order(self.misfit) * squared_norm.sqrt();
+        (probes.second_order_with(self.spike) / 2.0 + third) * squared_norm / self.rank.sqrt()
+    }
+
+    /// The `|F|^2` for which those come to `allowed`.
+    pub fn tolerated(self, probes: Probes, allowed: f64) -> f64 {
+        // They grow with a power between 1 and 1.5, so each step leaves at most a fifth of the error.
+        (0..8).fold(allowed, |guess, _| guess * libm::pow(allowed / self.terms(probes, guess), 0.8))
+    }
+}
+
+/// The terms of the bound in groups, as shares of the tolerance. They are from before any second pass.
 #[derive(Clone, Copy, Debug)]
 pub struct Spending {
-    /// The probes' terms that grow as `|F|^2` does.
-    pub second_order: f64,
-    /// The probes' terms that grow as `|F|^3`.
-    pub third_order: f64,
-    /// What a second pass left of those two, if there was one.
-    pub deflated: Option<f64>,
+    /// It gives the terms that grow with the factor's error.
+    pub spectrum: Spectrum,
+    /// Whether there was a second pass.
+    pub is_deflated: bool,
     /// The error of the expansions between far cells.
     pub expansions: f64,
     /// The error of the far field.
@@ -35,19 +73,37 @@ impl Spending {
             true => with(Remeasured { deflation: None, ..sums.remeasured.clone() }),
             false => plain,
         };
-        let of_probes = |terms: &Terms| terms.probes + terms.residual;
-        let cubes = (defects.norm * defects.norm * defects.size / 3.0).min(terms.probes);
         let expansions = terms.expansions + terms.coarse_expansions;
         let far_field = terms.rough_operator + terms.fine_operator;
-        let others = terms.of_rounding() + terms.of_factor() - of_probes(&terms) - expansions - far_field;
+        let others =
+            terms.of_rounding() + terms.of_factor() - terms.probes - terms.residual - expansions - far_field;
+        let (probes, rank) = defects.image.map_or((Probes::FEWEST, f64::NAN), |it| (it.probes, it.rank));
         Self {
-            second_order: (terms.probes - cubes) / allowed,
-            third_order: (cubes + terms.residual) / allowed,
-            deflated: sums.remeasured.deflation.as_ref().map(|_| of_probes(&checked.terms) / allowed),
+            spectrum: Spectrum::of(&terms, probes, defects.squared_norm, rank),
+            is_deflated: sums.remeasured.deflation.is_some(),
             expansions: expansions / allowed,
             far_field: far_field / allowed,
             others: others / allowed,
             is_remeasured,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spectrum_tolerates_the_error_whose_terms_it_was_read_from() {
+        for (probes, squared_norm, excess) in
+            itertools::iproduct!(Probes::ALL, [1e-9, 1e-3, 0.3], [1.0, 1.02, 40.0])
+        {
+            let flat = Spectrum { rank: 500.0, spike: 0.0, misfit: 0.0 }.terms(probes, squared_norm);
+            let terms = Terms { probes: excess * flat, residual: flat / 3.0, ..Terms::default() };
+            let spectrum = Spectrum::of(&terms, probes, squared_norm, 500.0);
+            let tolerated = |probes| spectrum.tolerated(probes, terms.probes + terms.residual);
+            assert!((tolerated(probes) / squared_norm - 1.0).abs() < 1e-4);
+            assert!(Probes::ALL.map(tolerated).is_sorted());
         }
     }
 }

@@ -120,9 +120,8 @@ impl Evaluation {
             return Some(self.failed(self.attempt.spent.clone()).give_way(Reason::Pivot, None));
         }
         let is_free_to_choose = self.attempt.request.method.is_none() && self.attempt.retries.is_empty();
-        (is_free_to_choose && self.factor.is_hopeless()).then(|| {
-            self.attempt.unlearning(&self.setup, self.failed(Tally::default()).stopped(Failure::Crowded))
-        })
+        (is_free_to_choose && self.factor.is_hopeless())
+            .then(|| self.unlearning(self.failed(Tally::default()).stopped(Failure::Crowded)))
     }
 
     /// Builds the graph for one node, whose caches it holds.
@@ -185,7 +184,7 @@ impl Evaluation {
     pub fn short_of_room(&self, budget: u64) -> Verdict {
         let refusal =
             Refusal::ReceiveBudget { tile: self.tiling().tile, needed: self.least_receive_bytes(), budget };
-        self.attempt.unlearning(&self.setup, self.failed(self.attempt.spent.clone()).short_of_room(refusal))
+        self.unlearning(self.failed(self.attempt.spent.clone()).short_of_room(refusal))
     }
 
     /// Judges what the graph's last tile says.
@@ -196,10 +195,10 @@ impl Evaluation {
         let is_intact =
             self.trusted.is_intact() && ending.sums.iter().all(Intact::is_intact) && ending.map.is_intact();
         match is_intact {
-            true => self.attempt.unlearning(&self.setup, verdict),
+            true => self.unlearning(verdict),
             // The next attempt would be made from this one.
             false if !self.attempt.is_intact() => Verdict::Refused(Refusal::Damaged),
-            false => self.attempt.unlearning(&self.setup, self.failed(spent).stopped(Failure::Damaged)),
+            false => self.unlearning(self.failed(spent).stopped(Failure::Damaged)),
         }
     }
 
@@ -342,6 +341,10 @@ impl Evaluation {
             seal: 0,
         };
         Verdict::Answer(answer.sealed())
+    }
+
+    fn unlearning(&self, verdict: Verdict) -> Verdict {
+        self.attempt.unlearning((&self.setup, self.setting.sites, self.budget), verdict)
     }
 
     fn failed(&self, spent: Tally) -> Failed<'_> {

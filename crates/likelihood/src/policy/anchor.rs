@@ -15,8 +15,8 @@ use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
-use super::distance::{Signal, distance, distance_in_shape};
-use super::tuning::{Tuning, dearness_of_vectors};
+use super::distance::{Signal, distance, distance_in_shape, rise_in_shape};
+use super::tuning::{self, Tuning, dearness_of_vectors};
 
 /// Every node reads the predictors of all the sites, and with more sites than this that is too much.
 const MOST_SITES: usize = 4_000_000;
@@ -36,17 +36,13 @@ const REGRET: f64 = 0.33;
 const REGRET_OF_A_SECOND_PASS: f64 = 0.5;
 /// Beyond this, a point is an anchor at once.
 const FARTHEST: f64 = 1.4;
-/// A point that is nearer to the anchor than the last may have a budget that is larger by at most this.
-const MOST_RELIEF: f64 = 1.4;
-/// An anchor's budget, as a share of what it needs. That leaves later points some predictors to spare.
-const TIGHTENING: f64 = 0.6;
 /// With less than this share of the anchor's budget, nearly every block would search, and had better start afresh.
 const LEAST_SHARE: f64 = 0.3;
 /// The predictors are stored again if at least this share of the blocks had to search for more.
 const RENEWING: f64 = 0.03;
 /// A block at first leaves out predictors for this share of whatever budget it has beyond the anchor's. Predictors that are
 /// left out together lose more than each would alone.
-const SPARED: f64 = 0.35;
+const SPARED: f64 = 0.8;
 /// On a surface, kriging weights that were made for another point leave an error in all blocks alike, which none of them
 /// can see. They are made again if the square of their drift exceeds this share of the log-likelihood's size for each site.
 /// The share grows with the sites up to the second number, since each node of a gang must make those round it too.
@@ -77,8 +73,9 @@ pub(crate) struct Anchor {
     model: Model,
     /// What they were chosen for.
     budget: f64,
-    /// The tuning that the anchor advised. Unlike later advice, that holds in a new basis.
-    tuning: Tuning,
+    /// Whether its regressions were as large as they may be.
+    #[serde(default)]
+    is_saturated: bool,
     /// The point whose kriging weights make the basis, unless polynomials do.
     #[serde(default)]
     influence: Option<Model>,
@@ -126,15 +123,6 @@ pub struct Wanted {
 }
 
 impl Anchoring {
-    /// The budget that an attempt's predictors from this `source` were chosen for, given its `own`. Zero unless they are kept.
-    pub(super) fn budget_of(self, source: &Source, own: f64) -> f64 {
-        match (self, source) {
-            (Self::At(anchor), Source::Kept { .. }) => anchor.budget,
-            (_, Source::Chosen) => 0.0,
-            _ => own,
-        }
-    }
-
     /// The state after an attempt with this `budget` has passed, with a second pass or without, and advises this `tuning`.
     pub(super) fn after(
         self,
@@ -146,7 +134,7 @@ impl Anchoring {
         let (checksum, influence) = (found.predictors.as_ref().map(Predictors::checksum), found.influence);
         match (self, checksum, tuning) {
             (Self::At(mut anchor), _, Some(tuning)) if setup.predictors.is_kept() => {
-                let is_worn_out = tuning.is_saturated && !anchor.tuning.is_saturated;
+                let is_worn_out = tuning.is_saturated && !anchor.is_saturated;
                 anchor.regret += found.searched
                     + REGRET_OF_A_SECOND_PASS * f64::from(took_a_second_pass)
                     + f64::from(is_worn_out);
@@ -157,8 +145,17 @@ impl Anchoring {
                 Self::At(Anchor { influence, ..anchor })
             }
             (_, Some(checksum), Some(tuning)) => {
-                let (model, drift, regret) = (setup.model, 0.0, 0.0);
-                Self::At(Anchor { seq: None, checksum, model, budget, tuning, influence, drift, regret })
+                let (model, is_saturated, drift, regret) = (setup.model, tuning.is_saturated, 0.0, 0.0);
+                Self::At(Anchor {
+                    seq: None,
+                    checksum,
+                    model,
+                    budget,
+                    is_saturated,
+                    influence,
+                    drift,
+                    regret,
+                })
             }
             _ => Self::Adrift,
         }
@@ -176,19 +173,19 @@ impl Anchoring {
         // Another metric places the sites anew, and so gives them another order.
         let (a, b) = (last.metric(), next.metric());
         let has_same_order = a == b || a.is_euclidean() && b.is_euclidean();
-        let (Self::At(anchor), true) = (self, has_same_order) else {
-            let state = if has_same_order { Self::Wanted } else { Self::Adrift };
-            return (state, tuning.afresh_at(distance(last, next)));
-        };
         let apart = |from: &Model, to: &Model| {
             (DISTANCE_WEIGHT * distance(from, to))
                 .max(SIGNAL_WEIGHT * signal.change(from, to))
                 .max(RISE_WEIGHT * signal.rise(from, to))
         };
-        let [before, now] = [last, next].map(|model| apart(&anchor.model, model));
+        let tuning = tuning.after_a_step(apart(last, next).max(RISE_WEIGHT * rise_in_shape(last, next)));
+        let (Self::At(anchor), true) = (self, has_same_order) else {
+            return (if has_same_order { Self::Wanted } else { Self::Adrift }, tuning);
+        };
+        let now = apart(&anchor.model, next);
         let regret = anchor.regret + REGRET * (now - NEAR).max(0.0).powi(2);
         if regret >= 1.0 || now > FARTHEST {
-            return (Self::Wanted, anchor.afresh(next));
+            return (Self::Wanted, tuning);
         }
         let drift = anchor.influence.map_or(0.0, |from| {
             signal
@@ -196,19 +193,12 @@ impl Anchoring {
                 .max(distance_in_shape(&from, next))
                 .max(DRIFT_WEIGHT * distance(&from, next))
         });
-        // The error that blocks do not see grows with how far they are from the anchor.
-        let wear = ((1.0 + now * now) / (1.0 + before * before)).max(MOST_RELIEF.recip());
         let anchor = Anchor { seq: anchor.seq.or(Some(seq)), drift, regret, ..anchor };
-        (Self::At(anchor), tuning.kept_at(apart(last, next), wear))
+        (Self::At(anchor), tuning)
     }
 }
 
 impl Anchor {
-    /// The tuning with which to choose predictors at this point.
-    fn afresh(&self, model: &Model) -> Tuning {
-        self.tuning.afresh_at(distance(&self.model, model))
-    }
-
     /// The point whose kriging weights an attempt is to take. In a layer, other weights would put the variables of a cell
     /// in another order, so those stay.
     fn influence_for(&self, setup: &Setup, sites: &Sites) -> Option<Model> {
@@ -241,32 +231,40 @@ impl Attempt {
 
     /// What to run instead if the predictors that it wants have been lost. It chooses new ones.
     pub fn without_anchor(mut self) -> Self {
-        if let (Anchoring::At(anchor), Some(lesson)) = (self.anchoring(), &mut self.lesson) {
+        if let (Anchoring::At(_), Some(lesson)) = (self.anchoring(), &mut self.lesson) {
             lesson.advice.anchoring = Anchoring::Wanted;
-            lesson.advice.tuning = Some(anchor.afresh(&self.request.model));
         }
         self
     }
 
-    /// Says where the predictors come from, on these `sites`. Returns the budget, given what is `needed`.
-    pub(super) fn choose_predictors(&self, setup: &mut Setup, sites: &Sites, needed: f64) -> f64 {
-        let tuning = self.tuning();
-        match self.anchoring() {
-            Anchoring::At(anchor) if needed >= LEAST_SHARE * anchor.budget => {
-                let predictors = self.predictors.clone();
-                setup.predictors = Source::Kept {
-                    predictors: predictors.expect("an attempt is supplied with the predictors that it wants"),
-                    spare: SPARED * (needed / anchor.budget - 1.0).max(0.0),
-                    influence: anchor.influence_for(setup, sites).map(Box::new),
-                };
-                return needed;
-            }
-            Anchoring::Adrift if tuning.is_some() => return needed,
-            _ if sites.len() > MOST_SITES || !self.teaches(setup, sites.len()) => return needed,
-            _ => setup.predictors = Source::ChosenToKeep,
+    /// Says where the predictors come from on these `sites`, sets the probes, and returns the budget. Those two are what
+    /// `choose` gives for predictors that were kept for some budget, or else for new ones.
+    pub(super) fn choose_predictors(
+        &self,
+        setup: &mut Setup,
+        sites: &Sites,
+        choose: impl Fn(&Setup, Option<f64>) -> tuning::Choice,
+    ) -> f64 {
+        if let Anchoring::At(anchor) = self.anchoring()
+            && let tuning::Choice { probes, budget } = choose(setup, Some(anchor.budget))
+            && budget >= LEAST_SHARE * anchor.budget
+        {
+            let predictors = self.predictors.clone();
+            setup.probes = probes;
+            setup.predictors = Source::Kept {
+                predictors: predictors.expect("an attempt is supplied with the predictors that it wants"),
+                spare: SPARED * (budget / anchor.budget - 1.0).max(0.0),
+                influence: anchor.influence_for(setup, sites).map(Box::new),
+            };
+            return budget;
         }
-        // Regressions that are as large as they may be would only give up on a smaller budget.
-        if tuning.is_some_and(|it| !it.is_saturated) { TIGHTENING * needed } else { needed }
+        let is_adrift = self.anchoring() == Anchoring::Adrift && self.tuning().is_some();
+        if !is_adrift && sites.len() <= MOST_SITES && self.teaches(setup, sites.len()) {
+            setup.predictors = Source::ChosenToKeep;
+        }
+        let tuning::Choice { probes, budget } = choose(setup, None);
+        setup.probes = probes;
+        budget
     }
 
     fn anchoring(&self) -> Anchoring {

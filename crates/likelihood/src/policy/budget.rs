@@ -9,7 +9,7 @@ use problem::setup::Setup;
 
 use super::attempt::Attempt;
 use super::repeats;
-use super::tuning::dearness_of_vectors;
+use super::tuning::{Choice, dearness_of_vectors};
 use super::verdict::Refusal;
 use crate::methods::{self, algorithm};
 
@@ -47,8 +47,10 @@ pub(crate) fn choose(
         Budget::Given(budget) => {
             // The fit's next evaluation will want this budget in proportion to the pilot's.
             setup.guess = Pilot::new(problem, setup).guess().ok();
-            let keeps = attempt.is_of_second_order() && attempt.tuning().is_none();
-            return Ok(if keeps { attempt.choose_predictors(setup, sites, budget) } else { budget });
+            if attempt.is_of_second_order() && attempt.tuning().is_none() {
+                attempt.choose_predictors(setup, sites, |setup, _| Choice { probes: setup.probes, budget });
+            }
+            return Ok(budget);
         }
         Budget::AllDouble => return Ok(0.0),
     };
@@ -68,13 +70,15 @@ pub(crate) fn choose(
     setup.guess = Some(guess);
     let aim = if n <= FEW_SITES { GRADIENT_AIM / GRADIENT_MARGIN } else { GRADIENT_AIM };
     let for_gradient = (aim / misfit.max(1.0)).powi(2) * rank(n);
-    let budget = match attempt.tuning() {
-        Some(tuning) => tuning.apply(setup, n as usize, guess),
-        None => predicted(setup.probes, n as usize, guess),
-    };
-    let least = budget / MOST_FOR_GRADIENT.powi(if n <= FEW_SITES { 3 } else { 1 });
-    let needed = if setup.gradient.is_empty() { budget } else { for_gradient.clamp(least, budget) };
-    Ok(attempt.choose_predictors(setup, sites, needed))
+    let tuning = attempt.tuning().inspect(|tuning| tuning.aim(setup, sites.len(), guess));
+    let usual = Choice { probes: setup.probes, budget: predicted(setup.probes, sites.len(), guess) };
+    Ok(attempt.choose_predictors(setup, sites, |setup, kept_for| {
+        let tuned = tuning.and_then(|tuning| tuning.choose(setup, sites.len(), kept_for));
+        let Choice { probes, budget } = tuned.unwrap_or(usual);
+        let least = budget / MOST_FOR_GRADIENT.powi(if n <= FEW_SITES { 3 } else { 1 });
+        let budget = if setup.gradient.is_empty() { budget } else { for_gradient.clamp(least, budget) };
+        Choice { probes, budget }
+    }))
 }
 
 /// The error in twice the log-likelihood that each order of the check's terms may take, by the pilot's guess.
@@ -84,8 +88,12 @@ pub(super) fn allowed_by_pilot(n: usize, guess: Guess) -> f64 {
 
 /// The budget for these probes, if nothing is known but the pilot's guess.
 pub(super) fn predicted(probes: Probes, n: usize, guess: Guess) -> f64 {
-    let misfit = guess.misfit.max(1.0) * (MOST_SIZE / guess.size).min(1.0);
-    probes.tolerated(allowed_by_pilot(n, guess), rank(n as f64), misfit)
+    probes.tolerated(allowed_by_pilot(n, guess), rank(n as f64), misfit(guess))
+}
+
+/// The misfit to plan for. If the log-likelihood is larger than any budget follows, the residual's term has the excess.
+pub(super) fn misfit(guess: Guess) -> f64 {
+    guess.misfit.max(1.0) * (MOST_SIZE / guess.size).min(1.0)
 }
 
 #[cfg(test)]

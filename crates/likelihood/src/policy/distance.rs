@@ -6,11 +6,16 @@ use method::fourth_difference;
 /// The largest change in the logarithm of a parameter. A change in a shape parameter, such as the smoothness, counts twice,
 /// as it matters more.
 pub(super) fn distance(from: &Model, to: &Model) -> f64 {
-    changes(from, to).map(|(_, change)| change).fold(0.0, f64::max)
+    changes(from, to).map(|(_, change)| change.abs()).fold(0.0, f64::max)
 }
 
 /// The same among the shape parameters alone.
 pub(super) fn distance_in_shape(from: &Model, to: &Model) -> f64 {
+    rise_in_shape(from, to).max(rise_in_shape(to, from))
+}
+
+/// The same among those that have risen. A smoother field needs predictors that were of no use before.
+pub(super) fn rise_in_shape(from: &Model, to: &Model) -> f64 {
     changes(from, to)
         .filter(|(role, _)| matches!(role, Role::Shape(_)))
         .map(|(_, change)| change)
@@ -22,9 +27,9 @@ fn changes(from: &Model, to: &Model) -> impl Iterator<Item = (Role, f64)> {
         _ if a == b => 0.0,
         // The matrix that is factored does not depend on these.
         Role::Effect | Role::Shift => 0.0,
-        Role::Angle(_) => (a - b).abs() / from.unit(index),
-        Role::Shape(_) => 2.0 * (a / b).abs().ln().abs(),
-        _ => (a / b).ln().abs(),
+        Role::Angle(_) => (b - a) / from.unit(index),
+        Role::Shape(_) => 2.0 * (b / a).abs().ln(),
+        _ => (b / a).ln(),
     };
     from.values()
         .iter()

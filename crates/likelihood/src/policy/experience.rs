@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::anchor::{Anchoring, Found};
 use super::attempt::Attempt;
+use super::budget;
 use super::distance::{Signal, distance};
 use super::tuning::{Passed, Tuning};
 use super::verdict::Verdict;
@@ -102,11 +103,14 @@ impl Experience {
         }
         let (followed, last) = attempt.lesson.map(|it| (it.given, it.advice)).unwrap_or_default();
         let most_probes = if last.is_short_of_memory { setup.probes } else { Probes::MOST };
+        let most_probes = std::cmp::max_by_key(most_probes, Probes::USUAL, |probes| probes.count);
         let tuning = || {
             let (spending, flops) = (Spending::of(checked, sums, setting), sums.flops);
-            let kept_for = last.anchoring.budget_of(&setup.predictors, budget);
-            let passed = Passed { setup, sites, budget, kept_for, checked, spending, flops };
-            Tuning::after(&passed, most_probes.count.max(Probes::USUAL.count))
+            Tuning::after(
+                &Passed { setup, sites, budget, checked, spending, flops },
+                last.tuning,
+                most_probes,
+            )
         };
         let tuning = attempt.is_of_second_order().then(tuning).flatten();
         let anchoring =
@@ -212,13 +216,16 @@ impl Attempt {
 
     /// Amends the verdict on this attempt if it was tuned and has failed. A bad tuning must not lead to a dearer method, or
     /// to a demand for more memory, so what follows is then the usual first attempt.
-    pub(crate) fn unlearning(&self, setup: &Setup, verdict: Verdict) -> Verdict {
-        let (Verdict::Again(next), Some(tuning), Some(mut lesson)) = (&verdict, self.tuning(), self.lesson)
-        else {
+    pub(crate) fn unlearning(
+        &self,
+        (setup, sites, budget): (&Setup, usize, f64),
+        verdict: Verdict,
+    ) -> Verdict {
+        let (Verdict::Again(next), Some(_), Some(mut lesson)) = (&verdict, self.tuning(), self.lesson) else {
             return verdict;
         };
         let is_blamed = match next.retries.last().map(|retry| retry.reason) {
-            Some(Reason::Memory | Reason::Squeezed) if tuning.probes.count > Probes::USUAL.count => {
+            Some(Reason::Memory | Reason::Squeezed) if setup.probes.count > Probes::USUAL.count => {
                 lesson.advice.is_short_of_memory = true;
                 true
             }
@@ -229,8 +236,8 @@ impl Attempt {
             // An attempt with its own predictors and a tighter budget than usual has done all that the usual one would, so
             // its tuning is not to blame.
             _ => {
-                tuning.stretch > 1.0
-                    || tuning.probes.count < Probes::USUAL.count
+                setup.guess.is_none_or(|guess| budget > budget::predicted(setup.probes, sites, guess))
+                    || setup.probes.count < Probes::USUAL.count
                     || setup.predictors.is_kept()
             }
         };

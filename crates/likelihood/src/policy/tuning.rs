@@ -1,41 +1,47 @@
-//! The budget and the probes that would have made an evaluation cheapest, from the terms of its bound.
+//! The budget and the probes that should make an evaluation cheapest, from what the check of the one before measured.
 //!
 //! The first evaluation of a fit must guess how the factor's error is spread, and guesses with care. Its check then
-//! measures every term. Each term scales in a known way with what the attempt aimed at, so the next evaluation can aim
-//! to use most of the tolerance and no more. `journal/experience.md` has the measurements behind the constants.
+//! measures every term. Each term scales in a known way with what the attempt aimed at. So once the pilot has guessed the
+//! next point's tolerance, each count of probes has a largest budget that is likely to pass, and a price.
+//! `journal/whole-paths.md` has the measurements behind the constants.
 
-use check::{ByPrecision, Checked, Probes, Spending};
-use problem::aims::{Aims, Guess};
+use check::{ByPrecision, Checked, Probes, Spectrum, Spending, TOLERANCE};
+use problem::aims::{Aims, Guess, MOST_SIZE};
 use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::budget;
 
-/// The share of the tolerance that the next evaluation aims to use, if it is at much the same point. Using all of the
-/// tolerance would save a twentieth of the time, while a miss more than doubles it.
-const AIM: f64 = 0.62;
-/// The same if rounding had to be measured again. With less room to spare, slower parts of the rounding would have to be
-/// measured too.
-const AIM_IF_REMEASURED: f64 = 0.5;
+/// With kept predictors, the probes' terms aim this many times lower than they may be: the first number, plus the second for
+/// each unit of the step, and at most the third. About one point in twenty then misses, which more than doubles its time.
+const CAUTION: [f64; 3] = [1.25, 3.0, 3.5];
+/// The same for new predictors. Their error is surer, but later points should find some to spare.
+const CAUTION_AFRESH: f64 = 3.0;
+/// A change in the logarithm of the log-likelihood's size counts as a step of this much.
+const SIZE_WEIGHT: f64 = 0.3;
+/// A step is expected to bring a [spike](Spectrum::spike) of its own length, up to this.
+const MOST_NEW_SPIKE: f64 = 0.3;
+/// The terms that no budget lowers are given this many times what they took.
+const FOR_OTHERS: f64 = 1.15;
+/// If rounding had to be measured again, this further share is left for it. With less room to spare, slower parts of the
+/// rounding would have to be measured too.
+const FOR_REMEASURING: f64 = 0.2;
 /// However much the other terms take, the probes' terms may have this share.
-const LEAST_ROOM: f64 = 0.05;
+const LEAST_ROOM: f64 = 0.2;
 /// The expansions' share. A tenth as much would cost a tenth more of the upper levels' time.
 const FOR_EXPANSIONS: f64 = 0.08;
 /// The far field's share, above which it is made more accurate.
 const FOR_FAR_FIELD: f64 = 0.15;
 /// From one evaluation to the next, the expansions are loosened by at most this.
 const MOST_LOOSENING: f64 = 30.0;
-/// From one evaluation to the next, the budget is multiplied by a factor between these.
-const STEPS: [f64; 2] = [0.125, 8.0];
-/// A budget is taken for at most this many times the `|F|^2` that it led to.
-const MOST_IDLE: f64 = 5.0;
-/// A looser budget and looser expansions follow only this power of what was measured. Their errors vary from point to point, and
-/// can grow faster than their aims.
+/// A looser budget and looser expansions follow only this power of what was measured. Their errors vary from point to point, and can grow
+/// faster than their aims.
 const DAMPING: f64 = 0.7;
-/// A budget is smaller by this share for each unit of distance, if the predictors are chosen and if they are kept.
-const CAUTION: [f64; 2] = [0.3, 0.4];
-/// A step that calls for a budget this many times smaller does not take the fewest probes.
-const MOST_CAUTION_FOR_FEWEST: f64 = 1.3;
+/// A budget is taken for at most this many times the `|F|^2` that it led to. Blocks that need fewer predictors than they
+/// always take leave the budget unused, but it must still hold where they need more.
+const MOST_IDLE: f64 = 5.0;
+/// Regressions that choose their predictors are expected to leave at least this share of their budget.
+const LEAST_USE: f64 = 0.8;
 /// Regressions whose `|F|^2` is this many times their budget are as large as they may be, so a smaller budget would not
 /// help.
 const SATURATED: f64 = 2.5;
@@ -47,24 +53,29 @@ const TIGHTENING_POWER: f64 = 0.75;
 
 /// The cost of the part of the regressions that grows with their accuracy, for each of their flops in double.
 const FLOP_COST: f64 = 40e-6;
-/// That part grows with this power of the inverse budget.
-const COST_POWER: f64 = 0.3;
+/// That part grows with this power of the inverse error.
+const COST_POWER: f64 = 0.33;
+/// A search for predictors adds this many times as much.
+const SEARCHING: f64 = 2.5;
+/// The points of a path of this length share the price of a search, and at most the next number of them.
+const REACH: f64 = 2.0;
+const MOST_SHARERS: f64 = 20.0;
 /// The cost of one more vector in the check, on one node.
-const VECTOR_COST: f64 = 0.25;
+const VECTOR_COST: f64 = 0.22;
 /// With this many sites a vector costs twice as much, since the gang is wide and every vector travels.
 const SITES_FOR_TRAFFIC: f64 = 400_000.0;
-/// Kept predictors are too few for a budget below their own. Each halving of it costs this much in searches for more.
-const SEARCH_COST: f64 = 10.0;
 /// The cost of a second pass, besides its vectors.
 const SECOND_PASS_COST: f64 = 15.0;
 
-/// What a method with a check of second order should aim at, in proportion to what the pilot says. So it carries over to another point.
+/// What a method with a check of second order has learnt about its errors.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tuning {
-    #[serde(with = "by_count")]
-    pub probes: Probes,
-    /// The budget, over the one that the pilot predicts for these probes.
-    pub stretch: f64,
+    /// Formats before 16 lack this, and the pilot then sets the budget.
+    #[serde(default)]
+    measured: Option<Measured>,
+    /// How far the point that this is advice for is from the one that it was learnt at.
+    #[serde(default)]
+    step: f64,
     /// Whether the regressions were as large as they may be.
     pub is_saturated: bool,
     /// The expansions' aim, over the error that the pilot allows.
@@ -73,32 +84,49 @@ pub(crate) struct Tuning {
     far_field: f64,
 }
 
+/// What an evaluation's regressions came to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Measured {
+    /// Its misfit is over the pilot's.
+    spectrum: Spectrum,
+    budget: f64,
+    squared_norm: f64,
+    /// The second of those over the first, when the fit last chose its predictors.
+    use_afresh: f64,
+    /// For each site, as if all were in double.
+    flops: f64,
+    /// The pilot's guess at the log-likelihood's size for each site, and the true one.
+    sizes: [f64; 2],
+    /// The shares of the tolerance that the expansions and the far field are expected to take, and that the rest took.
+    others: [f64; 2],
+    /// The probes of its first pass, if it took a second.
+    deflated: Option<Probes>,
+    most_probes: Probes,
+}
+
 /// An attempt by such a method that has passed.
 pub(super) struct Passed<'a> {
     pub setup: &'a Setup,
     pub sites: usize,
     pub budget: f64,
-    /// The budget that the fit's predictors were chosen for, or zero if it keeps none.
-    pub kept_for: f64,
     pub checked: &'a Checked,
     pub spending: Spending,
     /// The flops of its regressions.
     pub flops: ByPrecision,
 }
 
-/// One way to run the next evaluation.
-struct Choice {
-    probes: Probes,
-    /// What the budget is multiplied by.
-    step: f64,
-    cost: f64,
+/// One way to run an evaluation.
+#[derive(Clone, Copy)]
+pub(super) struct Choice {
+    pub probes: Probes,
+    pub budget: f64,
 }
 
 impl Tuning {
-    /// The cheapest tuning for the next evaluation, with at most this many probes. Returns `None` if the attempt had no
-    /// pilot.
-    pub(super) fn after(passed: &Passed, most_probes: usize) -> Option<Self> {
-        let Passed { setup, sites, budget, spending, .. } = *passed;
+    /// What follows from an attempt that had this tuning `before`. Later ones may take at most so many probes. Returns
+    /// `None` if the attempt had no pilot.
+    pub(super) fn after(passed: &Passed, before: Option<Self>, most_probes: Probes) -> Option<Self> {
+        let Passed { setup, sites, budget, spending, checked, flops } = *passed;
         let (guess, used) = (setup.guess?, setup.aims_with(sites, budget));
         let allowed = budget::allowed_by_pilot(sites, guess);
         // A term may be mostly rounding, which no aim lowers. So no aim is made tighter than it was, or than it is at first.
@@ -108,132 +136,125 @@ impl Tuning {
         };
         let expansions = adjusted(used.expansions, spending.expansions, FOR_EXPANSIONS);
         let far_field = adjusted(used.far_field, spending.far_field, FOR_FAR_FIELD).min(1.0);
-        let others = spending.others
-            + spending.expansions * expansions * allowed / used.expansions
+        let aimed = spending.expansions * expansions * allowed / used.expansions
             + spending.far_field * far_field * allowed / used.far_field;
-        let room = if spending.is_remeasured { AIM_IF_REMEASURED } else { AIM } - others;
-        let offered = Probes::ALL.into_iter().filter(|probes| probes.count <= most_probes);
-        let choices = offered.filter_map(|probes| passed.in_one_pass(probes, room));
-        let Choice { probes, step, .. } =
-            choices.chain([passed.as_it_was(room)]).min_by(|a, b| a.cost.total_cmp(&b.cost))?;
-        let step = step.min(step.powf(DAMPING));
-        // Blocks that need fewer predictors than they always take leave the budget unused. It must still hold where they need more.
-        let in_use = budget.min(MOST_IDLE * passed.checked.squared_norm());
-        let stretch = (step * in_use).max(STEPS[0] * budget) / budget::predicted(probes, sites, guess);
-        tracing::debug!(?spending, probes = probes.count, step, stretch, expansions, far_field, "tuned");
-        let is_sound = [stretch, expansions, far_field].iter().all(|number| number.is_normal());
-        is_sound.then_some(Self {
-            probes,
-            stretch,
-            is_saturated: passed.is_saturated(),
-            expansions,
-            far_field,
-        })
+        let squared_norm = checked.squared_norm();
+        let kept = before.and_then(|it| it.measured).filter(|_| setup.predictors.is_kept());
+        let measured = Measured {
+            spectrum: Spectrum {
+                misfit: spending.spectrum.misfit / guess.misfit.max(1.0),
+                ..spending.spectrum
+            },
+            budget,
+            squared_norm,
+            use_afresh: kept.map_or(squared_norm / budget, |it| it.use_afresh),
+            flops: (flops.f64 + flops.f32 / 2) as f64 / sites as f64,
+            sizes: [guess.size, checked.loglik.abs() / sites as f64],
+            others: [aimed, spending.others + FOR_REMEASURING * f64::from(spending.is_remeasured)],
+            deflated: spending.is_deflated.then_some(setup.probes),
+            most_probes,
+        };
+        tracing::debug!(?measured, expansions, far_field, "tuned");
+        let Measured { spectrum: Spectrum { rank, spike, misfit }, others, .. } = measured;
+        let is_sound =
+            [expansions, far_field, rank, squared_norm, measured.sizes[1]].iter().all(|it| it.is_normal())
+                && (spike + misfit + others[0] + others[1]).is_finite();
+        let is_saturated = squared_norm > SATURATED * budget;
+        is_sound.then_some(Self { measured: Some(measured), step: 0.0, is_saturated, expansions, far_field })
     }
 
-    /// The tuning for an evaluation that chooses its own predictors, at this [distance](super::distance) from where the
-    /// tuning was learnt. The further that is, the nearer its budget is to the usual one.
-    pub(super) fn afresh_at(self, distance: f64) -> Self {
-        let stretch = libm::pow(self.stretch, (1.0 + distance * distance).recip());
-        // Regressions that choose their predictors are too dear for the fewest probes to pay.
-        let probes = if self.probes == Probes::FEWEST { Probes::FEW } else { self.probes };
-        Self { probes, stretch, ..self }.cautious(distance, 1.0 + CAUTION[0] * distance)
+    /// The tuning for a point that is this far from where it was learnt.
+    pub(super) fn after_a_step(self, step: f64) -> Self {
+        let expansions = (self.expansions / (1.0 + step).powi(2)).max(self.expansions.min(1.0));
+        Self { step, expansions, ..self }
     }
 
-    /// The same for an evaluation with kept predictors, whose error is expected to be `wear` times as large besides.
-    pub(super) fn kept_at(self, distance: f64, wear: f64) -> Self {
-        let caution = wear * (1.0 + CAUTION[1] * distance);
-        if self.probes != Probes::FEWEST || caution <= MOST_CAUTION_FOR_FEWEST {
-            return self.cautious(distance, caution);
-        }
-        // More probes give that room without a smaller budget, for which the blocks would have to search.
-        let gain = Probes::FEWEST.second_order() / Probes::FEW.second_order();
-        Self { probes: Probes::FEW, ..self }.cautious(distance, caution.max(gain))
-    }
-
-    /// With a budget that is `caution` times smaller.
-    fn cautious(self, distance: f64, caution: f64) -> Self {
-        let expansions = (self.expansions / (1.0 + distance).powi(2)).max(self.expansions.min(1.0));
-        Self { stretch: self.stretch / caution, expansions, ..self }
-    }
-
-    /// Sets the probes and the aims at a new point, and returns the budget.
-    pub(super) fn apply(&self, setup: &mut Setup, sites: usize, guess: Guess) -> f64 {
+    /// Sets the aims at a new point.
+    pub(super) fn aim(&self, setup: &mut Setup, sites: usize, guess: Guess) {
         let allowed = budget::allowed_by_pilot(sites, guess);
-        // The information that comes with a gradient would scatter too much with the fewest.
-        let is_too_few = self.probes == Probes::FEWEST && !setup.gradient.is_empty();
-        setup.probes = if is_too_few { Probes::FEW } else { self.probes };
         setup.aims =
             Some(Aims { expansions: self.expansions * allowed, far_field: self.far_field * allowed });
         self.reseed(setup);
-        self.stretch * budget::predicted(setup.probes, sites, guess)
     }
 
     /// The tuning may stem from this very point's probes, and the check's margins need a factor that does not.
     pub(super) fn reseed(&self, setup: &mut Setup) {
-        setup.reseed(tile::checksum(&[self.stretch, self.expansions, self.far_field]));
+        setup.reseed(tile::checksum_of(self));
+    }
+
+    /// The cheapest way that is likely to pass, with predictors that were kept for some budget, or else with new ones.
+    pub(super) fn choose(&self, setup: &Setup, sites: usize, kept_for: Option<f64>) -> Option<Choice> {
+        let (last, guess, sites) = (self.measured?, setup.guess?, sites as f64);
+        let step = self.step.max(SIZE_WEIGHT * libm::log(guess.size / last.sizes[0]).abs());
+        // What predictors miss after a long step tends to lie in few directions.
+        let (spike, misfit) =
+            (last.spectrum.spike.max(step.min(MOST_NEW_SPIKE)), last.spectrum.misfit * budget::misfit(guess));
+        let spectrum = Spectrum { spike, misfit, ..last.spectrum };
+        let (caution, is_saturated) = match kept_for {
+            Some(_) => ((CAUTION[0] + CAUTION[1] * step).min(CAUTION[2]), self.is_saturated),
+            None => (CAUTION_AFRESH, last.use_afresh > SATURATED),
+        };
+        let allowed = last.room(guess) * 2.0 * TOLERANCE * sites / caution;
+        let searching = SEARCHING / (1.0 + (REACH / step).min(MOST_SHARERS));
+        let vector = VECTOR_COST * dearness_of_vectors(sites);
+        let regressions =
+            |squared_norm| FLOP_COST * last.flops * libm::pow(last.squared_norm / squared_norm, COST_POWER);
+        let in_one_pass = |probes: Probes| {
+            let squared_norm = spectrum.tolerated(probes, allowed);
+            let budget = match kept_for {
+                Some(_) => last.budget_for(squared_norm),
+                None => squared_norm / last.use_afresh.max(LEAST_USE),
+            };
+            let searched = kept_for.map_or(1.0, |kept_for| libm::log(kept_for / budget).clamp(0.0, 1.0));
+            let cost =
+                regressions(squared_norm) * (1.0 + searching * searched) + vector * probes.count as f64;
+            (!is_saturated || squared_norm >= last.squared_norm).then_some((Choice { probes, budget }, cost))
+        };
+        let as_it_was = |probes: Probes| {
+            let vectors = 2 * probes.count + probes.at_least_many().count;
+            let share = if is_saturated { 1.0 } else { guess.size / last.sizes[0] };
+            let cost =
+                regressions(share * last.squared_norm) * (1.0 + searching * f64::from(kept_for.is_none()));
+            (
+                Choice { probes, budget: share * last.budget },
+                cost + vector * vectors as f64 + SECOND_PASS_COST,
+            )
+        };
+        // The information that comes with a gradient would scatter too much with the fewest.
+        let fewest = if setup.gradient.is_empty() { Probes::FEWEST } else { Probes::FEW };
+        let offered = || {
+            Probes::ALL.into_iter().filter(|it| (fewest.count..=last.most_probes.count).contains(&it.count))
+        };
+        let twice = last
+            .deflated
+            .filter(|_| is_saturated == self.is_saturated)
+            .or(is_saturated.then_some(Probes::USUAL));
+        let twice = twice.and_then(|first| offered().find(|it| it.count >= first.count));
+        let choices = offered().filter_map(in_one_pass).chain(twice.map(as_it_was));
+        choices.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(choice, _)| choice)
     }
 }
 
-impl Passed<'_> {
-    fn is_saturated(&self) -> bool {
-        self.checked.squared_norm() > SATURATED * self.budget
+impl Measured {
+    /// The part of the log-likelihood's size for each site that is left for the probes' terms.
+    fn room(&self, guess: Guess) -> f64 {
+        // Near zero the pilot errs by a constant, and so its error holds only for a guess that is much the same.
+        let (correction, change) = (self.sizes[1] / self.sizes[0], libm::log(guess.size / self.sizes[0]));
+        let size = guess.size * libm::pow(correction, 1.0 / (1.0 + (3.0 * change).powi(2)));
+        let others = self.others[0] + self.others[1] * self.sizes[1] / size;
+        size.min(MOST_SIZE) * (1.0 - FOR_OTHERS * others).max(LEAST_ROOM)
     }
 
-    /// The largest budget with which these probes' terms would fit in `room`, if there is one.
-    fn in_one_pass(&self, probes: Probes, room: f64) -> Option<Choice> {
-        let Spending { second_order, third_order, far_field, .. } = self.spending;
-        let second_order = second_order * probes.second_order() / self.setup.probes.second_order();
-        let third_order = third_order * probes.third_order(1.0) / self.setup.probes.third_order(1.0);
-        // With fewer probes than usual the far field has a wider margin too.
-        let is_fewer = probes.count < Probes::USUAL.count.min(self.setup.probes.count);
-        let room = (if is_fewer { room - far_field } else { room }).max(LEAST_ROOM);
-        let terms = |step: f64| {
-            let error = step.max(step.powf(TIGHTENING_POWER));
-            second_order * error + third_order * error.powf(1.5)
-        };
-        let least = if self.is_saturated() { 1.0 } else { STEPS[0] };
-        let steps = std::iter::successors(Some(STEPS[1]), |step| Some(step / 2_f64.powf(0.125)));
-        let step = steps.take_while(|&step| step >= 0.99 * least).find(|&step| terms(step) <= room)?;
-        Some(Choice { probes, step, cost: self.cost(step, probes.count) })
-    }
-
-    /// The same probes and about the same budget, with the second pass that it took or that it is near to needing.
-    fn as_it_was(&self, room: f64) -> Choice {
-        let probes = self.setup.probes;
-        let step = self.spending.deflated.map_or(1.0, |share| (room / share).max(0.0).sqrt().clamp(1.0, 1.5));
-        let vectors = 2 * probes.count + probes.at_least_many().count;
-        Choice { probes, step, cost: self.cost(step, vectors) + SECOND_PASS_COST }
-    }
-
-    /// The cost of all the work that depends on the budget and on the number of vectors.
-    fn cost(&self, step: f64, vectors: usize) -> f64 {
-        let (sites, ByPrecision { f64, f32, .. }) = (self.sites as f64, self.flops);
-        FLOP_COST * (f64 + f32 / 2) as f64 / sites / step.powf(COST_POWER)
-            + SEARCH_COST * libm::log2(self.kept_for / (step * self.budget)).max(0.0)
-            + VECTOR_COST * dearness_of_vectors(sites) * vectors as f64
+    /// The budget with which the same predictors should leave this `|F|^2`.
+    fn budget_for(&self, squared_norm: f64) -> f64 {
+        let factor = squared_norm / self.squared_norm;
+        let followed =
+            self.budget * libm::pow(factor, if factor < 1.0 { TIGHTENING_POWER.recip() } else { DAMPING });
+        followed.max(squared_norm.min(factor * self.budget)).min(MOST_IDLE * squared_norm)
     }
 }
 
 /// What a vector costs for each site, over what it does on one node.
 pub(super) fn dearness_of_vectors(sites: f64) -> f64 {
     1.0 + sites / SITES_FOR_TRAFFIC
-}
-
-/// Only the count of the probes is stored, so that their margins are always those of the build that reads it.
-mod by_count {
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use check::Probes;
-
-    pub fn serialize<S: Serializer>(probes: &Probes, serializer: S) -> Result<S::Ok, S::Error> {
-        probes.count.serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Probes, D::Error> {
-        let count = usize::deserialize(deserializer)?;
-        let known = Probes::ALL.into_iter().find(|probes| probes.count == count);
-        known.ok_or_else(|| D::Error::custom("the check has no margins for this many probes"))
-    }
 }
