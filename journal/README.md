@@ -56,6 +56,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [engine](engine.md) | who knows an edge, room without deadlock, and the 512-node simulation |
 | [domains](domains.md) | each node makes only its share of the basis; slices; shares by speed; where the top levels go |
 | [parts](parts.md) | a dataset is a list of files on a few teams, and each is parsed once |
+| [distributed-ordering](distributed-ordering.md) | a gang orders a large dataset together, and every model of a surface reads it by chunk; it replaces the next two |
 | [shards](shards.md) | a gang shares out the ordered dataset; why one node still orders it, and how that can end |
 | [stored-form](stored-form.md) | one node orders a large dataset, and the others fetch the chunks that they read; maps likewise |
 | [balance](balance.md) | shares from the last evaluation, work stealing, and the long tail of a gradient |

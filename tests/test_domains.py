@@ -1,7 +1,10 @@
 """A node holds, and is sent, little more than its share. Neither figure depends on how fast the machine is."""
 
 import numpy as np
+import pandas as pd
+import pytest
 from cluster import Cluster, cholla, members, metric, printed, wait_until
+from test_parts import split, upload
 
 MIB = 1 << 20
 SITES, NODES = 200_000, 16
@@ -48,7 +51,7 @@ def test_a_whole_fit_on_sixteen_nodes_stays_within_a_small_memory_and_moves_few_
 
 
 def test_the_node_that_has_just_ordered_the_dataset_may_be_lost(tmp_path):
-    """The others then have some of their chunks or none, and the homes may lack their shards."""
+    """The others then have some of their chunks or none."""
     with Cluster(4, tmp_path) as cluster:
         dataset = cluster.upload(strip(90_000))
         fit = cluster.new_fit(dataset)
@@ -61,22 +64,37 @@ def test_the_node_that_has_just_ordered_the_dataset_may_be_lost(tmp_path):
         assert (harmed["loglik"], harmed["report"]["retries"]) == (calm["loglik"], [])
 
 
-def test_the_shards_of_a_lost_orderer_are_gathered_and_not_made_again(tmp_path):
+def test_a_gang_that_has_lost_a_member_between_evaluations_gives_the_same_bits(tmp_path):
     with Cluster(5, tmp_path) as cluster:
         dataset = cluster.upload(strip(90_000))
         calm = cluster.evaluate(cluster.new_fit(dataset), MODEL, nodes=5)
-        [orderer] = nodes_that_ordered(cluster)
-        cluster.kill(orderer)
-        other = (orderer + 1) % 5
-        wait_until(lambda: len(members(cluster, other)) == 4, "the orderer to be evicted")
+        [first] = nodes_that_ordered(cluster)
+        cluster.kill(first)
+        other = (first + 1) % 5
+        wait_until(lambda: len(members(cluster, other)) == 4, "the member to be evicted")
         again = cluster.evaluate(cluster.new_fit(dataset, other), MODEL, other, nodes=4)
         assert (again["loglik"], again["report"]["retries"]) == (calm["loglik"], [])
-        assert nodes_that_ordered(cluster) == [orderer]
+        assert nodes_that_ordered(cluster) == [first]
 
 
-def test_a_fits_dataset_is_ordered_ahead_by_its_gangs_orderer(tmp_path):
-    with Cluster(3, tmp_path) as cluster:
-        fit = cluster.new_fit(cluster.upload(strip(90_000)), optimize={})
-        wait_until(lambda: cluster.request("GET", f"/v1/fits/{fit}?ended=0&wait=20")["ended"], "an evaluation", 600)
-        [orderer] = nodes_that_ordered(cluster)
-        assert "ordering a dataset ahead" in (tmp_path / f"node-{orderer}.log").read_text()
+# Each has its further parameters, its fields, and how many rows a site has.
+RICHER = {
+    "known noise, anisotropy": ({"ratio": 0.6, "angle": 10}, {"noise": "noise", "covariance": "matern,anisotropic"}, 1),
+    "replicates, effects": ({"effect_variance": 0.3}, {"replicate": "day", "effects": "group"}, 1),
+    "stations, known noise": ({}, {"noise": "noise"}, 2),
+}
+
+
+@pytest.mark.parametrize("name", RICHER)
+def test_no_node_holds_half_the_rows_of_a_richer_model(name, tmp_path):
+    (parameters, fields, each), sites, rng = RICHER[name], 102_400, np.random.default_rng(2)
+    table = pd.DataFrame({"x": 32 * rng.random(sites), "y": rng.random(sites) / 2})
+    table = pd.concat([table.assign(day=rng.integers(2, size=sites), group=rng.integers(3, size=sites))] * each)
+    table = table.assign(value=rng.standard_normal(len(table)), noise=rng.random(len(table)))
+    header, *rows = table.to_csv(index=False).encode().splitlines(keepends=True)
+    with Cluster(12, tmp_path, flags=["--memory", "1GiB", "--", "--failure-timeout", "60"]) as cluster:
+        fit = cluster.new_fit(upload(cluster, split(4, header, rows)))
+        new = {"x": [3.0], "y": [0.25]} | ({"day": [1]} if "replicate" in fields else {})
+        answer = cluster.evaluate(fit, MODEL | parameters, nodes=12, mean={}, gradient=["nugget"], predict=new, **fields)
+        assert (answer["report"]["nodes"], answer["report"]["retries"]) == (12, [])
+        assert 0 < sites_held(cluster)[-1] < len(table) / 2, sites_held(cluster)

@@ -3,12 +3,12 @@
 //! A very noisy site may have a wild value, whose rounding is large but matters as little as the value does. So it is
 //! measured against that site's noise.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{Direction, ROUNDOFF};
 
 /// For each of the data's vectors, the squared length of its error, in roundoffs.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DataRounding {
     /// On the sites whose noise is at most `most_noise`.
     plain: Vec<f64>,
@@ -30,6 +30,13 @@ impl DataRounding {
             true => self.noisy[vector] += roundoffs * roundoffs / noise,
             false => self.plain[vector] += roundoffs * roundoffs,
         }
+    }
+
+    /// The errors of both, which must be of different sites.
+    pub fn joined(mut self, other: Self) -> Self {
+        let own = self.plain.iter_mut().chain(&mut self.noisy);
+        own.zip(other.plain.into_iter().chain(other.noisy)).for_each(|(sum, its)| *sum += its);
+        self
     }
 
     /// The same errors after each vector is multiplied by its `scale`, and the noises by `factor`.

@@ -1,13 +1,13 @@
 //! What the rows' deviations from their stations' means add to the log-likelihood, and to its bound (Lemma 26).
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
 use super::{Direction, ROUNDOFF};
 
 /// Sums over all stations. `Pi` is the precision matrix of the deviations. The lists are indexed by the data's vectors: the
 /// values, and the terms of the mean.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Within {
     /// How many more rows there are than stations.
     pub rows: usize,
@@ -49,6 +49,16 @@ impl Within {
     pub fn add_logarithm(&mut self, term: f64) {
         self.logdet += term;
         self.logdet_size += 1.0 + 2.0 * term.abs();
+    }
+
+    /// The sums over the stations of both.
+    pub fn joined(mut self, other: Self) -> Self {
+        self.rows += other.rows;
+        self.logdet += other.logdet;
+        self.logdet_size += other.logdet_size;
+        self.gram.iter_mut().zip(other.gram).for_each(|(sum, its)| *sum += its);
+        self.deviation_sizes.iter_mut().zip(other.deviation_sizes).for_each(|(sum, its)| *sum += its);
+        self
     }
 
     /// What the deviations add to `-2 loglik`, but for their quadratic form.

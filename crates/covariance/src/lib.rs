@@ -17,6 +17,7 @@ mod panel;
 mod parameter;
 pub mod simulate;
 mod small_factor;
+mod terms;
 pub mod transformation;
 
 pub use effects::{EFFECT_VARIANCE, MAX_LEVELS, too_many_sites};
@@ -24,11 +25,13 @@ pub use eigenpairs::eigenpairs;
 pub use extension::Extension;
 pub use family::{BranchCut, FAMILIES, Family};
 pub use generator::{
-    Accuracy, Covariance, Draw, Draws, NoiseLevels, Precise, Sample, Sampler, Sampling, StationNoise, Urn,
+    Accuracy, Covariance, Draw, Draws, NoiseLevels, NoiseSample, Precise, Sample, Sampler, Sampling,
+    StationNoise, Urn,
 };
-pub use mean::{Design, Logs, MAX_COVARIATES, Mean, MeanError, SHOW_SPREAD, Untransformed, trust};
+pub use mean::{Design, Logs, MAX_COVARIATES, Mean, MeanError, Untransformed};
 pub use model::{Model, ModelError};
 pub use panel::{Irregularity, Pattern, Term, TooManyStations};
 pub use parameter::{Domain, MAX_STATIONS, Parameter, Role, Search, Transform};
 pub use small_factor::SmallFactor;
-pub use transformation::{Jacobian, Marginal, NoLogarithm, Transformation, Vector};
+pub use terms::{AllRows, Noises, Products, SHOW_SPREAD, Terms, trust};
+pub use transformation::{Jacobian, Marginal, NoLogarithm, Transformation, ValueGroups, Vector};

@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
-use geometry::stored::{CHUNK, Reader, Writer};
-use geometry::{Columns, DataError, Dataset, Numbering, Paged};
+use geometry::stored::CHUNK;
+use geometry::{Columns, DataError, Dataset, Paged};
 use serde::{Deserialize, Serialize};
-use tile::{CompensatedSum, Intact, checksum_of};
+use tile::{Intact, Twofold, checksum_of};
 
+use crate::terms::{AllRows, Products, Terms, combine, precise_dot};
 use crate::transformation::{self, Basis, NoLogarithm};
 use crate::{MAX_LEVELS, SmallFactor, Vector};
 
@@ -18,14 +19,6 @@ use crate::{MAX_LEVELS, SmallFactor, Vector};
 pub const MAX_COVARIATES: usize = 100;
 /// A column is collinear if isolating it from the earlier ones magnifies their roundings this much.
 const MOST_MAGNIFICATION: f64 = 1e8;
-/// A row is *flagged* if its known noise is this many times the variance of the least noisy rows.
-const FLAGGED: f64 = 100.0;
-/// Those are one in this many.
-const LEAST_NOISY: usize = 20;
-/// Or they are fewer, if those flag the others with this much to spare.
-const BEYOND_DOUBT: f64 = 1e4;
-/// It takes this many rows to show the values' spread. Fewer need the square of that to spare.
-pub const SHOW_SPREAD: usize = 3;
 /// A term rests on the flagged rows if the others see less than this share of its square.
 const FAINT: f64 = 1e-6;
 /// A row alone determines a coefficient if its leverage is this near 1.
@@ -107,9 +100,9 @@ pub struct Design {
     /// Each vector as a combination of the mean's terms, to which the residual adds the values.
     weights: Vec<Vec<f64>>,
     log_volume: f64,
-    /// How many of the vectors are indicators. A design that has any is not stored.
+    /// How many of the vectors are indicators.
     levels: usize,
-    /// See [`far_out`]. They are not stored.
+    /// See [`far_out`]. A stored dataset has none.
     far_out: Vec<usize>,
     /// What the residual is of, unless that is the values themselves.
     logs: Option<Arc<Logs>>,
@@ -121,16 +114,29 @@ impl Design {
     /// Reads the covariates and orthonormalizes them. A [sample](Dataset::sample) may lack all the rows that set a covariate
     /// apart, such as those of a rare level. There a collinear one is left out, and only all the rows can refuse it.
     pub fn new(dataset: &Dataset, mean: &Mean) -> Result<Self, MeanError> {
+        Self::with_noise(dataset, mean, None)
+    }
+
+    /// Like [`new`](Self::new), with the residual of a fit that gives flagged rows little [weight](crate::trust). Their values may be wild, and
+    /// would leave an ordinary residual far from the final one. `noise` names the column with the known noise.
+    /// The basis stays orthonormal, but for any term that rests on the flagged rows.
+    pub fn with_noise(dataset: &Dataset, mean: &Mean, noise: Option<&String>) -> Result<Self, MeanError> {
         mean.validate(dataset.len())?;
-        let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
-        let mut design = Self::basis(mean, &terms, dataset.is_sample())?;
-        design.far_out = far_out(mean, &terms);
-        let (weights, residual) =
-            design.orthogonalize(&terms, vec![0.0; terms.len()], Some(dataset.values()));
-        design.log_volume = design.vectors.iter().map(|vector| libm::log(precise_dot(vector, vector))).sum();
-        design.vectors.insert(0, residual.into());
-        design.weights.insert(0, weights);
-        Ok(design.sealed())
+        let (covariates, values) = (dataset.columns(&mean.covariates)?, dataset.values().to_vec());
+        let known = dataset.columns(noise.filter(|_| mean.terms() > 0).cloned().as_slice())?.pop();
+        let terms = Terms::new(mean.intercept, covariates, values, known);
+        let design =
+            Weights::new(mean, &terms, dataset.is_sample())?.design(mean, |it| terms.combined(&it).into());
+        Ok(Self { far_out: far_out(mean, &terms), ..design })
+    }
+
+    /// The same for `rows` that need not be here. `vector` gives a combination of their [columns](Terms::combined).
+    pub fn of_rows(
+        mean: &Mean,
+        rows: &dyn AllRows,
+        vector: impl Fn(Vec<f64>) -> Paged<f64>,
+    ) -> Result<Self, MeanError> {
+        Ok(Weights::new(mean, rows, false)?.design(mean, vector))
     }
 
     fn of_logs(logs: Arc<Logs>, vectors: Vec<Paged<f64>>) -> Self {
@@ -141,85 +147,17 @@ impl Design {
         Self { mean, vectors, weights, far_out, logs: Some(logs), ..*plain }.sealed()
     }
 
-    /// One that has no residual yet.
-    fn basis(mean: &Mean, terms: &[Vec<f64>], skips_collinear: bool) -> Result<Self, MeanError> {
-        let lengths: Vec<f64> = terms.iter().map(|term| precise_dot(term, term).sqrt()).collect();
-        let mut design = Self {
-            mean: mean.clone(),
-            vectors: Vec::new(),
-            weights: Vec::new(),
-            log_volume: 0.0,
-            levels: 0,
-            far_out: Vec::new(),
-            logs: None,
-            seal: 0,
-        };
-        for (index, name) in mean.names().into_iter().enumerate() {
-            let unit = (0..terms.len()).map(|other| f64::from(other == index)).collect();
-            let (mut weights, vector) = design.orthogonalize(terms, unit, None);
-            let length = precise_dot(&vector, &vector).sqrt();
-            let reach: f64 = weights.iter().zip(&lengths).map(|(weight, length)| weight.abs() * length).sum();
-            if length * MOST_MAGNIFICATION <= reach {
-                if skips_collinear {
-                    continue;
-                }
-                return Err(MeanError::Collinear(name));
-            }
-            weights.iter_mut().for_each(|weight| *weight /= length);
-            design.vectors.push(combine(terms, &weights, None, terms[0].len()).into());
-            design.weights.push(weights);
+    /// The same with an indicator for each of so many `levels`, given that `of_row`. They are no terms of the mean, so their weights are zero.
+    pub fn with_levels(mut self, levels: usize, of_row: &Paged<u32>) -> Result<Self, MeanError> {
+        if levels > MAX_LEVELS {
+            return Err(MeanError::TooManyLevels(levels));
         }
-        Ok(design)
-    }
-
-    /// Like [`new`](Self::new), with the residual of a fit that gives flagged rows little [weight](trust). Their values may be wild, and
-    /// would leave an ordinary residual far from the final one. `noise` names the column with the known noise.
-    /// The basis stays orthonormal, but for any term that rests on the flagged rows.
-    pub fn with_noise(dataset: &Dataset, mean: &Mean, noise: Option<&String>) -> Result<Self, MeanError> {
-        let mut design = Self::new(dataset, mean)?;
-        let count = design.vectors.len() - 1;
-        let Some(noise) = noise.filter(|_| count > 0) else { return Ok(design) };
-        let known = dataset.columns(std::slice::from_ref(noise))?.remove(0);
-        let Some(trust) = trust(dataset.values(), &known, 1) else { return Ok(design) };
-        let terms = mean.columns(dataset.len(), dataset.columns(&mean.covariates)?);
-        let (all, faint) =
-            (Vec::from_iter(1..=count), FAINT * trust.iter().sum::<f64>() / trust.len() as f64);
-        let gram_of =
-            |it: &Self| Vec::from_iter(all.iter().map(|&k| it.overlaps(&it.vectors[k], &all, &trust)));
-        let factor_of = |gram: &[Vec<f64>], some: &[usize]| {
-            SmallFactor::new(some.len(), some.len(), |r, c| gram[some[r] - 1][some[c] - 1])
-        };
-        // Where the sound rows cannot tell a term from the earlier ones, it is made to vanish on them. Otherwise
-        // what the flagged rows say of it would be lost in their rounding. That changes neither the span nor the volume.
-        let (mut gram, mut sound) = (gram_of(&design), Vec::new());
-        for &k in &all {
-            let Some(factor) = factor_of(&gram, &sound) else { return Ok(design) };
-            let shared = factor.forward(sound.iter().map(|&other| gram[k - 1][other - 1]).collect());
-            if gram[k - 1][k - 1] - precise_dot(&shared, &shared) > faint {
-                sound.push(k);
-            } else if !sound.is_empty() {
-                design.take_out((k, None), (&sound, &factor), &terms, &trust);
-            }
-        }
-        if sound != all {
-            gram = gram_of(&design);
-        }
-        let Some(factor) = factor_of(&gram, &all) else { return Ok(design) };
-        design.weights[0].fill(0.0);
-        design.take_out((0, Some(dataset.values())), (&all, &factor), &terms, &trust);
-        Ok(design)
-    }
-
-    /// The same with an indicator for each of these `levels`. They are no terms of the mean, so their weights are zero.
-    pub fn with_levels(mut self, levels: &Numbering) -> Result<Self, MeanError> {
-        if levels.count > MAX_LEVELS {
-            return Err(MeanError::TooManyLevels(levels.count));
-        }
-        let indicator =
-            |level| Vec::from_iter(levels.of_row.iter().map(|&its| f64::from(its == level))).into();
-        self.vectors.splice(1..1, (0..levels.count as u32).map(indicator));
-        self.weights.splice(1..1, vec![vec![0.0; self.mean.terms()]; levels.count]);
-        Ok(Self { levels: levels.count, ..self }.sealed())
+        self.vectors.splice(
+            1..1,
+            (0..levels as u32).map(|level| of_row.map_runs(1, move |its| f64::from(its == [level]))),
+        );
+        self.weights.splice(1..1, vec![vec![0.0; self.mean.terms()]; levels]);
+        Ok(Self { levels, ..self }.sealed())
     }
 
     /// How many indicators follow the residual.
@@ -230,7 +168,7 @@ impl Design {
     /// How many of these `rows` are such that the other rows determine every coefficient.
     pub fn count_dispensable(&self, rows: &[usize]) -> usize {
         let (basis, count) = (self.basis_vectors(), self.terms());
-        let Some(factor) = SmallFactor::new(count, count, |r, c| precise_dot(&basis[r], &basis[c])) else {
+        let Some(factor) = SmallFactor::new(count, count, |r, c| precise_dot(&basis[r], &basis[c]).hi) else {
             return rows.len();
         };
         let is_dispensable = |&&row: &&usize| {
@@ -245,52 +183,9 @@ impl Design {
                     .map(|other| entry(other).powi(2))
                     .sum::<f64>()
             };
-            precise_dot(&whitened, &whitened) < 0.9 || squares(factor.backward(whitened)) > ALONE
+            precise_dot(&whitened, &whitened).hi < 0.9 || squares(factor.backward(whitened)) > ALONE
         };
         rows.iter().filter(|row| self.far_out.contains(row) || is_dispensable(row)).count()
-    }
-
-    /// Of a vector with `some` of its own, under the rows' `trust`.
-    fn overlaps(&self, vector: &[f64], some: &[usize], trust: &[f64]) -> Vec<f64> {
-        let trusted = Vec::from_iter(vector.iter().zip(trust).map(|(entry, trust)| entry * trust));
-        some.iter().map(|&other| precise_dot(&self.vectors[other], &trusted)).collect()
-    }
-
-    /// Replaces the vector `k`, which has any `values` in it, by what `some` others leave of it. `factor` is of their overlaps.
-    fn take_out(
-        &mut self,
-        (k, values): (usize, Option<&[f64]>),
-        (some, factor): (&[usize], &SmallFactor),
-        terms: &[Vec<f64>],
-        trust: &[f64],
-    ) {
-        let theirs = Vec::from_iter(some.iter().map(|&other| self.weights[other].clone()));
-        let mut vector = values.unwrap_or(&self.vectors[k]).to_vec();
-        for _ in 0..2 {
-            let step =
-                combine(&theirs, &factor.solve(self.overlaps(&vector, some, trust)), None, terms.len());
-            self.weights[k].iter_mut().zip(step).for_each(|(weight, step)| *weight -= step);
-            vector = combine(terms, &self.weights[k], values, trust.len());
-        }
-        (self.vectors[k], self.seal) = (vector.into(), self.checksum());
-    }
-
-    /// Writes it to the stored form of its dataset, which has these `rows` in turn.
-    pub fn store<'a>(&'a self, rows: &'a [u32], to: &mut Writer<'a>) {
-        to.value(&(&self.mean, &self.weights, self.log_volume));
-        for vector in &self.vectors {
-            to.along_sites(rows.len(), 1, |site| vector[rows[site] as usize]);
-        }
-    }
-
-    /// Reads it back, with its rows in that order.
-    pub fn load(from: &mut Reader) -> Option<Self> {
-        let (mean, weights, log_volume): (_, Vec<_>, _) = from.value()?;
-        let vectors = weights.iter().map(|_| from.list()).collect::<Option<_>>()?;
-        Some(
-            Self { mean, vectors, weights, log_volume, levels: 0, far_out: Vec::new(), logs: None, seal: 0 }
-                .sealed(),
-        )
     }
 
     fn checksum(&self) -> u64 {
@@ -299,26 +194,6 @@ impl Design {
 
     fn sealed(self) -> Self {
         Self { seal: self.checksum(), ..self }
-    }
-
-    /// Gram-Schmidt, twice, on the weights. The vector is always made afresh from the columns as given,
-    /// so no rounding on the way can take it out of their span.
-    fn orthogonalize(
-        &self,
-        terms: &[Vec<f64>],
-        mut weights: Vec<f64>,
-        values: Option<&[f64]>,
-    ) -> (Vec<f64>, Vec<f64>) {
-        let rows = values.map_or_else(|| terms[0].len(), <[f64]>::len);
-        for _ in 0..2 {
-            let vector = combine(terms, &weights, values, rows);
-            for (earlier, its_weights) in self.vectors.iter().zip(&self.weights) {
-                let overlap = precise_dot(earlier, &vector);
-                weights.iter_mut().zip(its_weights).for_each(|(weight, its)| *weight -= overlap * its);
-            }
-        }
-        let vector = combine(terms, &weights, values, rows);
-        (weights, vector)
     }
 
     /// The model that it is of.
@@ -369,7 +244,7 @@ impl Design {
 
     /// The coefficients of the mean's terms in this combination of the vectors.
     pub fn coefficients(&self, combination: &[f64]) -> Vec<f64> {
-        combine(&self.weights, combination, None, self.mean.terms())
+        combine(&self.weights, combination, self.mean.terms())
     }
 
     /// The log-determinant of the basis's Gram matrix: zero, but for rounding.
@@ -382,11 +257,149 @@ impl Design {
         let covariates = self.mean.covariates.iter().map(|name| sites.column(name).map(<[f64]>::to_vec));
         let terms = self.mean.columns(sites.rows(), covariates.collect::<Result<_, _>>()?);
         let weights = self.weights[..1].iter().chain(&self.weights[1 + self.levels..]);
-        let mut vectors = Vec::from_iter(weights.map(|it| combine(&terms, it, None, sites.rows())));
+        let mut vectors = Vec::from_iter(weights.map(|it| combine(&terms, it, sites.rows())));
         if let Some(logs) = &self.logs {
             vectors[0] = less_fit(logs, &vectors[1..], sites.rows());
         }
         Ok(vectors)
+    }
+}
+
+/// A plain design's vectors, each as a combination of the mean's terms and the values. A vector is always made afresh from
+/// the columns as given, so no rounding on the way can take it out of their span.
+struct Weights {
+    /// The residual, and then the basis.
+    vectors: Vec<Vec<f64>>,
+    log_volume: f64,
+}
+
+/// The products of some vectors, as [`AllRows`] gives them.
+struct Gram(Vec<Twofold>);
+
+impl Gram {
+    fn at(&self, a: usize, b: usize) -> Twofold {
+        self.0[a.max(b) * (a.max(b) + 1) / 2 + a.min(b)]
+    }
+
+    fn factor_of(&self, some: &[usize]) -> Option<SmallFactor> {
+        SmallFactor::new(some.len(), some.len(), |r, c| self.at(some[r], some[c]).hi)
+    }
+
+    fn overlaps(&self, vector: usize, some: &[usize]) -> Vec<f64> {
+        some.iter().map(|&other| self.at(vector, other).hi).collect()
+    }
+}
+
+impl Weights {
+    fn new(mean: &Mean, rows: &dyn AllRows, skips_collinear: bool) -> Result<Self, MeanError> {
+        if mean.terms() == 0 {
+            return Ok(Self { vectors: vec![vec![1.0]], log_volume: 0.0 });
+        }
+        let mut weights = Self { vectors: Self::orthonormal(mean, rows, skips_collinear)?, log_volume: 0.0 };
+        let basis = Vec::from_iter(1..weights.vectors.len());
+        let factor = weights.gram(rows, None).factor_of(&basis);
+        let factor = factor.ok_or_else(|| MeanError::Collinear(mean.names().pop().unwrap_or_default()))?;
+        weights.log_volume = (0..basis.len()).map(|term| 2.0 * libm::log(factor.row(term)[term])).sum();
+        weights.discount_flagged(rows, &basis);
+        Ok(weights)
+    }
+
+    /// Gram-Schmidt, twice. The columns' products are in double-double, which leaves a double's digits at the most magnification.
+    fn orthonormal(
+        mean: &Mean,
+        rows: &dyn AllRows,
+        skips_collinear: bool,
+    ) -> Result<Vec<Vec<f64>>, MeanError> {
+        let (gram, all) =
+            (Gram(rows.products(&Products { vectors: None, most_noise: None })), 0..mean.terms() + 1);
+        let dot = |weights: &[f64], image: &dyn Fn(usize) -> Twofold| -> Twofold {
+            all.clone().map(|column| image(column) * weights[column]).sum()
+        };
+        let image = |weights: &[f64]| Vec::from_iter(all.clone().map(|a| dot(weights, &|b| gram.at(a, b))));
+        let orthogonalized = |column: usize, basis: &[Vec<f64>]| {
+            let mut weights = Vec::from_iter(all.clone().map(|other| f64::from(other == column)));
+            for _ in 0..2 {
+                let image = image(&weights);
+                for earlier in basis {
+                    let overlap = dot(earlier, &|column| image[column]).hi;
+                    weights.iter_mut().zip(earlier).for_each(|(weight, its)| *weight -= overlap * its);
+                }
+            }
+            weights
+        };
+        let mut vectors = Vec::new();
+        for (column, name) in mean.names().into_iter().enumerate() {
+            let weights = orthogonalized(column, &vectors);
+            let image = image(&weights);
+            let length = dot(&weights, &|column| image[column]).hi.max(0.0).sqrt();
+            let reach: f64 = all.clone().map(|it| weights[it].abs() * gram.at(it, it).hi.sqrt()).sum();
+            if length * MOST_MAGNIFICATION > reach {
+                vectors.push(weights.iter().map(|weight| weight / length).collect());
+            } else if !skips_collinear {
+                return Err(MeanError::Collinear(name));
+            }
+        }
+        vectors.insert(0, orthogonalized(mean.terms(), &vectors));
+        Ok(vectors)
+    }
+
+    fn gram(&self, rows: &dyn AllRows, most_noise: Option<f64>) -> Gram {
+        Gram(rows.products(&Products { vectors: Some(self.vectors.clone()), most_noise }))
+    }
+
+    /// Fits the values again, if some rows are flagged. It stops where it cannot go on, which leaves a valid design.
+    fn discount_flagged(&mut self, rows: &dyn AllRows, basis: &[usize]) -> Option<()> {
+        let noises = rows.noises();
+        let most = noises.most_sound(1)?;
+        // Where the sound rows cannot tell a term from the earlier ones, it is made to vanish on them. Otherwise
+        // what the flagged rows say of it would be lost in their rounding. That changes neither the span nor the volume.
+        let (mut gram, mut sound, faint) =
+            (self.gram(rows, Some(most)), Vec::new(), FAINT * noises.mean_trust(most));
+        for &k in basis {
+            let factor = gram.factor_of(&sound)?;
+            let shared = factor.forward(gram.overlaps(k, &sound));
+            if gram.at(k, k).hi - precise_dot(&shared, &shared).hi > faint {
+                sound.push(k);
+            } else if !sound.is_empty() {
+                self.take_out(k, (&sound, &factor), (rows, most));
+            }
+        }
+        if sound != basis {
+            gram = self.gram(rows, Some(most));
+        }
+        let factor = gram.factor_of(basis)?;
+        self.vectors[0].split_last_mut()?.1.fill(0.0);
+        self.take_out(0, (basis, &factor), (rows, most));
+        Some(())
+    }
+
+    /// Replaces the vector `k` by what `some` others leave of it. `factor` is of their overlaps.
+    fn take_out(
+        &mut self,
+        k: usize,
+        (some, factor): (&[usize], &SmallFactor),
+        (rows, most): (&dyn AllRows, f64),
+    ) {
+        let theirs = Vec::from_iter(some.iter().map(|&other| self.vectors[other].clone()));
+        for _ in 0..2 {
+            let overlaps = self.gram(rows, Some(most)).overlaps(k, some);
+            let step = combine(&theirs, &factor.solve(overlaps), self.vectors[k].len());
+            self.vectors[k].iter_mut().zip(step).for_each(|(weight, step)| *weight -= step);
+        }
+    }
+
+    fn design(self, mean: &Mean, vector: impl Fn(Vec<f64>) -> Paged<f64>) -> Design {
+        let design = Design {
+            mean: mean.clone(),
+            weights: self.vectors.iter().map(|weights| weights[..mean.terms()].to_vec()).collect(),
+            vectors: self.vectors.into_iter().map(vector).collect(),
+            log_volume: self.log_volume,
+            levels: 0,
+            far_out: Vec::new(),
+            logs: None,
+            seal: 0,
+        };
+        design.sealed()
     }
 }
 
@@ -434,7 +447,7 @@ impl Intact for Design {
 
 /// The rows with an entry that dwarfs the rest of its term, as a fill value does, and without which the other rows still
 /// determine every coefficient. Only the `terms` as given can show that.
-fn far_out(mean: &Mean, terms: &[Vec<f64>]) -> Vec<usize> {
+fn far_out(mean: &Mean, terms: &Terms) -> Vec<usize> {
     let of_term = |term: &Vec<f64>| {
         let sizes = || term.iter().map(|entry| entry.abs()).enumerate();
         let (row, largest) = sizes().max_by(|a, b| a.1.total_cmp(&b.1))?;
@@ -442,57 +455,18 @@ fn far_out(mean: &Mean, terms: &[Vec<f64>]) -> Vec<usize> {
         (next > 0.0 && largest > FAR_OUT * next).then_some(row)
     };
     let does_without = |rows: &[usize]| {
-        let mut others = terms.to_vec();
-        others.iter_mut().for_each(|term| rows.iter().for_each(|&row| term[row] = 0.0));
-        Design::basis(mean, &others, false).is_ok()
+        let mut others = terms.clone();
+        others.columns.iter_mut().for_each(|term| rows.iter().for_each(|&row| term[row] = 0.0));
+        Weights::orthonormal(mean, &others, false).is_ok()
     };
-    let mut rows = Vec::from_iter(terms.iter().filter_map(of_term));
+    let mut rows = Vec::from_iter(terms.columns[..mean.terms()].iter().filter_map(of_term));
     if !rows.is_empty() && !does_without(&rows) {
         rows.retain(|&row| does_without(&[row]));
     }
     rows
 }
 
-/// A weight for each row in a first look at the `values`: 1, or less if its `known` noise flags it. Nothing if no row is flagged.
-/// As few rows as the `fewest` may flag all the others.
-pub fn trust(values: &[f64], known: &[f64], fewest: usize) -> Option<Vec<f64>> {
-    // The noise at a rank, and the most that is not flagged if the rows up to there are sound.
-    let at = |rank: usize| {
-        let low = *known.to_vec().select_nth_unstable_by(rank, f64::total_cmp).1;
-        let best = Vec::from_iter(values.iter().zip(known).filter(|row| *row.1 <= low).map(|row| *row.0));
-        let mean = best.iter().sum::<f64>() / best.len() as f64;
-        let spread = best.iter().map(|value| (value - mean).powi(2)).sum::<f64>() / best.len() as f64;
-        (low, FLAGGED * (low + spread))
-    };
-    let rank = (known.len() / LEAST_NOISY).max(LEAST_NOISY).min(known.len() / 4);
-    let (low, most) = at(rank);
-    let halved = |&rank: &usize| (rank >= fewest).then(|| (rank / 2).max(fewest - 1));
-    let beyond_doubt = |rank: usize| {
-        let spare = if rank + 1 < SHOW_SPREAD { BEYOND_DOUBT * BEYOND_DOUBT } else { BEYOND_DOUBT };
-        Some(at(rank).1).filter(|&it| it > 0.0 && spare * it < low)
-    };
-    let most = std::iter::successors(halved(&rank), halved).find_map(beyond_doubt).unwrap_or(most);
-    (most > 0.0 && known.iter().any(|&noise| noise > most))
-        .then(|| known.iter().map(|noise| most / noise.max(most)).collect())
-}
-
-fn combine(columns: &[Vec<f64>], weights: &[f64], plus: Option<&[f64]>, rows: usize) -> Vec<f64> {
-    let entry = |row: usize| {
-        if row.is_multiple_of(4096) {
-            geometry::checkpoint();
-        }
-        let products = columns.iter().zip(weights).map(|(column, &weight)| (column[row], weight));
-        CompensatedSum::of_products(products.chain(plus.map(|plus| (plus[row], 1.0)))).value()
-    };
-    (0..rows).map(entry).collect()
-}
-
 /// Zero less the fit to the logarithms, from some numbers that stand for each vector of the `basis`.
 fn less_fit(logs: &Logs, basis: &[Vec<f64>], rows: usize) -> Vec<f64> {
-    combine(basis, &Vec::from_iter(logs.fit(Vector::Log).iter().map(|it| -it)), None, rows)
-}
-
-fn precise_dot(a: &[f64], b: &[f64]) -> f64 {
-    geometry::checkpoint();
-    CompensatedSum::of_products(a.iter().copied().zip(b.iter().copied())).value()
+    combine(basis, &Vec::from_iter(logs.fit(Vector::Log).iter().map(|it| -it)), rows)
 }

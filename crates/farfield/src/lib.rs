@@ -15,7 +15,7 @@ mod product;
 mod tree;
 mod treecode;
 
-pub use difference::{Aim, Cuboid, Expander, Expansion, Multipole, Plan};
+pub use difference::{Aim, Cuboid, Expander, Expansion, Multipole, Plan, Shapes};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
 pub use product::{
     Contents, Errors, Form, Forms, MUCH_READ, Operator, Package, Packing, Product, Vectors, Watched,

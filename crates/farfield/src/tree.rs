@@ -112,12 +112,34 @@ pub struct Outline {
 impl Outline {
     /// Of the first `count` of these sites, in regions of `size`. The last region may be smaller.
     pub fn new(sites: &Sites, count: usize, size: usize) -> Self {
-        assert!(count > 0 && !sites.has_fourth(), "a tree needs some sites, and a frame has three axes");
+        Self::of_run(sites, 0..count, size)
+    }
+
+    /// The same of a `run` of them, which is of whole regions or lies within one.
+    pub fn of_run(sites: &Sites, run: Range<usize>, size: usize) -> Self {
+        assert!(
+            !run.is_empty() && !sites.has_fourth(),
+            "a tree needs some sites, and a frame has three axes"
+        );
         let region = |first: usize| {
-            let run = first..count.min(first + size);
+            let run = first..run.end.min(first + size);
             (run.clone(), run.map(|site| [point(sites, site); 2]).reduce(union).expect("it has a site"))
         };
-        Self { margins: margins(sites, 0..count), regions: (0..count).step_by(size).map(region).collect() }
+        Self {
+            margins: margins(sites, run.clone()),
+            regions: run.clone().step_by(size).map(region).collect(),
+        }
+    }
+
+    /// With that of the `next` run.
+    pub fn joined(mut self, next: Self, size: usize) -> Self {
+        for (run, corners) in next.regions {
+            match self.regions.last_mut().filter(|_| !run.start.is_multiple_of(size)) {
+                Some(last) => *last = (last.0.start..run.end, union(last.1, corners)),
+                None => self.regions.push((run, corners)),
+            }
+        }
+        Self { margins: [0, 1, 2].map(|axis| self.margins[axis].max(next.margins[axis])), ..self }
     }
 }
 

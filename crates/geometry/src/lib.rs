@@ -8,12 +8,13 @@ mod interrupt;
 pub mod longitudes;
 mod marks;
 mod order;
+mod paged;
 mod sites;
 pub mod stored;
 mod threads;
 
 pub use dataset::{Census, Checked, Dataset};
-pub use input::{CellProblem, Columns, DataError, MAX_ROWS, Source, Table, Typing, header};
+pub use input::{CellProblem, Columns, DataError, MAX_ROWS, Source, Table, Typing, header, is_sampled};
 pub use interrupt::{checkpoint, interruptible};
 pub use marks::{
     Anisotropy, Centre, MOST_KINDS, MarkedSites, Marks, Metric, Moment, Numbering, Panel, Station, TIME,
@@ -23,6 +24,6 @@ pub use order::{
     Cells, Half, Hierarchy, Level, Preferred, Rotations, SIBLINGS, TileLevels, curve_cut, curve_order,
     halving_order, tile_order,
 };
+pub use paged::Paged;
 pub use sites::{Blur, Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_sin_cos, precise_squared_distance};
-pub use stored::Paged;
 pub use threads::{in_parallel, with_threads};

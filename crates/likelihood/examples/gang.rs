@@ -12,14 +12,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use covariance::simulate::Case;
-use geometry::Dataset;
+use geometry::stored::{Answers, Home, Store, Unreadable, Wanted};
+use geometry::{Dataset, Source};
 use likelihood::graph::{Class, LikelihoodGraph, Summary, Tile};
 use likelihood::{
     Allowance, Attempt, Ceiling, Evaluation, Gang, Held, Kernels, Method, Pool, Problem, Request, Tally,
@@ -396,6 +396,24 @@ fn evaluate(problems: &[Arc<Problem>], attempt: &Attempt, shares: &[u16]) -> (Ve
     (evaluation.verdict(&ending), model.machines.iter().map(|it| it.spent[0] as f64 / 1e9).collect())
 }
 
+/// A file whose stored form is all made in this process.
+struct Alone(Vec<u8>);
+
+impl geometry::stored::Gang for Alone {
+    fn read_part(&self, _: usize, read: &mut dyn FnMut(&dyn Source) -> bool) -> Result<(), Unreadable> {
+        read(&self.0);
+        Ok(())
+    }
+
+    fn is_here(&self, _: Home) -> bool {
+        true
+    }
+
+    fn ask(&self, _: Vec<Wanted>) -> Answers<'_> {
+        Box::new(|| Ok(Vec::new()))
+    }
+}
+
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let numbers: Vec<f64> = arguments[1..].iter().map(|it| it.parse().expect("a number")).collect();
@@ -416,10 +434,9 @@ fn main() {
     let mut problems = vec![problem.clone(); nodes];
     // By the multiscale method, each node makes its own part of the basis.
     if points.is_some() {
-        let mut body = Vec::new();
-        let head = stored::store(&problem, &first_attempt(0), &mut |record| body.write_all(record)).unwrap();
-        let body = Arc::new(body);
-        problems.fill_with(|| Arc::new(stored::load(&head, body.clone()).unwrap()));
+        let (file, attempt) = (Alone(std::fs::read(&arguments[0]).unwrap()), first_attempt(0));
+        let store = Store::new(attempt.recipe(), vec![problem.dataset().len()], Arc::new(file));
+        problems.fill_with(|| Arc::new(stored::open(&store, &attempt).unwrap()));
     }
     let mut speeds = Vec::from_iter((0..nodes).map(|node| slowness(node).recip()));
     let mut answers = Vec::<likelihood::Answer>::new();

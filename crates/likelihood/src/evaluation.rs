@@ -403,7 +403,9 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
     };
     let sill = model.sill();
     let with_own_noise = 0..if order.sites.has_own_noise() { order.rows.len() } else { 0 };
-    let diagonals = with_own_noise.clone().map(|site| sill + setup.covariance.noise(&order.sites, site).hi);
+    // A wavelet basis bounds these by its scales, without a pass over the sites.
+    let unscaled = if attempt.has_hierarchy() { 0..0 } else { with_own_noise.clone() };
+    let diagonals = unscaled.map(|site| sill + setup.covariance.noise(&order.sites, site).hi);
     factor.complete(Setting {
         sites: order.rows.len(),
         padded: order.sites.len(),

@@ -45,7 +45,6 @@ pub use problem::request::{Draws, Method, Mode, Places, Product, Request};
 pub use problem::summaries::{CentralInterval, Summaries};
 pub use queries::{AtSites, Coefficients, Gradient, MAX_NEW_SITES, Prediction, ShiftSums};
 pub use report::{Reason, Report, Retry, Updates};
-pub use stored::NotStored;
 pub use tiled::{Machine, Tiling};
 #[cfg(feature = "testing")]
 pub use tiled::{cholesky::Task as CholeskyTask, kernels::Update};

@@ -7,11 +7,13 @@
 use std::f64::consts::TAU;
 use std::sync::Arc;
 
-use covariance::{SmallFactor, Vector};
-use geometry::stored::{Reader, Writer};
+use covariance::{Mean, SmallFactor, Vector};
+use geometry::stored::{Form, Home, Kinds, Life, Lookup, Record, Rows, Store};
 use geometry::{Bounds, Dataset, Paged, Sites};
 use problem::aims::Guess;
+use problem::request::Request;
 use problem::setup::Setup;
+use problem::stations::OfStation;
 use problem::transformed::Given;
 use problem::{Cached, Curve, Problem};
 use serde::{Deserialize, Serialize};
@@ -38,7 +40,7 @@ const SAMPLES_A_PAGE: usize = FEWEST_CELLS;
 /// The sites of one cell, after those that it is conditioned on.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sample {
-    /// In the uploaded file.
+    /// In the uploaded file, unless they are stations.
     rows: Vec<u32>,
     sites: Sites,
     /// What is [given](Given::rows) of each row in turn.
@@ -49,7 +51,7 @@ pub struct Sample {
 pub enum Samples {
     /// They are taken from the dataset.
     Drawn(Cells),
-    /// They were stored apart, because they lie all over the dataset.
+    /// They are made where their sites are, because they lie all over the dataset.
     Stored {
         /// How many cells the dataset has.
         cells: usize,
@@ -77,15 +79,20 @@ impl Samples {
         problem.cached(|_| true, || Self::Drawn(Cells::new(problem.dataset(), Curve::of(problem))))
     }
 
-    /// Writes them into a dataset's stored form.
-    pub fn store<'a>(&'a self, dataset: &'a Dataset, given: Given<'a>, to: &mut Writer<'a>) {
-        to.value(&self.cells());
-        to.apart(self.cells().min(MOST_CELLS), SAMPLES_A_PAGE, move |nth| self.get(dataset, given, nth));
+    /// Those of a stored form, for requests with the mean and the transform of this one.
+    pub fn of_stored(form: &Form, request: &Request) -> Self {
+        let (form, cells) = (form.clone(), form.sites.div_ceil(CELL));
+        let firsts = Vec::from_iter(Cells::spread(cells).take(MOST_CELLS).map(|cell| (cell * CELL) as u32));
+        let lookup = Sampled { mean: request.mean.clone(), is_transformed: request.model.shift().is_some() };
+        let samples = Paged::lazy(firsts.len(), SAMPLES_A_PAGE, move |some| {
+            form.look_up(lookup.clone(), firsts[some].to_vec())
+        });
+        Self::Stored { cells, samples }
     }
 
-    /// Reads them back.
-    pub fn load(from: &mut Reader) -> Option<Self> {
-        Some(Self::Stored { cells: from.value()?, samples: from.list()? })
+    /// These `kinds` of record, and those that such samples add.
+    pub fn kinds(kinds: Kinds) -> Kinds {
+        kinds.lookup::<Sampled>().record::<Centres>()
     }
 
     /// How many cells the dataset has.
@@ -108,10 +115,97 @@ impl Samples {
     }
 }
 
+/// The sample of the cell that begins at each site.
+#[derive(Clone, Serialize, Deserialize)]
+struct Sampled {
+    mean: Mean,
+    is_transformed: bool,
+}
+
+impl Lookup for Sampled {
+    type Item = Sample;
+
+    fn at(&self, form: &Form, firsts: &[u32]) -> Vec<Sample> {
+        let (problem, in_file) = (Problem::of_stored(form, Paged::default()), form.along_rows(Rows::in_file));
+        let design = problem.design(&self.mean, &form.store.recipe.marks).expect("it has been made before");
+        let untransformed = self.is_transformed.then(|| problem.untransformed(&design));
+        let given = untransformed.as_deref().map_or(Given::Residuals(&design), Given::Untransformed);
+        let (own, each) = (form.clone(), form.piece / CELL);
+        let centres = Paged::lazy(form.sites.div_ceil(CELL), each, move |cells| {
+            own.store.summary(&Centres(cells.start / each, own.home(cells.start / each)))
+        });
+        let sample = |&first: &u32| {
+            let cells =
+                with_neighbours(first as usize / CELL, &centres, |group| form.boxes[group * GROUP / each]);
+            let sites = Vec::from_iter(
+                cells.flat_map(|cell| (cell * CELL..form.sites).take(CELL)).map(|site| site as u32),
+            );
+            let (rows, values) = match form.is_merged {
+                true => (sites.clone(), Vec::new()),
+                false => (sites.iter().map(|&site| in_file[site as usize]).collect(), given.rows(&sites)),
+            };
+            Sample { sites: problem.dataset().sites().select(&sites), rows, values }
+        };
+        firsts.iter().map(sample).collect()
+    }
+}
+
+/// Those of the cells of one piece of a stored form, which has this home.
+#[derive(Serialize, Deserialize)]
+struct Centres(usize, Home);
+
+impl Record for Centres {
+    type Summary = Vec<[f64; 3]>;
+    type Page = ();
+    const LIFE: Life = Life::Run;
+
+    fn home(&self) -> Home {
+        self.1
+    }
+
+    fn make(&self, store: &Arc<Store>) -> (Self::Summary, Vec<()>) {
+        let form = Form::of(store);
+        (
+            form.points(form.sites_in(self.0))
+                .chunks(CELL)
+                .map(|cell| centre(cell.iter().copied()))
+                .collect(),
+            Vec::new(),
+        )
+    }
+}
+
+fn centre(points: impl ExactSizeIterator<Item = [f64; 3]>) -> [f64; 3] {
+    let count = points.len() as f64;
+    points.fold([0.0; 3], |sum, point| [0, 1, 2].map(|axis| sum[axis] + point[axis] / count))
+}
+
+/// The nearest earlier cells, and then the cell itself. `bounds` gives a box that holds the `centres` of a group.
+fn with_neighbours(
+    cell: usize,
+    centres: &Paged<[f64; 3]>,
+    bounds: impl Fn(usize) -> Bounds,
+) -> impl Iterator<Item = usize> {
+    let at = |cell: usize| Bounds::of([centres[cell]].into_iter());
+    let (here, mut nearest) = (at(cell), Vec::<(f64, usize)>::new());
+    for group in (0..=cell / GROUP).rev() {
+        if nearest.len() < NEIGHBOURS || bounds(group).squared_gap(&here) < nearest[NEIGHBOURS - 1].0 {
+            let earlier = group * GROUP..cell.min((group + 1) * GROUP);
+            for (gap, other) in earlier.map(|other| (at(other).squared_gap(&here), other)) {
+                if nearest.get(NEIGHBOURS - 1).is_none_or(|last| gap < last.0) {
+                    nearest.truncate(NEIGHBOURS - 1);
+                    nearest.insert(nearest.partition_point(|it| it.0 <= gap), (gap, other));
+                }
+            }
+        }
+    }
+    nearest.into_iter().map(|(_, other)| other).chain([cell])
+}
+
 /// The cells of a dataset.
 pub struct Cells {
     curve: Arc<Curve>,
-    centres: Vec<[f64; 3]>,
+    centres: Paged<[f64; 3]>,
     groups: Vec<Bounds>,
     /// The cells that may be sampled, in an order whose beginnings are evenly spread.
     spread: Vec<usize>,
@@ -125,31 +219,15 @@ impl Cached for Cells {
 
 impl Cells {
     fn new(dataset: &Dataset, curve: Arc<Curve>) -> Self {
-        let centre = |rows: &[u32]| {
-            let points = || rows.iter().map(|&row| dataset.sites().charted(row as usize));
-            std::array::from_fn(|axis| points().map(|point| point[axis] / rows.len() as f64).sum())
-        };
-        let centres: Vec<_> = curve.0.chunks(CELL).map(centre).collect();
+        let of_cell = |rows: &[u32]| centre(rows.iter().map(|&row| dataset.sites().charted(row as usize)));
+        let centres: Paged<_> = curve.0.chunks(CELL).map(of_cell).collect();
         let groups = centres.chunks(GROUP).map(|group| Bounds::of(group.iter().copied())).collect();
         Self { spread: Self::spread(centres.len()).take(MOST_CELLS).collect(), curve, centres, groups }
     }
 
     /// The rows of the nearest earlier cells, and then the cell's own.
     fn with_neighbours(&self, cell: usize) -> Vec<u32> {
-        let at = |cell: usize| Bounds::of([self.centres[cell]].into_iter());
-        let (here, mut nearest) = (at(cell), Vec::<(f64, usize)>::new());
-        for (group, bounds) in self.groups[..=cell / GROUP].iter().enumerate().rev() {
-            if nearest.len() < NEIGHBOURS || bounds.squared_gap(&here) < nearest[NEIGHBOURS - 1].0 {
-                let earlier = group * GROUP..cell.min((group + 1) * GROUP);
-                for (gap, other) in earlier.map(|other| (at(other).squared_gap(&here), other)) {
-                    if nearest.get(NEIGHBOURS - 1).is_none_or(|last| gap < last.0) {
-                        nearest.truncate(NEIGHBOURS - 1);
-                        nearest.insert(nearest.partition_point(|it| it.0 <= gap), (gap, other));
-                    }
-                }
-            }
-        }
-        let cells = nearest.into_iter().map(|(_, other)| other).chain([cell]);
+        let cells = with_neighbours(cell, &self.centres, |group| self.groups[group]);
         cells.flat_map(|cell| self.curve.0[cell * CELL..].iter().take(CELL)).copied().collect()
     }
 
@@ -174,12 +252,26 @@ pub struct Pilot<'a> {
     dataset: &'a Dataset,
     setup: &'a Setup,
     samples: Arc<Samples>,
+    /// Those of each sample, if its sites are stored stations.
+    stations: Paged<Vec<OfStation>>,
 }
 
 impl<'a> Pilot<'a> {
     /// Cheap, once the problem has its samples.
     pub fn new(problem: &'a Problem, setup: &'a Setup) -> Self {
-        Self { dataset: problem.dataset(), setup, samples: Samples::of(problem) }
+        let (samples, mut stations) = (Samples::of(problem), Paged::default());
+        if let (Samples::Stored { samples, .. }, Some(merged)) = (&*samples, setup.merged.clone()) {
+            let samples = samples.clone();
+            stations = Paged::lazy(samples.len(), SAMPLES_A_PAGE, move |some| {
+                let samples = &samples[some];
+                let mut all = merged
+                    .look_up(samples.iter().flat_map(|it| it.rows.clone()).collect())
+                    .into_iter()
+                    .flatten();
+                samples.iter().map(|it| all.by_ref().take(it.rows.len()).collect()).collect()
+            });
+        }
+        Self { dataset: problem.dataset(), setup, samples, stations }
     }
 
     /// The size of the log-likelihood, and how well the model fits.
@@ -231,7 +323,10 @@ impl<'a> Pilot<'a> {
         let given = |site: usize| &order.values[site * width..][..width];
         // A sample has the values of rows, and not the means of stations.
         let value = |site: usize| match (&self.setup.merged, self.setup.design.logs()) {
-            (Some(merged), _) => merged.mean(0, order.rows[site] as usize),
+            (Some(merged), _) => match self.stations.get(cell) {
+                Some(stations) => stations[site].mean / self.setup.unit(),
+                None => merged.mean(0, order.rows[site] as usize),
+            },
             (None, Some(logs)) => {
                 logs.residual(Vector::Log, given(site).iter().copied()).0 / self.setup.unit()
             }
@@ -240,6 +335,7 @@ impl<'a> Pilot<'a> {
         let logarithm = |site: usize| match self.setup.merged.is_none() && self.setup.design.logs().is_some()
         {
             true => self.setup.covariance.model().to_gaussian(given(site)[0]),
+            false if !self.stations.is_empty() => self.stations[cell][site].logs,
             false => self.setup.jacobian(order.rows[site..=site].iter()).map_or(0.0, |sums| sums.logs.hi),
         };
         let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| value(site));
@@ -251,7 +347,11 @@ impl<'a> Pilot<'a> {
     }
 
     fn sample(&self, cell: usize) -> Sample {
-        self.samples.get(self.dataset, Given::of(&self.setup.design), cell)
+        let mut sample = self.samples.get(self.dataset, Given::of(&self.setup.design), cell);
+        if let Some(stations) = self.stations.get(cell) {
+            sample.sites = sample.sites.with_station_noise(stations.iter().map(|it| it.noise).collect());
+        }
+        sample
     }
 
     /// Multiplies `sides` by the inverse of the transpose of a sample's factor, and returns that factor's diagonal.

@@ -13,7 +13,7 @@ use tiled::forecast::Cost;
 use tiled::grid;
 
 use super::shape::Shape;
-use super::{Kept, Multiscale, difficulty, forecast};
+use super::{Multiscale, difficulty, forecast};
 
 /// Below this the whole factor is about as quick: the two were timed alike at 3,500 to 4,500 sites.
 const FEWEST_FOR_MULTISCALE: usize = 6_000;
@@ -96,10 +96,9 @@ fn shape(job: &Job) -> Shape {
     Shape::choose(job.sites, job.nodes, job.overrides.levels, job.request.tile)
 }
 
-/// What a stored form has of a job's hierarchy: its order and cells, and the sites in a span.
-pub fn hierarchy(problem: &Problem, job: &Job) -> (Arc<Kept>, usize) {
-    let shape = shape(job);
-    (Kept::of(problem, shape.levels), shape.spans.size)
+/// The sites in a span of this job.
+pub fn span(job: &Job) -> usize {
+    shape(job).spans.size
 }
 
 /// How to take the whole factor, from what the multiscale method measured before it gave way.

@@ -7,19 +7,19 @@
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use covariance::{Covariance, Model};
-use geometry::stored::{Reader, Writer};
+use geometry::stored::{Form, Kinds};
 use geometry::{Cells, Hierarchy, Level, Rotations, SIBLINGS};
 use graph::faults::{self, Place};
 use method::Extent;
 use problem::setup::Setup;
 use problem::{Cached, Ordered, Problem};
-use tile::{Intact, Sealed};
+use tile::Intact;
 
 use super::detail::detail_variance;
 use super::influence::Influence;
 use super::lazy::Lazy;
-use super::moments::{Cuboids, Moments};
-use super::scales::{BLOCK, Scales};
+use super::moments::{AllShapes, Cuboids, Moments, SecondLevel};
+use super::scales::{AllScales, BLOCK, Scales};
 
 /// A block is mixed if the field's details have at most this many times the variance of the noise. Near this ratio
 /// both ways cost the same (`journal/wavelet-basis.md`).
@@ -36,14 +36,14 @@ pub(super) struct Basis {
     /// See [`typical_grains`].
     pub grains: Vec<f64>,
     /// Unless all sites have the same noise.
-    pub scales: Option<Sealed<Scales>>,
+    pub scales: Option<Scales>,
     /// By level and block.
     pub rotations: Lazy<Rotations>,
     /// Unless all smooth variables are polynomials.
     pub influence: Option<Arc<Influence>>,
     /// Set up for the first model that can use them.
     moments: OnceLock<Moments>,
-    cuboids: Arc<OnceLock<Arc<Sealed<Cuboids>>>>,
+    cuboids: Arc<OnceLock<Arc<Cuboids>>>,
 }
 
 /// What all bases of a dataset share, and the one that was used last.
@@ -51,7 +51,7 @@ pub struct Kept {
     /// The sites in the hierarchy's order.
     pub order: Arc<Ordered>,
     cells: Vec<Arc<Cells>>,
-    cuboids: Arc<OnceLock<Arc<Sealed<Cuboids>>>>,
+    cuboids: Arc<OnceLock<Arc<Cuboids>>>,
     last: Mutex<Option<Arc<Basis>>>,
 }
 
@@ -76,22 +76,15 @@ impl Kept {
         problem.cached(|kept: &Self| kept.cells.len() == levels, make)
     }
 
-    /// Writes all but the order.
-    pub fn store<'a>(&'a self, to: &mut Writer<'a>) {
-        to.value(&(self.cells.len(), Cuboids::new(&self.order, self.cells.len())));
-        self.cells.iter().enumerate().for_each(|(level, cells)| cells.store(level, to));
+    /// That of a stored form, which has this `order`.
+    pub fn of_stored(form: &Form, order: Arc<Ordered>) -> Self {
+        let cuboids = Arc::new(Arc::new(Cuboids::of_stored(form, order.clone())).into());
+        Self { order, cells: form.cells(), cuboids, last: Mutex::default() }
     }
 
-    /// Reads it from a stored form, whose sites are in this order.
-    pub fn load(order: Arc<Ordered>, from: &mut Reader) -> Option<Self> {
-        let (levels, cuboids): (_, Cuboids) = from.value()?;
-        let cells = (0..levels).map(|level| Cells::load(level, from).map(Arc::new)).collect::<Option<_>>()?;
-        Some(Self {
-            order,
-            cells,
-            cuboids: Arc::new(Arc::new(Sealed::from(cuboids)).into()),
-            last: Mutex::default(),
-        })
+    /// These `kinds` of record, and those that a basis adds to such a form.
+    pub fn kinds(kinds: Kinds) -> Kinds {
+        kinds.survey::<AllShapes>().survey::<SecondLevel>().survey::<AllScales>()
     }
 }
 
@@ -108,7 +101,7 @@ impl Basis {
     pub fn of(problem: &Problem, setup: &Setup, levels: usize) -> Arc<Self> {
         let kept = Kept::of(problem, levels);
         let (covariance, noise) = (&setup.covariance, setup.noise.usual);
-        let scales = Scales::choose(setup, &kept.order, &kept.cells[0]);
+        let scales = Scales::choose(setup, &kept.order, &kept.cells);
         let mut fields: Vec<_> = covariance.model().fields().collect();
         fields.sort_by(|a, b| b.range().total_cmp(&a.range()));
         let apart: Vec<_> = fields.iter().filter(|_| fields.len() > 1).map(Covariance::new).collect();
@@ -130,7 +123,7 @@ impl Basis {
         let alike = last.as_ref().filter(|it| it.influence.as_deref().map(Influence::model) == model);
         let is_same = |it: &&Arc<Self>| {
             it.levels.iter().zip(&levels).all(|(a, b)| a.mixes_like(b))
-                && it.all_scales() == scales.as_deref()
+                && it.scales.as_ref().map(Scales::checksums) == scales.as_ref().map(Scales::checksums)
         };
         if let Some(same) = alike.filter(is_same) {
             return same.clone();
@@ -138,7 +131,8 @@ impl Basis {
         let influence = |model: Model| {
             let other = (model != setup.model).then(|| Setup::new(model, setup.design.clone(), problem, 0));
             let setup = other.as_ref().unwrap_or(setup);
-            Arc::new(Influence::new(sites, setup, Scales::choose(setup, &kept.order, &kept.cells[0]), blocks))
+            let scales = Scales::choose(setup, &kept.order, &kept.cells).map(|it| it.of_sites().clone());
+            Arc::new(Influence::new(sites, setup, scales, blocks))
         };
         // The weights come from larger patches where blocks are mixed.
         let made = alike.filter(|it| it.levels[0].mixes_like(&levels[0])).and_then(|it| it.influence.clone());
@@ -146,7 +140,7 @@ impl Basis {
         let basis = Self {
             order: kept.order.clone(),
             rotations: Lazy::new(levels.iter().map(|level| level.count() / SIBLINGS)),
-            scales: scales.map(|scales| Scales::new(scales, levels.len()).into()),
+            scales,
             levels,
             grains,
             influence,
@@ -166,7 +160,7 @@ impl Basis {
             let is_same = |cells: &[usize]| {
                 own.is_mixed(cells[0]) == its.is_mixed(cells[0])
                     && are_same.last().map_or_else(
-                        || self.scales_of(cells[0] / SIBLINGS) == other.scales_of(cells[0] / SIBLINGS),
+                        || Scales::agree([other, self].map(|it| it.scales.as_ref()), cells[0] / SIBLINGS),
                         |below| cells.iter().all(|&cell| below[cell]),
                     )
             };
@@ -178,13 +172,9 @@ impl Basis {
         }
     }
 
-    fn all_scales(&self) -> Option<&[f64]> {
-        self.scales.as_deref().map(Scales::of_sites)
-    }
-
     /// Those of the sites in a block of the finest level.
     pub fn scales_of(&self, block: usize) -> &[f64; BLOCK] {
-        self.all_scales().map_or(&[1.0; BLOCK], |all| &all.as_chunks().0[block])
+        Scales::of_block(self.scales.as_ref(), block)
     }
 
     /// The geometric mean of the masses of two cells. Without scales a cell's mass is its number of sites. Errors of at
@@ -192,7 +182,7 @@ impl Basis {
     #[inline]
     pub fn mass(&self, level: usize, [a, b]: [usize; 2]) -> f64 {
         let scaled = |scales: &Scales| scales.root_of_mass(level, a) * scales.root_of_mass(level, b);
-        self.scales.as_deref().map_or(Hierarchy::sites_in_cell(level) as f64, scaled)
+        self.scales.as_ref().map_or(Hierarchy::sites_in_cell(level) as f64, scaled)
     }
 
     /// That for each site. It is 1 without scales.
@@ -205,7 +195,7 @@ impl Basis {
     pub fn rotations(&self, level: usize, block: usize) -> &Rotations {
         self.rotations.get_or_make(level, block, || {
             let (sites, is_mixed) = (
-                (&self.order.sites, self.order.rows.len(), self.all_scales()),
+                (&self.order.sites, self.order.rows.len(), self.scales.as_ref().map(Scales::of_sites)),
                 self.levels[level].is_mixed(block * SIBLINGS),
             );
             let of_block =
@@ -227,9 +217,7 @@ impl Basis {
     pub fn moments(&self) -> &Moments {
         self.moments.get_or_init(|| {
             Moments::new(
-                self.cuboids
-                    .get_or_init(|| Arc::new(Cuboids::new(&self.order, self.levels.len()).into()))
-                    .clone(),
+                self.cuboids.get_or_init(|| Arc::new(Cuboids::new(&self.order, self.levels.len()))).clone(),
             )
         })
     }
@@ -237,7 +225,7 @@ impl Basis {
     fn heap_bytes(&self) -> usize {
         self.rotations.heap_bytes()
             + self.influence.as_deref().map_or(0, Influence::heap_bytes)
-            + self.scales.as_deref().map_or(0, Scales::heap_bytes)
+            + self.scales.as_ref().map_or(0, Scales::heap_bytes)
             + self.moments.get().map_or(0, |moments| moments.cells.heap_bytes())
     }
 }

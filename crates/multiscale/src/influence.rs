@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use covariance::{Covariance, Model};
-use geometry::{Bounds, Hierarchy, Level, Preferred, SIBLINGS, Sites};
+use geometry::{Bounds, Hierarchy, Level, Paged, Preferred, SIBLINGS, Sites};
 use itertools::Itertools;
 use method::Extent;
 use problem::setup::Setup;
@@ -74,7 +74,7 @@ pub(super) struct Influence {
     model: Model,
     /// That model's, as are the scales.
     covariance: Arc<Covariance>,
-    scales: Option<Vec<f64>>,
+    scales: Option<Paged<f64>>,
     /// For each block of the finest level.
     blocks: Lazy<Weights>,
 }
@@ -114,7 +114,7 @@ impl Influence {
     }
 
     /// For the model of a `setup`, with its `scales`, and so many `blocks` at the finest level.
-    pub fn new(sites: &Sites, setup: &Setup, scales: Option<Vec<f64>>, blocks: usize) -> Self {
+    pub fn new(sites: &Sites, setup: &Setup, scales: Option<Paged<f64>>, blocks: usize) -> Self {
         let across = match Extent::of(sites) {
             Extent::Layer { across, .. } => Some(across),
             _ => None,
@@ -128,7 +128,7 @@ impl Influence {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.blocks.heap_bytes() + self.scales.as_deref().map_or(0, size_of_val)
+        self.blocks.heap_bytes() + self.scales.as_ref().map_or(0, Paged::heap_bytes)
     }
 
     /// The functions that the smooth variables of a block of any level should span, site by site. Empty if polynomials will

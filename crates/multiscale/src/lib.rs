@@ -46,7 +46,7 @@ use problem::{Ordered, Problem};
 use tile::Intact;
 use tiled::Tiling;
 
-pub use self::algorithm::{ByWavelets, hierarchy};
+pub use self::algorithm::{ByWavelets, span};
 use self::basis::Basis;
 pub use self::basis::Kept;
 use self::context::Context;
@@ -183,7 +183,7 @@ impl Factor for Multiscale {
         let longest_sum = self.shape.most_read().min(setting.padded);
         let forms_are_dear = setting.sites > SITES_FOR_DEAR_FORMS;
         let (scaling, sites) =
-            (self.basis.scales.as_ref().map(|scales| scales.scaling), setting.padded as f64);
+            (self.basis.scales.as_ref().map(|scales| scales.scaling()), setting.padded as f64);
         Setting {
             scaling,
             large_logarithms: scaling.map_or(0.0, |scaling| sites * libm::log(scaling.mass / sites)),
@@ -222,10 +222,12 @@ impl Factor for Multiscale {
         self.shape.tiling
     }
 
-    /// Sites on a plane or on the sphere are not tried, as they never are.
+    /// Sites on a plane or on the sphere are not tried, as they never are. Nor are many that a model has stretched or stacked:
+    /// every node would read blocks from all over them.
     fn is_hopeless(&self) -> bool {
         !self.setup.predictors.is_kept()
             && Extent::of(&self.basis.order.sites) != Extent::Surface
+            && !(self.basis.order.sites.are_on_surfaces() && self.shape.n >= geometry::stored::FEWEST_STORED)
             && difficulty::most_blocks_fail(&self.context())
     }
 

@@ -1,9 +1,11 @@
 //! The moments of the rotated variables of the cells above the finest level. They are kept with the basis.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use farfield::{Cuboid, Expansion, Multipole};
-use geometry::Hierarchy;
+use farfield::{Cuboid, Expansion, Multipole, Shapes};
+use geometry::stored::{CHUNK, Form, Life, Survey};
+use geometry::{Bounds, Hierarchy, Paged, Sites};
 use problem::{Cached, Ordered};
 use serde::{Deserialize, Serialize};
 use tile::{Intact, MOST_ORDER, PANEL, Sealed};
@@ -14,16 +16,15 @@ use crate::lazy::Lazy;
 const ENTRIES_WORTH: usize = 9_000;
 
 /// The box round every cell, which is all that it takes to plan an expansion. They depend on the sites alone.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Cuboids {
     /// The second is for computing each moment again.
-    pub expansions: [Expansion; 2],
+    pub expansions: Sealed<[Expansion; 2]>,
     /// By level from 1, and then by cell. The coarse variables are the last level.
-    levels: Vec<Vec<Cuboid>>,
+    levels: Vec<Paged<Cuboid>>,
 }
 
 pub(crate) struct Moments {
-    pub cuboids: Arc<Sealed<Cuboids>>,
+    pub cuboids: Arc<Cuboids>,
     /// By level and cell. Level 0 has none, and the coarse variables are not rotated.
     pub(crate) cells: Lazy<OfCell>,
 }
@@ -45,24 +46,94 @@ impl Cuboids {
     pub fn new(order: &Ordered, levels: usize) -> Self {
         let expansions =
             [(); 2].map(|()| Expansion::new(&order.sites, (1..=levels).map(Hierarchy::sites_in_cell)));
-        let expansion = &expansions[0];
-        let finest =
-            (0..order.sites.len()).step_by(PANEL).map(|first| expansion.cuboid_of_sites(&order.sites, first));
-        let above = |cells: &Vec<Cuboid>| {
-            Some(cells.as_chunks().0.iter().map(|four| expansion.cuboid_round(four)).collect())
-        };
-        let levels = std::iter::successors(Some(finest.collect()), above).skip(1).take(levels).collect();
-        Self { expansions, levels }
+        let first = first_level(&expansions[0], &order.sites, 0..order.sites.len());
+        Self { levels: upwards(&expansions[0], first).take(levels).collect(), expansions: expansions.into() }
+    }
+
+    /// Those of a stored form, which has this `order`. The first level is made from the sites as it is read.
+    pub fn of_stored(form: &Form, order: Arc<Ordered>) -> Self {
+        let ([first, second, own], size) =
+            ([(); 3].map(|()| form.survey(AllShapes)), Hierarchy::sites_in_cell(1));
+        let lowest = Paged::lazy(order.sites.len() / size, CHUNK / size, move |cells| {
+            first_level(&own, &order.sites, cells.start * size..cells.end * size)
+        });
+        let levels =
+            [lowest].into_iter().chain(upwards(&first, form.survey(SecondLevel))).take(form.levels).collect();
+        Self { levels, expansions: [first, second].into() }
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.levels.iter().map(|level| size_of_val(&level[..])).sum()
+        self.levels.iter().map(Paged::heap_bytes).sum()
+    }
+}
+
+impl Intact for Cuboids {
+    fn is_intact(&self) -> bool {
+        self.expansions.is_intact() && self.levels.is_intact()
+    }
+}
+
+fn first_level(expansion: &Expansion, sites: &Sites, run: Range<usize>) -> Vec<Cuboid> {
+    above(expansion, &Vec::from_iter(run.step_by(PANEL).map(|first| expansion.cuboid_of_sites(sites, first))))
+}
+
+fn above(expansion: &Expansion, cells: &[Cuboid]) -> Vec<Cuboid> {
+    cells.as_chunks().0.iter().map(|four| expansion.cuboid_round(four)).collect()
+}
+
+/// A level, and those above it.
+fn upwards(expansion: &Expansion, level: Vec<Cuboid>) -> impl Iterator<Item = Paged<Cuboid>> {
+    itertools::iterate(level, |cells| above(expansion, cells)).map(Paged::from)
+}
+
+/// The expansion of a stored form.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AllShapes;
+
+impl Survey for AllShapes {
+    /// By level from 1, as far as a cell lies within a piece.
+    type Part = Vec<Shapes>;
+    type Total = Expansion;
+    const LIFE: Life = Life::Form;
+
+    fn of_piece(&self, form: &Form, run: Range<usize>) -> Vec<Shapes> {
+        let (points, sizes) = (form.points(run), (1..=form.levels).map(Hierarchy::sites_in_cell));
+        let of_size = |size| Shapes::of(points.chunks(size).map(|cell| Bounds::of(cell.iter().copied())));
+        sizes.filter(|&size| size <= form.piece).map(of_size).collect()
+    }
+
+    fn total(&self, form: &Form, parts: Vec<Vec<Shapes>>) -> Expansion {
+        let joined = |boxes: &[Bounds]| Bounds::of(boxes.iter().flat_map(Bounds::corners));
+        let of_level = |level: usize| match Hierarchy::sites_in_cell(level) / form.piece {
+            0 | 1 => parts.iter().map(|part| part[level - 1]).fold(Shapes::default(), Shapes::joined),
+            pieces => Shapes::of(form.boxes.chunks(pieces).map(joined)),
+        };
+        Expansion::of_shapes((1..=form.levels).map(of_level), joined(&form.boxes).diagonal())
+    }
+}
+
+/// Its cuboids of level 2.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SecondLevel;
+
+impl Survey for SecondLevel {
+    type Part = Vec<Cuboid>;
+    type Total = Vec<Cuboid>;
+    const LIFE: Life = Life::Form;
+
+    fn of_piece(&self, form: &Form, run: Range<usize>) -> Vec<Cuboid> {
+        let (expansion, sites) = (form.survey(AllShapes), form.padded_sites());
+        above(&expansion, &first_level(&expansion, &sites, form.with_padding(run)))
+    }
+
+    fn total(&self, _: &Form, parts: Vec<Vec<Cuboid>>) -> Vec<Cuboid> {
+        parts.concat()
     }
 }
 
 impl Moments {
-    pub fn new(cuboids: Arc<Sealed<Cuboids>>) -> Self {
-        Self { cells: Lazy::new([0].into_iter().chain(cuboids.levels.iter().map(Vec::len))), cuboids }
+    pub fn new(cuboids: Arc<Cuboids>) -> Self {
+        Self { cells: Lazy::new([0].into_iter().chain(cuboids.levels.iter().map(Paged::len))), cuboids }
     }
 
     pub fn expansion(&self) -> &Expansion {

@@ -18,7 +18,7 @@ impl Basis {
     #[cold]
     fn make_moments(&self, level: usize, cell: usize) -> OfCell {
         let moments = self.moments();
-        let [first, second] = &moments.cuboids.expansions;
+        let [first, second] = &*moments.cuboids.expansions;
         let terms: Vec<_> = (0..=level).map(|level| moments.terms(level)).collect();
         let (mut checksums, seal) = (Vec::new(), second.checksum());
         self.each_multipole(second, (level, cell), &terms, &mut |_, multipole| {

@@ -24,15 +24,12 @@ pub enum Service {
     Leave,
     TileMap,
     Doubt,
-    Ready,
-    Excerpt,
+    Excerpt = 17,
     Predictors,
     Part,
     Typed,
     Spent,
     Errand,
-    Shard,
-    Ahead,
 }
 
 impl Service {

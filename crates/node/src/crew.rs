@@ -19,7 +19,6 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
 
-use super::ahead::Ahead;
 use super::calls::{self, Question, Service};
 use super::memory::sizes;
 use super::{Node, blocking};
@@ -79,16 +78,9 @@ impl Crew {
     }
 
     /// Claims nodes for a fit whose evaluations will have about this `demand`. The claim lapses soon after this is dropped.
-    /// The first of them may be asked to order the dataset `ahead`.
-    pub async fn keep_claiming(
-        &self,
-        node: &Node,
-        fit: FitId,
-        (demand, ahead): (Demand, Option<Ahead>),
-    ) -> Infallible {
+    pub async fn keep_claiming(&self, node: &Node, fit: FitId, demand: Demand) -> Infallible {
         loop {
             if let Ok(nodes) = node.ledger.claim(fit, demand).await {
-                ahead.iter().zip(nodes.first()).for_each(|(ahead, it)| ahead.ask(&self.endpoint, it.address));
                 let others =
                     nodes.iter().filter(|&&peer| peer != self.endpoint.me()).map(|peer| peer.address);
                 let mut helpers = self.helpers.lock();

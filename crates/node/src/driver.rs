@@ -16,7 +16,6 @@ use optimizer::{Estimate, Search, Start, Step, Value};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::ahead::Ahead;
 use super::crew::Crew;
 use super::memory::sizes;
 use super::records::Earlier;
@@ -145,13 +144,13 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
     }
 }
 
-/// About what an evaluation of this fit will need, if it can use more than one node, and what can be done for it already.
-fn demand(node: &Node, drive: &Drive, spec: &Optimize) -> Option<(ledger::Demand, Option<Ahead>)> {
+/// About what an evaluation of this fit will need, if it can use more than one node.
+fn demand(node: &Node, drive: &Drive, spec: &Optimize) -> Option<ledger::Demand> {
     let model = spec.model().ok()?.with("nugget", 0.1);
     let request = request(spec, &model, model.names().map(Into::into).collect());
     let (submission, _) =
         records::submission(request, records::census(&drive.dataset), None, None, node.machine).ok()?;
-    (submission.demand.useful_nodes > 1).then(|| (submission.demand, Ahead::new(drive, submission.attempt)))
+    (submission.demand.useful_nodes > 1).then_some(submission.demand)
 }
 
 /// For an evaluation of a search, with the `derivatives` by some parameters.

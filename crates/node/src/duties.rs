@@ -189,9 +189,7 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
             sleep(STUCK_PAUSE).await;
         }
     };
-    let replace_shards =
-        async { node.datasets.replace_shards(run.run, &records::attempt(&run.attempt)?).await };
-    tokio::join!(stop_if_dear, stop_if_stuck, Box::pin(replace_shards));
+    tokio::join!(stop_if_dear, stop_if_stuck);
     std::future::pending().await
 }
 

@@ -1,6 +1,5 @@
 //! One node of a cluster: it joins the ledger, the executor and the datasets. Only [`http`] knows of HTTP.
 
-mod ahead;
 mod anchors;
 mod blocking;
 mod build;

@@ -13,7 +13,7 @@ use futures_util::FutureExt;
 use ledger::Run;
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Refusal, Verdict};
 
-use super::datasets::{Allotment, View};
+use super::datasets::{Allotment, Subscription, View};
 use super::prepared::{Holdings, Prepared, Stopwatch};
 use super::{Node, maps};
 
@@ -25,10 +25,7 @@ pub async fn prepare(
     (stopwatch, stop): (Arc<Stopwatch>, Arc<AtomicBool>),
 ) -> Result<Result<Prepared, Box<Verdict>>, api::Error> {
     let (file, subscription) = match attempt.suits_stored_form(run.dataset.n) {
-        true => match node.datasets.subscribe(run, &attempt).await? {
-            None => return Ok(Err(Verdict::Again(attempt.holding_all_sites()).into())),
-            subscription => (None, subscription),
-        },
+        true => (None, Some(node.datasets.subscribe(run, &attempt))),
         false => (Some(node.datasets.obtain(&run.dataset, &run.survivors()).await?), None),
     };
     let reservation = node.account.reserve_for_run(&run.analyst, run.memory);
@@ -46,9 +43,17 @@ pub async fn prepare(
             node.datasets.lease(&mut allotment, file.clone(), View::of(attempt.request())).await?
         }
         (_, stored) => {
-            node.datasets.lease_stored(&mut allotment, stored.as_ref().expect("it has one")).await?
+            let lease =
+                node.datasets.lease_stored(&mut allotment, stored.as_ref().expect("it has one"), &attempt);
+            match AssertUnwindSafe(lease).catch_unwind().await.unwrap_or_else(|_| Ok(Err(crashed())))? {
+                Ok(lease) => lease,
+                Err(why) => return Ok(Err(Verdict::Refused(why).into())),
+            }
         }
     };
+    if let Some(verdict) = attempt.unsuited_to(&lease.problem) {
+        return Ok(Err(verdict.into()));
+    }
     if let Some(id) = run.sites {
         let sites =
             maps::new_sites(node, (run, &mut allotment), (&lease.problem, attempt.request()), id).await?;
@@ -60,6 +65,7 @@ pub async fn prepare(
     if run.width > 1 && !run.is_alike {
         attempt = attempt.on_unlike_kernels();
     }
+    let threads = subscription.as_ref().map_or(1, Subscription::threads);
     let holdings = Holdings { lease, _subscription: subscription, _reservation: reservation };
     let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.width);
     let (fast_bf16, may_borrow, shares) = (run.bf16, run.is_alike, run.shares.clone());
@@ -79,10 +85,10 @@ pub async fn prepare(
         Ok(Prepared { evaluation, graph, is_traced, may_borrow, allowance, stopwatch, stop, holdings })
     };
     let unreadable = |error| api::Error::new(api::Code::Unavailable, error);
-    let build = move || geometry::stored::reading(build).map_err(unreadable);
+    let build =
+        move || geometry::stored::reading(|| geometry::with_threads(threads, build)).map_err(unreadable);
     let built = AssertUnwindSafe(node.datasets.scan_within(&mut allotment, build)).catch_unwind().await;
-    let crashed = || Verdict::Refused(Refusal::Bug("its preparation panicked; see the node's log".into()));
-    let built = built.unwrap_or_else(|_| Ok(Ok(Err(crashed().into()))))??;
+    let built = built.unwrap_or_else(|_| Ok(Ok(Err(Verdict::Refused(crashed()).into()))))??;
     if let Err(verdict) = &built
         && let Verdict::Refused(Refusal::Input(why)) = &**verdict
         && let Some(file) = file
@@ -90,4 +96,8 @@ pub async fn prepare(
         return Err(node.datasets.blame(&run.analyst, file, api::invalid(why)).await);
     }
     Ok(built)
+}
+
+fn crashed() -> Refusal {
+    Refusal::Bug("its preparation panicked; see the node's log".into())
 }

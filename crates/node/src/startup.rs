@@ -152,7 +152,6 @@ pub fn work(
     inquiries::answer(node);
     tile_maps::answer(node);
     crew::answer(node);
-    crate::ahead::answer(node);
     tokio::spawn(node.datasets.clone().keep_sweeping());
     tokio::spawn(node.datasets.clone().keep_scrubbing(node.dataset_patience / 2));
     tokio::spawn(node.account.clone().keep_watch(node.ledger.clone()));

@@ -1,14 +1,17 @@
 //! Some two thousand sites that tell most of what only a few sites can tell. See `queries/information.rs` for their use.
 
 use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use covariance::Covariance;
+use geometry::stored::{Form, Life, Rows, Survey};
 use geometry::{Paged, Sites};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tile::{Dense, Intact, PANEL, STRIP};
 
 use crate::problem::{Cached, Curve, Problem};
+use crate::stations::Merged;
 
 /// Sites that are spread over the domain. They tell of the longest scales.
 const SPREAD: usize = 2048;
@@ -48,7 +51,8 @@ impl Intact for Landmarks {
 impl Landmarks {
     /// They are chosen once, and cached with the problem.
     pub fn of(problem: &Problem) -> std::sync::Arc<Self> {
-        problem.cached(|_| true, || Self::choose(problem.dataset().sites(), &Curve::of(problem).0))
+        let choose = || Self::choose(problem.dataset().sites(), &Curve::of(problem).0);
+        problem.cached(|_| true, || problem.stored().map_or_else(choose, |it| it.form.survey(Candidates)))
     }
 
     /// Whether this row of the dataset is one.
@@ -62,28 +66,69 @@ impl Landmarks {
         Some(self.sites.as_ref()?.select(&places.collect::<Option<Vec<_>>>()?))
     }
 
-    /// The same landmarks, of a dataset that has these `rows` of theirs in turn.
-    pub fn reordered(&self, rows: &[u32]) -> Self {
-        let mut is_one = vec![false; rows.len()];
-        self.rows.iter().for_each(|&row| is_one[row as usize] = true);
-        let (own, places): (Vec<u32>, Vec<u32>) =
-            rows.iter().zip(0..).filter(|(row, _)| is_one[**row as usize]).unzip();
-        Self { rows: places.into(), sites: self.select(own.into_iter()) }
+    /// The same with their noise, if they are stored stations. Otherwise nothing.
+    pub fn with_noise(&self, merged: &Merged) -> Option<Self> {
+        let noise = merged.look_up(self.rows.to_vec())?.iter().map(|it| it.noise).collect();
+        Some(Self { rows: self.rows.clone(), sites: Some(self.sites.clone()?.with_station_noise(noise)) })
     }
 
     fn choose(sites: &Sites, curve: &[u32]) -> Self {
-        let count = curve.len().min(SPREAD);
-        let spread = (0..count).map(|nth| curve[nth * curve.len() / count]);
-        let rows = spread.chain(closest_pairs(sites, curve, RUN)).sorted().dedup().collect_vec();
+        let pairs = closest_pairs(sites, curve, RUN, |row| row).flat_map(|it| it.1);
+        let rows = spread(curve.len()).map(|place| curve[place]).chain(pairs).sorted().dedup().collect_vec();
         Self { sites: Some(sites.select(&rows)), rows: rows.into() }
     }
 }
 
-/// The sites of the closest pairs that lie within one `run` of these `rows`.
-fn closest_pairs(sites: &Sites, rows: &[u32], run: usize) -> impl Iterator<Item = u32> + use<> {
+/// Their places along a curve through so many sites.
+fn spread(sites: usize) -> impl Iterator<Item = usize> {
+    (0..sites.min(SPREAD)).map(move |nth| nth * sites / sites.min(SPREAD))
+}
+
+/// The bits of a squared distance, and the two sites that have it.
+type Pair = (u64, [u32; 2]);
+
+/// Chooses the landmarks of a stored form.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Candidates;
+
+impl Survey for Candidates {
+    type Part = (Vec<Pair>, Vec<u32>, Sites);
+    type Total = Landmarks;
+    const LIFE: Life = Life::Form;
+
+    fn of_piece(&self, form: &Form, own: Range<usize>) -> Self::Part {
+        let (sites, in_file) = (form.unpadded_sites(), form.along_rows(Rows::in_file));
+        let rank = |site: u32| if form.is_merged { site } else { in_file[site as usize] };
+        let pairs =
+            closest_pairs(&sites, &Vec::from_iter(own.start as u32..own.end as u32), RUN, rank).collect_vec();
+        let spread = spread(form.sites).filter(|site| own.contains(site)).map(|site| site as u32);
+        let rows = spread.chain(pairs.iter().flat_map(|it| it.1)).sorted().dedup().collect_vec();
+        let sites = sites.select(&rows);
+        (pairs, rows, sites)
+    }
+
+    fn total(&self, form: &Form, parts: Vec<Self::Part>) -> Landmarks {
+        let (pairs, rows, sites): (Vec<_>, Vec<_>, Vec<_>) = parts.into_iter().multiunzip();
+        let all = Landmarks { rows: rows.concat().into(), sites: Some(Sites::joined(&sites)) };
+        let pairs = pairs.into_iter().flatten().k_smallest(PAIRS).flat_map(|it| it.1);
+        let rows = spread(form.sites).map(|site| site as u32).chain(pairs).sorted().dedup().collect_vec();
+        Landmarks { sites: all.select(rows.iter().copied()), rows: rows.into() }
+    }
+}
+
+/// The closest pairs that lie within one `run` of these `rows`, which `rank` puts in the order of the file.
+fn closest_pairs(
+    sites: &Sites,
+    rows: &[u32],
+    run: usize,
+    rank: impl Fn(u32) -> u32 + Sync,
+) -> std::vec::IntoIter<Pair> {
     let of_runs = |runs: &[u32]| {
         geometry::checkpoint();
-        let rows = runs.chunks(run).flat_map(|run| run.iter().copied().sorted_unstable()).collect_vec();
+        let rows = runs
+            .chunks(run)
+            .flat_map(|run| run.iter().copied().sorted_unstable_by_key(|&row| rank(row)))
+            .collect_vec();
         let own = sites.select(&rows);
         let (points, mut closest) = (own.points().collect_vec(), BinaryHeap::with_capacity(PAIRS + 1));
         // The points are rounded, by far less than this. Only a pair that they leave in the running needs its true distance.
@@ -105,7 +150,7 @@ fn closest_pairs(sites: &Sites, rows: &[u32], run: usize) -> impl Iterator<Item 
         closest.into_vec()
     };
     let closest = geometry::in_parallel(rows.chunks(run * RUNS_AT_ONCE), of_runs);
-    closest.into_iter().flatten().k_smallest(PAIRS).flat_map(|(_, pair)| pair)
+    closest.into_iter().flatten().k_smallest(PAIRS)
 }
 
 /// A few hundred independent combinations of the landmarks, which tell nearly as much as all of them.
@@ -131,7 +176,11 @@ impl Pools {
             return Self { combinations: (0..count).map(|site| vec![(site, 1.0)]).collect() };
         }
         let mut others = geometry::halving_order(sites);
-        let alone = closest_pairs(sites, &others, others.len()).sorted().dedup().collect_vec();
+        let alone = closest_pairs(sites, &others, others.len(), |row| row)
+            .flat_map(|it| it.1)
+            .sorted()
+            .dedup()
+            .collect_vec();
         others.retain(|site| alone.binary_search(site).is_err());
         let edge = |nth: usize| nth * others.len() / POOLS;
         let pools = alone.chunks(1).chain((0..POOLS).map(|nth| &others[edge(nth)..edge(nth + 1)]));

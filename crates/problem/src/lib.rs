@@ -20,9 +20,26 @@ pub mod regions;
 pub mod request;
 pub mod setup;
 pub mod stations;
+mod stored;
 pub mod summaries;
 mod targets;
 pub mod transformed;
 
-pub use self::problem::{Cached, Curve, Ordered, Problem, Source, Stored};
+pub use self::problem::{Cached, Curve, Ordered, Problem, Source};
+pub use self::stored::{InFile, Stored};
 pub use self::targets::Targets;
+
+/// These `kinds` of record, and those that this crate adds to a stored form.
+pub fn kinds(kinds: geometry::stored::Kinds) -> geometry::stored::Kinds {
+    kinds
+        .survey::<stored::Starts>()
+        .survey::<stored::AllProducts>()
+        .survey::<stored::AllNoises>()
+        .survey::<stored::KnownNoise>()
+        .survey::<stored::SomeValues>()
+        .survey::<stored::AllValues>()
+        .survey::<landmarks::Candidates>()
+        .survey::<setup::AllRounding>()
+        .survey::<stations::Merging>()
+        .lookup::<stations::Merging>()
+}

@@ -4,22 +4,23 @@ use std::any::{Any, TypeId};
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use covariance::{Design, Mean, MeanError, Model};
 use farfield::Frame;
-use geometry::stored::{FEWEST_STORED, Fetched};
-use geometry::{
-    DataError, Dataset, Hierarchy, MarkedSites, Marks, Metric, Numbering, Paged, Panel, Rotations, Sites,
-};
+use geometry::stored::{FEWEST_STORED, Form, Rows};
+use geometry::{DataError, Dataset, Hierarchy, MarkedSites, Marks, Metric, Paged, Panel, Rotations, Sites};
 use tile::{Intact, Sealed};
 
 use crate::stations::Stations;
+use crate::stored::{self, Stored};
 
 /// How many mean models of one dataset are kept ready. An evaluation's memory covers only its own.
 const DESIGNS: usize = 1;
 /// The same of placements of its rows. Each takes about as much memory as the dataset itself.
 const PLACEMENTS: usize = 1;
+/// One node reads the number of each landmark, and those lie all over the order.
+const NUMBERS_A_PAGE: usize = 1_024;
 
 /// The sites, in some order.
 pub struct Ordered {
@@ -33,6 +34,12 @@ impl Ordered {
     /// These rows of a dataset.
     pub fn new(dataset: &Dataset, rows: Vec<u32>) -> Self {
         Self { sites: dataset.sites().select(&rows), rows: rows.into() }
+    }
+
+    /// The sites of a stored form. Its rows are numbered in that order.
+    pub fn of_stored(form: &Form) -> Self {
+        let rows = Paged::lazy(form.sites, NUMBERS_A_PAGE, |sites| sites.map(|site| site as u32).collect());
+        Self { rows, sites: form.padded_sites() }
     }
 
     /// The memory that it holds now.
@@ -70,9 +77,10 @@ impl Curve {
         }
     }
 
-    /// Of the hierarchy whose order it is. That spares a second sort where a whole gang would wait for it.
+    /// Of the hierarchy whose order it is. A stored form has no other.
     fn levels(sites: &Sites) -> Option<usize> {
-        (sites.len() >= FEWEST_STORED && sites.are_plain()).then(|| Hierarchy::usual_levels(sites.len()))
+        (sites.len() >= FEWEST_STORED && sites.are_on_surfaces())
+            .then(|| Hierarchy::usual_levels(sites.len()))
     }
 }
 
@@ -127,7 +135,7 @@ pub struct Source {
     /// The rows as they were read, or as a model has placed them.
     pub dataset: Dataset,
     /// Only if it was loaded from its stored form.
-    stored: OnceLock<Stored>,
+    stored: Option<Stored>,
     is_damaged: AtomicBool,
 }
 
@@ -141,15 +149,6 @@ impl Source {
 impl Intact for Source {
     fn is_intact(&self) -> bool {
         self.dataset.is_intact() && self.stored.is_intact()
-    }
-}
-
-impl Intact for Stored {
-    fn is_intact(&self) -> bool {
-        self.fetched.is_intact()
-            && self.rows.is_intact()
-            && self.values.is_intact()
-            && self.frames.is_intact()
     }
 }
 
@@ -184,18 +183,6 @@ impl Cached for Merging {
     }
 }
 
-/// What only a problem that was loaded from its stored form has.
-pub struct Stored {
-    /// The chunks that this node has fetched.
-    pub fetched: Arc<Fetched>,
-    /// Each site's row in the uploaded file.
-    pub rows: Paged<u32>,
-    /// Each site's value.
-    pub values: Paged<f64>,
-    /// The sites of each span, and the frame round them.
-    pub frames: Paged<(Range<usize>, Frame)>,
-}
-
 /// The same rows, as one model sees them.
 struct Placement {
     marks: Marks,
@@ -207,16 +194,24 @@ struct Placement {
 impl Problem {
     /// Cheap: the sites are ordered when first needed.
     pub fn new(dataset: Dataset) -> Self {
-        let (designs, placements, cache) = Default::default();
-        let source = Arc::new(Source { dataset, stored: OnceLock::new(), is_damaged: false.into() });
-        Self { source, designs, placements, cache, stations: None }
+        Self::of(dataset, None, None)
     }
 
-    /// The same, once all that is stored with the dataset has been put in its cache.
-    pub fn of_stored(self, design: Arc<Design>, stored: Stored) -> Self {
-        lock(&self.designs).push_front((None, design));
-        self.source.stored.get_or_init(|| stored);
-        self
+    /// The rows of a stored `form`, which are placed and merged already. `frames` are those of its spans.
+    pub fn of_stored(form: &Form, frames: Paged<(Range<usize>, Frame)>) -> Self {
+        let stored = Stored { form: form.clone(), values: form.along_rows(Rows::values), frames };
+        Self::of(form.dataset(), Some(stored), form.is_merged.then(|| Stations::of_stored(form).into()))
+    }
+
+    fn of(dataset: Dataset, stored: Option<Stored>, stations: Option<Arc<Stations>>) -> Self {
+        let (designs, placements, cache) = Default::default();
+        Self {
+            source: Arc::new(Source { dataset, stored, is_damaged: false.into() }),
+            designs,
+            placements,
+            cache,
+            stations,
+        }
     }
 
     /// Whether it was loaded from its stored form. Its dataset then has no values, and a pass over its
@@ -227,7 +222,7 @@ impl Problem {
 
     /// What only a problem that was loaded from its stored form has.
     pub fn stored(&self) -> Option<&Stored> {
-        self.source.stored.get()
+        self.source.stored.as_ref()
     }
 
     /// What all else in it is worked out from.
@@ -241,9 +236,9 @@ impl Problem {
         self.source.is_damaged.load(Relaxed)
     }
 
-    /// How many of the sites are in memory.
+    /// The most of its rows that have been in memory at once.
     pub fn sites_held(&self) -> usize {
-        self.stored().map_or(usize::MAX, |it| it.fetched.sites()).min(self.dataset().len())
+        self.stored().map_or(self.dataset().len(), |it| it.form.store.most_rows())
     }
 
     /// The data, as uploaded.
@@ -262,7 +257,6 @@ impl Problem {
     pub fn merged(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
         let has_time = model.has_time();
         let find = || {
-            // A dataset with many repeats is never stored.
             if self.is_stored()
                 || !Stations::are_few(self.dataset().sites().estimate_distinct(), self.dataset().len())
             {
@@ -301,12 +295,11 @@ impl Problem {
         marks: &Marks,
         read: impl FnOnce() -> Result<Arc<MarkedSites>, DataError>,
     ) -> Result<Option<Arc<Self>>, DataError> {
-        let (metric, has_time) = (model.metric(), model.has_time());
-        let uses_reach = marks.replicate.is_some() || !metric.is_euclidean();
-        let metric = if uses_reach { metric } else { Metric { reach: 0.0, ..metric } };
+        let (metric, has_time) = (model.metric().for_marks(marks), model.has_time());
         // Only by a pole can sites as they are given be nearer than a model resolves.
         let is_resolved = metric.resolution == 0.0 || !self.dataset().is_geographic();
-        if metric.is_euclidean() && *marks == Marks::default() && is_resolved && !has_time {
+        if self.is_stored() || metric.is_euclidean() && *marks == Marks::default() && is_resolved && !has_time
+        {
             return Ok(None);
         }
         let mut kept = lock(&self.placements);
@@ -338,21 +331,30 @@ impl Problem {
         {
             return Ok(design.clone());
         }
-        let design = Arc::new(Design::with_noise(self.dataset(), mean, marks.noise.as_ref())?);
+        let design = Arc::new(match self.stored() {
+            Some(it) => stored::design(&it.form, mean)?,
+            None => Design::with_noise(self.dataset(), mean, marks.noise.as_ref())?,
+        });
         designs.push_front((marks.noise.clone(), design.clone()));
         designs.truncate(DESIGNS);
         Ok(design)
     }
 
-    /// The levels of the rows' random effects under these marks.
-    pub fn levels(&self, marks: &Marks) -> Result<Numbering, DataError> {
-        Ok(MarkedSites::read(self.dataset(), &Marks { noise: None, ..marks.clone() }, false)?.levels())
+    /// How many levels the random effects have under these marks, and the level of each row.
+    pub fn levels(&self, marks: &Marks) -> Result<(usize, Paged<u32>), DataError> {
+        if let Some(Stored { form, .. }) = self.stored() {
+            return Ok((form.effects, stored::levels(form)));
+        }
+        let levels =
+            MarkedSites::read(self.dataset(), &Marks { noise: None, ..marks.clone() }, false)?.levels();
+        Ok((levels.count, levels.of_row.into()))
     }
 
     /// A `plain` design with an indicator for each of those levels.
     pub fn with_levels(&self, plain: Arc<Design>, marks: &Marks) -> Result<Arc<Design>, MeanError> {
         let make = || {
-            let design = Design::clone(&plain).with_levels(&self.levels(marks)?)?;
+            let (levels, of_row) = self.levels(marks)?;
+            let design = Design::clone(&plain).with_levels(levels, &of_row)?;
             // The copy has a new seal, which would hide damage to the original. So that takes its place, to be found out.
             Ok(if plain.is_intact() { Arc::new(design) } else { plain.clone() })
         };
@@ -379,9 +381,11 @@ impl Problem {
         let slots: Vec<_> = lock(&self.cache).values().cloned().collect();
         let cached =
             slots.iter().filter_map(|slot| slot.try_lock().ok()?.clone()).map(|kept| kept.heap_bytes());
-        let fetched = self
-            .stored()
-            .map_or(0, |it| it.fetched.heap_bytes() + it.rows.heap_bytes() + it.values.heap_bytes());
+        let fetched = self.stored().map_or(0, |it| {
+            it.form.store.heap_bytes()
+                + it.values.heap_bytes()
+                + self.stations().map_or(0, |it| it.heap_bytes())
+        });
         self.dataset().sites().heap_bytes()
             + size_of_val(self.dataset().values())
             + fetched

@@ -5,11 +5,15 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use check::{DataRounding, DerivativeSums, Effects, Grams, Probes, Term, Within};
-use covariance::{Covariance, Design, Jacobian, Model, NoiseLevels, Precise, Role, Sampler, Sampling};
-use geometry::Sites;
+use covariance::{
+    Covariance, Design, Jacobian, Model, NoiseLevels, NoiseSample, Precise, Role, Sampler, Sampling,
+};
+use geometry::stored::{Form, Life, Survey, require};
+use geometry::{Paged, Sites};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
+use serde::{Deserialize, Serialize};
 use tile::{Cast, Dense, Intact, PANEL};
 
 use crate::aims::{Aims, Guess, rank};
@@ -18,6 +22,7 @@ use crate::predictors::Source;
 use crate::problem::{Ordered, Problem};
 use crate::request::Request;
 use crate::stations::Merged;
+use crate::stored::{KnownNoise, Vectors};
 
 /// The entries of a derivative may be approximated this many times as roughly as those of the covariance.
 pub const DERIVATIVE_SLACK: f64 = 10.0;
@@ -46,6 +51,8 @@ pub struct Setup {
     pub merged: Option<Merged>,
     /// What the rows' deviations from those stations' means add to the log-likelihood.
     pub within: Option<Arc<Within>>,
+    /// If the problem is stored.
+    pub form: Option<Form>,
     centred: OnceLock<Arc<Covariance>>,
     /// The parameters that the gradient is by, as places in the model.
     pub gradient: Vec<usize>,
@@ -93,7 +100,7 @@ impl Setup {
             Some(merged) => Covariance::scaled(&model, factor).of_stations(merged.noise()),
             None => Covariance::scaled(&model, factor),
         };
-        let NoiseLevels { least, usual } = covariance(&merged, 1.0).noise_levels(sites);
+        let NoiseLevels { least, usual } = noise_levels(&model, problem, merged.as_ref());
         let sill = model.total_variance()
             + model.nuggets()[1..].iter().map(|&it| model.values()[it]).fold(0.0, f64::max);
         let diagonal = match sites.has_own_noise() {
@@ -123,6 +130,7 @@ impl Setup {
             by_parameter,
             generated,
             landmarks,
+            form: problem.stored().map(|it| it.form.clone()),
             centred: OnceLock::new(),
             exponent,
             probes: Probes::FEWEST,
@@ -144,6 +152,7 @@ impl Setup {
             design: self.design.clone(),
             merged: self.merged.clone(),
             within: self.within.clone(),
+            form: self.form.clone(),
             centred: self.centred().clone().into(),
             predictors: self.predictors.clone(),
             gradient,
@@ -208,13 +217,10 @@ impl Setup {
             false => Arc::new(self.covariance.relative_derivative(index)),
         };
         let by_parameter = (0..=last).map(derivative).collect();
-        Self {
-            gradient: request.gradient.clone(),
-            generated,
-            by_parameter,
-            landmarks: Landmarks::of(problem),
-            ..self
-        }
+        let landmarks = Landmarks::of(problem);
+        let landmarks =
+            self.merged.as_ref().and_then(|it| landmarks.with_noise(it)).map_or(landmarks, Arc::new);
+        Self { gradient: request.gradient.clone(), generated, by_parameter, landmarks, ..self }
     }
 
     /// The gradient's sums that take only `X` and `Y = Sigma X`, over the sites from `first` on.
@@ -250,11 +256,26 @@ impl Setup {
         if self.merged.is_some() || !order.sites.has_own_noise() || self.design.is_exact() {
             return self.merged.as_ref().map(Merged::rounding);
         }
+        let here = || self.rounding_on(order, 0..order.rows.len(), noise);
+        Some(self.form.as_ref().map_or_else(here, |form| form.survey(AllRounding(self.point()))))
+    }
+
+    fn rounding_on(
+        &self,
+        order: &Ordered,
+        sites: Range<usize>,
+        noise: impl Fn(usize) -> f64,
+    ) -> DataRounding {
         let mut rounding = DataRounding::new(self.data_vectors(), self.diagonal);
-        for (vector, site) in itertools::iproduct!(0..self.data_vectors(), 0..order.rows.len()) {
+        for (vector, site) in itertools::iproduct!(0..self.data_vectors(), sites) {
             rounding.add(vector, self.size(order, vector, site), noise(site));
         }
-        Some(rounding)
+        rounding
+    }
+
+    /// What another node needs to make the same matrix and data.
+    pub fn point(&self) -> Point {
+        Point(self.model, Vectors::of(&self.design))
     }
 
     /// The noise of a site, if it is above the [diagonal](Self::diagonal) of the usual ones.
@@ -383,5 +404,51 @@ impl Setup {
         let mut rng = ChaCha8Rng::from_seed(self.seed);
         rng.set_stream(stream << 1 | u64::from(self.has_odd_streams));
         move || rng.sample(StandardNormal)
+    }
+}
+
+fn noise_levels(model: &Model, problem: &Problem, merged: Option<&Merged>) -> NoiseLevels {
+    let (sill, nugget) = (model.sill(), model.nugget());
+    let sample = match (merged, problem.dataset().sites().noise(), problem.stored()) {
+        (Some(merged), ..) => return merged.noise_levels(sill),
+        (_, None, _) => return NoiseLevels { least: nugget, usual: nugget },
+        (_, _, Some(stored)) => stored.form.survey(KnownNoise),
+        (_, Some(known), None) => NoiseSample::of(known.len(), 0..known.len(), |site| known[site]),
+    };
+    sample.levels(sill, |known| nugget + known)
+}
+
+/// Names the matrix and the data of a [`Setup`] on a stored form.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Point(Model, Vectors);
+
+impl Point {
+    /// For the home of a piece: lets `work` use such a setup and the ordered sites.
+    pub fn with_setup<T>(&self, form: &Form, work: impl FnOnce(&Setup, &Ordered) -> T) -> T {
+        let setup =
+            Setup::new(self.0, self.1.design(form).into(), &Problem::of_stored(form, Paged::default()), 0);
+        let order = Ordered::of_stored(form);
+        let made = work(&setup, &order);
+        require(setup.is_intact() && order.is_intact());
+        made
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AllRounding(Point);
+
+impl Survey for AllRounding {
+    type Part = DataRounding;
+    type Total = DataRounding;
+    const LIFE: Life = Life::Run;
+
+    fn of_piece(&self, form: &Form, sites: Range<usize>) -> DataRounding {
+        self.0.with_setup(form, |setup, order| {
+            setup.rounding_on(order, sites, |site| setup.covariance.noise(&order.sites, site).hi)
+        })
+    }
+
+    fn total(&self, _: &Form, parts: Vec<DataRounding>) -> DataRounding {
+        parts.into_iter().reduce(DataRounding::joined).expect("there is a piece")
     }
 }

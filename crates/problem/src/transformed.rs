@@ -44,7 +44,10 @@ impl Problem {
     pub fn untransformed(&self, plain: &Arc<Design>) -> Arc<Untransformed> {
         self.cached(
             |kept: &Untransformed| Arc::ptr_eq(kept.design(), plain),
-            || Untransformed::new(self.dataset().values(), plain.clone()),
+            || match self.stored() {
+                Some(it) => crate::stored::untransformed(&it.form, it.values.clone(), plain.clone()),
+                None => Untransformed::new(self.dataset().values(), plain.clone()),
+            },
         )
     }
 }

@@ -610,8 +610,6 @@ pub struct Run {
     pub is_alike: bool,
     /// Each member's share of the work, in the gang's order. There are none if all have the same.
     pub shares: Arc<[u16]>,
-    /// The members that are first in line to be the [orderer](Self::orderer).
-    pub orderers: Arc<[MemberId]>,
 }
 
 impl Run {
@@ -623,12 +621,6 @@ impl Run {
             .enumerate()
             .filter(|&(place, _)| self.handovers.iter().all(|it| it.from != place));
         members.map(|(_, &peer)| peer).collect()
-    }
-
-    /// The survivor that makes the dataset's stored form, if it has one. The next in line is in another zone, and far away.
-    pub fn orderer(&self) -> Option<Peer> {
-        let turn = |peer: &Peer| self.orderers.iter().take_while(|&&it| it != peer.id).count();
-        self.survivors().into_iter().min_by_key(turn)
     }
 }
 

@@ -26,6 +26,13 @@ impl From<f64> for CompensatedSum {
     }
 }
 
+impl From<CompensatedSum> for Twofold {
+    #[inline]
+    fn from(sum: CompensatedSum) -> Self {
+        Self::sum_of(sum.rounded, sum.error)
+    }
+}
+
 impl CompensatedSum {
     /// Of the exact products of these pairs.
     #[inline]

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use geometry::Sites;
-use serde::Serialize;
+use geometry::{Paged, Sites};
+use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
 use super::{Covariance, ROUNDOFF};
@@ -20,10 +20,49 @@ const UNINFORMATIVE: f64 = 100.0;
 /// The noise of the means of [stations](Sites::station).
 #[derive(Clone, Serialize)]
 pub struct StationNoise {
-    /// For each station, its noise and the derivative of that by the nugget.
-    pub table: Arc<[[f64; 2]]>,
+    /// For each station, its noise and the derivative of that by the nugget. It has seals of its own, which its maker looks at.
+    #[serde(skip)]
+    pub table: Arc<Paged<[f64; 2]>>,
     /// What the noises are multiplied by.
     pub factor: f64,
+}
+
+impl StationNoise {
+    /// That of a site which stands for this `station`.
+    fn at(&self, (sites, index): (&Sites, usize), station: usize) -> [f64; 2] {
+        sites.station_noise(index).unwrap_or_else(|| self.table[station])
+    }
+}
+
+/// What the [`NoiseLevels`] are found from.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NoiseSample {
+    least: f64,
+    some: Vec<f64>,
+}
+
+impl NoiseSample {
+    /// Of some `sites` among so many in `all`, each of which has this `noise`.
+    pub fn of(all: usize, sites: std::ops::Range<usize>, noise: impl Fn(usize) -> f64) -> Self {
+        let step = (all / SAMPLE) | 1;
+        let some = (sites.start.next_multiple_of(step)..sites.end).step_by(step).map(&noise).collect();
+        Self { least: sites.map(noise).fold(f64::INFINITY, f64::min), some }
+    }
+
+    /// That of the sites of both.
+    pub fn joined(self, other: Self) -> Self {
+        Self { least: self.least.min(other.least), some: [self.some, other.some].concat() }
+    }
+
+    /// If each noise is `changed` by a function that never falls, beside a field with this `sill`.
+    pub fn levels(&self, sill: f64, changed: impl Fn(f64) -> f64) -> NoiseLevels {
+        let least = changed(self.least);
+        let most = UNINFORMATIVE * (sill + least);
+        let mut sample: Vec<_> =
+            self.some.iter().copied().map(changed).filter(|&noise| noise <= most).collect();
+        sample.sort_unstable_by(f64::total_cmp);
+        NoiseLevels { least, usual: sample.get(sample.len() / 2).copied().unwrap_or(most) }
+    }
 }
 
 /// How the diagonal differs from site to site.
@@ -63,8 +102,18 @@ impl Covariance {
             (Diagonal::Known(factor), Some(known), _) => {
                 Twofold::sum_of(self.model.nugget(), factor * known[index])
             }
-            (Diagonal::Stations(noise), _, Some(station)) => (noise.factor * noise.table[station][0]).into(),
+            (Diagonal::Stations(noise), _, Some(station)) => {
+                (noise.factor * noise.at((sites, index), station)[0]).into()
+            }
             _ => self.model.nugget().into(),
+        }
+    }
+
+    /// What of that a site must take along to be one of some [others](Sites::others).
+    pub fn own_noise(&self, sites: &Sites, index: usize) -> f64 {
+        match (&self.own, sites.station(index)) {
+            (Diagonal::Stations(noise), Some(station)) => noise.at((sites, index), station)[0],
+            _ => sites.noise().map_or(0.0, |known| known[index]),
         }
     }
 
@@ -79,23 +128,10 @@ impl Covariance {
         }
     }
 
-    /// The least and the usual noise. Finding them takes a pass over the sites, if those have noise of their own.
-    pub fn noise_levels(&self, sites: &Sites) -> NoiseLevels {
-        if !sites.has_own_noise() {
-            return NoiseLevels { least: self.model.nugget(), usual: self.model.nugget() };
-        }
-        let noises = |step| (0..sites.len()).step_by(step).map(|index| self.noise(sites, index).hi);
-        let least = noises(1).fold(f64::INFINITY, f64::min);
-        let most = UNINFORMATIVE * (self.sill + least);
-        let mut sample: Vec<_> = noises((sites.len() / SAMPLE) | 1).filter(|&noise| noise <= most).collect();
-        sample.sort_unstable_by(f64::total_cmp);
-        NoiseLevels { least, usual: sample.get(sample.len() / 2).copied().unwrap_or(most) }
-    }
-
     /// The generated entry of one site with itself.
     pub fn diagonal_at(&self, sites: &Sites, index: usize) -> f64 {
         match (&self.own, sites.station(index)) {
-            (Diagonal::Slopes(noise), Some(station)) => self.diagonal * noise.table[station][1],
+            (Diagonal::Slopes(noise), Some(station)) => self.diagonal * noise.at((sites, index), station)[1],
             (Diagonal::Known(_) | Diagonal::Stations(_), _) if sites.has_own_noise() => {
                 self.sill + self.noise(sites, index).hi
             }

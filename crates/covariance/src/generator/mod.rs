@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use diagonal::Diagonal;
-pub use diagonal::{NoiseLevels, StationNoise};
+pub use diagonal::{NoiseLevels, NoiseSample, StationNoise};
 use directed::Directed;
 use geometry::{Blur, PARTS, Sites};
 use kernel::{Column, Columns, Evaluator, Kernel, Rows, Table};

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::logs::{Jacobian, Logs, Vector};
 pub use self::marginal::Marginal;
 pub(crate) use self::marginal::{to_gaussian, to_value};
-pub use self::values::{Basis, NoLogarithm, Untransformed};
+pub use self::values::{Basis, NoLogarithm, Untransformed, ValueGroups};
 use crate::{Domain, Parameter, Role};
 
 /// The function of the values that is a Gaussian field. Its parameters come last in a model.

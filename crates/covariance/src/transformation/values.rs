@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use geometry::Paged;
-use geometry::stored::{Reader, Writer};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tile::{Intact, Sealed};
+use tile::{Intact, Sealed, Twofold};
 
-/// The rows are sorted by value, and cut into at most this many groups.
+/// A sample of up to about the second number of values is sorted, and cut into at most the first number of groups.
 const GROUPS: usize = 256;
+const SAMPLE: usize = 16_384;
 
 /// What the logarithms need of a model's mean. The [design](crate::Design) has that, and in turn may be made of logarithms.
 pub trait Basis: Intact {
@@ -45,51 +45,77 @@ pub struct Untransformed<B> {
     pub(super) values: Paged<f64>,
     /// Its residual is not used.
     design: Arc<B>,
-    summary: Sealed<Summary>,
+    summary: Sealed<ValueGroups>,
 }
 
+/// Groups of rows that have much the same value.
 #[derive(Debug, Serialize, Deserialize)]
-struct Summary {
-    least: f64,
-    /// The first row that has the least value, from 1.
-    least_row: usize,
-    groups: Vec<Group>,
+pub struct ValueGroups {
+    /// The least value, and the first row that has it.
+    least: (f64, u32),
+    /// A row belongs to the group whose median is nearest.
+    medians: Vec<f64>,
+    /// The sum of each vector of the basis over each group.
+    sums: Vec<Vec<Twofold>>,
 }
 
-/// Rows that have much the same value.
-#[derive(Debug, Serialize, Deserialize)]
-struct Group {
-    median: f64,
-    /// The sum of each vector of the basis over those rows.
-    sums: Vec<f64>,
+impl ValueGroups {
+    /// Those values that are in the sample, among some `rows` of so many in `all`. Each comes after its number in the file.
+    pub fn sample(all: usize, rows: impl Iterator<Item = (u32, f64)>) -> Vec<f64> {
+        let thinning = all.div_ceil(SAMPLE) as u64;
+        rows.filter(|row| geometry::is_sampled(row.0 as usize + 1, thinning)).map(|row| row.1).collect()
+    }
+
+    /// From all of that sample, with no rows yet.
+    pub fn new(mut sample: Vec<f64>) -> Self {
+        sample.sort_unstable_by(f64::total_cmp);
+        let medians =
+            sample.chunks(sample.len().div_ceil(GROUPS)).map(|group| group[group.len() / 2]).collect();
+        Self { least: (f64::INFINITY, 0), medians, sums: Vec::new() }
+    }
+
+    /// Each row comes as its number in the file, its value, and its place in the vectors of the `basis`.
+    pub fn add(&mut self, rows: impl Iterator<Item = (u32, f64, usize)>, basis: &[Paged<f64>]) {
+        let edges = self.medians.windows(2).map(|two| two[0].midpoint(two[1])).collect_vec();
+        self.sums.resize(basis.len(), vec![Twofold::ZERO; self.medians.len()]);
+        for (row, value, place) in rows {
+            if place.is_multiple_of(SAMPLE) {
+                geometry::checkpoint();
+            }
+            let group = edges.partition_point(|&edge| edge < value);
+            self.sums.iter_mut().zip(basis).for_each(|(sums, vector)| sums[group] += vector[place]);
+            self.lower_to((value, row));
+        }
+    }
+
+    /// With the rows of both.
+    pub fn joined(mut self, other: Self) -> Self {
+        self.lower_to(other.least);
+        self.sums
+            .iter_mut()
+            .flatten()
+            .zip(other.sums.into_iter().flatten())
+            .for_each(|(sum, its)| *sum += its);
+        self
+    }
+
+    fn lower_to(&mut self, row: (f64, u32)) {
+        self.least = if row < self.least { row } else { self.least };
+    }
 }
 
 impl<B: Basis> Untransformed<B> {
     /// From the values of the dataset that the `design` is of.
     pub fn new(values: &[f64], design: Arc<B>) -> Self {
-        let by_value = |&a: &u32, &b: &u32| values[a as usize].total_cmp(&values[b as usize]).then(a.cmp(&b));
-        let rows = (0..values.len() as u32).sorted_unstable_by(by_value).collect_vec();
-        let group = |rows: &[u32]| {
-            geometry::checkpoint();
-            let sum = |vector: &Paged<f64>| rows.iter().map(|&row| vector[row as usize]).sum();
-            Group {
-                median: values[rows[rows.len() / 2] as usize],
-                sums: design.basis_vectors().iter().map(sum).collect(),
-            }
-        };
-        let groups = rows.chunks(rows.len().div_ceil(GROUPS)).map(group).collect();
-        let summary = Summary { least: values[rows[0] as usize], least_row: rows[0] as usize + 1, groups };
-        Self { values: values.to_vec().into(), design, summary: summary.into() }
+        let rows = (0..).zip(values.iter().copied());
+        let mut groups = ValueGroups::new(ValueGroups::sample(values.len(), rows.clone()));
+        groups.add(rows.map(|(row, value)| (row, value, row as usize)), design.basis_vectors());
+        Self::of_groups(values.to_vec().into(), design, groups)
     }
 
-    /// Writes what a dataset's stored form lacks of it. That has the values and the design already.
-    pub fn store(&self, to: &mut Writer) {
-        to.value(&self.summary);
-    }
-
-    /// Reads that back.
-    pub fn load(from: &mut Reader, values: Paged<f64>, design: Arc<B>) -> Option<Self> {
-        Some(Self { values, design, summary: from.value()? })
+    /// The same without reading them, if all the rows have been added to these `groups`.
+    pub fn of_groups(values: Paged<f64>, design: Arc<B>, groups: ValueGroups) -> Self {
+        Self { values, design, summary: groups.into() }
     }
 
     /// The design that it was made with.
@@ -109,26 +135,24 @@ impl<B: Basis> Untransformed<B> {
 
     /// The memory that it holds now, without the design.
     pub fn heap_bytes(&self) -> usize {
-        self.values.heap_bytes() + GROUPS * (size_of::<Group>() + 8 * self.design.basis_vectors().len())
+        self.values.heap_bytes() + GROUPS * size_of::<Twofold>() * (1 + self.summary.sums.len())
     }
 
     /// The least value plus `shift`, if that has a logarithm.
     pub(super) fn gap(&self, shift: f64) -> Result<f64, NoLogarithm> {
-        let &Summary { least, least_row: row, .. } = &*self.summary;
+        let (least, row) = (self.summary.least.0, self.summary.least.1 as usize + 1);
         if least + shift > 0.0 { Ok(least + shift) } else { Err(NoLogarithm { row, least, shift }) }
     }
 
     pub(super) fn median(&self) -> f64 {
-        self.summary.groups[self.summary.groups.len() / 2].median
+        self.summary.medians[self.summary.medians.len() / 2]
     }
 
     /// About the coefficients, on the basis, of the least squares fit to a `function` of the values. Any others would give
     /// the same likelihood, but these leave a small residual, which loses fewer digits.
     pub(super) fn fit(&self, function: impl Fn(f64) -> f64) -> Vec<f64> {
-        let groups = &self.summary.groups;
-        let heights = groups.iter().map(|group| function(group.median)).collect_vec();
-        let coefficient = |term: usize| tile::dot(&heights, groups.iter().map(|group| &group.sums[term]));
-        (0..self.design.basis_vectors().len()).map(coefficient).collect()
+        let heights = self.summary.medians.iter().copied().map(function).collect_vec();
+        self.summary.sums.iter().map(|sums| tile::dot(&heights, sums.iter().map(|sum| &sum.hi))).collect()
     }
 }
 

@@ -9,4 +9,4 @@ mod expander;
 mod multipole;
 
 pub use expander::{Aim, Expander, Plan};
-pub use multipole::{Cuboid, Expansion, Multipole};
+pub use multipole::{Cuboid, Expansion, Multipole, Shapes};

@@ -102,17 +102,17 @@ impl Expansion {
     /// For sites that come in compact cells of each of these sizes.
     pub fn new(sites: &Sites, sizes: impl Iterator<Item = usize>) -> Self {
         assert!(!sites.has_fourth(), "an expansion has three axes");
-        let mut costs = [MOST_ORDER; 3];
-        for size in sizes {
-            let cell = |first: usize| (first..sites.len().min(first + size)).map(|site| sites.point(site));
-            let sides: Vec<_> =
-                (0..sites.len()).step_by(size).map(|first| Bounds::of(cell(first)).sides()).collect();
-            for (axis, cost) in costs.iter_mut().enumerate() {
-                *cost = cost_along(axis, &sides).min(*cost);
-            }
-        }
-        let unit = libm::scalbn(1.0, libm::ilogb(sites.diameter().max(f64::MIN_POSITIVE)) + 1);
-        (costs, unit).into()
+        let cell =
+            |first: usize, size| Bounds::of((first..sites.len()).take(size).map(|site| sites.point(site)));
+        let of_size = |size| Shapes::of((0..sites.len()).step_by(size).map(|first| cell(first, size)));
+        Self::of_shapes(sizes.map(of_size), sites.diameter())
+    }
+
+    /// The same, from the shapes of the cells of each size.
+    pub fn of_shapes(shapes: impl Iterator<Item = Shapes>, diameter: f64) -> Self {
+        let costs = shapes
+            .fold([MOST_ORDER; 3], |costs, it| [0, 1, 2].map(|axis| it.cost_along(axis).min(costs[axis])));
+        (costs, libm::scalbn(1.0, libm::ilogb(diameter.max(f64::MIN_POSITIVE)) + 1)).into()
     }
 
     /// How many moments there are below an order. They come in order of degree.
@@ -245,15 +245,41 @@ fn offsets(sites: &Sites, first: usize, axis: usize, centre: f64) -> [f64; PANEL
     std::array::from_fn(|r| (parts[axis][r] - centre) + parts[axis + 3][r])
 }
 
-/// What a power along an axis counts for in the degree: more if nearly all cells are thin along it. The others are
-/// then near for longer, but not wrong.
-fn cost_along(axis: usize, sides: &[[f64; 3]]) -> usize {
-    let thinness = |sides: &[f64; 3]| sides[0].max(sides[1]).max(sides[2]) / sides[axis];
-    let mut all: Vec<_> = sides.iter().map(thinness).filter(|ratio| !ratio.is_nan()).collect();
-    all.sort_by(f64::total_cmp);
-    match all.first() {
-        None | Some(&f64::INFINITY) => MOST_ORDER,
-        _ => (1.0 + libm::log(all[all.len() / 64]) / libm::log(DECAY)).min(MOST_COST) as usize,
+/// For each axis, how many cells would have each cost along it, from 1. The last count is of those that have no width.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Shapes([[usize; MOST_COST as usize + 1]; 3]);
+
+impl Shapes {
+    /// Of the cells that have these boxes.
+    pub fn of(boxes: impl Iterator<Item = Bounds>) -> Self {
+        let mut shapes = Self::default();
+        for sides in boxes.map(|bounds| bounds.sides()).filter(|&sides| sides != [0.0; 3]) {
+            for (counts, side) in shapes.0.iter_mut().zip(sides) {
+                let beyond = libm::log(sides[0].max(sides[1]).max(sides[2]) / side) / libm::log(DECAY);
+                counts[if side > 0.0 { beyond.min(MOST_COST - 1.0) } else { MOST_COST } as usize] += 1;
+            }
+        }
+        shapes
+    }
+
+    /// Those of the cells of both.
+    pub fn joined(mut self, other: Self) -> Self {
+        self.0
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(other.0.as_flattened())
+            .for_each(|(count, its)| *count += its);
+        self
+    }
+
+    /// What a power along an axis counts for in the degree: more if nearly all cells are thin along it. The others are
+    /// then near for longer, but not wrong.
+    fn cost_along(&self, axis: usize) -> usize {
+        let (up_to, most) = (|cost: usize| self.0[axis][..cost].iter().sum::<usize>(), MOST_COST as usize);
+        match up_to(most) {
+            0 => MOST_ORDER,
+            _ => (1..most).find(|&cost| up_to(cost) > up_to(most + 1) / 64).unwrap_or(most),
+        }
     }
 }
 

@@ -96,18 +96,14 @@ impl Dataset {
         self.thinning > 1
     }
 
-    /// Stands for a [stored](crate::stored) dataset, with these sites and [axes](Self::axes). It has no values and no other columns, as all that
-    /// was worked out from those is stored beside it.
-    pub fn of_stored(sites: Sites, axes: &[String]) -> Option<Self> {
-        let axes = axes_among(axes).ok()?;
-        Some(Self {
-            sites,
-            values: Vec::new().into(),
-            axes,
-            source: Arc::new(Vec::new()),
-            thinning: 1,
-            placement: None,
-        })
+    /// Stands for a stored dataset, with these sites and [axes](Self::axes). It has no values and no other columns.
+    pub(crate) fn of_stored(
+        sites: Sites,
+        axes: &[String],
+        placement: Option<(Arc<MarkedSites>, Metric)>,
+    ) -> Self {
+        let axes = axes_among(axes).expect("they are those of a dataset");
+        Self { sites, values: Vec::new().into(), axes, source: Arc::new(Vec::new()), thinning: 1, placement }
     }
 
     /// The same rows, [placed](MarkedSites::place) for a model.
@@ -118,8 +114,10 @@ impl Dataset {
 
     /// These rows, each of which stands for a [station](Sites::station). The file's other columns are still those of all rows.
     pub fn as_stations(&self, rows: &[u32]) -> Self {
-        let (sites, values) =
-            (self.sites.select(rows).numbered(), crate::sites::selected(&self.values, rows).into());
+        let (sites, values) = (
+            self.sites.select(rows).numbered(),
+            Vec::from_iter(rows.iter().map(|&row| self.values[row as usize])).into(),
+        );
         Self {
             sites,
             values,
@@ -294,7 +292,7 @@ fn each_row(
 }
 
 /// The axes, and the places of their columns and then of the value's.
-fn measurements_among(header: &[String]) -> Result<(Axes, Vec<(usize, Domain)>), DataError> {
+pub(crate) fn measurements_among(header: &[String]) -> Result<(Axes, Vec<(usize, Domain)>), DataError> {
     let axes = axes_among(header)?;
     let all = axes.iter().copied().chain([("value", measurement as Domain)]);
     Ok((axes, all.map(|(name, domain)| Ok((find(header, name)?, domain))).collect::<Result<_, _>>()?))

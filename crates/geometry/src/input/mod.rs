@@ -11,7 +11,7 @@ use std::io::BufRead;
 pub use columns::Columns;
 pub use error::{CellProblem, DataError};
 pub(crate) use table::find;
-pub use table::{MAX_ROWS, Table};
+pub use table::{MAX_ROWS, Table, is_sampled};
 pub use typed::{Typing, header};
 
 /// The rows of a dataset, which can be read any number of times. They are in *parts*: plain or gzipped CSV files that

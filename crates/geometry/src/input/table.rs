@@ -60,12 +60,12 @@ impl<'a> Table<'a> {
     }
 
     /// For a part that follows so many rows.
-    pub(super) fn after(self, row: usize) -> Self {
+    pub(crate) fn after(self, row: usize) -> Self {
         Self { row, ..self }
     }
 
     /// How many rows there are up to the current one, or in all once it has ended.
-    pub(super) fn rows(&self) -> usize {
+    pub(crate) fn rows(&self) -> usize {
         self.row
     }
 
@@ -201,7 +201,8 @@ pub(crate) fn find(header: &[String], name: &str) -> Result<usize, DataError> {
 
 /// Whether a row, counted from 1, is among about one in `thinning`.
 #[inline]
-pub(super) fn is_sampled(row: usize, thinning: u64) -> bool {
+/// Whether a row, counted from 1, is among about one in `thinning` that are evenly spread.
+pub fn is_sampled(row: usize, thinning: u64) -> bool {
     const GOLDEN_TURN: u64 = 0x9e37_79b9_7f4a_7c15;
     thinning == 1 || (row as u64 - 1).wrapping_mul(GOLDEN_TURN) <= u64::MAX / thinning
 }

@@ -125,9 +125,19 @@ pub(crate) fn each_row(
     source: &dyn Source,
     thinning: u64,
     wanted: &[(usize, Domain)],
+    visit: impl FnMut(&[f64]),
+) -> Result<(), DataError> {
+    each_row_after(source, (0, thinning), wanted, visit)
+}
+
+/// The same, for a source that follows so many `rows`.
+pub(crate) fn each_row_after(
+    source: &dyn Source,
+    (mut rows, thinning): (usize, u64),
+    wanted: &[(usize, Domain)],
     mut visit: impl FnMut(&[f64]),
 ) -> Result<(), DataError> {
-    let (mut rows, mut cells) = (0, Vec::new());
+    let mut cells = Vec::new();
     for part in 0..source.parts() {
         let before = rows;
         if let Some(typed) = source.typed(part) {

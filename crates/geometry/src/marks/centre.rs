@@ -29,7 +29,7 @@ impl Centre {
 }
 
 /// The exact sum of some sites on the sphere, which may come a few at a time.
-#[derive(Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Directions {
     quanta: [i128; 3],
     count: usize,
@@ -41,6 +41,13 @@ impl Directions {
             *sum += part.iter().map(|km| i128::from((km / QUANTUM_KM) as i64)).sum::<i128>();
         }
         self.count += sites.len();
+    }
+
+    pub fn joined(self, other: Self) -> Self {
+        Self {
+            quanta: [0, 1, 2].map(|axis| self.quanta[axis] + other.quanta[axis]),
+            count: self.count + other.count,
+        }
     }
 
     /// See [`Centre::of`].

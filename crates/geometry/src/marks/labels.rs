@@ -1,6 +1,9 @@
 //! The labels of replicates, and the numbers that stand for them.
 
 use std::collections::HashMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
 
 use crate::{CellProblem, DataError, Table};
 
@@ -8,8 +11,8 @@ use crate::{CellProblem, DataError, Table};
 const INEXACT: f64 = (1_u64 << 53) as f64;
 
 /// Numbers labels from 0, in the order in which they first appear. A label is any text, but `1` and `1.0` are the same.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Labels {
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Labels {
     numbers: HashMap<String, u32>,
 }
 
@@ -17,6 +20,11 @@ impl Labels {
     /// The number of the label in this column of the table's current row. A new label gets the next number.
     pub(super) fn add(&mut self, table: &Table, column: usize) -> Result<u32, DataError> {
         Ok(self.number(read(table, column)?))
+    }
+
+    /// The same for each of these.
+    pub(crate) fn numbers_of(&mut self, uses: &[FirstUse]) -> Vec<u32> {
+        uses.iter().map(|it| self.number(it.label.clone())).collect()
     }
 
     pub(super) fn count(&self) -> usize {
@@ -58,13 +66,82 @@ impl Labels {
     }
 }
 
+/// Where a label first appears among some rows, and how it is written there.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FirstUse {
+    label: String,
+    row: usize,
+    text: String,
+}
+
+impl FirstUse {
+    /// Fails if two of these, from the column with this name, may be different labels that are read as one.
+    pub fn check<'a>(mut uses: impl Iterator<Item = &'a Self>, name: &str) -> Result<(), DataError> {
+        let (mut labels, mut spellings) = (Labels::default(), Spellings::default());
+        uses.try_for_each(|Self { label, row, text }| {
+            let refusal =
+                |problem| DataError::Cell { row: *row, column: name.into(), text: text.clone(), problem };
+            spellings.check(labels.number(label.clone()), text).map_err(refusal)
+        })
+    }
+}
+
+/// The number of each row's label in a column, and of each label.
+pub(super) fn labelled(table: Table, name: &str, is_checked: bool) -> Result<(Vec<u32>, Labels), DataError> {
+    each_label(table, (name, is_checked), 0..usize::MAX, |_, _| Ok(()))
+}
+
+/// The same for some `rows`, as if there were no others.
+pub(crate) fn labelled_among(
+    table: Table,
+    name: &str,
+    is_checked: bool,
+    rows: Range<usize>,
+) -> Result<(Vec<u32>, Vec<FirstUse>), DataError> {
+    let mut uses = Vec::new();
+    let (numbers, _) = each_label(table, (name, is_checked), rows, |table, column| {
+        uses.push(FirstUse {
+            label: read(table, column)?,
+            row: table.rows(),
+            text: shortened(table.text(column).into()),
+        });
+        Ok(())
+    })?;
+    Ok((numbers, uses))
+}
+
+/// `note` is shown the cell in which each label first appears.
+fn each_label(
+    mut table: Table,
+    (name, is_checked): (&str, bool),
+    rows: Range<usize>,
+    mut note: impl FnMut(&Table, usize) -> Result<(), DataError>,
+) -> Result<(Vec<u32>, Labels), DataError> {
+    let (column, mut numbers, mut labels) = (table.find(name)?, Vec::new(), Labels::default());
+    let mut spellings = Spellings::default();
+    while table.advance()? {
+        if !rows.contains(&(table.rows() - 1)) {
+            continue;
+        }
+        let (known, number) = (labels.count(), labels.add(&table, column)?);
+        if is_checked {
+            spellings.check(number, &table.text(column)).map_err(|problem| table.refusal(column, problem))?;
+        }
+        if labels.count() > known {
+            note(&table, column)?;
+        }
+        numbers.push(number);
+    }
+    Ok((numbers, labels))
+}
+
 /// A hash of how each label was first written.
 #[derive(Default)]
-pub(super) struct Spellings(Vec<u64>);
+struct Spellings(Vec<u64>);
 
 impl Spellings {
     /// Fails if the label with this number may be another than the first that got the number.
-    pub(super) fn check(&mut self, number: u32, text: &str) -> Result<(), CellProblem> {
+    fn check(&mut self, number: u32, text: &str) -> Result<(), CellProblem> {
         let whole = text.trim_end_matches('0').strip_suffix('.').unwrap_or(text);
         let hash = twox_hash::XxHash3_128::oneshot(whole.as_bytes()) as u64;
         match self.0.get(number as usize) {

@@ -6,11 +6,11 @@
 use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
-use super::MarkedSites;
 use super::separation::separation;
+use super::{MarkedSites, Marks};
 use crate::sites::Stack;
 use crate::sites::sphere::sin_cos;
-use crate::{Blur, DataError, Sites};
+use crate::{Blur, DataError, EARTH_RADIUS_KM, Sites};
 
 /// Two rotations and a stretch move a coordinate by less than this share of the largest. They take about twenty
 /// operations in double-double, each good to 2^-104, and so does finding a point of the sphere.
@@ -21,7 +21,7 @@ const SHIFT_ERROR: f64 = 1.0 / (1_u128 << 103) as f64;
 const LIMITS: [f64; 2] = [1e-130, 1e100];
 
 /// How a model measures the distance between two rows.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Metric {
     /// Nothing if all directions are alike.
     pub anisotropy: Option<Anisotropy>,
@@ -34,7 +34,7 @@ pub struct Metric {
 }
 
 /// Distances across one direction count for more than those along it.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Anisotropy {
     /// Distances across are divided by this.
     pub ratio: f64,
@@ -49,6 +49,8 @@ pub(super) struct Extent {
     largest: [f64; 2],
     /// No two different sites are nearer, and no two different times.
     separation: [f64; 2],
+    /// Only if the rows are not at hand: their [smallest coordinate](Sites::smallest_coordinate).
+    smallest: Option<f64>,
 }
 
 impl Extent {
@@ -58,9 +60,32 @@ impl Extent {
         let times = times.iter().flatten().copied().flatten().map(|&time| [Twofold::from(time)]);
         let (points, times): (Vec<_>, Vec<_>) = (points.collect(), times.collect());
         Self {
-            largest: [largest(&points), largest(&times)],
+            largest: [largest(points.iter().copied()), largest(times.iter().copied())],
             separation: [separation(points), separation(times)],
+            smallest: None,
         }
+    }
+
+    /// Of rows without times that are not at hand.
+    pub fn of_unseen(largest: f64, smallest: f64, separation: f64) -> Self {
+        Self { largest: [largest, 0.0], separation: [separation, f64::INFINITY], smallest: Some(smallest) }
+    }
+
+    /// Of such rows together with `new` sites. Nothing if the rows are at hand.
+    ///
+    /// A row and a new site that differ do so in some coordinate. If the row's is zero, or a whole turn, they differ by at least the
+    /// new site's. Otherwise they differ by at least half a unit in the last place of the row's.
+    pub fn with_new(&self, new: &Sites) -> Option<Self> {
+        let mut apart = (self.smallest? * f64::EPSILON / 4.0).min(new.smallest_coordinate());
+        if let Some(degrees) = new.degrees() {
+            // Longitudes may differ by a turn and a unit in the last place of the new site's. Those of a pole do not count.
+            let circles = degrees.iter().map(|it| 1.0 - it[1].abs() / 90.0).filter(|&radius| radius > 0.0);
+            let degrees = apart.min(new.smallest_coordinate().max(f64::EPSILON) * f64::EPSILON / 4.0);
+            apart = EARTH_RADIUS_KM * degrees / 180.0 * circles.fold(1.0, f64::min);
+        }
+        let own = Self::of(&[new], &[]);
+        let separation = self.separation[0].min(own.separation[0]).min(apart);
+        Some(Self::of_unseen(self.largest[0].max(own.largest[0]), 0.0, separation))
     }
 
     /// The metric takes no row further from the origin.
@@ -75,14 +100,19 @@ impl Extent {
     }
 }
 
-fn largest<const N: usize>(points: &[[Twofold; N]]) -> f64 {
-    points.iter().map(|point| point.iter().map(|it| it.hi * it.hi).sum()).fold(0.0, f64::max).sqrt()
+pub(super) fn largest<const N: usize>(points: impl Iterator<Item = [Twofold; N]>) -> f64 {
+    points.map(|point| point.iter().map(|it| it.hi * it.hi).sum()).fold(0.0, f64::max).sqrt()
 }
 
 impl Metric {
     /// Whether it moves the sites of one replicate at all.
     pub fn is_euclidean(&self) -> bool {
         self.anisotropy.is_none() && self.speed.is_none()
+    }
+
+    /// The same without its reach, unless that plays a part under these marks. So more models place their rows alike.
+    pub fn for_marks(self, marks: &Marks) -> Self {
+        if marks.replicate.is_some() || !self.is_euclidean() { self } else { Self { reach: 0.0, ..self } }
     }
 
     fn ratio(&self) -> f64 {
@@ -128,7 +158,8 @@ impl MarkedSites {
         }
         // Each of two points is moved so along each of four axes.
         let blur = Blur { error: 4.0 * moved, least };
-        let placed = Sites::from_placed(points.into_iter(), blur).with_stack(stack);
+        let is_from_surface = self.sites.are_on_surfaces() && self.times.is_none();
+        let placed = Sites::from_placed(points.into_iter(), blur).once_placed((blur, stack), is_from_surface);
         let is_shell = self.sites.degrees().is_some() && self.times().is_some() && stack.is_none();
         let placed = if is_shell { placed.in_shell() } else { placed };
         Ok(placed.with_noise_of(&self.sites))

@@ -12,6 +12,7 @@ mod metric;
 mod panel;
 mod repeats;
 mod separation;
+mod spread;
 mod wire;
 
 use std::sync::Arc;
@@ -26,9 +27,11 @@ use tile::Intact;
 
 pub(crate) use self::centre::Directions;
 use self::kinds::Kinds;
-use self::labels::{Labels, Spellings};
+use self::labels::labelled;
+pub(crate) use self::labels::{FirstUse, Labels, labelled_among};
 use self::metric::Extent;
-pub(crate) use self::repeats::Distinct;
+pub(crate) use self::repeats::{Distinct, hash};
+pub(crate) use self::spread::Spread;
 use crate::input::{Domain, coordinate, variance};
 use crate::{Columns, DataError, Paged, Sites, Table};
 
@@ -149,7 +152,11 @@ impl MarkedSites {
             groups: groups.transpose()?.map(Paged::from),
             kinds: None,
             replicates: marks.replicate.as_ref().map(numbered).transpose()?.map(Paged::from),
-            joint_extent: Some(Extent::of(&[&self.sites, &sites], &[self.times(), times])),
+            joint_extent: self
+                .schema
+                .extent
+                .with_new(&sites)
+                .or_else(|| Some(Extent::of(&[&self.sites, &sites], &[self.times(), times]))),
             times: times.map(|times| times.to_vec().into()),
             schema: self.schema.clone(),
             sites,
@@ -206,18 +213,4 @@ impl Intact for MarkedSites {
             && self.groups.is_intact()
             && self.kinds.is_intact()
     }
-}
-
-/// The number of each row's label in a column, and of each label.
-fn labelled(mut table: Table, name: &str, is_checked: bool) -> Result<(Vec<u32>, Labels), DataError> {
-    let (column, mut numbers, mut labels) = (table.find(name)?, Vec::new(), Labels::default());
-    let mut spellings = Spellings::default();
-    while table.advance()? {
-        let number = labels.add(&table, column)?;
-        if is_checked {
-            spellings.check(number, &table.text(column)).map_err(|problem| table.refusal(column, problem))?;
-        }
-        numbers.push(number);
-    }
-    Ok((numbers, labels))
 }

@@ -44,8 +44,20 @@ impl Sites {
         distinct.estimate()
     }
 
+    /// The earliest site that is the same as an earlier one, after that one. Only those without known noise count.
+    pub fn first_repeat(&self) -> Option<[usize; 2]> {
+        let exact = (0..self.len()).filter(|&row| self.noise().is_none_or(|noise| noise[row] == 0.0));
+        let key = |row| self.placed(row).map(|it| [it.hi, it.lo].map(bits));
+        let mut rows: Vec<_> = exact.map(|row| (hash(self.point(row).map(bits).into_iter()), row)).collect();
+        rows.sort_unstable_by_key(|row| row.0);
+        rows.chunk_by_mut(|a, b| a.0 == b.0)
+            .for_each(|alike| alike.sort_unstable_by_key(|it| (key(it.1), it.1)));
+        let repeats = rows.windows(2).filter(|two| two[0].0 == two[1].0 && key(two[0].1) == key(two[1].1));
+        repeats.map(|two| [two[0].1, two[1].1]).min_by_key(|rows| rows[1])
+    }
+
     pub(super) fn coordinates(&self, site: usize) -> impl Iterator<Item = f64> {
-        self.parts().into_iter().take(self.parts_used()).map(move |part| part[site])
+        (0..self.parts_used()).map(move |part| self.part(part, site))
     }
 }
 
@@ -82,7 +94,7 @@ pub(super) fn bits(number: f64) -> u64 {
 }
 
 /// A hash that is the same on every machine. Each step is the finalizer of SplitMix64.
-fn hash(words: impl Iterator<Item = u64>) -> u64 {
+pub(crate) fn hash(words: impl Iterator<Item = u64>) -> u64 {
     words.fold(0x9e37_79b9_7f4a_7c15, |hash, word| {
         let mixed = hash ^ word;
         let mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -41,7 +41,7 @@ impl Serialize for MarkedSites {
             None => Places::Space(sites.points().collect()),
         };
         let (noise, marks, centre, extent) =
-            (sites.noise().map(<[f64]>::to_vec), marks.clone(), *centre, *extent);
+            (sites.noise().map(|all| all.to_vec()), marks.clone(), *centre, *extent);
         let (times, replicates, groups) = (self.times.clone(), self.replicates.clone(), self.groups.clone());
         let kinds = (self.kinds.clone(), self.schema.kinds.clone());
         Sent { places, noise, times, replicates, groups, kinds, marks, centre, extent }.serialize(serializer)

@@ -2,15 +2,20 @@
 
 use std::cmp::Ordering;
 
-use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
-use crate::sites::{Bounds, Sites};
+use crate::paged::CHUNK;
+use crate::sites::{Bounds, Sites, Stack};
 
 /// No node has fewer sites than this, so the order within such a part does not matter to a gang.
 const SMALLEST_ON_PATH: usize = 1_024;
+/// A piece takes one thread less than a tenth of a second.
+const LARGEST_PIECE: usize = 65_536;
+/// Where a path will leave a box is foreseen by this many rounds of cuts.
+const FORESIGHT: u32 = 4;
 
-#[derive(Clone, Copy)]
-pub(super) struct Site {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Site {
     pub point: [f64; 3],
     pub index: u32,
 }
@@ -21,54 +26,157 @@ impl Site {
     }
 }
 
-/// As [`bisect`], for some of these `sites`. A cut that must go through a replicate takes off a corner of it. Cutting
-/// across one axis would leave a sliver, whose few sites lie far apart.
-pub(super) fn bisect_replicates(
-    sites: &Sites,
-    cell: &mut [Site],
-    first_half: &(impl Fn(usize) -> usize + Sync),
-) {
-    let replicate = |site: &Site| sites.replicate_of(&site.point);
-    if cell.iter().map(replicate).all_equal() {
-        let (bounds, mut small) = (bounds_of(cell), Vec::new());
-        bisect_along_path((cell, bounds), first_half, (&mut None, None), &mut small);
-        crate::in_parallel(small.into_iter(), |cell| bisect(cell, first_half));
-        return;
-    }
-    let (cut, diagonal) = (first_half(cell.len()), |site: &Site| site.point.iter().sum::<f64>());
-    cell.select_nth_unstable_by(cut, |a, b| {
-        replicate(a).cmp(&replicate(b)).then(diagonal(a).total_cmp(&diagonal(b))).then(a.index.cmp(&b.index))
-    });
-    let (low, high) = cell.split_at_mut(cut);
-    bisect_replicates(sites, low, first_half);
-    bisect_replicates(sites, high, first_half);
+/// Where the path through a cell comes from, and where it goes to.
+pub(crate) type Ends = [Option<[f64; 3]>; 2];
+
+/// Which of a cell's sites come first.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Direction {
+    Along {
+        axis: usize,
+        is_reversed: bool,
+    },
+    /// Those of the earlier replicates. A cut that must go through a replicate takes off a corner of it. Cutting across one axis
+    /// would leave a sliver, whose few sites lie far apart. Each replicate begins at the corner where the one before it ends.
+    Up(Stack),
 }
 
-/// As [`bisect`], but large parts come in an order like a Hilbert curve's, so that any run of them is compact. Of two
-/// halves, the first is the one that is nearer to where the path comes `from`, and further from where it goes `to`.
-/// That makes each cut depend on all before it. The `small` parts that are left do not, and are only listed.
-fn bisect_along_path<'a>(
-    (cell, bounds): (&'a mut [Site], Bounds),
-    first_half: &impl Fn(usize) -> usize,
-    (from, to): (&mut Option<[f64; 3]>, Option<[f64; 3]>),
-    small: &mut Vec<&'a mut [Site]>,
-) {
-    if cell.len() <= SMALLEST_ON_PATH {
-        *from = Some(bounds.centre());
-        return small.push(cell);
+impl Direction {
+    /// Along the longest side, from the end that is nearer to where the path comes from, and further from where it goes to.
+    fn of_path(bounds: &Bounds, ends: Ends) -> (usize, bool) {
+        let axis = longest_axis(bounds);
+        let [start, end] = ends.map(|point| point.unwrap_or(bounds.centre())[axis]);
+        (axis, start > end)
     }
-    crate::checkpoint();
-    let cut = first_half(cell.len());
-    let axis = longest_axis(&bounds);
-    let [start, end] = [*from, to].map(|point| point.unwrap_or(bounds.centre())[axis]);
-    cell.select_nth_unstable_by(
-        cut,
-        |a, b| if start > end { compare(b, a, axis) } else { compare(a, b, axis) },
-    );
-    let (first, second) = cell.split_at_mut(cut);
-    let [of_first, of_second] = [bounds_of(first), bounds_of(second)];
-    bisect_along_path((first, of_first), first_half, (from, Some(of_second.centre())), small);
-    bisect_along_path((second, of_second), first_half, (from, to), small);
+
+    /// A total order.
+    #[inline(always)]
+    pub fn compare(&self, a: &Site, b: &Site) -> Ordering {
+        let diagonal = |site: &Site| {
+            site.point.iter().sum::<f64>() * if self.key(&site.point) as i64 % 2 == 0 { 1.0 } else { -1.0 }
+        };
+        match *self {
+            Self::Along { axis, is_reversed: false } => compare(a, b, axis),
+            Self::Along { axis, is_reversed: true } => compare(b, a, axis),
+            Self::Up(_) => (self.key(&a.point).total_cmp(&self.key(&b.point)))
+                .then(diagonal(a).total_cmp(&diagonal(b)))
+                .then(a.index.cmp(&b.index)),
+        }
+    }
+
+    /// Of two points, the one with the lesser key comes first.
+    #[inline]
+    pub fn key(&self, point: &[f64; 3]) -> f64 {
+        match *self {
+            Self::Along { axis, is_reversed } => {
+                if is_reversed {
+                    -point[axis]
+                } else {
+                    point[axis]
+                }
+            }
+            Self::Up(stack) => Stack::layer(Some(stack), point) as f64,
+        }
+    }
+
+    /// The least and the greatest in a box.
+    pub fn keys(&self, bounds: &Bounds) -> [f64; 2] {
+        let [a, b] = bounds.corners().map(|corner| self.key(&corner));
+        [a.min(b), a.max(b)]
+    }
+
+    /// The ends of the paths through the two `halves` of a cell, if the second is not to wait for the first.
+    pub fn foreseen(&self, [from, to]: Ends, [first, second]: [Bounds; 2]) -> [Ends; 2] {
+        let Self::Along { axis, .. } = *self else { return [[None; 2]; 2] };
+        let middle = exit(&first, [from, Some(second.centre())], FORESIGHT);
+        let mut aim = middle;
+        aim[axis] = second.centre()[axis];
+        [[from, Some(aim)], [Some(middle), to]]
+    }
+}
+
+/// About where a path would leave a box that was evenly filled.
+fn exit(bounds: &Bounds, ends @ [from, to]: Ends, rounds: u32) -> [f64; 3] {
+    let Some(rounds) = rounds.checked_sub(1) else { return bounds.centre() };
+    let (axis, is_reversed) = Direction::of_path(bounds, ends);
+    let [first, second] = [!is_reversed, is_reversed].map(|is_low| {
+        let mut corners = bounds.corners();
+        corners[usize::from(is_low)][axis] = bounds.centre()[axis];
+        Bounds::of(corners.into_iter())
+    });
+    exit(&second, [Some(exit(&first, [from, Some(second.centre())], rounds)), to], rounds)
+}
+
+/// As [`bisect`], but large parts come in an order like a Hilbert curve's, so that any run of them is compact.
+///
+/// Within a *piece*, each cut depends on where the path has got to. Above that it depends only on the cuts above it, so that a
+/// gang can make those of one depth side by side, and then order each piece on another node.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Bisection {
+    /// The sites in a cell of the top level.
+    unit: usize,
+    /// Those in a piece. Only the last has fewer.
+    pub piece: usize,
+    stack: Option<Stack>,
+}
+
+impl Bisection {
+    pub fn new(sites: usize, unit: usize, stack: Option<Stack>) -> Self {
+        let piece = if unit < CHUNK { sites.next_power_of_two().max(CHUNK) } else { unit.min(LARGEST_PIECE) };
+        Self { unit, piece, stack }
+    }
+
+    pub fn first_half(&self, sites: usize) -> usize {
+        if sites > self.unit {
+            sites.div_ceil(self.unit) / 2 * self.unit
+        } else {
+            sites.next_power_of_two() / 2
+        }
+    }
+
+    pub fn direction(&self, bounds: &Bounds, ends: Ends) -> Direction {
+        let (axis, is_reversed) = Direction::of_path(bounds, ends);
+        let up = self
+            .stack
+            .map(Direction::Up)
+            .filter(|up| matches!(up.keys(bounds), [first, last] if first < last));
+        up.unwrap_or(Direction::Along { axis, is_reversed })
+    }
+
+    pub fn sort(&self, cell: &mut [Site], ends: Ends) {
+        let (bounds, mut small) = (bounds_of(cell), Vec::new());
+        self.follow((cell, bounds), ends, &mut small);
+        crate::in_parallel(small.into_iter(), |cell| bisect(cell, &|sites| self.first_half(sites)));
+    }
+
+    /// Returns where the path has got to. The `small` parts that are left do not depend on it, and are only listed.
+    fn follow<'a>(
+        &self,
+        (cell, bounds): (&'a mut [Site], Bounds),
+        ends @ [from, to]: Ends,
+        small: &mut Vec<&'a mut [Site]>,
+    ) -> [f64; 3] {
+        let (direction, sites) = (self.direction(&bounds, ends), cell.len());
+        let is_one_replicate = matches!(direction, Direction::Along { .. });
+        if sites <= SMALLEST_ON_PATH && is_one_replicate {
+            small.push(cell);
+            return bounds.centre();
+        }
+        crate::checkpoint();
+        let cut = self.first_half(sites);
+        cell.select_nth_unstable_by(cut, |a, b| direction.compare(a, b));
+        let [first, second] = <[_; 2]>::from(cell.split_at_mut(cut)).map(|half| {
+            let bounds = bounds_of(half);
+            (half, bounds)
+        });
+        if sites <= self.piece && is_one_replicate {
+            let middle = self.follow(first, [from, Some(second.1.centre())], small);
+            return self.follow(second, [Some(middle), to], small);
+        }
+        let ends = direction.foreseen(ends, [first.1, second.1]);
+        self.follow(first, ends[0], small);
+        self.follow(second, ends[1], small)
+    }
 }
 
 /// Cuts across the longest side, where `first_half` says.

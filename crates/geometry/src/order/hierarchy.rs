@@ -12,10 +12,8 @@ use std::sync::{Arc, OnceLock};
 
 use tile::PANEL;
 
-use super::bisection::{Site, bisect_replicates};
-use super::neighbours::neighbours;
-use crate::sites::{Bounds, squared_distance};
-use crate::stored::{CHUNK, Reader, Writer};
+use super::{Bisection, Disc, Parts, Site, grains_of, sixteenths};
+use crate::sites::squared_distance;
 use crate::{Paged, Sites};
 
 /// The cells of a level that make one of the next.
@@ -25,9 +23,6 @@ pub const SIBLINGS: usize = tile::QUADS_IN_PANEL;
 /// but would have a larger inverse to magnify errors, and keep a gang waiting (`journal/upper-levels.md`).
 const MOST_COARSE: usize = 1_200;
 const MOST_LEVELS: usize = 7;
-
-/// The [stored](crate::stored) cells of this many levels are in the chunks. A gang plans by those above, so they are in the head.
-const LEVELS_IN_CHUNKS: usize = 2;
 
 /// The sites, cell by cell, and the levels above them. It depends on no model.
 pub struct Hierarchy {
@@ -50,9 +45,6 @@ pub struct Cells {
     grains: Vec<f64>,
     near_counts: OnceLock<Vec<u32>>,
 }
-
-/// The centre and the diagonal of a box.
-type Disc = ([f64; 3], f64);
 
 /// The cells of one level, and which of its blocks are mixed.
 pub struct Level {
@@ -79,11 +71,8 @@ impl Hierarchy {
 
     /// Its [`rows`](Self::rows) alone.
     pub fn order(sites: &Sites, levels: usize) -> Vec<u32> {
-        let (unit, mut order) = (Self::sites_in_cell(levels), Site::all(sites));
-        bisect_replicates(sites, &mut order, &|sites| match sites > unit {
-            true => sites.div_ceil(unit) / 2 * unit,
-            false => sites.next_power_of_two() / 2,
-        });
+        let mut order = Site::all(sites);
+        Bisection::new(sites.len(), Self::sites_in_cell(levels), sites.stack()).sort(&mut order, [None; 2]);
         order.iter().map(|site| site.index).collect()
     }
 
@@ -93,44 +82,30 @@ impl Hierarchy {
         filled.resize(rows.len().next_multiple_of(Self::sites_in_cell(levels)), rows[rows.len() - 1]);
         let ordered = sites.select(&filled);
         let points = Vec::from_iter((0..rows.len()).map(|site| ordered.charted(site)));
-        let levels =
-            (0..levels).map(|level| Arc::new(Cells::new(level, sites, &points, filled.len()))).collect();
-        Self { rows, sites: ordered, levels }
+        let finest = Parts::of(&points, 0, sites.stack());
+        let of_level = |(level, parts): (usize, Parts)| {
+            let (mut neighbours, mut grains) = (parts.neighbours(), Self::grains(&points, level));
+            neighbours.resize(filled.len() / Self::sites_in_cell(level), Box::default());
+            let firsts = points.iter().step_by(Self::sites_in_cell(level + 1));
+            grains.iter_mut().zip(firsts).for_each(|(grain, &first)| *grain /= sites.magnification(first));
+            Arc::new(Cells::of(neighbours.into(), parts.discs().map(Paged::from), grains))
+        };
+        let parts = itertools::iterate(finest, |below| below.above(sites.stack()));
+        Self { rows, levels: (0..levels).zip(parts).map(of_level).collect(), sites: ordered }
+    }
+
+    /// The [grain](Cells::grain) of each whole block of a level, among `points` in that order.
+    pub fn grains(points: &[[f64; 3]], level: usize) -> Vec<f64> {
+        grains_of(sixteenths(points, level))
     }
 }
 
 impl Cells {
-    /// Of `points` in the hierarchy's order, which are padded to `filled`.
-    fn new(level: usize, sites: &Sites, points: &[[f64; 3]], filled: usize) -> Self {
-        let (size, block) = (Hierarchy::sites_in_cell(level), Hierarchy::sites_in_cell(level + 1));
-        let parts = points.chunks(size).zip(0..).flat_map(|(points, cell)| {
-            let parts = points.chunk_by(|a, b| sites.replicate_of(a) == sites.replicate_of(b));
-            parts.map(move |part| (cell, Bounds::of(part.iter().copied())))
-        });
-        let (owners, boxes): (Vec<u32>, Vec<_>) = parts.unzip();
-        let mut own = vec![Bounds::of([].into_iter()); points.len().div_ceil(size)];
-        for (nth, (&cell, bounds)) in owners.iter().zip(&boxes).enumerate() {
-            let is_first = nth == 0 || owners[nth - 1] != cell;
-            own[cell as usize] = if is_first { *bounds } else { own[cell as usize].joined(bounds) };
-        }
-        let mut neighbours = neighbours(&owners, boxes);
-        neighbours.resize(filled / size, Box::default());
-        let disc = |cells: &[Bounds]| {
-            let bounds = cells.iter().fold(cells[0], |all, one| all.joined(one));
-            (bounds.centre(), bounds.diagonal())
-        };
+    /// The `neighbours` include the padding's, and the `grains` do not.
+    pub(crate) fn of(neighbours: Paged<Box<[u32]>>, discs: [Paged<Disc>; 2], mut grains: Vec<f64>) -> Self {
         // Padding is never mixed with sites.
-        let grain = |points: &[[f64; 3]]| grain_of(points) / sites.magnification(points[0]);
-        let runs = points.chunks(block.max(CHUNK));
-        let mut grains =
-            crate::in_parallel(runs, |run| Vec::from_iter(run.chunks_exact(block).map(grain))).concat();
-        grains.resize(filled / block, f64::INFINITY);
-        Self {
-            neighbours: neighbours.into(),
-            discs: [1, SIBLINGS].map(|cells| own.chunks(cells).map(disc).collect()),
-            grains,
-            near_counts: OnceLock::new(),
-        }
+        grains.resize(neighbours.len() / SIBLINGS, f64::INFINITY);
+        Self { neighbours, discs, grains, near_counts: OnceLock::new() }
     }
 
     /// The spacing of a block's smooth variables. It is infinite if the block has padding.
@@ -143,29 +118,6 @@ impl Cells {
         let lists: usize = self.neighbours.held().flatten().map(|list| size_of_val(&**list)).sum();
         let discs: usize = self.discs.iter().map(Paged::heap_bytes).sum();
         lists + self.neighbours.heap_bytes() + discs + size_of_val(&*self.grains)
-    }
-
-    /// Writes the cells of this level to the stored form of their dataset.
-    pub fn store<'a>(&'a self, level: usize, to: &mut Writer<'a>) {
-        to.value(&self.grains);
-        if level >= LEVELS_IN_CHUNKS {
-            return to.value(&(&self.neighbours, &self.discs));
-        }
-        to.along_sites(self.neighbours.len(), Hierarchy::sites_in_cell(level), |cell| &self.neighbours[cell]);
-        for (discs, level) in self.discs.iter().zip(level..) {
-            to.along_sites(discs.len(), Hierarchy::sites_in_cell(level), |cell| discs[cell]);
-        }
-    }
-
-    /// Reads them back.
-    pub fn load(level: usize, from: &mut Reader) -> Option<Self> {
-        let grains = from.value()?;
-        let (neighbours, discs) = if level >= LEVELS_IN_CHUNKS {
-            from.value()?
-        } else {
-            (from.list()?, [from.list()?, from.list()?])
-        };
-        Some(Self { neighbours, discs, grains, near_counts: OnceLock::new() })
     }
 }
 
@@ -233,14 +185,4 @@ impl Level {
         let (Some(a), Some(b)) = (disc(a), disc(b)) else { return f64::NAN };
         2.0 * squared_distance(a.0, b.0).sqrt() / (a.1 + b.1)
     }
-}
-
-fn grain_of(block: &[[f64; 3]]) -> f64 {
-    let side = |part: &[[f64; 3]]| {
-        let count = part.len() as f64;
-        let centre = [0, 1, 2].map(|axis| part.iter().map(|point| point[axis] / count).sum());
-        (6.0 * part.iter().map(|&point| squared_distance(point, centre)).sum::<f64>() / (count - 1.0)).sqrt()
-    };
-    let mut sides: Vec<_> = block.chunks(block.len() / PANEL).map(side).collect();
-    *sides.select_nth_unstable_by(PANEL / 2, f64::total_cmp).1
 }

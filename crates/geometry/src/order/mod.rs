@@ -11,12 +11,16 @@ mod halving;
 mod hierarchy;
 mod maximin;
 mod neighbours;
+mod parts;
 mod rotations;
 mod tile_levels;
 
-use bisection::{Site, bisect, cut};
+pub(crate) use bisection::{Bisection, Direction, Ends, Site};
+use bisection::{bisect, cut};
 pub use halving::{Half, halving_order};
 pub use hierarchy::{Cells, Hierarchy, Level, SIBLINGS};
+pub(crate) use neighbours::{Tree, add_neighbour};
+pub(crate) use parts::{Disc, Parts, grains_of, sixteenths};
 pub use rotations::{Preferred, Rotations};
 pub use tile_levels::TileLevels;
 

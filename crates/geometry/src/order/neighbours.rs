@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
+use std::sync::OnceLock;
 
+use super::Parts;
 use crate::sites::{Bounds, squared_distance};
 
 /// The nearest cells are neighbours whichever way they lie.
@@ -18,51 +20,120 @@ const GROUP: usize = 16;
 const REACH: f64 = 1.4;
 const MOST_AROUND: usize = 320;
 
-/// For each cell, the nearest first. A cell is a neighbour of its neighbours.
-///
-/// A cell comes as one of the `boxes` for each replicate that it has sites of, and is the owner of those. One box round them
-/// all would be near nothing.
-pub(super) fn neighbours(owners: &[u32], boxes: Vec<Bounds>) -> Vec<Box<[u32]>> {
-    let mut tiers = vec![boxes];
-    while let Some(tier) = tiers.last().filter(|tier| tier.len() > 1) {
-        tiers.push(tier.chunks(2).map(|pair| pair[0].joined(&pair[pair.len() - 1])).collect());
-    }
-    let groups = (0..owners.len()).step_by(GROUP).map(|first| first..owners.len().min(first + GROUP));
-    let seen = crate::in_parallel(groups, |group| seen_from_each(group, &tiers));
-    let mut lists = vec![Vec::<u32>::new(); owners.last().map_or(0, |&last| last as usize + 1)];
-    for (seen, &cell) in seen.into_iter().flatten().zip(owners) {
-        let list = &mut lists[cell as usize];
-        list.reserve(seen.len() + NEAREST / 2);
-        for other in seen.into_iter().map(|other| owners[other as usize]) {
-            if other != cell && !list.contains(&other) {
-                list.push(other);
-            }
+/// A binary tree over the boxes of a level's [`Parts`]. They come in pieces, each of which is fetched when a search first enters it.
+pub(crate) struct Tree<'a> {
+    /// The tier of the pieces. So the boxes of piece `p` are numbered from `p << height`.
+    height: usize,
+    /// The tiers from there up.
+    upper: Vec<Vec<Bounds>>,
+    pieces: Vec<OnceLock<Piece>>,
+    fetch: &'a (dyn Fn(usize) -> Parts + Sync),
+}
+
+struct Piece {
+    /// The cell of each box.
+    owners: Vec<u32>,
+    tiers: Vec<Vec<Bounds>>,
+}
+
+impl<'a> Tree<'a> {
+    /// From the box round each piece. None has more parts than `most`.
+    pub fn new(pieces: Vec<Bounds>, most: usize, fetch: &'a (dyn Fn(usize) -> Parts + Sync)) -> Self {
+        let [height, above] =
+            [most.max(2), pieces.len()].map(|count| count.next_power_of_two().ilog2() as usize);
+        Self {
+            height,
+            pieces: pieces.iter().map(|_| OnceLock::new()).collect(),
+            upper: tiers(pieces, above + 1),
+            fetch,
         }
     }
-    for cell in 0..lists.len() {
-        for nth in 0..lists[cell].len() {
-            let theirs = lists[cell][nth] as usize;
-            if !lists[theirs].contains(&(cell as u32)) {
-                lists[theirs].push(cell as u32);
+
+    /// The neighbours that each cell of a piece chooses, the nearest first.
+    pub fn chosen_by(&self, piece: usize) -> Vec<Vec<u32>> {
+        let (owners, first) = (&self.piece(piece).owners, piece << self.height);
+        let groups =
+            (0..owners.len()).step_by(GROUP).map(|nth| first + nth..first + owners.len().min(nth + GROUP));
+        let seen = crate::in_parallel(groups, |group| seen_from_each(group, self));
+        let mut lists = vec![Vec::new(); (owners[owners.len() - 1] - owners[0]) as usize + 1];
+        for (seen, &cell) in seen.into_iter().flatten().zip(owners) {
+            let list = &mut lists[(cell - owners[0]) as usize];
+            list.reserve(seen.len() + NEAREST / 2);
+            for (piece, nth) in seen.into_iter().map(|other| self.locate(0, other as usize)) {
+                if piece.owners[nth] != cell {
+                    add_neighbour(list, piece.owners[nth]);
+                }
             }
         }
+        lists
     }
-    lists.into_iter().map(Vec::into_boxed_slice).collect()
+
+    #[inline]
+    fn piece(&self, nth: usize) -> &Piece {
+        self.pieces[nth].get_or_init(|| {
+            let (owners, boxes) = (self.fetch)(nth).0.into_iter().unzip();
+            Piece { owners, tiers: tiers(boxes, self.height) }
+        })
+    }
+
+    /// The piece that has a box of a lower tier, and its place there.
+    #[inline]
+    fn locate(&self, tier: usize, index: usize) -> (&Piece, usize) {
+        let bits = self.height - tier;
+        (self.piece(index >> bits), index & ((1 << bits) - 1))
+    }
+
+    #[inline]
+    fn leaf(&self, index: usize) -> &Bounds {
+        let (piece, nth) = self.locate(0, index);
+        &piece.tiers[0][nth]
+    }
+
+    /// The boxes of this `tier` that lie in one of the tier above, with their numbers.
+    #[inline]
+    fn halves(&self, tier: usize, above: usize) -> impl Iterator<Item = (usize, &Bounds)> {
+        let rest = match tier.checked_sub(self.height) {
+            Some(tier) => &self.upper[tier][2 * above..],
+            None => {
+                let (piece, nth) = self.locate(tier, 2 * above);
+                &piece.tiers[tier][nth..]
+            }
+        };
+        (2 * above..2 * above + 2).zip(rest)
+    }
+
+    /// The tier of the root.
+    fn top(&self) -> usize {
+        self.height + self.upper.len() - 1
+    }
+}
+
+fn tiers(boxes: Vec<Bounds>, count: usize) -> Vec<Vec<Bounds>> {
+    let above =
+        |tier: &Vec<Bounds>| tier.chunks(2).map(|pair| pair[0].joined(&pair[pair.len() - 1])).collect();
+    itertools::iterate(boxes, above).take(count).collect()
+}
+
+/// Adds a cell to another's neighbours, unless it is among them.
+pub(crate) fn add_neighbour(list: &mut Vec<u32>, cell: u32) {
+    if !list.contains(&cell) {
+        list.push(cell);
+    }
 }
 
 /// Most cells find their neighbours among those around their group. Only the others search the whole tree.
-fn seen_from_each(group: Range<usize>, tiers: &[Vec<Bounds>]) -> Vec<Vec<u32>> {
+fn seen_from_each(group: Range<usize>, tree: &Tree) -> Vec<Vec<u32>> {
     crate::checkpoint();
-    let (all, own) = (&tiers[0], &tiers[0][group.clone()]);
-    let reach = REACH * own.iter().map(Bounds::diagonal).sum::<f64>() / own.len() as f64;
-    let around =
-        within(&own.iter().fold(own[0], |all, one| all.joined(one)), reach, tiers).unwrap_or_default();
-    let (centres, mut near) = (Vec::from_iter(around.iter().map(|&other| all[other].centre())), Vec::new());
+    let own = group.clone().map(|cell| tree.leaf(cell));
+    let reach = REACH * own.clone().map(Bounds::diagonal).sum::<f64>() / own.len() as f64;
+    let around = within(&Bounds::of(own.flat_map(Bounds::corners)), reach, tree).unwrap_or_default();
+    let boxes = Vec::from_iter(around.iter().map(|&other| tree.leaf(other)).map(|it| (it, it.centre())));
+    let mut near = Vec::new();
     let mut of_cell = |cell: usize| {
-        let centre = all[cell].centre();
+        let (own, centre) = (tree.leaf(cell), tree.leaf(cell).centre());
         near.clear();
-        for (&other, &there) in around.iter().zip(&centres) {
-            let (to_centre, gap) = (squared_distance(centre, there), all[cell].squared_gap(&all[other]));
+        for (&other, &(bounds, there)) in around.iter().zip(&boxes) {
+            let (to_centre, gap) = (squared_distance(centre, there), own.squared_gap(bounds));
             // No cell that is nearer than the reach can be missing.
             if gap < reach * reach
                 && let distance = distance(gap, to_centre)
@@ -72,17 +143,18 @@ fn seen_from_each(group: Range<usize>, tiers: &[Vec<Bounds>]) -> Vec<Vec<u32>> {
             }
         }
         near.sort_unstable();
-        let (seen, is_complete) = seen_from(cell, all, near.iter().map(|&key| key as u32 as usize));
-        if is_complete { seen } else { seen_from(cell, all, by_distance(&all[cell], tiers)).0 }
+        let (seen, is_complete) = seen_from(cell, tree, near.iter().map(|&key| key as u32 as usize));
+        if is_complete { seen } else { seen_from(cell, tree, by_distance(own, tree)).0 }
     };
     group.map(&mut of_cell).collect()
 }
 
 /// The cells within `reach` of a box, unless they are too many.
-fn within(bounds: &Bounds, reach: f64, tiers: &[Vec<Bounds>]) -> Option<Vec<usize>> {
-    tiers.iter().rev().try_fold(vec![0], |above, tier| {
-        let halves = above.iter().flat_map(|&index| 2 * index..tier.len().min(2 * index + 2));
-        let near = Vec::from_iter(halves.filter(|&half| tier[half].squared_gap(bounds) <= reach * reach));
+fn within(bounds: &Bounds, reach: f64, tree: &Tree) -> Option<Vec<usize>> {
+    (0..tree.top()).rev().try_fold(vec![0], |above, tier| {
+        let halves = above.iter().flat_map(|&index| tree.halves(tier, index));
+        let mut near = Vec::with_capacity(2 * above.len());
+        halves.filter(|half| half.1.squared_gap(bounds) <= reach * reach).for_each(|half| near.push(half.0));
         (near.len() <= MOST_AROUND).then_some(near)
     })
 }
@@ -92,10 +164,11 @@ fn distance(squared_gap: f64, squared_to_centre: f64) -> f64 {
 }
 
 /// Chooses among `others`, which come the nearest first. Also returns whether further ones would change nothing.
-fn seen_from(cell: usize, all: &[Bounds], others: impl Iterator<Item = usize>) -> (Vec<u32>, bool) {
-    let (centre, mut seen, mut directions) = (all[cell].centre(), Vec::with_capacity(2 * NEAREST), 0u32);
+fn seen_from(cell: usize, tree: &Tree, others: impl Iterator<Item = usize>) -> (Vec<u32>, bool) {
+    let (centre, mut seen, mut directions) =
+        (tree.leaf(cell).centre(), Vec::with_capacity(2 * NEAREST), 0u32);
     for (nth, other) in others.filter(|&other| other != cell).take(SEARCHED).enumerate() {
-        let there = all[other].centre();
+        let there = tree.leaf(other).centre();
         // Within 22.5 degrees of an axis counts as along it.
         let least = 0.38 * squared_distance(centre, there).sqrt();
         let step = |axis: usize| {
@@ -116,19 +189,19 @@ fn seen_from(cell: usize, all: &[Bounds], others: impl Iterator<Item = usize>) -
 }
 
 /// Every cell, the nearest to `own` first.
-fn by_distance<'a>(own: &'a Bounds, tiers: &'a [Vec<Bounds>]) -> impl Iterator<Item = usize> + 'a {
+fn by_distance<'a>(own: &'a Bounds, tree: &'a Tree) -> impl Iterator<Item = usize> + 'a {
     // One number compares faster than three.
     let key = |distance: f64, tier: usize, index: usize| {
         Reverse(u128::from(distance.to_bits()) << 64 | (tier as u128) << 32 | index as u128)
     };
     let (centre, mut heap) = (own.centre(), BinaryHeap::with_capacity(SEARCHED));
-    heap.push(key(0.0, tiers.len() - 1, 0));
+    heap.push(key(0.0, tree.top(), 0));
     std::iter::from_fn(move || {
         loop {
             let Reverse(nearest) = heap.pop()?;
             let (tier, index) = ((nearest >> 32) as u32 as usize, nearest as u32 as usize);
             let Some(tier) = tier.checked_sub(1) else { return Some(index) };
-            for (half, bounds) in tiers[tier].iter().enumerate().skip(2 * index).take(2) {
+            for (half, bounds) in tree.halves(tier, index) {
                 let to_centre = if tier == 0 {
                     squared_distance(centre, bounds.centre())
                 } else {
@@ -154,14 +227,11 @@ mod tests {
         for place in [&grid as &dyn Fn(u32) -> [f64; 3], &crowded, &solid] {
             let points =
                 Vec::from_iter(Hierarchy::new(&Sites::from_points((0..20_000).map(place)), 2).sites.points());
-            let mut tiers =
-                vec![Vec::from_iter(points[..20_000].chunks(16).map(|it| Bounds::of(it.iter().copied())))];
-            while let Some(tier) = tiers.last().filter(|tier| tier.len() > 1) {
-                tiers.push(tier.chunks(2).map(|pair| pair[0].joined(&pair[pair.len() - 1])).collect());
-            }
-            let alone = |cell: usize| seen_from(cell, &tiers[0], by_distance(&tiers[0][cell], &tiers)).0;
+            let fetch = |_| Parts::of(&points[..20_000], 0, None);
+            let tree = Tree::new(vec![Bounds::of(points.iter().copied())], 1_250, &fetch);
+            let alone = |cell: usize| seen_from(cell, &tree, by_distance(tree.leaf(cell), &tree)).0;
             for group in (0..1_248).step_by(GROUP).map(|first| first..first + GROUP) {
-                assert_eq!(seen_from_each(group.clone(), &tiers), Vec::from_iter(group.map(alone)));
+                assert_eq!(seen_from_each(group.clone(), &tree), Vec::from_iter(group.map(alone)));
             }
         }
     }

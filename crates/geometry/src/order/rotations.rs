@@ -36,7 +36,7 @@ impl Rotations {
     /// Each real site of the block has its `preferred` functions, or none has. `below` gives the rotations of a block of a lower level.
     /// Any `scales` multiply the sites before they are rotated.
     pub fn new<'a>(
-        (sites, count, scales): (&Sites, usize, Option<&[f64]>),
+        (sites, count, scales): (&Sites, usize, Option<&crate::Paged<f64>>),
         (level, block): (usize, usize),
         is_mixed: bool,
         preferred: &[Preferred],
@@ -51,7 +51,9 @@ impl Rotations {
         for (cell, rotation, points, weights) in
             itertools::izip!(block * SIBLINGS.., &mut cells, points.chunks(size), weights.chunks(size))
         {
-            let scales = scales.filter(|_| level == 0).map_or(&[1.0; PANEL], |all| &all.as_chunks().0[cell]);
+            let scales = scales
+                .filter(|_| level == 0)
+                .map_or(&[1.0; PANEL][..], |all| &all[cell * PANEL..(cell + 1) * PANEL]);
             let preferred = of_cells.next().unwrap_or_default();
             *rotation = basis::rotation(match level {
                 0 => basis::moments(points, CELL_DEGREE, preferred, |site| (site, [scales[site]])),

@@ -1,5 +1,7 @@
 //! Boxes round sites.
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
 use super::squared_distance;
 
 /// The smallest box round some points.
@@ -12,15 +14,24 @@ pub struct Bounds<const AXES: usize = 3> {
 impl<const AXES: usize> Bounds<AXES> {
     /// Round these points.
     pub fn of(points: impl Iterator<Item = [f64; AXES]>) -> Self {
-        let (mut low, mut high) = ([f64::INFINITY; AXES], [f64::NEG_INFINITY; AXES]);
-        for point in points {
-            for axis in 0..AXES {
-                // `min` and `max` would also look for a bound that is not a number, at three times the cost.
-                low[axis] = if point[axis] < low[axis] { point[axis] } else { low[axis] };
-                high[axis] = if point[axis] > high[axis] { point[axis] } else { high[axis] };
-            }
+        let mut bounds = Self { low: [f64::INFINITY; AXES], high: [f64::NEG_INFINITY; AXES] };
+        points.for_each(|point| bounds.extend(point));
+        bounds
+    }
+
+    #[inline(always)]
+    pub(crate) fn extend(&mut self, point: [f64; AXES]) {
+        let Self { low, high } = self;
+        for axis in 0..AXES {
+            // `min` and `max` would also look for a bound that is not a number, at three times the cost.
+            low[axis] = if point[axis] < low[axis] { point[axis] } else { low[axis] };
+            high[axis] = if point[axis] > high[axis] { point[axis] } else { high[axis] };
         }
-        Self { low, high }
+    }
+
+    /// The least and the greatest of each coordinate.
+    pub fn corners(&self) -> [[f64; AXES]; 2] {
+        [self.low, self.high]
     }
 
     /// No two points of these boxes are nearer than the root of this.
@@ -51,13 +62,20 @@ impl<const AXES: usize> Bounds<AXES> {
 }
 
 impl Bounds {
-    /// The least and the greatest of each coordinate.
-    pub(crate) fn corners(&self) -> [[f64; 3]; 2] {
-        [self.low, self.high]
-    }
-
     #[inline]
     pub(crate) fn squared_distance_to(&self, point: [f64; 3]) -> f64 {
         squared_distance(point, [0, 1, 2].map(|axis| point[axis].clamp(self.low[axis], self.high[axis])))
+    }
+}
+
+impl Serialize for Bounds {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.corners().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Bounds {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Deserialize::deserialize(deserializer).map(|[low, high]: [_; 2]| Self { low, high })
     }
 }

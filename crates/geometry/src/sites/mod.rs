@@ -9,13 +9,14 @@ mod storing;
 use std::ops::Range;
 
 pub use bounds::Bounds;
+use serde::{Deserialize, Serialize};
 use shell::Shell;
 pub use sphere::{EARTH_RADIUS_KM, precise_sin_cos};
 use tile::{Intact, PANEL, Twofold};
 
 pub(crate) use self::stack::Stack;
 use crate::Paged;
-use crate::stored::CHUNK;
+use crate::paged::CHUNK;
 
 /// A point's three coordinates, then what rounding took from each.
 pub const PARTS: usize = 6;
@@ -41,7 +42,11 @@ pub struct Sites {
     noise: Option<Paged<f64>>,
     /// Only if each site stands for the mean of some rows.
     stations: Option<Paged<u32>>,
+    /// See [`Self::with_station_noise`].
+    station_noise: Option<Paged<[f64; 2]>>,
     blur: Blur,
+    /// Whether they were in the plane or on the sphere before a model without time placed them.
+    is_from_surface: bool,
     /// Only if they are of replicates.
     stack: Option<Stack>,
     /// Only if they are stored.
@@ -51,7 +56,7 @@ pub struct Sites {
 }
 
 /// What the rounding of a map can have done to the distances between sites. Equal sites stay equal.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Blur {
     /// No distance is off by more.
     pub error: f64,
@@ -89,10 +94,6 @@ impl Sites {
         Self { fourth: fourth.iter().any(|it| it.hi != 0.0).then(|| fourth.into()), blur, ..sites }
     }
 
-    pub(crate) fn with_stack(self, stack: Option<Stack>) -> Self {
-        Self { stack, ..self }
-    }
-
     /// The same sites, which are on the sphere and have their time for a third coordinate.
     pub(crate) fn in_shell(self) -> Self {
         Self { shell: Some(Shell::round(self.points().map(|point| point[2]))), ..self }
@@ -100,7 +101,7 @@ impl Sites {
 
     /// How much memory they take.
     pub fn heap_bytes(&self) -> usize {
-        fn of<T: serde::Serialize>(list: &Option<Paged<T>>) -> usize {
+        fn of<T: Serialize>(list: &Option<Paged<T>>) -> usize {
             list.as_ref().map_or(0, Paged::heap_bytes)
         }
         let used = self.parts[..self.parts_used].iter().map(Paged::heap_bytes);
@@ -160,6 +161,8 @@ impl Sites {
             fourth: None,
             noise: None,
             stations: None,
+            station_noise: None,
+            is_from_surface: false,
             blur: Blur::default(),
             stack: None,
             bounds: None,
@@ -189,7 +192,7 @@ impl Sites {
     }
 
     #[inline(always)]
-    fn part(&self, part: usize, index: usize) -> f64 {
+    pub(crate) fn part(&self, part: usize, index: usize) -> f64 {
         if part < self.parts_used { self.parts[part][index] } else { 0.0 }
     }
 
@@ -254,8 +257,8 @@ impl Sites {
     }
 
     /// The known error variance of the measurement at each site, if there is one.
-    pub fn noise(&self) -> Option<&[f64]> {
-        self.noise.as_deref()
+    pub fn noise(&self) -> Option<&Paged<f64>> {
+        self.noise.as_ref()
     }
 
     /// The number of the station that a site stands for, if the sites are the means of repeated rows. The noise of such a
@@ -263,6 +266,23 @@ impl Sites {
     #[inline]
     pub fn station(&self, index: usize) -> Option<usize> {
         self.stations.as_ref().map(|all| all[index] as usize)
+    }
+
+    /// The same stations, each with its noise under one model and the derivative of that. It is for a few that lie all over a
+    /// stored dataset, since to look those up a node would have to read their chunks.
+    pub fn with_station_noise(self, noise: Vec<[f64; 2]>) -> Self {
+        Self { station_noise: Some(noise.into()), ..self }
+    }
+
+    /// That of one station, if it has been given any.
+    #[inline]
+    pub fn station_noise(&self, index: usize) -> Option<[f64; 2]> {
+        self.station_noise.as_ref().map(|all| all[index])
+    }
+
+    /// Whether they lie in the plane or on the sphere, or did before they were stretched or stacked.
+    pub fn are_on_surfaces(&self) -> bool {
+        self.parts_used <= 2 || self.degrees.is_some() || self.is_from_surface
     }
 
     /// Whether their noise may differ from the nugget.
@@ -275,9 +295,13 @@ impl Sites {
         self.blur
     }
 
-    /// The replicate of one of its points.
-    pub(crate) fn replicate_of(&self, point: &[f64; 3]) -> i64 {
-        self.stack.map_or(0, |stack| (point[2] / stack.step).round() as i64)
+    /// The replicate of a site, if they are [stacked](Self::is_stacked).
+    pub fn layer(&self, index: usize) -> i64 {
+        Stack::layer(self.stack, &self.point(index))
+    }
+
+    pub(crate) fn stack(&self) -> Option<Stack> {
+        self.stack
     }
 
     /// Whether placing these new sites may have parted two that are correlated. Their covariances with the data are
@@ -299,6 +323,8 @@ impl Sites {
             fourth: self.fourth.as_ref().map(|all| selected(all, indices).into()),
             noise: self.noise().map(|all| selected(all, indices).into()),
             stations: self.stations.as_ref().map(|all| selected(all, indices).into()),
+            station_noise: self.station_noise.as_ref().map(|all| selected(all, indices).into()),
+            is_from_surface: self.is_from_surface,
             blur: self.blur,
             stack: self.stack,
             shell: self.shell,
@@ -372,10 +398,11 @@ impl Intact for Sites {
             && self.fourth.is_intact()
             && self.noise.is_intact()
             && self.stations.is_intact()
+            && self.station_noise.is_intact()
     }
 }
 
-pub(crate) fn selected<T: Copy>(all: &[T], indices: &[u32]) -> Vec<T> {
+pub(crate) fn selected<T: Copy + Serialize>(all: &Paged<T>, indices: &[u32]) -> Vec<T> {
     indices.iter().map(|&index| all[index as usize]).collect()
 }
 

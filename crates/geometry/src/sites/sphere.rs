@@ -23,7 +23,7 @@ static SERIES: LazyLock<[TwoFloat; 2 * TERMS]> = LazyLock::new(|| {
     })
 });
 
-pub(super) fn position(lon: f64, lat: f64) -> [TwoFloat; 3] {
+pub(crate) fn position(lon: f64, lat: f64) -> [TwoFloat; 3] {
     let ((sin_lon, cos_lon), (sin_lat, cos_lat)) = (sin_cos(lon), sin_cos(lat));
     [cos_lat * cos_lon, cos_lat * sin_lon, sin_lat].map(|unit| unit * EARTH_RADIUS_KM)
 }

@@ -4,10 +4,11 @@
 //! the next depends on the data alone. A new site that is too early, late, high or low for its layer is independent of
 //! all the data. It is set aside along the first axis, where it cannot come near another replicate.
 
+use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
 /// How some sites were stacked.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Stack {
     /// From one layer to the next.
     pub step: f64,
@@ -16,6 +17,12 @@ pub(crate) struct Stack {
 }
 
 impl Stack {
+    /// The replicate of a point of the data.
+    #[inline]
+    pub fn layer(stack: Option<Self>, point: &[f64; 3]) -> i64 {
+        stack.map_or(0, |stack| (point[2] / stack.step).round() as i64)
+    }
+
     /// Moves each point to its replicate. No point of the data is further than `data_size` from the origin.
     pub fn of(points: &mut [[Twofold; 4]], replicates: &[u32], data_size: f64, reach: f64) -> Self {
         let step = power_of_two_above(2.0 * data_size + 3.0 * reach);

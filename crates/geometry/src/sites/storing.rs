@@ -1,56 +1,86 @@
-//! Sites in the [stored form](crate::stored) of a dataset. Only sites as a file gives them can be stored, not placed ones.
+//! Sites as the [stored form](crate::stored) of a dataset has them.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Blur, Bounds, Sites};
-use crate::stored::{Reader, Writer};
+use super::{Blur, Bounds, PARTS, Sites, Stack};
+use crate::Paged;
 
 impl Sites {
-    /// Whether the sites are bare points, with no time, noise, replicates or error from placing. Only such sites can be
-    /// [stored](Self::store).
-    pub fn are_plain(&self) -> bool {
-        self.fourth.is_none() && !self.has_own_noise() && self.stack.is_none() && self.blur == Blur::default()
+    /// From their first [parts](Self::parts).
+    pub(crate) fn of_columns(parts: Vec<Vec<f64>>, degrees: Option<Paged<[f64; 2]>>) -> Self {
+        let len = parts.first().map_or(0, Vec::len);
+        Self { degrees, ..Self::trimmed(parts, len) }
     }
 
-    /// Puts [plain](Self::are_plain) sites in the chunks.
-    pub fn store<'a>(&'a self, to: &mut Writer<'a>) {
-        assert!(self.are_plain());
-        to.value(&(self.len(), self.parts_used, self.degrees.is_some(), self.bounds().corners()));
-        for part in &self.parts[..self.parts_used] {
-            to.along_sites(part.len(), 1, |site| part[site]);
+    /// From the parts that are used, and the box round them. It reads no page.
+    pub(crate) fn of_pages(used: Vec<Paged<f64>>, degrees: Option<Paged<[f64; 2]>>, bounds: Bounds) -> Self {
+        let len = used[0].len();
+        Self { degrees, bounds: Some(bounds), ..Self::of(used, len) }
+    }
+
+    pub(crate) fn once_placed(mut self, (blur, stack): (Blur, Option<Stack>), is_from_surface: bool) -> Self {
+        (self.blur, self.stack, self.is_from_surface) = (blur, stack, is_from_surface);
+        self
+    }
+
+    pub(crate) fn with_noise_in_pages(self, noise: Option<Paged<f64>>, stations: Option<Paged<u32>>) -> Self {
+        Self { noise, stations, ..self }
+    }
+
+    /// Those of several selections from one stored form, in turn. There must be one.
+    pub fn joined(all: &[Self]) -> Self {
+        fn join<T: Serialize + Clone>(
+            all: &[Sites],
+            list: impl Fn(&Sites) -> Option<&Paged<T>>,
+        ) -> Option<Paged<T>> {
+            list(&all[0]).map(|_| all.iter().filter_map(&list).flat_map(|it| it.iter().cloned()).collect())
         }
-        if let Some(degrees) = &self.degrees {
-            to.along_sites(degrees.len(), 1, |site| degrees[site]);
+        let parts =
+            (0..PARTS).map(|part| all.iter().flat_map(|it| it.parts()[part]).copied().collect()).collect();
+        let sites = Self::of_columns(parts, join(all, Self::degrees));
+        sites
+            .once_placed((all[0].blur, all[0].stack), all[0].is_from_surface)
+            .with_noise_in_pages(join(all, Self::noise), join(all, |it| it.stations.as_ref()))
+    }
+
+    /// Others that were placed as these were. Each comes as its [parts](Self::parts), and then the noise that is its own.
+    pub fn others(&self, all: &[[f64; PARTS + 1]]) -> Self {
+        let column = |nth: usize| all.iter().map(move |site| site[nth]);
+        let sites = Self::of_columns((0..PARTS).map(|part| column(part).collect()).collect(), None);
+        Self {
+            noise: self.noise.as_ref().map(|_| column(PARTS).collect()),
+            stations: self.stations.as_ref().map(|_| (0..all.len() as u32).collect()),
+            station_noise: self
+                .stations
+                .as_ref()
+                .map(|_| column(PARTS).map(|noise| [noise, f64::NAN]).collect()),
+            ..sites.once_placed((self.blur, self.stack), self.is_from_surface)
         }
     }
 
-    /// Reads stored sites back. No chunk is fetched until a site in it is read.
-    pub fn load(from: &mut Reader) -> Option<Self> {
-        let (len, used, has_degrees, corners): (usize, usize, bool, [[f64; 3]; 2]) = from.value()?;
-        let used = (0..used).map(|_| from.list()).collect::<Option<_>>()?;
-        let degrees = if has_degrees { Some(from.list()?) } else { None };
-        Some(Self { degrees, bounds: Some(Bounds::of(corners.into_iter())), ..Self::of(used, len) })
-    }
-
-    /// Stored sites without their padding, which only repeats the last of these `count`.
-    pub fn unpadded(&self, count: usize) -> Self {
-        let parts = self.parts.each_ref().map(|part| part.first(count));
-        Self { parts, degrees: self.degrees.as_ref().map(|all| all.first(count)), ..self.clone() }
+    /// The least size of a coordinate as it was given, unless that is zero.
+    pub(crate) fn smallest_coordinate(&self) -> f64 {
+        let least =
+            |all: &[f64]| all.iter().map(|it| it.abs()).filter(|&it| it > 0.0).fold(f64::MAX, f64::min);
+        match &self.degrees {
+            Some(degrees) => least(degrees.as_flattened()),
+            None => self.parts[..self.parts_used].iter().map(|part| least(part)).fold(f64::MAX, f64::min),
+        }
     }
 }
 
-/// Serializes a few plain sites as one value, such as a sample.
+/// Serializes a few sites as one value, such as a sample. They must have no times.
 impl Serialize for Sites {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        assert!(self.are_plain());
-        (&self.parts[..self.parts_used], &self.degrees).serialize(serializer)
+        assert!(self.fourth.is_none() && self.station_noise.is_none());
+        let marks = (&self.noise, &self.stations, self.blur, self.stack);
+        (&self.parts[..self.parts_used], &self.degrees, marks).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sites {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (used, degrees): (Vec<Vec<f64>>, _) = Deserialize::deserialize(deserializer)?;
-        let len = used.first().map_or(0, Vec::len);
-        Ok(Self { degrees, ..Self::trimmed(used, len) })
+        let (used, degrees, (noise, stations, blur, stack)) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { noise, stations, blur, stack, ..Self::of_columns(used, degrees) })
     }
 }

@@ -420,10 +420,7 @@ impl Office {
         self.describe(&mut nodes, history, now);
         let home = home(nodes, &queues, fit, driver);
         history.settle(fit, home.iter().map(|node| node.peer.id).collect());
-        let mut idle = Vec::from_iter(home.iter().filter(|node| node.runs.is_empty()).map(|node| node.peer));
-        let state = self.voter.record.state();
-        idle.sort_by_key(|peer| std::cmp::Reverse(state.rank_as_orderer(peer.address)));
-        idle
+        home.iter().filter(|node| node.runs.is_empty()).map(|node| node.peer).collect()
     }
 
     /// Calls at members that are lost or late, and at seeds that are no members, a few at a time. One may know none of the

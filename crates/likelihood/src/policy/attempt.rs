@@ -35,7 +35,7 @@ pub struct Attempt {
     pub(crate) probes: Probes,
     /// Whether such a check may take a second pass. No memory is set aside for one, since few attempts need it.
     pub(crate) deflates: bool,
-    /// Whether its dataset has turned out to have no [stored form](crate::stored).
+    /// Whether it has turned out to be [unsuited](Self::unsuited_to) to the stored form.
     pub(crate) holds_all_sites: bool,
     /// Whether it asks for a gang of one, which receives no tiles. It gets more if it needs their memory.
     pub(crate) keeps_to_one_node: bool,
@@ -171,12 +171,13 @@ impl Attempt {
         }
         let merged = problem.merged(&self.request.model, &self.request.marks);
         let stations = merged.map_err(|why| Refusal::Input(why.to_string()))?.map(|it| it.dataset().len());
+        let stations = stations.or(problem.stations().map(|stored| stored.count()));
         // Rows that make the matrix singular are left unmerged. Their number must not hide the reason.
         if stations.is_none() && self.request.model.nugget() == 0.0 {
             super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem))?;
         }
         let levels = self.request.model.effect_variance().map(|_| problem.levels(&self.request.marks));
-        let levels = levels.transpose().map_err(MeanError::Data)?.map_or(0, |it| it.count);
+        let levels = levels.transpose().map_err(MeanError::Data)?.map_or(0, |it| it.0);
         if levels > MAX_LEVELS {
             return Err(MeanError::TooManyLevels(levels).into());
         }

@@ -64,12 +64,16 @@ pub fn far_field(model: Model) -> Request {
 
 /// Uniform sites in the unit square, each moved to where `place` says under the headings `axes`. The values stay.
 pub fn reshaped(model: Model, sites: usize, place: impl Fn([f64; 2]) -> String, axes: &str) -> Problem {
+    Problem::new(Dataset::from_csv(reshaped_csv(model, sites, place, axes).as_bytes()).unwrap())
+}
+
+/// The same as a file.
+pub fn reshaped_csv(model: Model, sites: usize, place: impl Fn([f64; 2]) -> String, axes: &str) -> String {
     let sample = Draw { layout: Case::Medium.layout(), model, sites, seed: 1 }.draw().unwrap();
     let sites = sample.sites();
     let rows =
         sites.points().zip(sample.values()).map(|([x, y, _], value)| format!("{},{value}\n", place([x, y])));
-    let csv = format!("{axes},value\n{}", rows.collect::<String>());
-    Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
+    format!("{axes},value\n{}", rows.collect::<String>())
 }
 
 /// A panel of two regions with gaps, and an attempt at its gradient by the method for many stations.

@@ -40,9 +40,11 @@ impl TaskClass<2> for PatchTraces {
     fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
         let shape = self.0.shape;
         let patches = (1..shape.levels).chain([0]).flat_map(move |level| shape.patches_of(level));
-        itertools::iproduct!(0..self.0.matrices(), patches)
-            .map(Into::into)
-            .filter(move |&at| exists(&shape, at))
+        let all = itertools::iproduct!(0..self.0.matrices(), patches).map(<[usize; 2]>::from);
+        let all = all.filter(move |&at| exists(&shape, at));
+        // The finest traces of all the derivatives rank after the upper ones of the last.
+        let is_last = move |&[matrix, patch]: &[usize; 2]| matrix > 0 && patch::is_finest(&shape, patch);
+        all.clone().filter(move |at| !is_last(at)).chain(all.filter(is_last))
     }
 
     fn home(&self, [_, patch]: [usize; 2]) -> Home {

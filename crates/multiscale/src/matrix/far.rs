@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use covariance::Covariance;
 use farfield::{Aim, Expander, Plan};
-use geometry::{Hierarchy, SIBLINGS};
+use geometry::{Hierarchy, Paged, SIBLINGS};
 use graph::faults::{self, Place};
 use operator::Entries;
 use tile::{PANEL, QUAD, Quad};
@@ -60,8 +60,8 @@ pub(super) struct Far {
 }
 
 struct Cells {
-    /// About the standard deviation of each one's details.
-    deviations: Vec<f64>,
+    /// About the standard deviation of each one's details. A node works out only those that it reads.
+    deviations: Paged<f64>,
     /// For a pair that is not handed up, and for one that is.
     most_orders: [usize; 2],
 }
@@ -80,9 +80,8 @@ impl Far {
         let expander = Expander::new(covariance.clone(), covariance.accuracy(&order.sites))?;
         let moments = basis.moments();
         let (allowed, top) = (allowed / order.rows.len() as f64, basis.levels.len());
-        let cells = |level: usize| 0..order.sites.len() / Hierarchy::sites_in_cell(level);
-        let variance = |level: usize, cell: usize| {
-            let side = 2.0 * moments.cuboid(level, cell).half.into_iter().fold(0.0, f64::max);
+        let variance = move |basis: &Basis, covariance: &Covariance, level: usize, cell: usize| {
+            let side = 2.0 * basis.moments().cuboid(level, cell).half.into_iter().fold(0.0, f64::max);
             let each = (Hierarchy::sites_in_cell(level) / PANEL) as f64;
             let of_slopes = basis.influence.as_ref().map_or(1.0, |_| SLOPES.powi(level as i32));
             of_slopes
@@ -94,9 +93,20 @@ impl Far {
             let own = if level == 1 { order_within(moments.expansion(), MOST_AT_FIRST_LEVEL) } else { most };
             // Each variable of the padding has variance 1.
             let whole_cells = order.rows.len() / Hierarchy::sites_in_cell(level);
-            let deviation =
-                |cell| variance(level, cell).min(if cell < whole_cells { f64::INFINITY } else { 1.0 }).sqrt();
-            Cells { deviations: cells(level).map(deviation).collect(), most_orders: [own, most] }
+            let (basis, covariance) = (basis.clone(), covariance.clone());
+            let deviation = move |cell| {
+                variance(&basis, &covariance, level, cell)
+                    .min(if cell < whole_cells { f64::INFINITY } else { 1.0 })
+                    .sqrt()
+            };
+            let (count, page) = (
+                order.sites.len() / Hierarchy::sites_in_cell(level),
+                geometry::stored::CHUNK / Hierarchy::sites_in_cell(1),
+            );
+            Cells {
+                deviations: Paged::lazy(count, page, move |cells| cells.map(&deviation).collect()),
+                most_orders: [own, most],
+            }
         };
         let levels = (1..=top).map(level).collect();
         Some(Self { expander, basis: basis.clone(), allowed, wished: 1.0, levels })

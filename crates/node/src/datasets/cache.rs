@@ -77,7 +77,10 @@ impl Entry {
     fn may_idle(&self) -> bool {
         match &self.origin {
             Origin::Parsed(rows) => !rows.is_damaged() && rows.files().all(File::may_idle),
-            Origin::Stored(stored) => stored.files().iter().all(File::may_idle),
+            Origin::Stored(stored) => {
+                stored.members.rest();
+                true
+            }
         }
     }
 
@@ -138,8 +141,8 @@ impl Cache {
         self.forget_each(|entry| hashes.contains(&entry.hash()));
     }
 
-    pub fn forget_stored(&self, stored: &Arc<Stored>) {
-        self.forget_each(|entry| entry.is_loaded_from(stored));
+    pub fn forget_stored(&self, is_named: impl Fn(&Arc<Stored>) -> bool) {
+        self.forget_each(|entry| matches!(&entry.origin, Origin::Stored(it) if is_named(it)));
     }
 
     /// The most sites that one problem has held for runs.

@@ -178,6 +178,19 @@ impl Files {
         api::Error::new(api::Code::Unavailable, damage)
     }
 
+    /// For a fetch that began when there had been so many `shortages`.
+    pub fn why_not_fetched(&self, shortages: u64) -> api::Error {
+        if self.disk.ailments.shortages() > shortages { self.no_room() } else { no_copy() }
+    }
+
+    pub fn no_room(&self) -> api::Error {
+        let node = self.endpoint.me().address;
+        let message = format!(
+            "the disk of node {node} is full or does not answer, and its memory cannot hold the dataset as well; make room there, or add a node"
+        );
+        api::Error::new(api::Code::Unavailable, message)
+    }
+
     /// For a file that is about to arrive.
     pub fn draft(&self) -> Draft {
         self.disk.draft(&self.account)

@@ -20,14 +20,12 @@ use super::ailments::Ailments;
 use super::cache::{Cache, Lease, Origin};
 use super::content::{FILES, Verified};
 use super::disk::Disk;
-use super::files::{File, Files, Named, no_copy};
-use super::offers::Offers;
+use super::files::{File, Files, Named};
 use super::parts::{Download, Parts};
 use super::rows::Rows;
 use super::spread::Sources;
-use super::stored::Stored;
+use super::stored::{Stored, Uses};
 use super::typed::TypedForms;
-use super::unsuited::Unsuited;
 use super::view::View;
 use crate::blocking;
 use crate::memory::Account;
@@ -53,8 +51,7 @@ pub struct Datasets {
     rows: Mutex<Vec<Weak<Rows>>>,
     /// Likewise.
     pub(super) stored: Mutex<Vec<Weak<Stored>>>,
-    pub(super) offers: Offers,
-    pub(super) unsuited: Unsuited,
+    pub(super) uses: Uses,
     pub(super) threads: usize,
     /// For the scrub, which takes it.
     pub(super) doubted: Mutex<Option<mpsc::Receiver<Digest>>>,
@@ -81,11 +78,9 @@ impl Datasets {
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.disk());
         let cache = Arc::new(Cache::new(account.budget.work / 4));
         account.add_cache(&cache);
-        super::stored::serve(&endpoint, files.clone());
         Self {
             stored: Mutex::default(),
-            offers: Offers::start(&endpoint, files.clone()),
-            unsuited: Unsuited::default(),
+            uses: Uses::start(&endpoint),
             threads,
             parts: Parts::start(endpoint.clone(), files.clone()),
             ledger,
@@ -114,9 +109,8 @@ impl Datasets {
 
     /// The dataset's rows, fetched if need be along with the rest of `gang`.
     pub async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<Arc<Rows>, api::Error> {
-        let (rows, shortages) = (self.rows(dataset), self.ailments().shortages());
-        let are_here = rows.fetch(&self.forms, dataset, (self.endpoint.me(), gang)).await;
-        if are_here { Ok(rows) } else { Err(self.why_not_fetched(shortages)) }
+        let rows = self.rows(dataset);
+        rows.fetch(&self.forms, dataset, (self.endpoint.me(), gang)).await.map(|()| rows.clone())
     }
 
     /// Lets other nodes fetch a file that is not in the ledger, for as long as it is held.
@@ -175,16 +169,8 @@ impl Datasets {
         tokio::select! {
             biased;
             reservation = reserve => Ok(reservation),
-            () = crowded_out => Err(self.no_room()),
+            () = crowded_out => Err(self.files.no_room()),
         }
-    }
-
-    fn no_room(&self) -> api::Error {
-        let node = self.endpoint.me().address;
-        let message = format!(
-            "the disk of node {node} is full or does not answer, and its memory cannot hold the dataset as well; make room there, or add a node"
-        );
-        api::Error::new(Code::Unavailable, message)
     }
 
     /// The parsed dataset for a run, whose reservation covers it.
@@ -233,7 +219,7 @@ impl Datasets {
                 .files
                 .obtain(hash, dataset.size, &sources)
                 .await
-                .ok_or_else(|| self.why_not_fetched(shortages))?;
+                .ok_or_else(|| self.files.why_not_fetched(shortages))?;
             self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
         }
         Ok(())
@@ -275,11 +261,6 @@ impl Datasets {
     /// What to make of an `error` that came from reading these rows. See `Files::blame`.
     pub async fn blame(&self, owner: &str, rows: Arc<Rows>, error: api::Error) -> api::Error {
         self.scan(owner, move || rows.blame(error)).await
-    }
-
-    /// For a fetch that began when there had been so many `shortages`.
-    fn why_not_fetched(&self, shortages: u64) -> api::Error {
-        if self.ailments().shortages() > shortages { self.no_room() } else { no_copy() }
     }
 }
 

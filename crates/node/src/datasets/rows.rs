@@ -22,7 +22,7 @@ use super::spread::Sources;
 use super::typed::TypedForms;
 
 const PARTS_AT_ONCE: usize = 8;
-/// How often a reader that waits for a part's text looks whether it has been interrupted.
+/// How often a thread that waits for another node looks whether it has been interrupted.
 const GLANCE: Duration = Duration::from_millis(250);
 
 pub struct Rows {
@@ -70,13 +70,14 @@ impl Rows {
         Self { keeps_text: false, ..self }
     }
 
-    /// Fetches each part in one form or the other, along with the rest of the `gang`. Returns whether all are here.
+    /// Fetches each part in one form or the other, along with the rest of the `gang`.
     pub async fn fetch(
         &self,
         forms: &Arc<TypedForms>,
         dataset: &Dataset,
         (me, gang): (Peer, &[Peer]),
-    ) -> bool {
+    ) -> Result<(), api::Error> {
+        let shortages = self.files.disk().ailments.shortages();
         let fetch = |nth: usize| async move {
             let (part, file) = (&self.parts[nth], &dataset.files()[nth]);
             let sources = Sources::new(me, &file.sources, gang);
@@ -91,11 +92,12 @@ impl Rows {
             }
             true
         };
-        stream::iter(0..self.parts.len())
-            .map(fetch)
-            .buffer_unordered(PARTS_AT_ONCE)
-            .all(std::future::ready)
-            .await
+        let fetched = stream::iter(0..self.parts.len()).map(fetch).buffer_unordered(PARTS_AT_ONCE);
+        if fetched.all(std::future::ready).await {
+            Ok(())
+        } else {
+            Err(self.files.why_not_fetched(shortages))
+        }
     }
 
     /// Whether any reading has gone wrong, so that the next try should have a new handle.
@@ -135,15 +137,7 @@ impl geometry::Source for Rows {
     }
 
     fn text(&self, part: usize) -> Box<dyn BufRead + '_> {
-        let fetch = || {
-            let mut fetching = pin!(self.text_of(&self.parts[part]));
-            loop {
-                geometry::checkpoint();
-                if let Ok(file) = self.runtime.block_on(async { timeout(GLANCE, &mut fetching).await }) {
-                    return file;
-                }
-            }
-        };
+        let fetch = || wait_for(&self.runtime, self.text_of(&self.parts[part]));
         match self.parts[part].text.get().cloned().or_else(fetch) {
             Some(file) => Box::new(BufReader::new(Watched(file.verified.reader(), &self.has_failed))),
             None => Box::new(BufReader::new(Watched(Unreachable, &self.has_failed))),
@@ -152,6 +146,17 @@ impl geometry::Source for Rows {
 
     fn typed(&self, part: usize) -> Option<Box<dyn BufRead + '_>> {
         Some(Box::new(self.parts[part].typed.get()?.verified.reader()))
+    }
+}
+
+/// Blocks a thread that [may be interrupted](geometry::interruptible).
+pub(super) fn wait_for<T>(runtime: &Handle, future: impl Future<Output = T>) -> T {
+    let mut future = pin!(future);
+    loop {
+        geometry::checkpoint();
+        if let Ok(outcome) = runtime.block_on(async { timeout(GLANCE, &mut future).await }) {
+            return outcome;
+        }
     }
 }
 

@@ -11,9 +11,7 @@ const PARSER: u64 = 3 << 20;
 const ROW: u64 = 104;
 /// What the multiscale method adds to a row: the site again in the hierarchy's order, its cells, and the pilot's order.
 const ORDERED: u64 = 130;
-/// A row at the peak of making a stored form, without the mean's basis. In a plane we measured 104, and the sphere adds 96.
-const ORDERING: u64 = 200;
-/// The allocator's pages for a further thread of that, and the fewest sites that are worth one.
+/// The allocator's pages for a further thread that works on a stored form, and the fewest sites that are worth one.
 const ORDERING_THREAD: u64 = 6 << 20;
 const ORDERED_A_THREAD: u64 = 32_768;
 /// What a node has for each site of a stored dataset, whether it holds the site or not: the head, and the empty slots of tables.
@@ -82,24 +80,9 @@ fn labels(n: usize, marks: &Marks) -> u64 {
     marks.replicate.iter().chain(&marks.effects).chain(&marks.nugget_by).map(|_| LABEL * n as u64).sum()
 }
 
-/// Making the stored form of a dataset, on one node.
-fn ordering(n: usize, request: &Request) -> u64 {
-    let (rows, terms) = (n as u64, request.mean.terms() + of_transform(request));
-    (dataset(n) + design(n, terms)).max(PARSER + (ORDERING + 8 * terms as u64) * rows)
-}
-
-/// The threads for that, of the `most` that a node with so much memory for `work` has, and the bytes with theirs.
-pub fn ordering_on_threads(n: usize, request: &Request, (most, work): (usize, u64)) -> (usize, u64) {
-    let bytes = ordering(n, request);
-    let further = (most as u64 - 1)
-        .min(work.saturating_sub(bytes) / 8 / ORDERING_THREAD)
-        .min(n as u64 / ORDERED_A_THREAD);
-    (1 + further as usize, bytes + further * ORDERING_THREAD)
-}
-
-/// About the length of that form's body, in a plane.
-pub fn body(n: usize, request: &Request) -> u64 {
-    (48 + 8 * request.mean.terms() as u64) * n as u64
+/// The threads that work on a node's `rows` of a stored form, of the `most` that a node with so much memory for `work` has.
+pub fn ordering_threads(rows: usize, most: usize, work: u64) -> usize {
+    1 + (most as u64 - 1).min(work / 16 / ORDERING_THREAD).min(rows as u64 / ORDERED_A_THREAD) as usize
 }
 
 /// What a gang holds of an attempt's inputs: spread over its nodes, and on each besides.
@@ -124,9 +107,11 @@ pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
     let draws = 2 * 8 * request.draws.count as u64 * self::new_sites(request);
     let besides = new_sites + regressions + draws + timeline;
     if attempt.suits_stored_form(n) {
-        let held =
-            |sites: usize| HELD * sites as u64 + design(sites, request.mean.terms() + of_transform(request));
-        let surrounding = (SURROUNDING * n.isqrt()).min(MOST_SURROUNDING).min(n / 2);
+        // While they are ordered the rows take up to five copies, but the evaluation has no tiles yet.
+        let row = HELD + if is_placed || attempt.stations().is_some() { SITE } else { 0 };
+        let held = |rows: usize| row * rows as u64 + design(rows, attempt.terms() + of_transform(request));
+        let sites = attempt.stations().unwrap_or(n);
+        let surrounding = (SURROUNDING * sites.isqrt()).min(MOST_SURROUNDING).min(sites / 2) * n / sites;
         return [held(n), OUTLINED * n as u64 + held(surrounding) + besides];
     }
     let whole = dataset(n) + design(n, attempt.terms() + of_transform(request)) + ordered + placed;

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use covariance::Covariance;
 use farfield::{ErrorBound, Operator, Outline, Tree};
+use geometry::stored::{Form, Kinds, Life, Survey};
 use problem::request::Product;
 use problem::setup::Setup;
 use problem::{Cached, Ordered, Problem};
+use serde::{Deserialize, Serialize};
 
 /// Below this many sites every entry is the cheaper, and nothing is counted.
 pub(crate) const FEWEST_SITES: usize = 10_000;
@@ -33,7 +35,35 @@ impl Cached for Regions {
     }
 }
 
+/// The outline of a stored form, for spans of this many sites.
+#[derive(Clone, Serialize, Deserialize)]
+struct Outlining(usize);
+
+impl Survey for Outlining {
+    type Part = Outline;
+    type Total = Outline;
+    const LIFE: Life = Life::Form;
+
+    fn of_piece(&self, form: &Form, sites: std::ops::Range<usize>) -> Outline {
+        Outline::of_run(&form.unpadded_sites(), sites, self.0)
+    }
+
+    fn total(&self, _: &Form, parts: Vec<Outline>) -> Outline {
+        parts.into_iter().reduce(|all, next| all.joined(next, self.0)).expect("there is a piece")
+    }
+}
+
 impl Regions {
+    /// Those of a stored form, which has this `order`. It reads no site.
+    pub fn of_stored(form: &Form, order: Arc<Ordered>, span: usize) -> Self {
+        Self::new(order, span, form.survey(Outlining(span)))
+    }
+
+    /// These `kinds` of record, and the one that that adds.
+    pub fn kinds(kinds: Kinds) -> Kinds {
+        kinds.survey::<Outlining>()
+    }
+
     /// For spans of this many sites, which have that outline.
     pub fn new(order: Arc<Ordered>, span: usize, outline: Outline) -> Self {
         Self { tree: Arc::new(Tree::new(order.clone(), outline)), order, span }
@@ -69,8 +99,7 @@ impl Regions {
             Operator::new(self.tree.clone(), covariance.clone(), tolerance, vectors)
                 .map_or(f64::INFINITY, |it| it.cost_for_a_site())
         };
-        let (is_surface, vectors) =
-            (sites.parts_used() <= 2 || sites.degrees().is_some(), [setup.vectors(), setup.data_vectors()]);
+        let (is_surface, vectors) = (sites.are_on_surfaces(), [setup.vectors(), setup.data_vectors()]);
         is_surface && n >= MOST_COUNTED
             || OVERHEAD * tolerances.into_iter().zip(vectors).map(cost).sum::<f64>()
                 < n as f64 * (EVERY_ENTRY + vectors[0] as f64)

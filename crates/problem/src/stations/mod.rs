@@ -5,53 +5,52 @@
 //! the data, times that of the deviations, which has a closed form. See `journal/unequal-noise.md`.
 
 mod means;
+mod merged;
+mod run;
 mod weights;
 
 use std::sync::{Arc, Mutex, PoisonError};
 
 use covariance::{Design, Model};
 use geometry::MarkedSites;
+use geometry::stored::Form;
 use itertools::Itertools;
-use tile::{Intact, Sealed, checksum_of};
+use tile::{Intact, Sealed};
 
-use self::means::Means;
-pub use self::means::{ByNugget, Merged};
-use self::weights::Weights;
+pub use self::means::ByNugget;
+use self::merged::AllMeans;
+pub(crate) use self::merged::Merging;
+pub use self::merged::{Merged, OfStation};
+use self::run::{Run, Runs};
 
-/// Rows are merged if the stations are at most this share of them. A few repeats do not pay for a second copy of the sites.
-const MOST_SHARE: f64 = 0.8;
 /// A station's second least noise must be above this share of the sill. Below it the matrix is as good as singular, and the
 /// rows are left unmerged, so that the refusal can name one.
 const LEAST_NOISE: f64 = 1e-30;
 
-type OfDesign = (Arc<Design>, Arc<Sealed<Means>>);
+type OfDesign = (Arc<Design>, Arc<AllMeans>);
 
-/// Which rows make each station. Stations are numbered in the order of their first rows.
+/// Which rows make each station. Stations are numbered in the order of their first rows, unless they are stored.
 pub struct Stations {
-    /// The rows of each station in turn. Within a station, the one with the least noise comes first.
-    rows: Vec<u32>,
-    /// Where each station's rows start, and where the last one's end.
-    starts: Vec<u32>,
-    /// The known noise of those rows, in the same order.
-    known: Option<Vec<f64>>,
+    runs: Arc<Runs>,
     /// The least known noise of a row that is not first in its station.
-    second_least: f64,
+    second_least: Sealed<f64>,
     /// Without known noise the weights do not depend on the nugget, so the means of the last design are kept.
     kept: Mutex<Option<OfDesign>>,
-    /// Of all the rest.
-    seal: u64,
 }
 
 impl Intact for Stations {
     fn is_intact(&self) -> bool {
-        self.checksum() == self.seal
+        self.runs.each.is_intact() && self.second_least.is_intact()
     }
 }
 
 impl Stations {
+    /// Rows are merged if the stations are at most this share of them. A few repeats do not pay for a second copy of the sites.
+    pub const MOST_SHARE: f64 = 0.8;
+
     /// Whether so few `stations` are worth merging these `rows` into.
     pub fn are_few(stations: usize, rows: usize) -> bool {
-        stations as f64 <= MOST_SHARE * rows as f64
+        stations as f64 <= Self::MOST_SHARE * rows as f64
     }
 
     /// Groups the rows into stations. Returns `None` unless the stations [are few](Self::are_few).
@@ -72,69 +71,62 @@ impl Stations {
         }
         let rows = keys.into_iter().map(|key| key.2).collect_vec();
         let known = known.map(|_| rows.iter().map(|&row| noise(row)).collect());
-        let stations = Self { rows, starts, known, second_least, kept: Mutex::default(), seal: 0 };
-        Some(Self { seal: stations.checksum(), ..stations })
+        Some(Self::new(Runs::whole(Run { rows, starts, known }), second_least))
     }
 
-    fn checksum(&self) -> u64 {
-        checksum_of(&(&self.rows, &self.starts, &self.known, self.second_least))
+    /// Those of a stored form that is merged. Its rows are numbered as [`Form::along_rows`] has them.
+    pub fn of_stored(form: &Form) -> Self {
+        Self::new(Runs::of_stored(form), form.second_least_noise())
+    }
+
+    fn new(runs: Runs, second_least: f64) -> Self {
+        Self { runs: runs.into(), second_least: second_least.into(), kept: Mutex::default() }
     }
 
     /// Whether this model leaves each station at most one row without noise.
     pub fn suit(&self, model: &Model) -> bool {
-        model.nugget() + self.second_least > LEAST_NOISE * model.sill()
+        model.nugget() + *self.second_least > LEAST_NOISE * model.sill()
     }
 
     /// How many stations there are.
     pub fn count(&self) -> usize {
-        self.starts.len() - 1
+        self.runs.stations
     }
 
     /// The dataset's rows that make one station.
     #[inline]
     pub fn rows(&self, station: usize) -> &[u32] {
-        &self.rows[self.range(station)]
+        let (run, station) = self.runs.locate(station);
+        self.runs.each[run].rows(station)
     }
 
-    /// The earliest of a station's rows in the dataset.
+    /// The earliest of a station's rows in the uploaded file.
     pub fn first_row(&self, station: usize) -> u32 {
-        self.rows(station).iter().copied().min().expect("a station has a row")
+        let (run, place) = self.runs.locate(station);
+        let in_file = self
+            .runs
+            .form
+            .as_ref()
+            .map(|form| form.chunk(run))
+            .map(|it| it.in_file()[it.of_site(place)].to_vec());
+        in_file.as_deref().unwrap_or(self.rows(station)).iter().copied().min().expect("a station has a row")
     }
 
     /// The memory that it holds now.
     pub fn heap_bytes(&self) -> usize {
         let kept = self.kept.try_lock().ok().and_then(|kept| Some(kept.as_ref()?.1.heap_bytes()));
-        size_of_val(&*self.rows)
-            + size_of_val(&*self.starts)
-            + self.known.as_deref().map_or(0, size_of_val)
-            + kept.unwrap_or(0)
+        self.runs.each.held().flatten().map(Run::heap_bytes).sum::<usize>() + kept.unwrap_or(0)
     }
 
     /// The means of a design's vectors, for a model that [suits](Self::suit) them.
     pub fn merge(self: &Arc<Self>, design: &Arc<Design>, model: &Model) -> Merged {
-        let nugget = model.nugget();
-        if self.known.is_some() {
-            return Merged::new(
-                self.clone(),
-                Arc::new(Means::new(self, design, nugget, model.sill()).into()),
-                1.0,
-            );
+        let means = |nugget, most_noise| Arc::new(AllMeans::new(&self.runs, design, [nugget, most_noise]));
+        if self.runs.has_known {
+            return Merged::new(self.clone(), means(model.nugget(), model.sill()), 1.0);
         }
         let mut kept = self.kept.lock().unwrap_or_else(PoisonError::into_inner);
         kept.take_if(|(its, _)| !Arc::ptr_eq(its, design));
-        let (_, means) = kept.get_or_insert_with(|| {
-            (design.clone(), Arc::new(Means::new(self, design, 1.0, f64::INFINITY).into()))
-        });
-        Merged::new(self.clone(), means.clone(), nugget)
-    }
-
-    fn range(&self, station: usize) -> std::ops::Range<usize> {
-        self.starts[station] as usize..self.starts[station + 1] as usize
-    }
-
-    fn weights(&self, station: usize, nugget: f64) -> Weights {
-        Weights::new(
-            self.range(station).map(|at| nugget + self.known.as_ref().map_or(0.0, |known| known[at])),
-        )
+        let (_, means) = kept.get_or_insert_with(|| (design.clone(), means(1.0, f64::INFINITY)));
+        Merged::new(self.clone(), means.clone(), model.nugget())
     }
 }

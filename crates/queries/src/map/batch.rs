@@ -126,9 +126,11 @@ impl Batches {
                     simulated: &[],
                 };
                 let mut rows = self.predict(memory, index, checked, collected, inspect)?;
-                for (row, site) in rows.chunks_mut(mapping.columns()).zip(mapping.batch(index).range()) {
+                for (row, site) in
+                    rows.chunks_mut(mapping.columns()).zip(mapping.rows_of(mapping.batch(index)))
+                {
                     let [value, rounding] =
-                        if mapping.new.is_none() { mapping.value(site) } else { [0.0; 2] };
+                        if mapping.new.is_none() { mapping.value(site as usize) } else { [0.0; 2] };
                     (row[0], row[2]) = (row[0] + value, row[2] + rounding);
                 }
                 Ok(rows)

@@ -17,7 +17,7 @@ pub(super) struct Digest<'a> {
     /// The 1-norm of each column of `X` on the parcel.
     pub norms: &'a [f64],
     /// A sample of its sites, in an order in which any first few are evenly spread.
-    pub points: &'a [[f64; PARTS]],
+    pub points: &'a [[f64; PARTS + 1]],
     /// The rows of `Sigma X - [v 0]` at those sites.
     pub residuals: &'a [f64],
     /// The treecode's moments of `X`, if there are new sites.
@@ -31,13 +31,13 @@ impl<'a> Digest<'a> {
     pub fn numbers(parcels: &Parcels, parcel: usize) -> usize {
         let (width, sample) = (parcels.mapping.width(), Self::SAMPLE.min(parcels.sites(parcel).len()));
         let nodes = parcels.mapping.new.as_ref().map_or(0, |_| parcels.treecode.nodes_of(parcel));
-        PARTS * sample + width * (1 + sample + nodes)
+        (PARTS + 1) * sample + width * (1 + sample + nodes)
     }
 
     pub fn read(parcels: &Parcels, parcel: usize, numbers: &'a [f64]) -> Self {
         let (width, sample) = (parcels.mapping.width(), Self::SAMPLE.min(parcels.sites(parcel).len()));
         let (norms, rest) = numbers.split_at(width);
-        let (points, rest) = rest.split_at(PARTS * sample);
+        let (points, rest) = rest.split_at((PARTS + 1) * sample);
         let (residuals, moments) = rest.split_at(width * sample);
         Self { norms, points: points.as_chunks().0, residuals, moments }
     }
@@ -132,11 +132,7 @@ impl Digests {
         let (Parcels { mapping, treecode, .. }, sites) = (&*self.parcels, self.parcels.sites(parcel));
         let (width, sample) = (mapping.width(), Digest::sample(sites.len()));
         self.parcels.subtract_data(parcel, images);
-        let point = |place: usize| {
-            let [x, y, z] = mapping.data.sites.precise_point(sites.start + place);
-            [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo]
-        };
-        let points = Vec::from_iter(sample.clone().flat_map(point));
+        let points = Vec::from_iter(sample.clone().flat_map(|place| self.parcels.point(sites.start + place)));
         let residuals = Vec::from_iter(sample.flat_map(|place| &images[place * width..][..width]).copied());
         let rows = Rows { numbers: x, first: sites.start, width };
         let moments = mapping.new.as_ref().map_or(Vec::new(), |_| treecode.moments_of(parcel, &rows));

@@ -145,6 +145,8 @@ pub struct Mapping {
     sites_repeat: bool,
     /// The data's values, if they are the targets: in the order of the file, or of a stored problem.
     values: Paged<f64>,
+    /// Only if the targets are the rows of a stored problem.
+    in_file: Option<problem::InFile>,
     /// The sites and the frame of each parcel. There are none unless the problem is stored.
     frames: Paged<(Range<usize>, Frame)>,
     /// The most by which a covariance of any two sites is off, new or old.
@@ -171,6 +173,7 @@ impl Intact for Mapping {
             && self.whole_sites.is_intact()
             && self.columns.is_intact()
             && self.values.is_intact()
+            && self.in_file.is_intact()
             && self.frames.is_intact()
     }
 }
@@ -187,7 +190,8 @@ impl Mapping {
     ) -> Self {
         let (data, values, frames) = match problem.stored() {
             Some(stored) => {
-                let (rows, sites) = (stored.rows.clone(), Arc::new(problem.dataset().sites().clone()));
+                let (rows, sites) =
+                    (Ordered::of_stored(&stored.form).rows, Arc::new(problem.dataset().sites().clone()));
                 (Arc::new(Boxes { rows, sites }), stored.values.clone(), stored.frames.clone())
             }
             None => {
@@ -202,11 +206,15 @@ impl Mapping {
             (None, Some(whole_sites)) => whole_sites.targets(&data),
             (None, None) => data.clone(),
         };
-        // A dataset with many repeats is never stored.
-        let sites = (request.places == Places::LeftOut && !rows.is_stored())
-            .then(|| rows.dataset().sites().estimate_distinct());
+        let sites = (request.places == Places::LeftOut).then(|| match rows.stored() {
+            Some(stored) => (stored.form.distinct.max(2), stored.form.rows()),
+            None => (rows.dataset().sites().estimate_distinct(), values.len()),
+        });
         let sites_repeat =
-            sites.is_some_and(|sites| sites > 1 && problem::stations::Stations::are_few(sites, values.len()));
+            sites.is_some_and(|(sites, rows)| sites > 1 && problem::stations::Stations::are_few(sites, rows));
+        let stored = problem.stored().filter(|_| new.is_none());
+        let in_file =
+            stored.map(|it| problem::InFile::new(&it.form, it.frames[0].0.len().next_power_of_two()));
         let columns = numbers_a_target(request, setup.design.regressors()).into();
         let entry_error = setting.entry_error.max(setup.covariance.entry_error(&targets.sites));
         let mapping = Self {
@@ -221,6 +229,7 @@ impl Mapping {
             targets,
             new,
             values,
+            in_file,
             frames,
             entry_error: entry_error.into(),
             most_in_batch: 0,
@@ -228,7 +237,13 @@ impl Mapping {
             judged: Mutex::default(),
         };
         let count = |part: Half| {
-            mapping.left_out_stations().map_or(part.count(), |_| mapping.results_of(part).count())
+            let of_stations = |_| {
+                mapping
+                    .in_file
+                    .as_ref()
+                    .map_or_else(|| mapping.results_of(part).count(), |it| it.of_run(part.range()).len())
+            };
+            mapping.left_out_stations().map_or(part.count(), of_stations)
         };
         let counts = (0..mapping.batches()).map(|index| count(mapping.batch(index)));
         Self { most_in_batch: counts.max().unwrap_or(0), ..mapping }
@@ -403,12 +418,20 @@ impl Mapping {
         if self.new.is_some() || self.whole_sites.is_some() {
             self.targets.rows.len()
         } else {
-            self.values.len()
+            self.in_file.as_ref().map_or(self.values.len(), problem::InFile::count)
         }
     }
 
     /// The places of some targets' results among all.
-    fn results_of<'a>(&'a self, part: Half) -> impl Iterator<Item = u32> {
+    fn results_of(&self, part: Half) -> impl Iterator<Item = u32> {
+        match &self.in_file {
+            Some(in_file) => itertools::Either::Left(in_file.of_run(part.range())),
+            None => itertools::Either::Right(self.rows_of(part)),
+        }
+    }
+
+    /// The same, as a stored problem numbers its rows.
+    fn rows_of<'a>(&'a self, part: Half) -> impl Iterator<Item = u32> {
         let of_target = |row: &'a u32| match self.left_out_stations() {
             Some(merged) => merged.stations.rows(*row as usize),
             None => std::slice::from_ref(row),

@@ -15,7 +15,7 @@ use geometry::{Half, PARTS, Sites};
 use itertools::{Itertools, izip};
 use operator::{Solution, add};
 use serde::Serialize;
-use tile::{Cast, PANEL, Twofold};
+use tile::{Cast, PANEL};
 
 use super::Mapping;
 use super::cover::roughness;
@@ -78,6 +78,13 @@ impl Parcels {
         self.mapping.frames[parcel].0.clone()
     }
 
+    /// One site, as [`Sites::others`] takes it.
+    pub fn point(&self, site: usize) -> [f64; PARTS + 1] {
+        let Mapping { data, setup, .. } = &*self.mapping;
+        let [x, y, z] = data.sites.precise_point(site);
+        [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo, setup.covariance.own_noise(&data.sites, site)]
+    }
+
     /// What the batches of a node read in full, as sorted numbers from [`wanted`].
     pub fn reads(&self, node: usize, checked: &Checked) -> Vec<u32> {
         let (mapping, mut all) = (&*self.mapping, BTreeSet::new());
@@ -126,17 +133,24 @@ impl Parcels {
     /// sites may be used.
     fn offered(&self, batch: usize) -> Vec<Option<usize>> {
         let (mapping, part): (&Mapping, Half) = (&self.mapping, self.mapping.batch(batch));
-        let own = mapping
-            .new_sites()
-            .map_or_else(|| mapping.frames[batch].1, |new| Frame::around(new, part.range()));
-        let gaps = mapping.frames.iter().map(|(_, frame)| frame.gap(&own)).collect_vec();
+        let own =
+            mapping.new_sites().map_or_else(|| vec![mapping.frames[batch].1], |new| by_replicate(new, part));
+        let gap = |frame: &Frame| own.iter().map(|own| frame.gap(own)).fold(f64::INFINITY, f64::min);
+        let gaps = mapping.frames.iter().map(|(_, frame)| gap(frame)).collect_vec();
         let depth = mapping.new_sites().map_or(0.0, |new| self.depth(new, part));
         let reach = self.reach(&own, &gaps).max(RIM * depth);
         let offer = |(&gap, (_, frame)): (&f64, &(_, Frame))| {
-            let share = (diagonal(frame).max(reach) / gap).powi(2).min(1.0);
+            let share = (self.diagonal(frame).max(reach) / gap).powi(2).min(1.0);
             (gap > reach).then(|| ((share * Digest::SAMPLE as f64) as usize).max(FEWEST_OFFERED))
         };
         gaps.iter().zip(mapping.frames.iter()).map(offer).collect()
+    }
+
+    /// The space between two replicates does not count.
+    fn diagonal(&self, frame: &Frame) -> f64 {
+        let [x, y, z] = frame.half_sides();
+        let z = if self.mapping.data.sites.is_stacked() { z.min(x.max(y)) } else { z };
+        2.0 * (x * x + y * y + z * z).sqrt()
     }
 
     /// About the greatest distance of any of these new sites from the data.
@@ -157,12 +171,15 @@ impl Parcels {
         part.range().step_by(part.count().div_ceil(SOUNDED)).map(of_target).fold(0.0, f64::max)
     }
 
-    /// How far from a batch in this frame the kriging weights may be too uneven for a sample of the sites to follow.
-    fn reach(&self, own: &Frame, gaps: &[f64]) -> f64 {
+    /// How far from a batch in these frames the kriging weights may be too uneven for a sample of the sites to follow.
+    fn reach(&self, own: &[Frame], gaps: &[f64]) -> f64 {
         let (Mapping { setup, frames, .. }, least) =
             (&*self.mapping, gaps.iter().copied().fold(f64::MAX, f64::min));
-        let nearest =
-            frames.iter().zip(gaps).filter(|&(_, &gap)| gap <= 2.0 * least).map(|(it, _)| diagonal(&it.1));
+        let nearest = frames
+            .iter()
+            .zip(gaps)
+            .filter(|&(_, &gap)| gap <= 2.0 * least)
+            .map(|(it, _)| self.diagonal(&it.1));
         let (widest, count) = (nearest.fold(0.0, f64::max), self.sites(0).len() as f64);
         let (covariance, noise) = (&setup.covariance, setup.covariance.model().nugget());
         let is_enough = |&reach: &f64| {
@@ -170,7 +187,7 @@ impl Parcels {
             roughness(covariance, reach / WIDTHS) * within_a_width >= noise
                 || count * covariance.at_squared_distance(reach * reach).abs() <= NEGLIGIBLE * noise
         };
-        let first = 2.0 * least + MARGIN * widest.max(diagonal(own));
+        let first = 2.0 * least + MARGIN * own.iter().map(|it| self.diagonal(it)).fold(widest, f64::max);
         let reaches = std::iter::successors(Some(first), |reach| Some(1.25 * reach));
         reaches.take(64).find(is_enough).unwrap_or(f64::INFINITY)
     }
@@ -197,17 +214,16 @@ impl Gathered<'_> {
         let is_own = |&parcel: &usize| mapping.new.is_none() && parcel == batch;
         for parcel in (0..parcels.count()).sorted_by_key(|parcel| !is_own(parcel)) {
             let Some(count) = offered[parcel] else {
-                points.extend(parcels.sites(parcel).map(|site| mapping.data.sites.precise_point(site)));
+                points.extend(parcels.sites(parcel).map(|site| parcels.point(site)));
                 rows.extend_from_slice(&solutions[layout.rows(parcel, true)]);
                 continue;
             };
             let digest = self.digest(parcel);
-            let point = |it: &[f64; PARTS]| [0, 1, 2].map(|axis| Twofold { hi: it[axis], lo: it[axis + 3] });
-            points.extend(digest.points.iter().take(count).map(point));
+            points.extend(digest.points.iter().take(count));
             rows.extend(digest.residuals.iter().take(count * mapping.width()));
         }
         let first_target = if mapping.new.is_none() { parcels.sites(batch).start } else { 0 };
-        (mapping.stations(Arc::new(Sites::from_precise_points(points))).numbered_from(first_target), rows)
+        (mapping.stations(Arc::new(mapping.data.sites.others(&points))).numbered_from(first_target), rows)
     }
 }
 
@@ -227,6 +243,9 @@ impl Sources for Gathered<'_> {
     }
 }
 
-fn diagonal(frame: &Frame) -> f64 {
-    2.0 * frame.half_sides().iter().map(|half| half * half).sum::<f64>().sqrt()
+/// The frame round those of some `new` sites that are of each replicate.
+fn by_replicate(new: &Sites, part: Half) -> Vec<Frame> {
+    let targets = part.range().collect_vec();
+    let runs = targets.chunk_by(|&a, &b| new.layer(a) == new.layer(b));
+    runs.map(|run| Frame::around(new, run[0]..run[0] + run.len())).collect()
 }

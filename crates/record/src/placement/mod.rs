@@ -1,6 +1,6 @@
 //! Which nodes hold the replicas of one thing, so that no likely loss takes too many of them. Pure.
 //!
-//! Voters, the copies of a file and a gang's orderers are all chosen here. The nodes that hold one thing are its *team*.
+//! Voters and the copies of a file are both chosen here. The nodes that hold one thing are its *team*.
 //! In order of importance, a team:
 //!
 //! 1. is divided as evenly between the zones as their sizes allow;

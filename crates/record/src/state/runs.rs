@@ -71,8 +71,6 @@ pub struct Underway {
     /// Its pardoned losses show in its evaluation's report. Those in older logs do not.
     #[serde(default)]
     pub shows_pardoned: bool,
-    #[serde(default, alias = "keepers_in_line")]
-    orderers: Arc<[MemberId]>,
 }
 
 impl Underway {
@@ -156,7 +154,6 @@ impl State {
         let repairable = members.len() > 1 && members.iter().all(|m| m.profile.arithmetic == *arithmetic);
         let bf16 = members.iter().all(|member| member.profile.bf16);
         let peers = members.iter().map(|member| member.peer).collect();
-        let orderers = self.line_up_orderers(&members);
 
         let backlog = self.active.get_mut(&fit)?;
         let task = backlog.waiting.remove(&seq)?;
@@ -176,7 +173,6 @@ impl State {
             pardoned: false,
             shares,
             shows_pardoned: false,
-            orderers,
         };
         self.runs.insert(run, underway);
         for &id in gang {
@@ -255,7 +251,6 @@ impl State {
             bf16,
             is_alike: self.runs[&run].repairable,
             shares: shares.clone(),
-            orderers: self.runs[&run].orderers.clone(),
         }
     }
 }

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use itertools::Itertools;
 
@@ -14,7 +13,7 @@ use super::datasets::File;
 use crate::placement::{Candidate, Ring, STRIPES, stripe, team_size, zones_required};
 use crate::record::*;
 
-/// Members offered to an upload, or lined up as orderers, so that some that fail can be passed over.
+/// Members offered to an upload, so that some that fail can be passed over.
 const OFFERED: usize = 8;
 
 /// A copy that a file lacks.
@@ -179,17 +178,5 @@ impl State {
         let Ok(zone) = holders.iter().map(|holder| holder.zone()).all_equal_value() else { return false };
         self.copies_disturbed.is_some()
             && self.members().any(|member| member.zone() != zone && self.can_hold(member, &file.stalled))
-    }
-
-    /// The highest in a gang is its [orderer](Run::orderer). That work could make a voter miss its heartbeats.
-    pub fn rank_as_orderer(&self, address: SocketAddr) -> impl Ord + use<> {
-        (!self.voters.contains(&address), address)
-    }
-
-    pub(super) fn line_up_orderers(&self, gang: &[&Member]) -> Arc<[MemberId]> {
-        let addresses = gang.iter().map(|member| member.peer.address);
-        let first = addresses.max_by_key(|&address| self.rank_as_orderer(address));
-        let ring = Ring::new(gang.iter().copied().map(Candidate::from), 2);
-        self.at(&ring.with_substitutes(&ring.place(first, &[]), OFFERED)).map(|it| it.peer.id).collect()
     }
 }

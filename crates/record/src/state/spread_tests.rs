@@ -170,14 +170,6 @@ fn a_copy_that_stalls_is_made_elsewhere_in_its_zone() {
     assert_eq!(Vec::from_iter(state.missing_copies().map(|copy| copy.member / 3)), [2]);
 }
 
-#[test]
-fn orderers_are_in_different_zones_and_the_first_is_no_voter() {
-    let mut state = State::of((0..12).map(|id| member(id, Some(id / 4))));
-    state.set_voters([3, 7, 11].map(address).into());
-    let line = state.line_up_orderers(&Vec::from_iter(state.members()));
-    assert_eq!(line[..3], [10, 4, 1]);
-}
-
 proptest! {
     #[test]
     fn the_cluster_outlives_what_it_says_that_it_can_lose_and_no_more(

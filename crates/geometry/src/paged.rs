@@ -7,6 +7,9 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tile::{Intact, Sealed};
 
+/// The sites in a *chunk*, which is a page of the lists that go along them.
+pub const CHUNK: usize = 4_096;
+
 /// A list that is either all in memory, or is read a page at a time as it is used.
 ///
 /// Indexing reads one page, and so does taking a range that lies within one. **Using it as a slice reads all of it.**
@@ -62,6 +65,14 @@ impl<T: Serialize> Paged<T> {
         (index < self.len()).then(|| &self[index])
     }
 
+    /// Whether an item is in memory.
+    pub fn holds(&self, index: usize) -> bool {
+        match &self.0 {
+            Storage::Whole(_) => true,
+            Storage::Pages(it) => it.pages[index >> it.shift].get().is_some(),
+        }
+    }
+
     /// The memory that it takes now, without any that the items point to.
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
@@ -81,13 +92,19 @@ impl<T: Serialize> Paged<T> {
 }
 
 impl<T: Serialize + Clone + Send + Sync + 'static> Paged<T> {
-    /// The first `len` items.
-    pub fn first(&self, len: usize) -> Self {
+    /// A function of each run of so many items, which is a power of two. If this list is read by pages, so is that one.
+    pub fn map_runs<U: Serialize>(
+        &self,
+        run: usize,
+        of: impl Fn(&[T]) -> U + Send + Sync + 'static,
+    ) -> Paged<U> {
         match &self.0 {
-            Storage::Whole(all) => all[..len].to_vec().into(),
+            Storage::Whole(all) => all.chunks(run).map(of).collect(),
             Storage::Pages(it) => {
                 let all = self.clone();
-                Self::lazy(len, 1 << it.shift, move |items| all[items].to_vec())
+                Paged::lazy(it.len / run, (1 << it.shift) / run, move |runs| {
+                    all[runs.start * run..runs.end * run].chunks(run).map(&of).collect()
+                })
             }
         }
     }

@@ -1,35 +1,61 @@
 //! A problem that is loaded from its stored form gives the same bits, and fetches only what a node reads.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod members;
+mod models;
+mod order;
 
-use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use common::{Trial, assert_well_formed, far_field, multiscale, problem, reshaped};
-use covariance::simulate::Case;
+use common::{Trial, assert_well_formed, far_field, multiscale, reshaped_csv};
+use covariance::simulate::{Case, Simulation as Draw};
 use covariance::{Mean, Model, Transformation};
-use geometry::Columns;
+use geometry::{Columns, Dataset};
 use itertools::izip;
-use likelihood::{Attempt, Evaluation, Gang, Places, Problem, Reason, Request, Verdict, stored};
+use likelihood::{Attempt, Evaluation, Gang, Places, Prediction, Problem, Reason, Request, Verdict};
+use members::Members;
 use ptg::sim::Faults;
 
-fn stored(problem: &Problem, attempt: &Attempt) -> (Vec<u8>, Vec<u8>) {
-    let mut body = Vec::new();
-    (stored::store(problem, attempt, &mut |record| body.write_all(record)).unwrap(), body)
+fn stored(csv: &str, attempt: &Attempt) -> Problem {
+    Members::new(csv, attempt, [3, 2]).open(attempt).unwrap()
+}
+
+fn whole(csv: &str) -> Problem {
+    Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
+}
+
+/// The same, whose samples follow its hierarchy, as those of a large one do.
+fn as_if_large(csv: &str, levels: usize) -> Problem {
+    let problem = whole(csv);
+    problem
+        .cached(|_| false, || problem::Curve(geometry::Hierarchy::order(problem.dataset().sites(), levels)));
+    problem
+}
+
+fn drawn(case: Case, sites: usize) -> String {
+    let sample = Draw { layout: case.layout(), model: case.model(), sites, seed: 1 }.draw().unwrap();
+    String::from_utf8(sample.to_csv()).unwrap()
+}
+
+/// `a` has no warnings, and is as near to `c` as their bounds say.
+fn assert_agree(a: &Prediction, c: &Prediction) {
+    assert!(a.warnings.is_empty() && a.mean.len() == c.mean.len(), "{:?}", a.warnings);
+    assert!(izip!(&a.mean, &c.mean).all(|(x, y)| (x - y).abs() <= a.mean_error_bound + c.mean_error_bound));
+    let allowed = a.variance_error_bound.max(c.variance_error_bound);
+    assert!(izip!(&a.variance, &c.variance).all(|(x, y)| (x - y).abs() <= allowed.min(0.01 * y)));
 }
 
 #[test]
 fn the_answer_has_the_same_bits_in_the_plane_and_on_the_sphere() {
     let model = Case::Medium.model();
-    let globe = reshaped(model, 9_000, |[x, y]| format!("{},{}", 170.0 + 20.0 * x, 20.0 * y), "lon,lat");
-    for (whole, model) in
-        [(problem(Case::Cities, 9_001), model), (globe, Model::matern(1.0, 200.0, 0.5, 0.05))]
-    {
+    let globe = reshaped_csv(model, 9_000, |[x, y]| format!("{},{}", 170.0 + 20.0 * x, 20.0 * y), "lon,lat");
+    for (csv, model) in [(drawn(Case::Cities, 9_001), model), (globe, Model::matern(1.0, 200.0, 0.5, 0.05))] {
+        let whole = as_if_large(&csv, 4);
         let mean = Mean { intercept: true, covariates: whole.dataset().axes()[1..].to_vec() };
-        let attempt = multiscale(Request { gradient: vec![0, 1, 3], mean, ..far_field(model) }, 3, 64);
-        let (head, body) = stored(&whole, &attempt);
-        let loaded = stored::load(&head, Arc::new(body)).unwrap();
-        assert_eq!(loaded.sites_held(), 0);
+        let attempt = multiscale(Request { gradient: vec![0, 1, 3], mean, ..far_field(model) }, 4, 64);
+        let loaded = stored(&csv, &attempt);
         let [a, b] = [&whole, &loaded].map(|problem| Trial::on(2).answer(problem, attempt.clone()));
         assert_eq!((a.loglik, a.error_bound, a.checksum), (b.loglik, b.error_bound, b.checksum));
         assert_eq!(
@@ -41,10 +67,11 @@ fn the_answer_has_the_same_bits_in_the_plane_and_on_the_sphere() {
 
 #[test]
 fn a_damaged_chunk_ends_the_attempt_as_damaged() {
-    let attempt = multiscale(far_field(Case::Medium.model()), 2, 64);
-    let (head, mut body) = stored(&problem(Case::Medium, 5_000), &attempt);
-    body[1_000] ^= 1;
-    let loaded = stored::load(&head, Arc::new(body)).unwrap();
+    let attempt = multiscale(far_field(Case::Medium.model()), 4, 64);
+    let members = Members::new(&drawn(Case::Medium, 5_000), &attempt, [2, 1]);
+    let loaded = members.open(&attempt).unwrap();
+    common::evaluation(&loaded, &attempt, 2);
+    members.flips.store(true, Relaxed);
     let Verdict::Again(next) = Trial::on(2).run(&loaded, attempt, ()).unwrap().0 else {
         panic!("it was not retried")
     };
@@ -56,7 +83,8 @@ fn a_damaged_chunk_ends_the_attempt_as_damaged() {
 fn maps_by_parcels_agree_with_those_on_all_sites_and_have_the_same_bits_whatever_the_gang_and_its_faults() {
     let place = |[x, y]: [f64; 2]| [160.0 + 60.0 * x, 10.0 * y];
     let as_text = |site| place(site).map(|it| it.to_string()).join(",");
-    let whole = reshaped(Case::Medium.model(), 6_700, as_text, "lon,lat");
+    let csv = reshaped_csv(Case::Medium.model(), 6_700, as_text, "lon,lat");
+    let whole = whole(&csv);
     let new_sites = (0..3_000).map(|nth| place([f64::from(nth) / 2_800.0, (f64::from(nth) * 0.618).fract()]));
     let (lon, lat) = new_sites.map(<(f64, f64)>::from).unzip();
     let predict = Some(Arc::new(Columns([("lon".into(), lon), ("lat".into(), lat)].into())));
@@ -65,8 +93,7 @@ fn maps_by_parcels_agree_with_those_on_all_sites_and_have_the_same_bits_whatever
     let map = Request { places: Places::Stored { dataset: 0, rows: 3_000 }, predict, ..request.clone() };
     for request in [map, Request { places: Places::LeftOut, ..request }] {
         let attempt = multiscale(request, 2, 64);
-        let (head, body) = stored(&whole, &attempt);
-        let loaded = stored::load(&head, Arc::new(body)).unwrap();
+        let loaded = stored(&csv, &attempt);
         assert_well_formed(&loaded, &attempt, 5);
         let (Verdict::Answer(calm), measures) = Trial::on(3).run(&loaded, attempt.clone(), ()).unwrap()
         else {
@@ -76,27 +103,23 @@ fn maps_by_parcels_agree_with_those_on_all_sites_and_have_the_same_bits_whatever
         let [a, b, c] = [calm, faulty.answer(&loaded, attempt.clone()), Trial::on(1).answer(&whole, attempt)]
             .map(|answer| answer.prediction.unwrap());
         assert!(a.mean == b.mean && a.variance == b.variance);
-        assert!(a.warnings.is_empty() && a.mean.len() == c.mean.len(), "{:?}", a.warnings);
-        assert!(
-            izip!(&a.mean, &c.mean).all(|(x, y)| (x - y).abs() <= a.mean_error_bound + c.mean_error_bound)
-        );
-        let allowed = a.variance_error_bound.max(c.variance_error_bound);
-        assert!(izip!(&a.variance, &c.variance).all(|(x, y)| (x - y).abs() <= allowed.min(0.01 * y)));
+        assert_agree(&a, &c);
     }
 }
 
 #[test]
 fn one_stored_form_serves_every_shift_and_no_site_is_read_to_set_one_up() {
     let model = Case::Medium.model().transformed(Some(Transformation::Log));
-    let whole = reshaped(model, 9_000, |[x, y]| format!("{x},{y}"), "x,y");
+    let csv = reshaped_csv(model, 9_000, |[x, y]| format!("{x},{y}"), "x,y");
+    let whole = as_if_large(&csv, 4);
     let mean = Mean { intercept: true, covariates: vec!["y".into()] };
     let at = |shift, gradient, places| {
         let request =
             Request { mean: mean.clone(), gradient, places, ..far_field(model.with("shift", shift)) };
-        multiscale(request, 3, 64)
+        multiscale(request, 4, 64)
     };
-    let (head, body) = stored(&whole, &at(7.0, Vec::new(), Places::Listed));
-    let loaded = stored::load(&head, Arc::new(body)).unwrap();
+    let loaded = stored(&csv, &at(7.0, Vec::new(), Places::Listed));
+    let own = loaded.sites_held();
     let set_up =
         |attempt| Evaluation::new(&loaded, attempt, Gang { nodes: 2, fast_bf16: false, shares: &[] });
     let sloped = at(0.1, vec![0, 3, 4], Places::Listed);
@@ -105,7 +128,7 @@ fn one_stored_form_serves_every_shift_and_no_site_is_read_to_set_one_up() {
         set_up(at(-1.0, Vec::new(), Places::Listed))
             .is_err_and(|why| why.to_string().contains("no logarithm"))
     );
-    assert_eq!(loaded.sites_held(), 0);
+    assert!(loaded.sites_held() == own && own < 4_900, "it has read a chunk of another member's");
 
     let [a, b] = [&whole, &loaded].map(|problem| Trial::on(2).answer(problem, sloped.clone()));
     assert_eq!((a.loglik, a.error_bound, &a.gradient), (b.loglik, b.error_bound, &b.gradient));

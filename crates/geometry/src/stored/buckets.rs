@@ -1,0 +1,194 @@
+//! A *bucket* has all the rows in one box of the map. So it has every row of its stations.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tile::{Intact, Sealed};
+
+use super::slices::{Dealt, Numbered, Overview, Place, Slice, places};
+use super::{Home, Life, Recipe, Record, Rows, Store, require};
+use crate::sites::Stack;
+use crate::{Blur, Bounds, EARTH_RADIUS_KM};
+
+/// Its page has its rows, placed, and merged into stations.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Bucket {
+    nth: usize,
+    count: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Filled {
+    rows: usize,
+    stations: usize,
+    /// The corners of the box round its places.
+    corners: [Place; 2],
+    /// Round its placed sites.
+    bounds: Bounds,
+    findings: Findings,
+}
+
+/// What is true of some rows. Each is the least over the buckets.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Findings {
+    /// No two different sites of one replicate are nearer. It is infinite unless the metric has a use for it.
+    pub separation: f64,
+    /// See [`Sites::first_repeat`](crate::Sites::first_repeat).
+    pub repeat: Option<[usize; 2]>,
+    /// The least known noise of a row that is not the first of its station.
+    pub second_least: f64,
+}
+
+impl Findings {
+    const NONE: Self = Self { separation: f64::INFINITY, repeat: None, second_least: f64::INFINITY };
+
+    fn joined(self, other: Self) -> Self {
+        Self {
+            separation: self.separation.min(other.separation),
+            repeat: self.repeat.into_iter().chain(other.repeat).min_by_key(|rows| rows[1]),
+            second_least: self.second_least.min(other.second_least),
+        }
+    }
+}
+
+fn needs_separation(recipe: &Recipe) -> bool {
+    recipe.moves_sites() || recipe.metric.resolution > 0.0
+}
+
+impl Record for Bucket {
+    type Summary = Filled;
+    type Page = Rows;
+    const LIFE: Life = Life::Ordering;
+
+    fn home(&self) -> Home {
+        Home::At { nth: self.nth, count: self.count }
+    }
+
+    fn make(&self, store: &Arc<Store>) -> (Filled, Vec<Rows>) {
+        let (recipe, spread) = (&store.recipe, Overview::of(store).spread);
+        let dealt = store.pages(Slice::all(store).into_iter().map(Dealt), self.nth);
+        let mut given = Rows::new(dealt[0].layout, dealt.iter().map(Rows::count).sum());
+        dealt.into_iter().for_each(|it| given.numbers.extend(it.numbers));
+        let mut given = Sealed::from(given);
+
+        let (corners, marked) = (
+            Bounds::of(places(&given)).corners(),
+            spread.marked(given.given_sites(), given.labels(), &recipe.marks),
+        );
+        let placed = marked.place(&recipe.metric).expect("the metric has been accepted");
+        if recipe.moves_sites() {
+            given.change(|rows| rows.move_to(&placed));
+        }
+        let (first, mut findings) = (marked.first_repeats(), Findings::NONE);
+        let rows = merged(&given, &first, &mut findings.second_least);
+        if rows.sites() < rows.count() || recipe.marks.effects.is_some() {
+            let in_file = given.in_file();
+            findings.repeat = placed.first_repeat().map(|rows| rows.map(|row| in_file[row] as usize));
+        }
+        if needs_separation(recipe) {
+            findings.separation = marked.separation();
+        }
+        require(given.is_intact() && marked.is_intact() && placed.is_intact());
+        let bounds = Bounds::of(rows.points().map(|site| site.point));
+        (Filled { rows: rows.count(), stations: rows.sites(), corners, bounds, findings }, vec![rows])
+    }
+
+    fn rows(page: &Rows) -> usize {
+        page.count()
+    }
+}
+
+/// The rows by station, given the `first` row of each one's.
+fn merged(given: &Rows, first: &[u32], second_least: &mut f64) -> Rows {
+    if first.iter().copied().eq(0..first.len() as u32) {
+        return given.clone();
+    }
+    let (mut rows, known) = (Rows::new(given.layout, first.len()), given.noise());
+    let noise = |row: usize| known.as_ref().map_or(0.0, |known| known[row].abs());
+    let order = (0..first.len()).sorted_by_key(|&row| (first[row], noise(row).to_bits())).collect_vec();
+    for station in order.chunk_by(|&a, &b| first[a] == first[b]) {
+        station.iter().for_each(|&row| rows.numbers.extend(given.numbers_of(row..row + 1)));
+        rows.ends.push(rows.count() as u32);
+        *second_least = station.get(1).map_or(*second_least, |&row| second_least.min(noise(row)));
+    }
+    rows
+}
+
+/// What all the buckets say together.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Census;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Counted {
+    pub is_merged: bool,
+    pub findings: Findings,
+    /// Unless the sites are as they were given.
+    pub placed: Option<(Blur, Option<Stack>)>,
+    /// How many levels the random effects have.
+    pub effects: usize,
+    pub shares: Vec<Share>,
+}
+
+/// Some of the sites of a bucket.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Share {
+    pub bucket: Bucket,
+    pub sites: usize,
+    pub bounds: Bounds,
+}
+
+impl Census {
+    fn take(store: &Arc<Store>) -> Result<Counted, String> {
+        let (recipe, whole, Numbered { labels, levels }) =
+            (&store.recipe, store.summary(&Overview)?, Numbered::of(store)?);
+        // Otherwise the first bucket would have the slices dealt, on one thread.
+        store.summaries(Slice::all(store).into_iter().map(Dealt));
+        let buckets = (0..whole.buckets).map(|nth| Bucket { nth, count: whole.buckets });
+        let filled = store.summaries(buckets.clone());
+        let mut findings = filled.iter().map(|it| it.findings).fold(Findings::NONE, Findings::joined);
+        if needs_separation(recipe) {
+            let boxes = filled.iter().map(|it| Bounds::of(it.corners.into_iter())).collect_vec();
+            let gap = boxes
+                .iter()
+                .tuple_combinations()
+                .map(|(a, b)| a.squared_gap(b))
+                .fold(f64::INFINITY, f64::min);
+            // On the sphere the boxes are round rounded points.
+            let rounding = if whole.axes[0] == "lon" { 2.0 * f64::EPSILON * EARTH_RADIUS_KM } else { 0.0 };
+            findings.separation =
+                findings.separation.min((gap.sqrt() * (1.0 - 4.0 * f64::EPSILON) - rounding).max(0.0));
+        }
+        let alike = whole.spread.stand_in(&recipe.marks, findings.separation, labels, &[]);
+        let alike = alike.place(&recipe.metric).map_err(|why| why.to_string())?;
+        let (rows, stations) =
+            filled.iter().fold((0, 0), |sums, it| (sums.0 + it.rows, sums.1 + it.stations));
+        let is_merged = stations as f64 <= recipe.most_stations * rows as f64;
+        let share = |(bucket, it): (_, Filled)| Share {
+            bucket,
+            sites: if is_merged { it.stations } else { it.rows },
+            bounds: it.bounds,
+        };
+        Ok(Counted {
+            is_merged,
+            findings,
+            placed: recipe.moves_sites().then(|| (alike.blur(), alike.stack())),
+            effects: levels.len(),
+            shares: buckets.zip(filled).map(share).collect(),
+        })
+    }
+}
+
+impl Record for Census {
+    type Summary = Result<Counted, String>;
+    type Page = ();
+    const LIFE: Life = Life::Form;
+
+    fn home(&self) -> Home {
+        Home::Everyone
+    }
+
+    fn make(&self, store: &Arc<Store>) -> (Self::Summary, Vec<()>) {
+        (Self::take(store), Vec::new())
+    }
+}

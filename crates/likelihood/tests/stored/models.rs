@@ -1,0 +1,134 @@
+//! Each richer model gives by chunk what it gives on all the rows.
+
+use std::sync::Arc;
+
+use covariance::{Mean, Model, Transformation};
+use geometry::{Columns, Marks};
+use likelihood::{Attempt, Places, Request, Verdict};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::common::{Trial, far_field, multiscale};
+use crate::members::Members;
+use crate::{assert_agree, whole};
+
+const MODELS: [&str; 5] = [
+    "noise flagged",
+    "anisotropic sphere replicate",
+    "stations logs",
+    "stations noise effects",
+    "replicate effects",
+];
+
+fn case(features: &str, sites: usize) -> (String, Request) {
+    let (has, mut rng) = (|feature| features.contains(feature), ChaCha8Rng::seed_from_u64(1));
+    let mut csv =
+        String::from(if has("sphere") { "lon,lat" } else { "x,y" }) + ",value,height,noise,day,group\n";
+    let places = Vec::from_iter((0..sites).map(|_| rng.random::<[f64; 2]>()));
+    for row in 0..if has("stations") { 2 * sites } else { sites } {
+        let site = if row < sites { row } else { rng.random_range(0..sites) };
+        let ([x, y], [error, height, noise]) = (places[site], rng.random::<[f64; 3]>());
+        let wild = if has("flagged") && row % 500 == 0 { 1e6 } else { 1.0 };
+        let value = 4.0 + (9.0 * x).sin() * (5.0 * y).cos() + height + error * wild;
+        csv += &format!("{x},{y},{value},{height},{},{},{}\n", 0.1 * noise * wild * wild, site % 2, site % 3);
+    }
+    let mut model = Model::named(if has("anisotropic") { "matern,anisotropic" } else { "matern" }).unwrap();
+    model = model.with("variance", 1.0).with("smoothness", 0.7).with("nugget", 0.05);
+    model = model.with("range", if has("sphere") { 20.0 } else { 0.2 });
+    if has("anisotropic") {
+        model = model.with("ratio", 0.4).with("angle", 25.0);
+    }
+    if has("effects") {
+        model = model.with_effects().with("effect_variance", 0.2);
+    }
+    let column = |feature, name: &str| has(feature).then(|| name.into());
+    let (noise, replicate, effects) =
+        (column("noise", "noise"), column("replicate", "day"), column("effects", "group"));
+    let request = Request {
+        marks: Marks { noise, replicate, effects, checks_labels: true, ..Marks::default() },
+        mean: Mean { intercept: true, covariates: vec!["height".into()] },
+        restricted: true,
+        ..far_field(model.transformed(has("logs").then_some(Transformation::Log)))
+    };
+    (csv, request)
+}
+
+fn both(csv: &str, attempt: &Attempt) -> [likelihood::Answer; 2] {
+    let stored = Members::new(csv, attempt, [3, 2]).open(attempt).unwrap();
+    [whole(csv), stored].map(|problem| Trial::on(2).answer(&problem, attempt.clone()))
+}
+
+#[test]
+fn likelihoods_and_gradients() {
+    for features in MODELS {
+        let (csv, request) = case(features, 8_500);
+        let gradient = Vec::from_iter(0..request.model.values().len());
+        let [a, b] = both(&csv, &multiscale(Request { gradient, ..request }, 4, 64));
+        assert!((a.loglik / b.loglik - 1.0).abs() <= a.error_bound + b.error_bound, "{features}");
+        assert!(b.error_bound < 3.0 * a.error_bound && a.retries.len() == b.retries.len(), "{features}");
+        for nth in 0..a.gradient.parameters.len() {
+            let [x, y] =
+                [&a, &b].map(|it| (it.gradient.of_logdet[nth] + it.gradient.of_quadratic[nth]) / 2.0);
+            let [own, its] = [&a, &b].map(|it| it.gradient.information[nth][nth]);
+            let allowed = a.gradient.error_bound.unwrap() + b.gradient.error_bound.unwrap();
+            assert!((x - y).abs() <= allowed * own.sqrt(), "{features}");
+            assert!((own / its - 1.0).abs() < 0.05, "{features}: {own} and {its}");
+        }
+    }
+}
+
+#[test]
+fn maps_and_leave_one_out() {
+    let along =
+        |step: f64, most: f64| Vec::from_iter((0..300).map(|nth| most * (f64::from(nth) * step).fract()));
+    let labels = |step, most| along(step, most).into_iter().map(f64::floor).collect();
+    let [x, y] = [0.618, 0.414].map(|step| along(step, 1.0));
+    let new = [("lon", x.clone()), ("lat", y.clone()), ("x", x), ("y", y), ("height", along(0.3, 1.0))];
+    let new = new.into_iter().chain([("day", labels(0.27, 2.0)), ("group", labels(0.11, 4.0))]);
+    let predict = Some(Arc::new(Columns(new.map(|(name, column)| (name.into(), column)).collect())));
+    for features in MODELS {
+        let (csv, request) = case(features, 4_300);
+        let map = Request {
+            places: Places::Stored { dataset: 0, rows: 300 },
+            predict: predict.clone(),
+            ..request.clone()
+        };
+        for request in [map, Request { places: Places::LeftOut, ..request }] {
+            let [a, b] = both(&csv, &multiscale(request, 4, 64)).map(|answer| answer.prediction.unwrap());
+            assert_agree(&b, &a);
+            assert_eq!(a.sites_repeat, b.sites_repeat, "{features}");
+        }
+    }
+}
+
+#[test]
+fn refusals_name_the_same_rows() {
+    let (csv, request) = case("noise replicate logs", 9_000);
+    let request = Request { model: request.model.with("nugget", 0.0), ..request };
+    for last in [
+        "2,2,1,high,0,0,0",
+        "2,2,1,1,-1,0,0",
+        "2,2,1,1,0,01,0",
+        "2,2,1,1,0,,0",
+        "2,2,-9,1,0,0,0",
+        "3,3,1,1,0,0,1",
+    ] {
+        let (csv, attempt) =
+            (csv.replacen('\n', "\n3,3,1,1,0,0,0\n", 1) + last, multiscale(request.clone(), 4, 64));
+        let refusal = |problem| match Trial::on(1).run(&problem, attempt.clone(), ()) {
+            Ok((Verdict::Refused(why), _)) => why.to_string(),
+            other => other.map(drop).unwrap_err(),
+        };
+        let stored = Members::new(&csv, &attempt, [3, 3]).open(&attempt);
+        assert_eq!(stored.map_or_else(|why| why.to_string(), refusal), refusal(whole(&csv)));
+    }
+}
+
+#[test]
+fn labels_that_may_be_two_are_refused_across_parts() {
+    let (csv, request) =
+        ("x,y,value,height,day\n0,0,1,1,1.1\n0,1,1,2,3\n1,0,1,4,1.10\n", case("replicate", 0).1);
+    let attempt = multiscale(request, 1, 64);
+    let why = Members::new(csv, &attempt, [2, 2]).open(&attempt).map(drop).unwrap_err().to_string();
+    assert!(why.contains("row 3") && why.contains("1.10"), "{why}");
+}

@@ -1,0 +1,283 @@
+//! What a node's [store](geometry::stored::Store) has of the world: the other members of its gang, and the parts of its dataset.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use geometry::Source;
+use geometry::stored::{Answers, Gang, Home, Section, Unreadable, Wanted};
+use itertools::Itertools;
+use ledger::{Ledger, Run, RunId};
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+use transport::Endpoint;
+
+use super::files::{File, Files};
+use super::rows::{Rows, wait_for};
+use super::typed::TypedForms;
+use crate::calls::{self, Question, Service};
+
+/// The wait for an answer. A member that is making a record says so more often.
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// A home that no member hears from for this long is given up, though the ledger has not lost it.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// One that was silent is asked through another member for this long.
+const DETOUR: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(50);
+/// How many members fetch from each what everyone needs.
+const FAN_OUT: usize = 4;
+/// A home is asked for this many records at once, or for one for each thread.
+const AT_ONCE: usize = 4;
+
+/// Asks a member of a run for some bytes of a record.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Excerpt {
+    pub run: RunId,
+    pub wanted: Wanted,
+    pub offset: usize,
+    /// The member that it is to ask in turn, if the asker cannot reach that.
+    pub from: Option<SocketAddr>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Answer {
+    NotYet,
+    Failed(Unreadable),
+    /// At most [`calls::CHUNK`] of the bytes, with what is to be said of them all.
+    Piece {
+        bytes: Bytes,
+        length: usize,
+        hash: u128,
+        rows: usize,
+    },
+}
+
+impl Question for Excerpt {
+    const SERVICE: Service = Service::Excerpt;
+    type Answer = Option<Answer>;
+}
+
+impl Excerpt {
+    /// Nothing if either member is silent.
+    pub async fn ask(&self, endpoint: &Endpoint, member: SocketAddr) -> Option<Answer> {
+        calls::ask(endpoint, member, self, TIMEOUT).await?
+    }
+}
+
+/// Those of the oldest run that uses one stored form.
+pub struct Members {
+    asking: Arc<Asking>,
+    /// The parts that this node has read, for when it must read them again.
+    parts: Mutex<HashMap<usize, Arc<Rows>>>,
+    files: Arc<Files>,
+    forms: Arc<TypedForms>,
+    runtime: Handle,
+}
+
+struct Asking {
+    runs: Mutex<Vec<Weak<RunId>>>,
+    /// The homes that were silent, each with the member to ask instead and since when.
+    detours: Mutex<HashMap<SocketAddr, (SocketAddr, Instant)>>,
+    at_once: usize,
+    endpoint: Endpoint,
+    ledger: Ledger,
+}
+
+impl Members {
+    pub fn new(
+        (endpoint, ledger): (&Endpoint, &Ledger),
+        (files, forms): (&Arc<Files>, &Arc<TypedForms>),
+        threads: usize,
+    ) -> Self {
+        let (runs, detours, parts) = Default::default();
+        let asking = Asking {
+            runs,
+            detours,
+            at_once: AT_ONCE.max(threads),
+            endpoint: endpoint.clone(),
+            ledger: ledger.clone(),
+        };
+        Self {
+            asking: asking.into(),
+            parts,
+            files: files.clone(),
+            forms: forms.clone(),
+            runtime: Handle::current(),
+        }
+    }
+
+    /// The run's gang may be asked for as long as the result is held.
+    pub fn join(&self, run: RunId) -> Arc<RunId> {
+        let (run, mut all) = (Arc::new(run), self.asking.runs.lock());
+        all.retain(|run| run.strong_count() > 0);
+        all.push(Arc::downgrade(&run));
+        run
+    }
+
+    /// Whether no run uses the form.
+    pub fn is_idle(&self) -> bool {
+        self.asking.runs.lock().iter().all(|run| run.strong_count() == 0)
+    }
+
+    /// Whether this node makes what everyone needs.
+    pub fn is_first(&self) -> bool {
+        self.is_here(Home::Everyone)
+    }
+
+    /// Lets go of the parts that take memory.
+    pub fn rest(&self) {
+        self.parts.lock().retain(|_, rows| rows.files().all(File::may_idle));
+    }
+}
+
+impl Gang for Members {
+    fn read_part(&self, part: usize, read: &mut dyn FnMut(&dyn Source) -> bool) -> Result<(), Unreadable> {
+        let _within = self.runtime.enter();
+        let (me, unreadable) = (self.asking.endpoint.me(), |error: api::Error| Unreadable(error.message));
+        let file = self.asking.with_run(|run| run.dataset.files()[part].clone())?;
+        let rows = {
+            let mut parts = self.parts.lock();
+            parts.retain(|_, rows| !rows.is_damaged());
+            parts.entry(part).or_insert_with(|| Rows::new(me, &file, self.files.clone()).into()).clone()
+        };
+        wait_for(&self.runtime, rows.fetch(&self.forms, &file, (me, &[]))).map_err(unreadable)?;
+        let blamed = (!read(&*rows)).then(|| rows.blame(api::invalid("its rows are refused")));
+        blamed.filter(|error| error.retryable).map(unreadable).map_or(Ok(()), Err)
+    }
+
+    fn is_here(&self, home: Home) -> bool {
+        self.asking.whom_to_ask(home).is_ok_and(|(_, member)| member.is_none())
+    }
+
+    fn ask(&self, wanted: Vec<Wanted>) -> Answers<'_> {
+        if wanted.is_empty() {
+            return Box::new(|| Ok(Vec::new()));
+        }
+        let asked = AbortOnDropHandle::new(self.runtime.spawn(self.asking.clone().fetch_each(wanted)));
+        Box::new(|| wait_for(&self.runtime, asked).map_err(|why| Unreadable(why.to_string()))?)
+    }
+}
+
+impl Asking {
+    /// Looks at the oldest of the runs that the ledger still has, as it is now.
+    fn with_run<T>(&self, look: impl FnOnce(&Run) -> T) -> Result<T, Unreadable> {
+        let (ids, assignments) = (
+            self.runs.lock().iter().filter_map(|run| Some(*run.upgrade()?)).collect_vec(),
+            self.ledger.assignments(),
+        );
+        let now = assignments.borrow();
+        let run = ids.into_iter().find_map(|id| now.runs.iter().find(|it| it.run == id));
+        run.map(look).ok_or_else(|| Unreadable("this node has left the gang".into()))
+    }
+
+    /// The run, and the member unless that is this node.
+    fn whom_to_ask(&self, home: Home) -> Result<(RunId, Option<SocketAddr>), Unreadable> {
+        let me = self.endpoint.me().address;
+        self.with_run(|run| (run.run, Some(source(run, home, me)).filter(|&member| member != me)))
+    }
+
+    fn fetch_each(
+        self: Arc<Self>,
+        wanted: Vec<Wanted>,
+    ) -> BoxFuture<'static, Result<Vec<Option<Section>>, Unreadable>> {
+        let by_member =
+            wanted.into_iter().enumerate().into_group_map_by(|it| self.whom_to_ask(it.1.home).ok());
+        let of_member = |wanted: Vec<_>| {
+            let this = self.clone();
+            let fetch = move |(nth, wanted)| this.clone().fetch(wanted).map(move |it| it.map(|it| (nth, it)));
+            stream::iter(wanted).map(fetch).buffer_unordered(self.at_once).try_collect::<Vec<_>>()
+        };
+        let in_order = |all: Vec<Vec<(usize, _)>>| {
+            all.into_iter().flatten().sorted_by_key(|it| it.0).map(|it| it.1).collect()
+        };
+        try_join_all(by_member.into_values().map(of_member)).map(move |all| all.map(in_order)).boxed()
+    }
+
+    /// Nothing if this node has become its home.
+    async fn fetch(self: Arc<Self>, wanted: Wanted) -> Result<Option<Section>, Unreadable> {
+        let (mut all, mut heard) = (Vec::new(), Instant::now());
+        while let (run, Some(member)) = self.whom_to_ask(wanted.home)? {
+            let relay = self.detours.lock().get(&member).filter(|it| it.1.elapsed() < DETOUR).map(|it| it.0);
+            let excerpt =
+                Excerpt { run, wanted: wanted.clone(), offset: all.len(), from: relay.map(|_| member) };
+            let answer = tokio::select! {
+                answer = excerpt.ask(&self.endpoint, relay.unwrap_or(member)) => answer,
+                () = self.moves(wanted.home, (run, Some(member))) => Some(Answer::NotYet),
+            };
+            match answer {
+                Some(Answer::NotYet) => {}
+                Some(Answer::Failed(why)) => return Err(why),
+                Some(Answer::Piece { bytes, length, hash, rows }) => {
+                    all.extend_from_slice(&bytes);
+                    let whole = (all.len() >= length).then(|| Section {
+                        bytes: std::mem::take(&mut all).into(),
+                        hash,
+                        rows,
+                    });
+                    if let Some(section) = whole.filter(Section::is_sound) {
+                        return Ok(Some(section));
+                    }
+                }
+                None if heard.elapsed() > PATIENCE => {
+                    return Err(Unreadable(format!(
+                        "node {member} has a part of the ordered dataset, and does not answer"
+                    )));
+                }
+                None => {
+                    self.take_detour(member, relay)?;
+                    sleep(PAUSE).await;
+                    // In an outage the ledger can give no home to another member, so that time does not count.
+                    if self.ledger.is_led() {
+                        continue;
+                    }
+                }
+            }
+            heard = Instant::now();
+        }
+        Ok(None)
+    }
+
+    /// Returns once a home is no longer where it `was`.
+    async fn moves(&self, home: Home, was: (RunId, Option<SocketAddr>)) {
+        let mut assignments = self.ledger.assignments();
+        while assignments.changed().await.is_ok() && self.whom_to_ask(home).is_ok_and(|now| now == was) {}
+    }
+
+    /// After a silence, a member is asked through another. If that was the `relay` that was silent, it is asked directly again.
+    fn take_detour(&self, member: SocketAddr, relay: Option<SocketAddr>) -> Result<(), Unreadable> {
+        let others = self.with_run(Run::survivors)?.into_iter().map(|it| it.address);
+        let other =
+            others.filter(|it| ![member, self.endpoint.me().address].contains(it)).choose(&mut rand::rng());
+        let mut detours = self.detours.lock();
+        detours.remove(&member);
+        detours.extend(other.filter(|_| relay.is_none()).map(|other| (member, (other, Instant::now()))));
+        Ok(())
+    }
+}
+
+/// The member from which `me` gets a record with this home.
+///
+/// Records are dealt over the gang as spans are, so a member is near home. Those of one that has gone are scattered. What
+/// everyone needs goes down a tree from the highest address, so the members of overlapping gangs cannot wait for each other in a ring.
+fn source(run: &Run, home: Home, me: SocketAddr) -> SocketAddr {
+    let survivors = || run.survivors().into_iter().map(|it| it.address);
+    match home {
+        Home::At { nth, count } => match nth * run.width / count {
+            place if run.handovers.iter().all(|it| it.from != place) => run.gang[place].address,
+            _ => survivors().max_by_key(|it| tile::checksum_of(&(it, nth))).unwrap_or(me),
+        },
+        Home::Everyone => {
+            let higher = survivors().filter(|&it| it > me).sorted_by_key(|&it| Reverse(it)).collect_vec();
+            higher.len().checked_sub(1).map_or(me, |last| higher[last / FAN_OUT])
+        }
+    }
+}
