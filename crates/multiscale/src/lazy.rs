@@ -5,36 +5,58 @@ use std::sync::{Arc, OnceLock};
 
 use problem::Cached;
 
+/// Slots are made this many at a time, so a node has them only round its own cells.
+const PAGE: usize = 256;
+
+type Page<T> = Box<[OnceLock<Arc<T>>; PAGE]>;
+
 /// A value may be made from values of lower levels. So threads that wait for each other's values cannot form a circle.
 pub(super) struct Lazy<T> {
-    levels: Vec<Vec<OnceLock<Arc<T>>>>,
+    levels: Vec<Vec<OnceLock<Page<T>>>>,
     bytes: AtomicUsize,
 }
 
 impl<T: Cached> Lazy<T> {
     /// With room for this many values at each level.
     pub fn new(counts: impl Iterator<Item = usize>) -> Self {
-        let levels: Vec<Vec<_>> = counts.map(|count| (0..count).map(|_| OnceLock::new()).collect()).collect();
+        let pages = |count: usize| Vec::from_iter((0..count.div_ceil(PAGE)).map(|_| OnceLock::new()));
+        let levels = Vec::from_iter(counts.map(pages));
         Self { bytes: levels.iter().map(|level| size_of_val(&level[..])).sum::<usize>().into(), levels }
     }
 
+    #[inline]
     pub fn get(&self, level: usize, index: usize) -> Option<&T> {
-        self.levels[level][index].get().map(|value| &**value)
+        self.levels[level][index / PAGE].get()?[index % PAGE].get().map(|value| &**value)
     }
 
     #[inline]
     pub fn get_or_make(&self, level: usize, index: usize, make: impl FnOnce() -> T) -> &T {
-        self.levels[level][index].get_or_init(|| {
+        self.get(level, index).unwrap_or_else(|| self.fill(level, index, || Arc::new(make())))
+    }
+
+    #[cold]
+    fn fill(&self, level: usize, index: usize, make: impl FnOnce() -> Arc<T>) -> &T {
+        let page = self.levels[level][index / PAGE].get_or_init(|| {
+            self.bytes.fetch_add(PAGE * size_of::<OnceLock<Arc<T>>>(), Relaxed);
+            Box::new([const { OnceLock::new() }; PAGE])
+        });
+        page[index % PAGE].get_or_init(|| {
             let made = make();
             self.bytes.fetch_add(size_of::<T>() + made.heap_bytes(), Relaxed);
-            Arc::new(made)
+            made
         })
     }
 
     /// Each value that has been made, with its level and its index.
     pub fn held(&self) -> impl Iterator<Item = (usize, usize, &T)> {
-        self.levels.iter().enumerate().flat_map(|(level, values)| {
-            values.iter().enumerate().filter_map(move |(index, value)| Some((level, index, &**value.get()?)))
+        self.shared().map(|(level, index, value)| (level, index, &**value))
+    }
+
+    fn shared(&self) -> impl Iterator<Item = (usize, usize, &Arc<T>)> {
+        self.levels.iter().enumerate().flat_map(|(level, pages)| {
+            let pages =
+                pages.iter().enumerate().filter_map(|(nth, page)| Some((nth * PAGE..).zip(&**page.get()?)));
+            pages.flatten().filter_map(move |(index, value)| Some((level, index, value.get()?)))
         })
     }
 
@@ -45,13 +67,8 @@ impl<T: Cached> Lazy<T> {
 
     /// Shares those of another's values that `are_same` here, by their level and index.
     pub fn inherit(&self, other: &Self, are_same: impl Fn(usize, usize) -> bool) {
-        for (level, (own, others)) in self.levels.iter().zip(&other.levels).enumerate() {
-            for (index, (own, other)) in own.iter().zip(others).enumerate() {
-                if let Some(value) = other.get().filter(|_| are_same(level, index)) {
-                    self.bytes.fetch_add(size_of::<T>() + value.heap_bytes(), Relaxed);
-                    _ = own.set(value.clone());
-                }
-            }
+        for (level, index, value) in other.shared().filter(|&(level, index, _)| are_same(level, index)) {
+            self.fill(level, index, || value.clone());
         }
     }
 

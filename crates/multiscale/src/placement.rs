@@ -121,7 +121,12 @@ impl Shape {
         first_of(node)..first_of(node + 1)
     }
 
-    /// Their blocks.
+    /// Those of each of some levels in turn.
+    pub fn patches_on(&self, node: usize, levels: impl Iterator<Item = usize>) -> std::vec::IntoIter<usize> {
+        Vec::from_iter(levels.flat_map(|level| self.patches_of_node(level, node))).into_iter()
+    }
+
+    /// The blocks of a level that live on one node.
     pub fn blocks_of_node(&self, level: usize, node: usize) -> Range<usize> {
         let patches = self.patches_of_node(level, node);
         if patches.is_empty() {

@@ -15,8 +15,6 @@ const SMALLEST_SPAN: usize = 512;
 const FEWEST_SPANS: usize = 24;
 /// Beyond this many they grow again, up to twice that size.
 const USUAL_SPANS: usize = 96;
-/// Each span looks at every patch of its tier, so there must not be too many of both.
-const MOST_SPANS: usize = 2_048;
 /// A larger span is two patches of the finest level, so that a worker is not kept long from more urgent tasks.
 const FINEST_PATCH: usize = 2_048;
 /// Rows in a tile of the coarse matrix.
@@ -69,9 +67,8 @@ impl Shape {
         let levels = levels.unwrap_or(Hierarchy::usual_levels(n).min(Self::MOST_LEVELS));
         let top_cell = Hierarchy::sites_in_cell(levels);
         let at_most = |sites: usize| 1_usize << sites.max(SMALLEST_SPAN).ilog2();
-        let size = (at_most(n / FEWEST_SPANS).min(FINEST_PATCH))
-            .max(at_most(n / USUAL_SPANS).min(2 * FINEST_PATCH))
-            .max((n / MOST_SPANS).next_power_of_two());
+        let size =
+            (at_most(n / FEWEST_SPANS).min(FINEST_PATCH)).max(at_most(n / USUAL_SPANS).min(2 * FINEST_PATCH));
         let sites = n.next_multiple_of(top_cell);
         let spans = Spans::new(sites, size, nodes);
         let order = spans.sites / SIBLINGS.pow(levels as u32);

@@ -113,9 +113,9 @@ impl TaskClass<2> for Band {
 
     const CLASS: Class = Class::Band;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
-        let shape = self.0.shape;
-        itertools::iproduct!(0..self.0.matrices(), shape.patches_of(0).end..shape.patches()).map(Into::into)
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 2]> + Send + 'static {
+        let shape = &self.0.shape;
+        itertools::iproduct!(0..self.0.matrices(), shape.patches_on(node, 1..shape.levels)).map(Into::into)
     }
 
     fn home(&self, [_, patch]: [usize; 2]) -> Home {

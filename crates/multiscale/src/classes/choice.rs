@@ -20,8 +20,8 @@ impl TaskClass<1> for Choices {
 
     const CLASS: Class = Class::Choice;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        (0..self.0.shape.patches()).map(|patch| [patch])
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        self.0.shape.patches_on(node, 0..self.0.shape.levels).map(|patch| [patch])
     }
 
     fn home(&self, [patch]: [usize; 1]) -> Home {

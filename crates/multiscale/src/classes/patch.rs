@@ -18,11 +18,11 @@ use crate::shape::Shape;
 
 pub(super) struct Patches(pub Arc<Context>);
 
-/// The patches in order of [rank]. All levels above level 1 wait for what that hands up, so it goes first,
+/// A node's patches in order of [rank]. All levels above level 1 wait for what that hands up, so it goes first,
 /// unless [its bands do](Shape::bands_go_first). The finest level waits for nothing, and fills the time.
-pub(super) fn in_order(shape: Shape) -> impl Iterator<Item = usize> + Send + use<> {
+pub(super) fn in_order(shape: &Shape, node: usize) -> impl Iterator<Item = usize> + Send + use<> {
     let late = if shape.bands_go_first() { 2 } else { 1 }.min(shape.levels);
-    (late..shape.levels).chain((0..late).rev()).flat_map(move |level| shape.patches_of(level))
+    shape.patches_on(node, (late..shape.levels).chain((0..late).rev()))
 }
 
 /// Of a patch's regressions, and of the tasks that follow them at once.
@@ -53,8 +53,8 @@ impl TaskClass<1> for Patches {
 
     const CLASS: Class = Class::Patch;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        in_order(self.0.shape).map(|patch| [patch])
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        in_order(&self.0.shape, node).map(|patch| [patch])
     }
 
     fn home(&self, [patch]: [usize; 1]) -> Home {

@@ -36,8 +36,8 @@ impl<const IMAGES: bool> TaskClass<1> for PatchChecks<IMAGES> {
 
     const CLASS: Class = if IMAGES { Class::PatchImages } else { Class::PatchCheck };
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        (0..self.0.shape.patches()).map(|patch| [patch])
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        self.0.shape.patches_on(node, 0..self.0.shape.levels).map(|patch| [patch])
     }
 
     fn home(&self, [patch]: [usize; 1]) -> Home {

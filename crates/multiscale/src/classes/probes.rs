@@ -23,8 +23,8 @@ impl TaskClass<1> for OfPatch {
 
     const CLASS: Class = Class::PatchProbes;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        patch::in_order(self.0.shape).map(|patch| [patch])
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        patch::in_order(&self.0.shape, node).map(|patch| [patch])
     }
 
     fn home(&self, [patch]: [usize; 1]) -> Home {
