@@ -21,7 +21,8 @@ import referee
 from datasets import Data
 
 FROM_REPORT = "method tile nodes attempts nodes_lost idle_fraction task_seconds peak_receive_bytes peak_rss_bytes".split()
-COLUMNS = ["case", "sites", "gang", "how", "repeat", "outcome", "seconds", *FROM_REPORT, "bytes_moved", "loglik", "error_bound", "setbacks"]
+CORES = {"tasks_core_seconds": "tasks", "traffic_core_seconds": "traffic", "idle_core_seconds": "idle"}
+COLUMNS = ["case", "sites", "gang", "how", "repeat", "outcome", "seconds", *FROM_REPORT, *CORES, "bytes_moved", "loglik", "error_bound", "setbacks"]
 REQUESTS = {"": {}, "gradient": {"gradient": True}, "double": {"precision": "double"}, "cholesky": {"method": "cholesky"}}
 
 
@@ -52,6 +53,7 @@ def measure(client, fit, data, parameters, request, figures, timeout):
     figures["answers"].append(referee.answer(data, parameters, evaluation))
     report = evaluation["report"]
     row |= {name: round(report[name], 3) if isinstance(report[name], float) else report[name] for name in FROM_REPORT}
+    row |= {column: round(report["core_seconds"][name], 1) for column, name in CORES.items() if "core_seconds" in report}
     row |= {"outcome": "saved", "bytes_moved": sum(report["bytes_moved"].values())}
     return evaluation, row | {"loglik": evaluation["loglik"], "error_bound": f"{evaluation['error_bound']:.1e}"}
 

@@ -4,16 +4,57 @@ mod common;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use common::{Trial, assert_well_formed, attempt, evaluation, lattice, problem};
+use common::{Trial, assert_well_formed, attempt, evaluation, far_field, lattice, problem};
 use covariance::Model;
 use covariance::simulate::Case;
 use geometry::Dataset;
-use likelihood::{Ceiling, Mode, Problem, Refusal, Verdict};
+use itertools::{Itertools, izip};
+use likelihood::graph::{Class, Tile};
+use likelihood::{Attempt, Ceiling, Mode, Problem, Refusal, Verdict};
+use ptg::Graph;
 
 #[test]
 fn every_input_is_made_once_and_ranks_before_its_reader() {
     for (n, nodes) in [(1, 1), (1, 5), (3, 40), (50, 1), (50, 7), (50, 16), (61, 23), (130, 12)] {
         assert_well_formed(&lattice(n), &attempt(Case::Medium.model(), Mode::Mixed, 2), nodes);
+    }
+}
+
+/// For each node of a gang with 12,500 sites each, on a strip: its tiles, the other nodes' tiles that it asks about whatever
+/// the numbers are, and those nodes.
+fn counts_on_a_strip(nodes: usize) -> [Vec<usize>; 3] {
+    let sites = 12_500 * nodes;
+    let row =
+        |site: usize| format!("{:.6},{},1\n", (site as f64 * 0.618_033_988_75).fract(), site as f64 / 5e4);
+    let csv = format!("x,y,value\n{}", (0..sites).map(row).collect::<String>());
+    let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
+    let graph = evaluation(&problem, &Attempt::first(far_field(Case::Medium.model()), sites), nodes).graph();
+    let asked = |tile: Tile| {
+        // The others read more only if the total, or the list at their gate, says so.
+        let steps = match tile.class {
+            _ if tile.is_second() => 1,
+            Class::Form | Class::Remeasured => 1,
+            Class::Probes | Class::PatchCheck => graph.gate(tile) + 1,
+            _ => graph.steps(tile),
+        };
+        (0..steps).flat_map(|step| graph.inputs(tile, step)).collect_vec()
+    };
+    let of_node = |node: usize| {
+        let inputs = graph.tiles(node).flat_map(asked).unique();
+        let owners = inputs.map(|input| graph.home(input).node).filter(|&owner| owner != node).collect_vec();
+        [graph.tiles(node).count(), owners.len(), owners.iter().unique().count()]
+    };
+    let all = (0..nodes).map(of_node).collect_vec();
+    [0, 1, 2].map(|nth| all.iter().map(|counts| counts[nth]).sorted().collect())
+}
+
+/// Two nodes do hear from all: they add up a few numbers from each. The others' partners grow with the depth of the far
+/// field's tree.
+#[test]
+fn a_nodes_part_of_the_graph_hardly_grows_when_sites_and_nodes_quadruple() {
+    for (few, many, percent) in izip!(counts_on_a_strip(32), counts_on_a_strip(128), [110, 130, 160]) {
+        let [few, many] = [few, many].map(|counts| [counts[counts.len() / 2], counts[counts.len() - 3]]);
+        assert!(few.iter().zip(many).all(|(few, many)| 100 * many <= percent * few), "{few:?}, {many:?}");
     }
 }
 
