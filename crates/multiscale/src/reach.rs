@@ -23,9 +23,14 @@ pub(super) const COLUMN_DETAILS: Mask = 0x1110;
 const NEAR_HOPS: u8 = 6;
 
 /// Up to how many hops from a block its predictors may be details, and smooth variables. A *hop* is from a cell to a
-/// neighbour.
-fn predictor_hops(level: usize) -> [u8; 2] {
-    if level < FIRST_TOP { [4, 8] } else { [12, 12] }
+/// neighbour. They reach much further where distant data matter, and where blocks are mixed.
+fn predictor_hops(basis: &Basis, level: usize) -> [u8; 2] {
+    match (level < FIRST_TOP, basis.influence.is_some()) {
+        (true, false) => [4, 8],
+        (true, true) => [6, 9],
+        (false, false) if !basis.levels[level].has_mixed() => [6, 9],
+        (false, _) => [12, 12],
+    }
 }
 
 /// For each shared level, with the coarse variables last.
@@ -58,7 +63,8 @@ impl Reach {
                     ..OfLevel::default()
                 };
             };
-            let (blocks, [details, smooth]) = (shape.blocks_of_node(level, node), predictor_hops(level));
+            let (blocks, [details, smooth]) =
+                (shape.blocks_of_node(level, node), predictor_hops(basis, level));
             let own = blocks.start * SIBLINGS..blocks.end * SIBLINGS;
             let hops = within_hops(cells, own.clone(), smooth);
             let border = hops.iter().filter(|&(_, &hops)| hops == 1).map(|(&cell, _)| cell);
