@@ -162,12 +162,12 @@ impl<K: Kernel> Copies<K> {
         self.pinned_bytes += room;
     }
 
-    /// The next order to send, if it is critical, or if fewer than `window` bytes are on their way and its priority is `below` this.
-    pub fn next_pull(&mut self, window: u64, below: u64) -> Option<OrderOf<K::Graph>> {
+    /// The next order to send, if it is critical or fewer than `window` bytes are on their way.
+    pub fn next_pull(&mut self, window: u64) -> Option<OrderOf<K::Graph>> {
         let next = self
             .unpulled
             .first_entry()
-            .filter(|next| next.key().0 < ROUTINE || self.pulled_bytes < window && next.key().0 < below)?;
+            .filter(|next| next.key().0 < ROUTINE || self.pulled_bytes < window)?;
         let copy = self.copies.get_mut(&next.remove()).expect("an unpulled copy has its room");
         copy.queued = None;
         self.pulled_bytes += copy.room;

@@ -32,10 +32,8 @@ impl<K: Kernel> Engine<K> {
         if self.is_frugal {
             self.copies.make_room(0, 0);
         }
-        let next = self.to_run.peek().map(|&Reverse((_, tile))| self.graph.news_waits_until(tile));
-        let below = next.filter(|&until| until > 0).unwrap_or(u64::MAX);
         while self.may_pull()
-            && let Some(order) = self.copies.next_pull(self.limits.pull_bytes, below)
+            && let Some(order) = self.copies.next_pull(self.limits.pull_bytes)
         {
             self.tell(self.owner(order.tile), Note::Pull(order));
         }
