@@ -148,7 +148,8 @@ impl TaskClass<2> for Band {
             _ if matrix > 0 => Some(Class::PatchTrace.at(at)),
             _ => (!shape.bands_go_first()).then(|| Class::Patch.at([patch])),
         };
-        inputs([Class::Halo.at([node])].into_iter().chain(pairs))
+        // A first band reads little but the cells under its near pairs, whose basis the node makes anyway.
+        inputs(pairs.into_iter().flat_map(|pairs| [Class::Halo.at([node]), pairs]))
     }
 
     fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
