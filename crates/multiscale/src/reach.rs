@@ -70,7 +70,11 @@ impl Reach {
             let border = hops.iter().filter(|&(_, &hops)| hops == 1).map(|(&cell, _)| cell);
             let shared = within_hops(cells, border, smooth);
             OfLevel {
-                predictors: hops.into_iter().map(|(cell, hops)| (cell, hops <= details)).collect(),
+                // Only earlier details are predictors.
+                predictors: hops
+                    .into_iter()
+                    .map(|(cell, hops)| (cell, hops <= details && cell < own.end))
+                    .collect(),
                 unshared: own.filter(|cell| !shared.contains_key(cell)).collect(),
                 near_rows: within_hops(cells, rows, NEAR_HOPS).into_keys().collect(),
                 in_spans: shape
