@@ -28,15 +28,62 @@ pub fn add_to(
 ) {
     totals::add_to(graph, measured, judge);
     let last = if graph.has(Class::Map) { Class::Map } else { Class::WithGradient };
-    graph.add(Counters { nodes, last: last.at([]), trusted });
+    graph.add(Done(last.at([])));
+    graph.add(Counters { nodes, trusted });
     let choices = std::mem::take(&mut graph.choices);
     graph.add(Outcome { nodes, last: last.at([]), choices });
 }
 
-/// One node's counters and seals, read once the `last` tile of the work is finished.
+/// Tells every node that the last tile of the work is finished. That tile's own summary can take hundreds of kilobytes.
+struct Done(Tile);
+
+impl TaskClass<0> for Done {
+    type Task = ();
+    type State = ();
+
+    const CLASS: Class = Class::Done;
+    const CAN_FAIL: bool = false;
+
+    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
+        std::iter::once([])
+    }
+
+    fn home(&self, []: [usize; 0]) -> Home {
+        FIRST_NODE
+    }
+
+    fn rank(&self, []: [usize; 0]) -> u64 {
+        Stage::Verdict.start()
+    }
+
+    fn priority(&self, []: [usize; 0], _: usize) -> u64 {
+        ROUTINE
+    }
+
+    fn steps(&self, []: [usize; 0]) -> usize {
+        1
+    }
+
+    fn inputs(&self, []: [usize; 0], _: usize) -> Inputs {
+        inputs([self.0])
+    }
+
+    fn plan(&self, []: [usize; 0], _: usize, _: &[&Summary]) -> Plan<()> {
+        Plan::Conclude(Summary::Nothing)
+    }
+
+    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, []: [usize; 0], (): &mut (), _: &[Step<()>]) -> Ran {
+        unreachable!("its plan concludes it")
+    }
+}
+
+/// One node's counters and seals, read once the work is done.
 struct Counters {
     nodes: usize,
-    last: Tile,
     trusted: Arc<dyn Intact + Send + Sync>,
 }
 
@@ -59,7 +106,6 @@ impl TaskClass<1> for Counters {
         Stage::Verdict.rank(1, 0, node)
     }
 
-    /// Not on the critical path, or every node would be sent the map, which it does not read.
     fn priority(&self, _: [usize; 1], _: usize) -> u64 {
         ROUTINE
     }
@@ -70,7 +116,7 @@ impl TaskClass<1> for Counters {
 
     fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
         // The tiles that end as soon as they have seen the total then come first.
-        inputs([self.last, Class::Total.at([])])
+        inputs([Class::Done.at([]), Class::Total.at([])])
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {

@@ -114,6 +114,7 @@ classes! {
     Solutions [node] "krige" "the solutions that node {node} predicts from";
     MapBatch [batch] "krige" "batch {batch} of the map";
     Map [] "krige" "the map";
+    Done [] "ending" "the end of the work";
     Tally [node] "ending" "the counters of node {node}";
     Ending [] "ending" "the result";
 }
