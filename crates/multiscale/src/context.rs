@@ -10,7 +10,7 @@ use operator::Entries;
 use problem::Cached;
 use problem::aims::Aims;
 use problem::setup::{DERIVATIVE_SLACK, Setup};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tile::PANEL;
 
 use super::basis::Basis;
@@ -53,6 +53,8 @@ pub(super) struct Context {
     /// Set when a patch has failed, so that the others need not be tried.
     has_given_up: AtomicBool,
     made_room: Once,
+    /// By matrix and node: how many tasks above the finest level are still to be done, once the first is.
+    upper_tasks: Mutex<FxHashMap<[usize; 2], usize>>,
     made_bands: Mutex<FxHashSet<[usize; 2]>>,
 }
 
@@ -88,6 +90,7 @@ impl Context {
             reaches: (0..shape.nodes).map(|_| OnceLock::new()).collect(),
             has_given_up,
             made_room: Once::new(),
+            upper_tasks: Mutex::default(),
             made_bands: Mutex::default(),
         }
     }
@@ -159,6 +162,23 @@ impl Context {
     /// The bands whose pairs this node has made itself. Those of a lost node are divided between its heirs.
     pub fn made_bands(&self) -> MutexGuard<'_, FxHashSet<[usize; 2]>> {
         self.made_bands.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Counts a patch above the finest level, or its band, as done with the `nth` matrix. After the last of those, only the
+    /// coarse matrix has a use for any pair, and with expansions it has all its own.
+    pub fn note_done(&self, nth: usize, patch: usize) {
+        let (shape, matrix, node) = (&self.shape, self.nth_matrix(nth), self.shape.home_of_patch(patch).node);
+        if shape.level_of(patch).0 == 0 || !matrix.has_expansions() {
+            return;
+        }
+        let all = || (1..shape.levels).map(|level| 2 * shape.patches_of_node(level, node).len()).sum();
+        let mut tasks = self.upper_tasks.lock().unwrap_or_else(PoisonError::into_inner);
+        let left = tasks.entry([nth, node]).or_insert_with(all);
+        *left = left.saturating_sub(1);
+        if tasks.iter().all(|(&[its, _], &left)| its != nth || left == 0) {
+            drop(tasks);
+            (1..shape.levels).for_each(|level| matrix.forget(level));
+        }
     }
 
     /// To be called when the regressions are behind the node, so that the vectors get their memory.

@@ -183,6 +183,7 @@ impl TaskClass<2> for Band {
         });
         self.0.matrix.check_what_was_used()?;
         maker.release(below, rows);
+        self.0.note_done(nth, patch);
         self.0.made_bands().insert([nth, patch]);
         let Some(tile) = records.finish() else { return announce(Summary::Nothing) };
         node.memory.take(tile.bytes() as u64)?;

@@ -142,6 +142,7 @@ impl TaskClass<1> for Patches {
         let reached: Arc<[u32]> = quads.iter().flatten().copied().sorted_unstable().dedup().collect();
         self.0.note_predictors(patch, &quads);
         maker.release_patch(level, patch);
+        self.0.note_done(0, patch);
         let cells = reached.iter().map(|quad| quad / QUADS_IN_PANEL as u32).dedup().collect();
         let tile = Original::from_singles(Singles::carrying(&squares), Precision::F32);
         node.memory.take(tile.bytes() as u64)?;

@@ -114,7 +114,8 @@ impl TaskClass<2> for PatchTraces {
                     sums.add_trace(*term, trace);
                     sums.add_trace_error(*term, error);
                 }
-                return maker.release_patch(level, nth);
+                maker.release_patch(level, nth);
+                return context.note_done(matrix, nth);
             }
             // The patch's share of the log-determinant has its trace against the covariance matrix in it.
             sums.add_trace(Term::Covariance, patch.sums.by_weights);
