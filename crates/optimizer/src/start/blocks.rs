@@ -30,8 +30,8 @@ const EXACT_BLOCKS: usize = 10;
 const SORTED_ROWS: usize = 1 << 14;
 /// How much sparser each coarser set of sites is.
 const COARSER: usize = 16;
-/// Neighbours are sought in at most this many of the nearest blocks.
-const SEARCHED: usize = 16;
+/// Neighbours are sought in at most this many of the nearest blocks: in a plane, and in space, where far more touch.
+const SEARCHED: [usize; 2] = [16, 64];
 /// The information costs more than the gradient, and only sets the length of a step. It comes from one term in so many,
 /// but from at least so many.
 const INFORMING: (usize, usize) = (8, 1_024);
@@ -39,13 +39,16 @@ const INFORMING: (usize, usize) = (8, 1_024);
 /// The coordinates of a block's sites along one axis. A short block repeats its last site.
 type Lanes = [f64; BLOCK];
 
+/// A box along the first three axes, and along any fourth.
+type Boxes = [Bounds; 2];
+
 /// The sites in blocks, coarse to fine.
 pub struct Blocks {
     rows: Arc<Rows>,
     /// For each axis that is used, as the sites were placed for one model.
     axes: Vec<Vec<Lanes>>,
     /// The box round each block, then round each two of those, and so on.
-    tiers: Vec<Vec<Bounds>>,
+    tiers: Vec<Vec<Boxes>>,
     /// The neighbours of each block and then its own sites, once they have been sought.
     conditioned: Vec<OnceLock<Arc<[u32]>>>,
 }
@@ -73,10 +76,14 @@ impl Blocks {
             let placed: [_; BLOCK] =
                 std::array::from_fn(|nth| sites.placed(rows[nth.min(rows.len() - 1)] as usize));
             axes.iter_mut().zip(0..).for_each(|(lanes, axis)| lanes.push(placed.map(|it| it[axis].hi)));
-            bounds.push(Bounds::of(placed.iter().map(|it| [it[0].hi, it[1].hi, it[2].hi])));
+            bounds.push([
+                Bounds::of(placed.iter().map(|it| [it[0].hi, it[1].hi, it[2].hi])),
+                Bounds::of(placed.iter().map(|it| [it[3].hi, 0.0, 0.0])),
+            ]);
         }
-        let joined = |tier: &Vec<Bounds>| {
-            (tier.len() > 1).then(|| tier.chunks(2).map(|two| two[0].joined(&two[two.len() - 1])).collect())
+        let joined = |tier: &Vec<Boxes>| {
+            let joined = |two: &[Boxes]| [0, 1].map(|nth| two[0][nth].joined(&two[two.len() - 1][nth]));
+            (tier.len() > 1).then(|| tier.chunks(2).map(joined).collect())
         };
         Ok(Self {
             conditioned: vec![OnceLock::new(); bounds.len()],
@@ -168,7 +175,8 @@ impl Blocks {
     fn add_nearest(&self, block: usize, among: usize, count: usize, chosen: &mut Vec<u32>) {
         // No site beyond this is needed. It is the key of the furthest of the nearest so far.
         let (mut candidates, mut limit) = (Vec::with_capacity(4 * BLOCK + count), u64::MAX);
-        for (gap, other) in self.by_distance(block, among).take(if count > 0 { SEARCHED } else { 0 }) {
+        let searched = if count > 0 { SEARCHED[usize::from(self.axes.len() > 2)] } else { 0 };
+        for (gap, other) in self.by_distance(block, among).take(searched) {
             if key(gap, 0) > limit {
                 break;
             }
@@ -190,8 +198,9 @@ impl Blocks {
 
     /// The first `among` blocks with their squared gaps to `block`, the nearest first.
     fn by_distance(&self, block: usize, among: usize) -> impl Iterator<Item = (f64, usize)> {
-        let own = &self.tiers[0][block];
-        let mut heap = BinaryHeap::with_capacity(4 * SEARCHED);
+        let [own, fourth] = &self.tiers[0][block];
+        let gap_to = |other: &Boxes| own.squared_gap(&other[0]) + fourth.squared_gap(&other[1]);
+        let mut heap = BinaryHeap::with_capacity(4 * SEARCHED[0]);
         heap.extend((among > 0).then_some(Reverse((0, self.tiers.len() - 1, 0))));
         std::iter::from_fn(move || {
             loop {
@@ -199,9 +208,7 @@ impl Blocks {
                 let Some(tier) = tier.checked_sub(1) else { return Some((f64::from_bits(gap), index)) };
                 let halves = [2 * index, 2 * index + 1].into_iter().filter(|half| half << tier < among);
                 heap.extend(
-                    halves.map(|half| {
-                        Reverse((own.squared_gap(&self.tiers[tier][half]).to_bits(), tier, half))
-                    }),
+                    halves.map(|half| Reverse((gap_to(&self.tiers[tier][half]).to_bits(), tier, half))),
                 );
             }
         })
