@@ -24,6 +24,8 @@ pub(super) struct Directed {
     pub slope: Covariance,
     /// The derivative of the squared distance, as weights of `across^2`, `along * across` and `time^2`.
     pub weights: [f64; 3],
+    /// The rest of the derivative as a multiple of the slope, if it is one. One look at the tables then gives both parts.
+    pub rest: Option<f64>,
 }
 
 impl Directed {
@@ -43,7 +45,15 @@ impl Directed {
             }
             _ => return None,
         };
-        Some(Self { slope: Covariance::of(model, model.fields().map(Profile::slope).collect()), weights })
+        let rest = match model.role(index) {
+            Role::Range => (model.fields().count() == 1).then_some(-weights[2]),
+            _ => Some(0.0),
+        };
+        Some(Self {
+            slope: Covariance::of(model, model.fields().map(Profile::slope).collect()),
+            weights,
+            rest,
+        })
     }
 
     /// The form is at most this many times the squared distance.
@@ -57,11 +67,12 @@ impl Directed {
             * (self.slope.derivative_error(sites) + SHARE_ROUNDINGS * ROUNDOFF * self.slope.model.sill())
     }
 
-    /// The form over the squared distance.
+    /// The form over the squared distance, plus any [rest](Self::rest).
     #[inline(always)]
     pub fn share(&self, [along, across, time]: [f64; 3], square: f64) -> f64 {
         let [a, b, c] = self.weights;
         ((a * across + b * along) * across + c * time * time) / square.max(f64::MIN_POSITIVE)
+            + self.rest.unwrap_or(0.0)
     }
 
     /// Adds its entries to a panel, for sites that are zero after `parts_used` parts.

@@ -28,18 +28,13 @@ impl Covariance {
                 let rows = row_sites.placed_panel(rows.start..rows.end.min(rows.start + PANEL));
                 for (block, first) in panel.chunks_mut(PANEL).zip((first..).step_by(PANEL)) {
                     let columns = col_sites.placed_panel(first..first + block.len());
-                    for (nth, column) in block.iter_mut().enumerate() {
-                        let mut squares = [0.0; PANEL];
-                        for axis in 0..4 {
-                            let gaps = gaps(&rows, &columns, axis, nth);
-                            for lane in 0..PANEL {
-                                squares[lane] = gaps[lane].mul_add(gaps[lane], squares[lane]);
-                            }
-                        }
-                        *column = squares;
-                    }
                     match &self.directed {
-                        None => self.evaluator.at_squares(self, block),
+                        None => {
+                            for (nth, column) in block.iter_mut().enumerate() {
+                                *column = squares(&rows, &columns, nth, |_, _| {});
+                            }
+                            self.evaluator.at_squares(self, block);
+                        }
                         Some(directed) => self.with_directed(directed, [&rows, &columns], block),
                     }
                 }
@@ -47,44 +42,53 @@ impl Covariance {
         );
     }
 
-    /// Replaces a block's squared distances by the entries of a derivative that depends on direction.
+    /// Writes a block of a derivative that depends on direction.
     #[inline(always)]
     fn with_directed(&self, directed: &Directed, [rows, columns]: [&Placed; 2], block: &mut [Column]) {
-        let Aligned(all) = &mut Aligned([[[0.0; PANEL]; PANEL]; 3]);
-        for (axis, along) in all.iter_mut().enumerate() {
-            for (nth, column) in along[..block.len()].iter_mut().enumerate() {
-                *column = gaps(rows, columns, axis, nth);
-            }
+        let Aligned([shares, rest]) = &mut Aligned([[[0.0; PANEL]; PANEL]; 2]);
+        for (nth, (column, shares)) in block.iter_mut().zip(&mut *shares).enumerate() {
+            *column = squares(
+                rows,
+                columns,
+                nth,
+                #[inline(always)]
+                |lane, (gaps, square)| shares[lane] = directed.share(gaps, square),
+            );
         }
-        // One long loop at a time, or the compiler would make vectors across the columns.
-        let [along, shares, time] = all;
-        let slopes = &mut along[..block.len()];
-        for (along, across, time, &square) in izip!(
-            slopes.as_flattened_mut(),
-            shares.as_flattened_mut(),
-            time.as_flattened(),
-            block.as_flattened()
-        ) {
-            (*across, *along) = (directed.share([*along, *across, *time], square), square);
+        let rest = &mut rest[..block.len()];
+        if directed.rest.is_none() {
+            rest.copy_from_slice(block);
+            self.evaluator.at_squares(self, rest);
         }
-        self.evaluator.at_squares(self, block);
-        self.evaluator.at_squares(&directed.slope, slopes);
-        for (entry, slope, share) in
-            izip!(block.as_flattened_mut(), slopes.as_flattened(), shares.as_flattened())
+        self.evaluator.at_squares(&directed.slope, block);
+        for (entry, share, rest) in
+            izip!(block.as_flattened_mut(), shares.as_flattened(), rest.as_flattened())
         {
-            *entry += slope * share;
+            *entry = rest + *entry * share;
         }
     }
 }
 
-/// Along one axis, from each row to the `nth` column.
+/// The squared distances from each row to the `nth` column. `each` is shown a lane's gaps along the first three axes, and its square.
 #[inline(always)]
-fn gaps([his, los]: &Placed, columns: &Placed, axis: usize, nth: usize) -> Column {
-    let (mut gaps, hi, lo) = ([0.0; PANEL], columns[0][axis][nth], columns[1][axis][nth]);
+fn squares(
+    [his, los]: &Placed,
+    columns: &Placed,
+    nth: usize,
+    mut each: impl FnMut(usize, ([f64; 3], f64)),
+) -> Column {
+    let (mut squares, mut gaps) = ([0.0; PANEL], [[0.0; PANEL]; 4]);
+    for (axis, gaps) in gaps.iter_mut().enumerate() {
+        let (hi, lo) = (columns[0][axis][nth], columns[1][axis][nth]);
+        for lane in 0..PANEL {
+            gaps[lane] = (his[axis][lane] - hi) + (los[axis][lane] - lo);
+            squares[lane] = gaps[lane].mul_add(gaps[lane], squares[lane]);
+        }
+    }
     for lane in 0..PANEL {
-        gaps[lane] = (his[axis][lane] - hi) + (los[axis][lane] - lo);
+        each(lane, ([gaps[0][lane], gaps[1][lane], gaps[2][lane]], squares[lane]));
     }
     // Or the compiler would make vectors across the columns, which it would have to gather.
     std::hint::black_box(());
-    gaps
+    squares
 }

@@ -302,7 +302,7 @@ impl Covariance {
             own,
             sill,
             far_away,
-            self.directed.as_ref().map(|it| it.weights),
+            self.directed.as_ref().map(|it| (it.weights, it.rest)),
         ))
     }
 
@@ -420,7 +420,10 @@ impl Covariance {
 
     #[inline(always)]
     fn fill(&self, parts_used: usize, rows: &Rows, columns: &Columns, panel: &mut [Column]) {
-        self.kernels[parts_used].fill(self, rows, columns, panel);
+        match self.directed.as_ref().and_then(|directed| directed.rest) {
+            Some(_) => panel.fill([0.0; PANEL]),
+            None => self.kernels[parts_used].fill(self, rows, columns, panel),
+        }
         if let Some(directed) = &self.directed {
             directed.add(parts_used, rows, columns, panel);
         }
