@@ -26,6 +26,8 @@ pub enum Term {
     SecondDrift,
     /// The second of those two: the products with the couplings.
     Coupled,
+    /// The sites' noises, if some are known. Without them the covariance matrix is the relative derivative by the variance.
+    Noise,
 }
 
 /// With `X = U [w G]`, and `Q` for the approximate inverse `U U'`. Padding takes no part in any `D`.

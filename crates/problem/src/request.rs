@@ -149,7 +149,7 @@ impl Request {
         self.gradient.iter().copied().filter(move |&index| match self.model.role(index) {
             Role::Effect => false,
             Role::Nugget => self.marks.noise.is_some(),
-            Role::Variance => self.model.has(Extension::Nested) || self.marks.noise.is_some() || is_faint,
+            Role::Variance => self.model.has(Extension::Nested) || is_faint,
             Role::Shift => false,
             _ => true,
         })

@@ -26,6 +26,8 @@ use crate::stored::{KnownNoise, Vectors};
 
 /// The entries of a derivative may be approximated this many times as roughly as those of the covariance.
 pub const DERIVATIVE_SLACK: f64 = 10.0;
+/// If the usual noise is this many times the variance, the derivative by that is not left to a subtraction.
+const FAINT: f64 = 1e4;
 /// With so many probes a standard error is good to about 2.5%.
 const FEWEST_FORM_PROBES: usize = 40;
 /// The multiscale method may treat noises as equal if they are below this share of the sill.
@@ -59,6 +61,8 @@ pub struct Setup {
     /// By every parameter, each with tables that fill as they are used. None unless there is a gradient.
     by_parameter: Vec<Arc<Covariance>>,
     generated: Vec<usize>,
+    /// The matrix of [`Term::Noise`], if the gradient needs it.
+    known_noise: Option<Arc<Covariance>>,
     landmarks: Arc<Landmarks>,
     /// The matrix is divided by `4^exponent` and the values by `2^exponent`. That is exact, and puts the
     /// diagonal near 1, where every format has range to spare.
@@ -85,6 +89,7 @@ impl Intact for Setup {
         self.covariance.is_intact()
             && self.centred.is_intact()
             && self.by_parameter.is_intact()
+            && self.known_noise.as_ref().is_none_or(Intact::is_intact)
             && self.design.is_intact()
             && self.merged.is_intact()
             && self.landmarks.is_intact()
@@ -113,7 +118,7 @@ impl Setup {
         let [least, usual, diagonal] = [least, usual, diagonal].map(|variance| variance * scale * scale);
         let seed = model.seed().map(|word| word.wrapping_add(nth.into()).to_le_bytes());
         let seed = seed.as_flattened().try_into().expect("four words");
-        let (gradient, by_parameter, generated, landmarks) = Default::default();
+        let (gradient, by_parameter, generated, known_noise, landmarks) = Default::default();
         Self {
             model,
             covariance: Arc::new(covariance(&merged, scale * scale)),
@@ -129,6 +134,7 @@ impl Setup {
             gradient,
             by_parameter,
             generated,
+            known_noise,
             landmarks,
             form: problem.stored().map(|it| it.form.clone()),
             centred: OnceLock::new(),
@@ -146,7 +152,7 @@ impl Setup {
 
     /// For the check's second pass, which has fresh probes and takes no gradient.
     pub fn second_pass(&self) -> Self {
-        let (gradient, by_parameter, generated, landmarks) = Default::default();
+        let (gradient, by_parameter, generated, known_noise, landmarks) = Default::default();
         Self {
             covariance: self.covariance.clone(),
             design: self.design.clone(),
@@ -158,6 +164,7 @@ impl Setup {
             gradient,
             by_parameter,
             generated,
+            known_noise,
             landmarks,
             probes: self.probes.at_least_many(),
             deflated: self.vectors(),
@@ -204,11 +211,21 @@ impl Setup {
     pub fn with_gradient(self, problem: &Problem, request: &Request) -> Self {
         let Some(&last) = request.gradient.iter().max() else { return self };
         let mut generated = Vec::from_iter(request.generated());
+        let is_variance =
+            |index: &usize| request.model.role(*index) == Role::Variance && !generated.contains(index);
+        let mut known_noise = None;
+        match request.gradient.iter().copied().find(is_variance).filter(|_| request.marks.noise.is_some()) {
+            Some(index) if self.noise.usual > FAINT * self.covariance.model().variance() => {
+                generated.push(index)
+            }
+            Some(_) => known_noise = Some(Arc::new(self.covariance.noise_alone())),
+            None => {}
+        }
         // Between stations the nugget's derivative is not the identity, and the variance's may be worked out from it.
         let is_implied = |index: &usize| {
             !generated.contains(index) && !matches!(request.model.role(*index), Role::Effect | Role::Shift)
         };
-        if self.merged.is_some() && request.gradient.iter().any(is_implied) {
+        if self.merged.is_some() && request.marks.noise.is_none() && request.gradient.iter().any(is_implied) {
             generated.push(self.nugget_index());
         }
         let last = generated.iter().copied().fold(last, usize::max);
@@ -220,7 +237,7 @@ impl Setup {
         let landmarks = Landmarks::of(problem);
         let landmarks =
             self.merged.as_ref().and_then(|it| landmarks.with_noise(it)).map_or(landmarks, Arc::new);
-        Self { gradient: request.gradient.clone(), generated, by_parameter, landmarks, ..self }
+        Self { gradient: request.gradient.clone(), generated, known_noise, by_parameter, landmarks, ..self }
     }
 
     /// The gradient's sums that take only `X` and `Y = Sigma X`, over the sites from `first` on.
@@ -320,9 +337,10 @@ impl Setup {
             .any(|&index| !self.is_generated(index) && self.covariance.model().role(index) == Role::Variance)
     }
 
-    /// The derivatives whose entries must be [generated](Request::generated).
+    /// The derivatives whose entries must be [generated](Request::generated), and any known noise that the variance's is worked out with.
     pub fn derivatives(&self) -> impl Iterator<Item = (Term, &Arc<Covariance>)> {
-        self.generated.iter().map(|&index| (Term::By(index), &self.by_parameter[index]))
+        let noise = self.known_noise.iter().map(|noise| (Term::Noise, noise));
+        self.generated.iter().map(|&index| (Term::By(index), &self.by_parameter[index])).chain(noise)
     }
 
     /// What a scaled value of 1 is in the data's units.

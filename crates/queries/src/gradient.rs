@@ -123,6 +123,9 @@ impl Gradient {
         let nugget = setup.nugget_index();
         let terms = |index: usize| match roles[index] {
             _ if setup.is_generated(index) => vec![(Term::By(index), 1.0)],
+            Role::Variance if setup.derivatives().any(|(term, _)| term == Term::Noise) => {
+                vec![(Term::Covariance, 1.0), (Term::Noise, -1.0)]
+            }
             Role::Variance if setup.is_generated(nugget) => {
                 vec![(Term::Covariance, 1.0), (Term::By(nugget), -model.nugget() / model.variance())]
             }
@@ -191,7 +194,10 @@ impl Gradient {
         within.iter().for_each(|within| within.add_sizes(sums, &directions, &mut sizes));
         let sum_error = |(&index, size): (&usize, f64)| match by_effects(index) {
             Some(derivative) => derivative.error(directions.iter().copied()),
-            None => (checked.rounding_of_sums() * size + sums.trace_error(Term::By(index))) / 2.0,
+            None => {
+                let of_trace = |&(term, weight): &(Term, f64)| weight.abs() * sums.trace_error(term);
+                (checked.rounding_of_sums() * size + terms(index).iter().map(of_trace).sum::<f64>()) / 2.0
+            }
         };
         let sum_errors = Vec::from_iter(parameters.iter().zip(sizes).map(sum_error));
 

@@ -9,7 +9,7 @@ use geometry::{Paged, Sites};
 use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
-use super::{Covariance, ROUNDOFF};
+use super::{Covariance, Profile, ROUNDOFF};
 
 /// The usual noise is the median of about this many sites.
 const SAMPLE: usize = 1_024;
@@ -94,6 +94,13 @@ impl Covariance {
     /// The covariance of the means of stations, whose noise takes the place of the nugget.
     pub fn of_stations(self, noise: StationNoise) -> Self {
         Self { own: Diagonal::Stations(noise), ..self }.sealed()
+    }
+
+    /// The diagonal matrix of the [noises](Self::noise), as the [derivative](Self::derivative) by the logarithm of their scale.
+    pub fn noise_alone(&self) -> Self {
+        let zero = Profile::zero(self.profiles[0].model);
+        Self { own: self.own.clone(), sill: 0.0, is_derivative: true, ..Self::of(self.model, vec![zero]) }
+            .sealed()
     }
 
     /// The variance of the measurement error at one site, with the nugget. Only a station's is rounded.
