@@ -3,6 +3,8 @@
 /// The stages of an attempt, in order. Each method has only some.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
+    /// The kriging weights that a basis is made from.
+    Weights,
     /// The parts of the wavelet basis that nodes send each other.
     Basis,
     /// The near pairs of cells above each patch.
@@ -90,7 +92,8 @@ impl Stage {
     }
 
     /// The stages whose tiles other nodes read by the dozen, and need all of before they can go on.
-    pub(super) const ANNOUNCED_TOGETHER: [Self; 11] = [
+    pub(super) const ANNOUNCED_TOGETHER: [Self; 12] = [
+        Self::Weights,
         Self::Basis,
         Self::Regress,
         Self::Bands,

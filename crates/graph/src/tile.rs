@@ -48,6 +48,8 @@ classes! {
     CheckPart [t, part] "check" "part {part} of block {t} of the check sweep";
     Check [t] "check" "block {t} of the check sweep";
 
+    Weights [span] "regress" "the kriging weights of span {span}";
+    HaloWeights [node] "regress" "the kriging weights round the cells of node {node}";
     Branch [cell] "regress" "the basis under top cell {cell}";
     Halo [node] "regress" "the basis round the cells of node {node}";
     Patch [patch] "regress" "the regressions of patch {patch}";

@@ -5,11 +5,12 @@ mod common;
 use std::cell::Cell;
 use std::rc::Rc;
 
-use common::{Spy, Trial, attempt, multiscale, reshaped};
+use common::{Spy, Trial, assert_well_formed, attempt, multiscale, reshaped};
 use covariance::Model;
 use likelihood::faults::{self, Place};
 use likelihood::graph::Class;
 use likelihood::{Kernels, Method, Mode, Request};
+use ptg::sim::Faults;
 use ptg::{Node, Stint};
 
 /// Counts the numbers that pass a place, but for those that a node only receives.
@@ -80,4 +81,36 @@ fn near_pairs_are_in_proportion_to_the_sites_and_a_gang_shares_them() {
     let (few, many, shared) =
         (for_each_site(4_096, 2, 1), for_each_site(16_384, 4, 1), for_each_site(16_384, 4, 8));
     assert!(many < few * 3 / 2 && shared < many * 3, "{few}, {many}, {shared}");
+}
+
+/// Counts the slices of kriging weights that nodes take from each other.
+#[derive(Clone, Default)]
+struct Takers(Rc<Cell<usize>>);
+
+impl Spy for Takers {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        let steps = stint.steps.iter().filter(|_| stint.tile.class == Class::HaloWeights);
+        self.0.set(self.0.get() + steps.map(|step| step.operands.len()).sum::<usize>());
+    }
+}
+
+#[test]
+fn a_gang_shares_a_layers_kriging_weights_and_gets_a_lone_nodes_bits_whatever_it_loses() {
+    let model = Model::matern(1.0, 2.0, 0.5, 0.05);
+    let place = |[x, y]: [f64; 2]| format!("{},{},{}", 16.0 * x, y / 4.0, (1e4 * y).fract() / 1e2);
+    let (problem, attempt) = (reshaped(model, 3_001, place, "x,y,z"), multiscale(Request::at(model), 3, 32));
+    assert_well_formed(&problem, &attempt, 5);
+    let (alone, calm) =
+        (Trial::on(1).answer(&problem, attempt.clone()), Trial { is_cold: true, ..Trial::on(5) });
+    let elapsed = calm.run(&problem, attempt.clone(), ()).unwrap().1.elapsed;
+    for seed in 0..4 {
+        let (trial, takers) =
+            (Trial { faults: Faults::draw(seed, 5, elapsed), ..calm.clone() }, Takers::default());
+        let (verdict, _) = trial.run(&problem, attempt.clone(), takers.clone()).unwrap();
+        assert!(
+            matches!(verdict, likelihood::Verdict::Answer(it) if it.checksum == alone.checksum),
+            "seed {seed}"
+        );
+        assert!(takers.0.get() > 0);
+    }
 }

@@ -98,6 +98,9 @@ impl Cached for Weights {
 }
 
 impl Influence {
+    /// The bytes of a [record](Self::record).
+    pub const RECORD: usize = (1 + SIBLINGS * PANEL) * size_of::<Preferred>();
+
     /// The model whose weights the basis is to have. Returns `None` if polynomials will do everywhere.
     ///
     /// Kept predictors say which, since a quad's number means the same only in much the same basis.
@@ -129,6 +132,32 @@ impl Influence {
 
     pub fn heap_bytes(&self) -> usize {
         self.blocks.heap_bytes() + self.scales.as_ref().map_or(0, Paged::heap_bytes)
+    }
+
+    /// Whether the node has the weights of a block of the finest level.
+    pub fn has(&self, block: usize) -> bool {
+        self.blocks.get(0, block).is_some()
+    }
+
+    /// Those weights, for another node: a row for each site, after one for all else.
+    pub fn record(&self, order: &Ordered, finest: &Level, block: usize) -> Vec<u8> {
+        let Weights { of_sites, centre: [x, y, z], unit, axes: [a, b], information } =
+            self.blocks.get_or_make(0, block, || self.weights(order, finest, block));
+        let mut record =
+            bytemuck::bytes_of(&[*x, *y, *z, *unit, *a as f64, *b as f64, *information]).to_vec();
+        record.resize(size_of::<Preferred>(), 0);
+        record.extend_from_slice(bytemuck::cast_slice(of_sites));
+        record.resize(Self::RECORD, 0);
+        record
+    }
+
+    /// Keeps such a record.
+    pub fn adopt(&self, order: &Ordered, block: usize, record: &[u8]) {
+        let mut rows = record.chunks(size_of::<Preferred>()).map(bytemuck::pod_read_unaligned::<Preferred>);
+        let [x, y, z, unit, a, b, information, ..] = rows.next().expect("the record is whole");
+        let (of_sites, axes) =
+            (rows.take(sites_under(order, 1, block).len()).collect(), [a as usize, b as usize]);
+        self.blocks.offer(0, block, Weights { of_sites, centre: [x, y, z], unit, axes, information });
     }
 
     /// The functions that the smooth variables of a block of any level should span, site by site. Empty if polynomials will

@@ -15,6 +15,7 @@ use itertools::Itertools;
 use ptg::{Form, Home, Slice};
 use tile::{Fingerprint, Precision, Quad};
 
+use super::weights;
 use crate::context::Context;
 use crate::matrix::Matrix;
 use crate::matrix::band::Smooth;
@@ -149,7 +150,10 @@ impl TaskClass<2> for Band {
             _ => (!shape.bands_go_first()).then(|| Class::Patch.at([patch])),
         };
         // A first band reads little but the cells under its near pairs, whose basis the node makes anyway.
-        inputs(pairs.into_iter().flat_map(|pairs| [Class::Halo.at([node]), pairs]))
+        pairs.map_or_else(
+            || inputs(weights::gathered(&self.0, node)),
+            |pairs| inputs([Class::Halo.at([node]), pairs]),
+        )
     }
 
     fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {

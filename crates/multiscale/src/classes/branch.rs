@@ -8,13 +8,16 @@ use std::sync::{Arc, OnceLock};
 
 use farfield::{Cuboid, Multipole};
 use geometry::{Hierarchy, Rotations, SIBLINGS};
-use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, columns_in, finish, inputs, sliced};
+use graph::class::{
+    Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, columns_in, finish, inputs, sliced,
+};
 use graph::{Class, Records, Stage, Summary};
 use itertools::Itertools;
 use ptg::{Form, Home, Slice};
 use rustc_hash::FxHashSet;
 use tile::{Lanes, Mixing, PANEL, Precision, Square, TwofoldColumn};
 
+use super::weights;
 use crate::context::{BlockData, Context};
 use crate::moments::OfCell;
 use crate::shape::FIRST_SHARED;
@@ -186,12 +189,12 @@ impl TaskClass<1> for Branches {
         1
     }
 
-    fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
-        Inputs::new()
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs(weights::gathered(&self.0, self.home(at).node))
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
-        Plan::Run(())
+        Plan::RunOn((), Reads::new())
     }
 
     fn bytes(&self, [branch]: [usize; 1], form: Form<Precision>, _: &Summary) -> u64 {

@@ -2,6 +2,8 @@
 //!
 //! | class            | a step for each     | reads                         | holds                                      |
 //! |------------------|---------------------|-------------------------------|--------------------------------------------|
+//! | `Weights`        |                     |                               | any kriging weights of a span              |
+//! | `HaloWeights`    | span                | the slice that the node wants | nothing: the node keeps it with the basis  |
 //! | `Branch`         |                     |                               | the basis and the data under a top cell    |
 //! | `Halo`           | branch              | the slice that the node wants | nothing: the node keeps it with the basis  |
 //! | `Patch`          |                     |                               | the columns of `U` for some blocks         |
@@ -40,6 +42,7 @@ mod residual;
 mod retrace;
 mod strays;
 mod traces;
+mod weights;
 
 use std::sync::Arc;
 
@@ -61,6 +64,7 @@ pub(super) fn add_to(
     let (shape, tiling) = (context.shape, context.shape.tiling);
     let (matrix, all_double) = (coarse::Coarse(context.clone()), Rule::new(tiling.tile, 0.0, false));
     graph.cache = Some(context.clone());
+    weights::add_to(graph, context);
     graph.add(branch::Branches(context.clone()));
     graph.add(branch::Halos::new(context.clone()));
     graph.add(patch::Patches(context.clone()));

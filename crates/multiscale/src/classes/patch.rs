@@ -74,7 +74,8 @@ impl TaskClass<1> for Patches {
     }
 
     fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        inputs(gathered(0, self.0.shape.patch(at[0]).0, self.home(at).node))
+        let (level, node) = (self.0.shape.patch(at[0]).0, self.home(at).node);
+        inputs(if level == 1 { super::weights::gathered(&self.0, node) } else { gathered(0, level, node) })
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {

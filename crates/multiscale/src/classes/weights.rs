@@ -1,0 +1,190 @@
+//! Making the [kriging weights](crate::influence) of each span once for the whole gang.
+//!
+//! A node makes the two finest levels of the basis for its halo, which has several times its own sites. Rotations and moments
+//! take about as long to make as to receive, but these weights take five times as long. A node makes any that it lacks.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use geometry::{Hierarchy, SIBLINGS};
+use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, columns_in, finish, inputs, sliced};
+use graph::{Class, LikelihoodGraph, Records, Stage, Summary, Tile};
+use ptg::{Form, Home, Slice};
+use tile::Precision;
+
+use crate::context::Context;
+use crate::influence::Influence;
+use crate::reach::within_hops;
+use crate::shape::FIRST_SHARED;
+
+/// The halo goes this many hops of the first shared level from a node's spans, among later cells and among earlier ones. Near
+/// pairs go further than predictors, but only backwards.
+const HOPS: [u8; 2] = [3, 5];
+
+pub(super) fn add_to(graph: &mut LikelihoodGraph, context: &Arc<Context>) {
+    if let Some(influence) = shared(context) {
+        graph.add(OfSpan(context.clone(), influence.clone()));
+        let wanted = (0..context.shape.nodes).map(|_| OnceLock::new()).collect();
+        graph.add(OfHalo { context: context.clone(), influence: influence.clone(), wanted });
+    }
+}
+
+fn shared(Context { basis, shape, .. }: &Context) -> Option<&Arc<Influence>> {
+    basis.influence.as_ref().filter(|_| shape.nodes > 1 && shape.levels > FIRST_SHARED)
+}
+
+/// The tile that a node's tasks wait for before they read the basis of its halo, if there is one.
+pub(super) fn gathered(context: &Context, node: usize) -> Option<Tile> {
+    shared(context).map(|_| Class::HaloWeights.at([node]))
+}
+
+/// The blocks of the finest level in a span, but for those of mere padding.
+fn blocks(Context { shape, .. }: &Context, span: usize) -> Range<usize> {
+    let (all, end) = (shape.cells(1, span), shape.n.div_ceil(Hierarchy::sites_in_cell(1)));
+    all.start.min(end)..all.end.min(end)
+}
+
+/// It has a record for each of those blocks.
+struct OfSpan(Arc<Context>, Arc<Influence>);
+
+impl TaskClass<1> for OfSpan {
+    type Task = ();
+    type State = ();
+
+    const CLASS: Class = Class::Weights;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        self.0.shape.spans.of_node(node).map(|span| [span])
+    }
+
+    fn home(&self, [span]: [usize; 1]) -> Home {
+        self.0.shape.spans.home(span)
+    }
+
+    fn rank(&self, [span]: [usize; 1]) -> u64 {
+        Stage::Weights.rank(0, span, 0)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
+        Inputs::new()
+    }
+
+    fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
+        Plan::Run(())
+    }
+
+    fn bytes(&self, [span]: [usize; 1], form: Form<Precision>, _: &Summary) -> u64 {
+        Records::size(columns_in(&form, blocks(&self.0, span).len() * Records::columns(Influence::RECORD)))
+    }
+
+    fn run(&self, node: &Node, [span]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
+        let (basis, mut records) = (&self.0.basis, Records::default());
+        blocks(&self.0, span)
+            .for_each(|block| records.push(self.1.record(&basis.order, &basis.levels[0], block)));
+        let Some(tile) = records.finish() else { return announce(Summary::Nothing) };
+        node.memory.take(tile.bytes() as u64)?;
+        finish(Summary::Something, tile)
+    }
+}
+
+/// What one node takes of the others' weights: a step to begin, one for each of their spans that it reads, and one to finish.
+struct OfHalo {
+    context: Arc<Context>,
+    influence: Arc<Influence>,
+    /// By node.
+    wanted: Vec<OnceLock<Wanted>>,
+}
+
+/// By span, some of its cells of the first shared level.
+type Wanted = BTreeMap<usize, Vec<usize>>;
+
+impl OfHalo {
+    /// The cells round a node's spans, and under its branches.
+    fn wanted(&self, node: usize) -> &Wanted {
+        self.wanted[node].get_or_init(|| {
+            let Context { shape, basis, .. } = &*self.context;
+            let (spans, each) =
+                (shape.spans.of_node(node), shape.spans.size / Hierarchy::sites_in_cell(FIRST_SHARED));
+            let [start, end] =
+                [spans.start, spans.end].map(|span| shape.cells_in(FIRST_SHARED).min(span * each));
+            let round = within_hops(&basis.levels[FIRST_SHARED], start..end, HOPS[1]).into_iter();
+            let round = round.filter(|&(cell, hops)| hops > 0 && hops <= HOPS[usize::from(cell < start)]);
+            let in_branch = SIBLINGS.pow((shape.levels - FIRST_SHARED) as u32);
+            let has_branch = start.next_multiple_of(in_branch) < end;
+            let mut wanted = Wanted::new();
+            for cell in round
+                .map(|(cell, _)| cell)
+                .chain((end..end.next_multiple_of(in_branch)).filter(|_| has_branch))
+            {
+                wanted.entry(cell / each).or_default().push(cell);
+            }
+            wanted
+        })
+    }
+
+    fn of_step(&self, node: usize, step: usize) -> Option<(&usize, &Vec<usize>)> {
+        self.wanted(node).iter().nth(step.checked_sub(1)?)
+    }
+}
+
+impl TaskClass<1> for OfHalo {
+    /// Some blocks, and their slice. The last step has none.
+    type Task = Option<(Vec<usize>, Slice)>;
+    type State = ();
+
+    const CLASS: Class = Class::HaloWeights;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        std::iter::once([node])
+    }
+
+    fn home(&self, [node]: [usize; 1]) -> Home {
+        Home { node, strand: 0 }
+    }
+
+    fn rank(&self, [node]: [usize; 1]) -> u64 {
+        Stage::Weights.rank(1, node, 0)
+    }
+
+    fn steps(&self, [node]: [usize; 1]) -> usize {
+        self.wanted(node).len() + 2
+    }
+
+    fn inputs(&self, [node]: [usize; 1], step: usize) -> Inputs {
+        inputs(self.of_step(node, step).map(|(&span, _)| Class::Weights.at([span])))
+    }
+
+    /// The slice leaves out what the node has kept from earlier evaluations.
+    fn plan(&self, at @ [node]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let (Some((&span, cells)), [Summary::Something]) = (self.of_step(node, step), inputs) else {
+            return if step + 1 == self.steps(at) { Plan::Run(None) } else { Plan::Skip };
+        };
+        let is_wanted = |&block: &usize| cells.contains(&(block / SIBLINGS)) && !self.influence.has(block);
+        let wanted = Vec::from_iter(blocks(&self.context, span).filter(is_wanted));
+        let slice =
+            Records::slice(blocks(&self.context, span).map(|it| (Influence::RECORD, wanted.contains(&it))));
+        let reads = sliced(Class::Weights.at([span]), &slice);
+        Plan::RunOn(Some((wanted, slice)), reads)
+    }
+
+    fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
+        0
+    }
+
+    fn run(&self, _: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        for step in steps {
+            let Some((blocks, slice)) = step.task else { return announce(Summary::Nothing) };
+            let Some(tile) = step.operands.first() else { continue };
+            let mut next = Records::reader(tile, slice);
+            for &block in blocks {
+                self.influence.adopt(&self.context.basis.order, block, &next(Influence::RECORD)?);
+            }
+        }
+        Ok(None)
+    }
+}
