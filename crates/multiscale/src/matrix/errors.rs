@@ -82,13 +82,16 @@ pub(super) fn norm(numbers: &[f64]) -> f64 {
     tile::vectorized(
         #[inline(always)]
         || {
-            let mut squares = [0.0; PANEL];
+            let mut squares = [0.0f64; PANEL];
             for lanes in numbers.as_chunks::<PANEL>().0 {
                 for lane in 0..PANEL {
                     squares[lane] += lanes[lane] * lanes[lane];
                 }
             }
-            squares.iter().sum::<f64>().sqrt()
+            for half in [8, 4, 2, 1] {
+                (0..half).for_each(|lane| squares[lane] += squares[lane + half]);
+            }
+            squares[0].sqrt()
         },
     )
 }

@@ -72,7 +72,7 @@ impl Maker<'_> {
     pub(super) fn hand_up_mixed(self, level: usize, blocks: [usize; 2], smooth: &mut Pair) -> Errors {
         // The finest level is regressed long after, so nothing is kept for it.
         if level == 0 {
-            return self.mix(level, blocks, (&mut smooth.quads, &mut smooth.seals))[0];
+            return self.mix(level, blocks, (&mut smooth.quads, &mut smooth.seals), ALL)[0];
         }
         let row = self.matrix.store.row(level, blocks[0]);
         let (tile, mut errors) = (row.tile(blocks[1], true), Errors::default());
@@ -105,12 +105,18 @@ impl Maker<'_> {
     ) {
         if masks.iter().all(|&mask| mask <= SMOOTH) {
             let Pair { quads, seals } = &mut Pair::default();
-            let errors = self.mix(level, blocks, (quads, seals));
+            let errors = self.mix(level, blocks, (quads, seals), ALL);
             keep(to, blocks, masks, (quads, seals), errors, place_of(level, of_smooth.is_none()));
         } else {
             let (Aligned(quads), seals) =
                 (&mut Aligned([Quad::default(); BLOCK_QUADS]), &mut [Wrapping(0); BLOCK_QUADS]);
-            let errors = self.mix(level, blocks, (quads, seals));
+            let has_column = |column: usize| {
+                masks.as_chunks::<SIBLINGS>().0[column / QUAD]
+                    .iter()
+                    .any(|mask| mask >> (column % QUAD * QUAD) & 0xf != 0)
+            };
+            let columns = (0..PANEL).map(|column| Mask::from(has_column(column)) << column).sum();
+            let errors = self.mix(level, blocks, (quads, seals), columns);
             let errors = of_smooth.map_or(errors, |of_smooth| [of_smooth, errors[1].beside(of_smooth)]);
             keep(to, blocks, masks, (quads, seals), errors, place_of(level, of_smooth.is_none()));
         }
@@ -128,7 +134,7 @@ impl Maker<'_> {
         given.errors.undone(norm(square.as_flattened()))
     }
 
-    /// Writes and seals the quads between blocks `a >= b`, as [`tile::rotate_blocks`] orders them. Returns the errors of the smooth ones
+    /// Writes and seals some `columns` of the quads between blocks `a >= b`, as [`tile::rotate_blocks`] orders them. Returns the errors of the smooth ones
     /// alone, and of all that it wrote.
     #[inline(never)]
     fn mix<const N: usize>(
@@ -136,16 +142,18 @@ impl Maker<'_> {
         level: usize,
         blocks @ [a, b]: [usize; 2],
         (quads, seals): (&mut [Quad; N], &mut [Fingerprint; N]),
+        columns: Mask,
     ) -> [Errors; 2] {
         let (matrix, Aligned(squares)) = (self.matrix, &mut Aligned([[BLANK; SIBLINGS]; SIBLINGS]));
         let mut given = [[Given::default(); SIBLINGS]; SIBLINGS];
+        let witnessed = if level == 0 { matrix.witnessed(blocks) } else { None };
         for ([r, c], cells) in children(blocks) {
             if level > 0 {
                 given[r][c] =
                     self.square((level, cells), if N == PANEL { MIXED } else { ALL }, &mut squares[r][c]);
             } else if c == 0 {
                 let squares = &mut squares[r][..if a == b { r + 1 } else { SIBLINGS }];
-                if matrix.is_audited() {
+                if matrix.is_audited() && witnessed.is_none() {
                     self.generate(cells, squares);
                     for (b, given, square) in itertools::izip!(cells[1].., &mut given[r], &*squares) {
                         let (errors, size) = self.of_entries([cells[0], b], square);
@@ -159,24 +167,32 @@ impl Maker<'_> {
         for ([r, c], _) in children(blocks).filter(|&([r, c], _)| a == b && r > c) {
             (squares[c][r], given[c][r]) = (transposed(&squares[r][c]), given[r][c]);
         }
+        let all @ Given { fingerprint, errors, size } = witnessed.unwrap_or_else(|| Given {
+            fingerprint: given.as_flattened().iter().map(|given| given.fingerprint).sum(),
+            errors: Errors::of_block(
+                children(blocks).map(|(at @ [r, c], _)| (at, given[r][c].errors)),
+                a == b,
+            ),
+            size: given.as_flattened().iter().map(|given| given.size * given.size).sum::<f64>().sqrt(),
+        });
+        if level == 0 && N == PANEL && witnessed.is_none() {
+            matrix.note_witnessed(blocks, all);
+        }
         let bases = blocks.map(|block| match matrix.basis.rotations(level, block).basis() {
             basis if level == 0 => basis,
             basis => BlockBasis { rotations: &UNROTATED.0, ..basis },
         });
         match matrix.rotates_exactly {
             true => tile::rotate_blocks_exactly(quads, squares, bases),
-            false => tile::rotate_blocks(quads, squares, bases),
+            false => tile::rotate_blocks((quads, columns), squares, bases),
         }
         let place = if N == BLOCK_QUADS { Place::Rotated } else { Place::Projected };
         faults::expose(place, quads.as_flattened_mut().as_flattened_mut());
-        let errors =
-            Errors::of_block(children(blocks).map(|(at @ [r, c], _)| (at, given[r][c].errors)), a == b);
         if !matrix.is_audited() {
             return [errors; 2];
         }
-        let (review, each) = (tile::review_blocks(quads, squares, bases), N / PANEL);
+        let (review, each) = (tile::review_blocks((quads, columns), squares, bases), N / PANEL);
         matrix.note_use(level, blocks.map(|block| block * SIBLINGS));
-        let fingerprint: Fingerprint = given.as_flattened().iter().map(|given| given.fingerprint).sum();
         matrix.witness(
             review.gap <= MIXING_SLACK * matrix.basis.mass(level + 1, blocks) && review.square == fingerprint,
         );
@@ -184,7 +200,6 @@ impl Maker<'_> {
             let first = (c * SIBLINGS + r) * each;
             (0..each).for_each(|quad| seals[first + quad] = review.quads[first + quad] + mark(cells, quad));
         }
-        let size = given.as_flattened().iter().map(|given| given.size * given.size).sum::<f64>().sqrt();
         let squares_of_mixed = |square: &Square| {
             let columns = square[..MIXED_QUADS * QUAD].iter().map(|column| &column[..MIXED_QUADS * QUAD]);
             columns.map(|column| tile::dot(column, column)).sum::<f64>()

@@ -10,9 +10,12 @@ use std::sync::{Mutex, PoisonError};
 use check::ORTHOGONALITY;
 use geometry::SIBLINGS;
 use graph::Failure;
+use problem::Cached;
 use tile::{Aligned, BLANK, BlockBasis, PANEL, Square};
 
 use super::Matrix;
+use super::maker::Given;
+use crate::lazy::Lazy;
 use crate::scales::BLOCK;
 use crate::shape::Shape;
 
@@ -21,6 +24,18 @@ pub(super) struct Soundness {
     is_used: Vec<Vec<AtomicBool>>,
     used: Mutex<Vec<(usize, usize)>>,
     is_damaged: AtomicBool,
+    /// By block of the finest level.
+    witnessed: Lazy<Witnessed>,
+}
+
+/// The earlier blocks whose entries with one block have had a witness, and what it found.
+#[derive(Default)]
+struct Witnessed(Mutex<Vec<(usize, Given)>>);
+
+impl Cached for Witnessed {
+    fn heap_bytes(&self) -> usize {
+        0
+    }
 }
 
 impl Soundness {
@@ -30,6 +45,7 @@ impl Soundness {
             is_used: (0..=shape.levels).map(flags).collect(),
             used: Mutex::default(),
             is_damaged: false.into(),
+            witnessed: Lazy::new([shape.blocks_in(0)].into_iter()),
         }
     }
 }
@@ -40,6 +56,28 @@ impl Matrix {
     pub(super) fn witness(&self, is_right: bool) {
         if let Some(soundness) = self.soundness.as_ref().filter(|_| !is_right) {
             soundness.is_damaged.store(true, SeqCst);
+        }
+    }
+
+    /// What a witness has found of the entries between the blocks `a >= b`. The next level asks for those of near blocks long before
+    /// their own regressions do, and one witness serves both.
+    pub(super) fn witnessed(&self, [a, b]: [usize; 2]) -> Option<Given> {
+        let all =
+            self.soundness.as_ref()?.witnessed.get(0, a)?.0.lock().unwrap_or_else(PoisonError::into_inner);
+        all.iter().find_map(|&(block, given)| (block == b).then_some(given))
+    }
+
+    /// Without expansions all blocks are near, and those would be too many to keep.
+    pub(super) fn note_witnessed(&self, [a, b]: [usize; 2], given: Given) {
+        if let Some(soundness) = self.soundness.as_ref().filter(|_| self.has_expansions()) {
+            graph::note_kept(size_of::<(usize, Given)>());
+            soundness
+                .witnessed
+                .get_or_make(0, a, Witnessed::default)
+                .0
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+                .push((b, given));
         }
     }
 

@@ -3,11 +3,9 @@
 //! A block's *panel* `k` is made of quad `k` of each cell. After each cell's own rotation, a *mixing* rotates the first
 //! two panels together.
 
-use std::array::from_fn;
-
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
-use super::quads::{QUAD, QUADS_IN_PANEL, Quad, combine, fetch, row_sums};
+use super::quads::{Mask, QUAD, QUADS_IN_PANEL, Quad, combine, fetch, row_sums};
 use super::real::{add_dots, weighted_sum};
 use super::simd::Isa;
 use crate::{Aligned, BLANK, PANEL, Square, add_products, add_products_transposed};
@@ -72,10 +70,13 @@ impl BlockBasis<'_> {
         }
     }
 
-    /// The weights of the sum of the first `quads` of every cell.
+    /// The weights of the sum of some `columns`, among the first `quads` of every cell.
     #[inline(always)]
-    fn weights_of_sum(self, quads: usize) -> [[f64; PANEL]; CELLS] {
-        let mut cells = [from_fn(|v| f64::from(v < quads * QUAD)); CELLS];
+    fn weights_of_sum(self, quads: usize, columns: Mask) -> [[f64; PANEL]; CELLS] {
+        let mut cells = [[0.0; PANEL]; CELLS];
+        for (nth, quad) in cells.as_flattened_mut().as_chunks_mut().0.iter_mut().enumerate() {
+            *quad = [f64::from(nth % QUADS_IN_PANEL < quads && columns >> nth & 1 != 0); QUAD];
+        }
         if let Some(mixing) = self.mixing {
             mix(
                 &mut cells,
@@ -122,8 +123,13 @@ pub(super) fn mix<T: Copy + Default>(
 
 /// Writes the rotated quads between two blocks: all [`BLOCK_QUADS`], or the sixteen smooth ones with the same bits.
 /// They go by the cell of the columns, then that of the rows, and within that pair as [`rotate`](crate::rotate) has them.
-pub fn rotate_blocks<const N: usize>(quads: &mut [Quad; N], squares: &BlockSquares, bases: [BlockBasis; 2]) {
-    Family::current().run(Rotate { quads, squares, bases });
+/// Only the `chosen` columns are written, which have a bit for each quad of each cell.
+pub fn rotate_blocks<const N: usize>(
+    (quads, chosen): (&mut [Quad; N], Mask),
+    squares: &BlockSquares,
+    bases: [BlockBasis; 2],
+) {
+    Family::current().run(Rotate { quads, chosen, squares, bases });
 }
 
 /// How many quads of each cell are among `N` between two blocks.
@@ -134,6 +140,7 @@ const fn quads_of_cell(n: usize) -> usize {
 
 struct Rotate<'a, const N: usize> {
     quads: &'a mut [Quad; N],
+    chosen: Mask,
     squares: &'a BlockSquares,
     bases: [BlockBasis<'a>; 2],
 }
@@ -144,7 +151,8 @@ impl<const N: usize> Job for Rotate<'_, N> {
     /// Takes the columns through both stages, a panel at a time, and then the rows of each quad of those columns.
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) {
-        let (Self { quads, squares, bases: [rows, columns] }, wanted) = (self, const { quads_of_cell(N) });
+        let (Self { quads, chosen, squares, bases: [rows, columns] }, wanted) =
+            (self, const { quads_of_cell(N) });
         let Aligned(unmixed) = &mut Aligned([[BLANK; MIXED_QUADS]; CELLS]);
         let Aligned(panels) = &mut Aligned([[[[0.0; QUAD]; QUAD]; CELLS]; QUADS_IN_PANEL]);
         if columns.mixing.is_some() {
@@ -157,6 +165,9 @@ impl<const N: usize> Job for Rotate<'_, N> {
             }
         }
         for (k, c) in (0..wanted * CELLS).map(|quad| (quad / CELLS, quad % CELLS)) {
+            if chosen >> (c * QUADS_IN_PANEL + k) & 1 == 0 {
+                continue;
+            }
             for r in 0..CELLS {
                 quads[((c * CELLS + r) * wanted + k) * wanted..][..wanted]
                     .iter()
@@ -204,15 +215,16 @@ pub struct Review<const N: usize> {
 
 /// Reviews the result of [`rotate_blocks`], by rotating the sum of the columns, as Huang and Abraham do.
 pub fn review_blocks<const N: usize>(
-    quads: &[Quad; N],
+    (quads, chosen): (&[Quad; N], Mask),
     squares: &BlockSquares,
     bases: [BlockBasis; 2],
 ) -> Review<N> {
-    Family::current().run(Reviewing { quads, squares, bases })
+    Family::current().run(Reviewing { quads, chosen, squares, bases })
 }
 
 struct Reviewing<'a, const N: usize> {
     quads: &'a [Quad; N],
+    chosen: Mask,
     squares: &'a BlockSquares,
     bases: [BlockBasis<'a>; 2],
 }
@@ -222,8 +234,9 @@ impl<const N: usize> Job for Reviewing<'_, N> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Review<N> {
-        let (Self { quads, squares, bases: [rows, columns] }, wanted) = (self, const { quads_of_cell(N) });
-        let (weights, mut sums) = (columns.weights_of_sum(wanted), [[0.0; PANEL]; CELLS]);
+        let (Self { quads, chosen, squares, bases: [rows, columns] }, wanted) =
+            (self, const { quads_of_cell(N) });
+        let (weights, mut sums) = (columns.weights_of_sum(wanted, chosen), [[0.0; PANEL]; CELLS]);
         for (sums, squares) in sums.iter_mut().zip(squares) {
             *sums = weighted_sum(squares.as_flattened(), weights.as_flattened());
         }
@@ -231,6 +244,9 @@ impl<const N: usize> Job for Reviewing<'_, N> {
         let mut review =
             Review { gap: 0.0, square: Fingerprint::default(), quads: [Fingerprint::default(); N] };
         for (nth, quad) in quads.iter().enumerate() {
+            if chosen >> (nth / (N / CELLS) * QUADS_IN_PANEL + nth / wanted % wanted) & 1 == 0 {
+                continue;
+            }
             let sums = &mut sums[nth / (wanted * wanted) % CELLS].as_chunks_mut().0[nth % wanted];
             *sums = isa.add_multiple(*sums, row_sums(isa, quad), -1.0);
             review.quads[nth] = fingerprint::sum(quad.as_flattened());
