@@ -24,6 +24,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [tables-of-differences](tables-of-differences.md) | one polynomial for each pair of boxes, in place of nodes in both; why not equal boxes; fixed neighbours |
 | [far-field-in-a-gang](far-field-in-a-gang.md) | its regions are the spans; a reader makes the moments that it can; what it moves and computes |
 | [pairs](pairs.md) | each pair of cells made once, into one store, with its witness beside it |
+| [surface-series](surface-series.md) | far pairs of a plane or a sphere by Taylor's series; cheaper witnesses, and those that would not be |
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |
 | [experience](experience.md) | what one evaluation of a fit hands on to the next |

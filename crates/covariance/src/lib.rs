@@ -23,7 +23,7 @@ pub mod transformation;
 pub use effects::{EFFECT_VARIANCE, MAX_LEVELS, too_many_sites};
 pub use eigenpairs::eigenpairs;
 pub use extension::Extension;
-pub use family::{BranchCut, FAMILIES, Family};
+pub use family::{BranchCut, FAMILIES, Family, SERIES_TERMS};
 pub use generator::{
     Accuracy, Covariance, Draw, Draws, NoiseLevels, NoiseSample, Precise, Sample, Sampler, Sampling,
     StationNoise, Urn,

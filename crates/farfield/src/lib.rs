@@ -5,6 +5,7 @@
 //! | `interpolation` | a [`Frame`] round some sites, its nodes, and the [`ErrorBound`] between two frames     |
 //! | `tree`          | the [`Tree`] of frames, and its *parts*, into which the work is cut                    |
 //! | `product`       | the [`Operator`]: a covariance matrix times vectors, in time linear in the sites       |
+//! | `difference`    | the [`Expander`]: the covariances of two cells' variables, from their moments          |
 //! | `treecode`      | the [`Treecode`]: the covariances of new sites with the data, times vectors            |
 //!
 //! Orders and bounds have the same bits on every CPU, because nodes that never compare notes must agree on them.
@@ -15,7 +16,7 @@ mod product;
 mod tree;
 mod treecode;
 
-pub use difference::{Aim, Cuboid, Expander, Expansion, Multipole, Plan, Shapes};
+pub use difference::{About, Aim, Checksum, Cuboid, Expander, Expansion, Multipole, Plan, Shapes, Surface};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
 pub use product::{
     Contents, Errors, Form, Forms, MUCH_READ, Operator, Package, Packing, Product, Vectors, Watched,

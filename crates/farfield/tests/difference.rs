@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use covariance::{Covariance, Model, Precise};
-use farfield::{Aim, Expander, Expansion, Multipole};
+use farfield::{Aim, Expander, Expansion, Multipole, Surface};
 use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,8 +31,15 @@ fn two_cells(rng: &mut ChaCha8Rng, unit: f64) -> Sites {
     }
 }
 
-/// Each site by itself, but about the centre of a larger box, so that moments are moved too.
+/// Each site by itself, but about the centre of a larger box, so that moments are moved too. On a surface they never are.
 fn moments(expansion: &Expansion, sites: &Sites, cell: usize) -> Multipole {
+    let own = cell * PANEL..(cell + 1) * PANEL;
+    let points = own.clone().map(|site| (sites.point(site), [0.0; 2]));
+    let cuboid = expansion.measured(expansion.cuboid_of_sites(sites, own.start), points);
+    if let Some(about) = expansion.about(cuboid, sites, own) {
+        // With a mass of 1, the bound is on the norm of all errors together.
+        return about.finish(about.of_sites(cell * PANEL), |_| 1.0, 1.0);
+    }
     let of_quad = |quad: usize| {
         let mut multipole = expansion.of_sites(sites, cell * PANEL, sites.len());
         multipole.moments.iter_mut().for_each(|lanes| lanes.0.rotate_left(quad * QUAD));
@@ -57,7 +64,7 @@ fn the_bound_holds_for_any_boxes_model_and_tolerance() {
             false => (Arc::new(plain.centred().unwrap()), tolerance * 1e-4),
         };
         let accuracy = covariance.accuracy(&sites);
-        let expander = Expander::new(covariance.clone(), accuracy).unwrap();
+        let expander = Expander::new(covariance.clone(), accuracy, Surface::of(&sites)).unwrap();
         let expansion = Expansion::new(&sites, [PANEL].into_iter());
         let [a, b] = [0, 1].map(|cell| moments(&expansion, &sites, cell));
         let aim = Aim { wished: tolerance, needed: if seed % 3 == 0 { f64::INFINITY } else { tolerance } };
@@ -90,5 +97,78 @@ fn the_bound_holds_for_any_boxes_model_and_tolerance() {
     assert!(
         expanded > 1_800 && closest > 0.5,
         "{expanded} were expanded, and came within {closest} of their bounds"
+    );
+}
+
+/// Two caps of sixteen sites, from metres to thousands of kilometres wide. Some lie on a pole, and some nearly opposite each other.
+fn two_caps(rng: &mut ChaCha8Rng) -> Sites {
+    let (first, apart) =
+        ([90.0, 0.0, rng.random_range(-90.0..90.0)][rng.random_range(0..3)], rng.random_range(0.0..1.0f64));
+    let apart = 180.0 * [apart, apart.powi(12), 1.0 - apart.powi(4)][rng.random_range(0..3)];
+    let mut places = Vec::new();
+    for latitude in [first, first - apart] {
+        let radius = (apart.min(100.0) * rng.random_range(0.0..0.25f64)).to_radians();
+        for _ in 0..PANEL {
+            let ((north, east), (up, out)) =
+                (rng.random_range(0.0..7.0f64).sin_cos(), f64::to_radians(latitude).sin_cos());
+            let [x, y, z] = [out - radius * north * up, radius * east, up + radius * north * out];
+            places.push([y.atan2(x).to_degrees() + 170.0, z.atan2(x.hypot(y)).to_degrees()]);
+        }
+    }
+    Sites::from_lon_lat(places)
+}
+
+#[test]
+fn on_the_sphere_it_holds_at_any_angle_for_derivatives_too_and_checksums_agree() {
+    let (mut expanded, mut summed, mut closest) = (0, 0, 0.0f64);
+    for seed in 0..1_500 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let sites = two_caps(rng);
+        let range =
+            sites.squared_distance(0, PANEL).sqrt().max(1e-9) * 10f64.powf(rng.random_range(-1.5..2.0));
+        let plain = Covariance::new(&Model::matern(1.0, range, 10f64.powf(rng.random_range(-1.0..1.0)), 0.0));
+        let covariance = Arc::new(match seed % 4 {
+            index @ (1 | 2) => plain.relative_derivative(index as usize),
+            _ => plain.centred().unwrap(),
+        });
+        let (accuracy, tolerance) = (covariance.accuracy(&sites), 10f64.powf(rng.random_range(-15.0..-4.0)));
+        let expander = Expander::new(covariance.clone(), accuracy, Some(Surface::Sphere)).unwrap();
+        let expansion = Expansion::new(&sites, [PANEL].into_iter());
+        let [a, b] = [0, 1].map(|cell| moments(&expansion, &sites, cell));
+        let aim = Aim { wished: tolerance, needed: tolerance };
+        let Some(plan) = expander.plan(&expansion, [&a.cuboid, &b.cuboid], aim, MOST_ORDER) else {
+            continue;
+        };
+        let (mut quads, mask) = ([Quad::default(); PANEL], rng.random::<u16>() | 1);
+        let checksum = expander.checksum(&plan, [&a, &b], (&mut quads, mask));
+        let bound = expander.expand(&expansion, &plan, [&a, &b], (&mut quads, !0));
+        let beyond_entry = |entry: usize| {
+            let (r, c) = (entry / PANEL, entry % PANEL);
+            let entry = covariance.at_squared_distance(sites.squared_distance(r, PANEL + c));
+            let own = match covariance.is_derivative() {
+                true => covariance.derivative_error(&sites),
+                false => accuracy.absolute + accuracy.relative * entry.abs(),
+            };
+            ((entry - quads[c / QUAD * QUAD + r / QUAD][c % QUAD][r % QUAD]).abs() - own)
+                .clamp(0.0, f64::MAX)
+                .powi(2)
+        };
+        let error = (0..PANEL * PANEL).map(beyond_entry).sum::<f64>().sqrt();
+        // A pair that is dropped has a bound for each entry. Only a series has a checksum.
+        let bound_on_all = if checksum.is_some() { bound } else { bound * PANEL as f64 };
+        assert!(error <= bound_on_all, "seed {seed}: {error:e} is above {bound_on_all:e}");
+        expanded += 1;
+        if let Some(checksum) = checksum {
+            for (nth, sum) in checksum.sum.as_flattened().iter().enumerate() {
+                let bits = (0..PANEL).filter(|bit| tile::hull(mask) >> bit & 1 == 1);
+                let gap = bits.map(|bit| quads[bit].as_flattened()[nth]).sum::<f64>() - sum;
+                assert!(gap.abs() <= checksum.slack && checksum.error == bound, "seed {seed}");
+            }
+            (summed, closest) = (summed + 1, closest.max(error / bound));
+        }
+    }
+    assert!(
+        expanded > 900 && summed > 500 && closest > 0.3,
+        "{expanded}, {summed} with checksums, within {closest}"
     );
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use farfield::{Cuboid, Expansion, Multipole, Shapes};
+use farfield::{Cuboid, Expansion, Multipole, Shapes, Surface};
 use geometry::stored::{CHUNK, Form, Life, Survey};
 use geometry::{Bounds, Hierarchy, Paged, Sites};
 use problem::{Cached, Ordered};
@@ -46,8 +46,10 @@ impl Cuboids {
     pub fn new(order: &Ordered, levels: usize) -> Self {
         let expansions =
             [(); 2].map(|()| Expansion::new(&order.sites, (1..=levels).map(Hierarchy::sites_in_cell)));
-        let first = first_level(&expansions[0], &order.sites, 0..order.sites.len());
-        Self { levels: upwards(&expansions[0], first).take(levels).collect(), expansions: expansions.into() }
+        let [first, second] =
+            [1, 2].map(|level| from_sites(&expansions[0], level, &order.sites, 0..order.sites.len()));
+        let levels = [first.into()].into_iter().chain(upwards(&expansions[0], second)).take(levels).collect();
+        Self { levels, expansions: expansions.into() }
     }
 
     /// Those of a stored form, which has this `order`. The first level is made from the sites as it is read.
@@ -55,7 +57,7 @@ impl Cuboids {
         let ([first, second, own], size) =
             ([(); 3].map(|()| form.survey(AllShapes)), Hierarchy::sites_in_cell(1));
         let lowest = Paged::lazy(order.sites.len() / size, CHUNK / size, move |cells| {
-            first_level(&own, &order.sites, cells.start * size..cells.end * size)
+            from_sites(&own, 1, &order.sites, cells.start * size..cells.end * size)
         });
         let levels =
             [lowest].into_iter().chain(upwards(&first, form.survey(SecondLevel))).take(form.levels).collect();
@@ -73,17 +75,35 @@ impl Intact for Cuboids {
     }
 }
 
-fn first_level(expansion: &Expansion, sites: &Sites, run: Range<usize>) -> Vec<Cuboid> {
-    above(expansion, &Vec::from_iter(run.step_by(PANEL).map(|first| expansion.cuboid_of_sites(sites, first))))
+/// Those of one of the lowest two levels, over a run of the sites.
+fn from_sites(expansion: &Expansion, level: usize, sites: &Sites, run: Range<usize>) -> Vec<Cuboid> {
+    let finest = run.clone().step_by(PANEL).map(|first| expansion.cuboid_of_sites(sites, first)).collect();
+    let (cuboids, size) = (
+        (0..level).fold(finest, |cells: Vec<_>, _| above(expansion, &cells)),
+        Hierarchy::sites_in_cell(level),
+    );
+    let measured = |(first, cuboid): (usize, _)| {
+        expansion.measured(cuboid, (first..first + size).map(|site| (sites.point(site), [0.0; 2])))
+    };
+    run.step_by(size).zip(cuboids).map(measured).collect()
 }
 
 fn above(expansion: &Expansion, cells: &[Cuboid]) -> Vec<Cuboid> {
     cells.as_chunks().0.iter().map(|four| expansion.cuboid_round(four)).collect()
 }
 
-/// A level, and those above it.
-fn upwards(expansion: &Expansion, level: Vec<Cuboid>) -> impl Iterator<Item = Paged<Cuboid>> {
-    itertools::iterate(level, |cells| above(expansion, cells)).map(Paged::from)
+/// The second level, and those above it, which are measured by its cells.
+fn upwards(expansion: &Expansion, second: Vec<Cuboid>) -> impl Iterator<Item = Paged<Cuboid>> {
+    let first = second.clone();
+    let next = move |cells: &Vec<Cuboid>| {
+        let cuboids = above(expansion, cells);
+        let parts = second.chunks((second.len() / cuboids.len().max(1)).max(1));
+        let measured = |(cuboid, parts): (_, &[Cuboid])| {
+            expansion.measured(cuboid, parts.iter().map(|it| (it.centre, it.radii)))
+        };
+        cuboids.into_iter().zip(parts).map(measured).collect()
+    };
+    itertools::iterate(first, next).map(Paged::from)
 }
 
 /// The expansion of a stored form.
@@ -108,7 +128,11 @@ impl Survey for AllShapes {
             0 | 1 => parts.iter().map(|part| part[level - 1]).fold(Shapes::default(), Shapes::joined),
             pieces => Shapes::of(form.boxes.chunks(pieces).map(joined)),
         };
-        Expansion::of_shapes((1..=form.levels).map(of_level), joined(&form.boxes).diagonal())
+        Expansion::of_shapes(
+            (1..=form.levels).map(of_level),
+            joined(&form.boxes).diagonal(),
+            Surface::of(&form.padded_sites()),
+        )
     }
 }
 
@@ -123,7 +147,7 @@ impl Survey for SecondLevel {
 
     fn of_piece(&self, form: &Form, run: Range<usize>) -> Vec<Cuboid> {
         let (expansion, sites) = (form.survey(AllShapes), form.padded_sites());
-        above(&expansion, &first_level(&expansion, &sites, form.with_padding(run)))
+        from_sites(&expansion, 2, &sites, form.with_padding(run))
     }
 
     fn total(&self, _: &Form, parts: Vec<Vec<Cuboid>>) -> Vec<Cuboid> {

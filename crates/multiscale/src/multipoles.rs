@@ -1,12 +1,13 @@
 //! Making a cell's [moments](crate::moments) from the sites and the rotations below it.
 
-use farfield::{Expansion, Multipole};
-use geometry::SIBLINGS;
+use farfield::{About, Expansion, Multipole};
+use geometry::{Hierarchy, SIBLINGS};
 use graph::faults::{self, Place};
 use tile::PANEL;
 
 use super::basis::Basis;
 use super::moments::OfCell;
+use super::scales::BLOCK;
 
 impl Basis {
     /// Those of one cell. If the node lacks them it makes them from the sites, with all those below.
@@ -19,6 +20,11 @@ impl Basis {
     fn make_moments(&self, level: usize, cell: usize) -> OfCell {
         let moments = self.moments();
         let [first, second] = &*moments.cuboids.expansions;
+        if let [Some(mut multipole), Some(again)] = [first, second].map(|it| self.on_surface(it, level, cell))
+        {
+            faults::expose(Place::Moment, bytemuck::cast_slice_mut(&mut multipole.moments));
+            return OfCell { multipole, checksum: again.checksum() ^ second.checksum() };
+        }
         let terms: Vec<_> = (0..=level).map(|level| moments.terms(level)).collect();
         let (mut checksums, seal) = (Vec::new(), second.checksum());
         self.each_multipole(second, (level, cell), &terms, &mut |_, multipole| {
@@ -42,23 +48,12 @@ impl Basis {
         terms: &[usize],
         each: &mut dyn FnMut((usize, usize), Multipole),
     ) -> Multipole {
-        let mut multipole = match level.checked_sub(1) {
-            None => expansion.of_sites(&self.order.sites, cell * PANEL, self.order.rows.len()),
-            Some(below) => {
-                let children: [_; SIBLINGS] = std::array::from_fn(|nth| {
-                    self.each_multipole(expansion, (below, cell * SIBLINGS + nth), terms, each)
-                });
-                let panel = |quad| expansion.joined(&children, quad);
-                match self.rotations(below, cell).mixing.as_deref() {
-                    Some([smooth, _]) => Multipole::combined(&[panel(0), panel(1)], smooth),
-                    None => panel(0),
-                }
-            }
-        };
-        if level < self.levels.len() {
-            let rotations = &self.rotations(level, cell / SIBLINGS).cells;
-            multipole = Multipole::combined(&[multipole], &rotations[cell % SIBLINGS..][..1]);
-        }
+        let multipole = self.rotated(
+            (level, cell),
+            || expansion.of_sites(&self.order.sites, cell * PANEL, self.order.rows.len()),
+            |child| self.each_multipole(expansion, child, terms, each),
+            |children, quad| expansion.joined(children, quad),
+        );
         if level > 0 {
             each(
                 (level, cell),
@@ -66,5 +61,50 @@ impl Basis {
             );
         }
         multipole
+    }
+
+    /// Nothing unless the sites lie on one.
+    fn on_surface(&self, expansion: &Expansion, level: usize, cell: usize) -> Option<Multipole> {
+        let size = Hierarchy::sites_in_cell(level);
+        let sites = cell * size..self.order.rows.len().min((cell + 1) * size);
+        let about = expansion.about(*self.moments().cuboid(level, cell), &self.order.sites, sites)?;
+        let scale = |site: usize| self.scales_of(site / BLOCK)[site % BLOCK];
+        Some(about.finish(self.about(&about, (level, cell)), scale, self.mass(level, [cell; 2])))
+    }
+
+    /// The moments of a cell about the centre of one that it is part of.
+    fn about(&self, about: &About, (level, cell): (usize, usize)) -> Multipole {
+        self.rotated(
+            (level, cell),
+            || about.of_sites(cell * PANEL),
+            |child| self.about(about, child),
+            Multipole::side_by_side,
+        )
+    }
+
+    /// The moments of a cell's rotated variables, from those of its sites or of its children.
+    fn rotated(
+        &self,
+        (level, cell): (usize, usize),
+        of_sites: impl FnOnce() -> Multipole,
+        mut of_child: impl FnMut((usize, usize)) -> Multipole,
+        joined: impl Fn(&[Multipole; SIBLINGS], usize) -> Multipole,
+    ) -> Multipole {
+        let multipole = level.checked_sub(1).map_or_else(of_sites, |below| {
+            let children = std::array::from_fn(|nth| of_child((below, cell * SIBLINGS + nth)));
+            match self.rotations(below, cell).mixing.as_deref() {
+                Some([smooth, _]) => {
+                    Multipole::combined(&[joined(&children, 0), joined(&children, 1)], smooth)
+                }
+                None => joined(&children, 0),
+            }
+        });
+        if level == self.levels.len() {
+            return multipole;
+        }
+        Multipole::combined(
+            &[multipole],
+            &self.rotations(level, cell / SIBLINGS).cells[cell % SIBLINGS..][..1],
+        )
     }
 }

@@ -53,9 +53,11 @@ pub use kernels::lower::{Lower, Squares};
 pub use kernels::mixing::{
     BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, Review, review_blocks, rotate_blocks,
 };
+pub use kernels::prefetch::prefetch;
 pub use kernels::quads::{
-    Mask, QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, SKETCHES, rotate, rotate_transposed,
+    Mask, QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, SKETCHES, hull, rotate, rotate_transposed,
 };
+pub use kernels::radial::{Facing, Radial, RadialMoments};
 pub use kernels::ragged::{LaneSums, Strided, add_matrix_product, multiply_both_ways};
 pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
 pub use kernels::slots::{Arena, Line, Slots};

@@ -31,6 +31,12 @@ families! {
     matern::Matern,
 }
 
+/// The length of a [long series](crate::Covariance::series).
+pub const SERIES_TERMS: usize = 48;
+
+/// Gives a curve without its factor at `t = start * mantissa * (1 + x)`, as a series in `x`. The mantissa is from 1 to 2.
+pub(crate) type LongSeries = fn(&Scaled, Twofold, f64) -> [Twofold; SERIES_TERMS];
+
 /// Bounds on a correlation, or on a derivative of it, as a function of a complex `t`. Several such bounds may be added up.
 #[derive(Clone, Copy, Debug)]
 pub struct BranchCut {
@@ -104,6 +110,12 @@ pub trait Family: Sync {
     ///
     /// They sharpen the bound that the Gaussians give, so that the far field needs about a third less work.
     fn branch_cut(&self, _scaled: &Scaled) -> Option<Vec<BranchCut>> {
+        None
+    }
+
+    /// A way to the Taylor series of its curves in double-double. With that and a [branch cut](Self::branch_cut), distant cells of a
+    /// plane or a sphere are expanded. Otherwise their covariances are made from every entry, in time that grows as the square of the sites.
+    fn series(&self) -> Option<LongSeries> {
         None
     }
 

@@ -20,7 +20,7 @@ pub(crate) use profile::Profile;
 use tile::{Dense, Intact, PANEL, Sealed, Twofold, checksum_of};
 
 use crate::octave::{OCTAVE_SHIFT, Octave, ROUNDOFF, SUM_ROUNDINGS};
-use crate::{BranchCut, Model, Role};
+use crate::{BranchCut, Model, Role, SERIES_TERMS};
 
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
@@ -268,6 +268,14 @@ impl Covariance {
             );
         }
         self.directed.is_none().then_some(all)
+    }
+
+    /// Its Taylor series in `x` at a squared distance times `1 + x`, if the [family has that](crate::Family::series). It lacks any
+    /// [directed](Self::is_directed) part.
+    pub fn series(&self, squared_distance: f64) -> Option<[Twofold; SERIES_TERMS]> {
+        self.profiles.iter().try_fold([Twofold::ZERO; SERIES_TERMS], |sum, profile| {
+            profile.series(squared_distance).map(|own| std::array::from_fn(|k| sum[k] + own[k]))
+        })
     }
 
     fn of(model: Model, profiles: Vec<Profile>) -> Self {

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tile::Twofold;
 
-use crate::family::{Curve, Scaled};
+use crate::family::{Curve, SERIES_TERMS, Scaled};
 use crate::octave::{OCTAVE_SHIFT, Octave};
 use crate::{Model, Role};
 
@@ -77,12 +77,26 @@ impl Profile {
 
     /// The `t` at which the squared distances with this biased exponent start, unless all their values are zero.
     pub(super) fn start_of_octave(&self, exponent: usize) -> Option<Twofold> {
+        (self.in_ranges(square_of(exponent)) < self.reach()).then(|| self.start(exponent))
+    }
+
+    fn start(&self, exponent: usize) -> Twofold {
         /// Keeps a family's arithmetic finite. Sites that are nearer are [refused](geometry::Metric::resolution).
         const FLOOR: f64 = 1e-300;
-        let (square, range) = (f64::from_bits((exponent as u64) << OCTAVE_SHIFT), self.model.range());
-        let rounded = self.in_ranges(square);
-        (rounded < self.reach())
-            .then(|| if rounded < FLOOR { FLOOR.into() } else { Twofold::from(square) / range / range })
+        let (square, range) = (square_of(exponent), self.model.range());
+        if self.in_ranges(square) < FLOOR { FLOOR.into() } else { Twofold::from(square) / range / range }
+    }
+
+    /// See [`Covariance::series`](super::Covariance::series).
+    pub(super) fn series(&self, squared_distance: f64) -> Option<[Twofold; SERIES_TERMS]> {
+        let (series, exponent) =
+            (self.model.family().series()?, (squared_distance.to_bits() >> OCTAVE_SHIFT) as usize);
+        // High derivatives reach further than the values do.
+        if self.in_ranges(squared_distance) >= 4.0 * self.reach() {
+            return Some(std::array::from_fn(|k| (f64::from(k == 0) * self.far_away()).into()));
+        }
+        let mantissa = squared_distance / square_of(exponent);
+        Some(series(&self.scaled(), self.start(exponent), mantissa).map(|term| term * self.factor))
     }
 
     /// The octave of squared distances whose biased exponent is `exponent`.
@@ -112,4 +126,9 @@ impl Profile {
         self.factor * self.scaled().curve_at(self.model.family(), self.in_ranges(squared_distance))
             + self.far_away()
     }
+}
+
+/// The least squared distance that has this biased exponent.
+fn square_of(exponent: usize) -> f64 {
+    f64::from_bits((exponent as u64) << OCTAVE_SHIFT)
 }

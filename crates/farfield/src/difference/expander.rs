@@ -9,6 +9,7 @@ use tile::{
     Aligned, Axis, BLANK, MOST_ORDER, Mask, PANEL, Polynomial, QUAD, Quad, Square, Twofold, TwofoldColumn,
 };
 
+use super::surface::{Series, Surface};
 use super::{Cuboid, Expansion, Multipole};
 use crate::ErrorBound;
 use crate::interpolation::chebyshev::rule;
@@ -47,6 +48,8 @@ pub struct Expander {
     sill: f64,
     /// The values in double-double, if the covariance is centred.
     precise: Option<Arc<Precise>>,
+    /// On a surface, this takes the place of interpolation.
+    series: Option<Series>,
 }
 
 /// The error that an expansion aims at, in each covariance between sites.
@@ -58,12 +61,27 @@ pub struct Aim {
     pub needed: f64,
 }
 
+/// What some quads of an expansion must add up to, from a computation of its own.
+pub struct Checksum {
+    /// Entry by entry.
+    pub sum: Quad,
+    /// The most by which rounding can part the two sums, in the unit of the `error`.
+    pub slack: f64,
+    /// What the expansion must return. It covers one wrong number that keeps within the slack.
+    pub error: f64,
+}
+
 /// How the covariances of two boxes are to be expanded.
 pub struct Plan(Way);
 
 enum Way {
-    /// They are taken as zero, less anything that was subtracted. None is larger than this.
-    Dropped(f64),
+    /// They are all taken as one value.
+    Constant {
+        value: f64,
+        error: f64,
+    },
+    /// To this tolerance.
+    Series(f64),
     Interpolated(Grid),
 }
 
@@ -80,12 +98,16 @@ struct Grid {
 
 impl Expander {
     /// For entries of this accuracy. Nothing if the family has no proved bound.
-    pub fn new(covariance: Arc<Covariance>, accuracy: Accuracy) -> Option<Self> {
+    pub fn new(covariance: Arc<Covariance>, accuracy: Accuracy, surface: Option<Surface>) -> Option<Self> {
+        let series = match surface {
+            Some(surface) => Some(Series::new(surface, covariance.clone())?),
+            None => None,
+        };
         let bound = ErrorBound::new(&covariance)?;
         let misplacement = NODE_ROUNDINGS * bound.steepness() * ROUNDOFF * bound.largest(0.0);
         let sill = covariance.subtracted().hi;
         let precise = covariance.precise().filter(|_| sill > 0.0).cloned();
-        Some(Self { covariance, bound, accuracy, misplacement, sill, precise })
+        Some(Self { covariance, bound, accuracy, misplacement, sill, precise, series })
     }
 
     /// The most by which a value at a node is off, if it is no larger than `size`.
@@ -130,7 +152,12 @@ impl Expander {
         let (tolerance, is_precise) = self.tolerance(aim, tile::dot(&centre, &centre));
         let largest = self.bound.largest(gap);
         if largest <= tolerance {
-            return Some(Plan(Way::Dropped(largest)));
+            return Some(Plan(Way::Constant { value: -self.sill, error: largest }));
+        } else if centre == [0.0; 3] && half == [0.0; 3] {
+            let value = self.covariance.at_squared_distance(0.0);
+            return Some(Plan(Way::Constant { value, error: self.value_error(value.abs()) }));
+        } else if let Some(series) = &self.series {
+            return series.reaches([a, b], tolerance).then_some(Plan(Way::Series(tolerance)));
         }
         if gap < radius {
             return None;
@@ -154,7 +181,8 @@ impl Expander {
             });
             (orders[axis], error, magnified) = (best.0, error + best.1, magnified * rule(best.0).lebesgue);
         }
-        let grid = Grid { cuboid: Cuboid { centre, half }, orders, error, tolerance, most_order, is_precise };
+        let grid =
+            Grid { cuboid: Cuboid { centre, half, ..*a }, orders, error, tolerance, most_order, is_precise };
         (error <= 2.0 * tolerance).then_some(Plan(Way::Interpolated(grid)))
     }
 
@@ -172,13 +200,17 @@ impl Expander {
     ) -> f64 {
         let grid = match &plan.0 {
             Way::Interpolated(grid) => grid,
-            &Way::Dropped(largest) => {
+            &Way::Series(tolerance) => {
+                let series = self.series.as_ref().expect("it made the plan");
+                return series.expand([a, b], tolerance, (quads, mask));
+            }
+            &Way::Constant { value, error } => {
                 let [rows, columns] = [a, b].map(|it| it.moments[0].0.as_chunks::<QUAD>().0);
                 for (nth, quad) in quads.iter_mut().enumerate() {
-                    *quad = columns[nth / QUAD]
-                        .map(|column| rows[nth % QUAD].map(|row| -self.sill * row * column));
+                    *quad =
+                        columns[nth / QUAD].map(|column| rows[nth % QUAD].map(|row| value * row * column));
                 }
-                return largest + 1.001 * ROUNDOFF * CONSTANT_ROUNDINGS * self.sill;
+                return error + 1.001 * ROUNDOFF * CONSTANT_ROUNDINGS * value.abs();
             }
         };
         Polynomial::prefetch(&a.moments, &b.moments, mask);
@@ -218,6 +250,17 @@ impl Expander {
             None => self.value_error(constant + fit.variation),
         };
         1.001 * (grid.error + fit.dropped + lebesgue * of_value + ROUNDOFF * roundings)
+    }
+
+    /// That of the quads in the [hull](tile::hull) of a mask, if the plan has one. The quads that it is given are spoilt.
+    pub fn checksum(
+        &self,
+        plan: &Plan,
+        multipoles: [&Multipole; 2],
+        room: (&mut [Quad; PANEL], Mask),
+    ) -> Option<Checksum> {
+        let Way::Series(tolerance) = plan.0 else { return None };
+        self.series.as_ref()?.checksum(multipoles, tolerance, room)
     }
 
     /// The centred covariance at every node, less about its value in the middle, which is returned. The nodes and the values are in

@@ -4,6 +4,8 @@ use geometry::{Bounds, Sites};
 use serde::{Deserialize, Serialize};
 use tile::{Lanes, MOST_ORDER, Monomials, PANEL, QUAD, QUADS_IN_PANEL, Square, TwofoldColumn};
 
+use super::surface::{About, ROWS, Surface};
+
 /// Covers the rounding of a side's length.
 const SLACK: f64 = 1.0 + 4.0 * f64::EPSILON;
 /// A side that has any length has at least this share of the unit, so that none of its powers underflows.
@@ -25,12 +27,18 @@ const SITE_ROUNDINGS: u16 = 6;
 const MOVING_ROUNDINGS: u16 = 5;
 
 /// A box, along the axes of an [`Expansion`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, bytemuck::Pod, bytemuck::Zeroable,
+)]
+#[repr(C)]
 pub struct Cuboid {
     /// Its middle.
     pub centre: [f64; 3],
     /// Half of each side. Any may be zero.
     pub half: [f64; 3],
+    /// Once it is [measured](Expansion::measured) on a surface: the most that a site's coordinate about the centre can be in size,
+    /// and about what the high powers of those sizes are as large as.
+    pub radii: [f64; 2],
 }
 
 impl Cuboid {
@@ -61,8 +69,10 @@ pub struct Multipole {
 
 /// The coordinates and the monomials in which all the moments of one dataset are taken.
 #[derive(Deserialize)]
-#[serde(from = "([usize; 3], f64)")]
+#[serde(from = "([usize; 3], f64, Option<Surface>)")]
 pub struct Expansion {
+    /// On a surface the moments are [its own](crate::About), and the axes are only those of the boxes.
+    pub(super) surface: Option<Surface>,
     /// What a power of each coordinate of a site counts for in the degree.
     costs: [usize; 3],
     /// Which coordinate of a site each axis is, from the one along which cells are widest.
@@ -76,13 +86,14 @@ pub struct Expansion {
 
 impl Serialize for Expansion {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.costs, self.unit).serialize(serializer)
+        (self.costs, self.unit, self.surface).serialize(serializer)
     }
 }
 
-impl From<([usize; 3], f64)> for Expansion {
-    /// From the costs and the unit.
-    fn from((costs, unit): ([usize; 3], f64)) -> Self {
+impl From<([usize; 3], f64, Option<Surface>)> for Expansion {
+    /// From the costs, the unit and the surface.
+    fn from((costs, unit, surface): ([usize; 3], f64, Option<Surface>)) -> Self {
+        let costs = surface.map_or(costs, |_| [MOST_ORDER; 3]);
         let mut axes = [0, 1, 2];
         axes.sort_by_key(|&axis| costs[axis]);
         let monomials = Monomials::new([costs[axes[1]], costs[axes[2]]]);
@@ -94,7 +105,7 @@ impl From<([usize; 3], f64)> for Expansion {
             };
             all.iter().copied().map(less).collect()
         });
-        Self { costs, axes, unit, monomials, lower }
+        Self { surface, costs, axes, unit, monomials, lower }
     }
 }
 
@@ -105,19 +116,19 @@ impl Expansion {
         let cell =
             |first: usize, size| Bounds::of((first..sites.len()).take(size).map(|site| sites.point(site)));
         let of_size = |size| Shapes::of((0..sites.len()).step_by(size).map(|first| cell(first, size)));
-        Self::of_shapes(sizes.map(of_size), sites.diameter())
+        Self::of_shapes(sizes.map(of_size), sites.diameter(), Surface::of(sites))
     }
 
     /// The same, from the shapes of the cells of each size.
-    pub fn of_shapes(shapes: impl Iterator<Item = Shapes>, diameter: f64) -> Self {
+    pub fn of_shapes(shapes: impl Iterator<Item = Shapes>, diameter: f64, surface: Option<Surface>) -> Self {
         let costs = shapes
             .fold([MOST_ORDER; 3], |costs, it| [0, 1, 2].map(|axis| it.cost_along(axis).min(costs[axis])));
-        (costs, libm::scalbn(1.0, libm::ilogb(diameter.max(f64::MIN_POSITIVE)) + 1)).into()
+        (costs, libm::scalbn(1.0, libm::ilogb(diameter.max(f64::MIN_POSITIVE)) + 1), surface).into()
     }
 
-    /// How many moments there are below an order. They come in order of degree.
+    /// How many moments there are below an order. They come in order of degree. On a surface none can be left out.
     pub fn terms(&self, order: usize) -> usize {
-        self.monomials.below(order).len()
+        self.surface.map_or(self.monomials.below(order).len(), |_| ROWS)
     }
 
     /// How many products of sixteen numbers a translation takes at this order.
@@ -132,7 +143,7 @@ impl Expansion {
 
     /// The box round the sixteen sites from `first` on.
     pub fn cuboid_of_sites(&self, sites: &Sites, first: usize) -> Cuboid {
-        let mut cuboid = Cuboid { centre: [0.0; 3], half: [0.0; 3] };
+        let mut cuboid = Cuboid::default();
         for (nth, axis) in self.axes.into_iter().enumerate() {
             let along = sites.parts_in(first..first + PANEL)[axis];
             let (low, high) = along.iter().fold((f64::MAX, f64::MIN), |(a, b), &x| (a.min(x), b.max(x)));
@@ -156,6 +167,19 @@ impl Expansion {
                 self.padded(sides().fold(0.0, |most, (x, half)| ((x - centre).abs() + half).max(most)));
         }
         cuboid
+    }
+
+    /// Gives a box its [radii](Cuboid::radii), from the centres and the radii of equal parts of its sites.
+    pub fn measured(&self, cuboid: Cuboid, parts: impl Iterator<Item = ([f64; 3], [f64; 2])>) -> Cuboid {
+        Cuboid {
+            radii: self.surface.map_or([0.0; 2], |surface| surface.radii(cuboid.centre, parts)),
+            ..cuboid
+        }
+    }
+
+    /// On a surface, prepares for the moments of a cell that has these of the `sites`.
+    pub fn about(&self, cuboid: Cuboid, sites: &Sites, own: std::ops::Range<usize>) -> Option<About> {
+        self.surface.map(|surface| About::new(surface, cuboid, sites, own))
     }
 
     /// Of sixteen sites from `first` on, each by itself, of which those from `end` on count for nothing.
@@ -190,20 +214,13 @@ impl Expansion {
     /// Puts one quad of the sums of each part side by side, about a centre of them all.
     pub fn joined(&self, parts: &[Multipole; QUADS_IN_PANEL], quad: usize) -> Multipole {
         let cuboid = self.cuboid_round(&parts.each_ref().map(|part| part.cuboid));
-        let mut moments = vec![Lanes::default(); parts[0].moments.len()];
-        for (nth, part) in parts.iter().enumerate() {
-            for (to, from) in moments.iter_mut().zip(&part.moments) {
-                to.0.as_chunks_mut::<QUAD>().0[nth] = from.0.as_chunks().0[quad];
-            }
-        }
+        let Multipole { mut moments, remainders, roundings: [fixed, by_degree], .. } =
+            Multipole::side_by_side(parts, quad);
         for axis in 0..3 {
             let shift =
                 |lane: usize| (parts[lane / QUAD].cuboid.centre[axis] - cuboid.centre[axis]) / self.unit;
             self.shift(&mut moments, axis, std::array::from_fn(shift));
         }
-        let remainders = std::array::from_fn(|lane| parts[lane / QUAD].remainders[quad * QUAD + lane % QUAD]);
-        let [fixed, by_degree] =
-            [0, 1].map(|nth| parts.iter().fold(0, |most, part| part.roundings[nth].max(most)));
         Multipole { cuboid, moments, remainders, roundings: [fixed, by_degree + MOVING_ROUNDINGS] }
     }
 
@@ -284,6 +301,21 @@ impl Shapes {
 }
 
 impl Multipole {
+    /// One quad of the sums of each part, as if all had the first one's box.
+    pub fn side_by_side(parts: &[Self; QUADS_IN_PANEL], quad: usize) -> Self {
+        let moment = |term: usize| {
+            Lanes(bytemuck::cast(
+                parts.each_ref().map(|part| part.moments[term].0.as_chunks::<QUAD>().0[quad]),
+            ))
+        };
+        Self {
+            cuboid: parts[0].cuboid,
+            moments: (0..parts[0].moments.len()).map(moment).collect(),
+            remainders: std::array::from_fn(|lane| parts[lane / QUAD].remainders[quad * QUAD + lane % QUAD]),
+            roundings: [0, 1].map(|nth| parts.iter().fold(0, |most, part| part.roundings[nth].max(most))),
+        }
+    }
+
     /// Orthonormal combinations of the sums of one or two parts in the same box. Entry `[r][v]` of a part's square is
     /// the weight of its sum `r` in the new sum `v`.
     pub fn combined(parts: &[Self], weights: &[Square]) -> Self {
@@ -326,7 +358,7 @@ impl Multipole {
 
     /// A hash of every bit.
     pub fn checksum(&self) -> u64 {
-        let (Cuboid { centre, half }, [fixed, by_degree]) = (self.cuboid, self.roundings.map(f64::from));
+        let (Cuboid { centre, half, .. }, [fixed, by_degree]) = (self.cuboid, self.roundings.map(f64::from));
         tile::checksum(&self.moments) ^ tile::checksum(&[centre, half, [fixed, by_degree, 0.0]])
     }
 

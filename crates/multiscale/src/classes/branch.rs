@@ -31,7 +31,7 @@ pub(super) enum Part {
 }
 
 /// The numbers before a cell's moments: its box, its counts of roundings and its checksum.
-type Head = ([[f64; 3]; 2], [u64; 2]);
+type Head = (Cuboid, [u64; 2]);
 
 /// A block's totals, which come before their checksum and its rotations.
 type Totals = [TwofoldColumn; SIBLINGS];
@@ -111,8 +111,7 @@ impl Part {
             Self::Moments(level, cell) => {
                 let OfCell { multipole: Multipole { cuboid, moments, roundings, .. }, checksum } =
                     context.basis.moments_of(level, cell);
-                let head: Head =
-                    ([cuboid.centre, cuboid.half], [bytemuck::cast(roundings.map(u32::from)), *checksum]);
+                let head: Head = (*cuboid, [bytemuck::cast(roundings.map(u32::from)), *checksum]);
                 [bytemuck::bytes_of(&head.0), bytemuck::bytes_of(&head.1), bytemuck::cast_slice(moments)]
                     .concat()
             }
@@ -130,11 +129,11 @@ impl Part {
             Self::Data(level, block) => data.offer(level, block, BlockData(read_all(record))),
             Self::Moments(level, cell) => {
                 let (head, moments) = record.split_at(size_of::<Head>());
-                let (cuboid, rest) = head.split_at(size_of::<[[f64; 3]; 2]>());
-                let ([centre, half], [roundings, checksum]): Head =
+                let (cuboid, rest) = head.split_at(size_of::<Cuboid>());
+                let (cuboid, [roundings, checksum]): Head =
                     (bytemuck::pod_read_unaligned(cuboid), bytemuck::pod_read_unaligned(rest));
                 let multipole = Multipole {
-                    cuboid: Cuboid { centre, half },
+                    cuboid,
                     moments: read_all(moments),
                     // Only moments that are being made from the sites need these.
                     remainders: [0.0; PANEL],

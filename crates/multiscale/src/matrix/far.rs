@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use covariance::Covariance;
-use farfield::{Aim, Expander, Plan};
+use farfield::{Aim, Checksum, Expander, Plan, Surface};
 use geometry::{Hierarchy, Paged, SIBLINGS};
 use graph::faults::{self, Place};
 use operator::Entries;
@@ -48,6 +48,9 @@ const MOST_AT_FIRST_LEVEL: usize = 4_200;
 /// The error that is allowed in a derivative's trace: for each site, and in all. It adds about 0.005 to a gradient's bound.
 const IN_A_DERIVATIVE: (f64, f64) = (2e-5, 4.0);
 
+/// Most of an expansion's time goes with the rows of quads that it has.
+const FIRST_ROW: Mask = 0x1111;
+
 pub(super) struct Far {
     expander: Expander,
     basis: Arc<Basis>,
@@ -77,7 +80,8 @@ impl Far {
         if order.sites.has_fourth() {
             return None;
         }
-        let expander = Expander::new(covariance.clone(), covariance.accuracy(&order.sites))?;
+        let expander =
+            Expander::new(covariance.clone(), covariance.accuracy(&order.sites), Surface::of(&order.sites))?;
         let moments = basis.moments();
         let (allowed, top) = (allowed / order.rows.len() as f64, basis.levels.len());
         let variance = move |basis: &Basis, covariance: &Covariance, level: usize, cell: usize| {
@@ -159,6 +163,23 @@ impl Far {
             size as f64 * a.squared_separation(b).max(1.0)
         };
         (level..=self.levels.len()).map(by_ancestors).fold(f64::INFINITY, f64::min)
+    }
+
+    /// That of the hull of a mask, where it is cheaper than a second expansion. The quads are spoilt.
+    pub fn checksum(
+        &self,
+        level: usize,
+        cells: [usize; 2],
+        plan: &Plan,
+        room: (&mut [Quad; PANEL], Mask),
+    ) -> Option<Checksum> {
+        if (0..QUAD).any(|row| room.1 & !(FIRST_ROW << row) == 0) {
+            return None;
+        }
+        let multipoles = cells.map(|cell| &self.basis.moments_of(level, cell).multipole);
+        let (Checksum { sum, slack, error }, mass) =
+            (self.expander.checksum(plan, multipoles, room)?, self.basis.mass(level, cells));
+        Some(Checksum { sum, slack: slack * mass, error: error * mass })
     }
 
     /// Writes at least the quads of a mask. Returns a bound on the Frobenius norm of the whole pair's error.

@@ -3,12 +3,13 @@
 use std::array::from_fn;
 use std::num::Wrapping;
 
-use farfield::Plan;
+use farfield::{Checksum, Plan};
 use geometry::SIBLINGS;
 use graph::faults::{self, Place};
 use tile::{Aligned, BLANK, Fingerprint, PANEL, QUAD, Quad, Square};
 
 use super::errors::norm;
+use super::far::Far;
 use super::pair::{ALL, Mask, Pair, SMOOTH, bits, mark};
 use super::store::{Row, Tile};
 use super::{Errors, Matrix, Readers};
@@ -163,12 +164,10 @@ impl Maker<'_> {
     ) -> Errors {
         let (matrix, mut errors) = (self.matrix, Errors::default());
         if let Some((far, plan)) = matrix.far.as_ref().zip(plan) {
-            self.twice(cells, mask, pair, |quads, is_witness| {
-                let error = far.expand(level, cells, &plan, (quads, mask));
-                matrix.witness(is_witness || error == errors.expansions);
-                errors.expansions = error;
-            });
-            return errors;
+            return Errors {
+                expansions: self.expand((far, &plan), (level, cells), mask, pair),
+                rounding: 0.0,
+            };
         }
         let Aligned([square]) = &mut Aligned([BLANK]);
         let (rotations, is_diagonal) = (cells.map(|cell| self.rotation(level, cell)), cells[0] == cells[1]);
@@ -192,6 +191,37 @@ impl Maker<'_> {
         errors
     }
 
+    /// Writes and seals at least the quads of a mask, and returns their error.
+    fn expand(
+        self,
+        (far, plan): (&Far, &Plan),
+        (level, cells): (usize, [usize; 2]),
+        mask: Mask,
+        pair: &mut Pair,
+    ) -> f64 {
+        let checksum =
+            self.matrix.is_audited().then(|| far.checksum(level, cells, plan, (&mut pair.quads, mask)));
+        let Some(Checksum { mut sum, slack, error }) = checksum.flatten() else {
+            let mut errors = [0.0; 2];
+            self.twice(cells, mask, pair, |quads, is_witness| {
+                errors[usize::from(is_witness)] = far.expand(level, cells, plan, (quads, mask))
+            });
+            self.matrix.witness(errors[0] == errors[1]);
+            return errors[0];
+        };
+        self.matrix.witness(far.expand(level, cells, plan, (&mut pair.quads, tile::hull(mask))) == error);
+        // They are sealed first, so that no moment is left in which they could change unseen.
+        pair.seal(cells, mask);
+        for bit in bits(tile::hull(mask)) {
+            sum.as_flattened_mut()
+                .iter_mut()
+                .zip(pair.quads[bit].as_flattened())
+                .for_each(|(sum, entry)| *sum -= entry);
+        }
+        self.matrix.witness(sum.as_flattened().iter().all(|gap| gap.abs() <= slack));
+        error
+    }
+
     /// Has a step write the quads of a mask. If the matrix is audited, it is first done as its own witness, which gives the seals.
     #[inline(always)]
     fn twice(
@@ -203,8 +233,7 @@ impl Maker<'_> {
     ) {
         if self.matrix.is_audited() {
             step(&mut pair.quads, true);
-            tile::fingerprints(&mut pair.seals, &pair.quads, mask);
-            bits(mask).for_each(|bit| pair.seals[bit] += mark(cells, bit));
+            pair.seal(cells, mask);
         }
         step(std::hint::black_box(&mut pair.quads), false);
     }

@@ -41,3 +41,12 @@ pub(crate) struct Pair {
     /// Each quad's fingerprint as its witness found it, plus its [`mark`].
     pub seals: [Fingerprint; PANEL],
 }
+
+impl Pair {
+    /// Takes the seals of a mask from the quads as they are now.
+    #[inline]
+    pub fn seal(&mut self, cells: [usize; 2], mask: Mask) {
+        tile::fingerprints(&mut self.seals, &self.quads, mask);
+        bits(mask).for_each(|bit| self.seals[bit] += mark(cells, bit));
+    }
+}

@@ -25,6 +25,15 @@ pub(super) fn into_l2<T>(_address: *const T) {
     }
 }
 
+/// Asks for all of a value to be brought into the cache.
+#[inline(always)]
+pub fn prefetch<T>(value: &T) {
+    let (first, last) =
+        (std::ptr::from_ref(value).cast::<u8>(), size_of::<T>().saturating_sub(align_of::<T>()));
+    (0..last.div_ceil(LINE)).for_each(|line| into_l1(first.wrapping_add(line * LINE)));
+    into_l1(first.wrapping_add(last));
+}
+
 /// The memory that the next pass of a kernel will read, in pieces of [`LINES`] lines.
 #[derive(Default)]
 pub(super) struct Wanted(Vec<*const u8>);

@@ -22,6 +22,21 @@ pub type Quad = [[f64; QUAD]; QUAD];
 /// A bit for each quad of a square, column after column.
 pub type Mask = u16;
 
+/// Which rows of quads a mask has any of, and which columns.
+#[inline(always)]
+pub(super) fn sides(mask: Mask) -> [[bool; QUADS_IN_PANEL]; 2] {
+    let (row, column) =
+        (|r: usize| mask >> r & 0x1111 != 0, |c: usize| mask >> (c * QUADS_IN_PANEL) & 0xf != 0);
+    [[row(0), row(1), row(2), row(3)], [column(0), column(1), column(2), column(3)]]
+}
+
+/// All quads that are in one of a mask's rows, and in one of its columns.
+#[inline]
+pub fn hull(mask: Mask) -> Mask {
+    ((mask | mask >> 4 | mask >> 8 | mask >> 12) & 0xf)
+        * ((mask | mask >> 1 | mask >> 2 | mask >> 3) & 0x1111)
+}
+
 /// Names a stored quad, or its transpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct QuadId(u32);

@@ -37,9 +37,30 @@ pub(super) trait Solving: Vector {
     unsafe fn sum(self) -> Self::Word;
 }
 
+/// A vector of complex numbers, each with its real part first. Safety is as for [`Vector`].
+pub(super) trait Complexes: Solving<Word = f64> {
+    /// Two values, over and over.
+    unsafe fn splat_pair(from: *const f64) -> Self;
+    /// Exchanges the two lanes of each pair.
+    unsafe fn swapped(self) -> Self;
+}
+
+impl Complexes for [f64; 2] {
+    #[inline(always)]
+    unsafe fn splat_pair(from: *const f64) -> Self {
+        // SAFETY: the caller vouches for two values.
+        unsafe { Self::load(from) }
+    }
+
+    #[inline(always)]
+    unsafe fn swapped(self) -> Self {
+        [self[1], self[0]]
+    }
+}
+
 /// An instruction set. A value proves that the CPU has it.
 pub(super) trait Isa: Copy {
-    type Double: Solving<Word = f64> + AddTo<f64>;
+    type Double: Complexes + AddTo<f64>;
     /// One lane, which rounds as those of `Double` do.
     type Lane: Solving<Word = f64> + AddTo<f64>;
     type Single: Solving<Word = f32> + AddTo<f32> + AddTo<f64>;

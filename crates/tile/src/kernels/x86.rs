@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 use std::mem::transmute;
 
 use super::family::Job;
-use super::simd::{AddTo, Isa, Solving, Vector};
+use super::simd::{AddTo, Complexes, Isa, Solving, Vector};
 use crate::{Aligned, PANEL, QUAD, Quad};
 
 const TO_NEAREST: i32 = _MM_FROUND_TO_NEAREST_INT;
@@ -156,6 +156,20 @@ macro_rules! methods {
             unsafe { $body }
         }
     )*};
+}
+
+impl Complexes for __m256d {
+    methods! {
+        fn splat_pair(from: *const f64) -> Self { _mm256_broadcast_pd(&_mm_loadu_pd(from)) }
+        fn swapped(self) -> Self { _mm256_permute_pd::<0b0101>(self) }
+    }
+}
+
+impl Complexes for __m512d {
+    methods! {
+        fn splat_pair(from: *const f64) -> Self { _mm512_broadcast_f64x2(_mm_loadu_pd(from)) }
+        fn swapped(self) -> Self { _mm512_permute_pd::<0b0101_0101>(self) }
+    }
 }
 
 macro_rules! vector {

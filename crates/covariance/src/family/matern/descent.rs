@@ -10,8 +10,6 @@ use std::collections::VecDeque;
 
 use tile::{Intact, Sealed, Twofold, vectorized};
 
-use crate::expansions::{Expansions, expansion_middle};
-
 /// A descent starts at this `t` or more, and at least two steps up. What is left of its guess is then below 1e-34.
 const FAR: f64 = 8192.0;
 /// A series ends at a term that is this small a share of its sum.
@@ -75,11 +73,6 @@ impl Descent {
             },
         );
         series
-    }
-
-    /// That series about the middle of each part of the octave.
-    pub fn expansions(&self) -> Box<Expansions> {
-        Box::new(std::array::from_fn(|index| self.series(expansion_middle(index))))
     }
 }
 

@@ -11,7 +11,7 @@ use std::f64::consts::{E, TAU};
 use mixture::Mixture;
 use tile::Twofold;
 
-use super::{BranchCut, Curve, Family, Scaled};
+use super::{BranchCut, Curve, Family, LongSeries, Scaled};
 use crate::expansions::Expand;
 use crate::octave::{Octave, ROUNDOFF};
 use crate::{Domain, Parameter, Role, Search, Transform};
@@ -71,6 +71,10 @@ impl Family for Matern {
 
     fn branch_cut(&self, scaled: &Scaled) -> Option<Vec<BranchCut>> {
         Some(cut::of(scaled.curve, order(scaled.shape)))
+    }
+
+    fn series(&self) -> Option<LongSeries> {
+        Some(series::long)
     }
 
     fn tabulate(&self, scaled: &Scaled, start: Twofold) -> Option<Box<Octave>> {

@@ -6,7 +6,7 @@ use tile::Twofold;
 
 use super::descent::Descent;
 use crate::expansions::{Expansions, expansion_middle};
-use crate::family::{Curve, NEGLIGIBLE, Scaled};
+use crate::family::{Curve, NEGLIGIBLE, SERIES_TERMS, Scaled};
 use crate::octave::{GROUP, GROUP_TERMS, Octave, Piece, Series, group_middle, piece_offset, pieces};
 
 /// The derivative by the smoothness is a central difference in double-double, with this relative step. The error of
@@ -55,19 +55,39 @@ pub(super) fn octave(scaled: &Scaled, smoothness: f64, start: Twofold) -> Box<Oc
 
 /// The same curves in double-double.
 pub(super) fn expansions(curve: Curve, smoothness: f64, start: Twofold) -> Box<Expansions> {
-    let at = |smoothness| Descent::to(smoothness, start).expansions();
-    let each = |term: &dyn Fn(usize, usize) -> Twofold| Box::new(from_fn(|part| from_fn(|k| term(part, k))));
-    match curve {
-        Curve::Correlation => at(smoothness),
-        Curve::Slope => {
-            let f = at(smoothness);
-            let next = |part: usize, k: usize| f[part].get(k + 1).copied().unwrap_or_default();
-            each(&|part, k| next(part, k) * (expansion_middle(part) * (k + 1) as f64) + f[part][k] * k as f64)
-        }
-        Curve::ByShape(_) => {
-            let step = step(smoothness);
-            let [below, above] = [smoothness - step, smoothness + step].map(at);
-            each(&|part, k| (above[part][k] - below[part][k]) / (2.0 * step))
+    let about = precise(curve, smoothness, start);
+    Box::new(from_fn(|part| about(expansion_middle(part))))
+}
+
+/// See [`LongSeries`](crate::family::LongSeries).
+pub(super) fn long(scaled: &Scaled, start: Twofold, mantissa: f64) -> [Twofold; SERIES_TERMS] {
+    let series: [_; SERIES_TERMS + 1] = precise(scaled.curve, super::order(scaled.shape), start)(mantissa);
+    let mut power = Twofold::from(1.0);
+    from_fn(|k| {
+        let term = series[k] * power - f64::from(k == 0 && scaled.is_centred);
+        power = power * mantissa;
+        term
+    })
+}
+
+/// A curve's Taylor series in the mantissa, about any mantissa of an octave. The last term of a slope is not whole.
+fn precise<const TERMS: usize>(
+    curve: Curve,
+    smoothness: f64,
+    start: Twofold,
+) -> impl Fn(f64) -> [Twofold; TERMS] {
+    let step = if matches!(curve, Curve::ByShape(_)) { step(smoothness) } else { 0.0 };
+    let below = (step > 0.0).then(|| Descent::to(smoothness - step, start));
+    let own = Descent::to(smoothness + step, start);
+    move |middle| {
+        let f: [_; TERMS] = own.series(middle);
+        let next = |k: usize| f.get(k + 1).copied().unwrap_or_default();
+        match below.as_ref().map(|it| it.series::<TERMS>(middle)) {
+            Some(below) => from_fn(|k| (f[k] - below[k]) / (2.0 * step)),
+            None if curve == Curve::Slope => {
+                from_fn(|k| next(k) * (middle * (k + 1) as f64) + f[k] * k as f64)
+            }
+            None => f,
         }
     }
 }

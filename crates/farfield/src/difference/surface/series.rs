@@ -1,0 +1,195 @@
+//! Expanding the covariances of two cells of a surface, and bounding the error.
+
+use std::cell::RefCell;
+use std::sync::{Arc, OnceLock};
+
+use covariance::Covariance;
+use tile::{Facing, Mask, PANEL, Quad, Radial};
+
+use super::chart::{Apart, Surface, squared_distance};
+use super::moments::{DEGREES, FIRST_MEASURED, MOST_RADIUS, Moments};
+use super::rings::{Ring, powers_of};
+use crate::{Checksum, Cuboid, Multipole};
+
+const ROUNDOFF: f64 = f64::EPSILON / 2.0;
+const ORDER: usize = Radial::MOST_ORDER;
+/// The leading bits of a squared distance's mantissa name its ring.
+const RING_BITS: u32 = 3;
+const RING_SHIFT: u32 = f64::MANTISSA_DIGITS - 1 - RING_BITS;
+
+/// Apart from the moments' own errors, a product of each degree is off by so many roundoffs (Lemma 38).
+const ROUNDINGS: [f64; DEGREES] = {
+    let (mut counts, mut degree) = ([0.0; DEGREES], 0);
+    while degree < DEGREES {
+        counts[degree] = (12 + 24 * degree + 2 * Radial::terms(degree + 1)) as f64;
+        degree += 1;
+    }
+    counts
+};
+/// The centres' squared distance is off by at most so many.
+const DISTANCE_ROUNDINGS: f64 = 12.0;
+
+/// A sum of sixteen quads has at most four times the norm of their errors. So has its checksum, and adding both up costs no more than that again.
+const SLACK: f64 = 16.0;
+/// A pair has a checksum only if the slack is within this share of its tolerance, since it is charged.
+const MOST_SLACK: f64 = 1.0 / 32.0;
+
+struct Prepared {
+    facing: Facing,
+    error: f64,
+    slack: Option<f64>,
+}
+
+thread_local! {
+    static ROOM: RefCell<Radial> = RefCell::default();
+}
+
+type Octave = [OnceLock<Option<Ring>>; 1 << RING_BITS];
+
+/// The series of one covariance, or of one of its derivatives, at all distances on a surface.
+pub(crate) struct Series {
+    surface: Surface,
+    covariance: Arc<Covariance>,
+    /// By the exponent of the squared distance.
+    octaves: Box<[OnceLock<Box<Octave>>]>,
+}
+
+impl Series {
+    /// Nothing if the family has no series, or no bound on it.
+    pub fn new(surface: Surface, covariance: Arc<Covariance>) -> Option<Self> {
+        let octaves = (0..2 * f64::MAX_EXP).map(|_| OnceLock::new()).collect();
+        covariance.branch_cut().and(covariance.model().family().series())?;
+        Some(Self { surface, covariance, octaves })
+    }
+
+    #[inline(always)]
+    fn ring(&self, squared_distance: f64) -> Option<&Ring> {
+        let index = (squared_distance.to_bits() >> RING_SHIFT) as usize;
+        let ends = || [index, index + 1].map(|index| f64::from_bits((index as u64) << RING_SHIFT));
+        let octave = self.octaves.get(index >> RING_BITS)?.get_or_init(Box::default);
+        octave[index % octave.len()]
+            .get_or_init(|| Ring::new(self.surface, &self.covariance, ends()))
+            .as_ref()
+    }
+
+    /// Whether the series converges between two cells, and is expected to come within the tolerance.
+    pub fn reaches(&self, [a, b]: [&Cuboid; 2], tolerance: f64) -> bool {
+        let square = squared_distance(self.surface.nearest(a.centre), self.surface.nearest(b.centre));
+        let [most, usual] = [0, 1].map(|nth| (a.radii[nth] + b.radii[nth]) / self.surface.unit(square));
+        let are_small = self.surface == Surface::Plane || a.radii[0].max(b.radii[0]) < 0.999 * MOST_RADIUS;
+        // The centres themselves may be just in the next ring, whose reach differs by less than this.
+        let will_do = |ring: &Ring| {
+            let powers = powers_of(usual);
+            let dropped = (ORDER..DEGREES).map(|n| ring.terms[n] * INVERSE_FACTORIALS[n] * powers[n]);
+            most < 0.9 * ring.reach && dropped.sum::<f64>() <= tolerance
+        };
+        most < 0.6
+            && are_small
+            && square.is_normal()
+            && self.surface.allows(square)
+            && self.ring(square).is_some_and(will_do)
+    }
+
+    /// As [`Expander::expand`](crate::Expander::expand), for two cells that it [reaches](Self::reaches). The bound is not a number if anything was damaged.
+    pub fn expand(&self, multipoles: [&Multipole; 2], tolerance: f64, to: (&mut [Quad; PANEL], Mask)) -> f64 {
+        let Some(Prepared { facing, error, .. }) = self.prepare(multipoles, tolerance, to.1) else {
+            return f64::NAN;
+        };
+        ROOM.with_borrow_mut(|room| {
+            room.expand(&facing, multipoles.map(|it| &Moments::of(it).of_quads[..]), to)
+        });
+        error
+    }
+
+    /// As [`Expander::checksum`](crate::Expander::checksum).
+    pub fn checksum(
+        &self,
+        multipoles: [&Multipole; 2],
+        tolerance: f64,
+        (quads, mask): (&mut [Quad; PANEL], Mask),
+    ) -> Option<Checksum> {
+        let Prepared { facing, error, slack } = self.prepare(multipoles, tolerance, mask)?;
+        let (slack, moments) = (slack?, multipoles.map(|it| &Moments::of(it).of_quads));
+        Some(Checksum {
+            sum: ROOM.with_borrow_mut(|room| room.checksum(&facing, moments, mask, quads)),
+            slack,
+            error,
+        })
+    }
+
+    fn prepare(&self, multipoles: [&Multipole; 2], tolerance: f64, mask: Mask) -> Option<Prepared> {
+        tile::vectorized(
+            #[inline(always)]
+            || self.choose_order(multipoles, tolerance, mask),
+        )
+    }
+
+    #[inline(always)]
+    fn choose_order(&self, multipoles: [&Multipole; 2], tolerance: f64, mask: Mask) -> Option<Prepared> {
+        let (a, b) = (Moments::of(multipoles[0]), Moments::of(multipoles[1]));
+        let Apart { squared_distance, curvature, turns } = self.surface.apart(a.centre, b.centre);
+        let (ring, scale) = (self.ring(squared_distance)?, 1.0 / self.surface.unit(squared_distance));
+        let are_small = self.surface == Surface::Plane || a.radius.max(b.radius) <= MOST_RADIUS;
+        if !(are_small && (a.radius + b.radius) * scale <= ring.reach) {
+            return None;
+        }
+        let powers = powers_of_sums([a, b], scale);
+        let (mut order, mut dropped) = (DEGREES, 0.0);
+        while order > ORDER || order > 1 && dropped + ring.terms[order - 1] * powers[order - 1] <= tolerance {
+            order -= 1;
+            dropped += ring.terms[order] * powers[order];
+        }
+        Radial::prefetch(order, [&a.of_quads, &b.of_quads], mask);
+
+        let ([own, by_degree], [other, _]) = (multipoles[0].roundings, multipoles[1].roundings);
+        let mut roundings = [0.0; 8];
+        for n in 0..DEGREES {
+            // The first moments are rounded only once.
+            let of_moments =
+                if n == 0 { 0.0 } else { f64::from(own + other) + f64::from(by_degree) * n as f64 };
+            let of_moments = of_moments * if n < FIRST_MEASURED { 1.0 } else { 2.0 };
+            roundings[n % 8] += (ROUNDINGS[n] + of_moments) * ring.sizes[n] * powers[n];
+        }
+        let [of_rows, of_columns] = [turns[0] * a.radius, turns[1] * b.radius];
+        let turns = [[of_rows.re, of_rows.im], [of_columns.re, of_columns.im]];
+        let facing = Facing { order, derivatives: ring.derivatives(squared_distance), curvature, turns };
+        let rounding = ROUNDOFF * (DISTANCE_ROUNDINGS * ring.slope + roundings.iter().sum::<f64>());
+        let slack = Some(SLACK * rounding).filter(|&slack| slack <= MOST_SLACK * tolerance);
+        // A wrong number that passes its checksum is off by at most the slack, and the rounding that may hide it.
+        let error = 1.001 * (dropped + rounding + 2.0 * slack.unwrap_or(0.0));
+        ring.is_intact().then_some(Prepared { facing, error, slack })
+    }
+}
+
+const INVERSE_FACTORIALS: [f64; DEGREES] = {
+    let (mut inverses, mut n) = ([1.0; DEGREES], 1);
+    while n < DEGREES {
+        inverses[n] = inverses[n - 1] / n as f64;
+        n += 1;
+    }
+    inverses
+};
+
+/// Bounds on the [powers](Moments::powers) of the sum of two sites' sizes, times the `scale`, by the binomial theorem.
+#[inline(always)]
+fn powers_of_sums(cells: [&Moments; 2], scale: f64) -> [f64; DEGREES] {
+    let (mut padded, mut sums) = ([[0.0f64; 8 + DEGREES]; 2], [0.0; DEGREES]);
+    for (padded, cell) in padded.iter_mut().zip(cells) {
+        // No smaller, or the highest powers would be subnormal, which is slow.
+        let powers = powers_of((cell.radius * scale).max(1e-9));
+        for n in 0..DEGREES {
+            padded[8 + n] = cell.powers[n] * powers[n];
+        }
+    }
+    for (part, sums) in sums.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        let mut eight = [0.0; 8];
+        for n in 0..8 * (part + 1) {
+            let (factor, others) = (padded[0][8 + n], &padded[1][8 + 8 * part - n..][..8]);
+            for lane in 0..8 {
+                eight[lane] = factor.mul_add(others[lane], eight[lane]);
+            }
+        }
+        *sums = eight;
+    }
+    sums
+}
