@@ -41,7 +41,7 @@ pub(crate) use self::readers::Readers;
 use self::soundness::Soundness;
 use self::store::Store;
 pub(crate) use self::store::Tile;
-pub(crate) use self::view::View;
+pub(crate) use self::view::{Block, View};
 use super::basis::Basis;
 use super::shape::Shape;
 

@@ -61,10 +61,16 @@ pub(crate) struct Row {
 impl Row {
     /// Two blocks have a tile for their cells' own variables, and may have another for their mixed ones.
     pub(super) fn tile(&self, block: usize, is_mixed: bool) -> &Tile {
-        self.tiles.get_or_make(2 * block as u32 + u32::from(is_mixed), || {
+        self.tiles.get_or_make(key(block, is_mixed), || {
             self.grow(2 * size_of::<Tile>());
             Tile { slots: Slots::new(&self.arena), above: OnceLock::new() }
         })
+    }
+
+    /// Asks for such a tile to be brought into the cache.
+    #[inline]
+    pub(super) fn prefetch(&self, block: usize, is_mixed: bool) {
+        self.tiles.prefetch(key(block, is_mixed));
     }
 
     /// Keeps those quads of a mask that a slot of this row lacks.
@@ -94,6 +100,11 @@ impl Row {
             window.fetch_add(steps * STEP, Relaxed);
         }
     }
+}
+
+#[inline]
+fn key(block: usize, is_mixed: bool) -> u32 {
+    2 * block as u32 + u32::from(is_mixed)
 }
 
 impl Drop for Row {

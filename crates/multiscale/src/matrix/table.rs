@@ -16,8 +16,14 @@ impl<T> Table<T> {
         Self { places: (0..places).map(|_| OnceLock::new()).collect(), overflow: OnceLock::new() }
     }
 
+    /// Asks for the place where a key is likely to be.
+    #[inline]
+    pub fn prefetch(&self, key: u32) {
+        tile::prefetch(&self.places[first_place(key) & (self.places.len() - 1)]);
+    }
+
     pub fn get_or_make(&self, key: u32, make: impl Fn() -> T) -> &T {
-        let (first, count) = (key.wrapping_mul(0x9e37_79b9) as usize >> 16, self.places.len());
+        let (first, count) = (first_place(key), self.places.len());
         for place in first..first + PROBES {
             let (its, value) = self.places[place & (count - 1)].get_or_init(|| (key, make()));
             if *its == key {
@@ -26,6 +32,11 @@ impl<T> Table<T> {
         }
         self.overflow.get_or_init(|| Box::new(Self::new(4 * count))).get_or_make(key, make)
     }
+}
+
+#[inline]
+fn first_place(key: u32) -> usize {
+    key.wrapping_mul(0x9e37_79b9) as usize >> 16
 }
 
 #[cfg(test)]

@@ -21,6 +21,35 @@ pub(crate) struct View<'a> {
     rows: Table<Arc<Row>>,
 }
 
+/// One block of a [`View`].
+#[derive(Clone, Copy)]
+pub(crate) struct Block<'a> {
+    number: u32,
+    is_mixed: bool,
+    row: &'a Row,
+}
+
+impl<'a> Block<'a> {
+    /// That of the two blocks, in either order.
+    #[inline]
+    pub fn tile(self, other: Self) -> &'a Tile {
+        self.later(other).row.tile(self.number.min(other.number) as usize, self.is_mixed | other.is_mixed)
+    }
+
+    /// Asks for that to be brought into the cache.
+    #[inline]
+    pub fn prefetch(self, other: Self) {
+        self.later(other)
+            .row
+            .prefetch(self.number.min(other.number) as usize, self.is_mixed | other.is_mixed);
+    }
+
+    #[inline]
+    fn later(self, other: Self) -> Self {
+        std::hint::select_unpredictable(self.number < other.number, other, self)
+    }
+}
+
 impl<'a> Maker<'a> {
     pub fn view(self, level: usize) -> View<'a> {
         self.matrix.store.readers.fetch_add(1, Relaxed);
@@ -41,8 +70,16 @@ impl<'a> View<'a> {
         self.maker.matrix
     }
 
+    pub fn block(&self, block: usize) -> Block<'_> {
+        Block {
+            number: block as u32,
+            is_mixed: self.matrix().is_mixed(self.level, [block; 2]),
+            row: self.row(block),
+        }
+    }
+
     /// That of the blocks `a >= b`.
-    pub fn tile(&self, blocks @ [a, b]: [usize; 2]) -> &Tile {
+    fn tile(&self, blocks @ [a, b]: [usize; 2]) -> &Tile {
         self.row(a).tile(b, self.matrix().is_mixed(self.level, blocks))
     }
 

@@ -12,10 +12,13 @@ use tile::{Fingerprint, PANEL, QUADS_IN_PANEL, QuadId, Quads};
 use super::foresight::Foresight;
 use crate::matrix::pair::{ALL, SMOOTH, factor_of_mark};
 use crate::matrix::slot::Kept;
-use crate::matrix::{Errors, Tile, View};
+use crate::matrix::{Block, Errors, Tile, View};
 
 /// The quads that a usual regression names.
 const USUAL_NAMES: usize = 8_192;
+
+/// So many tiles are fetched together.
+const AT_ONCE: usize = 64;
 
 /// Four variables of a cell: its smooth ones, or a third of its details.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +53,9 @@ pub(super) struct Nearby<'a> {
     sealed: Vec<(&'a Fingerprint, &'a Errors)>,
     /// Of the blocks that have been met.
     places: FxHashMap<u32, u16>,
+    blocks: Vec<Block<'a>>,
+    /// For each of those, how many of the members it has found its tiles with.
+    found: Vec<usize>,
     /// For the lower half of the pairs of those, row after row.
     tiles: Vec<Option<&'a Tile>>,
 }
@@ -57,7 +63,16 @@ pub(super) struct Nearby<'a> {
 impl<'a> Nearby<'a> {
     pub fn new(view: &'a View<'a>, foresight: &'a mut Foresight) -> Self {
         let (quads, sealed) = (Quads::with_capacity(USUAL_NAMES), Vec::with_capacity(USUAL_NAMES));
-        Self { view, foresight, quads, sealed, places: FxHashMap::default(), tiles: Vec::new() }
+        Self {
+            view,
+            foresight,
+            quads,
+            sealed,
+            places: FxHashMap::default(),
+            blocks: Vec::new(),
+            found: Vec::new(),
+            tiles: Vec::new(),
+        }
     }
 
     pub fn cells(&self) -> &'a Level {
@@ -77,6 +92,8 @@ impl<'a> Nearby<'a> {
         let count = self.places.len();
         let place = *self.places.entry(cell / SIBLINGS as u32).or_insert_with(|| {
             self.tiles.resize(self.tiles.len() + count + 1, None);
+            self.blocks.push(self.view.block(cell as usize / SIBLINGS));
+            self.found.push(0);
             count as u16
         });
         Member { cell, quad, place }
@@ -85,7 +102,26 @@ impl<'a> Nearby<'a> {
     /// Lengthens a member's row of the matrix until it has all of these columns.
     pub fn extend(&mut self, of: Member, row: &mut Vec<QuadId>, columns: &[Member]) {
         let missing = columns.get(row.len()..).unwrap_or_default();
+        self.find_tiles(of.place.into(), columns);
         row.extend(missing.iter().map(|&column| self.between(of, column)));
+    }
+
+    /// Finds a block's tiles with the members that are new to it. Few are in the cache, so all are asked for before any is read.
+    fn find_tiles(&mut self, place: usize, members: &[Member]) {
+        let (own, new) = (self.blocks[place], members.get(self.found[place]..).unwrap_or_default());
+        self.found[place] += new.len();
+        for some in new.chunks(AT_ONCE) {
+            let (mut lacking, mut count) = ([0; AT_ONCE], 0);
+            for member in some {
+                lacking[count % AT_ONCE] = member.place;
+                count += usize::from(self.tiles[pair_of(place, member.place.into())].is_none());
+            }
+            let lacking = || lacking[..count].iter().map(|&other| usize::from(other));
+            lacking().for_each(|other| own.prefetch(self.blocks[other]));
+            for other in lacking() {
+                self.tiles[pair_of(place, other)].get_or_insert_with(|| own.tile(self.blocks[other]));
+            }
+        }
     }
 
     /// The covariance of two members. Its bits do not depend on what was asked before.
@@ -94,8 +130,7 @@ impl<'a> Nearby<'a> {
         let is_transposed = a.cell < b.cell;
         let (a, b) = select_unpredictable(is_transposed, (b, a), (a, b));
         let (cells, bit) = ([a.cell as usize, b.cell as usize], usize::from(b.quad * 4 + a.quad) % PANEL);
-        let [low, high] = [a.place.min(b.place), a.place.max(b.place)].map(usize::from);
-        let at = high * (high + 1) / 2 + low;
+        let at = pair_of(a.place.into(), b.place.into());
         let Kept { quad, seal, errors } = loop {
             match self.tiles[at].and_then(|tile| tile.slot(cells).get(bit)) {
                 Some(kept) => break kept,
@@ -139,7 +174,11 @@ impl<'a> Nearby<'a> {
         let (mut sealed, mut of_columns) = (Wrapping(0), Wrapping(0));
         for (first, panel) in (0..).step_by(QUADS_IN_PANEL).zip(members.chunks(QUADS_IN_PANEL)) {
             of_columns += panel.iter().map(factor).sum::<Fingerprint>();
-            for (member, row) in panel.iter().zip(&rows[first..]) {
+            for (nth, (member, row)) in (first..).zip(panel.iter().zip(&rows[first..])) {
+                rows.get(nth + 1)
+                    .into_iter()
+                    .flatten()
+                    .for_each(|id| tile::prefetch(self.sealed[id.index()].0));
                 sealed -= factor(member) * of_columns;
                 for (column, id) in members.iter().zip(&row[..first + QUADS_IN_PANEL]) {
                     // A fingerprint is blind to the order of the numbers.
@@ -180,7 +219,7 @@ impl<'a> Nearby<'a> {
     fn learn(&mut self, at: usize, cells: [usize; 2], bit: usize) {
         let (view, level) = (self.view, self.cells());
         let Some(tile) = self.tiles[at] else {
-            self.tiles[at] = Some(view.tile(cells.map(|cell| cell / SIBLINGS)));
+            self.tiles[at] = Some(view.block(cells[0] / SIBLINGS).tile(view.block(cells[1] / SIBLINGS)));
             return;
         };
         let is_new = tile.slot(cells).mask() == 0;
@@ -192,4 +231,10 @@ impl<'a> Nearby<'a> {
             }
         });
     }
+}
+
+/// The place of two blocks' tile among [all](Nearby::tiles), from their own places.
+#[inline(always)]
+fn pair_of(a: usize, b: usize) -> usize {
+    a.max(b) * (a.max(b) + 1) / 2 + a.min(b)
 }
