@@ -113,6 +113,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [models](models.md) | richer models, by placing the sites and leaving the numerics alone |
 | [effects](effects.md) | random effects as a ridge on the mean's vectors; leaving out whole sites from one factor |
 | [network](network.md) | stations over time by a checked Kalman filter |
+| [pollutants](pollutants.md) | two pollutants, as stations of the filter |
 | [large-panels](large-panels.md) | thousands of stations with gaps, by modes in time and windows in space |
 | [unequal-noise](unequal-noise.md) | repeated sites are merged, and the basis is scaled by the noise |
 | [schema](schema.md) | the centre, the step and the labels are resolved once: three wrong answers and their siblings |

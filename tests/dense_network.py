@@ -1,6 +1,7 @@
 """The covariances `separable` and `network` by dense algebra, from their formulas.
 
-A table is as for `dense_effects`, with a column `time`. It may have a column `kind`, which numbers each row's nugget.
+A table is as for `dense_effects`, with a column `time`. It may have a column `kind`, which numbers each row's nugget,
+and with the parameter `scale2` its pollutant.
 """
 
 import dense_models
@@ -10,6 +11,13 @@ from dense_effects import Mixed, correlation, share_a_level
 IN_SPACE = ("range", "smoothness", "ratio", "angle")
 
 
+def between_pollutants(a, b, parameters):
+    if "scale2" not in parameters:
+        return 1
+    scale, cross = parameters["scale2"], parameters["scale2"] * parameters["correlation"]
+    return np.array([[1, cross], [cross, scale**2]])[np.ix_(a.kind - 1, b.kind - 1)]
+
+
 class Network(Mixed):
     def between(self, a, b, parameters=None):
         p = parameters or self.parameters
@@ -17,7 +25,7 @@ class Network(Mixed):
         field = dense_models.between(a, b, in_space, self.data, correlation).astype(float)
         lags = abs(np.subtract.outer(a.time.to_numpy(float), b.time.to_numpy(float)))
         at_one_site = share_a_level(*(rows.drop(columns="group", errors="ignore") for rows in (a, b)))
-        return (
+        return between_pollutants(a, b, p) * (
             field * (p["variance"] * np.exp(-lags / p.get("time_range", np.inf)) + p.get("static_variance", 0))
             + p.get("effect_variance", 0) * share_a_level(a, b)
             + p.get("drift_variance", 0) * np.exp(-lags / p.get("drift_range", 1)) * at_one_site

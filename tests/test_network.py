@@ -20,6 +20,8 @@ CASES = {
     "no nugget and nothing that lasts": ({"zeros", "uneven"}, MEAN),
     "a nugget for each kind": ({"kinds", "noise", "twice"}, REML),
     "kinds without times": ({"kinds", "timeless", "effects", "replicate"}, MEAN),
+    "two pollutants": ({"pollutants", "twice"}, REML),
+    "two pollutants without times": ({"pollutants", "twice", "timeless", "effects", "replicate"}, MEAN),
     "few rows": ({"few", "twice"}, REML),
 }
 
@@ -63,6 +65,11 @@ def case(features, mean, sites=22, times=21, seed=0):
     if "kinds" in features:
         table["kind"], fields["nugget_by"] = 1 + rng.integers(3, size=len(site)), "kind"
         parameters |= {"nugget2": size / 20, "nugget3": 2 * size}
+    if "pollutants" in features:
+        table["kind"], fields["nugget_by"] = 1 + rng.integers(2, size=len(site)) * (site % 5 > 0), "kind"
+        fields["covariance"] = f"{fields['covariance'] or 'matern'},bivariate"
+        last = {"effect_variance": parameters.pop("effect_variance"), "nugget2": size / 200}
+        parameters |= {"scale2": 0.2, "correlation": -0.6} | last
     is_kept = (site < sites) & (rng.random(len(site)) < 0.85) & (table.time != table.time[4])
     data = table[is_kept].sample(frac=1, random_state=seed)
     # Gaps, new sites, and both before, between and after the data's times.
@@ -101,7 +108,7 @@ def test_the_likelihood_and_its_derivatives_are_the_dense_ones(cluster, model):
     if dense.mean:
         assert answer["coefficients"]["estimates"] == pytest.approx(dense.coefficients(), rel=1e-8)
         assert answer["coefficients"]["covariance"] == pytest.approx(dense.of_coefficients, rel=1e-8)
-    one = "range" if fields["covariance"] is None else "time_range"
+    one = "time_range" if "time_range" in dense.parameters else "range"
     some = evaluate(cluster, dense, fields | {"gradient": [one]})
     assert some["loglik"] == answer["loglik"]
     assert some["gradient"] == {one: pytest.approx(answer["gradient"][one], rel=1e-10)}

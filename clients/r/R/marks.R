@@ -1,5 +1,7 @@
 # What a row may have besides its site, its value and its covariates. These are the cluster's names for the columns.
 MARKS <- c(time = "time", replicate = "(replicate)", noise = "(noise)", effects = "(effects)", nugget_by = "(nugget_by)")
+# As `nugget_by`, but new sites have one too.
+MARKS[["pollutant"]] <- MARKS[["nugget_by"]]
 
 # What is predicted is the field, so new sites have no marks of its errors.
 at_new_sites <- function(marks) marks[!names(marks) %in% c("noise", "nugget_by")]
@@ -63,7 +65,7 @@ nugget_levels <- function(column) {
 
 # Each row's nugget.
 row_nuggets <- function(fit) {
-  kinds <- if ("nugget_by" %in% names(fit$spatial[["marks"]])) fit$spatial$columns[[MARKS[["nugget_by"]]]] else 1
+  kinds <- if (any(c("nugget_by", "pollutant") %in% names(fit$spatial[["marks"]]))) fit$spatial$columns[[MARKS[["nugget_by"]]]] else 1
   unname(fit$parameters[startsWith(names(fit$parameters), "nugget")][kinds])
 }
 
@@ -71,13 +73,14 @@ has_dates <- function(columns) inherits(columns[["time"]], c("Date", "POSIXt"))
 
 # A column for each. Dates become days, and replicates their places among the `labels` of the data. So do the
 # labels of effects among its `groups`, which new ones follow.
-mark_matrix <- function(columns, labels, groups = NULL) {
+mark_matrix <- function(columns, labels, groups = NULL, pollutants = levels(columns[["pollutant"]])) {
   as_column <- function(column, role) {
     if (role == "effects") {
       column <- if (is.character(groups)) as.character(column) else as_labels(column)
       return(match(column, union(groups, column[!is.na(column)])))
     }
     if (role == "nugget_by") return(match(as_labels(column), nugget_levels(column)))
+    if (role == "pollutant") return(match(as.character(column), pollutants))
     if (role == "replicate") {
       places <- match(if (is.character(labels)) as.character(column) else as_labels(column), labels)
       unknown <- !is.na(column) & is.na(places)
@@ -94,6 +97,7 @@ mark_matrix <- function(columns, labels, groups = NULL) {
 # What every request says about the rows, so that a fit, its folds and its maps are of one model.
 mark_fields <- function(model) {
   fields <- as.list(MARKS[setdiff(names(model[["marks"]]), "time")])
+  names(fields) <- sub("pollutant", "nugget_by", names(fields))
   if (!is.null(model[["effects"]])) fields$effects <- model$effects
   if (!is.null(model[["centre"]])) fields$centre <- I(model$centre)
   fields$transform <- model[["transform"]]

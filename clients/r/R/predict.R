@@ -126,7 +126,7 @@ new_sites <- function(model, source) {
     kind <- if (model$dated) "dates" else "numbers"
     invalid("the data's times are ", kind, ", so the new sites need ", kind, " too")
   }
-  marked <- mark_matrix(marks, model$replicates, model[["groups"]])
+  marked <- mark_matrix(marks, model$replicates, model[["groups"]], model$xlevels[["pollutant"]])
   list(sites = sites, marks = marks[names(marks) != "effects"], columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
 }
 

@@ -16,6 +16,8 @@ pub enum Extension {
     Separable,
     /// That, and a field that lasts, and a level and a drift at each site.
     Network,
+    /// The rows are of two pollutants, whose fields are correlated.
+    Bivariate,
 }
 
 const NESTED: [Parameter; 3] = [
@@ -65,15 +67,31 @@ const NETWORK: [Parameter; 4] = [
     },
 ];
 
+const BIVARIATE: [Parameter; 2] = [
+    Parameter {
+        name: "scale2",
+        description: "The standard deviation of the second pollutant over that of the first, without their nuggets.",
+        domain: Domain::closed(1e-20, 1e20),
+        role: Role::Shape(Search { start: 1.0, least: 1e-20, most: 1e20, transform: Transform::Log }),
+    },
+    Parameter {
+        name: "correlation",
+        description: "The correlation of the two pollutants at one place and time, without their nuggets.",
+        domain: Domain::closed(-1.0, 1.0),
+        role: Role::Shape(Search { start: 0.0, least: -1.0, most: 1.0, transform: Transform::Identity }),
+    },
+];
+
 impl Extension {
     /// In the order that names and parameters follow.
-    pub const ALL: [Self; 5] =
-        [Self::Nested, Self::Anisotropic, Self::Spacetime, Self::Separable, Self::Network];
+    pub const ALL: [Self; 6] =
+        [Self::Nested, Self::Anisotropic, Self::Spacetime, Self::Separable, Self::Network, Self::Bivariate];
 
     /// Whether one model can have both.
     pub(crate) fn goes_with(self, other: Self) -> bool {
         let is_of_panels = |it| matches!(it, Self::Separable | Self::Network);
-        [self, other].contains(&Self::Anisotropic) || !(is_of_panels(self) || is_of_panels(other))
+        let has = |it| [self, other].contains(&it);
+        has(Self::Anisotropic) || has(Self::Bivariate) == (is_of_panels(self) || is_of_panels(other))
     }
 
     /// What `--covariance` calls it.
@@ -84,6 +102,7 @@ impl Extension {
             Self::Spacetime => "spacetime",
             Self::Separable => "separable",
             Self::Network => "network",
+            Self::Bivariate => "bivariate",
         }
     }
 
@@ -106,6 +125,10 @@ impl Extension {
                 "For stations that measure again and again: a separable field that moves, a field that lasts, and \
                  a level and a drift at each site. Lags are from the column `time`."
             }
+            Self::Bivariate => {
+                "Two correlated pollutants share the ranges and the smoothness, and each has its own scale and nugget. \
+                 The column `nugget_by` says which a row is of."
+            }
         }
     }
 
@@ -116,6 +139,7 @@ impl Extension {
             Self::Spacetime => &SPACETIME,
             Self::Separable => &NETWORK[..1],
             Self::Network => &NETWORK,
+            Self::Bivariate => &BIVARIATE,
         }
     }
 }

@@ -51,6 +51,9 @@ pub enum ModelError {
         geometry::MOST_KINDS
     )]
     Nuggets,
+    /// It is bivariate, and the rows do not suit that.
+    #[error("`bivariate` takes two pollutants, which are the levels of `nugget_by`, and no known `noise`")]
+    Pollutants,
     /// One model cannot have both.
     #[error("the covariances `{}` and `{}` do not combine; choose one", .0.name(), .1.name())]
     Clash(Extension, Extension),
@@ -104,7 +107,7 @@ impl Model {
             family,
             extensions,
             has_effects: extensions[Extension::Network as usize],
-            further_nuggets: 0,
+            further_nuggets: extensions[Extension::Bivariate as usize].into(),
             transformation: None,
             values: [0.0; Model::MOST_PARAMETERS],
         };
@@ -197,6 +200,8 @@ impl Model {
     pub fn with_kinds(self, kinds: usize) -> Result<Self, ModelError> {
         if kinds <= self.kinds() {
             return Ok(self);
+        } else if self.has(Extension::Bivariate) {
+            return Err(ModelError::Pollutants);
         } else if self.has(Extension::Nested)
             || self.has(Extension::Spacetime)
             || kinds > geometry::MOST_KINDS

@@ -111,7 +111,7 @@ const MAX_TIMES: usize = 400;
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Irregularity {
     /// It has known noise, or several nuggets.
-    #[error("all rows must have one nugget; drop `noise` and `nugget_by`")]
+    #[error("all rows must have one nugget; drop `noise` and `nugget_by`, and model one pollutant at a time")]
     Noise,
     /// Its effects are not those of its sites.
     #[error("each site must have an effect of its own; drop the column of `effects`")]

@@ -57,7 +57,8 @@ impl Filtering {
         setup: Arc<Setup>,
         targets: Option<Arc<Targets>>,
     ) -> Self {
-        let (dataset, panel, model) = (problem.dataset(), problem.panel(), *setup.covariance.model());
+        let (dataset, panel, model) =
+            (problem.dataset(), problem.panel(&setup.model), *setup.covariance.model());
         let order = Arc::new(Ordered::new(dataset, panel.rows.clone()));
         let matrix = Matrix::new(model, setup.unit().powi(-2), &dataset.marked(), panel).into();
         let new = targets.map(|targets| {
@@ -123,13 +124,15 @@ impl Factor for Filtering {
     fn complete(&self, setting: Setting) -> Setting {
         let matrix = &self.0.matrix;
         let (total, errors) = (matrix.model.total_variance(), EntryErrors::of(matrix));
-        let diagonals = matrix.noise.iter().map(|noise| (total + noise) / setting.diagonal);
+        let diagonals = matrix.even_noise().map(|noise| (total + noise) / setting.diagonal);
+        let of_units: f64 =
+            (0..matrix.rows()).map(|place| 2.0 * libm::log(matrix.unit_of(place).max(1.0))).sum();
         // With several nuggets, a row's noise is not what the setup takes it for.
         let (setup, order) = (&self.0.setup, &self.0.order);
         let of_noise = if order.sites.has_own_noise() { Covariance::NOISE_ERROR } else { 0.0 };
         Setting {
             data_rounding: setup.data_rounding_with(order, |place| matrix.noise[place]).map(Arc::new),
-            large_logarithms: diagonals.filter(|&ratio| ratio > 1.0).map(libm::log).sum(),
+            large_logarithms: diagonals.filter(|&ratio| ratio > 1.0).map(libm::log).sum::<f64>() + of_units,
             nugget: errors.floor,
             noise_error: of_noise + errors.share.unwrap_or(0.0),
             entry_error: errors.share.map_or(errors.each, |_| NO_ERROR),

@@ -30,10 +30,12 @@ pub struct EntryErrors {
 impl EntryErrors {
     pub fn of(matrix: &Matrix) -> Self {
         let in_space = matrix.correlation.entry_error(&matrix.sites);
-        let of_pattern = |term: &Term| if term.pattern == Pattern::Field { in_space } else { 0.0 };
+        let of_pollutants = 2.0 * ROUNDOFF * f64::from(matrix.panel.has_pollutants);
+        let of_pattern =
+            |term: &Term| of_pollutants + if term.pattern == Pattern::Field { in_space } else { 0.0 };
         let each =
             matrix.terms.iter().map(|it| matrix.variance(it) * (of_pattern(it) + 6.0 * ROUNDOFF)).sum();
-        let floor = matrix.noise.iter().copied().fold(f64::INFINITY, f64::min);
+        let floor = matrix.even_noise().fold(f64::INFINITY, f64::min);
         let faint = FAINT * matrix.terms.iter().map(|term| matrix.variance(term)).sum::<f64>();
         let of_term = |term: &Term| {
             let [correlations, failures] = row_sums(matrix, matrix.block_of(term));
@@ -73,6 +75,7 @@ fn row_sums(matrix: &Matrix, block: usize) -> [f64; 2] {
 fn totals(matrix: &Matrix) -> f64 {
     let is_own = |term: &&Term| {
         term.pattern != Pattern::Field
+            && !matrix.panel.has_pollutants
             && matrix.panel.stations.iter().map(|it| term.pattern.label(it)).all_unique()
     };
     let by_term = |term: &Term| {

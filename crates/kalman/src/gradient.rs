@@ -152,7 +152,7 @@ impl Derivatives {
     /// In the parameters' own units, if a scaled value of 1 is this `unit` of the data.
     pub fn unscaled(self, matrix: &Matrix, unit: f64) -> Gradient {
         self.gradient.divided(|index| match matrix.model.role(index) {
-            Role::Variance | Role::Nugget | Role::Effect => unit * unit,
+            Role::Variance | Role::Nugget | Role::Effect => unit * unit * matrix.unit(index),
             _ => matrix.unit(index),
         })
     }
@@ -176,7 +176,11 @@ impl Derivatives {
                 each + 4.0 * f64::EPSILON * (2.0 + matrix.steps.iter().scan(0.0, step).fold(0.0, f64::max))
             }
             (_, Role::Shift) => 0.0,
-            _ => matrix.correlation.entry_error(&matrix.sites) + 2.0 * f64::EPSILON,
+            _ if matrix.model.coregionalization_by(index).is_some() => 2.0 * each,
+            _ => {
+                matrix.correlation.entry_error(&matrix.sites)
+                    + (2.0 + f64::from(matrix.panel.has_pollutants)) * f64::EPSILON
+            }
         };
         let Gradient { parameters, information, roundings, .. } = &mut self.gradient;
         *roundings =

@@ -31,8 +31,8 @@ pub struct Kriging<'a> {
     sites: &'a Sites,
     /// A row for each vector.
     basis: Rows,
-    /// For each vector after those of the field: its pattern, and the level or the site that has it.
-    shared: Vec<(Pattern, u32)>,
+    /// For each vector after those of the field: its pattern, and the level or the site that has it, with the pollutant.
+    shared: Vec<(Pattern, u32, u8)>,
     /// The coefficients of every new station, if that is few numbers.
     table: Option<Rows>,
 }
@@ -51,28 +51,27 @@ impl<'a> Kriging<'a> {
         let labels =
             |stations: &'a [Station], pattern: Pattern| stations.iter().map(move |it| pattern.label(it));
         let patterns = matrix.terms.iter().map(|term| term.pattern).filter(|&it| it != Pattern::Field);
-        let of_pattern = |pattern| {
+        let of_pattern = |pattern: Pattern| {
             let known = labels(&matrix.panel.stations, pattern).max().expect("the data has a station");
-            labels(&panel.stations, pattern)
-                .filter(move |&it| it <= known)
-                .unique()
-                .map(move |it| (pattern, it))
+            let all = panel.stations.iter().map(move |it| (pattern, pattern.label(it), it.pollutant));
+            all.filter(move |it| it.1 <= known).unique()
         };
         let shared = Vec::from_iter(patterns.flat_map(of_pattern));
+        let between = matrix.model.coregionalization();
         let mut basis = Rows::zeros(matrix.stations() + shared.len(), matrix.state());
         for (term, (nth, station)) in
             itertools::iproduct!(&matrix.terms, matrix.panel.stations.iter().enumerate())
         {
-            let vector = match term.pattern {
-                Pattern::Field => Some(nth),
-                pattern => shared
-                    .iter()
-                    .position(|&it| it == (pattern, pattern.label(station)))
-                    .map(|it| matrix.stations() + it),
-            };
-            vector.inspect(|&it| {
-                basis[it][matrix.block(matrix.block_of(term)).start + nth] = matrix.variance(term)
-            });
+            let (entry, variance) = (matrix.block(matrix.block_of(term)).start + nth, matrix.variance(term));
+            if term.pattern == Pattern::Field {
+                basis[nth][entry] = variance;
+            }
+            for (vector, &(pattern, label, pollutant)) in (matrix.stations()..).zip(&shared) {
+                if (pattern, label) == (term.pattern, pattern.label(station)) {
+                    basis[vector][entry] =
+                        variance * between[usize::from(pollutant)][usize::from(station.pollutant)];
+                }
+            }
         }
         let kriging = Self { filter, matrix, panel, sites, basis, shared, table: None };
         let is_small = sites.len() * kriging.basis.count() <= WAITING;
@@ -83,11 +82,14 @@ impl<'a> Kriging<'a> {
         let (count, new) = (self.matrix.stations(), self.sites.select(stations));
         let field =
             self.matrix.correlation.between((&new, 0..stations.len()), (&self.matrix.sites, 0..count));
-        Rows::from_fn(stations.len(), self.basis.count(), |r, c| match c.checked_sub(count) {
-            None => field.get(r, c),
-            Some(nth) => {
-                let (pattern, its) = self.shared[nth];
-                f64::from(pattern.label(&self.panel.stations[stations[r] as usize]) == its)
+        let (between, old) = (self.matrix.model.coregionalization(), &self.matrix.panel.stations);
+        Rows::from_fn(stations.len(), self.basis.count(), |r, c| {
+            let own = &self.panel.stations[stations[r] as usize];
+            match c.checked_sub(count).map(|nth| self.shared[nth]) {
+                None => field.get(r, c) * between[usize::from(own.pollutant)][usize::from(old[c].pollutant)],
+                Some((pattern, label, pollutant)) => {
+                    f64::from((pattern.label(own), own.pollutant) == (label, pollutant))
+                }
             }
         })
     }

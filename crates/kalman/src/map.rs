@@ -11,7 +11,7 @@ use problem::Targets;
 use problem::request::Draws;
 use problem::setup::Setup;
 use queries::Prediction;
-use tile::rows::Rows;
+use tile::rows::{Rows, scale};
 use tile::{Intact, Sealed};
 
 use crate::entries::EntryErrors;
@@ -73,6 +73,9 @@ impl Map<'_> {
         let direct = covariances.transposed_times(&solved.solutions);
         let whitened = solved.filter.whiten(covariances);
 
+        // Each target is judged in the unit of its pollutant.
+        let pollutant = |target: usize| new.panel.stations[new.panel.station_of[target] as usize].pollutant;
+        let own_unit = |target: usize| solved.filter.matrix.units[usize::from(pollutant(target))];
         let explained = kriging.explained();
         let (mut mean, mut variance) = (vec![0.0; count], vec![0.0; count]);
         let (mut bounds, mut discrepancies, mut excess) = ([0.0_f64; 2], [0.0_f64; 2], 0.0_f64);
@@ -82,10 +85,12 @@ impl Map<'_> {
         let mut site = Kriged { vectors: Vec::new(), explained: 0.0, slip };
         kriging.products(&solved.solutions, |target, products| {
             let row = new.panel.rows[target] as usize;
-            let trend = new.targets.trend(setup, row);
-            let mut predict = |products: &[f64], explained| {
+            let (mut trend, own) = (new.targets.trend(setup, row), own_unit(target));
+            scale(&mut trend, own.recip());
+            let mut predict = |products: &[f64], explained: f64| {
                 products.clone_into(&mut site.vectors);
-                site.explained = explained;
+                scale(&mut site.vectors, own.recip());
+                site.explained = explained / (own * own);
                 checked.predict(&site, &trend, sill)
             };
             let one = predict(products, explained[target]);
@@ -94,7 +99,7 @@ impl Map<'_> {
                 discrepancies[0] = discrepancies[0].max((again.mean - one.mean).abs());
                 discrepancies[1] = discrepancies[1].max((again.variance - one.variance).abs());
             }
-            (mean[row], variance[row]) = (one.mean * unit, one.variance + one.variance_error);
+            (mean[row], variance[row]) = (one.mean * unit * own, one.variance + one.variance_error);
             bounds = [bounds[0].max(one.mean_error), bounds[1].max(one.variance_error)];
             let is_number = (mean[row] + one.mean_error + variance[row] * unit * unit).is_finite();
             excess = excess.max(if is_number { one.excess } else { f64::INFINITY });
@@ -108,7 +113,11 @@ impl Map<'_> {
             return Err(Failure::Unpredictable);
         }
         // With its bound added, no variance is too small.
-        variance.iter_mut().for_each(|it| *it = (*it + of_variance) * unit * unit);
+        for (target, &row) in new.panel.rows.iter().enumerate() {
+            variance[row as usize] =
+                (variance[row as usize] + of_variance) * unit * unit * own_unit(target).powi(2);
+        }
+        let unit = unit * (0..count).map(own_unit).fold(0.0, f64::max);
         Ok(Prediction {
             mean,
             variance,

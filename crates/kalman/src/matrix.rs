@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use covariance::{Covariance, Model, Pattern, Term};
+use covariance::{Coregionalization, Covariance, Model, Pattern, Term};
 use geometry::{MarkedSites, Moment, Panel, Sites, Station};
 use itertools::Itertools;
 use tile::rows::{Rows, add, scale};
@@ -66,6 +66,8 @@ pub struct Matrix {
     pub nuggets: Vec<u8>,
     /// Each row's, with its nugget.
     pub noise: Vec<f64>,
+    /// See [`Model::pollutant_units`].
+    pub units: [f64; 2],
     seal: u64,
 }
 
@@ -95,6 +97,7 @@ impl Matrix {
             correlation: Covariance::new(&model.in_space()),
             noise: panel.rows.iter().zip(&nuggets).map(noise).collect(),
             steps: Vec::new(),
+            units: model.pollutant_units(),
             nuggets,
             model,
             terms,
@@ -114,7 +117,7 @@ impl Matrix {
 
     fn checksum(&self) -> u64 {
         let terms = Vec::from_iter(self.terms.iter().map(|it| (it.variance, it.range, it.pattern as u8)));
-        checksum_of(&(&self.model, terms, &self.ranges, &self.steps, &self.nuggets, &self.noise))
+        checksum_of(&(&self.model, terms, &self.ranges, &self.steps, &self.nuggets, &self.noise, self.units))
     }
 
     pub fn rows(&self) -> usize {
@@ -152,6 +155,16 @@ impl Matrix {
         self.panel.station_of[rows.clone()].iter().map(|&station| station as usize)
     }
 
+    /// The [unit](Self::units) of the row at this place.
+    pub fn unit_of(&self, place: usize) -> f64 {
+        self.units[usize::from(self.panel.stations[self.panel.station_of[place] as usize].pollutant)]
+    }
+
+    /// Each row's noise in that unit.
+    pub fn even_noise(&self) -> impl Iterator<Item = f64> {
+        self.noise.iter().enumerate().map(|(place, noise)| noise / self.unit_of(place).powi(2))
+    }
+
     /// They are broken if either moment is missing.
     pub fn links(&self, earlier: Option<Moment>, later: Option<Moment>) -> Links {
         let lag = later.zip(earlier).and_then(|(later, earlier)| later.since(earlier));
@@ -170,8 +183,25 @@ impl Matrix {
         Rows::of_dense(&covariance.tile(&self.sites, 0..self.stations(), 0..self.stations()))
     }
 
-    /// The correlations of a pattern among the stations, generated afresh.
+    /// Multiplies each entry of a matrix among the stations by the number for their pollutants.
+    pub fn between_pollutants(&self, mut among: Rows, numbers: Coregionalization) -> Rows {
+        let stations = self.panel.stations.iter().map(|it| usize::from(it.pollutant));
+        for (row, own) in stations.clone().enumerate().filter(|_| self.panel.has_pollutants) {
+            among[row]
+                .iter_mut()
+                .zip(stations.clone())
+                .for_each(|(entry, other)| *entry *= numbers[own][other]);
+        }
+        among
+    }
+
+    /// What a term of this pattern has among the stations, for a variance of 1, generated afresh.
     pub fn pattern(&self, pattern: Pattern) -> Rows {
+        self.between_pollutants(self.of_one_pollutant(pattern), self.model.coregionalization())
+    }
+
+    /// The same if all stations measured one pollutant.
+    pub fn of_one_pollutant(&self, pattern: Pattern) -> Rows {
         let stations = &self.panel.stations;
         let agree = |a: &Station, b: &Station| f64::from(pattern.label(a) == pattern.label(b));
         match pattern {

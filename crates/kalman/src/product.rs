@@ -36,10 +36,20 @@ pub struct Operator {
 impl Matrix {
     /// The matrix itself, generated afresh.
     pub fn operator(&self) -> Operator {
-        let part = |pattern| Part { among: self.unless_identity(pattern), kernels: self.kernels(pattern) };
-        let parts = [Pattern::Field, Pattern::Level, Pattern::Site].map(part);
-        let parts = parts.into_iter().filter(|part| !part.kernels.is_empty()).collect();
-        Operator { parts, diagonal: Some(self.noise.clone()) }
+        Operator {
+            parts: self.parts(|pattern| self.unless_identity(pattern)),
+            diagonal: Some(self.noise.clone()),
+        }
+    }
+
+    /// Those of all the terms, with these matrices `among` the stations.
+    fn parts(&self, among: impl Fn(Pattern) -> Option<Rows>) -> Vec<Part> {
+        let all =
+            [Pattern::Field, Pattern::Level, Pattern::Site].map(|pattern| (pattern, self.kernels(pattern)));
+        all.into_iter()
+            .filter(|it| !it.1.is_empty())
+            .map(|(pattern, kernels)| Part { among: among(pattern), kernels })
+            .collect()
     }
 
     /// The derivative by the parameter at `index`, times its [unit](Self::unit). A shift has none.
@@ -53,10 +63,16 @@ impl Matrix {
         } else if let Some(term) = self.terms.iter().find(|term| term.range == Some(index)) {
             of_term(term, self.variance(term), true)
         } else if let Some(place) = self.model.place_in_space(index) {
-            let among = Some(self.among(&self.correlation.relative_derivative(place)));
+            let among = self.among(&self.correlation.relative_derivative(place));
+            let among = Some(self.between_pollutants(among, self.model.coregionalization()));
             Part { among, kernels: self.kernels(Pattern::Field) }
+        } else if let Some((numbers, _)) = self.model.coregionalization_by(index) {
+            let parts =
+                self.parts(|pattern| Some(self.between_pollutants(self.of_one_pollutant(pattern), numbers)));
+            return Operator { parts, diagonal: None };
         } else {
-            let diagonal = self.nuggets.iter().map(|&nugget| f64::from(usize::from(nugget) == index));
+            let unit = self.unit(index);
+            let diagonal = self.nuggets.iter().map(|&nugget| unit * f64::from(usize::from(nugget) == index));
             return Operator { parts: Vec::new(), diagonal: Some(diagonal.collect()) };
         };
         Operator { parts: vec![part], diagonal: None }
@@ -67,7 +83,8 @@ impl Matrix {
         match (self.model.place_in_space(index), self.model.role(index)) {
             (Some(place), _) => self.correlation.model().unit(place),
             (_, Role::TimeRange) => self.model.values()[index],
-            _ => 1.0,
+            _ if self.model.nuggets().get(1) == Some(&index) => self.units[1].powi(2),
+            _ => self.model.coregionalization_by(index).map_or(1.0, |it| it.1),
         }
     }
 
@@ -80,7 +97,7 @@ impl Matrix {
     fn unless_identity(&self, pattern: Pattern) -> Option<Rows> {
         let all = self.pattern(pattern);
         let linked = all.entries().iter().filter(|&&entry| entry != 0.0).count();
-        (pattern == Pattern::Field || linked > self.stations()).then_some(all)
+        (pattern == Pattern::Field || self.panel.has_pollutants || linked > self.stations()).then_some(all)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use covariance::{Design, Model, Role};
+use covariance::{Design, Extension, Model, Role};
 use geometry::{MarkedSites, Panel};
 use queries::{Gradient, ShiftSums};
 use rand::{Rng, SeedableRng};
@@ -35,21 +35,31 @@ pub struct Rough {
 impl Sample {
     /// About so many `rows` of so many `stations`. Those are pairs of neighbours from all over the map, so that they show
     /// short distances and long ones. The rows are in a few runs from all over the period.
-    pub fn new(marked: &MarkedSites, stations: usize, rows: usize) -> Self {
+    pub fn new(model: &Model, marked: &MarkedSites, stations: usize, rows: usize) -> Self {
         const RUNS: usize = 3;
         let whole = Panel::of(marked);
         let along_curve = geometry::curve_order(marked.stations_of(&whole).sites());
         let (pairs, mut is_taken) =
             (stations.div_ceil(2), vec![whole.stations.len() <= stations; whole.stations.len()]);
-        for first in (0..pairs).map(|pair| pair * along_curve.len() / pairs) {
-            along_curve[first..].iter().take(2).for_each(|&station| is_taken[station as usize] = true);
+        // Each of two pollutants gets half of the pairs, however rare it is.
+        let pollutants = 1 + usize::from(model.has(Extension::Bivariate));
+        let mut measures = vec![vec![false; whole.stations.len()]; pollutants];
+        for (&row, &station) in whole.rows.iter().zip(&whole.station_of) {
+            measures[if pollutants > 1 { marked.kind(row as usize, 2) } else { 0 }][station as usize] = true;
+        }
+        for measures in &measures {
+            let some = Vec::from_iter(along_curve.iter().map(|&it| it as usize).filter(|&it| measures[it]));
+            let pairs = pairs.div_ceil(pollutants);
+            for first in (0..pairs).map(|pair| pair * some.len() / pairs) {
+                some[first..].iter().take(2).for_each(|&station| is_taken[station] = true);
+            }
         }
         let kept = whole.rows.iter().zip(&whole.station_of).filter(|it| is_taken[*it.1 as usize]);
         let kept = Vec::from_iter(kept.map(|it| *it.0));
         let runs = kept.chunks(kept.len().div_ceil(RUNS)).flat_map(|part| part.iter().take(rows / RUNS));
         let rows = Vec::from_iter(runs.copied());
         let marked = marked.select(&rows);
-        Self { panel: Arc::new(Panel::of(&marked).into()), marked, rows }
+        Self { panel: Arc::new(model.stations_in(Panel::of(&marked), &marked).into()), marked, rows }
     }
 
     /// How many it has.

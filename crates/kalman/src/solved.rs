@@ -40,9 +40,11 @@ impl Solved {
         for first in (0..rows).step_by(SPAN) {
             geometry::checkpoint();
             let span = first..rows.min(first + SPAN);
-            let [g, x, z] = [&g, &x, &z].map(|all| all.transposed_tile(span.clone()));
-            let x = Original::verbatim(x);
-            let mut grams = setup.measure(order, span, x.whole());
+            let [g, z] = [&g, &z].map(|all| all.transposed_tile(span.clone()));
+            let mut x = x.select(span.clone());
+            span.clone().for_each(|place| tile::rows::scale(&mut x[place - first], matrix.unit_of(place)));
+            let x = Original::verbatim(x.transposed_tile(0..span.len()));
+            let mut grams = setup.measure_in_units(order, span, x.whole(), |place| matrix.unit_of(place));
             grams.add_residuals(&g, &z);
             sums.add(&Sums::of_probes(grams, &g, x.whole(), &z));
         }

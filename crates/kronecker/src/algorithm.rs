@@ -30,7 +30,7 @@ pub struct ByModes;
 
 /// Whether a request on a panel goes to this method, and not to the filter; or why neither can answer it.
 pub fn takes(request: &Request, problem: &Problem) -> Result<bool, String> {
-    let (panel, marked) = (problem.panel(), problem.dataset().marked());
+    let (panel, marked) = (problem.panel(&request.model), problem.dataset().marked());
     let (stations, predicts) = (panel.stations.len(), request.targets(1) > 0);
     let irregularity = || Irregularity::of(&marked, &panel, request.model.kinds());
     if stations <= MAX_STATIONS {
@@ -134,7 +134,7 @@ impl Algorithm for ByModes {
     }
 
     fn factor(&self, job: &Job, Ingredients { problem, setup, budget, .. }: Ingredients) -> Arc<dyn Factor> {
-        let panel = problem.panel();
+        let panel = problem.panel(&setup.model);
         let order = Arc::new(Ordered::new(problem.dataset(), panel.rows.clone()));
         let sizes = (regions(panel.stations.len()), budget);
         let run = Arc::new(Run::new(setup, problem.source().clone(), panel, sizes));

@@ -229,7 +229,11 @@ impl Search {
             return Err(invalid(MeanError::TooManyLevels(levels)));
         }
         let (design, shifts) = shift::design(dataset, options)?;
-        let scales = Scales::of(&marked, &design, unbounded.is_some());
+        let mut scales = Scales::of(&marked, &design, unbounded.is_some());
+        if options.model()?.has(covariance::Extension::Bivariate) {
+            options.model()?.check_noise(&options.marks()).map_err(invalid)?;
+            scales = scales.of_pollutants(&marked, &design);
+        }
         let scales = Scales { levels_a_row: levels as f64 / dataset.len() as f64, shifts, ..scales };
         let space = Space::new(&scales, options)?;
         ending::check(options, &scales, &space)?;

@@ -58,7 +58,7 @@ impl Search {
                 _ if sites < WORTH_A_SAMPLE * stations => break,
                 _ => peaks.iter().map(|peak| peak.model).collect(),
             };
-            let sample = Sample::new(marked, stations, rows);
+            let sample = Sample::new(&ground.space.guess, marked, stations, rows);
             peaks = ground.peaks(&sample, marked.sites().len() as f64 / sample.rows() as f64, starts);
         }
         peaks

@@ -37,6 +37,8 @@ pub struct Scales {
     /// Of the values, less their mean by ordinary least squares if the model has one.
     pub mean: f64,
     pub mean_square: f64,
+    /// Of two pollutants, that is the first one's, and this is the second one's over it. Otherwise it is 1.
+    pub second_pollutant: f64,
     /// Whether the likelihood is [`unbounded`].
     pub is_unbounded: bool,
     /// The levels of any random effects, over the rows.
@@ -83,10 +85,21 @@ impl Scales {
             spacing: spacing(dataset.sites()),
             mean: if design.mean().intercept { 0.0 } else { sum(1) / sum(0) },
             mean_square: (sum(2) / sum(0)).max(least_square),
+            second_pollutant: 1.0,
             is_unbounded,
             levels_a_row: 0.0,
             shifts: None,
         }
+    }
+
+    /// The same, if the two kinds of those rows are pollutants.
+    pub fn of_pollutants(self, dataset: &MarkedSites, design: &Design) -> Self {
+        let [first, second] = [0, 1].map(|kind| {
+            let own = design.vectors()[0].iter().enumerate().filter(|it| dataset.kind(it.0, 2) == kind);
+            let (sum, count) = own.fold((0.0, 0.0), |(sum, count), it| (sum + it.1 * it.1, count + 1.0));
+            sum / count
+        });
+        Self { mean_square: first, second_pollutant: second / first, ..self }
     }
 
     /// The least variance of a field that is worth telling from zero.

@@ -319,8 +319,10 @@ impl Problem {
     }
 
     /// The rows of a [placed](Self::placed) problem as a panel.
-    pub fn panel(&self) -> Arc<Sealed<Panel>> {
-        self.cached(|_| true, || Panel::of(&self.dataset().marked()).into())
+    pub fn panel(&self, model: &Model) -> Arc<Sealed<Panel>> {
+        let (marked, has_pollutants) = (self.dataset().marked(), model.has(covariance::Extension::Bivariate));
+        let will_do = |panel: &Sealed<Panel>| panel.has_pollutants == has_pollutants;
+        self.cached(will_do, || model.stations_in(Panel::of(&marked), &marked).into())
     }
 
     /// The values and the basis of this mean. The last design is kept.

@@ -107,7 +107,8 @@ impl Setup {
         };
         let NoiseLevels { least, usual } = noise_levels(&model, problem, merged.as_ref());
         let sill = model.total_variance()
-            + model.nuggets()[1..].iter().map(|&it| model.values()[it]).fold(0.0, f64::max);
+            + model.nuggets()[1..].iter().map(|&it| model.values()[it]).fold(0.0, f64::max)
+                / model.pollutant_units()[1].powi(2);
         let diagonal = match sites.has_own_noise() {
             false => sill + usual,
             true => (sill + usual.max(HIDDEN_NOISE * sill)) * (1.0 + 4.0 / f64::from(1 << SCALE_BITS)),
@@ -411,8 +412,19 @@ impl Setup {
 
     /// Those of the check's sums that take only the data and `X`, over some sites.
     pub fn measure(&self, order: &Ordered, sites: Range<usize>, x: &Cast) -> Grams {
-        let value = |vector, c| self.value(order, vector, sites.start + c);
-        let size = |vector, c| self.size(order, vector, sites.start + c);
+        self.measure_in_units(order, sites, x, |_| 1.0)
+    }
+
+    /// The same, if `X` is for data whose sites have each been divided by a `unit`.
+    pub fn measure_in_units(
+        &self,
+        order: &Ordered,
+        sites: Range<usize>,
+        x: &Cast,
+        unit: impl Fn(usize) -> f64,
+    ) -> Grams {
+        let value = |vector, c| self.value(order, vector, sites.start + c) / unit(sites.start + c);
+        let size = |vector, c| self.size(order, vector, sites.start + c) / unit(sites.start + c);
         let jacobian = self.jacobian(sites.clone().filter_map(|site| order.rows.get(site)));
         Grams { jacobian, ..Grams::of_solution(self.data_vectors(), x, value, size) }
     }

@@ -40,8 +40,11 @@ impl Targets {
         Request { model, draws, .. }: &Request,
     ) -> Result<Self, DataError> {
         let (sites, panel) = if model.is_of_panels() {
-            let marked = dataset.mark(columns)?;
-            let panel = Panel::of_new_sites(&dataset.marked(), &marked);
+            let mut marked = dataset.mark(columns)?;
+            if model.has(covariance::Extension::Bivariate) {
+                marked = marked.with_pollutants(columns)?;
+            }
+            let panel = model.stations_in(Panel::of_new_sites(&dataset.marked(), &marked), &marked);
             let (sites, times, draws) = (panel.stations.len(), panel.visits.len(), draws.count);
             let numbers = (sites + dataset.sites().estimate_distinct()) * times;
             if draws > 0 && (numbers > MOST_SIMULATED || numbers * draws > MOST_BATCHES * MOST_SIMULATED) {

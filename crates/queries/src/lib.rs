@@ -21,6 +21,7 @@ pub use self::coefficients::Coefficients;
 pub use self::gradient::Gradient;
 pub use self::jackknife::jackknife;
 pub use self::kriging::Kriging;
+pub use self::loose::Loose;
 pub use self::loose::unresolved;
 pub use self::prediction::{MAX_NEW_SITES, Prediction};
 pub use self::regions::AtSites;

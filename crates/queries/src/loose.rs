@@ -33,7 +33,7 @@ pub fn unresolved(design: Option<&Design>, variances: &[f64]) -> Option<String> 
 }
 
 /// Counts the variances whose bounds are beyond the tolerance.
-pub(super) struct Loose {
+pub struct Loose {
     least: f64,
     sites: usize,
     loose: usize,

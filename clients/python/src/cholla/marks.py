@@ -13,7 +13,9 @@ from .table import numeric
 IN_TIME = ("network", "separable", "spacetime")
 # The cluster's names for the columns.
 SENT = {"time": "time", "replicate": "(replicate)", "effects": "(effects)", "noise": "(noise)", "nugget_by": "(nugget_by)"}
+SENT["pollutant"] = SENT["nugget_by"]
 USES = {"time": Use.TIME, "replicate": Use.REPLICATE, "effects": Use.REPLICATE, "noise": Use.NOISE, "nugget_by": Use.REPLICATE}
+USES["pollutant"] = Use.REPLICATE
 # What is predicted is the field, so new sites have none of these.
 OF_ERRORS = ("noise", "nugget_by")
 
@@ -24,6 +26,7 @@ class Marks:
 
     Attributes:
         in_utc: Whether the data's moments are in UTC even without a time zone, as those of a file are.
+        pollutant: As `nugget_by`, but its labels are in the order of their first rows, and new sites have one too.
     """
 
     time: str | None = None
@@ -32,6 +35,7 @@ class Marks:
     in_utc: bool = False
     effects: str | None = None
     nugget_by: str | None = None
+    pollutant: str | None = None
 
     def columns(self, *, of_new_sites: bool = False) -> dict[str, str]:
         """By role."""
@@ -45,10 +49,12 @@ class Marks:
     @property
     def fields(self) -> dict[str, str]:
         """Of a request."""
-        return {role: SENT[role] for role in self.columns() if role != "time"}
+        return {role.replace("pollutant", "nugget_by"): SENT[role] for role in self.columns() if role != "time"}
 
     def nugget_levels(self, data: pd.DataFrame) -> list[object]:
         """The labels that have a nugget each, in rising order: numbers by value, and then text."""
+        if self.pollutant is not None:
+            return list(data[self.pollutant].unique())
         labels = pd.Series([] if self.nugget_by is None else data[self.nugget_by].drop_duplicates().tolist(), dtype=object)
         keys = pd.DataFrame({"value": pd.to_numeric(labels, errors="coerce"), "text": labels.map(str)})
         return list(labels[keys.sort_values(["value", "text"]).index])
@@ -73,7 +79,7 @@ class Marks:
                 column = pd.Series(pd.Index(data[name].unique()).get_indexer(pd.Index(column)), rows.index)
             elif role == "effects":
                 column = numbered(column, data[name])
-            elif role == "nugget_by":
+            elif role in ("nugget_by", "pollutant"):
                 column = numbered(column, pd.Series(self.nugget_levels(data), dtype=object)) + 1
             elif role == "time" and _has_dates(column) != _has_dates(data[name]):
                 kind = "dates" if _has_dates(data[name]) else "numbers"

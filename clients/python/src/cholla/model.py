@@ -15,7 +15,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import cells, errors, extras, layers, longitudes, regions, scales, sources
+from . import cells, errors, extras, layers, longitudes, pollutants, regions, scales, sources
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Parameters, Point, is_table
 from .data import Data, choose_terms, prepare
@@ -70,6 +70,7 @@ class Model:
         data: A pandas, Polars or Arrow table, a mapping of columns, a GeoDataFrame of points or an xarray raster. Or
             the path of a CSV, Parquet, GeoPackage, GeoTIFF or NetCDF file.
         value: The column to model, by default `value`. Or a formula, such as "log(zinc) ~ soil + poly(height, 2)".
+            Or a list of two pollutants, of which a row needs only one. New sites then name one in the column `pollutant`.
         coordinates: The columns that hold the sites; by default the geometry, `lon, lat` or `x, y[, z]`. To meet
             points or rasters under other names, give their roles: {"east": "Rechts", "north": "Hoch"}, and any "up".
         crs: Their coordinate system, such as "EPSG:25832", unless the data has one. Maps are written with it, and new
@@ -113,7 +114,7 @@ class Model:
     def __init__(
         self,
         data: Table,
-        value: str | None = None,
+        value: str | list[str] | None = None,
         *,
         coordinates: Sequence[str] | Mapping[str, str] | None = None,
         geographic: bool | None = None,
@@ -144,6 +145,14 @@ class Model:
     ) -> None:
         time = ",".join(time) if isinstance(time, Sequence) and not isinstance(time, str) else time
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
+        pollutant = None
+        if isinstance(value, list):
+            if nugget_by is not None:
+                raise errors.InvalidInput("each of two pollutants has its own nugget; drop `nugget_by`")
+            data, value = pollutants.stacked(data, value, listed, intercept)
+            pollutant, covariance, covariates, listed, intercept = pollutants.COLUMN, f"{covariance},bivariate", (), [], True
+        elif "bivariate" in covariance:
+            raise errors.InvalidInput("give the two pollutants as a list in `value`, and drop `bivariate`")
         axes = coordinates.values() if isinstance(coordinates, Mapping) else () if coordinates is None else coordinates
         expected = [*names_in("value" if value is None else value), *listed, *axes, *str(time or "time").split(","), replicate, noise]
         expected += [effects, nugget_by]
@@ -156,7 +165,7 @@ class Model:
         if time is not None and not has_time:
             raise errors.InvalidInput(f"only a covariance of {IN_TIME} reads times; add one, or drop `time`")
         marks = Marks((time or "time") if has_time else None, replicate, noise, source.is_file)
-        marks = replace(marks, effects=None if effects in RESERVED else effects, nugget_by=nugget_by)
+        marks = replace(marks, effects=None if effects in RESERVED else effects, nugget_by=nugget_by, pollutant=pollutant)
         with naming_rows(source.is_counted):
             prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
         source.print_ranges(prepared.frame.columns)

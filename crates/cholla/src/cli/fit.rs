@@ -108,7 +108,8 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
     let terms = options.mean.terms();
     let model = options.covariance.model()?;
     let data = Data::read(&options.data, &options.columns, &terms, &model)?;
-    let model = model.with_kinds(data.marked.kinds()).map_err(invalid)?;
+    options.covariance.covariance = data.covariance(options.covariance.covariance.take());
+    let model = options.covariance.model()?.with_kinds(data.marked.kinds()).map_err(invalid)?;
     let fixed = settings(&options.fix)?;
     let applies = |&(name, value): &(&str, f64)| match name {
         _ if fixed.get(name).is_some() => false,

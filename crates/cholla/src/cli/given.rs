@@ -62,6 +62,11 @@ impl GivenOptions {
         let Some(path) = &self.fit else {
             let model = self.parameters.all()?;
             let data = Data::read(&self.data, &self.columns, &self.mean.terms(), &model)?;
+            if !data.pollutants().is_empty() && !model.has(covariance::Extension::Bivariate) {
+                return Err(invalid(
+                    "two pollutants need `scale2`, `correlation` and `nugget2`; give them in --with",
+                ));
+            }
             check_shift(&data, model.shift())?;
             return Ok(Given { mean: self.mean.mean(&data), model, data });
         };

@@ -1,7 +1,7 @@
 //! The flags that describe a model, and tables of estimates.
 
 use api::{Error, Estimates, Mean, Parameters, invalid};
-use covariance::{Model, NoLogarithm};
+use covariance::{Extension, Model, NoLogarithm};
 use itertools::Itertools;
 
 use super::data::{Data, Terms};
@@ -66,7 +66,10 @@ impl ParameterOptions {
 
     /// The model, if every parameter was given and is valid.
     pub fn all(&self) -> Result<Model, Error> {
-        self.given()?.model(self.covariance.covariance.as_deref(), self.covariance.transform)
+        let (given, named) = (self.given()?, self.covariance.covariance.as_deref());
+        let bivariate = given.get("scale2").or(given.get("correlation")).map(|_| Extension::Bivariate.name());
+        let both = bivariate.map(|it| named.into_iter().chain([it]).join(","));
+        given.model(both.as_deref().or(named), self.covariance.transform)
     }
 
     /// The model, with what was not given taken from `defaults`, or else from the covariance itself.

@@ -48,7 +48,7 @@ pub(super) fn draws_like<E: From<DataError> + From<TooSmooth>>(
     count: usize,
     seed: u64,
 ) -> Result<Vec<Vec<f64>>, E> {
-    let (panel, rows) = (Panel::of(marked), marked.sites().len());
+    let (panel, rows) = (model.stations_in(Panel::of(marked), marked), marked.sites().len());
     let sites = marked.stations_of(&panel).place(&model.metric())?;
     let simulation =
         PanelDraws { model, new: Located { panel: &panel, sites: &sites }, data: None, noise: &[], seed };
@@ -110,8 +110,10 @@ impl PanelDraws<'_> {
             row.iter_mut().zip(&mut streams).for_each(|(sum, stream)| *sum += noise.sqrt() * stream.normal());
         }
         for term in self.model.terms().iter().filter(|term| self.model.values()[term.variance] > 0.0) {
-            let shocks = Shocks::new(self, term, draws.clone(), room)?;
-            self.add_term(term, shocks, &mut streams, &mut add, measured);
+            for (copy, loadings) in (0..).zip(self.model.loadings()) {
+                let shocks = Shocks::new(self, (term, copy), draws.clone(), room)?;
+                self.add_term((term, loadings), shocks, &mut streams, &mut add, measured);
+            }
         }
         Ok(())
     }
@@ -134,7 +136,7 @@ impl PanelDraws<'_> {
 
     fn add_term(
         &self,
-        term: &Term,
+        (term, loadings): (&Term, [f64; 2]),
         mut shocks: Shocks,
         streams: &mut [Stream],
         add: &mut impl FnMut(usize, &[f64]),
@@ -144,12 +146,22 @@ impl PanelDraws<'_> {
         let (mut all, first_old) = (vec![0.0; self.stations() * count], self.new.sites.len() * count);
         // The data's stations at the last moment so far, of either panel.
         let (mut old, mut last) = (vec![0.0; all.len() - first_old], None);
+        let stations = [self.new].into_iter().chain(self.data).flat_map(|it| &it.panel.stations);
+        let loadings = Vec::from_iter(stations.map(|it| loadings[usize::from(it.pollutant)]));
+        // The shocks are those of the last few stations.
+        let loaded = |mut shocks: Vec<f64>| {
+            shocks
+                .rchunks_mut(count)
+                .zip(loadings.iter().rev())
+                .for_each(|(row, &it)| tile::rows::scale(row, it));
+            shocks
+        };
         let mut of_data =
             self.data.iter().flat_map(|it| it.panel.visits.iter().map(|visit| (it.panel, visit))).peekable();
         for next in self.new.panel.visits.iter().zip(self.links(term)).map(Some).chain([None]) {
             let moment = next.map(|(visit, _)| visit.moment);
             if let Some((_, link)) = next.filter(|(_, link)| link.fresh > 0.0) {
-                let (shocks, size) = (shocks.at_all(streams), deviation * link.fresh.sqrt());
+                let (shocks, size) = (loaded(shocks.at_all(streams)), deviation * link.fresh.sqrt());
                 all.iter_mut()
                     .zip(shocks)
                     .for_each(|(value, shock)| *value = link.kept * *value + size * shock);
@@ -165,7 +177,7 @@ impl PanelDraws<'_> {
                     let weights = [before.kept * after.fresh / both, after.kept * before.fresh / both];
                     let size = deviation * (before.fresh * after.fresh / both).sqrt();
                     for (value, later, shock) in
-                        itertools::izip!(&mut old, &all[first_old..], shocks.at_old(streams))
+                        itertools::izip!(&mut old, &all[first_old..], loaded(shocks.at_old(streams)))
                     {
                         *value = weights[0] * *value + weights[1] * later + size * shock;
                     }
@@ -205,7 +217,12 @@ enum Shocks {
 }
 
 impl Shocks {
-    fn new(of: &PanelDraws, term: &Term, draws: Range<usize>, room: Room) -> Result<Self, TooSmooth> {
+    fn new(
+        of: &PanelDraws,
+        (term, copy): (&Term, u64),
+        draws: Range<usize>,
+        room: Room,
+    ) -> Result<Self, TooSmooth> {
         let both = || [of.new].into_iter().chain(of.data);
         if term.pattern != Pattern::Field {
             let labels = |skipped| {
@@ -216,7 +233,7 @@ impl Shocks {
         let (model, shocks) =
             (of.model.in_space(), of.links(term).filter(|link| link.fresh > 0.0).count() as u64);
         let stream = |(shock, draw)| {
-            Stream::new(of.seed, (term.variance as u64 + 1) << 56 | shock << 24 | draw as u64)
+            Stream::new(of.seed, (term.variance as u64 + 1) << 56 | copy << 55 | shock << 24 | draw as u64)
         };
         let mut streams = Vec::from_iter(itertools::iproduct!(0..shocks, draws).map(stream));
         let mut prepared = vec![0.0; of.stations() * streams.len()];

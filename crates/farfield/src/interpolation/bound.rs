@@ -98,12 +98,7 @@ impl ErrorBound {
 
     /// The most that rounding the places of the nodes adds to the error of an entry, if these frames have nodes.
     /// The `variogram` is at least its value between any two of their points, or infinite.
-    pub(crate) fn misplacement<'a>(
-        &self,
-        frames: impl Iterator<Item = &'a Frame>,
-        gap: f64,
-        variogram: f64,
-    ) -> f64 {
+    pub fn misplacement<'a>(&self, frames: impl Iterator<Item = &'a Frame>, gap: f64, variogram: f64) -> f64 {
         // A Gaussian's slope is at most `sqrt(2 rate / e)`, and at most `2 / e` over the distance.
         let bin = (-2 * libm::ilogb(gap * gap).clamp(f64::MIN_EXP, f64::MAX_EXP) - self.first)
             .clamp(0, BINS as i32 - 1) as usize;

@@ -42,6 +42,10 @@ pub enum DataError {
     #[error("the model has several nuggets; say which column chooses among them with `nugget_by`")]
     NoKinds,
     #[error(
+        "row {row}, column `{column}`: give 1 for the first pollutant or 2 for the second; the data must have rows of it"
+    )]
+    UnknownPollutant { row: usize, column: String },
+    #[error(
         "`{column}` has {levels} levels, but the model has {nuggets} nuggets; give `nugget` for the lowest level, and \
          `nugget2`, `nugget3` and so on for the others in rising order"
     )]

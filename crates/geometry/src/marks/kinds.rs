@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::MarkedSites;
 use super::labels::Labels;
-use crate::DataError;
+use crate::{Columns, DataError};
 
 /// The most kinds that a dataset may have.
 pub const MOST_KINDS: usize = 8;
@@ -56,6 +56,21 @@ impl MarkedSites {
     /// How many kinds the rows have.
     pub fn kinds(&self) -> usize {
         self.schema.kinds.ranks.len().max(1)
+    }
+
+    /// For new sites: the same with the pollutant that each is to be predicted for, which is the first unless the `columns` say.
+    pub fn with_pollutants(self, columns: &Columns) -> Result<Self, DataError> {
+        let column = self.schema.marks.nugget_by.as_ref().ok_or(DataError::NoKinds)?;
+        let places = self.schema.kinds.among(2).unwrap_or_default();
+        let label = |row: usize| {
+            let number = columns.0.get(column).map_or(1.0, |numbers| numbers[row]);
+            let label = places.iter().position(|&place| f64::from(place + 1) == number);
+            label
+                .map(|it| it as u32)
+                .ok_or_else(|| DataError::UnknownPollutant { row: row + 1, column: column.clone() })
+        };
+        let kinds = (0..self.sites.len()).map(label).collect::<Result<Vec<_>, _>>()?;
+        Ok(Self { kinds: Some(kinds.into()), ..self })
     }
 
     /// Fails unless a model with so many `nuggets` has one for each row.

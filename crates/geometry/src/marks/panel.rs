@@ -16,7 +16,7 @@ const NEAR: [f64; 2] = [1e-6, 1e-4];
 /// Some rows in order of replicate and time, each with its station.
 #[derive(Clone, Debug, Serialize)]
 pub struct Panel {
-    /// The different pairs of a site and a level.
+    /// The different pairs of a site and a level. Two pollutants there are two stations.
     pub stations: Vec<Station>,
     /// The rows in that order, and within a visit by station.
     pub rows: Vec<u32>,
@@ -26,6 +26,8 @@ pub struct Panel {
     pub visits: Vec<Visit>,
     /// Of new sites: how many rows are all but at a site of the data, and yet count as elsewhere.
     pub near_misses: usize,
+    /// Whether its stations have been [told apart by pollutant](Self::by_pollutant).
+    pub has_pollutants: bool,
 }
 
 /// Sites and levels are numbered without regard to the replicates. New sites share their numbers with the data.
@@ -35,6 +37,8 @@ pub struct Station {
     pub site: u32,
     /// That of its label in the column of effects, or else of its site.
     pub level: u32,
+    /// Which of two it measures. Otherwise 0.
+    pub pollutant: u8,
     /// One of its rows.
     pub row: u32,
 }
@@ -90,7 +94,12 @@ impl Panel {
         let mut stations = Vec::new();
         for (row, &number) in numbers.iter().enumerate() {
             if number as usize == stations.len() {
-                stations.push(Station { site: sites[row], level: levels[row], row: row as u32 });
+                stations.push(Station {
+                    site: sites[row],
+                    level: levels[row],
+                    pollutant: 0,
+                    row: row as u32,
+                });
             }
         }
         let times = own.times();
@@ -107,7 +116,23 @@ impl Panel {
             visits.push(Visit { moment: rows[0].0, rows: start..start + rows.len() });
         }
         let (station_of, rows) = keyed.into_iter().map(|(_, station, row)| (station, row)).unzip();
-        Self { stations, rows, station_of, visits, near_misses }
+        Self { stations, rows, station_of, visits, near_misses, has_pollutants: false }
+    }
+
+    /// The same with a station for each pollutant, which is the [kind](MarkedSites::kind) of these, its `rows`.
+    pub fn by_pollutant(mut self, rows: &MarkedSites) -> Self {
+        let pollutant = |row: u32| rows.kind(row as usize, 2) as u8;
+        let numbers =
+            Numbering::of(self.station_of.iter().zip(&self.rows).map(|(it, &row)| (it, pollutant(row))))
+                .of_row;
+        let mut stations = Vec::new();
+        for ((&number, &station), &row) in numbers.iter().zip(&self.station_of).zip(&self.rows) {
+            if number as usize == stations.len() {
+                stations.push(Station { pollutant: pollutant(row), row, ..self.stations[station as usize] });
+            }
+        }
+        (self.stations, self.station_of, self.has_pollutants) = (stations, numbers, true);
+        self
     }
 
     /// That of the row at this place in its order.

@@ -158,7 +158,7 @@ impl Attempt {
         if self.request.model.is_of_panels() {
             let placed = self.placed(problem)?;
             let problem = placed.as_deref().unwrap_or(problem);
-            let panel = PanelSize::of(&problem.panel());
+            let panel = PanelSize::of(&problem.panel(&self.request.model));
             if kronecker::takes(&self.request, problem).map_err(Refusal::Input)? {
                 return Ok(Some(Self {
                     panel,
@@ -287,6 +287,7 @@ impl Attempt {
     /// The problem [merged](Problem::merged) and [placed](Problem::placed) for its model, if that is another one.
     pub(crate) fn placed(&self, problem: &Problem) -> Result<Option<Arc<Problem>>, Refusal> {
         let Request { model, marks, .. } = &self.request;
+        model.check_noise(marks).map_err(|why| Refusal::Input(why.to_string()))?;
         let merged =
             if self.merges(problem.dataset().len()) { problem.merged(model, marks) } else { Ok(None) };
         let has_its_nuggets = |placed: Option<Arc<Problem>>| {

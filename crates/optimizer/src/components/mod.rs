@@ -7,6 +7,7 @@ mod anisotropy;
 pub mod effects;
 mod nested;
 pub mod panel;
+mod pollutants;
 pub mod seeds;
 mod shift;
 mod spacetime;
@@ -22,11 +23,12 @@ use crate::scales::Scales;
 pub const LONGEST_RANGE: f64 = 1e6;
 
 /// In the order of their parameters, in which each amends the guess of those before it.
-const ALL: [&dyn Component; 7] = [
+const ALL: [&dyn Component; 8] = [
     &nested::Nested,
     &anisotropy::Anisotropy,
     &spacetime::Spacetime,
     &panel::Network,
+    &pollutants::Pollutants,
     &effects::RandomEffects,
     &panel::Nuggets,
     &shift::Shift,

@@ -16,7 +16,10 @@ const LEAST_OFFSET: f64 = 0.01;
 
 /// Refuses a panel that no evaluation would take.
 pub fn check(model: &Model, marked: &MarkedSites) -> Result<(), Error> {
-    let panel = Panel::of(marked);
+    if model.kinds() > marked.kinds() {
+        return Err(invalid(covariance::ModelError::Pollutants));
+    }
+    let panel = model.stations_in(Panel::of(marked), marked);
     match Irregularity::of(marked, &panel, model.kinds()).filter(|_| panel.stations.len() > MAX_STATIONS) {
         Some(why) => Err(invalid(TooManyStations(panel.stations.len(), why))),
         None => Ok(()),
@@ -54,7 +57,9 @@ impl Component for Nuggets {
 
     fn start(&self, guess: Model, scales: &Scales, _: &Parameters) -> Result<Model, Error> {
         let mut values = guess.values().to_vec();
-        guess.nuggets()[1..].iter().for_each(|&place| values[place] = FIRST_SHARE * scales.mean_square);
+        guess.nuggets()[1..]
+            .iter()
+            .for_each(|&place| values[place] = FIRST_SHARE * scales.mean_square * scales.second_pollutant);
         Ok(guess.with_values(&values))
     }
 

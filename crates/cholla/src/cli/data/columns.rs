@@ -241,6 +241,15 @@ impl<'a> Sent<'a> {
         columns.iter().zip(converted).flat_map(of).unique_by(|it| it.name.clone()).collect()
     }
 
+    /// Columns that are sent as they are.
+    pub fn plain(columns: &'a geometry::Columns) -> Vec<Self> {
+        columns
+            .0
+            .iter()
+            .map(|(name, converted)| Self { name: name.clone(), converted, level: None })
+            .collect()
+    }
+
     fn at(&self, row: usize) -> f64 {
         self.level.map_or(self.converted[row], |level| f64::from(self.converted[row] == level))
     }

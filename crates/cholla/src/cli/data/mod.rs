@@ -3,6 +3,7 @@
 mod columns;
 mod file;
 mod new_sites;
+mod pollutants;
 mod rows;
 
 use std::path::Path;
@@ -17,6 +18,7 @@ use table::{Request, SiteChoice, Sites, Use};
 
 use self::columns::{Column, Sent, name_apart};
 use self::file::{Cells, File, FileOptions};
+use self::pollutants::Pollutants;
 pub use self::rows::Rows;
 use super::invalid;
 use super::output::note;
@@ -34,8 +36,8 @@ pub struct ColumnOptions {
     #[arg(long, value_name = "LON,LAT", value_delimiter = ',', conflicts_with = "coordinates")]
     lon_lat: Vec<String>,
 
-    /// The column to model [default: value]
-    #[arg(long, value_name = "COLUMN")]
+    /// The column to model; or those of two pollutants, which are modelled together, and of which a row needs only one [default: value]
+    #[arg(long, value_name = "COLUMN[,COLUMN]")]
     value: Option<String>,
 
     /// The column with the times, or those with the dates and the times of day, for a covariance in time [default: time]
@@ -127,6 +129,7 @@ pub struct Data {
     /// The labels of the random effects, which new sites may lack.
     effects: Option<Column>,
     terms: Vec<Column>,
+    pollutants: Option<Pollutants>,
 }
 
 impl Data {
@@ -145,7 +148,13 @@ impl Data {
         columns.extend(options.nugget_by.as_ref().map(|name| Column::ranked(name, &options.nugget_levels)));
         let first_term = columns.len();
         terms.add_to(&mut columns, &file)?;
-        let (rows, cells) = Rows::read(file, &request(&columns, &sites), options.drop_missing)?;
+        if model.has(covariance::Extension::Bivariate) && options.values(&file).len() < 2 {
+            return Err(invalid("the model is of two pollutants; name their columns with --value A,B"));
+        }
+        let (values, mut wanted) = (options.values(&file), request(&columns, &sites));
+        let either = values.get(1).map(|_| [axes, columns.len()]);
+        wanted.columns.extend(values.get(1).map(|name| table::Wanted::new(name, Use::Number)));
+        let (mut rows, mut cells) = Rows::read_with_either(file, &wanted, options.drop_missing, either)?;
         let mut has_constant = !terms.every_level;
         columns
             .iter_mut()
@@ -158,8 +167,25 @@ impl Data {
         {
             note(format_args!("`{column}` is a factor; its levels are compared with {level:?}"));
         }
-        let (csv, dataset) = match as_it_is(&rows, &columns, axes) {
-            Some(unchanged) => unchanged,
+        let pollutants = either.map(|_| Pollutants::new(&values, &columns[first_term..], !terms.every_level));
+        let (csv, dataset) = match &pollutants {
+            Some(pollutants) => {
+                let of_rows = pollutants.stack(&mut rows, &mut cells, axes)?;
+                let mut table = new_sites::sent(&columns, &converted(&columns, cells, &rows)?);
+                let is_read = |it: &Column| it.source() == values[1];
+                if table.0.insert(pollutants.column.source().into(), of_rows).is_some()
+                    || columns.iter().any(is_read)
+                {
+                    return Err(invalid(format!(
+                        "with two pollutants, `{}` and `pollutant` can have no other use; drop or rename it",
+                        values[1]
+                    )));
+                }
+                pollutants.complete(&mut table);
+                parsed(columns::write(&Sent::plain(&table)).into())
+                    .map_err(|error| rows.locate(error, &columns))?
+            }
+            None if let Some(unchanged) = as_it_is(&rows, &columns, axes) => unchanged,
             None => {
                 let csv = columns::write(&Sent::all(&columns, &converted(&columns, cells, &rows)?));
                 parsed(csv.into()).map_err(|error| rows.locate(error, &columns))?
@@ -170,7 +196,7 @@ impl Data {
             noise: has_noise.then(|| name(beside.end)),
             replicate: has_replicate.then(|| name(beside.end - 1)),
             effects: effects.map(name),
-            nugget_by: kinds.map(name),
+            nugget_by: kinds.map(name).or(pollutants.as_ref().map(|it| it.column.source().into())),
             new_replicates: false,
             centre: options.centre,
             checks_labels: false,
@@ -180,11 +206,14 @@ impl Data {
         let marks = marked.resolved_marks(&model.metric()).map_err(invalid)?;
         let nugget_levels = kinds.map_or(Vec::new(), |at| columns[at].ranks().to_vec());
         match (&options.nugget_by, nugget_levels.len(), model.kinds()) {
+            (Some(_), ..) if pollutants.is_some() => {
+                return Err(invalid("each of two pollutants has its own nugget; drop --nugget-by"));
+            }
             (Some(_), ..) if let Err(why) = model.with_kinds(2) => return Err(invalid(why)),
             (Some(column), levels, nuggets @ 2..) if levels != nuggets => {
                 return Err(invalid(DataError::OtherKinds { column: column.clone(), levels, nuggets }));
             }
-            (None, _, 2..) => return Err(invalid(DataError::NoKinds)),
+            (None, _, 2..) if pollutants.is_none() => return Err(invalid(DataError::NoKinds)),
             _ => {}
         }
         let names = sites.names.clone();
@@ -209,12 +238,28 @@ impl Data {
             beside,
             effects: effects.map(|at| columns[at].clone()),
             terms,
+            pollutants,
         })
     }
 
     /// The mean's covariates as the cluster names them, with a column for each level of a factor but its reference.
     pub fn covariates(&self) -> Vec<String> {
-        self.terms.iter().flat_map(Column::names).collect()
+        self.terms
+            .iter()
+            .flat_map(Column::names)
+            .chain(self.pollutants.iter().flat_map(Pollutants::terms))
+            .collect()
+    }
+
+    /// The user's names for the two pollutants, if `--value` has two.
+    pub fn pollutants(&self) -> &[String] {
+        self.pollutants.as_ref().map_or(&[], |it| it.column.ranks())
+    }
+
+    /// The `covariance` that the user has named, and for two pollutants the one that has them.
+    pub fn covariance(&self, covariance: Option<String>) -> Option<String> {
+        let both = covariance.iter().map(String::as_str).chain([covariance::Extension::Bivariate.name()]);
+        self.pollutants.as_ref().map(|_| Vec::from_iter(both).join(",")).or(covariance)
     }
 
     /// What a request says of random effects, with the cluster's name for any column.
@@ -240,6 +285,7 @@ impl Data {
                 .chain(self.marks.noise.clone())
                 .chain(self.marks.effects.clone())
                 .chain(self.marks.nugget_by.clone())
+                .chain(self.pollutants.iter().flat_map(Pollutants::terms))
                 .chain(["value".into()]),
         );
         Columns::from_csv(&self.csv, &names).map_err(invalid)
@@ -297,7 +343,13 @@ impl ColumnOptions {
         let lists = [&self.coordinates, &self.lon_lat, &terms.covariates, &terms.factors];
         let others = [&self.noise, &self.noise_sd, &self.replicate, &self.nugget_by];
         let named = lists.into_iter().flatten().chain(others.into_iter().flatten()).map(String::as_str);
-        let usual = self.time.as_deref().unwrap_or(TIME).split(',').chain([self.value()]);
+        let usual = self
+            .time
+            .as_deref()
+            .unwrap_or(TIME)
+            .split(',')
+            .chain([self.value()])
+            .chain(self.value().split(',').filter(|&it| it != self.value()));
         named.chain(self.effects_column()).chain(usual).map(|name| name.trim().into()).collect()
     }
 
@@ -307,6 +359,11 @@ impl ColumnOptions {
 
     fn value(&self) -> &str {
         self.value.as_deref().unwrap_or("value").trim()
+    }
+
+    /// One column, or those of several pollutants.
+    fn values(&self, file: &File) -> Vec<String> {
+        file.names(&Vec::from_iter(self.value().split(',').map(String::from)))
     }
 
     /// The time, the replicate and the known noise, if the model has them.
@@ -336,13 +393,17 @@ impl ColumnOptions {
             (0, 2) => (lon_lat, Some(true)),
             _ => return Err(invalid("--coordinates takes two or three columns, and --lon-lat two")),
         };
-        let choice = SiteChoice { names, geographic, value: vec![self.value().into()], others: Vec::new() };
+        let values = self.values(file);
+        if !(1..=2).contains(&values.len()) {
+            return Err(invalid("--value takes one column, or those of two pollutants"));
+        }
+        let choice = SiteChoice { names, geographic, value: values.clone(), others: Vec::new() };
         let sites = file.table.sites(&choice).map_err(invalid)?;
         let axes =
             sites.names.iter().zip(if sites.geographic { &["lon", "lat"][..] } else { &["x", "y", "z"] });
         let mut columns =
             Vec::from_iter(axes.map(|(source, name)| Column::new(source, name, Use::Coordinate)));
-        columns.push(Column::new(self.value(), "value", Use::Number));
+        columns.push(Column::new(&values[0], "value", Use::Number));
         for (index, source) in columns.iter().map(Column::source).enumerate() {
             if let Err(error) = file.table.storage(source) {
                 let flags = "--coordinates A,B or --lon-lat LON,LAT, and --value COLUMN";

@@ -19,15 +19,15 @@ impl Data {
     pub fn new_sites(&self, path: &Path, given: &Columns) -> Result<(Columns, Rows), Error> {
         let is_open = |column: &&Column| !is_among(column, given);
         let mut columns = Vec::from_iter(self.needed().filter(is_open).cloned());
-        let wanted = columns.iter().chain(&self.effects).map(|column| &column.wanted);
+        let wanted = columns.iter().chain(self.optional()).map(|column| &column.wanted);
         let expected = wanted.flat_map(|it| [Some(it.name.clone()), it.clock.clone()]).flatten();
         let file = File::open(path, &Vec::from_iter(expected), &self.columns.reading)?;
-        let effects = self.effects.iter().filter(is_open);
-        columns.extend(effects.filter(|it| file.table.header().contains(&it.wanted.name)).cloned());
+        let optional = self.optional().filter(is_open);
+        columns.extend(optional.filter(|it| file.table.header().contains(&it.wanted.name)).cloned());
         let request = Request { of_new_sites: true, ..request(&columns, &self.sites) };
         let (rows, cells) = Rows::read(file, &request, self.columns.drop_missing)?;
         rows.report.iter().for_each(|report| note(format_args!("In the new sites: {report}")));
-        let sites = with_constants(sent(&columns, &converted(&columns, cells, &rows)?), given);
+        let sites = self.completed(sent(&columns, &converted(&columns, cells, &rows)?), given);
         self.dataset.locate(&sites).map_err(|error| rows.locate(error, &columns))?;
         Ok((sites, rows))
     }
@@ -45,14 +45,14 @@ impl Data {
                 return Err(invalid(format!("a grid has no values of `{name}`; {remedy}")));
             }
         }
-        Ok(with_constants(sites, given))
+        Ok(self.completed(sites, given))
     }
 
     /// One row, from the cells that are `set` by the names of the user's columns.
     pub fn constants(&self, set: &[(String, String)]) -> Result<Columns, Error> {
         let is_set = |column: &&Column| set.iter().any(|(name, _)| name == column.source());
         let free = self.needed().filter(|column| self.axis_of(column).is_none());
-        let columns = Vec::from_iter(free.chain(&self.effects).filter(is_set).cloned());
+        let columns = Vec::from_iter(free.chain(self.optional()).filter(is_set).cloned());
         let is_read = |name: &String| {
             columns.iter().any(|it| it.source() == name || it.wanted.clock.as_ref() == Some(name))
         };
@@ -87,6 +87,17 @@ impl Data {
         self.axes.iter().chain(&self.beside).chain(&self.terms)
     }
 
+    fn optional(&self) -> impl Iterator<Item = &Column> {
+        self.effects.iter().chain(self.pollutants.as_ref().map(|it| &it.column))
+    }
+
+    /// With the cells that are `given` for all sites, and the terms of a second pollutant.
+    fn completed(&self, sites: Columns, given: &Columns) -> Columns {
+        let mut sites = with_constants(sites, given);
+        self.pollutants.iter().for_each(|it| it.complete(&mut sites));
+        sites
+    }
+
     /// Which of the first two coordinates a column is, if either.
     fn axis_of(&self, column: &Column) -> Option<usize> {
         self.axes[..2].iter().position(|axis| axis.source() == column.source() && !column.is_factor())
@@ -107,7 +118,7 @@ fn is_among(column: &Column, given: &Columns) -> bool {
     column.names().iter().all(|name| given.0.contains_key(name))
 }
 
-fn sent(columns: &[Column], converted: &[Vec<f64>]) -> Columns {
+pub(super) fn sent(columns: &[Column], converted: &[Vec<f64>]) -> Columns {
     Columns(Sent::all(columns, converted).iter().map(|it| (it.name.clone(), it.numbers())).collect())
 }
 

@@ -18,6 +18,8 @@ pub struct Rows {
     /// The places of the others, from 0 and in order.
     dropped: Arc<[usize]>,
     pub(super) total: usize,
+    /// For two pollutants: which of the rows that were not dropped each value is from.
+    pub(super) stacked: Option<Arc<[usize]>>,
     /// Says how many were dropped, and for which columns, if any were.
     pub report: Option<String>,
 }
@@ -29,10 +31,23 @@ impl Rows {
         request: &Request,
         drop_missing: bool,
     ) -> Result<(Self, Vec<Cells>), Error> {
+        Self::read_with_either(file, request, drop_missing, None)
+    }
+
+    /// The same, but a row may lack `either` of two columns if it has the other.
+    pub(super) fn read_with_either(
+        file: File,
+        request: &Request,
+        drop_missing: bool,
+        either: Option<[usize; 2]>,
+    ) -> Result<(Self, Vec<Cells>), Error> {
         let mut all = file.read(request)?;
-        let gaps = Vec::from_iter(
+        let mut gaps = Vec::from_iter(
             all.iter().map(|it| Vec::from_iter(it.numbers.iter().positions(|it| it.is_nan()))),
         );
+        for [own, other] in either.into_iter().flat_map(|[a, b]| [[a, b], [b, a]]) {
+            gaps[own].retain(|&row| all[other].numbers[row].is_nan());
+        }
         let lacking = || request.columns.iter().zip(&gaps).filter(|(_, gaps)| !gaps.is_empty());
         if let Some((column, gaps)) = lacking().min_by_key(|(_, gaps)| gaps[0]).filter(|_| !drop_missing) {
             return Err(invalid(format!(
@@ -45,7 +60,7 @@ impl Rows {
         let causes = BTreeSet::from_iter(
             lacking().map(|(column, gaps)| format!("`{}` in {}", column.name, gaps.len())),
         );
-        let mut rows = Self { file: file.into(), dropped, total, report: None };
+        let mut rows = Self { file: file.into(), dropped, total, stacked: None, report: None };
         if rows.dropped() > 0 {
             let report = format!(
                 "Dropped {} of {total} rows for missing values: {}",
@@ -70,6 +85,9 @@ impl Rows {
     fn keep(&self, cells: &mut Cells) {
         let mut are_kept = self.are_kept();
         cells.numbers.retain(|_| are_kept.next() == Some(true));
+        self.stacked
+            .iter()
+            .for_each(|rows| cells.numbers = rows.iter().map(|&row| cells.numbers[row]).collect());
     }
 
     pub(super) fn options(&self) -> &Options {
@@ -78,6 +96,7 @@ impl Rows {
 
     /// The number in the file of one of them, from 1.
     pub fn number(&self, index: usize) -> usize {
+        let index = self.stacked.as_ref().map_or(index, |rows| rows[index]);
         let (mut low, mut high) = (0, self.dropped.len());
         while low < high {
             let middle = low.midpoint(high);

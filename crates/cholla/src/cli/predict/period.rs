@@ -39,6 +39,11 @@ impl Period {
     pub fn new(Options { period, step }: &Options, data: &Data) -> Result<Option<Self>, Error> {
         let Some(period) = period else { return Ok(None) };
         let names = data.time_names();
+        if !data.pollutants().is_empty() && data.covariates().iter().any(|it| names.contains(it)) {
+            return Err(invalid(
+                "--period does not go with two pollutants whose mean follows the time; list the times in the file for --at",
+            ));
+        }
         if names.is_empty() {
             return Err(invalid(
                 "the model has no time; fit one with `--covariance network`, or drop --period",

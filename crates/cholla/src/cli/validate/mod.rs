@@ -236,6 +236,12 @@ fn summarize(
     folds: Option<&Folds>,
     level: f64,
 ) -> Result<Summary, Error> {
+    // The units of two pollutants differ, so only the first is scored. Its rows come first.
+    let count = (0..rows.len())
+        .take_while(|&row| data.pollutants().is_empty() || data.marked.kind(row, 2) == 0)
+        .count();
+    let (rows, by_site) = (&rows[..count], by_site.as_ref().map(|it| &it[..count]));
+    data.pollutants().first().inspect(|name| output::note(format_args!("The scores are those of `{name}`")));
     let scores = Scores::new(rows, level);
     if scores.sites == 0 {
         return Err(invalid("no row can be predicted from the others; use more rows, or fewer covariates"));

@@ -72,6 +72,9 @@ pub fn variogram(
             random.random_range(panel.visit_of(first).rows.clone())
         });
         let [a, b] = [first, second].map(|place| order[place] as usize);
+        if model.has(covariance::Extension::Bivariate) && marked.kind(a, 2) + marked.kind(b, 2) > 0 {
+            continue;
+        }
         let square = sites.squared_distance(a, b);
         let below = (longest / square.sqrt()).log10() * BINS_A_DECADE;
         let Some(bin) = bins.get_mut(below as usize).filter(|_| below >= 0.0) else { continue };

@@ -1,0 +1,27 @@
+# Two pollutants
+
+## The problem
+
+A pollutant with 100 monitors was mapped with the help of one with 1,000, by kriging the second and taking that as a covariate. The 95% intervals covered 49%, since the covariate's own error counted for nothing. Cokriging by gstat covered 97%.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| **a pollutant is a station of the filter,** and every term is multiplied by one 2 × 2 matrix | any gaps, with times, effects, maps, draws and validation. Chosen |
+| the pollutants as two times of a large panel | any number of sites, but at most a third unmeasured. The usual case has nine tenths of one missing |
+| a correlation for each term | three more parameters in a network, for data that seldom show them |
+| two fields with their own ranges | needs a new wavelet basis beyond the filter's reach |
+
+All were decided by argument.
+
+**The pollutant is the column `nugget_by`.** Each has a nugget anyway, so requests, saved fits and folds needed no new field. The clients stack the two columns, and give each pollutant its own terms in the mean.
+
+**Units.** The bounds charge every entry with the error of the largest, which would refuse two pollutants whose units are far apart. We meant to divide the second one's rows by its scale, in a dozen places.
+But a division by a power of two changes no digit of anything that the filter computes. So only the sums that go to the check are scaled.
+
+## What is open
+
+- More than two pollutants need a parametrization of their correlations that stays positive definite.
+- Logarithms have one shift for both.
+- Known noise is refused, since the check weighs it against the first pollutant's variance.
