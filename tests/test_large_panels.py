@@ -6,7 +6,7 @@ import pytest
 import scipy.linalg
 from cluster import refusal
 from dense_network import Network
-from test_effects import MEAN, REML, evaluate, fitted, opened
+from test_effects import MEAN, REML, assert_within_bounds, evaluate, fitted, opened, rows_of
 
 BY_MODES = {"method": "kronecker"}
 # Each has its features and its mean.
@@ -79,6 +79,30 @@ def test_the_likelihood_is_the_dense_one_and_its_gradient_that_of_the_filter(clu
     assert evaluate(cluster, dense, fields | BY_MODES | {"nodes": 1})["loglik"] == answer["loglik"]
 
 
+def assert_close(cluster, answer, means, variances):
+    """No variance is too small, or 1% too large."""
+    assert answer["report"]["method"] == "kronecker"
+    assert_within_bounds(cluster, answer["prediction"], means, variances)
+    found = rows_of(cluster, answer["prediction"])
+    assert (variances <= found.variance).all() and (found.variance < 1.01 * variances).all()
+    assert (abs(found["mean"] - means) < 1e-3 * np.sqrt(variances)).all()
+
+
+def test_new_sites_and_left_out_rows_are_the_dense_ones(cluster, model):
+    (dense, fields), rng = model, np.random.default_rng(1)
+    # Stations and other sites, some far outside; at the data's times, between them and beyond.
+    new = dense.data.sample(400, random_state=1).drop(columns="value")
+    new.iloc[100:, :2] += rng.normal(size=(300, 2)) * rng.choice([0.001, 0.05, 0.5], (300, 1))
+    new = pd.concat([new, new[::3].assign(time=lambda it: it.time + rng.choice([-9, 0.3, 1], len(it)))])
+    means, errors = dense.krige(new)
+    answer = evaluate(cluster, dense, fields | BY_MODES | {"predict": new.to_dict("list"), "nodes": 2})
+    assert_close(cluster, answer, means, np.diag(errors))
+    assert answer["prediction"]["mean_error_bound"] < 1e-3
+    exact = rows_of(cluster, evaluate(cluster, dense, fields | {"leave_one_out": True})["prediction"])
+    answer = evaluate(cluster, dense, fields | BY_MODES | {"leave_one_out": True})
+    assert_close(cluster, answer, exact["mean"].to_numpy(), (1 - 1e-6) * exact.variance.to_numpy())
+
+
 def test_a_model_of_logarithms_is_that_of_the_filter(cluster):
     dense, fields = case(set(), REML, sites=300)
     is_variance = {name: "variance" in name or name == "nugget" for name in dense.parameters}
@@ -125,5 +149,7 @@ def test_what_it_cannot_do_is_refused_with_a_remedy(cluster):
         error = cluster.evaluate(opened(cluster, data), parameters, covariance="separable", **fields)["error"]
         assert error["code"] == "invalid_input" and remedy in error["message"] and "2100 stations" in error["message"]
         assert remedy in str(refusal(opened, cluster, data, optimize=fields | {"covariance": "network"}))
+    drawn = {"predict": rows[:2].to_dict("list"), "draws": 2, "covariance": "separable"}
+    assert "there are no draws" in cluster.evaluate(opened(cluster, rows), parameters, **drawn)["error"]["message"]
     error = cluster.evaluate(opened(cluster, rows), parameters | {"nugget": 0}, covariance="separable")["error"]
     assert error["code"] == "inaccurate" and "raise the nugget" in error["message"]

@@ -64,7 +64,7 @@ def test_the_other_pollutant_sharpens_a_map_whose_intervals_cover(tables, fit, c
     errors = found["mean"] - new.truth.to_numpy()
     assert np.mean(errors**2 < 1.96**2 * found.variance) > 0.88
     alone = cholla.Model(data[:60], "pm", covariates=["height"], cluster=connection).fit(fixed={"smoothness": 0.5, "nugget": 0.04})
-    assert np.mean(errors**2) < 0.8 * np.mean((alone.predict(new)["mean"].to_numpy() - new.truth) ** 2)
+    assert np.mean(errors**2) < 0.8 * np.mean((alone.predict(new).mean - new.truth) ** 2)
 
 
 def test_python_agrees_with_the_shell_on_either_pollutant(tables, fit, connection):
@@ -73,7 +73,7 @@ def test_python_agrees_with_the_shell_on_either_pollutant(tables, fit, connectio
     assert own.loglik == pytest.approx(found["loglik"], rel=1e-8)
     for name in "pm", "no2":
         ours, theirs = own.predict(new.assign(pollutant=name)), predicted(folder, "--set", f"pollutant={name}")
-        assert ours[["mean", "variance"]].to_numpy() == pytest.approx(theirs[["mean", "variance"]].to_numpy(), rel=1e-6)
+        assert np.c_[ours.mean, ours.variance] == pytest.approx(theirs[["mean", "variance"]].to_numpy(), rel=1e-6)
 
 
 def test_the_shell_scores_the_first_pollutant(fit):

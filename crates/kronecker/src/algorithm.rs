@@ -5,7 +5,7 @@ use std::sync::Arc;
 use check::{Checked, PROBES, Probes};
 use covariance::{Irregularity, MAX_STATIONS, TooManyStations};
 use method::{Algorithm, Budget, CheckOrder, Factor, Ingredients, Job, Layout, Predicts, Workload};
-use problem::request::{Method, Request};
+use problem::request::{Method, Places, Request};
 use problem::{Ordered, Problem};
 use tiled::forecast::Cost;
 
@@ -22,6 +22,9 @@ const WINDOW: f64 = 750.0;
 const VECTOR_FLOPS: f64 = 1.5e4;
 /// What every node holds for each row.
 const ROW_BYTES: f64 = 60.0;
+/// A target's flops in its window, and what a node may hold for it.
+const TARGET_FLOPS: f64 = 3e7;
+const TARGET_BYTES: f64 = 1_000.0;
 /// Windows for a budget that is smaller by more than this would be too wide.
 const MOST_TIGHTENING: f64 = 300.0;
 
@@ -32,16 +35,22 @@ pub struct ByModes;
 pub fn takes(request: &Request, problem: &Problem) -> Result<bool, String> {
     let (panel, marked) = (problem.panel(&request.model), problem.dataset().marked());
     let (stations, predicts) = (panel.stations.len(), request.targets(1) > 0);
+    let is_beyond = predicts
+        && (request.draws.count > 0
+            || request.regions.is_some()
+            || request.places == Places::SitesLeftOut
+            || request.marks.effects.is_some());
     let irregularity = || Irregularity::of(&marked, &panel, request.model.kinds());
     if stations <= MAX_STATIONS {
         let is_named = request.method == Some(Method::Kronecker);
-        return Ok(is_named && stations >= MOMENTS && !predicts && irregularity().is_none());
+        return Ok(is_named && stations >= MOMENTS && !is_beyond && irregularity().is_none());
     } else if let Some(why) = irregularity() {
         return Err(TooManyStations(stations, why).to_string());
-    } else if predicts {
+    } else if is_beyond {
         return Err(format!(
-            "the data have {stations} stations, and predictions take at most {MAX_STATIONS}; give the fit the stations \
-             in and around one region at a time"
+            "the data have {stations} stations, and with more than {MAX_STATIONS} there are no draws, no errors of means \
+             over regions or periods, no leaving out of whole sites, and no predictions with a column of `effects`; ask \
+             for plain predictions or for folds, or give the fit the stations in and around one region at a time"
         ));
     }
     Ok(true)
@@ -92,7 +101,9 @@ impl Algorithm for ByModes {
         let has_gaps = gaps.min(1.0);
         let of_gaps = has_gaps * cells * 6.0 * WINDOW * WINDOW + gaps * 5.0 * halo * halo;
         let vectors = (1.0 + has_gaps) * (probes + 8.0 * data);
-        let flops = cells * 6.0 * WINDOW * WINDOW + of_gaps + cells * vectors * VECTOR_FLOPS;
+        let targets = job.request.targets(job.sites) as f64;
+        let of_map = cells.min(3e3 * targets) * 12.0 * WINDOW * WINDOW + targets * TARGET_FLOPS;
+        let flops = of_map + cells * 6.0 * WINDOW * WINDOW + of_gaps + cells * vectors * VECTOR_FLOPS;
         let (parcels, threads) = (size.parcels(3.0 * vectors), workload.machine.threads as f64);
         let batch = Batches::new(probes as usize, job.panel.stations, job.panel.visits).each as f64;
         let scratch = (60.0 * cells * batch.max(data))
@@ -101,7 +112,9 @@ impl Algorithm for ByModes {
             seconds: flops / workload.machine.flops / size.workers(job, workload),
             bytes_moved: parcels * (1.0 - 1.0 / job.nodes as f64),
             bytes: workload.denser * (4.0 * (cells * WINDOW + gaps * halo) + parcels),
-            bytes_per_node: ROW_BYTES * cells + workload.denser * threads.min(size.regions) * scratch,
+            bytes_per_node: ROW_BYTES * cells
+                + TARGET_BYTES * targets
+                + workload.denser * threads.min(size.regions) * scratch,
         }
     }
 
@@ -133,11 +146,16 @@ impl Algorithm for ByModes {
         "the panel is being factored again, with wider windows"
     }
 
-    fn factor(&self, job: &Job, Ingredients { problem, setup, budget, .. }: Ingredients) -> Arc<dyn Factor> {
+    fn factor(
+        &self,
+        job: &Job,
+        Ingredients { problem, setup, budget, targets, .. }: Ingredients,
+    ) -> Arc<dyn Factor> {
         let panel = problem.panel(&setup.model);
         let order = Arc::new(Ordered::new(problem.dataset(), panel.rows.clone()));
         let sizes = (regions(panel.stations.len()), budget);
-        let run = Arc::new(Run::new(setup, problem.source().clone(), panel, sizes));
+        let run = Run::new(setup, problem.source().clone(), panel, sizes);
+        let run = Arc::new(if job.request.targets(1) > 0 { run.predicting(targets) } else { run });
         Arc::new(Program { run, order, probes: probes(job), nodes: job.nodes })
     }
 

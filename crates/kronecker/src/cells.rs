@@ -121,6 +121,30 @@ impl Cells {
         }
     }
 
+    /// The one of those with the least `gap`, and that gap, unless the `best` so far is no further. No half is nearer than its cell.
+    pub fn nearest(
+        &self,
+        cell: usize,
+        most: usize,
+        gap: &impl Fn(usize) -> f64,
+        best: (f64, usize),
+    ) -> (f64, usize) {
+        match self[cell].halves.filter(|_| self.size(cell) > most) {
+            _ if gap(cell) >= best.0 && best.1 != self.root() => best,
+            Some([a, b]) => {
+                let halves = if gap(a) <= gap(b) { [a, b] } else { [b, a] };
+                halves.into_iter().fold(best, |best, half| self.nearest(half, most, gap, best))
+            }
+            None => (gap(cell), cell),
+        }
+    }
+
+    /// The roundoffs in a cell's moments of some vectors, as a share of their norm (Lemma 55).
+    pub fn roundings(&self, cell: usize) -> f64 {
+        // A leaf has fewer than 40 stations, and each further sum has twice as many terms as there are moments.
+        (40 + 2 * MOMENTS * self[cell].height) as f64 * (MOMENTS as f64).sqrt()
+    }
+
     pub fn variables(&self) -> usize {
         self.moments(self.root()).end
     }

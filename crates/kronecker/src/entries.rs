@@ -11,7 +11,8 @@ use tile::rows::Rows;
 use tile::{Dense, PANEL};
 
 use crate::ROUNDOFF;
-use crate::cells::{Cells, MOMENTS};
+use crate::cells::Cells;
+use crate::distant::{self, Distant};
 
 /// A pair of cells with so many stations each is read by many regions, so a node keeps it.
 const LARGE: usize = 256;
@@ -46,6 +47,7 @@ pub struct Entries {
     cells: Arc<Cells>,
     /// Of an entry between two stations.
     error: f64,
+    distant: Distant,
     large: Mutex<FxHashMap<Pair, Arc<OnceLock<Arc<Rows>>>>>,
 }
 
@@ -64,20 +66,43 @@ pub struct Accuracy {
 
 impl Entries {
     pub fn new(covariance: Arc<Covariance>, sites: Arc<Sites>, cells: Arc<Cells>) -> Self {
-        Self { error: covariance.entry_error(&sites), covariance, sites, cells, large: Mutex::default() }
+        let distant = Distant::new((&covariance, &sites, &cells));
+        Self {
+            distant,
+            error: covariance.entry_error(&sites),
+            covariance,
+            sites,
+            cells,
+            large: Mutex::default(),
+        }
     }
 
     pub fn maker(&self) -> Maker<'_> {
         Maker { entries: self, made: FxHashMap::default() }
     }
 
+    /// Between the variables of a window and at most a panel of `new` sites, which have a column each.
+    pub fn with_sites(&self, pieces: &[Piece], new: (&Sites, Range<usize>)) -> Vec<[f64; PANEL]> {
+        let of_piece = |&Piece { cell, moments }: &Piece| {
+            let mut block = vec![[0.0; PANEL]; self.cells.size(cell)];
+            self.covariance.panels_between(new.clone(), (&self.sites, self.cells[cell].stations.clone()))(
+                0, &mut block,
+            );
+            let sums = |count| {
+                self.cells.moments_of(cell, block.as_flattened()).part(0..count).as_chunks().0.to_vec()
+            };
+            moments.map(sums).unwrap_or(block)
+        };
+        pieces.iter().flat_map(of_piece).collect()
+    }
+
     pub fn accuracy(&self, pieces: &[Piece]) -> Accuracy {
         let of_piece = |piece: &Piece| {
-            // A leaf has fewer than 40 stations, and each further sum has twice as many terms as there are moments.
-            let terms = 40 + 2 * MOMENTS * self.cells[piece.cell].height;
-            let sums = ((self.cells.size(piece.cell) as f64).sqrt(), terms as f64 * (MOMENTS as f64).sqrt());
-            let (mass, roundings) = piece.moments.map_or((1.0, 0.0), |_| sums);
-            piece.variables(&self.cells).map(move |_| (mass, self.error / 2.0 + roundings * ROUNDOFF))
+            let size = self.cells.size(piece.cell);
+            let of_sums = self.cells.roundings(piece.cell) * ROUNDOFF
+                + f64::from(size >= distant::HUGE) * distant::ERROR;
+            let (mass, error) = piece.moments.map_or((1.0, 0.0), |_| ((size as f64).sqrt(), of_sums));
+            piece.variables(&self.cells).map(move |_| (mass, self.error / 2.0 + error))
         };
         let (masses, errors) = pieces.iter().flat_map(of_piece).unzip();
         Accuracy { masses, errors }
@@ -136,7 +161,10 @@ impl Maker<'_> {
     }
 
     fn make(&mut self, (a, b, at_stations): Pair) -> Rows {
-        let cells = &*self.entries.cells;
+        let Entries { covariance, sites, cells, distant, .. } = self.entries;
+        if let Some(block) = distant.between((covariance, sites, cells), [a, b], at_stations) {
+            return block;
+        }
         let halves_first =
             cells.size(a) >= 2 * LARGE && (at_stations || (LARGE..=cells.size(a)).contains(&cells.size(b)));
         if let Some(halves) = cells[a].halves.filter(|_| halves_first) {

@@ -104,19 +104,19 @@ struct Among {
     of_probes: Option<Rows>,
 }
 
-struct Local<'a> {
+pub struct Local<'a> {
     ground: &'a Ground,
-    window: &'a Window,
-    correlations: &'a Rows,
-    variables: Vec<u32>,
+    pub window: &'a Window,
+    pub correlations: &'a Rows,
+    pub variables: Vec<u32>,
     /// The first variable of the panel in which the halo begins.
-    inner: usize,
+    pub inner: usize,
     /// For each gap, the place of its station in the window, and its time.
-    gaps: Vec<[usize; 2]>,
+    pub gaps: Vec<[usize; 2]>,
 }
 
 impl<'a> Local<'a> {
-    fn new(ground: &'a Ground, window: &'a Window, correlations: &'a Rows, gaps: &[u32]) -> Self {
+    pub fn new(ground: &'a Ground, window: &'a Window, correlations: &'a Rows, gaps: &[u32]) -> Self {
         let (all, mut place) = (variables(&ground.cells, &window.pieces), 0);
         let located = |&gap: &u32| {
             let [station, time] = ground.grid.gap(gap as usize);
@@ -124,7 +124,19 @@ impl<'a> Local<'a> {
             [place, time]
         };
         let gaps = gaps.iter().map(located).collect_vec();
-        Self { ground, window, correlations, variables: all, inner: gaps[0][0] / PANEL * PANEL, gaps }
+        Self {
+            ground,
+            window,
+            correlations,
+            variables: all,
+            inner: variables(&ground.cells, &window.pieces[..window.outer]).len() / PANEL * PANEL,
+            gaps,
+        }
+    }
+
+    /// Of one mode, at each gap.
+    pub fn weights(&self, mode: usize) -> Vec<f64> {
+        self.gaps.iter().map(|&[_, time]| self.ground.modes.vectors[time][mode]).collect()
     }
 
     fn among(&self, probes: Option<&Probes>) -> Result<Among, Failure> {
@@ -142,7 +154,7 @@ impl<'a> Local<'a> {
             let mut inverses = Vec::new();
             for (mode, &value) in some {
                 geometry::checkpoint();
-                let weights = self.gaps.iter().map(|&[_, time]| modes.vectors[time][mode]).collect_vec();
+                let weights = self.weights(mode);
                 let mut factor = of_mode(self.correlations, value);
                 factor.cholesky().map_err(|_| Failure::Crowded)?;
                 let factor = Original::verbatim(factor);
@@ -209,7 +221,7 @@ impl<'a> Local<'a> {
     }
 
     /// The lower half of `root root'`, among the inner variables.
-    fn inverse(&self, root: &Dense) -> Rows {
+    pub fn inverse(&self, root: &Dense) -> Rows {
         let panels = self.inner / PANEL..self.variables.len().div_ceil(PANEL);
         let mut inverse = Rows::zeros(PANEL * panels.len(), PANEL * panels.len());
         for (p, q) in panels.clone().flat_map(|p| (panels.start..=p).map(move |q| (p, q))) {
@@ -227,7 +239,7 @@ impl<'a> Local<'a> {
     }
 
     /// Adds to the lower half of `H`, from some modes' inverses and their weights at each gap.
-    fn add_modes(&self, modes: &[(Rows, Vec<f64>)], entries: &mut Rows) {
+    pub fn add_modes(&self, modes: &[(Rows, Vec<f64>)], entries: &mut Rows) {
         let places = self.gaps.iter().map(|gap| gap[0] - self.inner).collect_vec();
         let (mut end, mut spread) = (0, Vec::new());
         tile::vectorized(

@@ -11,6 +11,8 @@ const GAP: u32 = u32::MAX;
 #[derive(Serialize)]
 pub struct Grid {
     pub moments: Vec<Moment>,
+    /// Of each of the panel's stations.
+    pub places: Vec<u32>,
     /// For each station in turn, the row at each moment.
     rows: Vec<u32>,
     /// The gaps are numbered in that order too. This has the first of each station, and then their number.
@@ -23,11 +25,11 @@ impl Grid {
     /// With the panel's stations in this `order`. No two rows may share a station and a moment.
     pub fn new(panel: &Panel, order: &[u32]) -> Self {
         let (times, mut places) = (panel.visits.len(), vec![0; order.len()]);
-        order.iter().enumerate().for_each(|(place, &station)| places[station as usize] = place);
+        order.iter().enumerate().for_each(|(place, &station)| places[station as usize] = place as u32);
         let mut rows = vec![GAP; times * order.len()];
         for (time, visit) in panel.visits.iter().enumerate() {
             for at in visit.rows.clone() {
-                rows[places[panel.station_of[at] as usize] * times + time] = panel.rows[at];
+                rows[places[panel.station_of[at] as usize] as usize * times + time] = panel.rows[at];
             }
         }
         let (mut first_gaps, mut gaps) = (vec![0], Vec::new());
@@ -35,7 +37,13 @@ impl Grid {
             gaps.extend(rows.iter().zip(0..).filter(|it| *it.0 == GAP).map(|it| [station, it.1]));
             first_gaps.push(gaps.len() as u32);
         }
-        Self { moments: panel.visits.iter().map(|visit| visit.moment).collect(), rows, first_gaps, gaps }
+        Self {
+            moments: panel.visits.iter().map(|visit| visit.moment).collect(),
+            places,
+            rows,
+            first_gaps,
+            gaps,
+        }
     }
 
     pub fn stations(&self) -> usize {

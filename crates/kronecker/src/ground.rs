@@ -34,6 +34,8 @@ pub enum Stream {
     Gaps,
     Traces,
     Information,
+    MapComplete,
+    MapGaps,
 }
 
 pub struct Ground {
@@ -134,17 +136,18 @@ impl Ground {
 
     /// The product for probes, with at most so many `columns`.
     pub fn product(&self, in_space: InSpace, columns: usize) -> Arc<Product> {
+        let mut all = self.products.lock().unwrap_or_else(PoisonError::into_inner);
+        all.entry((in_space, columns))
+            .or_insert_with(|| self.product_on(&self.far_field, in_space, columns).into())
+            .clone()
+    }
+
+    /// The same on any sites.
+    pub fn product_on(&self, far_field: &FarField, in_space: InSpace, columns: usize) -> Product {
         let slope = self.slopes.iter().find(|it| it.0 == in_space).map(|it| &it.1);
         let aim = if slope.is_some() { ROUGH[1] } else { ROUGH[0] * self.allowed };
         let tolerance = aim / (self.modes.length() * (self.grid.stations() as f64).sqrt()).max(1.0);
-        let covariance = &slope.unwrap_or(&self.correlations[0]).covariance;
-        let new = || self.far_field.product(covariance, tolerance, columns).for_probes().into();
-        self.products
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .entry((in_space, columns))
-            .or_insert_with(new)
-            .clone()
+        far_field.product(&slope.unwrap_or(&self.correlations[0]).covariance, tolerance, columns).for_probes()
     }
 
     /// Guesses the log-likelihood of a row, from a few stations at a time given their neighbours along the curve.

@@ -1,4 +1,4 @@
-//! The method for panels of many stations. See `journal/large-panels.md`, and Lemmas 54 to 59 of `docs/method.md`.
+//! The method for panels of many stations. See `journal/large-panels.md`, and Lemmas 54 to 60 of `docs/method.md`.
 //!
 //! If every station had a row at every time, the matrix would be `A (x) K + N (x) I`, with `K` the correlation in space. One
 //! change of basis in time makes that `I + lambda K`, for each of as many *modes* as there are times. Write `P` for the inverse
@@ -12,6 +12,7 @@
 //! | `grid`      | the rows by station and time, and the gaps                                    |
 //! | `cells`     | the tree of the stations, and the moments that stand for a distant cell       |
 //! | `modes`     | the change of basis in time, and the derivatives in that basis                |
+//! | `distant`   | the correlations of a huge cell with a distant one, by interpolation          |
 //! | `entries`   | the correlations among the variables of a window                              |
 //! | `product`   | `K`, or a derivative of it, times whole vectors                               |
 //! | `ground`    | all that the tasks of one attempt share                                       |
@@ -23,6 +24,9 @@
 //! | `vectors`   | whole vectors, and their parcels to and from the regions                      |
 //! | `solution`  | the solutions for the data, and the check of their quadratic forms            |
 //! | `gradient`  | the derivatives of the log-likelihood                                         |
+//! | `targets`   | new sites, or rows that are left out, as vectors on the complete panel        |
+//! | `variances` | what the rows explain of those                                                |
+//! | `map`       | their predictions                                                             |
 //! | `rounds`    | what the tasks of each round do                                               |
 //! | `program`   | which rounds an attempt has                                                   |
 //! | `algorithm` | what the policy is told                                                       |
@@ -31,17 +35,21 @@ mod algorithm;
 mod cells;
 mod columns;
 mod complete;
+mod distant;
 mod entries;
 mod exchange;
 mod gaps;
 mod gradient;
 mod grid;
 mod ground;
+mod map;
 mod modes;
 mod product;
 mod program;
 mod rounds;
 mod solution;
+mod targets;
+mod variances;
 mod vectors;
 mod windows;
 

@@ -1,4 +1,4 @@
-//! Which rounds an attempt has. They come in four *lanes*, which share only the factors:
+//! Which rounds an attempt has. They come in five *lanes*, which share only the factors:
 //!
 //! | lane        | vectors                     | finds                                               |
 //! |-------------|-----------------------------|-----------------------------------------------------|
@@ -6,10 +6,11 @@
 //! | solution    | the data's                  | the quadratic forms                                 |
 //! | traces      | probes at the gaps          | the gaps' part of the gradient's traces             |
 //! | information | probes of the observed rows | Fisher's information                                |
+//! | map         | probes of both factors      | the variances of the predictions, and their bounds  |
 
 use std::sync::Arc;
 
-use check::{Checked, Parts as Measurable, Probes, Setting, Sums};
+use check::{Checked, PROBES, Parts as Measurable, Probes, Setting, Sums};
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, finish, inputs, sliced};
 use graph::totals::FIRST_NODE;
 use graph::{Class, Failure, LikelihoodGraph, Stage, Summary, Tile};
@@ -25,6 +26,7 @@ use crate::exchange::Source::{Dealt, Own, Shared};
 use crate::exchange::{self, Exchange, Made, Parcel, Round, Source};
 use crate::gradient::{Parts, TRACE_PROBES, information_probes};
 use crate::ground::Stream;
+use crate::map::Map;
 use crate::rounds::{Announced, Refined, Run, Solving, Task};
 use crate::vectors::{Batches, Reaches};
 
@@ -50,6 +52,8 @@ struct Builder<'a> {
     measured: Vec<usize>,
     /// The parcels that have [parts](Parts) of the gradient.
     parts: Vec<Source>,
+    /// Those of which one has the targets' products with the solutions.
+    products: Vec<Source>,
 }
 
 type Outcome = Result<Made, Failure>;
@@ -196,6 +200,7 @@ impl Builder<'_> {
             ));
         }
         self.parts.extend(steps.iter().map(|&step| own(step, Refined::Forms)));
+        self.products.extend(steps.iter().map(|&step| own(step, Refined::Products)));
         self.measured.extend(steps);
     }
 
@@ -228,26 +233,57 @@ impl Builder<'_> {
         self.parts.extend([solved].into_iter().chain(filled).map(|round| Shared(round, batches.count())));
     }
 
-    /// Adds the lanes of the gradient, and a last round that adds up its parts.
-    fn gradient(&mut self, of_gaps: Option<usize>) {
-        of_gaps.inspect(|&of_gaps| self.traces(of_gaps));
-        self.information(of_gaps);
-        self.add((1, self.batches(1)), self.parts.clone(), |task, given| {
+    /// Returns its last round.
+    fn map(&mut self, of_gaps: Option<usize>) -> usize {
+        let (batches, regions) = (self.batches(PROBES), self.run.regions());
+        let drawn = self
+            .by_region(batches, [Source::after(of_gaps.unwrap_or(FACTOR))], |task, _| task.draw_for_map());
+        let sources = [Dealt(drawn, 0), Dealt(drawn, batches.count()), Shared(drawn, 2 * batches.count())];
+        let products =
+            self.by_batch(batches, sources, |task, given, reaches| task.multiply_for_map(given, reaches));
+        let explained =
+            self.by_region(batches, [0, 1, 2].map(|nth| Dealt(products, nth * regions)), |task, given| {
+                task.explain(given)
+            });
+        self.rounds[explained].duration *= 40.0;
+        explained
+    }
+
+    /// Adds the lanes of the gradient and of the map. A last round makes one parcel of the gradient's parts, the targets'
+    /// variances and their products.
+    fn queries(&mut self, of_gaps: Option<usize>) {
+        if !self.run.setup.gradient.is_empty() {
+            of_gaps.inspect(|&of_gaps| self.traces(of_gaps));
+            self.information(of_gaps);
+        }
+        let explained = if self.run.predicts { Shared(self.map(of_gaps), 0) } else { Source::None };
+        let (sources, count) = ([&self.parts, &[explained][..], &self.products].concat(), self.parts.len());
+        self.add((1, self.batches(1)), sources, move |task, given| {
             let mut parts = Parts::zeros(task.ground);
-            given.iter().flatten().for_each(|parcel| parts.add(parcel));
-            Ok(vec![parts.parcel()].into())
+            given[..count].iter().flatten().for_each(|parcel| parts.add(parcel));
+            let mut all = parts.parcel();
+            if task.run.predicts {
+                all.extend(task.explained(&given[count]));
+            }
+            all.extend(given[count + 1..].iter().flatten().flatten());
+            Ok(vec![all].into())
         });
     }
 }
 
 impl Program {
     fn built(&self) -> Builder<'_> {
-        let mut builder =
-            Builder { run: &self.run, rounds: Vec::new(), measured: Vec::new(), parts: Vec::new() };
+        let mut builder = Builder {
+            run: &self.run,
+            rounds: Vec::new(),
+            measured: Vec::new(),
+            parts: Vec::new(),
+            products: Vec::new(),
+        };
         let of_gaps = builder.check(self.probes);
         builder.solution(of_gaps);
-        if !self.run.setup.gradient.is_empty() {
-            builder.gradient(of_gaps);
+        if self.run.predicts || !self.run.setup.gradient.is_empty() {
+            builder.queries(of_gaps);
         }
         builder
     }
@@ -301,7 +337,8 @@ impl Factor for Program {
         let (stations, times) = (panel.stations.len(), panel.visits.len());
         let each = Batches::new(self.probes.count, stations, times).each;
         let vectors = each.max(each.div_ceil(2) * setup.gradient.len()).max(setup.data_vectors());
-        (size_of::<f64>() * vectors * times * (2 * stations).min(stations / regions + 6_000)) as u64
+        (size_of::<f64>() * vectors * times * (2 * stations).min(stations / regions + 6_000)
+            + 8 * each.max(2) * self.run.predictions()) as u64
     }
 }
 
@@ -309,7 +346,7 @@ impl Factor for Program {
 struct Queries {
     run: Arc<Run>,
     setting: Arc<Sealed<Setting>>,
-    /// The tile that has the sum of the gradient's parts.
+    /// The tile of the [last round](Builder::queries).
     parts: Tile,
 }
 
@@ -357,9 +394,21 @@ impl TaskClass<0> for Queries {
         if !checked.suffices(&self.setting) {
             return announce(Summary::Nothing);
         }
-        let mut parts = Parts::zeros(ground);
-        parts.add(&exchange::read(slice, steps[0].operands)?);
-        let answers = Answers { gradient: parts.gradient(ground, &checked, &self.setting), prediction: None };
+        let (mut parts, parcel) = (Parts::zeros(ground), exchange::read(slice, steps[0].operands)?);
+        parts.add(&parcel);
+        let (explained, products) = parcel[parts.parcel().len()..].split_at(2 * self.run.predictions());
+        let bounds = sums.modes.as_ref().and_then(|it| it.forms.as_ref()).ok_or(Failure::Damaged)?;
+        let value = |row: usize| ground.model().to_gaussian(self.run.source.dataset.values()[row]);
+        let map = || {
+            Map { ground, wanted: self.run.wanted(ground), checked: &checked, bounds }
+                .prediction(products, explained, value)
+        };
+        let gradient =
+            (!ground.derivatives.is_empty()).then(|| parts.gradient(ground, &checked, &self.setting));
+        let answers = Answers {
+            gradient: gradient.unwrap_or_default(),
+            prediction: self.run.predicts.then(map).transpose()?,
+        };
         finish(Summary::Something, node.keep_verbatim(answers.into_tile())?)
     }
 }

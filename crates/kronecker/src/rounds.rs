@@ -10,8 +10,8 @@ use geometry::Panel;
 use graph::class::Node;
 use graph::{Failure, Regressed};
 use itertools::Itertools;
-use problem::Source;
 use problem::setup::Setup;
+use problem::{Source, Targets};
 use tile::rows::Rows;
 use tile::{Intact, Sealed};
 
@@ -24,6 +24,8 @@ use crate::gradient::Parts;
 use crate::ground::{Ground, Stream};
 use crate::modes::InSpace;
 use crate::solution::Solution;
+use crate::targets::Wanted;
+use crate::variances::Explaining;
 use crate::vectors::{Batches, Reaches};
 use crate::windows::{self, Window};
 
@@ -31,7 +33,11 @@ use crate::windows::{self, Window};
 pub struct Run {
     pub setup: Arc<Setup>,
     pub panel: Arc<Sealed<Panel>>,
-    source: Arc<Source>,
+    pub source: Arc<Source>,
+    pub predicts: bool,
+    /// Unless it leaves out rows.
+    targets: Option<Arc<Targets>>,
+    wanted: OnceLock<Wanted>,
     budget: f64,
     ground: OnceLock<Result<Ground, Failure>>,
     regions: Vec<OnceLock<Result<Region, Failure>>>,
@@ -45,6 +51,7 @@ struct Region {
     variables: Vec<u32>,
     gaps: Vec<u32>,
     of_gaps: OnceLock<Result<Columns, Failure>>,
+    of_map: OnceLock<Result<Vec<Window>, Failure>>,
 }
 
 /// The parcels of the [first round](Task::factor).
@@ -60,6 +67,7 @@ pub enum Refined {
     Solution,
     OnGaps,
     Forms,
+    Products,
 }
 
 impl Intact for Run {
@@ -70,6 +78,7 @@ impl Intact for Run {
         columns.all(Intact::is_intact)
             && self.ground.get().into_iter().flatten().all(Intact::is_intact)
             && self.panel.is_intact()
+            && self.wanted.is_intact()
     }
 }
 
@@ -81,7 +90,32 @@ impl Run {
         (regions, budget): (usize, f64),
     ) -> Self {
         let regions = (0..regions).map(|_| OnceLock::new()).collect();
-        Self { setup, panel, source, budget, ground: OnceLock::new(), regions }
+        Self {
+            setup,
+            panel,
+            source,
+            budget,
+            predicts: false,
+            targets: None,
+            wanted: OnceLock::new(),
+            ground: OnceLock::new(),
+            regions,
+        }
+    }
+
+    /// The same, but it predicts at some `targets`, or else leaves out each row.
+    pub fn predicting(self, targets: Option<Arc<Targets>>) -> Self {
+        Self { predicts: true, targets, ..self }
+    }
+
+    /// How many rows it predicts.
+    pub fn predictions(&self) -> usize {
+        let panel = self.targets.as_ref().and_then(|it| it.panel.as_ref()).unwrap_or(&self.panel);
+        usize::from(self.predicts) * panel.rows.len()
+    }
+
+    pub fn wanted(&self, ground: &Ground) -> &Wanted {
+        self.wanted.get_or_init(|| Wanted::new(ground, &self.panel, self.targets.clone()))
     }
 
     pub fn regions(&self) -> usize {
@@ -156,6 +190,7 @@ impl Task<'_> {
                 windows,
                 variables,
                 of_gaps: OnceLock::new(),
+                of_map: OnceLock::new(),
             })
         })
     }
@@ -199,7 +234,7 @@ impl Task<'_> {
 
     /// From `Sigma Ug`, and from `Ug` at the gaps: the images of `F`, its columns of `V` with their excess, and then `Vg`.
     pub fn check_complete(&self, products: Vec<Parcel>, at_gaps: &[Parcel]) -> Outcome {
-        let Region { complete: Complete { columns, .. }, windows, variables, gaps, of_gaps } =
+        let Region { complete: Complete { columns, .. }, windows, variables, gaps, of_gaps, .. } =
             self.region()?;
         let products = self.batches.join(&{ products }, variables.len(), self.ground.grid.times());
         let (mut probes, mut found) = (self.probes(Stream::Complete, columns), ModeSums::default());
@@ -394,7 +429,7 @@ impl Task<'_> {
                 Solution { weights, fills: all }
             }
         };
-        if !is_last && let Some(residuals) = solution.residuals(ground)? {
+        if !is_last && let Some(residuals) = solution.residuals(ground, self.run.predicts)? {
             let mut parcels = columns.deal(&ground.cells.up(&residuals));
             parcels.extend([solution.parcel(), ground.at_gaps(&solution.weights).entries().to_vec()]);
             return Ok(parcels.into());
@@ -405,6 +440,95 @@ impl Task<'_> {
         parts.forms.entries_mut().copy_from_slice(&forms);
         let mut parcels = vec![Vec::new(); self.run.regions() + Refined::Forms as usize];
         parcels.push(parts.parcel());
+        if self.run.predicts {
+            parcels.push(crate::map::products(ground, self.run.wanted(ground), x)?);
+        }
         Ok(Made { parcels, sums: Some(solution.check(ground)?) })
+    }
+}
+
+/// The tasks of a map.
+impl Task<'_> {
+    /// A region's windows, with all their variables and all their gaps.
+    fn of_map(&self) -> Result<(&[Window], [Vec<u32>; 2]), Failure> {
+        let ground = self.ground;
+        let windows = kept(&self.region()?.of_map, || {
+            let (mut maker, groups) =
+                (ground.correlations[0].maker(), &self.run.wanted(ground).layout.groups[self.number]);
+            let window = |(block, targets): &(usize, Vec<u32>)| {
+                let outermost = self.run.wanted(ground).outermost(&ground.cells[*block].bounds, targets);
+                windows::of_map(ground, &mut maker, *block, outermost)
+            };
+            groups.iter().map(window).collect()
+        })?;
+        let each = windows
+            .iter()
+            .map(|it| [variables(&ground.cells, &it.pieces), gaps::gaps_in(ground, it)])
+            .collect_vec();
+        Ok((windows, [0, 1].map(|nth| union(each.iter().map(|it| &it[nth])))))
+    }
+
+    /// For a region: `Ug`, then `Vg`, and then the reaches of those windows.
+    pub fn draw_for_map(&self) -> Outcome {
+        let (mut made, columns, (_, [variables, gaps])) =
+            (self.draw(Stream::MapComplete)?, self.of_gaps()?, self.of_map()?);
+        made.parcels
+            .extend(self.batches.split(&[columns.colour(0, &self.probes(Stream::MapGaps, columns)())]));
+        made.parcels.push(Reaches::parcel([&[], &variables, &gaps]));
+        Ok(made)
+    }
+
+    /// For a batch, from those: three parcels for each region. They have `Sigma Ug + EVg`, and `Ug` at the gaps and the targets.
+    pub fn multiply_for_map(
+        &self,
+        [drawn, fills, reaches]: [Vec<Parcel>; 3],
+        [columns, _, filled]: &[Reaches; 3],
+    ) -> Outcome {
+        let (ground, wanted) = (self.ground, self.run.wanted(self.ground));
+        let (weights, [_, windows, gaps]) =
+            (columns.weights(ground, &{ drawn }, self.vectors()), Reaches::of_parcels(&reaches));
+        let mut values = self.times(&weights)?.0;
+        ground.add_fills(1.0, &filled.fills(ground, &fills, self.vectors()), &mut values);
+        let mut parcels = windows.deal(&ground.cells.up(&{ values }));
+        parcels.extend(gaps.deal(&ground.at_gaps(&weights)));
+        let product = wanted
+            .new
+            .as_ref()
+            .map(|it| ground.product_on(&it.far_field, InSpace::Correlation, self.columns()));
+        let products = wanted.products(&weights, product)?.0;
+        let of_region =
+            |region| wanted.of_region(region).flat_map(|target| &products[target]).copied().collect();
+        Ok(parcels.into_iter().chain((0..self.run.regions()).map(of_region)).collect_vec().into())
+    }
+
+    /// For a region, from those: what the rows explain of each target, and its bound.
+    pub fn explain(&self, [values, at_gaps, at_targets]: [Vec<Parcel>; 3]) -> Outcome {
+        let (ground, wanted, (windows, [variables, gaps])) =
+            (self.ground, self.run.wanted(self.ground), self.of_map()?);
+        let probes = &Probes {
+            products: (&variables, self.batches.join(&{ values }, variables.len(), ground.grid.times())),
+            at_gaps: (&gaps, self.batches.join(&at_gaps, gaps.len(), 1).remove(0)),
+        };
+        let products = &self.batches.join(&at_targets, wanted.of_region(self.number).count(), 1)[0];
+        // The probes would not see every fault in a variance, so it is worked out twice.
+        let [first, second] = ground.correlations.each_ref().map(|entries| {
+            Explaining { ground, wanted, probes }.of_region(entries, (self.number, windows), products)
+        });
+        let (first, second) = (first?, second?);
+        if first.iter().map(|it| it.to_bits()).eq(second.iter().map(|it| it.to_bits())) {
+            Ok(vec![first].into())
+        } else {
+            Err(Failure::Damaged)
+        }
+    }
+
+    /// Puts those of all regions in the targets' order.
+    pub fn explained(&self, parcels: &[Parcel]) -> Parcel {
+        let wanted = self.run.wanted(self.ground);
+        let mut all = vec![[0.0; 2]; wanted.count()];
+        for (region, parcel) in parcels.iter().enumerate() {
+            wanted.of_region(region).zip(parcel.as_chunks().0).for_each(|(target, &pair)| all[target] = pair);
+        }
+        all.into_flattened()
     }
 }

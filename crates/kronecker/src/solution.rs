@@ -16,6 +16,8 @@ use crate::vectors::add_mixed;
 
 /// The refinement ends when this share of the allowed error is left, relative to each vector's form.
 const CONVERGED: f64 = 1e-3;
+/// A prediction's error is of first order in the residual, so it needs a smaller one.
+const FOR_A_MAP: f64 = 1e-6;
 /// The fine operator aims at this share of it.
 const FINE: f64 = 1e-4;
 /// The operator that is its witness is this many times as rough.
@@ -79,14 +81,15 @@ impl Solution {
     }
 
     /// The residuals, unless they and the weights on the gaps are small enough.
-    pub fn residuals(&self, ground: &Ground) -> Result<Option<Rows>, Failure> {
+    pub fn residuals(&self, ground: &Ground, predicts: bool) -> Result<Option<Rows>, Failure> {
         let product = match self.weights.entries().iter().all(|&weight| weight == 0.0) {
             true => self.weights.clone(),
             false => ground.product(InSpace::Correlation, self.weights.width()).times(&self.weights)?.0,
         };
         let [values, residuals] = self.values_and_residuals(ground, product);
         let (left, forms) = (self.left_out(ground, &residuals), ground.gram(&values, &self.weights));
-        let share = CONVERGED * ground.allowed / (ground.grid.stations() * ground.grid.times()) as f64;
+        let share = if predicts { FOR_A_MAP } else { CONVERGED } * ground.allowed
+            / (ground.grid.stations() * ground.grid.times()) as f64;
         Ok((0..forms.width()).any(|it| left[it][it] > share * forms[it][it]).then_some(residuals))
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use graph::Failure;
 use itertools::Itertools;
 use tile::rows::{Rows, dot};
-use tile::{Dense, Original, PANEL};
+use tile::{Cast, Dense, Original, PANEL};
 
 use crate::cells::{Cells, MOMENTS, RANKS};
 use crate::entries::{Maker, Piece, of_mode};
@@ -23,6 +23,8 @@ const NEAR: f64 = 0.3;
 const SHARES: Shares = Shares { complete: 0.025, excess: 0.012, halo: 0.075 };
 /// Moments are dropped if they are worth less than this share of what would split their cell.
 const WORTH_KEEPING: f64 = 0.1;
+/// The budget of a map's window, in which one target stands for the block's gaps.
+const FOR_A_TARGET: f64 = 1e-4;
 /// One mode stands for all whose values are within this factor.
 const ALIKE: f64 = 8.0;
 const MOST_SPLITS: usize = 16;
@@ -52,12 +54,15 @@ pub struct Window {
 /// Those of the complete panel, for the blocks of a region. They have only earlier stations.
 pub fn of_complete(ground: &Ground, maker: &mut Maker, region: usize) -> Result<Vec<Window>, Failure> {
     let blocks = ground.cells.within(region, BLOCKS[0]);
-    blocks.into_iter().map(|block| Search { ground, block, is_for_gaps: false }.window(maker)).collect()
+    blocks
+        .into_iter()
+        .map(|block| Search { ground, block, purpose: Purpose::Complete }.window(maker))
+        .collect()
 }
 
 /// Those for the gaps in a cell. They have stations all round.
 pub fn of_gaps(ground: &Ground, maker: &mut Maker, cell: usize) -> Result<Vec<Window>, Failure> {
-    let (cells, whole) = (&*ground.cells, Search { ground, block: cell, is_for_gaps: true });
+    let (cells, whole) = (&*ground.cells, Search { ground, block: cell, purpose: Purpose::Gaps });
     let gaps = whole.gaps(cell);
     let is_large = cells.size(cell) > BLOCKS[1] || gaps > MOST_GAPS / 8;
     let halves = match cells[cell].halves {
@@ -79,10 +84,28 @@ pub fn of_gaps(ground: &Ground, maker: &mut Maker, cell: usize) -> Result<Vec<Wi
     Ok(apart)
 }
 
+/// That for the targets near a block. Its halo is all round too.
+pub fn of_map(
+    ground: &Ground,
+    maker: &mut Maker,
+    block: usize,
+    some: Option<Sites>,
+) -> Result<Window, Failure> {
+    Search { ground, block, purpose: Purpose::Map(some.map(Box::new)) }.window(maker)
+}
+
 struct Search<'a> {
     ground: &'a Ground,
     block: usize,
-    is_for_gaps: bool,
+    purpose: Purpose,
+}
+
+#[derive(PartialEq)]
+enum Purpose {
+    Complete,
+    Gaps,
+    /// With the sites of a few targets, unless rows are left out.
+    Map(Option<Box<Sites>>),
 }
 
 /// The solutions in a window. A column is one random sum in one mode, scaled so that the squares add up to losses.
@@ -98,12 +121,28 @@ impl Search<'_> {
         self.ground.grid.gaps_of(self.ground.cells[cell].stations.clone()).len()
     }
 
+    fn is_all_round(&self) -> bool {
+        self.purpose != Purpose::Complete
+    }
+
+    /// A map's window stops growing where another would be refused. Its variances' bounds then show what that costs.
+    fn is_for_map(&self) -> bool {
+        matches!(self.purpose, Purpose::Map(_))
+    }
+
+    fn may_join_halo(&self, cell: usize) -> bool {
+        self.is_for_map() || self.is_earlier(cell)
+    }
+
     fn is_earlier(&self, cell: usize) -> bool {
         self.ground.cells[cell].stations.start < self.ground.cells[self.block].stations.start
     }
 
     /// This block's share of what a defect's square may come to. The bound grows with that over the root of its rank.
     fn budget(&self) -> f64 {
+        if self.is_for_map() {
+            return FOR_A_TARGET;
+        }
         let Ground { grid, cells, allowed, .. } = self.ground;
         let rank = (grid.stations() * grid.times()) as f64 / 100.0;
         let total = allowed * rank.sqrt();
@@ -113,17 +152,19 @@ impl Search<'_> {
     fn window(&self, maker: &mut Maker) -> Result<Window, Failure> {
         let (cells, mut outer, mut halo) = (&*self.ground.cells, Vec::new(), Vec::new());
         let (own, budget) = (leaves(cells, self.block), self.budget());
-        let share = if self.is_for_gaps { SHARES.excess } else { SHARES.complete };
+        let share = if self.is_all_round() { SHARES.excess } else { SHARES.complete };
         let (to_split, to_keep) = (share * budget, WORTH_KEEPING * share * budget);
         self.cover(cells.root(), &mut outer);
         for round in 1.. {
-            let sketch = self.sketch(&maker.among(&[&outer[..], &own].concat()))?;
+            let sketch = self.sketch(maker, &[&outer[..], &own].concat())?;
+            let may_grow =
+                round < MOST_SPLITS && !(self.is_for_map() && 8 * sketch.worth.len() > 3 * MOST_VARIABLES);
             let places = places(cells, &outer);
             let beyond =
                 |places: &Range<usize>, rank| sketch.worth[places.clone()][rank..].iter().sum::<f64>();
             let splits =
                 |(piece, places): (&Piece, _)| piece.moments.is_some() && beyond(places, RANKS[1]) > to_split;
-            if round < MOST_SPLITS && outer.iter().zip(&places).any(splits) {
+            if may_grow && outer.iter().zip(&places).any(splits) {
                 let split = |it @ (&piece, _): (&Piece, _)| match cells[piece.cell].halves {
                     _ if !splits(it) => vec![piece],
                     Some(halves) => halves.map(|cell| Piece { cell, ..piece }).into(),
@@ -141,7 +182,7 @@ impl Search<'_> {
                 )
             };
             let mut pulled = outer.iter().zip(&places).map(kept).collect_vec();
-            if self.is_for_gaps {
+            if self.is_all_round() {
                 halo = self.take_halo(&mut pulled, SHARES.halo * budget);
             }
             outer = pulled.into_iter().map(|it| it.0).filter(|piece| piece.moments != Some(0)).collect();
@@ -155,15 +196,19 @@ impl Search<'_> {
     fn refuse_crowds(&self, outer: &[Piece], inner: &[Piece]) -> Result<(), Failure> {
         let variables: usize =
             outer.iter().chain(inner).map(|it| it.variables(&self.ground.cells).len()).sum();
-        let gaps: usize = inner.iter().filter(|_| self.is_for_gaps).map(|it| self.gaps(it.cell)).sum();
-        if variables > MOST_VARIABLES || gaps > MOST_GAPS { Err(Failure::Crowded) } else { Ok(()) }
+        let gaps: usize = inner.iter().filter(|_| self.is_all_round()).map(|it| self.gaps(it.cell)).sum();
+        if (variables > MOST_VARIABLES || gaps > MOST_GAPS) && !self.is_for_map() {
+            Err(Failure::Crowded)
+        } else {
+            Ok(())
+        }
     }
 
     /// Adds the largest cells within one that are not near the block.
     fn cover(&self, cell: usize, pieces: &mut Vec<Piece>) {
         let (block, its) = (&self.ground.cells[self.block], &self.ground.cells[cell]);
         let holds_block = its.stations.contains(&block.stations.start);
-        if cell == self.block || !(holds_block || self.is_for_gaps || self.is_earlier(cell)) {
+        if cell == self.block || !(holds_block || self.is_all_round() || self.is_earlier(cell)) {
             return;
         }
         let is_near = its.bounds.squared_gap(&block.bounds).sqrt() < NEAR * its.bounds.diagonal();
@@ -175,34 +220,58 @@ impl Search<'_> {
         }
     }
 
-    fn sketch(&self, correlations: &Rows) -> Result<Sketch, Failure> {
+    fn sketch(&self, maker: &mut Maker, pieces: &[Piece]) -> Result<Sketch, Failure> {
+        let correlations = &maker.among(pieces);
+        let with_sites = |sites: &Sites| {
+            let entries = self.ground.correlations[0].with_sites(pieces, (sites, 0..sites.len()));
+            Dense::from_panels(sites.len(), entries.len(), |_, panel| panel.copy_from_slice(&entries))
+        };
+        let targets =
+            if let Purpose::Map(sites) = &self.purpose { sites.as_deref().map(with_sites) } else { None };
         let (order, own) = (correlations.width(), self.ground.cells.size(self.block));
         let mut draw = self.ground.draw(Stream::Sketch, self.block);
         let signs = Dense::from_fn(PANEL, order, |_, c| if c + own < order { 0.0 } else { draw().signum() });
         let typical = typical(&self.ground.modes.values, self.ground.grid.stations());
-        let mut sketch = Sketch { worth: vec![0.0; order], pull: Rows::zeros(order, PANEL * typical.len()) };
+        let mut sketch = Sketch {
+            worth: vec![0.0; order],
+            pull: Rows::zeros(order, PANEL * typical.len() * (1 + targets.iter().len())),
+        };
         // The trace of the inverse over the block, in all modes.
-        let mut trace = 0.0;
-        for (nth, (value, modes)) in typical.into_iter().enumerate() {
+        let (mut trace, mut of_block, mut of_targets) = (0.0, Vec::new(), Vec::new());
+        for (value, modes) in typical {
             let (mut factor, mut solved, weight) =
                 (of_mode(correlations, value), signs.clone(), modes / PANEL as f64);
             factor.cholesky().map_err(|_| Failure::Crowded)?;
             let factor = Original::verbatim(factor);
-            if self.is_for_gaps {
+            if self.is_all_round() {
                 solved.solve_transposed(factor.whole());
                 trace += weight * solved.strip_squares().iter().sum::<f64>();
             }
             solved.solve(factor.whole());
+            of_block.push((value, solved, weight));
+            // The worst few targets count.
+            let weight = modes / (4 * self.ground.grid.times()) as f64;
+            of_targets.extend(
+                targets
+                    .clone()
+                    .map(|it| (value, standardized(it, factor.whole(), value), [weight, 2.0 * weight])),
+            );
+        }
+        let gaps = if self.is_for_map() { 1.0 } else { self.gaps(self.block) as f64 };
+        let factors = if self.is_all_round() {
+            [gaps / trace, 2.0 * gaps * own as f64 / (trace * trace)]
+        } else {
+            [1.0; 2]
+        };
+        let of_block = of_block
+            .into_iter()
+            .map(|(value, solved, weight)| (value, solved, factors.map(|it| it * weight)));
+        for (nth, (value, solved, [worth, pull])) in of_block.chain(of_targets).enumerate() {
             for (variable, row) in solved.panels().flatten().enumerate() {
                 sketch.worth[variable] +=
-                    weight * dot(row, row) * (1.0 + value * correlations[variable][variable]);
-                tile::rows::add(&mut sketch.pull[variable][nth * PANEL..], weight.sqrt(), row);
+                    worth * dot(row, row) * (1.0 + value * correlations[variable][variable]);
+                tile::rows::add(&mut sketch.pull[variable][nth * PANEL..], pull.sqrt(), row);
             }
-        }
-        if self.is_for_gaps {
-            let gaps = self.gaps(self.block) as f64;
-            tile::rows::scale(&mut sketch.worth, gaps / trace);
-            tile::rows::scale(sketch.pull.entries_mut(), (2.0 * gaps * own as f64).sqrt() / trace);
         }
         Ok(sketch)
     }
@@ -224,16 +293,17 @@ impl Search<'_> {
             .chain(own.into_iter().filter(|it| it.1 > usual).map(|it| it.0))
             .collect_vec();
         let of_gap = |(piece, pull): &(Piece, Rows)| {
-            if self.is_earlier(piece.cell) && outages(piece.cell).any(|it| times.contains(&it[1])) {
+            if self.may_join_halo(piece.cell) && outages(piece.cell).any(|it| times.contains(&it[1])) {
                 return f64::INFINITY;
             }
-            let counts = self.is_earlier(piece.cell) && self.gaps(piece.cell) > 0;
+            let counts = self.may_join_halo(piece.cell) && self.gaps(piece.cell) > 0;
             if counts { pull.inner(pull) / cells.size(piece.cell) as f64 } else { 0.0 }
         };
-        let mut pulls = pieces.iter().map(of_gap).collect_vec();
+        let (mut pulls, part) = (pieces.iter().map(of_gap).collect_vec(), 1 + usize::from(self.is_for_map()));
         while pulls.iter().zip(&*pieces).map(|(pull, it)| pull * self.gaps(it.0.cell) as f64).sum::<f64>()
             > budget
-            && halo.len() * PANEL <= MOST_VARIABLES
+            && halo.len() * PANEL <= MOST_VARIABLES / part
+            && halo.iter().map(|it: &Piece| self.gaps(it.cell)).sum::<usize>() <= MOST_GAPS / part
         {
             let hardest = pulls.iter().position_max_by(|a, b| a.total_cmp(b)).expect("some pull is left");
             let (_, (piece, pull)) = (pulls.swap_remove(hardest), pieces.swap_remove(hardest));
@@ -249,6 +319,16 @@ impl Search<'_> {
         }
         halo
     }
+}
+
+/// In a mode with this `value`, turns some targets' correlations into their kriging weights, over their standard errors.
+fn standardized(mut targets: Dense, factor: &Cast, value: f64) -> Dense {
+    const LEAST_VARIANCE: f64 = 1e-7;
+    targets.solve_transposed(factor);
+    let left = |row| 1.0 - value * (0..targets.cols()).map(|it| targets.get(row, it).powi(2)).sum::<f64>();
+    let scales = (0..targets.rows()).map(|row| (value / left(row).max(LEAST_VARIANCE)).sqrt()).collect_vec();
+    targets.solve(factor);
+    Dense::from_fn(targets.rows(), targets.cols(), |r, c| scales[r] * targets.get(r, c))
 }
 
 fn leaves(cells: &Cells, cell: usize) -> Vec<Piece> {
