@@ -3,7 +3,8 @@
     python bench/sensors.py fit --stations 20000 -- --nodes 1 --threads 4
     python bench/sensors.py loglik --case hourly --towns -- --gradient
 
-Ranges are in mean spacings of the stations. Half of the gaps are outages of half the period. See journal/large-panels.md.
+Ranges are in mean spacings of the stations. Half of the gaps are outages of half the period.
+See journal/large-panels.md.
 """
 
 import argparse

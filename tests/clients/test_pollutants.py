@@ -63,7 +63,9 @@ def test_the_other_pollutant_sharpens_a_map_whose_intervals_cover(tables, fit, c
     found = predicted(fit[0])
     errors = found["mean"] - new.truth.to_numpy()
     assert np.mean(errors**2 < 1.96**2 * found.variance) > 0.88
-    alone = cholla.Model(data[:60], "pm", covariates=["height"], cluster=connection).fit(fixed={"smoothness": 0.5, "nugget": 0.04})
+    alone = cholla.Model(data[:60], "pm", covariates=["height"], cluster=connection).fit(
+        fixed={"smoothness": 0.5, "nugget": 0.04}
+    )
     assert np.mean(errors**2) < 0.8 * np.mean((alone.predict(new).mean - new.truth) ** 2)
 
 

@@ -38,7 +38,8 @@
 #'   `(1 | station)` in the formula says the same. Unless it is given, or is `"none"`, a fit gives each site an effect where
 #'   sites repeat in time.
 #' @param nugget_by Each level of this, as in `~ kind`, has its own nugget. In rising order
-#'   they are `nugget`, `nugget2` and so on.
+#'   they are `nugget`, `nugget2` and so on. Two pollutants, as in `cbind(a, b) ~ 1`, have one each
+#'   already. A row then needs only one of them, and new sites name one in the column `pollutant`.
 #' @param time What a covariance in time, such as `"network"`, takes lags in; by default `~ time`. The date and the time of day may be two
 #'   columns, as in `c("date", "hour")`. Dates are counted in days.
 #' @param missing Cells that are gaps, such as `c(-999, 9999)`, or `"none"` if such usual codes are meant.

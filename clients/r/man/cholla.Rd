@@ -106,7 +106,8 @@ sites repeat in time.}
 \code{table} of several, and what to make of labels that differ in \code{spelling}. A refusal says what to give.}
 
 \item{nugget_by}{Each level of this, as in \code{~ kind}, has its own nugget. In rising order
-they are \code{nugget}, \code{nugget2} and so on.}
+they are \code{nugget}, \code{nugget2} and so on. Two pollutants, as in \code{cbind(a, b) ~ 1}, have one each
+already. A row then needs only one of them, and new sites name one in the column \code{pollutant}.}
 }
 \value{
 An object of class \code{cholla}, with \link[=summary.cholla]{methods} and a \link[=predict.cholla]{predict()} method. It

@@ -81,7 +81,8 @@ sites repeat in time.}
 \code{table} of several, and what to make of labels that differ in \code{spelling}. A refusal says what to give.}
 
 \item{nugget_by}{Each level of this, as in \code{~ kind}, has its own nugget. In rising order
-they are \code{nugget}, \code{nugget2} and so on.}
+they are \code{nugget}, \code{nugget2} and so on. Two pollutants, as in \code{cbind(a, b) ~ 1}, have one each
+already. A row then needs only one of them, and new sites name one in the column \code{pollutant}.}
 }
 \value{
 A function of the parameters, by name or in order (\code{c(variance, range, smoothness, nugget)} for the Matern

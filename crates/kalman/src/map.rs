@@ -74,8 +74,10 @@ impl Map<'_> {
         let whitened = solved.filter.whiten(covariances);
 
         // Each target is judged in the unit of its pollutant.
-        let pollutant = |target: usize| new.panel.stations[new.panel.station_of[target] as usize].pollutant;
-        let own_unit = |target: usize| solved.filter.matrix.units[usize::from(pollutant(target))];
+        let pollutant =
+            |target: usize| usize::from(new.panel.stations[new.panel.station_of[target] as usize].pollutant);
+        let between = solved.filter.matrix.model.coregionalization();
+        let own_unit = |target: usize| solved.filter.matrix.units[pollutant(target)];
         let explained = kriging.explained();
         let (mut mean, mut variance) = (vec![0.0; count], vec![0.0; count]);
         let (mut bounds, mut discrepancies, mut excess) = ([0.0_f64; 2], [0.0_f64; 2], 0.0_f64);
@@ -87,6 +89,7 @@ impl Map<'_> {
             let row = new.panel.rows[target] as usize;
             let (mut trend, own) = (new.targets.trend(setup, row), own_unit(target));
             scale(&mut trend, own.recip());
+            let sill = sill * between[pollutant(target)][pollutant(target)] / (own * own);
             let mut predict = |products: &[f64], explained: f64| {
                 products.clone_into(&mut site.vectors);
                 scale(&mut site.vectors, own.recip());

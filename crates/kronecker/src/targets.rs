@@ -13,7 +13,7 @@ use graph::Failure;
 use itertools::Itertools;
 use problem::Targets;
 use tile::rows::{Rows, dot};
-use tile::{Intact, Sealed};
+use tile::{Intact, PANEL, Sealed};
 
 use crate::ground::Ground;
 use crate::modes::lag;

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use geometry::Sites;
 use graph::Failure;
 use itertools::Itertools;
 use tile::rows::{Rows, dot};
@@ -23,8 +24,9 @@ const NEAR: f64 = 0.3;
 const SHARES: Shares = Shares { complete: 0.025, excess: 0.012, halo: 0.075 };
 /// Moments are dropped if they are worth less than this share of what would split their cell.
 const WORTH_KEEPING: f64 = 0.1;
-/// The budget of a map's window, in which one target stands for the block's gaps.
-const FOR_A_TARGET: f64 = 1e-4;
+/// The budget of a map's window, in which one target stands for the block's gaps. Rows that are left out need the
+/// second, since their means depend on the window too.
+const FOR_A_TARGET: [f64; 2] = [1e-4, 1e-5];
 /// One mode stands for all whose values are within this factor.
 const ALIKE: f64 = 8.0;
 const MOST_SPLITS: usize = 16;
@@ -140,8 +142,8 @@ impl Search<'_> {
 
     /// This block's share of what a defect's square may come to. The bound grows with that over the root of its rank.
     fn budget(&self) -> f64 {
-        if self.is_for_map() {
-            return FOR_A_TARGET;
+        if let Purpose::Map(sites) = &self.purpose {
+            return FOR_A_TARGET[usize::from(sites.is_none())];
         }
         let Ground { grid, cells, allowed, .. } = self.ground;
         let rank = (grid.stations() * grid.times()) as f64 / 100.0;

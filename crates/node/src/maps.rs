@@ -24,10 +24,12 @@ pub(super) async fn new_sites(
     let reader = Caller { owner: run.analyst.clone(), role: Role::Operator };
     let file = node.datasets.obtain(&node.ledger.dataset(&reader, id).await?, &[]).await?;
     let (source, mut names) = (file.clone(), request.columns_of_new_sites(problem.dataset()));
-    let effects = request.marks.effects.clone();
+    let pollutants =
+        request.marks.nugget_by.clone().filter(|_| request.model.has(covariance::Extension::Bivariate));
+    let optional = request.marks.effects.clone().into_iter().chain(pollutants);
     let read = move || {
         let header = geometry::header(&*source)?;
-        names.extend(effects.filter(|name| header.contains(name)));
+        names.extend(optional.filter(|name| header.contains(name)));
         Columns::read(&*source, &names)
     };
     match node.datasets.scan_within(allotment, read).await? {

@@ -456,7 +456,12 @@ fn check_new_sites(
 ) -> Result<Arc<Columns>, api::Error> {
     let is_used = |name: &String| {
         ["x", "y", "z", "lon", "lat", TIME].contains(&&**name)
-            || marks.replicate.iter().chain(&marks.effects).any(|labels| labels == name)
+            || marks
+                .replicate
+                .iter()
+                .chain(&marks.effects)
+                .chain(&marks.nugget_by)
+                .any(|labels| labels == name)
             || mean.covariates.contains(name)
             || regions.is_some_and(|it| it.columns().any(|column| column == name))
     };

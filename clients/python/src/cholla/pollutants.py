@@ -14,11 +14,19 @@ def stacked(data: Any, values: Sequence[str], covariates: Sequence[str], interce
     """A row for each value that was measured, and a formula that gives each pollutant its own mean."""
     if not isinstance(data, pd.DataFrame):
         raise InvalidInput("two pollutants need a data frame; read the file first, as with `cholla.read`")
-    if len(set(values)) != 2 or len(values) != 2 or not all(name in data and data[name].notna().any() for name in values):
+    if (
+        len(set(values)) != 2
+        or len(values) != 2
+        or not all(name in data and data[name].notna().any() for name in values)
+    ):
         raise InvalidInput("give `value` as one column, or as two columns of the data that both have values")
     if COLUMN in data or {"value", *values} & set(covariates):
-        raise InvalidInput(f"with two pollutants, no column may be named {COLUMN!r}, nor a covariate 'value' or as either")
-    parts = [data[data[name].notna()].assign(**{COLUMN: name, "value": lambda it, name=name: it[name]}) for name in values]
+        raise InvalidInput(
+            f"with two pollutants, no column may be named {COLUMN!r}, nor a covariate 'value' or as either"
+        )
+    parts = [
+        data[data[name].notna()].assign(**{COLUMN: name, "value": lambda it, name=name: it[name]}) for name in values
+    ]
     rows = pd.concat(parts, ignore_index=True).drop(columns=list(set(values) - {"value"}))
     rows[COLUMN] = pd.Categorical(rows[COLUMN], list(values))
     terms = [COLUMN if intercept else "0", *(f"`{name}` + `{name}`:{COLUMN}" for name in covariates)]
