@@ -29,3 +29,7 @@ The last three were decided by argument.
 A block that is the first of a large cell extrapolates, and its weights lie all along the edge of the earlier stations. With ten rounds it is 0.015.
 
 **The far field's tolerance** was a hundred times too loose at first, and its term was 18 tolerances. It enters three times: in `F`, in `G`, and in the excess.
+
+## 800,000 stations
+
+One machine cannot hold that factor and its parcels, so this takes a cluster. The question is whether 800,000 stations at 24 times, with a tenth missing, get a checked evaluation at the first attempt; and which rounds take the time once the regions are spread out.

@@ -105,16 +105,16 @@ impl Algorithm for ByModes {
         let of_map = cells.min(3e3 * targets) * 12.0 * WINDOW * WINDOW + targets * TARGET_FLOPS;
         let flops = of_map + cells * 6.0 * WINDOW * WINDOW + of_gaps + cells * vectors * VECTOR_FLOPS;
         let (parcels, threads) = (size.parcels(3.0 * vectors), workload.machine.threads as f64);
-        let batch = Batches::new(probes as usize, job.panel.stations, job.panel.visits).each as f64;
-        let scratch = (60.0 * cells * batch.max(data))
-            .max(16.0 * halo * halo + size.parcels(2.0 * probes) / size.regions);
+        let batches = Batches::new(probes as usize, job.panel.stations, job.panel.visits);
+        let at_once = |tasks: f64| threads.min((tasks / job.nodes as f64).ceil());
+        let of_batches = 60.0 * cells * (batches.each as f64 * at_once(batches.count() as f64) + data);
+        let of_region = 16.0 * halo * halo + size.parcels(2.0 * probes) / size.regions;
+        let scratch = of_batches.max(at_once(size.regions) * of_region);
         Cost {
             seconds: flops / workload.machine.flops / size.workers(job, workload),
             bytes_moved: parcels * (1.0 - 1.0 / job.nodes as f64),
             bytes: workload.denser * (4.0 * (cells * WINDOW + gaps * halo) + parcels),
-            bytes_per_node: ROW_BYTES * cells
-                + TARGET_BYTES * targets
-                + workload.denser * threads.min(size.regions) * scratch,
+            bytes_per_node: ROW_BYTES * cells + TARGET_BYTES * targets + workload.denser * scratch,
         }
     }
 

@@ -11,7 +11,7 @@ use crate::exchange::Parcel;
 use crate::ground::Ground;
 
 /// A batch has about this many numbers a station, which makes good use of the far field; but no more in all than the second.
-const BATCH: [usize; 2] = [96, 40_000_000];
+const BATCH: [usize; 2] = [96, 20_000_000];
 
 /// Some vectors, cut into batches.
 #[derive(Clone, Copy)]
