@@ -24,9 +24,7 @@ def stacked(data: Any, values: Sequence[str], covariates: Sequence[str], interce
         raise InvalidInput(
             f"with two pollutants, no column may be named {COLUMN!r}, nor a covariate 'value' or as either"
         )
-    parts = [
-        data[data[name].notna()].assign(**{COLUMN: name, "value": lambda it, name=name: it[name]}) for name in values
-    ]
+    parts = [data.assign(pollutant=name, value=data[name])[data[name].notna()] for name in values]
     rows = pd.concat(parts, ignore_index=True).drop(columns=list(set(values) - {"value"}))
     rows[COLUMN] = pd.Categorical(rows[COLUMN], list(values))
     terms = [COLUMN if intercept else "0", *(f"`{name}` + `{name}`:{COLUMN}" for name in covariates)]
