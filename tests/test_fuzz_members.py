@@ -16,6 +16,8 @@ import zlib
 from contextlib import suppress
 from pathlib import Path
 
+import msgpack
+import nonsense
 import pytest
 from cluster import Cluster, wait_until
 from samples import POINT, SLOW, sites
@@ -25,8 +27,21 @@ BEAT, PARCEL, REQUEST, REPLY, DECLINED = range(5)
 PARCELS = 0xFFFF
 # The ledger's services, whose messages begin with the caller's directory, and then the node's own.
 # Service 15 is left out, since its answers are empty.
-LEDGER, NODE = range(5), [*range(8, 15), *range(16, 20)]
-BLANK_DIRECTORY = bytes(4)
+LEDGER, NODE = range(6), [*range(8, 15), *range(17, 22)]
+RAFT, CALL = ("(Lineage, u64, Message)", "ledger/src/seat/network.rs"), ("Call", "ledger/src/wire.rs")
+# What those expect whose messages have names. The others take them only from their own build.
+SHAPES = {
+    **dict(enumerate([RAFT, RAFT, ("Question", "ledger/src/survey/mod.rs"), CALL, CALL, ("Bytes", CALL[1])])),
+    8: ("Chunk", "node/src/datasets/files.rs"),
+    9: ("Keep", "node/src/datasets/copies.rs"),
+    10: ("HowBusy", "node/src/inquiries.rs"),
+    11: ("HowFar", "node/src/inquiries.rs"),
+    12: ("Chunk", "node/src/traces.rs"),
+    13: ("Leave", "node/src/inquiries.rs"),
+    19: ("Part", "node/src/datasets/parts.rs"),
+    20: ("Which", "node/src/datasets/typed.rs"),
+}
+BLANK_DIRECTORY = {"lineage": None, "voters": [], "as_of": 0, "witnessed": 0}
 LARGE = [b"\x7f", b"\x80\x01", b"\xff\xff\x03", b"\xff\xff\xff\xff\x0f", b"\xff" * 9 + b"\x01"]
 
 
@@ -84,7 +99,7 @@ class Greeted:
     def __init__(self, cluster, address):
         *_, cluster_id, self.secret = (cluster.directory / "secret").read_bytes().strip().split(b"-")
         self.cluster = struct.pack("<Q", int(cluster_id, 16))
-        self.version = re.search(rb"build\W+([0-9a-f]{64})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
+        self.version = b"protocol1"
         host, port = address.split(":")
         self.socket, self.binding = dial(host, int(port))
         self.incoming = self.socket.makefile("rb")
@@ -172,12 +187,23 @@ def test_calls(cluster, draw):
     fit = cluster.new_fit(cluster.upload(sites(40)))
     cluster.evaluate(fit, POINT)
     doors = addresses(cluster)
+    build = re.search(rb"build\W+([0-9a-f]{16})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
+
+    def request(service):
+        if service not in SHAPES:
+            return build + babble(draw)
+        message = nonsense.message(draw, *SHAPES[service])
+        if service in LEDGER:
+            greeting = nonsense.message(draw, "Greeting", "ledger/src/context.rs")
+            message = [greeting | {"directory": BLANK_DIRECTORY}, message]
+        return msgpack.packb(message) if draw.random() < 0.8 else babble(draw)
+
     for service in [*LEDGER, *NODE]:
         understood = 0
         for address in doors:
             with Impostor(cluster, address, service) as peer:
                 for _ in range(ROUNDS):
-                    peer.send(REQUEST, body=(BLANK_DIRECTORY if service in LEDGER else b"") + babble(draw))
+                    peer.send(REQUEST, body=request(service))
                 for _ in range(ROUNDS):
                     understood += bool(peer.reply())
         print(f"service {service} understood {understood} of {3 * ROUNDS}")

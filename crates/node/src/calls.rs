@@ -13,7 +13,7 @@ use super::build::BUILD_MARK;
 /// The longest piece of a file that one answer carries.
 pub const CHUNK: usize = 1 << 20;
 
-/// Each has connections of its own, so a transfer never delays a short question.
+/// Each has connections of its own, so a transfer never delays a short question. Those that span builds keep their numbers.
 #[derive(Clone, Copy)]
 pub enum Service {
     Chunk = 8,
@@ -23,10 +23,10 @@ pub enum Service {
     Trace,
     Leave,
     TileMap,
-    Doubt,
+    Doubt = 15,
     Excerpt = 17,
     Predictors,
-    Part,
+    Part = 19,
     Typed,
     Spent,
     Errand,
