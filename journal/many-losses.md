@@ -125,3 +125,10 @@ What the changes cost a calm gang, by one run each of `bench/scale.py --nodes 28
 | 926ff327 | later | 8.97 | 216.0 | 12.2% | 1.84 | 951 |
 
 Both builds gave the same log-likelihoods to the last digit. Memory is up by 6%. The first row was the machine's first large run, so its time shows no gain.
+
+## Churn on a full cluster
+
+Twelve analysts with 800,000 sites each on 28 nodes kept only 41% of their calm rate while a node was replaced every 5 s (c882ae0c). Gangs had four nodes, and no node was idle, so none joined a gang until it was down to one member.
+Heirs ran out of memory at a second loss, and six attempts started again. A node with room now joins if it has fewer runs than some member, and takes the whole share unless a member would otherwise idle.
+
+Without checkpoints there is a ceiling. If a node lives for `L` seconds, an evaluation of `T` takes `-L log(1 - T/L)`. With `L` = 140 and `T` = 90 that is 62% of the calm rate, and 70% needs `T` below 75.

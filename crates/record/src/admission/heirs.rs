@@ -64,6 +64,11 @@ impl Damaged {
         // Neighbours in the gang have neighbouring sites, and so already hold much of what the work reads.
         heirs.sort_by_cached_key(|&place| (self.strands_of(place), place.abs_diff(from)));
         if let Some(joiner) = self.joiner(nodes) {
+            // A member has room for a part of one share. And one that has other runs does not idle while the joiner works.
+            let has_one_run = |id| nodes.get(&id).is_some_and(|node: &&mut Node| node.runs.len() == 1);
+            heirs.retain(|&place| {
+                self.strands_of(place) <= USUAL_STRANDS && self.gang[place].is_some_and(has_one_run)
+            });
             nodes.get_mut(&joiner)?.runs.push(self.tenant);
             heirs.insert(0, self.gang.len());
             self.gang.push(Some(joiner));
@@ -78,17 +83,19 @@ impl Damaged {
         USUAL_STRANDS * usize::from(place < self.width) + dealt.filter(|&&heir| heir == place).count()
     }
 
-    /// An idle node that could begin soon enough to be of use. A run that is left with one member
+    /// A node that could begin soon enough to be of use, and has fewer runs than some member. A run that is left with one member
     /// takes any node with room, since it would lose all the work at the next loss.
     fn joiner(&self, nodes: &BTreeMap<MemberId, &mut Node>) -> Option<MemberId> {
         let is_warm = |node: &Node| node.datasets.contains(&self.dataset);
         let is_alone = self.gang.iter().flatten().count() == 1;
+        let members = self.gang.iter().flatten().filter_map(|id| nodes.get(id));
+        let most_runs = members.map(|node| node.runs.len()).max()?;
         let suits = |node: &Node| {
             let is_sound = node.answering && !node.is_sick && !node.is_distant && node.speed == 1.0;
             let taken = node.runs.iter().map(|it| it.memory).fold(node.occupied, u64::saturating_add);
             let has_room = taken.saturating_add(self.tenant.memory) <= node.memory
                 && node.runs.len() < MOST_RUNS_PER_NODE;
-            let is_quick = node.runs.is_empty() && (is_warm(node) || self.share >= WORTH_A_COLD_START);
+            let is_quick = node.runs.len() < most_runs && (is_warm(node) || self.share >= WORTH_A_COLD_START);
             is_sound && has_room && (is_quick || is_alone)
         };
         let suited = self.eligible.iter().filter_map(|id| nodes.get(id)).filter(|node| suits(node));

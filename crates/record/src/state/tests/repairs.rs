@@ -54,6 +54,17 @@ fn an_idle_node_that_has_the_data_inherits_first_and_a_silent_one_never() {
 }
 
 #[test]
+fn a_less_busy_node_inherits_all_from_a_gang_whose_members_have_other_runs() {
+    let mut state = State::sample(4);
+    let [run, _] = [&[1, 2, 3][..], &[2, 3, 4]].map(|gang| state.launch(gang));
+    state.take(Command::Evict(vec![1])).unwrap();
+    let mut nodes = state.nodes();
+    nodes[2].datasets = vec![1];
+    state.repair_among(run, nodes);
+    assert_eq!((state.first_heir(run), &state.show_run(run).handovers[0].heirs[..]), (4, &[3][..]));
+}
+
+#[test]
 fn a_busy_node_joins_a_run_that_has_one_member_left() {
     let mut state = State::sample(3);
     let [run, _] = [&[1, 2][..], &[3]].map(|gang| state.launch(gang));
