@@ -168,6 +168,15 @@ impl<'a> Regressor<'a> {
         (nth * QUAD..(nth + 1) * QUAD).map(loss).sum()
     }
 
+    /// The same from the latest sketch.
+    pub(super) fn sketched_loss(&self, nth: usize) -> f64 {
+        let loss = |variable: usize| {
+            let weights = &self.sketch.weights[variable].0;
+            2.0 * tile::dot(weights, weights) * self.bordered.pivot(variable)
+        };
+        (nth * QUAD..(nth + 1) * QUAD).map(loss).sum()
+    }
+
     /// Rounds the weights, and takes their trace.
     fn finish(
         &mut self,

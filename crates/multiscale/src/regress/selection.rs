@@ -38,6 +38,8 @@ const WORTH_FOLLOWING: f64 = 0.3;
 const WORTH_FOLLOWING_MIXED: f64 = 1.5;
 /// Nor are the details of its own cell, if it gained less than this.
 const WORTH_REFINING: f64 = 0.05;
+/// But they are before the search ends, if so much would then be lost without it.
+const WORTH_REVISITING: f64 = 10.0;
 
 struct Candidate {
     member: Member,
@@ -107,6 +109,7 @@ impl<'r, 'a> Selection<'r, 'a> {
     fn grow(&mut self, whole_budget: f64) -> Result<f64, Pivot> {
         // Gains are guesses. Each round shows how far to trust them.
         let (mut judged, mut expected, mut trust) = (TARGETS + SIBLINGS, 0.0, 2.0);
+        let mut revisited = Vec::new();
         loop {
             self.regressor.sketch(whole_budget)?;
             let members = self.regressor.members.len();
@@ -116,7 +119,13 @@ impl<'r, 'a> Selection<'r, 'a> {
                 trust = (gained / expected).clamp(0.3, 30.0);
             }
             self.fill_panel();
-            let unexplained = trust * self.weigh_candidates();
+            let mut unexplained = trust * self.weigh_candidates(0);
+            if unexplained <= budget {
+                let weighed = self.candidates.len();
+                self.revisit(&mut revisited, budget);
+                self.fill_panel();
+                unexplained = trust * self.weigh_candidates(weighed);
+            }
             let wanted = self.candidates.iter().scan(unexplained, |left, candidate| {
                 let is_wanted = *left > AIM * budget;
                 *left -= trust * candidate.gain;
@@ -159,6 +168,21 @@ impl<'r, 'a> Selection<'r, 'a> {
             self.meet_details(member);
         }
         gain
+    }
+
+    /// A smooth quad that gained little when it came may matter much beside later predictors, and its details with it. This
+    /// makes candidates of those, once for each such member.
+    fn revisit(&mut self, revisited: &mut Vec<usize>, budget: f64) {
+        for nth in TARGETS + SIBLINGS..self.regressor.members.len() {
+            let member = self.regressor.members[nth];
+            if member.quad == 0
+                && self.regressor.sketched_loss(nth) > WORTH_REVISITING * budget
+                && !revisited.contains(&nth)
+            {
+                revisited.push(nth);
+                self.meet_details(member);
+            }
+        }
     }
 
     fn meet_neighbours(&mut self, of: Member) {
@@ -218,13 +242,13 @@ impl<'r, 'a> Selection<'r, 'a> {
         self.candidates.push(Candidate { member, row, variances, gain: 0.0 });
     }
 
-    /// Sorts the candidates, the best first, and returns the sum of their gains.
-    fn weigh_candidates(&mut self) -> f64 {
+    /// Weighs the candidates from the `first` on. Sorts them all, the best first, and returns the sum of their gains.
+    fn weigh_candidates(&mut self, first: usize) -> f64 {
         let Regressor { nearby, sketch, members, .. } = &mut *self.regressor;
-        for Candidate { member, row, .. } in &mut self.candidates {
+        for Candidate { member, row, .. } in &mut self.candidates[first..] {
             nearby.extend(*member, row, members);
         }
-        let mut rest = &mut self.candidates[..];
+        let mut rest = &mut self.candidates[first..];
         while let Some(Candidate { member, row, variances, gain }) = rest.split_off_first_mut() {
             let mut covariances =
                 nearby.quads().times(row, &sketch.weights, rest.first().map_or(&[], |next| &next.row));
