@@ -23,6 +23,11 @@ impl ProductRounding {
 }
 
 impl Checked {
+    /// An estimate of the effective rank of `F^2`. It is infinite unless the check is of second order.
+    pub fn rank(&self) -> f64 {
+        self.defects.image.map_or(f64::INFINITY, |image| image.rank)
+    }
+
     /// The rounding of the product that was used.
     pub fn product_rounding(&self) -> ProductRounding {
         let far = self.defects.second_far_field.as_ref().or(self.defects.far_field.as_ref());

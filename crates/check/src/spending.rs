@@ -77,9 +77,9 @@ impl Spending {
         let far_field = terms.rough_operator + terms.fine_operator;
         let others =
             terms.of_rounding() + terms.of_factor() - terms.probes - terms.residual - expansions - far_field;
-        let (probes, rank) = defects.image.map_or((Probes::FEWEST, f64::NAN), |it| (it.probes, it.rank));
+        let probes = defects.image.map_or(Probes::FEWEST, |image| image.probes);
         Self {
-            spectrum: Spectrum::of(&terms, probes, defects.squared_norm, rank),
+            spectrum: Spectrum::of(&terms, probes, defects.squared_norm, checked.rank()),
             is_deflated: sums.remeasured.deflation.is_some(),
             expansions: expansions / allowed,
             far_field: far_field / allowed,

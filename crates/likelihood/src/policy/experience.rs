@@ -24,6 +24,8 @@ const FARTHEST: f64 = 1.5;
 const FARTHEST_DETOUR: f64 = 0.35;
 /// And only this many times in a row. Then the usual way is tried again.
 const MOST_DETOURS: u8 = 7;
+/// A retry with such a share of the usual budget costs little more than the usual attempt.
+const NEARLY_USUAL: std::ops::Range<f64> = 0.05..1.0;
 /// If an evaluation needed more memory than usual by some factor, the next asks for that factor to this power.
 const MEMORY_KEPT: f64 = 0.95;
 
@@ -224,6 +226,7 @@ impl Attempt {
         let (Verdict::Again(next), Some(_), Some(mut lesson)) = (&verdict, self.tuning(), self.lesson) else {
             return verdict;
         };
+        let usual = |probes| setup.guess.map_or(0.0, |guess| budget::predicted(probes, sites, guess));
         let is_blamed = match next.retries.last().map(|retry| retry.reason) {
             Some(Reason::Memory | Reason::Squeezed) if setup.probes.count > Probes::USUAL.count => {
                 lesson.advice.is_short_of_memory = true;
@@ -233,10 +236,16 @@ impl Attempt {
                 return verdict;
             }
             _ if !next.is_of_second_order() => true,
+            // The retry chooses its own predictors too, and is likelier to pass than the usual attempt.
+            _ if matches!(next.budget, Budget::Given(given) if NEARLY_USUAL.contains(&(given / usual(next.probes))))
+                && next.request.product == self.request.product =>
+            {
+                false
+            }
             // An attempt with its own predictors and a tighter budget than usual has done all that the usual one would, so
             // its tuning is not to blame.
             _ => {
-                setup.guess.is_none_or(|guess| budget > budget::predicted(setup.probes, sites, guess))
+                budget > usual(setup.probes)
                     || setup.probes.count < Probes::USUAL.count
                     || setup.predictors.is_kept()
             }

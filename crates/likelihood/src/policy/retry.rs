@@ -30,6 +30,9 @@ const AIM_FOR_GRADIENT: f64 = 0.01;
 const MOST_FOR_FAR_FIELD: f64 = 30.0;
 /// Regressions that leave more than this many budgets have met their limit, and a smaller budget would not help them.
 const BEYOND_REACH: f64 = 4.0;
+/// An error whose effective rank is below this is put down to a few blocks, and the budget is divided by the next number.
+const FEW_DIRECTIONS: f64 = 8.0;
+const FOR_BAD_BLOCKS: f64 = 16.0;
 /// What the most probes are then hoped to gain on a second pass, for each doubling: both its margin and its rank fall.
 const GAIN_OF_DOUBLING: f64 = 3.0;
 /// With fewer sites than these, the whole factor is quicker than one attempt with the most probes, and than two.
@@ -91,6 +94,14 @@ impl Failed<'_> {
             let refusal = refusal(checked, self.order.rows.len());
             return self.last_resort(reason, refusal);
         }
+        if self.has_a_few_bad_blocks(checked) {
+            let budget = Budget::Given(self.budget / FOR_BAD_BLOCKS);
+            return Verdict::Again(Attempt {
+                budget,
+                probes: self.probes.at_least_many(),
+                ..self.next(reason)
+            });
+        }
         let allowed = TOLERANCE * checked.loglik.abs() - checked.other_rounding();
         let for_product = |rounding: ProductRounding| rounding.tightening(FOR_PRODUCT * allowed);
         let as_it_is = for_product(checked.product_rounding());
@@ -122,7 +133,18 @@ impl Failed<'_> {
         self.tightened([AIM * allowed / checked.factor_error, as_it_is], reason, checked)
     }
 
-    /// The same, where the sums also give a `gradient`. That needs far fewer digits than the value does.
+    /// Whether a first attempt has no bound, because `F` is large in very few directions. Some block has then overlooked a
+    /// predictor, and a wider search costs far less than the whole factor.
+    fn has_a_few_bad_blocks(&self, checked: &Checked) -> bool {
+        self.attempt.algorithm().has_hierarchy()
+            && self.count(|reason| matches!(reason, Reason::Inaccurate { .. })) < INACCURATE_ATTEMPTS
+            && !matches!(self.attempt.budget, Budget::Given(_))
+            && checked.error().is_infinite()
+            && checked.squared_norm() < 1.0
+            && checked.rank() < FEW_DIRECTIONS
+    }
+
+    /// As [`Self::inaccurate`], where the sums also give a `gradient`. That needs far fewer digits than the value does.
     pub fn inaccurate_with(self, checked: &Checked, gradient: impl FnOnce() -> Gradient) -> Verdict {
         let is_wanted = self.attempt.may_borrow_gradient && !self.attempt.request.gradient.is_empty();
         let is_sound = is_wanted && self.is_double() && checked.error() < MOST_ERROR_FOR_GRADIENT;
