@@ -30,6 +30,11 @@ A block that is the first of a large cell extrapolates, and its weights lie all 
 
 **The far field's tolerance** was a hundred times too loose at first, and its term was 18 tolerances. It enters three times: in `F`, in `G`, and in the excess.
 
+**Interpolating more cells.** At 100,000 stations and four times, the windows' entries are half of the time. Interpolating cells from 1,024 stations, and not 4,096, charges them an error of 1e-10.
+That took the traces' term from 0.003 to 0.095 tolerances on 20,000 even stations, and from 0.14 to 15 on 5,000 in towns whose log-likelihood is 0.3 a row. So nothing is interpolated up to 40,000 stations. The count of roundings is what to sharpen.
+
+**A budget that grew with the root of the rank** missed by 1.4 at 20,000 stations and by 1.5 at 100,000. The terms of third order take over there, so it now grows with the fourth root.
+
 ## 800,000 stations
 
 One machine cannot hold that factor and its parcels, so this takes a cluster. The question is whether 800,000 stations at 24 times, with a tenth missing, get a checked evaluation at the first attempt; and which rounds take the time once the regions are spread out.

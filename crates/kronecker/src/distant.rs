@@ -15,11 +15,17 @@ use crate::ROUNDOFF;
 use crate::cells::Cells;
 
 /// A cell with so many stations may be interpolated.
-pub const HUGE: usize = 4_096;
-/// What that adds to the error of its moments. The weights on such a cell are small, so this costs little.
+const HUGE: usize = 4_096;
+/// But not in a panel with at most so many, which is quick enough without that error.
+const FEW_STATIONS: usize = 40_000;
+/// What that adds to the error of its moments. The weights on such a cell are small.
 pub const ERROR: f64 = 1e-10;
 /// The nodes along each side.
 const ORDER: usize = 16;
+
+pub fn is_huge(cells: &Cells, cell: usize) -> bool {
+    cells.size(cell) >= HUGE && cells.size(cells.root()) > FEW_STATIONS
+}
 
 pub struct Distant {
     bound: ErrorBound,
@@ -46,7 +52,7 @@ impl Distant {
         };
         Self {
             bound: ErrorBound::new(covariance).expect("a Matérn has a far field"),
-            nodes: (0..cells.root()).filter(|&cell| cells.size(cell) >= HUGE).filter_map(nodes).collect(),
+            nodes: (0..cells.root()).filter(|&cell| is_huge(cells, cell)).filter_map(nodes).collect(),
         }
     }
 

@@ -100,7 +100,7 @@ impl Entries {
         let of_piece = |piece: &Piece| {
             let size = self.cells.size(piece.cell);
             let of_sums = self.cells.roundings(piece.cell) * ROUNDOFF
-                + f64::from(size >= distant::HUGE) * distant::ERROR;
+                + f64::from(distant::is_huge(&self.cells, piece.cell)) * distant::ERROR;
             let (mass, error) = piece.moments.map_or((1.0, 0.0), |_| ((size as f64).sqrt(), of_sums));
             piece.variables(&self.cells).map(move |_| (mass, self.error / 2.0 + error))
         };

@@ -22,7 +22,7 @@ use crate::product::{FarField, Product};
 const PILOT: [usize; 3] = [12, 24, 40];
 /// It is taken to overstate the log-likelihood of a row by this much, and that to be at least the second number.
 const PILOT_ERROR: [f64; 2] = [0.03, 0.03];
-/// The far field's error in the probes' matrix aims at this share of the allowed error; and in a derivative, at this.
+/// The far field's error in the probes' matrix aims at this share of the allowed error, or of 0.05; and in a derivative, at this.
 const ROUGH: [f64; 2] = [1e-3, 0.03];
 
 /// The random streams of an attempt.
@@ -145,7 +145,7 @@ impl Ground {
     /// The same on any sites.
     pub fn product_on(&self, far_field: &FarField, in_space: InSpace, columns: usize) -> Product {
         let slope = self.slopes.iter().find(|it| it.0 == in_space).map(|it| &it.1);
-        let aim = if slope.is_some() { ROUGH[1] } else { ROUGH[0] * self.allowed };
+        let aim = if slope.is_some() { ROUGH[1] } else { ROUGH[0] * self.allowed.min(0.05) };
         let tolerance = aim / (self.modes.length() * (self.grid.stations() as f64).sqrt()).max(1.0);
         far_field.product(&slope.unwrap_or(&self.correlations[0]).covariance, tolerance, columns).for_probes()
     }

@@ -88,7 +88,7 @@ impl Solution {
         };
         let [values, residuals] = self.values_and_residuals(ground, product);
         let (left, forms) = (self.left_out(ground, &residuals), ground.gram(&values, &self.weights));
-        let share = if predicts { FOR_A_MAP } else { CONVERGED } * ground.allowed
+        let share = if predicts { FOR_A_MAP } else { CONVERGED } * ground.allowed.min(0.01)
             / (ground.grid.stations() * ground.grid.times()) as f64;
         Ok((0..forms.width()).any(|it| left[it][it] > share * forms[it][it]).then_some(residuals))
     }
