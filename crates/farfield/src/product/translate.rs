@@ -36,10 +36,17 @@ impl Translation<'_> {
         charges: &mut FxHashMap<Id, Charges>,
     ) {
         let (operator, mut tabulator, sizes) = (self.operator, Tabulator::default(), self.sizes(pairs));
-        for pair in pairs {
+        for (nth, pair) in pairs.iter().enumerate() {
+            let next = pairs.get(nth + 1).and_then(|next| {
+                let [_, (id, degrees)] = next.seen_from(self.part);
+                let (held, numbers) = operator
+                    .takes([next.seen_from(self.part)[0].0, id])
+                    .then(|| Some(self.moments(id, degrees?)))??;
+                Some(&numbers[..held.len() * operator.width])
+            });
             let (ids, grid) =
                 (pair.sides.map(|side| side.0), pair.grid.as_ref().expect("these pairs have tables"));
-            let errors = self.block((pair, grid), polynomials, &mut tabulator);
+            let errors = self.block((pair, grid), next.unwrap_or_default(), polynomials, &mut tabulator);
             for [own, other] in [ids, [ids[1], ids[0]]].into_iter().filter(|ids| ids[0].part() == self.part) {
                 let sizes = [own, other].map(|id| sizes.get(&id).map_or(&[][..], Vec::as_slice));
                 let sites = [own, other].map(|id| operator.tree[id].sites.len() as f64);
@@ -79,6 +86,7 @@ impl Translation<'_> {
     fn block(
         &self,
         (pair, grid): (&Pair, &Grid),
+        next: &[f64],
         polynomials: &mut Polynomials,
         tabulator: &mut Tabulator,
     ) -> TableErrors {
@@ -116,7 +124,7 @@ impl Translation<'_> {
                         }
                     },
                 );
-                tabulator.convolution.add((&mut y.numbers, of_y), (x, of_x), operator.width);
+                tabulator.convolution.add((&mut y.numbers, of_y), (x, of_x), operator.width, next);
             }
         }
         tabulator.errors

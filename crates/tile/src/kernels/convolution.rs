@@ -4,7 +4,7 @@
 //! reach the staircase are listed first, so that the inner loop is long and has no branch.
 
 use super::family::{Family, Job};
-use super::prefetch::into_l1;
+use super::prefetch::{into_l1, into_l2};
 use super::simd::{AddTo, Isa, Solving, Vector};
 use crate::Doubles;
 
@@ -88,12 +88,19 @@ impl Convolution {
         self.extents
     }
 
-    /// Adds the table's product with `x` to `y`. Both have rows of `width`, which is below 8 or a multiple of it.
-    pub fn add(&mut self, (y, of_y): (&mut [f64], Terms), (x, of_x): (&[f64], Terms), width: usize) {
+    /// Adds the table's product with `x` to `y`. Both have rows of `width`, which is below 8 or a multiple of it. Meanwhile
+    /// it fetches what will be read `next` from memory.
+    pub fn add(
+        &mut self,
+        (y, of_y): (&mut [f64], Terms),
+        (x, of_x): (&[f64], Terms),
+        width: usize,
+        next: &[f64],
+    ) {
         assert!(width < LANES || width.is_multiple_of(LANES));
         let within = |terms: Terms| [0, 1, 2].map(|nth| terms.counts[nth].min(self.extents[nth]));
         let (of_y, of_x) = (Terms { counts: within(of_y), ..of_y }, Terms { counts: within(of_x), ..of_x });
-        Family::current().run(Product { convolution: self, y, of_y, x, of_x, width });
+        Family::current().run(Product { convolution: self, y, of_y, x, of_x, width, next });
     }
 
     #[inline(always)]
@@ -176,6 +183,7 @@ struct Product<'a> {
     x: &'a [f64],
     of_x: Terms<'a>,
     width: usize,
+    next: &'a [f64],
 }
 
 impl Job for Product<'_> {
@@ -278,7 +286,7 @@ impl Product<'_> {
         let (Convolution { table, strides, scaled, tiles, list, .. }, count) =
             (&*self.convolution, N * V::LANES);
         let scaled = &scaled[column * self.convolution.sources()..];
-        let mut start = 0;
+        let (mut start, mut next) = (0, std::mem::take(&mut self.next));
         for &(corner, end) in tiles {
             let place: usize = (0..3).map(|variable| corner[variable] * strides[variable]).sum();
             let rows = [self.reached(corner, (second, 0)), self.reached(corner, (second, 1))];
@@ -291,6 +299,9 @@ impl Product<'_> {
                 let mut sums = [[V::zero(); N]; 4];
                 let lines = [table.as_ptr().add(place), table.as_ptr().add(place + strides[second])];
                 for &item in list[start..end].iter().rev() {
+                    if let Some(rest) = next.get(LANES..) {
+                        into_l2(std::mem::replace(&mut next, rest).as_ptr());
+                    }
                     let (at, row) =
                         (item as u32 as usize, scaled.as_ptr().add((item >> 32) as usize * group));
                     let mut vectors = [V::zero(); N];
@@ -401,7 +412,7 @@ mod tests {
             let (mut y, mut convolution) =
                 (vec![1.0; all(of_y.counts).count() * width], Convolution::default());
             convolution.set(extents, &lengths, &all(extents).map(entry).collect::<Vec<_>>());
-            convolution.add((&mut y, of_y), (&x, of_x), width);
+            convolution.add((&mut y, of_y), (&x, of_x), width, &x);
             for (a, vector) in iproduct!(all(of_y.counts), [0, width / 2, width - 1]) {
                 let term = |b: [usize; 3]| {
                     entry([0, 1, 2].map(|nth| a[nth] + b[nth]))
