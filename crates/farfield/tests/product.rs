@@ -112,6 +112,23 @@ fn the_bits_do_not_depend_on_the_gang_and_the_lower_half_gives_the_same_form() {
     }
 }
 
+#[test]
+fn narrow_moments_hardly_move_a_product_and_it_has_the_same_bits_on_any_gang() {
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    for (layout, tolerance) in common::LAYOUTS.into_iter().zip([1e-4, 1e-6, 1e-8].into_iter().cycle()) {
+        let (sites, tree) = common::tree_of(&common::layout(layout, 12_000, &mut rng), 12);
+        let range = if sites.degrees().is_some() { 1e3 } else { 0.1 };
+        let covariance = Arc::new(Covariance::new(&Model::matern(1.0, range, 0.8, 0.1)));
+        let operator = || Operator::new(tree.clone(), covariance.clone(), tolerance, 8).unwrap();
+        let x = Vec::from_iter((0..sites.len() * 8).map(|_| rng.random_range(-1.7..1.7)));
+        let [one, many] = [1, 5].map(|nodes| common::multiply(&tree, &operator().narrowed(), &x, nodes).0);
+        let wide = common::multiply(&tree, &operator(), &x, 1).0;
+        let squares: f64 = one.iter().zip(wide).map(|(narrow, wide)| (narrow - wide).powi(2)).sum();
+        let moved = (squares / x.len() as f64).sqrt() / tolerance;
+        assert!(one == many && moved < 3e-4, "{layout}: {moved:e}");
+    }
+}
+
 /// Each derivative's form, and each vector's error.
 fn forms((tree, operator): (&Tree, &Operator), x: &[f64], nodes: usize) -> (Vec<Vec<f64>>, Vec<f64>) {
     let all = common::by_region((tree, operator), x, nodes, &|_, _| (), |region, vectors, distant| {

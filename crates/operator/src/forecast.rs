@@ -11,11 +11,11 @@ const GENERATING: f64 = 63.0;
 /// For each site, the far field takes as long as generating this many entries, and multiplying each vector by this many.
 const FAR_FIELD_ENTRIES: [f64; 2] = [7_000.0, 2_600.0];
 /// A node among many is sent this many rows of the vectors for each site along the side of its square of sites. The whole
-/// globe and a layer take half as many again (`journal/tables-of-differences.md`).
-const ROWS_ROUND_A_NODE: f64 = 500.0;
-/// The packages come to this many copies of the vectors, with large spans and with small ones. The product is one more, but a
+/// globe and a layer take half as many again (`journal/far-field-moments.md`).
+const ROWS_ROUND_A_NODE: f64 = 420.0;
+/// The packages and the tables that wait come to this many copies of the vectors, with large spans and with small ones. The product is one more, but a
 /// lone node frees the packages as it makes that.
-const PACKAGE_COPIES: [f64; 2] = [2.2, 3.3];
+const PACKAGE_COPIES: [f64; 2] = [2.5, 3.3];
 
 /// For sites in a plane or on the sphere. A solid cloud may take every entry after all.
 pub struct ProductCost {

@@ -23,6 +23,8 @@ const MOMENT: f64 = 18.0;
 const NODES_A_MOMENT: f64 = 0.9;
 /// To plan a block takes longer than is saved, if it costs less than this many of the least tables.
 const SELDOM_BEATEN: f64 = 3.3;
+/// To fetch one vector at a site or a node of another part, which may be on another node.
+const ROW: f64 = 30.0;
 /// The share of all products of two clusters' terms that a staircase has, by the number of its long variables.
 const STAIRCASE: [f64; 4] = [1.0, 0.55, 0.34, 0.11];
 /// The same on the sphere.
@@ -65,7 +67,9 @@ impl Operator {
             _ => (a.next_multiple_of(PANEL) * b).min(a * b.next_multiple_of(PANEL)),
         };
         let transforms = TRANSFORM * pair.sides.map(transform).iter().sum::<usize>() as f64;
+        let rows = if pair.sides[0].0.part() == pair.sides[1].0.part() { 0 } else { a + b };
         (making * ENTRY + vectors) * (entries as f64 + OVERHEAD + transforms)
+            + ROW * (rows * self.width) as f64
     }
 
     /// A block that costs less than this gains nothing by interpolation, or by being cut.

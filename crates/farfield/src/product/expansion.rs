@@ -11,6 +11,7 @@ use itertools::{Itertools, iproduct};
 use tile::{Doubles, LineMatrix, Strided, add_matrix_product};
 
 use super::basis::{Basis, CHEBYSHEV};
+use super::narrowing::Narrowing;
 use super::staircase::Staircase;
 use super::transform::rule;
 use crate::{Frame, MAX_ORDER, Orders};
@@ -27,6 +28,7 @@ pub(super) struct Space {
     pub width: usize,
     /// Along each axis.
     pub bases: [Basis; 3],
+    pub narrowing: Narrowing,
 }
 
 /// Towards the nodes, or back towards the sites.

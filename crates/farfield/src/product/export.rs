@@ -5,8 +5,9 @@
 
 use rustc_hash::FxHashMap;
 
-use super::moments::{Wanted, largest, made_from};
-use super::package::{Contents, Package, Runs};
+use super::moments::{Needs, Wanted, largest, made_from};
+use super::narrowing::Narrowing;
+use super::package::{Package, Runs};
 use super::staircase::Staircase;
 use crate::Tree;
 use crate::tree::Id;
@@ -25,31 +26,36 @@ pub(super) struct Exporter<'a> {
     tree: &'a Tree,
     wanted: &'a Wanted,
     package: Package<'a>,
+    narrowing: Narrowing,
     /// By cluster, and by the degrees that its parent wants of it.
     best: FxHashMap<(Id, Option<Staircase>), (usize, Choice)>,
 }
 
 impl<'a> Exporter<'a> {
-    /// What to send of a part, whose own package is given.
-    pub fn choose(tree: &'a Tree, (part, package): (usize, Package<'a>), wanted: &'a Wanted) -> Contents {
-        let (mut exporter, whole) =
-            (Self { tree, wanted, package, best: FxHashMap::default() }, Id::of_part(part));
-        let mut contents = Contents { is_export: true, ..Contents::default() };
+    /// The sites and the moments to send of a part, whose own package is given.
+    pub fn choose(
+        tree: &'a Tree,
+        (part, package): (usize, Package<'a>),
+        wanted: &'a Wanted,
+        narrowing: Narrowing,
+    ) -> (Runs, Needs) {
+        let (whole, mut moments) = (Id::of_part(part), Needs::new());
         if tree.is_union(whole) {
-            return Contents { moments: wanted.moments.clone(), ..contents };
+            return (Runs::default(), wanted.moments.clone());
         }
+        let mut exporter = Self { tree, wanted, package, narrowing, best: FxHashMap::default() };
         let (mut sites, mut left) = (Vec::new(), vec![(whole, None)]);
         while let Some((id, outer)) = left.pop() {
             match exporter.best(id, outer).1 {
                 Choice::Sites => sites.push(tree.within_region(id)),
                 Choice::Moments(degrees) => {
-                    contents.moments.extend(degrees.map(|degrees| (id, degrees)));
+                    moments.extend(degrees.map(|degrees| (id, degrees)));
                     left.extend(wanted.within(tree, id).map(|half| (half, None)));
                 }
                 Choice::Halves(halves, degrees) => left.extend(halves.map(|half| (half, Some(degrees)))),
             }
         }
-        Contents { sites: Runs::new(sites), ..contents }
+        (Runs::new(sites), moments)
     }
 
     /// The way that takes the fewest rows, and their number.
@@ -64,7 +70,11 @@ impl<'a> Exporter<'a> {
             // The owner makes a small cluster's moments for the occasion, but not a large one's.
             if halves.is_none_or(|(_, degrees)| self.package.moments(id, degrees, 0).is_some()) {
                 let within: usize = self.wanted.within(tree, id).map(|half| self.best(half, None).0).sum();
-                ways.push((degrees.map_or(0, Staircase::len) + within, Choice::Moments(degrees)));
+                let narrowing = self.narrowing.for_sites(tree[id].sites.len());
+                ways.push((
+                    degrees.map_or(0, |it| narrowing.guess_rows(it)) + within,
+                    Choice::Moments(degrees),
+                ));
             }
             if let Some((halves, degrees)) = halves {
                 let rows = halves.into_iter().map(|half| self.best(half, Some(degrees)).0).sum();

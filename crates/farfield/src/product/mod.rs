@@ -24,6 +24,7 @@ mod export;
 mod forms;
 mod handover;
 mod moments;
+mod narrowing;
 mod package;
 mod plan;
 mod sampling;
@@ -49,7 +50,8 @@ use self::expansion::{Expansion, Space, Way};
 use self::export::Exporter;
 pub use self::forms::{Form, Forms};
 use self::handover::Handover;
-use self::moments::{Known, Polynomials, Wanted, gather, largest, made_from};
+use self::moments::{Known, Needs, Polynomials, Wanted, gather, largest, made_from};
+use self::narrowing::Narrowing;
 pub use self::package::{Contents, Package, Packing, Vectors, Watched};
 use self::plan::{Pair, Planner, Side};
 use self::staircase::Staircase;
@@ -77,6 +79,7 @@ pub struct Operator {
     tolerance: f64,
     width: usize,
     basis: Basis,
+    narrowing: Narrowing,
     /// See [`cost::least_table`].
     least_table: (f64, f64),
     /// Whether only the blocks below the diagonal are multiplied, and half of those on it.
@@ -145,6 +148,7 @@ impl Operator {
             is_lower_half: false,
             has_weights: true,
             sampler: None,
+            narrowing: Narrowing::NONE,
             tables: Handover::default(),
             values: Handover::default(),
         })
@@ -153,6 +157,12 @@ impl Operator {
     /// The same, but its [`Errors::weights`] and [`Errors::moved`] are left empty.
     pub fn without_weights(self) -> Self {
         Self { has_weights: false, ..self }
+    }
+
+    /// The same, but its moments keep only the bytes that its tolerance needs. Its [`Errors`] do not count that rounding.
+    pub fn narrowed(self) -> Self {
+        let largest = self.kernels.iter().map(|kernel| kernel.factor).fold(1.0, f64::max);
+        Self { narrowing: Narrowing::new(self.tolerance / largest), ..self }
     }
 
     /// The same, but it also measures the rounding of its entries on a [sample](Errors::sample). It must have its weights.
@@ -199,7 +209,7 @@ impl Operator {
     /// A part's own package. A region's is made from its vectors, and a union's from the packages of its halves.
     pub fn prepare(&self, part: usize, vectors: &dyn Vectors) -> Packing {
         let (tree, whole) = (&*self.tree, Id::of_part(part));
-        let mut contents = Contents::default();
+        let (mut packing, mut kept) = (Packing::default(), Needs::new());
         if let Some(halves) = tree.halves(part) {
             let Some(degrees) = self.plan(part).degrees else { return Packing::default() };
             let mut moments = Expansion::zeros(degrees, self.space());
@@ -208,8 +218,9 @@ impl Operator {
                 let frames = [whole, half].map(|id| &tree[id].frame);
                 moments.add_across(known.moments(half, degrees), frames, Way::Up);
             }
-            contents.moments.insert(whole, degrees);
-            return Packing { contents, numbers: vec![moments.numbers] };
+            self.narrowing.for_sites(tree.run(part).len()).round(degrees, &mut moments.numbers);
+            packing.push((whole, degrees), moments.numbers, self.width);
+            return packing;
         }
         self.tables.widen(HANDED_OVER * tree.run(part).len());
         self.values.widen(HANDED_OVER * tree.run(part).len());
@@ -220,17 +231,17 @@ impl Operator {
             let (Some(halves), degrees) = (made_from(tree, id), largest(outer, read.degrees(id))) else {
                 continue;
             };
-            contents.moments.extend(degrees.map(|degrees| (id, degrees)));
+            kept.extend(degrees.map(|degrees| (id, degrees)));
             left.extend(halves.map(|half| (half, degrees)));
         }
         let is_kept = |id: Id| tree.run(part).len() <= MUCH_READ || tree[id].sites.len() > REMADE;
         for (&id, &degrees) in read.moments.iter().filter(|(id, _)| is_kept(**id)) {
-            contents.moments.entry(id).or_insert(degrees);
+            kept.entry(id).or_insert(degrees);
         }
         let degrees = largest(self.plan(part).degrees, read.degrees(whole));
-        contents.moments.extend(degrees.map(|degrees| (whole, degrees)));
+        kept.extend(degrees.map(|degrees| (whole, degrees)));
         let nothing = Package { contents: &Contents::default(), numbers: &[] };
-        Packing { numbers: self.moments_in(&contents, (part, nothing), vectors), contents }
+        self.with_moments(packing, &kept, (part, nothing), vectors)
     }
 
     /// What some of a part's [readers](Self::readers) need of its vectors.
@@ -239,11 +250,11 @@ impl Operator {
         let parent = tree.above(part).next().filter(|&parent| is_reader(parent));
         let for_parent =
             parent.and_then(|parent| Some((Id::of_part(part), Some(self.plan(parent).degrees?))));
-        let contents =
-            Exporter::choose(tree, own, &Wanted::new(tree, self.sides(part, &is_reader).chain(for_parent)));
-        let mut numbers = vec![gather(tree, (part, &contents.sites), self.width, vectors)];
-        numbers.extend(self.moments_in(&contents, own, vectors));
-        Packing { contents, numbers }
+        let wanted = Wanted::new(tree, self.sides(part, &is_reader).chain(for_parent));
+        let (sites, moments) = Exporter::choose(tree, own, &wanted, self.narrowing);
+        let numbers = vec![gather(tree, (part, &sites), self.width, vectors)];
+        let contents = Contents { is_export: true, sites, ..Contents::default() };
+        self.with_moments(Packing { contents, numbers }, &moments, own, vectors)
     }
 
     /// What its pairs give to a union, for each matrix: their charges to its [`Errors`], and then a polynomial.
@@ -344,7 +355,7 @@ impl Operator {
     fn space(&self) -> Space {
         // A table has each latitude for a variable of its own, so it needs no powers of those.
         let later = if self.tree.is_spherical() { Basis::Chebyshev } else { self.basis };
-        Space { width: self.width, bases: [self.basis, later, later] }
+        Space { width: self.width, bases: [self.basis, later, later], narrowing: self.narrowing }
     }
 
     /// Whether a pair has another part on this node, which multiplies by the same block.
@@ -474,11 +485,24 @@ impl Operator {
         by_part.into_iter().map(|(part, sides)| (part, self.known(part, sides, from))).collect()
     }
 
-    /// The moments that a new package of a part is to have. Those that are not in `old` are made.
-    fn moments_in(&self, new: &Contents, old: (usize, Package), vectors: &dyn Vectors) -> Vec<Doubles> {
-        let wanted = Wanted::new(&self.tree, new.moments.iter().map(|(&id, &degrees)| (id, Some(degrees))));
+    /// A new package of a part, with these moments added. Those that are not in the `old` one are made.
+    fn with_moments(
+        &self,
+        mut new: Packing,
+        moments: &Needs,
+        old: (usize, Package),
+        vectors: &dyn Vectors,
+    ) -> Packing {
+        let wanted = Wanted::new(&self.tree, moments.iter().map(|(&id, &degrees)| (id, Some(degrees))));
         let mut known = Known::new((&self.tree, self.space()), old, &wanted, vectors);
-        new.moments.iter().map(|(&id, &degrees)| known.take(id, degrees)).collect()
+        for (&id, &degrees) in moments {
+            let (mut numbers, sites) = (known.take(id, degrees), self.tree[id].sites.len());
+            if new.contents.is_export {
+                numbers = self.narrowing.for_sites(sites).pack((degrees, &numbers), self.width);
+            }
+            new.push((id, degrees), numbers, self.width);
+        }
+        new
     }
 
     /// Adds what the pairs give, for one kernel, to the polynomials of a part's clusters, to `y` at its sites, and to the charges.

@@ -81,7 +81,7 @@ pub(super) struct Known<'a> {
     package: Package<'a>,
     /// The sites that an export does not bring, and their rows.
     gathered: (Runs, Doubles),
-    /// The moments that the package does not bring.
+    /// The moments that the package does not bring, or has only packed.
     made: FxHashMap<Id, Expansion>,
 }
 
@@ -120,7 +120,8 @@ impl<'a> Known<'a> {
 
     /// The moments of a cluster that was wanted to these degrees at least.
     pub fn moments(&self, id: Id, degrees: Staircase) -> View<'_> {
-        self.package.moments(id, degrees, self.space.width).unwrap_or_else(|| self.made[&id].view())
+        let brought = || self.package.moments(id, degrees, self.space.width).expect("the rest were made");
+        self.made.get(&id).map_or_else(brought, Expansion::view)
     }
 
     /// Those of a cluster that was wanted, to just these degrees.
@@ -140,9 +141,14 @@ impl<'a> Known<'a> {
     fn climb(&mut self, id: Id, outer: Option<Staircase>, wanted: &Wanted) {
         let (tree, frame) = (self.tree, &self.tree[id].frame);
         let degrees = largest(outer, wanted.degrees(id));
-        let mut missing = degrees
-            .filter(|&degrees| self.package.moments(id, degrees, self.space.width).is_none())
-            .map(|degrees| Expansion::zeros(degrees, self.space));
+        let narrowing = self.space.narrowing.for_sites(tree[id].sites.len());
+        let brought = degrees.and_then(|degrees| self.package.moments(id, degrees, self.space.width));
+        if let Some(packed) = brought.filter(|_| self.package.contents.is_export) {
+            let moments = self.made.entry(id).or_insert(Expansion::zeros(packed.0, self.space));
+            narrowing.unpack(packed, &mut moments.numbers);
+        }
+        let mut missing =
+            degrees.filter(|_| brought.is_none()).map(|degrees| Expansion::zeros(degrees, self.space));
         if let Some(moments) = &mut missing
             && let Some(halves) = made_from(tree, id)
         {
@@ -159,7 +165,10 @@ impl<'a> Known<'a> {
                 .for_each(|moments| moments.add_sites(frame, tree.sites_of(id), self.sites(id)));
             wanted.within(tree, id).for_each(|half| self.climb(half, None, wanted));
         }
-        self.made.extend(missing.map(|moments| (id, moments)));
+        if let Some(mut moments) = missing {
+            narrowing.round(moments.degrees, &mut moments.numbers);
+            self.made.insert(id, moments);
+        }
     }
 }
 

@@ -13,16 +13,17 @@ use crate::tree::Id;
 /// What a package has rows for, in their order. A row has a number for each vector.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
-    /// Whether it is for another node, which has no other way to the part's vectors.
+    /// Whether it is for another node, which has no other way to the part's vectors. Its moments are then packed.
     pub(super) is_export: bool,
     pub(super) sites: Runs,
-    pub(super) moments: BTreeMap<Id, Staircase>,
+    /// Each with its number of rows.
+    pub(super) moments: BTreeMap<Id, (Staircase, usize)>,
 }
 
 impl Contents {
     /// How many rows that makes.
     pub fn rows(&self) -> usize {
-        self.sites.len() + self.moments.values().copied().map(Staircase::len).sum::<usize>()
+        self.sites.len() + self.moments.values().map(|(_, rows)| rows).sum::<usize>()
     }
 }
 
@@ -71,6 +72,14 @@ pub struct Packing {
     pub numbers: Vec<Doubles>,
 }
 
+impl Packing {
+    /// Adds the moments of a cluster that comes after all that it has.
+    pub(super) fn push(&mut self, (cluster, degrees): (Id, Staircase), numbers: Doubles, width: usize) {
+        self.contents.moments.insert(cluster, (degrees, numbers.len() / width));
+        self.numbers.push(numbers);
+    }
+}
+
 /// Contents, and the numbers of their rows.
 #[derive(Clone, Copy)]
 pub struct Package<'a> {
@@ -84,8 +93,8 @@ impl<'a> Package<'a> {
     /// The moments of a cluster, if it has them to these degrees at least.
     pub(super) fn moments(self, cluster: Id, degrees: Staircase, width: usize) -> Option<View<'a>> {
         let Contents { sites, moments, .. } = self.contents;
-        let own = moments.get(&cluster).filter(|own| own.holds(degrees))?;
-        let before: usize = moments.range(..cluster).map(|(_, &degrees)| degrees.len()).sum();
+        let (own, _) = moments.get(&cluster).filter(|(own, _)| own.holds(degrees))?;
+        let before: usize = moments.range(..cluster).map(|(_, (_, rows))| rows).sum();
         Some((*own, &self.numbers[(sites.len() + before) * width..]))
     }
 }

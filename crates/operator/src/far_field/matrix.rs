@@ -103,7 +103,7 @@ impl Matrix {
                 .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
             let sampling = tolerances[2 + setup.vectors()..].split_first().filter(|_| self.index == 0);
             let sampler = sampling.and_then(|(&quantum, combination)| setup.sampler(quantum, combination));
-            [rough.without_weights(), fine.sampled(sampler)]
+            [rough.without_weights().narrowed(), fine.sampled(sampler)]
         })
     }
 }

@@ -159,9 +159,9 @@ impl Operator for FarField {
     }
 }
 
-/// Finishes a tile that carries some lists of numbers.
+/// Finishes a tile that carries some lists of numbers. Those of an export may be packed, so every bit is kept.
 fn carry(node: &Node, summary: Summary, parts: &[&[f64]]) -> Ran {
-    finish(summary, node.keep(Dense::carrying_numbers(parts))?)
+    finish(summary, node.keep_verbatim(Dense::carrying_numbers(parts))?)
 }
 
 /// Of a tile that carries this many numbers.
