@@ -24,6 +24,11 @@ const BLOCKS_A_SITE: f64 = 40.0;
 const FROBENIUS: f64 = 0.2;
 /// The two products of `x` differ, group by group, by about this many of the rough one's tolerances, times `|x|^2`.
 const WITNESS: f64 = 1.5e-4;
+/// The smoother `x` is, the less cancels, and where the model does not fit it may be very smooth. So for `|x|^2` there stand the squares
+/// of its sums over runs of these many sites, with these weights (`journal/far-field-moments.md`).
+const POOLS: [(usize, f64); 2] = [(64, 2.5), (1_024, 0.7)];
+/// Those count as at least this share of `|x|^2`.
+const LEAST_POOLED: f64 = 0.15;
 /// With fewer sites than this, less of that difference cancels.
 const MANY_SITES: f64 = 40_000.0;
 /// Below this the rounding of the entries is the larger error, even as a sample measures it.
@@ -63,9 +68,10 @@ pub(super) fn for_a_derivative([rough, fine]: [f64; 2], swing: f64) -> [f64; 2] 
         .map(|(margin, usual): (f64, f64)| (margin * size).max(USUAL_SWING) * size * usual)
 }
 
-/// Sums over sites of `v x`, `x^2`, `x^4` and what that is [expected](SolutionSizes::expected_fourths) to be; and then of each vector.
+/// Sums over sites of `v x`, `x^2`, `x^4` and what that is [expected](SolutionSizes::expected_fourths) to be; the squares of the
+/// sums of `x` over [`POOLS`]; and then the sum of each vector.
 #[derive(Default)]
-pub(super) struct Sizes([f64; 4], Vec<f64>);
+pub(super) struct Sizes([f64; 5], Vec<f64>);
 
 /// Announces the [`Sizes`] on one span.
 pub(super) struct SolutionSizes(pub FarField);
@@ -130,6 +136,11 @@ impl TaskClass<1> for SolutionSizes {
             add(&mut sizes.0, &[setup.value(&regions.order, 0, site) * x, x * x, x.powi(4)]);
         }
         sizes.0[3] = self.expected_fourths(span);
+        let columns = &steps[0].operand(0).squares(0).as_flattened()[..regions.tree.run(span).len()];
+        for (sites, weight) in POOLS {
+            let sums = columns.chunks(sites).map(|pool| pool.iter().map(|it| it[0]).sum::<f64>());
+            sizes.0[4] += weight * sums.map(|sum| sum * sum).sum::<f64>();
+        }
         for panel in 0..setup.panels() {
             let mut totals = [0.0; PANEL];
             let columns = &steps[0].operand(0).squares(panel).as_flattened()[..regions.tree.run(span).len()];
@@ -150,7 +161,7 @@ impl Aim {
         &self,
         setup: &Setup,
         sites: usize,
-        [quadratic, squares, fourths, expected]: [f64; 4],
+        [quadratic, squares, fourths, expected, pooled]: [f64; 5],
     ) -> [f64; 2] {
         let (n, share) = (sites as f64, self.error / 3.0);
         // If the model fits, `x^2` at a site is about the diagonal of the inverse there.
@@ -158,7 +169,8 @@ impl Aim {
         let by_nugget = FROBENIUS * n.sqrt() / setup.noise.least;
         // An error in `F` counts as its product with `|F|`.
         let for_probes = share / self.squared_norm.sqrt() / by_nugget.min(BLOCKS_A_SITE * inverse_norm);
-        let for_witness = share / (WITNESS * squares) * (n / MANY_SITES).sqrt().min(1.0);
+        let for_witness =
+            share / (WITNESS * pooled.max(LEAST_POOLED * squares)) * (n / MANY_SITES).sqrt().min(1.0);
         let rough = ROUGHEST.min(for_probes).min(for_witness).max(APART * FINEST);
         [rough, (rough / APART).min(share / (BLOCKS_A_SITE * squares)).max(FINEST)]
     }
@@ -166,7 +178,7 @@ impl Aim {
     /// What those are likely to be, before there is a solution.
     pub(super) fn expected_tolerances(&self, setup: &Setup, sites: usize) -> [f64; 2] {
         let of_normal = |precision: f64| {
-            [1.0, precision, 3.0 * precision * precision, 0.0].map(|each| each * sites as f64)
+            [1.0, precision, 3.0 * precision * precision, 0.0, precision].map(|each| each * sites as f64)
         };
         self.precision.map_or(USUAL, |precision| self.tolerances(setup, sites, of_normal(precision)))
     }
