@@ -21,8 +21,6 @@ pub const BLOCK: usize = 32;
 const GIVEN: [usize; 3] = [96, 32, 16];
 /// With more blocks than this, it is fewer. More would hardly better the start there, and a whole gang waits for it.
 const GIVEN_OF_MANY: (usize, [usize; 3]) = (8_192, [64, 32, 16]);
-/// With four axes there is no far field, and an exact evaluation of more blocks than this is so dear that the last pass takes these.
-const GIVEN_IN_FOUR: (usize, [usize; 3]) = (768, [208, 48, 16]);
 /// A first glance at a model takes a quarter of the time with these.
 const GIVEN_AT_A_GLANCE: [usize; 3] = [32, 16, 16];
 /// With at most this many blocks, each is conditioned on all earlier sites, and the likelihood is exact.
@@ -110,9 +108,6 @@ impl Blocks {
 
     /// Those of about `most` blocks.
     pub fn terms(&self, most: usize, stop: &CancellationToken) -> Vec<Term> {
-        if self.axes.len() == 4 && (GIVEN_IN_FOUR.0 + 1..=most).contains(&self.count()) {
-            return self.sample(most, stop, |block| self.condition(block, GIVEN_IN_FOUR.1));
-        }
         let given = if self.count() > GIVEN_OF_MANY.0 { GIVEN_OF_MANY.1 } else { GIVEN };
         self.sample(most, stop, |block| {
             self.conditioned[block].get_or_init(|| self.condition(block, given)).clone()
