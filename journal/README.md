@@ -102,6 +102,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 
 | Statistics | |
 |---|---|
+| [derivatives](derivatives.md) | an adjoint pass at the finest level; the expansions' errors in the bound; CO2 with days |
 | [gradient](gradient.md) | the gradient and the information, from the factor that was checked |
 | [scoring](scoring.md) | a fit in two or three evaluations; intervals and tests |
 | [quick-start](quick-start.md) | a fit's start on its gang, a last step that vouches for itself, and lanes |

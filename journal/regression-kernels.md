@@ -80,4 +80,4 @@ An untried idea: the smoother term above has nearly all its Frobenius norm in th
 - **The variance of random effects.** Its form was `Z'X` squared, and then combined. With a large variance the combination all but cancels, so the rounding was squared too. At 1e5 times the field's variance the gradient was
   0.3 standard errors off, and at 1e7 it was 2,000, under a bound of 0.001. The totals are now combined first, for the information too. Up to 1e8 the error is then below 3e-5, against rational arithmetic.
 - **A field that is all but constant.** A derivative's expansions took their tolerance from the noise. But its error counts in standard errors, and there the whole derivative was below that tolerance. They now aim lower in proportion.
-  Their error is still not in the gradient's bound.
+  Their error has [since](derivatives.md) been put in the gradient's bound.

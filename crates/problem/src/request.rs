@@ -141,7 +141,8 @@ impl Request {
 
     /// The parameters of the gradient whose derivatives must be generated. That by the nugget is the identity, and that
     /// by the variance follows from the matrix itself, unless the matrix has further terms, or is all but the nugget.
-    /// With known noise the identity is generated too, since the wavelet basis is then not orthogonal.
+    /// With known noise the identity is generated too, since the wavelet basis is then not orthogonal. An attempt adds the
+    /// [noise itself](crate::setup::Setup::derivatives).
     pub fn generated(&self) -> impl Iterator<Item = usize> {
         /// Taking the nugget off the matrix leaves fewer than eight digits of a field with less than this share of it.
         const FAINT: f64 = 1e-8;
