@@ -2,7 +2,8 @@
 
     python bench/startup.py --binary target/release/cholla --sites 800000 --nodes 8
 
-It prints seconds, and the core-seconds of all the nodes together. The evaluation is cancelled once it has begun.
+It prints seconds, and the core-seconds of all the nodes together. The evaluation is cancelled once it has begun, unless
+`--answer` is given. `--data` takes a file in place of a simulation, such as one from tests/millions.py.
 """
 
 import argparse
@@ -16,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 POINT = {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 0.05}
+ROWS_A_PART = 140_000
 
 
 def core_seconds(pids: list[int]) -> float:
@@ -27,18 +29,24 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--binary", default=os.environ.get("CHOLLA_BIN", "target/release/cholla"))
     parser.add_argument("--case", default="medium")
+    parser.add_argument("--data", type=Path)
+    parser.add_argument("--point", type=json.loads, default=POINT)
+    parser.add_argument("--fields", type=json.loads, default={"mean": {}})
+    parser.add_argument("--answer", action="store_true")
+    parser.add_argument("--memory", default="16GiB")
     for name, default in ("sites", 800_000), ("nodes", 8), ("threads", 1), ("seed", 1):
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     os.environ["CHOLLA_BIN"] = options.binary
     sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-    from cluster import Cluster, cholla
+    from cluster import Cluster, cholla, members, metric
 
     with tempfile.TemporaryDirectory() as folder:
-        data = Path(folder, "data.csv")
+        data = options.data or Path(folder, "data.csv")
         simulate = [f"--case={options.case}", f"--sites={options.sites}", f"--seed={options.seed}", f"--output={data}"]
-        cholla("simulate", *simulate).check_returncode()
-        flags = ["--memory=16GiB", "--", "--failure-timeout=60"]
+        if not options.data:
+            cholla("simulate", *simulate).check_returncode()
+        flags = [f"--memory={options.memory}", "--", "--failure-timeout=60"]
         with Cluster(options.nodes, Path(folder, "cluster"), options.threads, flags) as cluster:
             pids, figures = [node["pid"] for node in cluster.nodes], {}
 
@@ -48,16 +56,33 @@ def main() -> None:
                 figures[name] = [round(time.monotonic() - began, 2), round(core_seconds(pids) - spent, 2)]
                 return outcome
 
+            def upload() -> Any:
+                header, *rows = data.read_bytes().splitlines(keepends=True)
+                firsts = range(0, len(rows), ROWS_A_PART)
+                path = "/v1/uploads/" + cluster.request("POST", "/v1/uploads", {"parts": len(firsts)})["id"]
+                for nth, first in enumerate(firsts):
+                    part = header + b"".join(rows[first : first + ROWS_A_PART])
+                    cluster.request("POST", f"{path}/parts/{nth + 1}", part, node=nth % options.nodes)
+                return cluster.request("POST", f"{path}/finish?missing=none")["id"]
+
             def prepare() -> None:
-                fit = cluster.new_fit(dataset)
-                path = f"/v1/fits/{fit}/evaluations/{cluster.submit(fit, POINT, mean={}, nodes=options.nodes)}"
+                seq = cluster.submit(fit, options.point, nodes=options.nodes, **options.fields)
+                path = f"/v1/fits/{fit}/evaluations/{seq}"
                 while not (shown := cluster.request("GET", path)).get("progress") and shown["state"] != "saved":
                     assert shown["state"] != "failed", shown
                     time.sleep(0.01)
-                cluster.request("POST", f"/v1/fits/{fit}/cancel")
 
-            dataset = timed("upload", lambda: cluster.upload(data.read_bytes()))
+            dataset = timed("upload", upload)
+            fit = cluster.new_fit(dataset)
             timed("prepare", prepare)
+            if options.answer:
+                answer = timed("evaluate", lambda: cluster.result(fit, 0))
+                held = sorted(metric(cluster, "peak_sites", node) for node in range(options.nodes))
+                figures["loglik"] = [answer["loglik"], answer["report"]["attempts"]]
+                figures["task_seconds"] = [round(answer["report"]["core_seconds"]["tasks"], 1)]
+                figures["sites_held"] = [held[len(held) // 2], held[-1]]
+                figures["most_mib"] = [max(member["peak_rss_bytes"] for member in members(cluster).values()) >> 20]
+            cluster.request("POST", f"/v1/fits/{fit}/cancel")
             fit = timed("open_fit", lambda: cluster.new_fit(dataset, options.nodes // 2, optimize={}))
             cluster.request("POST", f"/v1/fits/{fit}/cancel")
             logs = "".join(log.read_text() for log in cluster.directory.glob("node-*.log"))
