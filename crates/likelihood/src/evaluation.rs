@@ -18,7 +18,7 @@ use tile::{Intact, Sealed};
 use tiled::Tiling;
 
 use crate::policy::retry::Failed;
-use crate::policy::{Answer, Attempt, Experience, Found, Refusal, Verdict, budget};
+use crate::policy::{Answer, Attempt, Experience, Found, MOST_FOR_EVERY_PAIR, Refusal, Verdict, budget};
 use crate::report::{Reason, Report};
 use crate::trusted::Trusted;
 
@@ -117,7 +117,11 @@ impl Evaluation {
     /// The verdict, if it is known without running the graph. It is the same on every node.
     pub fn foregone(&self) -> Option<Verdict> {
         if !self.attempt.algorithm().runs_in_all_double() && self.budget == 0.0 {
-            return Some(self.failed(self.attempt.spent.clone()).give_way(Reason::Pivot, None));
+            return Some(
+                self.failed(self.attempt.spent.clone())
+                    .give_way(Reason::Pivot, None)
+                    .unless_quadratic(&self.attempt, self.setting.sites),
+            );
         }
         let is_free_to_choose = self.attempt.request.method.is_none() && self.attempt.retries.is_empty();
         (is_free_to_choose && self.factor.is_hopeless())
@@ -344,7 +348,9 @@ impl Evaluation {
     }
 
     fn unlearning(&self, verdict: Verdict) -> Verdict {
-        self.attempt.unlearning((&self.setup, self.setting.sites, self.budget), verdict)
+        self.attempt
+            .unlearning((&self.setup, self.setting.sites, self.budget), verdict)
+            .unless_quadratic(&self.attempt, self.setting.sites)
     }
 
     fn failed(&self, spent: Tally) -> Failed<'_> {
@@ -406,6 +412,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
     // A wavelet basis bounds these by its scales, without a pass over the sites.
     let unscaled = if attempt.has_hierarchy() { 0..0 } else { with_own_noise.clone() };
     let diagonals = unscaled.map(|site| sill + setup.covariance.noise(&order.sites, site).hi);
+    let has_precise_forms = model.family().expansions().is_some() && order.rows.len() <= MOST_FOR_EVERY_PAIR;
     factor.complete(Setting {
         sites: order.rows.len(),
         padded: order.sites.len(),
@@ -431,6 +438,6 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
         spares_loglik: false,
         may_be_rough: false,
         forms_are_dear: false,
-        measurable: if model.family().expansions().is_some() { Parts::FORMS } else { Parts::NONE },
+        measurable: if has_precise_forms { Parts::FORMS } else { Parts::NONE },
     })
 }

@@ -18,3 +18,6 @@ pub use self::anchor::Wanted;
 pub use self::attempt::Attempt;
 pub use self::experience::Experience;
 pub use self::verdict::{Answer, Refusal, Verdict};
+
+/// With more sites, nothing is tried unasked that takes time in their square. It would take days of a core.
+pub(crate) const MOST_FOR_EVERY_PAIR: usize = 5_000_000;

@@ -69,6 +69,21 @@ pub(crate) struct Failed<'a> {
     pub spent: Tally,
 }
 
+impl Verdict {
+    /// The same, unless it would follow the attempt `before` with one that goes through every pair of too many `sites`.
+    pub(crate) fn unless_quadratic(self, before: &Attempt, sites: usize) -> Self {
+        let is_linear = |it: &Attempt| it.has_hierarchy() && it.request.product != Some(Product::EveryEntry);
+        match self {
+            Self::Again(next)
+                if sites > super::MOST_FOR_EVERY_PAIR && is_linear(before) && !is_linear(&next) =>
+            {
+                Self::Refused(Refusal::Quadratic)
+            }
+            verdict => verdict,
+        }
+    }
+}
+
 impl Failed<'_> {
     /// It stopped before its check.
     pub fn stopped(self, failure: Failure) -> Verdict {
@@ -424,6 +439,18 @@ mod tests {
             Verdict::Again(next) => next,
             other => panic!("{other:?}"),
         }
+    }
+
+    #[test]
+    fn millions_of_sites_are_refused_and_do_not_give_way_to_the_whole_factor() {
+        let first = Attempt::first(Request::at(Case::Medium.model()), 100_000);
+        let is_refused = |failure, sites| {
+            let verdict =
+                Verdict::Again(after(&first, |it| it.stopped(failure))).unless_quadratic(&first, sites);
+            matches!(verdict, Verdict::Refused(Refusal::Quadratic))
+        };
+        assert!(is_refused(Failure::Crowded, 6_000_000));
+        assert!(!is_refused(Failure::Crowded, 800_000) && !is_refused(Failure::Damaged, 6_000_000));
     }
 
     #[test]

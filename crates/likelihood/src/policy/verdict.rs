@@ -100,6 +100,13 @@ pub enum Refusal {
     /// The simulation behind its draws cannot be vouched for.
     #[error("{}, or predict without draws", covariance::simulate::TooSmooth)]
     TooSmooth,
+    /// What is left to try would take too long.
+    #[error(
+        "no method that takes time in proportion to the sites could vouch for this answer, and with over {} sites the \
+         others would take days; try a larger nugget or a lower smoothness, or fit one region at a time",
+        super::MOST_FOR_EVERY_PAIR
+    )]
+    Quadratic,
     /// A pivot failed in double precision.
     #[error(
         "the covariance matrix is not positive definite in double precision: the site in data row {row} \
@@ -201,6 +208,7 @@ impl Refusal {
             | Self::Overflow
             | Self::Unpredictable
             | Self::LargePanel
+            | Self::Quadratic
             | Self::TooSmooth => "inaccurate",
             Self::ReceiveBudget { .. } | Self::OutOfMemory => "too_large",
             Self::Damaged | Self::Bug(_) | Self::Stuck(_) => "internal",
