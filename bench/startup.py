@@ -13,11 +13,12 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 POINT = {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 0.05}
-ROWS_A_PART = 140_000
+PART = 8 << 20
 
 
 def core_seconds(pids: list[int]) -> float:
@@ -54,15 +55,22 @@ def main() -> None:
                 began, spent = time.monotonic(), core_seconds(pids)
                 outcome = work()
                 figures[name] = [round(time.monotonic() - began, 2), round(core_seconds(pids) - spent, 2)]
+                print(name, figures[name], file=sys.stderr)
                 return outcome
 
             def upload() -> Any:
-                header, *rows = data.read_bytes().splitlines(keepends=True)
-                firsts = range(0, len(rows), ROWS_A_PART)
-                path = "/v1/uploads/" + cluster.request("POST", "/v1/uploads", {"parts": len(firsts)})["id"]
-                for nth, first in enumerate(firsts):
-                    part = header + b"".join(rows[first : first + ROWS_A_PART])
-                    cluster.request("POST", f"{path}/parts/{nth + 1}", part, node=nth % options.nodes)
+                with data.open("rb") as file:
+                    header, edges = file.readline(), [file.tell()]
+                    while file.read(PART):
+                        edges.append(file.tell() + len(file.readline()))
+                    path = "/v1/uploads/" + cluster.request("POST", "/v1/uploads", {"parts": len(edges) - 1})["id"]
+
+                    def send(nth: int) -> None:
+                        part = header + os.pread(file.fileno(), edges[nth] - edges[nth - 1], edges[nth - 1])
+                        cluster.request("POST", f"{path}/parts/{nth}", part, node=nth % options.nodes)
+
+                    with ThreadPoolExecutor(4) as pool:
+                        list(pool.map(send, range(1, len(edges))))
                 return cluster.request("POST", f"{path}/finish?missing=none")["id"]
 
             def prepare() -> None:
@@ -77,12 +85,12 @@ def main() -> None:
             timed("prepare", prepare)
             if options.answer:
                 answer = timed("evaluate", lambda: cluster.result(fit, 0))
-                held = sorted(metric(cluster, "peak_sites", node) for node in range(options.nodes))
                 figures["loglik"] = [answer["loglik"], answer["report"]["attempts"]]
                 figures["task_seconds"] = [round(answer["report"]["core_seconds"]["tasks"], 1)]
-                figures["sites_held"] = [held[len(held) // 2], held[-1]]
-                figures["most_mib"] = [max(member["peak_rss_bytes"] for member in members(cluster).values()) >> 20]
             cluster.request("POST", f"/v1/fits/{fit}/cancel")
+            held = sorted(metric(cluster, "peak_sites", node) for node in range(options.nodes))
+            figures["sites_held"] = [held[len(held) // 2], held[-1]]
+            figures["most_mib"] = [max(member["peak_rss_bytes"] for member in members(cluster).values()) >> 20]
             fit = timed("open_fit", lambda: cluster.new_fit(dataset, options.nodes // 2, optimize={}))
             cluster.request("POST", f"/v1/fits/{fit}/cancel")
             logs = "".join(log.read_text() for log in cluster.directory.glob("node-*.log"))

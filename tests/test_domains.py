@@ -87,14 +87,16 @@ RICHER = {
 
 @pytest.mark.parametrize("name", RICHER)
 def test_no_node_holds_half_the_rows_of_a_richer_model(name, tmp_path):
-    (parameters, fields, each), sites, rng = RICHER[name], 102_400, np.random.default_rng(2)
+    """A node may borrow from two on either side, and five shares with a halo must be less than half."""
+    (parameters, fields, each), sites, rng = RICHER[name], 163_840, np.random.default_rng(2)
     table = pd.DataFrame({"x": 32 * rng.random(sites), "y": rng.random(sites) / 2})
     table = pd.concat([table.assign(day=rng.integers(2, size=sites), group=rng.integers(3, size=sites))] * each)
     table = table.assign(value=rng.standard_normal(len(table)), noise=rng.random(len(table)))
     header, *rows = table.to_csv(index=False).encode().splitlines(keepends=True)
-    with Cluster(12, tmp_path, flags=["--memory", "1GiB", "--", "--failure-timeout", "60"]) as cluster:
+    with Cluster(NODES, tmp_path, flags=["--memory", "1GiB", "--", "--failure-timeout", "60"]) as cluster:
         fit = cluster.new_fit(upload(cluster, split(4, header, rows)))
         new = {"x": [3.0], "y": [0.25]} | ({"day": [1]} if "replicate" in fields else {})
-        answer = cluster.evaluate(fit, MODEL | parameters, nodes=12, mean={}, gradient=["nugget"], predict=new, **fields)
-        assert (answer["report"]["nodes"], answer["report"]["retries"]) == (12, [])
+        queries = {"mean": {}, "gradient": ["nugget"], "predict": new}
+        answer = cluster.evaluate(fit, MODEL | parameters, nodes=NODES, **queries, **fields)
+        assert (answer["report"]["nodes"], answer["report"]["retries"]) == (NODES, [])
         assert 0 < sites_held(cluster)[-1] < len(table) / 2, sites_held(cluster)
