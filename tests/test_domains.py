@@ -100,3 +100,14 @@ def test_no_node_holds_half_the_rows_of_a_richer_model(name, tmp_path):
         answer = cluster.evaluate(fit, MODEL | parameters, nodes=NODES, **queries, **fields)
         assert (answer["report"]["nodes"], answer["report"]["retries"]) == (NODES, [])
         assert 0 < sites_held(cluster)[-1] < len(table) / 2, sites_held(cluster)
+
+
+def test_many_rows_at_few_stations_are_counted_only_once(tmp_path):
+    rng, site = np.random.default_rng(3), np.arange(90_000) % 900
+    table = pd.DataFrame({"x": site % 30 / 30, "y": site // 30 / 30, "group": site % 4})
+    table["value"] = rng.standard_normal(len(table))
+    with Cluster(2, tmp_path) as cluster:
+        fit = cluster.new_fit(cluster.upload(table.to_csv(index=False).encode()))
+        grouped = cluster.evaluate(fit, MODEL | {"effect_variance": 1e-12}, effects="group")
+        assert (grouped["report"]["attempts"], grouped["report"]["retries"]) == (2, [])
+        assert grouped["loglik"] == pytest.approx(cluster.evaluate(fit, MODEL)["loglik"], rel=2e-8)

@@ -67,9 +67,14 @@ impl Attempt {
         {
             return Some(Verdict::Refused(why));
         }
-        // It must be admitted again, as the whole dataset takes more memory.
-        let again = || Verdict::Again(Self { holds_all_sites: true, ..self.clone() });
-        (stations.count() < FEWEST_STORED || !stations.suit(model)).then(again)
+        // It must be admitted again, as the whole dataset takes more memory. What has been counted need not be again.
+        let again = |next: Self| Verdict::Again(Self { holds_all_sites: true, ..next });
+        if !stations.suit(model) {
+            return Some(again(self.clone()));
+        }
+        let with_stations = || Self { stations: Some(stations.count()), ..self.clone() };
+        let counted = (stations.count() < FEWEST_STORED).then(|| self.counted(problem))?;
+        Some(counted.map_or_else(Verdict::Refused, |next| again(next.unwrap_or_else(with_stations))))
     }
 }
 
