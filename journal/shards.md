@@ -1,5 +1,7 @@
 # A gang shares out the ordered dataset
 
+The gang now [orders the dataset together](distributed-ordering.md). What this says of who stores and serves it is history.
+
 **The problem.** On 42 separate machines, over 5 s passed between the upload of 800,000 sites and a gang that had its sites. One keeper parsed and ordered them, in 1.5 s on one thread.
 Then two keepers served every chunk, at 40 MB/s each, and a gang of 42 reads each site 9.4 times.
 

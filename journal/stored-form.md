@@ -1,5 +1,7 @@
 # A node fetches only the sites that it reads
 
+The gang now [orders the dataset together](distributed-ordering.md). What this says of who stores and serves it is history.
+
 **Problem.** After [domains](domains.md), every member of a gang still parsed the whole uploaded file and ordered all its sites. We listed what that took on one node, for sites in a plane:
 
 | Piece | Bytes a site | When |
