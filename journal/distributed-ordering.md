@@ -37,6 +37,14 @@ while the anisotropy moves, which there never were.
 - Three passes over all the sites were hidden in code that had been harmless: the deviations of every cell in `Far::new`, the trial of a "solid" that was only stretched or stacked, and the count of the far field's cost.
 - A map by parcels rebuilt its sites from bare points. With known noise its regressions then never passed their probes. The test that compares each model by chunk with the same on all rows found that.
 
+### How near two sites can be
+
+The error of placing is charged at the covariance's steepest slope beyond the least distance between different sites. Any lower bound on that distance will do.
+
+- Two rows of one bucket are compared as before. Two of different buckets are at least the gap between the buckets' boxes apart, less the rounding of a point on the sphere. Two of different replicates are out of reach, and do not count.
+- A row and a new site that differ do so in some coordinate. If the row's is zero, they differ by the new site's. Otherwise they differ by at least half a unit in the last place of the row's, which is over `ε/4` of it. So the least sizes of the coordinates that are not zero give a bound.
+- On the sphere that is in degrees, and two longitudes may also differ by a turn and a unit in the last place. A difference of `δ` degrees is a chord of at least `R δ cos(lat) / 90`, and `cos(lat) ≥ 1 − |lat| / 90`.
+
 ## Figures
 
 `bench/startup.py --answer`, with `quick` builds in turn on a quiet machine of 32 EPYC cores with AVX2. The two commits differ only by this change. All nodes are on that one machine.
@@ -58,6 +66,9 @@ So the new order costs nothing in halos or in tasks, and finding it takes half a
 
 - **Ten million,** once: the answer came 96 s later, from 2,560 core-seconds, and was within 7e-12 of the exact one. The fullest node held 1.6 million sites and 4.5 GiB of its 8. On 64 cores that is 40 s of tasks. It was not run on separate machines.
 - **A hundred million rows,** once: 4.5 GB of uniform sites went up in 42 s, and the first tasks ran 25 s later on 30 nodes. No node had held more than 4.3 million rows or 845 MiB. The evaluation was then cancelled.
+
+The checker with `--seed 7 --nodes 8 --zones 4 --stored-sites 80000 --faults churn,kill_in_repair,destroy_zone` found all 24 promises kept at 0c98813a, and two minutes of `tests/fit_losses.py` broke nothing.
+No test cuts a single link while a form is read, so the asking of a home through another member is untried.
 
 ## What is left
 
