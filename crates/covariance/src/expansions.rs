@@ -2,17 +2,12 @@
 
 use tile::Twofold;
 
-use crate::family::Curve;
-
 /// The parts of an octave that have a Taylor series each. The argument is then at most 1/64.
 pub(crate) const EXPANSIONS: usize = 32;
 pub(crate) const TERMS: usize = 16;
 
 /// Taylor series of a correlation in the mantissa of the squared distance, about [each middle](expansion_middle).
 pub(crate) type Expansions = [[Twofold; TERMS]; EXPANSIONS];
-
-/// Gives them for a shape, of the correlation or of a derivative, over the octave from some `t`.
-pub(crate) type Expand = fn(&[f64], Curve, Twofold) -> Box<Expansions>;
 
 /// The mantissa at the middle of a part of an octave.
 pub(crate) fn expansion_middle(index: usize) -> f64 {

@@ -11,7 +11,7 @@ use tile::Twofold;
 
 pub(crate) use self::curve::{Curve, NEGLIGIBLE, Scaled};
 use crate::Parameter;
-use crate::expansions::Expand;
+use crate::expansions::Expansions;
 use crate::octave::{Octave, ROUNDOFF};
 
 /// A correlation that is valid in space is a mixture of `sin(r) / r`, for which `|t f'(t)|` is below this.
@@ -30,6 +30,9 @@ macro_rules! families {
 families! {
     matern::Matern,
 }
+
+/// Gives the [`Expansions`] of a curve for a shape, over the octave from some `t`.
+pub(crate) type Expand = fn(&[f64], Curve, Twofold) -> Box<Expansions>;
 
 /// The length of a [long series](crate::Covariance::series).
 pub const SERIES_TERMS: usize = 48;

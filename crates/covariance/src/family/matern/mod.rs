@@ -11,8 +11,7 @@ use std::f64::consts::{E, TAU};
 use mixture::Mixture;
 use tile::Twofold;
 
-use super::{BranchCut, Curve, Family, LongSeries, Scaled};
-use crate::expansions::Expand;
+use super::{BranchCut, Curve, Expand, Family, LongSeries, Scaled};
 use crate::octave::{Octave, ROUNDOFF};
 use crate::{Domain, Parameter, Role, Search, Transform};
 

@@ -18,7 +18,8 @@ use tile::{Intact, PANEL, Sealed, Twofold, TwofoldColumn, vectorized};
 
 use super::{OCTAVES, Profile};
 use crate::Model;
-use crate::expansions::{EXPANSIONS, Expand, Expansions, TERMS, expansion_middle};
+use crate::expansions::{EXPANSIONS, Expansions, TERMS, expansion_middle};
+use crate::family::Expand;
 use crate::octave::{OCTAVE_SHIFT, PIECE_SHIFT, PIECES};
 
 /// A product generates this many columns at a time, which stay in the nearest cache.
