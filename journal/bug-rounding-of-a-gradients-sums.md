@@ -10,3 +10,6 @@ and here the nugget's form fell from 2e9 to 140. Its rounding moved the nugget's
 The rounding of each product `Dx` is likewise charged on the vectors before they are combined.
 
 **Price.** That is a worst case, so this gradient's bound is now 0.05.
+
+**The family.** We drew 161 such gradients of 100 to 220 rows, with effects of up to 1e8 times the variance, some with known noise or repeated sites, and held them against long double. Twelve had been over their bounds, by up to 38 times.
+Now none uses more than 0.11 of its bound. The median bound grew from 3e-6 to 9e-6, and the ninth decile from 9e-5 to 0.01. The largest is 36, though no error is above 0.003.

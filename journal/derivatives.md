@@ -3,7 +3,7 @@
 **Problem.** An evaluation with a gradient was to cost a third of ff42fc08's, and all its derivatives at most 15 µs a site. The traces of two derivatives took about 25 alone:
 10 at the finest level, 12 at level 1, and the rest above. The errors of their expansions were in no bound.
 
-**Both aims were missed.** With the new far field and expansions, `bench/paths.py --gradient --sites 40000 --points 3 uniform cities sphere` was about 1.5 times cheaper than at ff42fc08.
+**Both aims were missed.** With the new far field and expansions, `bench/paths.py --gradient --sites 40000 --points 3 uniform cities sphere` was 1.5 times cheaper than at ff42fc08 with the seed 73101, and 1.7 times with 73102.
 The traces now take about 16 in the plane, and the far field's forms as much again. Unless it says otherwise, a figure is a single run on one thread of a Zen 5 machine with two or three runnable threads
 for each core. Such times scatter by a third.
 
