@@ -21,6 +21,7 @@ pub const PLAIN: Setting = Setting {
     placement_error: 0.0,
     entry_error: 4.0 * ROUNDOFF,
     longest_sum: 100,
+    roundings_of_logarithms: None,
     doublings: 0,
     log_volume: 0.0,
     regressors: 0,

@@ -212,6 +212,8 @@ pub struct Setting {
     pub placement_error: f64,
     /// The most terms that one task adds up in double. Zero if all sums are in double-double.
     pub longest_sum: usize,
+    /// The most roundings that the logarithm of a pivot goes through within its task, if those are fewer.
+    pub roundings_of_logarithms: Option<usize>,
     /// The diagonal was brought near 1 by dividing the matrix by two to this power.
     pub doublings: i32,
     /// The [log-determinant](covariance::Design::log_volume) of the Gram matrix of the mean's terms.
@@ -357,6 +359,9 @@ impl Defects {
         let sum_error = if setting.longest_sum == 0 { 0.0 } else { gram_error };
         // A bound on the sum of the absolute values of the pivots' logarithms (Lemma 12).
         let terms = 4.0 * setting.padded as f64 + 2.0 * setting.large_logarithms + log_pivots.hi.abs();
+        let of_logarithms = setting.roundings_of_logarithms.map_or(sum_error, |roundings| {
+            sum_error.min((roundings as f64 + f64::from(sums.additions) + 4.0) * ROUNDOFF)
+        });
         let (closed, closed_error) = setting.closed_logdet();
         let of_basis = if second_order.is_some() { BASIS_VOLUME * setting.padded as f64 } else { 0.0 };
         // The probes saw the interpolated matrix, not the true one (Lemma 14). A retry reduces that error.
@@ -396,7 +401,7 @@ impl Defects {
                 traces: unseen.in_regressions,
                 cholesky_trace: unseen.in_factor,
                 entries_in_defect: unseen.norm * (size + unseen.norm) / (1.0 - norm),
-                sums: sum_error * terms + of_basis + closed_error,
+                sums: of_logarithms * terms + of_basis + closed_error,
                 ..Terms::default()
             },
         };

@@ -429,6 +429,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
         entry_error: worst(Covariance::entry_error),
         placement_error: worst(Covariance::placement_error),
         longest_sum: order.sites.len(),
+        roundings_of_logarithms: None,
         doublings: setup.doublings(),
         log_volume: setup.design.log_volume(),
         regressors: setup.design.regressors(),

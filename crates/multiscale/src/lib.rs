@@ -43,7 +43,7 @@ use operator::{Entries, EveryEntry, FarField, Operator, Products, Solution};
 use problem::predictors::Predictors;
 use problem::setup::Setup;
 use problem::{Ordered, Problem};
-use tile::Intact;
+use tile::{Intact, PANEL, TARGET_PANELS};
 use tiled::Tiling;
 
 pub use self::algorithm::{ByWavelets, span};
@@ -181,6 +181,10 @@ impl Factor for Multiscale {
         let traces = (0..self.shape.levels).map(Parts::level).fold(Parts::NONE, Parts::with);
         let traces = if self.deflates { traces.with(Parts::DEFLATED) } else { traces };
         let longest_sum = self.shape.most_read().min(setting.padded);
+        // A patch adds up the logarithms of each block, and then the blocks. A step of the coarse sweep adds up a tile's.
+        let blocks =
+            (0..self.shape.levels).map(|level| self.shape.patch(self.shape.patches_of(level).start).1.len());
+        let in_a_patch = TARGET_PANELS * PANEL + blocks.max().unwrap_or(0);
         let forms_are_dear = setting.sites > SITES_FOR_DEAR_FORMS;
         let (scaling, sites) =
             (self.basis.scales.as_ref().map(|scales| scales.scaling()), setting.padded as f64);
@@ -188,6 +192,7 @@ impl Factor for Multiscale {
             scaling,
             large_logarithms: scaling.map_or(0.0, |scaling| sites * libm::log(scaling.mass / sites)),
             longest_sum,
+            roundings_of_logarithms: Some(in_a_patch.max(self.shape.tiling.tile)),
             forms_are_dear,
             measurable: setting.measurable.with(traces),
             ..setting
