@@ -61,8 +61,11 @@ impl Signal<'_> {
     }
 
     /// The largest rise in it, as long as the noise is the larger. However faint the signal, the error that predictors leave grows with its square.
+    /// But a rise does not count while it stays both faint and below what the sparsest sites had.
     pub fn rise(&self, from: &Model, to: &Model) -> f64 {
-        self.largest([from, to], |from, to| to.min(0.0) - from)
+        let finest = self.grains.iter().map(|&grain| self.logarithm(from, grain, 0));
+        let faint = finest.fold(f64::NEG_INFINITY, f64::max).min(SENSITIVE[0]);
+        self.largest([from, to], |from, to| to.min(0.0) - from.max(faint))
     }
 
     /// Of a function of the two models' logarithms, over the grains and levels. It is at least zero.
