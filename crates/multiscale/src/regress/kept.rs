@@ -40,7 +40,7 @@ pub(super) fn take(
         let weights = regressor.weights(budget)?;
         taken = wanted;
         let tail = taken - taken.div_ceil(PARTS)..taken;
-        let explained = regressor.explained_from(OWN + tail.start) / budget;
+        let explained = tail.clone().map(|nth| regressor.loss(&weights, OWN + nth)).sum::<f64>() / budget;
         let is_last = taken == ranked.quads.len();
         // At the shared levels a node is sent just the quads that the kept predictors read. Others would be dear to make.
         let may_search = is_last && regressor.nearby.level() < FIRST_SHARED;

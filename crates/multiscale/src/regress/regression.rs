@@ -152,21 +152,20 @@ impl<'a> Regressor<'a> {
     }
 
     /// The predictors of the latest `regression`, which had this `budget`, for later evaluations.
-    pub fn to_keep(&mut self, regression: &Regression, budget: f64) -> OfBlock {
-        let (variances, weights) = (self.bordered.variances_given_all(), regression.weights.as_flattened());
-        // Without a variable, the targets' residuals would gain its weights times its own residual.
-        let loss = |variable: usize| {
-            let squares =
-                weights[variable..].iter().step_by(variances.len()).map(|lanes| tile::dot(lanes, lanes));
-            2.0 * squares.sum::<f64>() * variances[variable] / budget
-        };
+    pub fn to_keep(&self, regression: &Regression, budget: f64) -> OfBlock {
         let others = regression.quads.iter().enumerate().skip(TARGETS + SIBLINGS);
-        OfBlock::new(others.map(|(nth, &quad)| (quad, (nth * QUAD..(nth + 1) * QUAD).map(loss).sum())))
+        OfBlock::new(others.map(|(nth, &quad)| (quad, self.loss(&regression.weights, nth) / budget)))
     }
 
-    /// What `|F|^2` would gain without the members from the `nth` on, as of the latest weights.
-    pub(super) fn explained_from(&self, nth: usize) -> f64 {
-        2.0 * self.bordered.gains()[nth * QUAD..self.members.len() * QUAD].iter().sum::<f64>()
+    /// About what `|F|^2` would gain without the `nth` member, given the latest `weights`.
+    pub(super) fn loss(&self, weights: &[Square], nth: usize) -> f64 {
+        let (weights, variables) = (weights.as_flattened(), self.members.len() * QUAD);
+        // Without a variable, the targets' residuals would gain its weights times its own residual.
+        let loss = |variable: usize| {
+            let squares = weights[variable..].iter().step_by(variables).map(|lanes| tile::dot(lanes, lanes));
+            2.0 * squares.sum::<f64>() * self.bordered.pivot(variable)
+        };
+        (nth * QUAD..(nth + 1) * QUAD).map(loss).sum()
     }
 
     /// The same from the latest sketch.

@@ -11,7 +11,7 @@ use std::array::from_fn;
 use super::family::{Family, Job};
 use super::prefetch::Ahead;
 use super::quads::{QUADS_IN_PANEL, QuadId, Quads, SKETCHES};
-use super::real::{Real, dot, folded};
+use super::real::{Real, SquareOf, dot};
 use super::rows::{BAND, Rows, accumulate, squares_in};
 use super::simd::{Isa, Solving, Vector};
 use super::squares::multiply;
@@ -64,8 +64,6 @@ pub struct Bordered {
     /// By variables: the reciprocals of the factor's diagonal, and the variances that the first panel leaves.
     reciprocals: Vec<[f64; PANEL]>,
     variances: Vec<[f64; PANEL]>,
-    /// See [`Self::gains`].
-    gains: Vec<[f64; PANEL]>,
     precision: Precision,
     capacity: usize,
     panels: usize,
@@ -97,7 +95,6 @@ impl Bordered {
             first: Scratch::zeros::<Square>(side),
             reciprocals: vec![[0.0; PANEL]; side],
             variances: vec![[0.0; PANEL]; side],
-            gains: vec![[0.0; PANEL]; side],
             precision: Precision::F64,
             capacity,
             panels: 0,
@@ -118,17 +115,6 @@ impl Bordered {
     /// The variance of a predictor's variable, given those before it.
     pub fn pivot(&self, variable: usize) -> f64 {
         self.reciprocals.as_flattened()[variable].powi(-2)
-    }
-
-    /// For each variable of a predictor after the first panel, the share of the targets' variance that it explains when it
-    /// follows those before it, in units of what all leave. They are as of the latest [weights](Self::weights).
-    pub fn gains(&self) -> &[f64] {
-        self.gains.as_flattened()
-    }
-
-    /// For the same variables, the variance given all other predictors, to about a fifth.
-    pub fn variances_given_all(&mut self) -> Vec<f64> {
-        self.run(GivenAll)
     }
 
     /// Takes in the rows that are new since the last call. There must be a panel of predictors in all.
@@ -186,11 +172,10 @@ impl<S: Step, T: Real> Job for Working<'_, S, T> {
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> S::Output {
-        let Self(Bordered { squares, first, reciprocals, variances, gains, capacity, panels, .. }, step, _) =
-            self;
+        let Self(Bordered { squares, first, reciprocals, variances, capacity, panels, .. }, step, _) = self;
         let l = Rows::new(squares.entries_mut(), *capacity);
         let (first, capacity, panels) = (first.entries_mut(), *capacity, *panels);
-        step.run(Factor::<I, T> { isa, l, first, reciprocals, variances, gains, capacity, panels })
+        step.run(Factor::<I, T> { isa, l, first, reciprocals, variances, capacity, panels })
     }
 }
 
@@ -201,7 +186,6 @@ struct Factor<'a, I, T> {
     first: &'a mut [Square],
     reciprocals: &'a mut [[f64; PANEL]],
     variances: &'a mut [[f64; PANEL]],
-    gains: &'a mut [[f64; PANEL]],
     capacity: usize,
     panels: usize,
 }
@@ -275,27 +259,16 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
     }
 
     /// Turns weights for the standardized residuals, which are in the targets' columns of these rows, into weights for
-    /// the targets and all predictors but the first. A predictor's gain is the square of its covariances with those sums.
+    /// the targets and all predictors but the first. Shows `see` each predictor's covariances with those sums.
     #[inline(always)]
-    fn express(&mut self, rows: &[usize]) {
+    fn express(&mut self, rows: &[usize], mut see: impl FnMut(usize, &SquareOf<T>)) {
         let (isa, corner) = (self.isa, self.capacity..self.capacity + TARGET_PANELS);
         for j in corner.clone().rev().chain((1..self.panels).rev()) {
             let (panel, end) = (self.panel(j), if j < self.capacity { self.panels } else { corner.end });
             if j < self.capacity {
                 rows.iter().for_each(|&row| *self.l.at(row, j) = [[T::ZERO; PANEL]; PANEL]);
                 self.l.update::<I, false>(isa, rows, j, corner.clone(), None);
-                let mut squares = [[T::ZERO; PANEL]; PANEL];
-                for &row in rows {
-                    let covariances = self.l.at(row, j).as_flattened();
-                    squares
-                        .as_flattened_mut()
-                        .iter_mut()
-                        .zip(covariances)
-                        .for_each(|(sum, &it)| *sum = *sum + it * it);
-                }
-                for (gain, lanes) in self.gains[panel].iter_mut().zip(squares) {
-                    *gain = folded(lanes, |a, b| a + b).into();
-                }
+                see(panel, self.l.at(rows[0], j));
             }
             self.l.update::<I, false>(isa, rows, j, j + 1..end, Some(&narrowed(&self.reciprocals[panel])));
         }
@@ -473,7 +446,7 @@ impl Step for Weights<'_> {
                 (0..if s == t { PANEL } else { 0 }).for_each(|d| f.l.at(row, column)[d][d] = T::ONE);
             }
         }
-        f.express(&rows);
+        f.express(&rows, |_, _| {});
         for (row, weights) in rows.into_iter().zip(self.0.chunks_mut(TARGET_PANELS + f.panels)) {
             f.widen(
                 row,
@@ -491,40 +464,6 @@ impl Step for Weights<'_> {
                 sum
             },
         )
-    }
-}
-
-struct GivenAll;
-
-impl Step for GivenAll {
-    type Output = Vec<f64>;
-
-    /// Scrambled signs times the inverse factor have the inverse matrix for their covariance.
-    #[inline(always)]
-    fn run<I: Isa, T: Real>(self, mut f: Factor<I, T>) -> Vec<f64> {
-        let (rows, mut variances) = (f.targets(2), vec![0.0; (TARGET_PANELS + f.panels) * PANEL]);
-        let mut state = 0x9e37_79b9_7f4a_7c15_u64;
-        for j in (1..f.panels).rev() {
-            for row in rows {
-                for lanes in f.l.at(row, j) {
-                    state = state.wrapping_mul(0xd134_2543_de82_ef95).wrapping_add(1);
-                    for (lane, sign) in lanes.iter_mut().enumerate() {
-                        *sign = if (state >> 48) as u32 & 1 << lane == 0 { T::ONE } else { -T::ONE };
-                    }
-                }
-            }
-            let panel = f.panel(j);
-            f.l.update::<I, false>(f.isa, &rows, j, j + 1..f.panels, Some(&narrowed(&f.reciprocals[panel])));
-            for (v, variance) in variances[panel * PANEL..][..PANEL].iter_mut().enumerate() {
-                let mut squares = 0.0;
-                for row in rows {
-                    let lanes = &f.l.at(row, j)[v];
-                    squares += dot(lanes, lanes).into();
-                }
-                *variance = (rows.len() * PANEL) as f64 / squares;
-            }
-        }
-        variances
     }
 }
 
@@ -547,12 +486,15 @@ impl Step for &mut Sketch {
                 lanes[SKETCHES + (v + 3 * (v / SKETCHES)) % SKETCHES] = sign(0xd1b5_4a32_d192_ed03);
             }
         }
-        f.express(&[row]);
-        let later = (TARGET_PANELS + 1) * PANEL..;
-        gains[later.clone()]
-            .iter_mut()
-            .zip(&f.gains.as_flattened()[later])
-            .for_each(|(to, twice)| *to = twice / 2.0);
+        f.express(
+            &[row],
+            #[inline(always)]
+            |panel, square| {
+                for (gain, lanes) in gains[panel * PANEL..].iter_mut().zip(square) {
+                    *gain = dot(lanes, lanes).into() / 2.0;
+                }
+            },
+        );
         f.widen(
             row,
             #[inline(always)]
