@@ -13,10 +13,12 @@
 
 `churn` is a load of several analysts, first calm, and then with a node replaced on an empty disk every few seconds.
 `upgrade` is the same load while each node in turn gets SIGTERM, and comes back as another build.
+With `--map`, that load is of maps, whose files must keep their bytes too.
 """
 
 import argparse
 import contextlib
+import hashlib
 import itertools
 import json
 import os
@@ -125,6 +127,15 @@ def bits(answer: Json) -> list[Any]:
     return [answer["loglik"], answer["error_bound"], answer["report"]["checksum"], answer.get("prediction")]
 
 
+def take_file(client: harness.Client, file: int) -> str:
+    """Its hash. It is deleted, so that the next map must be written anew."""
+    digest: str = client.call("GET", f"/v1/datasets/{file}/content", parse=hashlib.sha256).hexdigest()
+    # A deletion that is sent again finds nothing.
+    with contextlib.suppress(harness.Refused):
+        client.call("DELETE", f"/v1/datasets/{file}")
+    return digest
+
+
 def time_fault(fault: str, nodes: Nodes, dataset: int, options: argparse.Namespace, rng: random.Random) -> None:
     def evaluate(waves: list[list[str]], after: float) -> tuple[Json, float, float]:
         """The answer, its seconds, and the core-seconds of the busiest node."""
@@ -164,13 +175,19 @@ def time_load(fault: str, nodes: Nodes, options: argparse.Namespace, rng: random
         client.upload(harness.simulate(options.binary, options.case, options.sites, options.seed + 1 + nth))
         for nth, client in enumerate(analysts)
     ]
+    requests = [options.request] * len(analysts)
+    if options.map:
+        cells = harness.simulate(options.binary, options.case, options.map, options.seed + 1 + len(analysts))
+        requests = [{"predict_at": client.upload(cells), **options.request} for client in analysts]
     twins: dict[int, list[Any]] = {}
 
     def analyse(nth: int, goes_on: Callable[[float], bool]) -> tuple[float, int]:
         """Evaluations a second, and the nodes that they lost. One that is under way when the time is up is finished."""
         client, began, lost = analysts[nth], time.monotonic(), list[int]()
         while not lost or goes_on(time.monotonic() - began):
-            answer = client.evaluate(client.open_fit(datasets[nth]), harness.CASES[options.case], **options.request)
+            answer = client.evaluate(client.open_fit(datasets[nth]), harness.CASES[options.case], **requests[nth])
+            if "file" in answer.get("prediction", {}):
+                answer["prediction"]["file"] = take_file(client, answer["prediction"]["file"])
             if bits(answer) != twins.setdefault(nth, bits(answer)):
                 sys.exit(f"WRONG: {answer} differs from {twins[nth]}")
             lost.append(answer["report"]["nodes_lost"])
@@ -218,6 +235,7 @@ def main() -> None:
     parser.add_argument("--at", type=float, default=0.5, help="when the fault comes, as a share of the calm time")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--analysts", type=int, default=12)
+    parser.add_argument("--map", type=int, metavar="SITES", help="the analysts predict at so many new sites")
     parser.add_argument("--every", type=float, default=5, help="seconds between replacements")
     parser.add_argument("--seconds", type=float, default=120, help="of the calm load, and then of the harmed one")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 24))
