@@ -70,6 +70,7 @@ def coverage(history):
         **_coverage_of("other_covariances", [view for view in saved if "covariance" in view.evaluation]),
         **_coverage_of("stored", [view for view in saved if history.file_of(view.fit) == STRIP_FILE]),
         **_coverage_of("networks", [view for view in saved if view.evaluation["report"]["method"] == "kalman"]),
+        **_coverage_of("large_panels", [view for view in saved if view.evaluation["report"]["method"] == "kronecker"]),
         "parts": len(history.writes_of("part")),
         "racks_lost": sum(fault.kind == "rack" for fault in history.faults),
         "quotas_filled": len(history.acks("count_rationed")),

@@ -69,9 +69,7 @@ class Run:
         jobs += [(multiscale_client, "multiscale", wide, workload.wide_multiscale, 3)]
         jobs += [(multiscale_client, "far-field", wide, workload.far_field, 1)]
         if self.stored_sites:
-            parts = piecemeal.split(workload.strip(self.stored_sites, self.seed), 2)
-            strip = piecemeal.upload(setup, workload.STRIP_FILE, parts)
-            jobs += [(stored_client, "stored", strip)]
+            jobs += [(stored_client, "stored", workload.strip(self.stored_sites, self.seed))]
         inverted = min(MOST_INVERTED_SITES, self.wide_sites // 3)
         field = setup.upload("field.csv", workload.csv(inverted, self.seed + 1))
         jobs += [(gradient_client, "gradient", field), (mapping_client, "mapping", field, shared[-1])]
@@ -187,21 +185,24 @@ def multiscale_client(client, dataset, draw, batch):
         note_survivors(client, fit, [draw(client.rng, len(client.run.urls)) for _ in range(batch)])
 
 
-def stored_client(client, dataset):
-    """A fit's first evaluation chooses the predictors, and the later ones fetch them from the nodes that keep them."""
-    for _ in rounds(client):
+def stored_client(client, csv):
+    """A fit's first evaluation chooses the predictors, and the later ones fetch them from the nodes that keep them.
+    Each fit has the rows in other parts, so that its gang must order them again."""
+    for turn in rounds(client):
         with contextlib.suppress(Denied):
+            dataset = piecemeal.upload(client, workload.STRIP_FILE, piecemeal.split(csv, 2 + turn))
+            more, fields = workload.along_the_strip(client.rng)
             fit, shape = client.open_fit(dataset), client.rng.choice(workload.STRIP_SHAPES)
             for _ in itertools.islice(rounds(client), 4):
-                request = {"parameters": workload.parameters(client.rng, [shape]), "nodes": len(client.run.urls)}
-                run_batch(client, fit, [request], cancels=0)
+                request = {"parameters": workload.parameters(client.rng, [shape]) | more, "nodes": len(client.run.urls)}
+                run_batch(client, fit, [request | fields], cancels=0)
 
 
 def network_client(client, dataset):
     fit = client.open_fit(dataset)
     for _ in itertools.chain([None], rounds(client)):
         with contextlib.suppress(Denied):
-            run_batch(client, fit, [workload.network(client.rng) for _ in range(3)])
+            run_batch(client, fit, [workload.network(client.rng, len(client.run.urls)) for _ in range(3)])
         client.run.stopping.wait(0.3)
 
 

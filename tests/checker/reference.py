@@ -76,8 +76,7 @@ class Reference:
 
     def _unit(self, file, shape):
         table, model = self._table(file), dict(shape)
-        cos, sin = math.cos(angle := math.radians(model.get("angle", 0))), math.sin(angle)
-        points, n = table[:, :2] @ [[cos, -sin], [sin, cos]] / [1, model.get("ratio", 1)], len(table)
+        points, n = _stretched(table, model), len(table)
         matrix = np.zeros((n, n))
         for first in range(0, n, 256):
             last = min(first + 256, n)
@@ -104,7 +103,8 @@ class Reference:
         numbers = table[:, 0] // (UNCORRELATED * model["range"])
 
         def between(one, other):
-            return _correlation(spatial.distance.cdist(one[:, :2], other[:, :2]) / model["range"], model["smoothness"])
+            distances = spatial.distance.cdist(_stretched(one, model), _stretched(other, model))
+            return _correlation(distances / model["range"], model["smoothness"])
 
         logs, squares, before = [], [], None
         for piece in (table[numbers == number] for number in np.unique(numbers)):
@@ -119,6 +119,11 @@ class Reference:
             squares.extend(whitened**2)
             before = piece, lower, whitened
         return 2 * math.fsum(logs), math.fsum(squares)
+
+
+def _stretched(table, model):
+    cos, sin = math.cos(angle := math.radians(model.get("angle", 0))), math.sin(angle)
+    return table[:, :2] @ [[cos, -sin], [sin, cos]] / [1, model.get("ratio", 1)]
 
 
 def _shape(parameters):

@@ -103,11 +103,17 @@ def other_covariance(rng, nodes):
     return {"covariance": name, "parameters": first | more} | _any_route(rng, nodes)
 
 
-def network(rng):
+def along_the_strip(rng):
+    """Further parameters and fields. Anisotropy orders the sites in another way."""
+    return rng.choice([({}, {}), ({"angle": 30, "ratio": 0.4}, {"covariance": "anisotropic"})])
+
+
+def network(rng, nodes):
     moving = parameters(rng) | {"time_range": 2}
     lasting = {f"{term}_variance": moving["variance"] / share for term, share in [("static", 2), ("effect", 4), ("drift", 8)]}
     name, more = rng.choice([("separable", {}), ("network", lasting | {"drift_range": 5})])
-    return {"covariance": name, "parameters": moving | more} | rng.choice([{}, {"mean": {"intercept": True}}])
+    route = rng.choice([{}, {"method": "kronecker", "nodes": rng.choice([2, nodes])}])
+    return {"covariance": name, "parameters": moving | more} | route | rng.choice([{}, {"mean": {"intercept": True}}])
 
 
 def _inverted_model(rng):

@@ -62,7 +62,7 @@ def right_method(history, reference):
 
 def first_method(request, sites):
     if request.get("covariance") in ("network", "separable"):
-        return "kalman"
+        return request.get("method", "kalman")
     if request.get("precision") == "double":
         return "cholesky"
     return request.get("method", "multiscale" if sites >= MULTISCALE_SITES and "tile" not in request else "cholesky")
