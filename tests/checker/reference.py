@@ -90,7 +90,12 @@ class Reference:
                 if "drift_range" in model:
                     own = model["effect_variance"] + model["drift_variance"] * np.exp(-lags / model["drift_range"])
                     matrix[first:last, :last] += (distances == 0) * own
-        matrix[np.diag_indices(n)] += model["nugget"]
+        nuggets = model["nugget"]
+        if "scale2" in model:
+            kinds, cross = table[:, 4].astype(int) - 1, model["scale2"] * model["correlation"]
+            matrix *= np.array([[1, cross], [cross, model["scale2"] ** 2]])[np.ix_(kinds, kinds)]
+            nuggets = np.where(kinds, model["nugget2"], nuggets)
+        matrix[np.diag_indices(n)] += nuggets
         upper = linalg.cholesky(matrix.T, overwrite_a=True, check_finite=False)
         whitened = linalg.solve_triangular(upper, table[:, 2], trans="T", check_finite=False)
         ones = linalg.solve_triangular(upper, np.ones(n), trans="T", check_finite=False)
@@ -128,7 +133,7 @@ def _stretched(table, model):
 
 def _shape(parameters):
     """The parameters at a variance of 1, as sorted pairs."""
-    scaled = [name for name in parameters if "variance" in name or name == "nugget"]
+    scaled = [name for name in parameters if "variance" in name or "nugget" in name]
     shares = {name: float(f"{parameters[name] / parameters['variance']:.14e}") for name in scaled}
     return tuple(sorted((parameters | shares).items()))
 

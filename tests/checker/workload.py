@@ -33,13 +33,13 @@ def strip(sites, seed):
 
 
 def panel(rows, seed):
-    """Stations that measure at a dozen uneven times, with gaps, in no order."""
+    """Stations that measure at a dozen uneven times, with gaps, in no order. Only `bivariate` reads a row's kind."""
     rng = random.Random(seed)
     header, *stations = csv(rows // 10, seed).decode().splitlines()
     times = [round(day + rng.random(), 3) for day in range(12)]
     cells = [(*station.rsplit(",", 1), time) for station in stations[:-1] for time in times]
     lines = [f"{site},{float(level) + rng.gauss(0, 3):.6f},{time}" for site, level, time in rng.sample(cells, rows)]
-    return "\n".join([f"{header},time", *lines]).encode() + b"\n"
+    return "\n".join([f"{header},time,kind", *(f"{line},{rng.choice([1, 2])}" for line in lines)]).encode() + b"\n"
 
 
 def parameters(rng, shapes=SHAPES):
@@ -112,7 +112,9 @@ def network(rng, nodes):
     moving = parameters(rng) | {"time_range": 2}
     lasting = {f"{term}_variance": moving["variance"] / share for term, share in [("static", 2), ("effect", 4), ("drift", 8)]}
     name, more = rng.choice([("separable", {}), ("network", lasting | {"drift_range": 5})])
-    route = rng.choice([{}, {"method": "kronecker", "nodes": rng.choice([2, nodes])}])
+    route = rng.choice([{}, {"method": "kronecker", "nodes": rng.choice([2, nodes])}, {"nugget_by": "kind"}])
+    if "nugget_by" in route:
+        name, more = f"{name},bivariate", more | {"scale2": 2, "correlation": -0.6, "nugget2": moving["variance"] / 2}
     return {"covariance": name, "parameters": moving | more} | route | rng.choice([{}, {"mean": {"intercept": True}}])
 
 

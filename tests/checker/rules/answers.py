@@ -61,7 +61,7 @@ def right_method(history, reference):
 
 
 def first_method(request, sites):
-    if request.get("covariance") in ("network", "separable"):
+    if request.get("covariance", "").startswith(("network", "separable")):
         return request.get("method", "kalman")
     if request.get("precision") == "double":
         return "cholesky"
