@@ -32,6 +32,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [kept predictors](kept-predictors.md) | a fit chooses its predictors once, and prunes them to each budget |
 | [layers](layers.md) | smooth variables from local kriging weights, for layers, boreholes and rough fields; why cubes stay hard |
 | [centring](centring.md) | taking the sill out before rounding, for smooth fields, small nuggets and long ranges |
+| [whole paths](whole-paths.md) | where a path's time goes; the budget and the probes are chosen at the new point; the dearest surfaces |
 | [self-checking predictors](self-checking-predictors.md) | each block finds out how many kept predictors it needs; when a basis is kept; attempts that were wasted |
 | [the peak margin](peak-margin.md) | the largest eigenvalue of the probes' products halves their margin |
 | [deflation](deflation.md) | a margin that narrows with more probes, and a second pass in place of a second attempt |
