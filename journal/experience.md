@@ -5,6 +5,8 @@ dataset on which that assumption failed took the same second pass, or the same f
 
 All times are processor seconds on a shared and very busy AMD machine, on one thread. The same work varied by a quarter from run to run.
 
+What is handed on, and who chooses from it, has since [changed](whole-paths.md).
+
 ## How much there was to gain
 
 *Wrong guess:* that a typical bound was a fifth of the tolerance, so that the budget could be five times as large. That holds only where noise dominates, and there

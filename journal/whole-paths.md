@@ -4,7 +4,7 @@
 **It wasted less than we had hoped: about a twentieth in the usual case.** The larger losses are rare evaluations that leave the multiscale method.
 
 The machine was shared, and the same work varied by a quarter. So settings were compared by counts. *kflop* are the regressions' flops for each site, and a *miss* is a second pass or attempt.
-The *modelled* cost is `12 + probes / 4 + (8 + kflop / 25)(1 + 1.7 s^0.7)` µs a site, where `s` is the share of blocks that searched, plus the misses. Its mean over six paths was within 2% of the time taken.
+The *modelled* cost is `12 + probes / 4 + (8 + kflop / 25)(1 + 1.7 s^0.7)` µs a site, where `s` is the share of blocks that searched, plus the misses. Its mean over six paths was within 8% of the time taken, so gains of that size are modelled, and not timed.
 
 ## Where the time went
 
@@ -43,7 +43,7 @@ The smooth raster stayed at 2,500 kflop, and now has 1,200.
 
 **A faint rise takes no anchor.** In cities the densest quarter of the sites called for anchors, where the signal was nil both before and after. By itself that took five paths from 66.6 to 65.3, and the cities from ten anchors to seven.
 
-**The pivots' logarithms** were charged the rounding of a sum over 8,000 sites, and go through about 100 in a task. With a log-likelihood of 0.003 a site that had been a quarter of the tolerance.
+**The pivots' logarithms** were charged the rounding of a sum over 8,000 sites, and go through about 100 in a task. Near a log-likelihood of zero that had been a quarter of the tolerance. The gain in time was not measured.
 
 ## Evaluations that cost ten times the usual
 
