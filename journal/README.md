@@ -22,6 +22,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [arithmetic](arithmetic.md) | where one node's time goes outside the far field: the trace, the basis, and what did not pay |
 | [far-field](far-field.md) | the product in linear time: two bounds on interpolation, two operators, and the argument against faults |
 | [tables-of-differences](tables-of-differences.md) | one polynomial for each pair of boxes, in place of nodes in both; why not equal boxes; fixed neighbours |
+| [far-field-moments](far-field-moments.md) | moments in a staircase and in fewer bytes; tables made once on a node; all derivatives at once; the witness and its forecast |
 | [far-field-in-a-gang](far-field-in-a-gang.md) | its regions are the spans; a reader makes the moments that it can; what it moves and computes |
 | [pairs](pairs.md) | each pair of cells made once, into one store, with its witness beside it |
 | [surface-series](surface-series.md) | far pairs of a plane or a sphere by Taylor's series; cheaper witnesses, and those that would not be |

@@ -107,7 +107,7 @@ A lone node now frees the packages as it makes the product, which is one row. No
 
 The figures here are estimates.
 
-- *Moments in a staircase.* They are kept and sent as whole boxes of orders, of which a table reads 78% in the plane and under half in a layer. That would take back a third of the new bytes, and most of a layer's new memory.
+- *Moments in a staircase.* They are kept and sent as whole boxes of orders, of which a table reads 78% in the plane and under half in a layer. That would take back a third of the new bytes, and most of a layer's new memory. This was [built later](far-field-moments.md).
 - *Moments of lower degree.* Against Chebyshev polynomials, a third of them hardly count. A reader could take those as zero, which needs one more term in Lemma 33.
 - *On the sphere, the mean latitude as the third variable.* It would need 4 nodes, where a latitude needs 11. Lemma 13 does not cover it.
 - *A rougher operator for the probes, by a sharper Lemma 14(b).* Cutting by measured coefficients already brought the true error from 1/600 of its bound to 1/15. What is left is the inequality of Cauchy and Schwarz
