@@ -302,6 +302,14 @@ fn so_it_is_in_an_expansion_or_a_cached_moment() {
     }
 }
 
+/// Sites in space are interpolated, where those of a plane have a series.
+#[test]
+fn so_it_is_in_an_expansion_in_space() {
+    let model = Model::matern(1.0, 1.0, 0.5, 0.05);
+    let tilted = reshaped(model, 2_040, |[x, y]| format!("{},{},{}", 8.0 * x, 0.2 * y, 0.15 * y), "x,y,z");
+    flip_bits_inside_tasks(&Victim::new(tilted, Request::at(model), 3), &[Place::Expanded, Place::Moment]);
+}
+
 /// Two that agree are each other's witness, so no more than one may be believed.
 #[test]
 fn no_one_wrong_expansion_moves_the_answer() {
