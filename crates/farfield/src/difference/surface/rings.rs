@@ -91,11 +91,12 @@ impl Ring {
         Some(Self { seal: ring.fingerprint(), ..ring })
     }
 
-    /// Of all that a pair's covariances are made from.
+    /// The bounds are in it too, as they choose a pair's order.
     #[inline(always)]
     fn fingerprint(&self) -> Fingerprint {
-        self.derivatives.iter().map(|it| Wrapping(it.to_bits())).sum::<Fingerprint>()
-            + Wrapping(self.outer.to_bits())
+        let Self { outer, derivatives, reach, terms, sizes, slope, seal: _ } = self;
+        let sum = |numbers: &[f64]| numbers.iter().map(|it| Wrapping(it.to_bits())).sum::<Fingerprint>();
+        sum(derivatives) + sum(terms) + sum(sizes) + sum(&[*outer, *reach, *slope])
     }
 
     /// Thousands of pairs share a ring, and so do their witnesses. So each looks at its seal after use.
