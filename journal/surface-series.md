@@ -32,7 +32,7 @@ The first figure is the interpolant's. The times are of the whole process, by `b
 | times cheaper, with the checksum | 1.23 | 1.14 | 0.95 | 1.09 | 0.99 | 1.06 | 0.97 |
 | peak MB: before, after | 574, 560 | 543, 542 | 513, 538 | 583, 606 | 812, 792 | 483, 513 | 509, 538 |
 
-So in the plane the gain is within the noise, and **it costs up to 6% more memory**. The moments take 595 bytes a site where they took 360; the rest was not traced. In profiles of two of those paths the expansions took 7.4 and 10.0 µs a site before, and 6.5 and 10.0 after.
+So in the plane the gain is within the noise, and **it costs up to 6% more memory**. Against 007a1d86, `no_nugget` took 11% more. The moments take 595 bytes a site where they took 360; the rest was not traced. In profiles of two of those paths the expansions took 7.4 and 10.0 µs a site before, and 6.5 and 10.0 after.
 
 - *Wrong guess:* that a series would take 0.5 µs. On the busy machine it took 1.4. Only a third of that was the translation. A quarter was the last product, a sixth the turning of moments that had just been fetched, and a sixth the Laplacians, which were then rewritten.
 - **The checksum** replaces the second expansion where a pair has several rows of quads. With the new Laplacians it took the kernel from 5.2 to 3.6 µs a site on cities, and from 5.4 to 4.2 on CO2. On the smooth sphere it gained nothing: the tolerances there are too near rounding to have room for its slack.
