@@ -23,7 +23,38 @@ The last three were decided by argument.
   On 1,000 stations the gradient is then within 0.02 standard errors of the filter's.
 - **The columns are kept in single.** Their traces are taken afterwards, so that costs no term of the bound.
 
+## What it takes
+
+One evaluation of 20,000 stations at 24 times, with a tenth missing. Ranges are in spacings. The last two rows had somewhat looser budgets than today's.
+
+| Case | In all | `U` | `V` | Variables in a window of `U`, and of `V` |
+|---|---|---|---|---|
+| daily: range 40, time range 2 | 66 | 29 | 16 | 710; 580 |
+| smooth: range 30, smoothness 1.5, time range 10 | 205 | 59 | 113 | 850; 1,260 |
+| towns: range 28, smoothness 1, a log-likelihood of 0.3 a row | 275 | 96 | 144 | 960; 1,340 |
+
+**The aim for a fit is missed.** Seven fits ran side by side on a quiet EPYC of 32 threads with AVX2, by `bench/sensors.py fit --seed S -- --nodes 1 --threads 4` at 117c79d9, and were stopped after 400 s:
+
+| Case | Seed | Evaluations shown by then |
+|---|---|---|
+| daily, twice | 7311, 7312 | 4 and 4 |
+| daily, `--towns` | 7313 | 3 |
+| hourly; and with `--towns` | 7314, 7315 | 1; 2 |
+| smooth | 7316 | 0 |
+| daily, `--missing 0` | 7317 | converged after 5, in 250 s and 5.1 GiB |
+
+A fit of 5,000 stations took seven evaluations. What to do next, by the gain that we expect:
+
+1. Let a fit's early points be unchecked, with narrow windows, as a start. Only the last two need the promise.
+2. Keep the windows over a fit. Choosing them takes up to ten trial solves of each.
+3. Interpolate the inverses between modes. With nodes `μ`, the relative error is at most the product of the `|λ − μ|/(λ + μ)`, for every `K`. About 13 would do for 24 times, and few more for 168.
+4. Take a trace from half of its matrix, and draw `U` from the multiscale method, whose regressions are half as wide.
+
 ## What failed
+
+**A map's windows were first chosen for the stations alone.** A site far outside has its weights all along the edge, and got a bound as large as its variance. A few of the outermost targets now steer the search.
+With the budget left as it was, a map of 40,000 sites from 5,000 hourly stations then took 1,160 core-seconds. That is still so. A budget ten times as loose, with a halo's 67 times, left bounds of a quarter of the variance far outside.
+The search adds up the losses of its 16 targets, where it should take the worst, and far targets should not share a window with near ones.
 
 **A floor under the defect.** With at most six rounds of splitting, `|F|²` on 5,000 stations stayed at 0.08 however small the budget. We suspected the entries, and then the indicator. The effective rank of `F²` was 190, which pointed to eight blocks.
 A block that is the first of a large cell extrapolates, and its weights lie all along the edge of the earlier stations. With ten rounds it is 0.015.

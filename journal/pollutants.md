@@ -20,8 +20,15 @@ All were decided by argument.
 **Units.** The bounds charge every entry with the error of the largest, which would refuse two pollutants whose units are far apart. We meant to divide the second one's rows by its scale, in a dozen places.
 But a division by a power of two changes no digit of anything that the filter computes. So only the sums that go to the check are scaled.
 
+On the same kind of data, the fit takes 2.4 s. At 300 new sites the RMSE falls from 0.75, for the first pollutant alone, to 0.51, and the intervals cover 94%.
+
+## What failed
+
+The node dropped the new sites' column of pollutants as unused. Since a site without one is of the first pollutant, every map was of that one, without an error. Dense algebra showed it.
+
 ## What is open
 
+- Units that are 1e9 apart are refused. We suspect the mean, whose constant spans both pollutants and is then all but one of their indicators. A constant for each would mend that.
 - More than two pollutants need a parametrization of their correlations that stays positive definite.
 - Logarithms have one shift for both.
 - Known noise is refused, since the check weighs it against the first pollutant's variance.

@@ -23,7 +23,7 @@ const VECTOR_FLOPS: f64 = 1.5e4;
 /// What every node holds for each row.
 const ROW_BYTES: f64 = 60.0;
 /// A target's flops in its window, and what a node may hold for it.
-const TARGET_FLOPS: f64 = 3e7;
+const TARGET_FLOPS: f64 = 6e8;
 const TARGET_BYTES: f64 = 1_000.0;
 /// Windows for a budget that is smaller by more than this would be too wide.
 const MOST_TIGHTENING: f64 = 300.0;

@@ -47,7 +47,12 @@ mod tests {
             let [few, many] = [2_000, 8_000].map(|sites| {
                 let network = covariance::Model::named("network").unwrap();
                 let model = if algorithm(method).takes_panels() { network } else { Case::Medium.model() };
-                let attempt = Attempt::first(Request { method: Some(method), ..Request::at(model) }, sites);
+                let mut attempt =
+                    Attempt::first(Request { method: Some(method), ..Request::at(model) }, sites);
+                // A panel goes to this one only once its stations have been counted.
+                if method == Method::Kronecker {
+                    attempt = attempt.by_modes();
+                }
                 assert_eq!(attempt.method(), method);
                 assert!(
                     (1..=nodes).contains(&algorithm(method).layout(&attempt.job(sites, nodes)).busy_nodes)

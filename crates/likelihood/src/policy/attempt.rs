@@ -160,12 +160,7 @@ impl Attempt {
             let problem = placed.as_deref().unwrap_or(problem);
             let panel = PanelSize::of(&problem.panel(&self.request.model));
             if kronecker::takes(&self.request, problem).map_err(Refusal::Input)? {
-                return Ok(Some(Self {
-                    panel,
-                    method: Method::Kronecker,
-                    budget: Budget::Given(1.0),
-                    ..next
-                }));
+                return Ok(Some(Self { panel, ..next }.by_modes()));
             }
             return Ok((!self.panel.covers(panel)).then_some(Self { panel, ..next }));
         }
@@ -182,6 +177,11 @@ impl Attempt {
             return Err(MeanError::TooManyLevels(levels).into());
         }
         Ok(Some(Self { stations, levels, ..next }))
+    }
+
+    /// By the method for many stations, whose budget is a share of the tolerance.
+    pub(crate) fn by_modes(self) -> Self {
+        Self { method: Method::Kronecker, budget: Budget::Given(1.0), ..self }
     }
 
     /// For a search, which must follow a smooth surface to matrices that are nearly singular. If the value needs
