@@ -62,6 +62,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [distributed-ordering](distributed-ordering.md) | a gang orders a large dataset together, and every model of a surface reads it by chunk; it replaces the next two |
 | [shards](shards.md) | a gang shares out the ordered dataset; why one node still orders it, and how that can end |
 | [stored-form](stored-form.md) | one node orders a large dataset, and the others fetch the chunks that they read; maps likewise |
+| [what-a-gang-adds](what-a-gang-adds.md) | what messages and bytes cost on small machines; sending only what is read; local graphs |
 | [balance](balance.md) | shares from the last evaluation, work stealing, and the long tail of a gradient |
 | [structure](structure.md) | a task class in one place, and two methods as peers |
 | [left-looking](left-looking.md) † | against right-looking; plain against symmetric grids |
