@@ -8,7 +8,7 @@ Over loopback bytes are nearly free, and local nodes share their cores, so one m
 3. With all the cheaper arithmetic, how do later points, whole fits and the tile Cholesky compare with ff42fc08 on the same machines?
 
 Each had a new set of machines, and sets differ by a fifth or more. The data is `cholla simulate --case cities --sites 800000 --seed 5`, or `strong`, with points within 1% of the truth unless it says otherwise.
-[The raw lines](results/what-a-gang-adds.txt) have every evaluation. The *model* is `POINTS=3 cargo run --release --example gang -- cities.csv 42 0 0.05 0.8 0.1`. Its counts are exact, and its seconds good to a tenth.
+[The raw lines](results/what-a-gang-adds.txt) have every evaluation. The *model* is `POINTS=3 cargo run --release --example gang -- cities.csv 42 0 0.05 0.8 0.1`. Its counts are exact. Its seconds were about a fifth above the real ones.
 
 ## What the machines showed
 
@@ -40,7 +40,7 @@ The last row began from a saved first point, so its nodes had less of the basis.
 
 **Quads.** A pair used to travel as its smooth quad or whole, and the top levels got all within twelve hops, in case a block searched. Now a pair is four records, and with kept predictors no block
 from level 2 up searches. Those are a sixteenth of the blocks, and the check still sees what they leave. If they wear ten times over, `|F|^2` grows by half, and the policy tightens the rest or takes a new anchor.
-Fetching more only for a block that searches was not built: on real paths a fifth of the blocks search at every other point, so nearly every node would fetch.
+Fetching more only for a block that searches was not built: on two stretches of paths a sixth to a third of the blocks searched at three points of six, so nearly every node would fetch.
 
 **Strays.** Which spans a patch reaches is known only afterwards, so every span watched every patch.
 
@@ -92,6 +92,25 @@ No graph of over ten million sites has been built. These still grow with the who
 - **Seven levels stay.** One node makes a whole branch, which has 262,144 sites at seven levels, and would have a million at eight. So 100 million sites have a coarse matrix of 6,100 rows. More levels need rotations that are made from
   their children's moments, and not from the sites.
 - Graphs still name nodes (`Halo`, `Bands`, `Strays`, `Export`), and a gang keeps to the end every tile that another node reads.
+
+## What it came to
+
+52feaebd has all of this, and that day's cheaper arithmetic. Its `quick` build took turns with ff42fc08's release, point by point, on a slow set of machines. Each figure is one run. All 16 pairs of answers were within 0.03 of their bounds of each other.
+
+| Seconds | ff42fc08 | 52feaebd | Gain | The target's gain |
+|---|---|---|---|---|
+| cities, first point | 18.2 | 12.0 | 1.5 | |
+| four points 1% apart | 5.5, 4.8, 4.7, 5.0 | 3.4, 2.8, 2.9, 3.8 | 1.5 | 3 |
+| five points of an optimizer's path | 8.6, 7.0, 6.9, 5.4, 7.4 | 6.1, 3.9, 3.6, 4.0, 3.4 | 1.7 | 3 |
+| a whole fit, with its upload | 59.8 | 22.5 | 2.7 | 3.9 |
+| strong, first point | 28.1 | 17.0 | 1.7 | |
+| two points 1% apart | 20.5, 15.2 | 14.2, 13.9 | 1.3 | 4.4 |
+| three points of a path | 20.1, 10.8, 8.9 | 8.2, 5.7, 8.6 | 1.8 | 4.4 |
+| a whole fit | not run; 89 on other machines | 37.8 | | 3.6 |
+
+**Every target is missed.** A later point of cities is still 28 to 42% idle. On `strong` a node reached 1,666 MB, against 1,535. The time ran out before the tile Cholesky's turn.
+
+`cholla plan` was not changed. At 0c98813a it said 3.7 s for a later point of cities, and 6.6 for `strong`. On one to four local nodes it was within a factor of 1.5 in seven runs of eight, and half the truth where noise dominates.
 
 ## What is left
 
