@@ -70,8 +70,9 @@ These are squared sums of `x` over runs of sites, as shares of `|x|^2`, at 65,53
 | a raster, the first point | 35 | 127 | 41 |
 | roads, the first point | 49 | 687 | 1,020 |
 
-The forecast now takes 2.5 times the first column and 0.7 times the second. That was fitted to 39 points, and has not been tried on others.
-At the worst of these points the fine operator's proved term was also 35 times its share. That is probably the rounding of the tables' coefficients, on large moments. It is not mended.
+The forecast now takes 2.5 times the first column and 0.7 times the second. That was fitted to 39 points. At the first points of the slab and the rasters, the fine operator's term fell from 0.7 to 2.5 tolerances to under 0.07.
+On 21 points of seven new datasets it was 0.03 to 0.09, where the aim is about 0.05, and none took a second attempt.
+Under a retry's small budget, the fine operator's proved term was also up to 45 times its share. That is probably the rounding of the tables' coefficients, on large moments. It is not mended.
 
 ## What failed
 
