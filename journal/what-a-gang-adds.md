@@ -110,6 +110,8 @@ No graph of over ten million sites has been built. These still grow with the who
 
 **Every target is missed.** A later point of cities is still 28 to 42% idle. On `strong` a node reached 1,666 MB, against 1,535. The time ran out before the tile Cholesky's turn.
 
+The near points of `strong` are slow by the policy's doing. The first had half the probes and half the budget of its anchor, but no block searched, so it took a second pass. The next was a new anchor.
+
 `cholla plan` was not changed. At 0c98813a it said 3.7 s for a later point of cities, and 6.6 for `strong`. On one to four local nodes it was within a factor of 1.5 in seven runs of eight, and half the truth where noise dominates.
 
 ## What is left
