@@ -60,7 +60,7 @@ def assert_same_gradient(answer, exact):
     information = np.array([[exact["information"][a][b] for b in names] for a in names])
     whiten = np.linalg.inv(np.linalg.cholesky(information))
     error = np.linalg.norm(whiten @ [answer["gradient"][name] - exact["gradient"][name] for name in names])
-    assert error <= min(answer["gradient_error_bound"], 0.1) and answer["gradient_error_bound"] < 0.6
+    assert error <= min(answer["gradient_error_bound"], 0.1) and answer["gradient_error_bound"] < 1.2
     if "information" in answer:
         ratios = scipy.linalg.eigvalsh([[answer["information"][a][b] for b in names] for a in names], information)
         assert 0.7 < ratios.min() and ratios.max() < 1.4

@@ -17,8 +17,8 @@ use crate::vectors::add_mixed;
 
 /// The probes of the gaps' part of the traces. It is a power of two.
 pub const TRACE_PROBES: usize = 32;
-/// The bound takes this many times the scatter of the former.
-const SCATTER_MARGIN: f64 = 3.0;
+/// The bound takes this many times the scatter of the former. Student's `t` for 32 probes exceeds it with a chance of 1e-9.
+const SCATTER_MARGIN: f64 = 8.7;
 
 /// The probes of the information, for a panel of so many `rows`.
 pub fn information_probes(rows: usize) -> usize {
