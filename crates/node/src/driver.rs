@@ -60,7 +60,7 @@ enum Halt {
 }
 
 async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
-    let spec: Optimize = records::decode(&drive.spec)?;
+    let spec: Optimize = records::decode_request(&drive.spec)?;
     let (search, first, next_seq) = begin(node, drive, &spec).await?;
     let mut driver = Driver { node, drive, spec, derivatives: search.derivatives(), next_seq, earlier: None };
     // An earlier driver may have submitted its own start meanwhile, and whoever comes next will begin from that.

@@ -211,9 +211,9 @@ pub fn afresh(
     sites: Option<&ledger::Dataset>,
     machine: Machine,
 ) -> Result<Submission, api::Error> {
-    let asked: Asked = decode(&run.request)?;
+    let asked: Asked = decode_request(&run.request)?;
     if let Some(name) = asked.unknown.keys().next() {
-        return Err(unreadable(format_args!("unknown field `{name}`")));
+        return Err(too_new(format_args!("unknown field `{name}`")));
     }
     let mut request = asked.request;
     if asked.new_sites.is_some() {
@@ -225,10 +225,20 @@ pub fn afresh(
     Ok(submission(request, census(&run.dataset), predict_at, None, machine)?.0)
 }
 
-fn unreadable(error: impl std::fmt::Display) -> api::Error {
+/// A request that a node of another release may have taken.
+pub fn decode_request<T: DeserializeOwned>(record: &[u8]) -> Result<T, api::Error> {
+    serde_json::from_slice(ledger::unseal(record).ok_or_else(changed_in_memory)?).map_err(too_new)
+}
+
+fn too_new(error: impl std::fmt::Display) -> api::Error {
     let message =
-        format!("a record cannot be read ({error}); try again when every node runs the same release");
+        format!("this needs a later release ({error}); send it again when every node has been upgraded");
     api::Error::new(Code::Unavailable, message)
+}
+
+fn unreadable(error: impl std::fmt::Display) -> api::Error {
+    let message = format!("a record cannot be read ({error}); run the same version on every node");
+    api::Error::new(Code::Internal, message)
 }
 
 pub fn check_tile(tile: Option<usize>, n: usize) -> Result<(), api::Error> {
