@@ -30,10 +30,6 @@ impl TaskClass<0> for Solution {
 
     const CLASS: Class = Class::ExtendedSolution;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
-
     fn home(&self, []: [usize; 0]) -> Home {
         self.0.home(0)
     }

@@ -37,7 +37,12 @@ pub trait TaskClass<const N: usize>: Send + Sync + 'static {
     const CAN_FAIL: bool = true;
 
     /// The tiles that live on `node`, in order of rank. It may list those of other nodes too.
-    fn range(&self, node: usize) -> impl Iterator<Item = [usize; N]> + Send + 'static;
+    ///
+    /// A class without indices has one tile.
+    fn range(&self, _node: usize) -> impl Iterator<Item = [usize; N]> + Send + 'static {
+        const { assert!(N == 0, "a class with indices lists its tiles") };
+        std::iter::once([0; N])
+    }
 
     /// Where a tile lives.
     fn home(&self, at: [usize; N]) -> Home;

@@ -44,10 +44,6 @@ impl TaskClass<0> for Done {
     const CLASS: Class = Class::Done;
     const CAN_FAIL: bool = false;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
-
     fn home(&self, []: [usize; 0]) -> Home {
         FIRST_NODE
     }
@@ -147,10 +143,6 @@ impl TaskClass<0> for Outcome {
 
     const CLASS: Class = Class::Ending;
     const CAN_FAIL: bool = false;
-
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
 
     fn home(&self, []: [usize; 0]) -> Home {
         FIRST_NODE

@@ -182,10 +182,6 @@ impl<const WHICH: u8> TaskClass<0> for Total<WHICH> {
         [Class::Total, Class::Remeasured, Class::WithGradient, Class::Deflated][WHICH as usize];
     const CAN_FAIL: bool = false;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
-
     fn home(&self, []: [usize; 0]) -> Home {
         FIRST_NODE
     }

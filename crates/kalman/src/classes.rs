@@ -172,10 +172,6 @@ impl TaskClass<0> for Filtering {
 
     const CLASS: Class = Class::Filter;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
-
     fn home(&self, []: [usize; 0]) -> Home {
         FIRST_NODE
     }
@@ -215,10 +211,6 @@ impl TaskClass<0> for Queries {
     type State = ();
 
     const CLASS: Class = Class::Map;
-
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
 
     fn home(&self, []: [usize; 0]) -> Home {
         FIRST_NODE

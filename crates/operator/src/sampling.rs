@@ -140,10 +140,6 @@ impl TaskClass<0> for EntrySample {
 
     const CLASS: Class = Class::EntrySample;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
-
     fn home(&self, []: [usize; 0]) -> Home {
         Home { node: self.spans.nodes - 1, strand: 0 }
     }

@@ -29,10 +29,6 @@ impl TaskClass<0> for CoarseErrors {
 
     const CLASS: Class = Class::CoarseErrors;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
-
     fn home(&self, []: [usize; 0]) -> Home {
         self.0.shape.tiling.grid.home(0, 0)
     }
@@ -105,10 +101,6 @@ impl TaskClass<0> for CoarseInverse {
     type State = Option<[Dense; 3]>;
 
     const CLASS: Class = Class::CoarseInverse;
-
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
 
     fn home(&self, []: [usize; 0]) -> Home {
         self.0.shape.tiling.grid.home(0, 0)

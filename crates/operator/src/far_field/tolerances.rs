@@ -199,10 +199,6 @@ impl TaskClass<0> for Tolerances {
 
     const CLASS: Class = Class::Tolerances;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
-
     fn home(&self, []: [usize; 0]) -> Home {
         self.0.home(0)
     }

@@ -20,10 +20,6 @@ impl TaskClass<0> for Collected {
 
     const CLASS: Class = Class::Map;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 0]> + Send + 'static {
-        std::iter::once([])
-    }
-
     fn home(&self, []: [usize; 0]) -> Home {
         FIRST_NODE
     }
