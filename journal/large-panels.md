@@ -69,3 +69,20 @@ That took the traces' term from 0.003 to 0.095 tolerances on 20,000 even station
 ## 800,000 stations
 
 One machine cannot hold that factor and its parcels, so this takes a cluster. The question is whether 800,000 stations at 24 times, with a tenth missing, get a checked evaluation at the first attempt; and which rounds take the time once the regions are spread out.
+
+**They got none.** On 14 machines of 8 cores and 32 GiB, and on 23, admission refused the evaluation as `too_large`, for two reasons:
+
+- The attempt that only counts the stations is priced as a filter, at 2 kB a row on one node. That is 34 GB here. `Attempt::first_on` should price it by this method.
+- With that changed, the method's own forecast is 29 GB on each of 22 nodes, which had 25. The factor and the parcels are about 10 of those. We did not find out what the rest is.
+
+With that change, half of the data ran on the 14: 400,000 stations, in 8.7 million rows. It had finished the rounds of both factors and their probes, and two steps of the solution, when the cluster's time ended, after under three minutes.
+**So its check was never judged.** The one node that we looked at held 14 GB.
+
+| Rounds | Core-seconds |
+|---|---|
+| the windows, and `U` | 5,415 |
+| `V`, and the images of `F` | 659 |
+| the two products with the probes | 534 |
+| the other rounds of the check | 251 |
+
+The first takes 13.5 ms a station, against 1.5 at 20,000 stations on a quicker CPU; the others take about twice as long a station. So it is far from linear. We suspect the entries: every node makes all the pairs of large cells, twice, and its workers wait for each other's.
