@@ -29,9 +29,8 @@ pub fn run(options: Options) -> Result<(), Error> {
     // Clients are served by threads of their own, so that nothing that they send can delay a heartbeat.
     let (own, for_clients) = (runtime("cholla-io", threads)?, runtime("cholla-http", threads)?);
     let outcome = own.block_on(live(&options, threads, for_clients.handle()));
-    for runtime in [for_clients, own] {
-        runtime.shutdown_timeout(Duration::from_millis(500));
-    }
+    // They end with the process. A thread that still waits for a file would panic if their timers went first.
+    std::mem::forget((own, for_clients));
     outcome
 }
 
