@@ -86,3 +86,5 @@ With that change, half of the data ran on the 14: 400,000 stations, in 8.7 milli
 | the other rounds of the check | 251 |
 
 The first takes 13.5 ms a station, against 1.5 at 20,000 stations on a quicker CPU; the others take about twice as long a station. So it is far from linear. We suspect the entries: every node makes all the pairs of large cells, twice, and its workers wait for each other's.
+
+e420c1fa prices the count of stations by this method. It is removed again, since the forecast still refuses 800,000 stations with it.
