@@ -182,3 +182,26 @@ No fault test has another seed, timing or limit, but for the two that come first
 | `farfield/tests/{product,sampling,difference}.rs` | The bound has the tables' term, as the program's has. Entries and tables must together count each block once. More masks are compared bit for bit |
 | `tile/src/tests/regression.rs`, `optimizer/src/tests.rs`, and those of `predictors.rs`, `distance.rs` and `notice.rs` | New interfaces, with the same limits and more assertions |
 | `test_a_lopsided_shift_*`, `too_large_names_less_than_the_cluster_has` | Stricter: the standard error must be withheld, and the case must pass |
+
+## After 007a1d86
+
+Someone who wrote none of them read these changes, up to 1a836624. The old forms were not run.
+
+### Another workload, or weaker
+
+| Test | Verdict |
+|---|---|
+| `a_new_leaders_clock_lengthens_a_reported_time` | After a kill the report must be over 0.1 s, and no longer over 1. But a new case with a silent leader keeps the old limit, and both keep the upper one, which is the bug. Together as strict |
+| `assert_same_gradient` of `test_large_panels.py` | Weaker than when it was new: the bound may be 1.2 standard errors in place of 0.6, since its margin grew. The true error is still held to 0.1 |
+| `test_no_node_holds_half_the_rows_of_a_richer_model` | Weaker than when it was new: 16 nodes and 163,840 sites in place of 12 and 102,400, so half the rows are eight shares and not six |
+| `stored.rs`, now `stored/main.rs` | A member holds its own share after ordering, so "no site is held" became "no further site is read". The twin with the same bits is now told to sample as a large problem does |
+| The tests of orderers, of ordering ahead, and of `offers.rs` and `unsuited.rs` | Removed with their code. `stored/order.rs` holds the order to that of one node, under losses |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `test_fuzz_members.py` | Its nonsense has the new encoding, and each service must still understand some. `Errand` is not among them, as before |
+| `an_heir_has_time_for_the_lost_members_part_too` | The same limits, for a gang of four |
+| `test_the_shards_of_a_lost_orderer_*` | Renamed, with the same assertions |
+| `farfield/tests/{product,difference}.rs`, `tile/src/tests/regression.rs`, `test_network.py` | New interfaces, with the same limits and more assertions |

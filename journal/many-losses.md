@@ -132,3 +132,20 @@ Twelve analysts with 800,000 sites each on 28 nodes kept only 41% of their calm 
 Heirs ran out of memory at a second loss, and six attempts started again. A node with room now joins if it has fewer runs than some member, and takes the whole share unless a member would otherwise idle.
 
 Without checkpoints there is a ceiling. If a node lives for `L` seconds, an evaluation of `T` takes `-L log(1 - T/L)`. With `L` = 140 and `T` = 90 that is 62% of the calm rate, and 70% needs `T` below 75.
+
+### The runs
+
+Each is `bench/losses.py --nodes 28`, once, on 32 AMD EPYC cores that ran nothing else. The seed was 163648 at c882ae0c, and 754115 at c25b94f8, which has the joiner. Every answer had its twin's bits, and none was refused.
+
+| Further arguments | Commit | Result |
+|---|---|---|
+| `--sites 800000 --repeats 2 kill leader zone` | c882ae0c | calm 8.2 to 9.6 s. A kill added 0.8 and 0.7 s, the leader's 3.3 and 2.5, and a zone 5.0 and 4.1 |
+| `--sites 30000 --seconds 30 --request '{"method":"cholesky"}' churn` | c882ae0c | 5,167 an hour calm, and 4,770 harmed: 92% |
+| `--sites 50000 --map 20000 --seconds 30 churn` | c882ae0c | 3,936 and 3,795: 96% |
+| `--sites 800000 --seconds 60 churn` | c882ae0c | **cut off** after 168 s of churn, with 9 answers against 19 in 146 s calm: 41%. Five analysts had none |
+| | c25b94f8 | 599 and 436: 73%, with 42 nodes replaced. Two attempts outgrew their memory, and the slowest answer took 213 s against 98 |
+| `--sites 800000 --seconds 1 upgrade` | c882ae0c | **cut off** after 300 s of upgrading, with 29 answers against 12 in 88 s calm: 71% |
+| the same without its warm-up | c25b94f8 | **cut off** after 247 s, with 22 answers against 12 in 99 s: 74% |
+
+The 41% and the 73% are not the same measure. The script adds up each analyst's own rate, and those who are done leave their nodes to the rest. By answers over the whole time, the second run had 16 in 213 s against 19 in 140, which is **55%**.
+A steady load should lie between those two figures, so the target of 70% is not shown. Three runs met the time limit that we had given them, so no upgrade of this size has been seen to its end.
