@@ -1,7 +1,53 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. That of 740725f4 has [its own page](audit-of-740725f4.md).
-All but the first eleven were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first twelve were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## With rolling upgrades, ordering by the gang and large panels
+
+The commits run from c882ae0c to 1a836624. No run lost a saved result or gave a wrong answer, but **three broke a rule each.**
+Each seed was drawn at random and run once, on 32 cores with a load of 30 to 265. So no time here is a measurement. [Losses at full size](many-losses.md#the-runs) were timed elsewhere.
+
+The checker now asks for `kronecker` and `bivariate`. Its large dataset comes in other parts for each fit, and half of those are anisotropic, so that faults meet orderings.
+
+    I=kill,kill_several,kill_in_repair,destroy_zone,churn,rolling_upgrade
+    python -m checker --seed S --nodes N --zones Z --wide-sites 6000 --stored-sites 80000 --faults FAULTS
+
+| Faults | Commit | Nodes, zones | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|
+| 30 minutes of [the long list](#at-1ddaf8cd-and-926ff327) and `rolling_upgrade`, with no stored form | c882ae0c | 3, 3 | 917690 | 216,339 | 54,978 | 615 | 24 of 24 |
+| `$I,kill_all,pause,wipe` | 0c98813a | 12, 3 | 224456 | 48,432 | 10,213 | 175 | 24 of 24 |
+| `kill,kill_in_repair` | b5684793 | 3, 3 | 233190 | 3,819 | 844 | 19 | 24 of 24 |
+| `$I,zone_power_loss,pause,cut_leader` | b5684793 | 24, 4 | 587572 | 72,613 | 17,748 | 102 | **23 of 24** |
+| `$I,kill_all` | 36e0a8e7 | 3, 3 | 972996 | 36,880 | 9,208 | 216 | **23 of 24** |
+| `kill_in_repair,destroy_zone,kill_several` | ef073712 | 24, 4 | 194879 | 15,628 | 3,400 | 29 | **23 of 24** |
+| `kill_in_repair,rolling_upgrade,destroy_zone` | 1a836624 | 3, 3 | 532501 | 10,146 | 2,259 | 20 | 24 of 24 |
+
+**What broke.** None of these has a case in `tests/bugs`.
+
+- `never_hangs` (seed 194879), at a load of 265. For 70 s, 303 reads of ended evaluations got no answer within 30 s, and 544 reads were told that there was no quorum, while most writes took under 3 s.
+  A result was read quickly at first, and then not at all. So we suspect results that have moved to pages: the leader unpacks a whole page for each read, two at a time, and retries may lengthen that queue. That is not proved.
+- `nodes_return` (seed 587572). A node panicked on its way out after SIGTERM, since a thread that checked an upload's rows still waited on the runtime's timer (`node/src/datasets/rows.rs`). 291cfeb2 is meant to mend that.
+- `work_goes_on` (seed 972996). An evaluation of 80,000 sites on three nodes lasted through 100 s of churn, and ended 9 s after it. That is the known lack of checkpoints.
+
+| By searches and separate scripts | Commit | Result |
+|---|---|---|
+| a fit of 800,000 sites on rings (seed 756588) on 28 nodes, with the leader killed at 34% of the first evaluation | b5684793 | converged in 3 evaluations, with its calm twin's bits; off the exact values by 7.3e-13 and 4.2e-11 |
+| the same (seed 544698) | ef073712 | converged in 5, with its twin's bits; off by 2.9e-12 and 9.9e-12. At a load of 265, a second node counted as lost though it lived |
+| four nodes of ff42fc08, and of 007a1d86, killed amid work on 90,000 sites, and upgraded; a node wiped; old and new backups restored | 0c98813a, 1a836624 | everything was kept, and all the work ended |
+| eight kinds of request, with maps, draws and regions, amid an upgrade by SIGKILL and one back by SIGTERM | 0c98813a | all 32 answers had their calm bits |
+| a firewall that rejects calls between the leader and a minority of the voters, ten times each on 3 and 5 nodes | 0c98813a | the leader never changed |
+| `fit_losses.py`, 12 faults (seed 629287) | 0c98813a | 272 saved, 29 after a loss, none broken |
+| 57 odd models of 80,000 to 172,000 rows, with noise, replicates, stations, effects, maps and kills, against 007a1d86 | 0c98813a, b5684793 | 53 agreed. Both programs refused two, and took over 100 s on one. One was too large for the older |
+| 40 odd models of 9,000 to 23,000 sites by the far field, against every entry at 007a1d86 | b5684793 | at most 0.05 of the sum of the bounds |
+| 316 extreme small panels that asked for `kronecker`, against `kalman` | cb23db3b, b5684793 | both answered 177, of which 42 were maps. None was over its bounds |
+| `search.py`, 1,152 problems (seed 833331), and 192 on rings (seed 783882) | b5684793 | none over its bound; 20 on rings were cancelled |
+| `combinations`, 127 cases (seed 443850947) | b5684793 | none wrong |
+
+Plain use found that two pollutants whose units are a billion apart cannot be fitted, which is a known issue.
+The audit's first run (seed 443838) stopped at `rolling_upgrade`, by a bug in the audit itself, which is mended.
+
+**Not covered:** a second release that really differs, maps of large panels under faults, and panels of over 2,000 stations under faults.
 
 ## With parts, shards and panels
 
