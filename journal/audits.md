@@ -5,7 +5,7 @@ All but the first twelve were made before [the list of promises](../docs/promise
 
 ## With rolling upgrades, ordering by the gang and large panels
 
-The commits run from c882ae0c to 1a836624. No run lost a saved result or gave a wrong answer, but **three broke a rule each.**
+The commits run from 007a1d86 to 31924a3c. No run lost a saved result or gave a wrong answer, but **three broke a rule each.**
 Each seed was drawn at random and run once, on 32 cores with a load of 30 to 265. So no time here is a measurement. [Losses at full size](many-losses.md#the-runs) were timed elsewhere.
 
 The checker now asks for `kronecker` and `bivariate`. Its large dataset comes in other parts for each fit, and half of those are anisotropic, so that faults meet orderings.
@@ -15,6 +15,7 @@ The checker now asks for `kronecker` and `bivariate`. Its large dataset comes in
 
 | Faults | Commit | Nodes, zones | Seed | Exchanges | Saved | After a loss | Rules kept |
 |---|---|---|---|---|---|---|---|
+| 30 minutes of [the long list](#at-1ddaf8cd-and-926ff327), by the older checker | 007a1d86 | 12, 3 | 54959 | 401,845 | 88,020 | 531 | 24 of 24 |
 | 30 minutes of [the long list](#at-1ddaf8cd-and-926ff327) and `rolling_upgrade`, with no stored form | c882ae0c | 3, 3 | 917690 | 216,339 | 54,978 | 615 | 24 of 24 |
 | `$I,kill_all,pause,wipe` | 0c98813a | 12, 3 | 224456 | 48,432 | 10,213 | 175 | 24 of 24 |
 | `kill,kill_in_repair` | b5684793 | 3, 3 | 233190 | 3,819 | 844 | 19 | 24 of 24 |
@@ -22,6 +23,7 @@ The checker now asks for `kronecker` and `bivariate`. Its large dataset comes in
 | `$I,kill_all` | 36e0a8e7 | 3, 3 | 972996 | 36,880 | 9,208 | 216 | **23 of 24** |
 | `kill_in_repair,destroy_zone,kill_several` | ef073712 | 24, 4 | 194879 | 15,628 | 3,400 | 29 | **23 of 24** |
 | `kill_in_repair,rolling_upgrade,destroy_zone` | 1a836624 | 3, 3 | 532501 | 10,146 | 2,259 | 20 | 24 of 24 |
+| `destroy_zone,kill_in_repair,rolling_upgrade,terminate_some` | 31924a3c | 12, 3 | 16196 | 44,165 | 9,056 | 41 | 24 of 24 |
 
 **What broke.** None of these has a case in `tests/bugs`.
 
@@ -42,10 +44,11 @@ The checker now asks for `kronecker` and `bivariate`. Its large dataset comes in
 | 40 odd models of 9,000 to 23,000 sites by the far field, against every entry at 007a1d86 | b5684793 | at most 0.05 of the sum of the bounds |
 | 316 extreme small panels that asked for `kronecker`, against `kalman` | cb23db3b, b5684793 | both answered 177, of which 42 were maps. None was over its bounds |
 | `search.py`, 1,152 problems (seed 833331), and 192 on rings (seed 783882) | b5684793 | none over its bound; 20 on rings were cancelled |
+| `search.py`, 4,380 problems and 655 on rings; `full_size.py`, 13 cases; over 1,700 panels, all against exact values | 36e0a8e7 to 31924a3c | none over its bound; about 30 were cancelled. Three global panels with an outage of 100 stations were refused |
 | `combinations`, 127 cases (seed 443850947) | b5684793 | none wrong |
 
 Plain use found that two pollutants whose units are a billion apart cannot be fitted, which is a known issue.
-The audit's first run (seed 443838) stopped at `rolling_upgrade`, by a bug in the audit itself, which is mended.
+The audit's first run (seed 443838) stopped at `rolling_upgrade`, by a bug in the audit itself, which is mended. Its second was stopped before it had a verdict.
 
 **Not covered:** a second release that really differs, maps of large panels under faults, and panels of over 2,000 stations under faults.
 
