@@ -74,7 +74,12 @@ def test_old_folders_open_and_their_work_goes_on(archive, tmp_path):
         assert_nothing_is_lost(cluster, answers)
 
         prediction = cluster.result(answers["busy"], 12)
-        assert (prediction["error"]["code"], prediction["error"]["retryable"]) == ("unavailable", True)
+        # Before format 16, only the release that took a request could read the sites that it listed.
+        if int(archive.name.split("-")[1]) < 16:
+            assert (prediction["error"]["code"], prediction["error"]["retryable"]) == ("unavailable", True)
+        else:
+            again = cluster.evaluate(answers["busy"], prediction["parameters"], predict={"x": [0.5], "y": [0.5]})
+            assert prediction["prediction"]["mean"] == pytest.approx(again["prediction"]["mean"], rel=1e-6)
         resumed = history(cluster, answers["busy"])[:12]
         assert [it["state"] for it in resumed] == ["saved"] * 12
         afresh = cluster.evaluate(answers["busy"], point(11), precision="double")
