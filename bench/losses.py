@@ -17,6 +17,7 @@ With `--map`, that load is of maps, whose files must keep their bytes too.
 """
 
 import argparse
+import bisect
 import contextlib
 import hashlib
 import itertools
@@ -31,7 +32,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
@@ -181,22 +182,35 @@ def time_load(fault: str, nodes: Nodes, options: argparse.Namespace, rng: random
         requests = [{"predict_at": client.upload(cells), **options.request} for client in analysts]
     twins: dict[int, list[Any]] = {}
 
-    def analyse(nth: int, goes_on: Callable[[float], bool]) -> tuple[float, int]:
-        """Evaluations a second, and the nodes that they lost. One that is under way when the time is up is finished."""
-        client, began, lost = analysts[nth], time.monotonic(), list[int]()
-        while not lost or goes_on(time.monotonic() - began):
+    is_over, lost = threading.Event(), list[int]()
+    # When each analyst's evaluations ended, which is when the next began.
+    ends: list[list[float]] = [[] for _ in analysts]
+
+    def analyse(nth: int) -> None:
+        client = analysts[nth]
+        while not is_over.is_set():
             answer = client.evaluate(client.open_fit(datasets[nth]), harness.CASES[options.case], **requests[nth])
             if "file" in answer.get("prediction", {}):
                 answer["prediction"]["file"] = take_file(client, answer["prediction"]["file"])
             if bits(answer) != twins.setdefault(nth, bits(answer)):
                 sys.exit(f"WRONG: {answer} differs from {twins[nth]}")
             lost.append(answer["report"]["nodes_lost"])
-        return len(lost) / (time.monotonic() - began), sum(lost)
+            ends[nth].append(time.monotonic())
 
-    def load(goes_on: Callable[[float], bool]) -> tuple[float, int]:
-        with ThreadPoolExecutor(len(analysts)) as pool:
-            ends = list(pool.map(analyse, range(len(analysts)), itertools.repeat(goes_on)))
-        return 3600 * sum(rate for rate, _ in ends), sum(lost for _, lost in ends)
+    def next_ends(moment: float) -> list[int]:
+        """Waits for each analyst's first answer after that moment, and returns their places."""
+        while not all(own and own[-1] > moment for own in ends):
+            for ended in wait(analyses, 0.2).done:
+                ended.result()
+        return [bisect.bisect(own, moment) for own in ends]
+
+    def rate_during(period: Callable[[], None]) -> float:
+        """Evaluations an hour. Each analyst's are timed from an answer to an answer, while all the others work."""
+        began = time.monotonic()
+        period()
+        first = next_ends(began)
+        spans = zip(ends, first, next_ends(time.monotonic()), strict=True)
+        return 3600 * sum((last - first) / (own[last] - own[first]) for own, first, last in spans)
 
     def replace_nodes() -> None:
         while not is_over.wait(options.every - 0.5):
@@ -208,16 +222,18 @@ def time_load(fault: str, nodes: Nodes, options: argparse.Namespace, rng: random
         for url in rng.sample(list(nodes.nodes), len(nodes.nodes)):
             nodes.upgrade(url, program)
 
-    load(lambda _: False)
-    calm, _ = load(lambda seconds: seconds < options.seconds)
-    is_over, before = threading.Event(), len(nodes.replacements)
-    replacer = threading.Thread(target=replace_nodes if fault == "churn" else upgrade_nodes)
-    replacer.start()
-    try:
-        rate, lost = load(lambda seconds: seconds < options.seconds if fault == "churn" else replacer.is_alive())
-    finally:
-        is_over.set()
-        replacer.join()
+    before = len(nodes.replacements)
+    with ThreadPoolExecutor(len(analysts) + 1) as pool:
+        analyses = [pool.submit(analyse, nth) for nth in range(len(analysts))]
+        try:
+            calm = rate_during(lambda: time.sleep(options.seconds))
+            if fault == "churn":
+                analyses.append(pool.submit(replace_nodes))
+            rate = rate_during(upgrade_nodes if fault == "upgrade" else lambda: time.sleep(options.seconds))
+        finally:
+            is_over.set()
+    for analysis in analyses:
+        analysis.result()
     print(
         f"{fault}: {calm:.0f} evaluations an hour calm, {rate:.0f} harmed ({rate / calm:.0%});"
         f" {len(nodes.replacements) - before} nodes replaced, {lost} lost from evaluations, none refused"
