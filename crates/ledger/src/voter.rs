@@ -8,12 +8,11 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use record::state::{Page, PageId};
 
 use crate::directory::Lineage;
 use crate::disk::machine::{Machine, Record};
+use crate::disk::seals;
 use crate::disk::store::Store;
-use crate::disk::{archive, seals};
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
 
 pub type Raft = openraft::Raft<Types, Machine>;
@@ -40,10 +39,6 @@ impl Voter {
     pub async fn until_deposed(&self, leader: SocketAddr) {
         let mut metrics = self.raft.server_metrics();
         while self.leader() == Some(leader) && metrics.changed().await.is_ok() {}
-    }
-
-    pub async fn pages(&self, ids: &[PageId]) -> io::Result<Vec<Page>> {
-        archive::read(&self.store, ids).await
     }
 
     /// Fails if one of the records has changed in memory. The voter then reads its disk again.

@@ -25,7 +25,12 @@ pub async fn pack(pages: Vec<Page>) -> io::Result<Vec<Write>> {
 
 /// Fails if a page is not there yet, or no longer. A damaged one closes the store, which is checked on reopening.
 pub async fn read(store: &Store, ids: &[PageId]) -> io::Result<Vec<Page>> {
-    let packed = Vec::from_iter(ids.iter().copied().zip(store.read_pages(ids.to_vec()).await?));
+    unpack(store, ids, store.read_pages(ids.to_vec()).await?).await
+}
+
+/// The second half of [`read`], for what the store has returned.
+pub async fn unpack(store: &Store, ids: &[PageId], packed: Vec<Vec<u8>>) -> io::Result<Vec<Page>> {
+    let packed = Vec::from_iter(ids.iter().copied().zip(packed));
     let unpack = |(id, packed): (PageId, Vec<u8>)| {
         let mut bytes = Vec::new();
         DeflateDecoder::new(&packed[..]).read_to_end(&mut bytes).ok()?;
@@ -42,7 +47,7 @@ pub async fn read(store: &Store, ids: &[PageId]) -> io::Result<Vec<Page>> {
 /// Those of the pages that this store does not have.
 pub fn lacking(store: &Store, mut ids: Vec<PageId>) -> Vec<PageId> {
     let contents = store.contents();
-    ids.retain(|id| !contents.pages.contains(id));
+    ids.retain(|id| !contents.pages.contains_key(id));
     ids
 }
 
@@ -54,6 +59,6 @@ pub fn manifest(snapshot: &[u8]) -> io::Result<Manifest> {
 /// The writes that keep a snapshot. Pages of deleted fits go only now, so the stored snapshot never lacks one.
 pub fn with_snapshot(store: &Store, meta: SnapshotMeta, snapshot: Bytes) -> io::Result<Vec<Write>> {
     let manifest = manifest(&snapshot)?;
-    let dropped = store.contents().pages.iter().filter(|page| manifest.has_dropped(page)).copied().collect();
+    let dropped = store.contents().pages.keys().filter(|page| manifest.has_dropped(page)).copied().collect();
     Ok(vec![Write::Snapshot(meta, snapshot), Write::DropPages(dropped)])
 }

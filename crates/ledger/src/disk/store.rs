@@ -3,7 +3,7 @@
 //! The file is read once, checked, and mirrored in memory but for the pages. Writes go in order to one thread,
 //! which syncs all that are waiting in one transaction. Whatever is read later is [checked again](super::checked).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -53,7 +53,8 @@ pub struct Contents {
     pub purged: Option<LogId>,
     pub log: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
-    pub pages: BTreeSet<PageId>,
+    /// With their lengths in the file.
+    pub pages: BTreeMap<PageId, usize>,
     /// The last index that Raft knows to be committed. It goes into the directory with the next entries, for no sync of its own.
     pub committed: u64,
 }
@@ -136,7 +137,7 @@ impl Contents {
                 return self.fences.get(&voter) == Some(&raising) && self.fences.remove(&voter).is_some();
             }
             Write::Append(entries) => self.log.extend(entries.into_iter().map(|e| (e.log_id.index, e))),
-            Write::Page(id, _) => drop(self.pages.insert(id)),
+            Write::Page(id, packed) => drop(self.pages.insert(id, packed.len())),
             Write::DropPages(ids) => ids.iter().for_each(|id| _ = self.pages.remove(id)),
             Write::TruncateFrom(index) => drop(self.log.split_off(&index)),
             Write::Purge(upto) => {
@@ -369,8 +370,9 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
         contents.log.insert(index.value(), parse(entry.value())?);
     }
     for row in transaction.open_table(PAGES)?.iter()? {
-        let (number, checksum) = row?.0.value();
-        contents.pages.insert(PageId { number, checksum });
+        let (id, packed) = row?;
+        let (number, checksum) = id.value();
+        contents.pages.insert(PageId { number, checksum }, packed.value().len());
     }
     Ok(contents)
 }

@@ -7,6 +7,7 @@
 mod complaints;
 mod detector;
 pub(crate) mod forgetting;
+mod pages;
 mod probing;
 mod requests;
 #[cfg(test)]
@@ -30,12 +31,12 @@ use record::DEFAULT_QUOTAS;
 use record::admission::{History, Node, Rates, Want, admit, appoint_heirs, grade, have_bad_links, home};
 use record::state::{Command, Decision, Outcome, Ticket};
 use record::{Demand, FitId, MemberId, Stamp};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::complaints::Complaints;
 use self::detector::Detector;
+use self::pages::PageReader;
 pub use self::requests::LONGEST_PAGE;
 pub use self::upgrades::proofread;
 use crate::context::Context;
@@ -50,11 +51,9 @@ const KNOCKS: usize = 8;
 const MOST_MOVES: u8 = 4;
 /// A member that falls silent again and again counts as having this share of the usual speed.
 const STUTTERING_SPEED: f64 = 0.05;
-/// Calls that may have pages of old results in memory at once.
-const PAGE_READERS: usize = 2;
 
 pub struct Office {
-    page_readers: Semaphore,
+    page_reader: PageReader,
     context: Arc<Context>,
     voter: Arc<Voter>,
     began: Instant,
@@ -107,7 +106,7 @@ impl Office {
         let detector = Mutex::new(Detector::new(timeout, began));
         let complaints = Mutex::new(Complaints::new(timeout));
         Self {
-            page_readers: Semaphore::new(PAGE_READERS),
+            page_reader: PageReader::new(voter.store.clone(), context.config.beat() / 2),
             context,
             voter,
             began,

@@ -54,9 +54,8 @@ impl Office {
                     return Some(Err(Error::Bulky { bytes: LONGEST_PAGE }));
                 }
                 Ok(Reply::Shelved(reference)) => {
-                    let _turn = self.page_readers.acquire().await;
-                    let pages = self.voter.pages(&reference.pages).await.ok();
-                    pages.and_then(|pages| reference.resolve(&pages)).ok_or(Error::Unavailable)
+                    let reply = self.page_reader.read(&reference.pages, |pages| reference.resolve(pages));
+                    reply.await.ok_or(Error::Unavailable)
                 }
                 outcome => outcome,
             };
@@ -106,8 +105,7 @@ impl Office {
     }
 
     async fn look_up(&self, wanted: &KeyPages) -> Option<Lookup> {
-        let _turn = self.page_readers.acquire().await;
-        wanted.search(&self.voter.pages(&wanted.pages).await.ok()?)
+        self.page_reader.read(&wanted.pages, |pages| wanted.search(pages)).await
     }
 
     /// All that is applied after the one confirmation is committed too, so a wait needs no second.

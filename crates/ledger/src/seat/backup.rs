@@ -40,7 +40,7 @@ impl Voter {
         let (applied, path) = (self.record.copy(), draft.path().to_owned());
         let copy = spawn_blocking(move || Store::open(&path)).await??;
         for ids in applied.state.manifest().pages.chunks(PAGES_AT_ONCE) {
-            copy.write(archive::pack(self.pages(ids).await?).await?).await?;
+            copy.write(archive::pack(archive::read(&self.store, ids).await?).await?).await?;
         }
         let state = applied.state.clone();
         let (meta, snapshot) = spawn_blocking(move || applied.into_snapshot()).await?;
