@@ -39,7 +39,7 @@ pub struct Report {
     /// Floating-point operations of those updates and of the regressions, in the attempt that passed.
     #[serde(default)]
     pub flops: ByPrecision,
-    /// The bytes in which the multiscale method kept the weights of its regressions.
+    /// The size of the weights of the multiscale method's regressions in single, or in double where they need over four bytes.
     #[serde(default)]
     pub weight_bytes: ByPrecision,
     /// Of the worst node.

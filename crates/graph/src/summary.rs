@@ -108,8 +108,6 @@ pub struct Norms {
 pub struct Patch {
     /// For each block, the quads of its level in which it has rows.
     pub quads: Vec<Vec<u32>>,
-    /// For each block, whether its weights are kept in single.
-    pub is_single: Vec<bool>,
     /// All those quads, in order.
     pub reached: Arc<[u32]>,
     /// Their cells, in order.

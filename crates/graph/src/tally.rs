@@ -35,7 +35,7 @@ impl Bytes {
 pub struct Regressed {
     /// Of their factors, weights and traces.
     pub flops: ByPrecision,
-    /// In which their weights are kept.
+    /// Of their weights in single, or in double where they need over four bytes.
     pub bytes: ByPrecision,
 }
 

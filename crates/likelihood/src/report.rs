@@ -95,7 +95,7 @@ pub struct Report {
     pub updates: Updates,
     /// Of those updates, and of the regressions.
     pub flops: ByPrecision,
-    /// The bytes in which the regressions' weights were kept.
+    /// The size of the regressions' weights in single, or in double where they need over four bytes.
     pub weight_bytes: ByPrecision,
     /// The share of the gang's worker time in which no task ran.
     pub idle_fraction: f64,

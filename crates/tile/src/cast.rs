@@ -159,11 +159,6 @@ impl Cast {
         lanes.iter().sum()
     }
 
-    /// The same for a tile in single, and nothing for any other.
-    pub fn single_squares(&self) -> Option<&[crate::SingleSquare]> {
-        (self.precision() == Precision::F32).then(|| self.buffer().entries())
-    }
-
     /// The tile as bytes that any CPU can read. It is copied only if it leaves zeros behind.
     pub fn to_wire(&self) -> Bytes {
         struct Shared(Arc<Buffer>);

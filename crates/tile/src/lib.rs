@@ -18,6 +18,7 @@ mod alike;
 mod buffer;
 mod cast;
 mod dense;
+mod fixed;
 mod format;
 #[allow(unsafe_code)]
 mod kernels;
@@ -41,6 +42,7 @@ pub use alike::LastUnknowns;
 pub use buffer::Doubles;
 pub use cast::Cast;
 pub use dense::{Dense, Pivot};
+pub use fixed::Grid;
 pub use format::as_kept;
 pub use kernels::bordered::{Bordered, Covariances, Sketch, TARGET_PANELS};
 pub use kernels::convolution::{Convolution, MOST_TERMS, Terms};
@@ -83,8 +85,6 @@ pub const STRIP: usize = 32;
 
 /// As many columns of a panel as it has rows, in double. Indexed by column, then by row.
 pub type Square = [[f64; PANEL]; PANEL];
-/// The same in single.
-pub type SingleSquare = [[f32; PANEL]; PANEL];
 /// A square of zeros.
 pub const BLANK: Square = [[0.0; PANEL]; PANEL];
 

@@ -1,6 +1,5 @@
 //! A tile that was solved in single precision.
 
-use crate::SingleSquare;
 use crate::buffer::{Buffer, Shape};
 
 /// The result of [`Dense::solved_in_single`](crate::Dense::solved_in_single), say, on its way to becoming an
@@ -8,12 +7,4 @@ use crate::buffer::{Buffer, Shape};
 pub struct Singles {
     pub(crate) shape: Shape,
     pub(crate) buffer: Buffer,
-}
-
-impl Singles {
-    /// A tile that merely carries these squares, for [`Cast::single_squares`](crate::Cast::single_squares) to give back.
-    pub fn carrying(parts: &[Vec<SingleSquare>]) -> Self {
-        let (shape, buffer) = Buffer::carrying(parts);
-        Self { shape, buffer }
-    }
 }

@@ -8,12 +8,12 @@ use graph::{Class, Patch, Stage, Summary};
 use itertools::Itertools;
 use problem::predictors::Choice;
 use ptg::{Form, Home};
-use tile::{BLANK, Original, PANEL, Precision, QUADS_IN_PANEL, Singles, Square, TARGET_PANELS};
+use tile::{Original, Precision, QUADS_IN_PANEL};
 
 use super::band::{self, gathered};
-use super::columns::{announced, packed};
+use super::columns::{announced, pack};
 use crate::context::Context;
-use crate::regress::{Regression, Regressor, Workspace, weighted};
+use crate::regress::{Regressor, Workspace};
 use crate::shape::Shape;
 
 pub(super) struct Patches(pub Arc<Context>);
@@ -95,8 +95,7 @@ impl TaskClass<1> for Patches {
         let Context { setup, basis, shape, budget, matrix, .. } = &*self.0;
         let (level, blocks) = shape.patch(patch);
         let maker = self.0.maker(0, patch);
-        let (mut squares, mut quads, mut is_single, mut sums) =
-            (Vec::new(), Vec::new(), Vec::new(), Sums::default());
+        let (mut packed, mut quads, mut sums) = (Vec::new(), Vec::new(), Sums::default());
         let mut choice = Choice { level, blocks: Vec::new() };
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
             let (each, mut unexplained, mut precision) =
@@ -119,13 +118,9 @@ impl TaskClass<1> for Patches {
                 self.0.is_worth_going_on()?;
                 node.memory.check()?;
                 node.count_regression(regression.cost);
-                let probes = self.whiten_and_draw(level, block, &regression);
-                let weights = packed(&regression.weights, regression.kept_in);
-                sums.checksum = sums.checksum.wrapping_add(tile::checksum(&weights));
-                squares.extend([weights, packed(&probes, Precision::F64)]);
+                sums.checksum = sums.checksum.wrapping_add(pack(&self.0, level, &regression, &mut packed));
                 let mass = |cell| basis.mass(level, [cell; 2]);
                 sums.sensitivity.add_regressions(&basis.levels[..=level], mass, &regression.groups);
-                is_single.push(regression.kept_in == Precision::F32);
                 sums.moments.add_known_trace(regression.trace);
                 sums.by_weights += regression.logdet;
                 sums.by_checksums += regression.logdet_again;
@@ -145,12 +140,11 @@ impl TaskClass<1> for Patches {
         maker.release_patch(level, patch);
         self.0.note_done(0, patch);
         let cells = reached.iter().map(|quad| quad / QUADS_IN_PANEL as u32).dedup().collect();
-        let tile = Original::from_singles(Singles::carrying(&squares), Precision::F32);
+        let tile = Original::of_bytes(&packed);
         node.memory.take(tile.bytes() as u64)?;
         finish(
             Summary::Patch(Arc::new(Patch {
                 quads,
-                is_single,
                 reached,
                 cells,
                 sums: sums.into(),
@@ -160,33 +154,5 @@ impl TaskClass<1> for Patches {
             })),
             tile,
         )
-    }
-}
-
-impl Patches {
-    /// A block's part of `[w G]`.
-    fn whiten_and_draw(&self, level: usize, block: usize, regression: &Regression) -> Vec<Square> {
-        let setup = &self.0.setup;
-        let mut probes = vec![BLANK; setup.panels() * TARGET_PANELS];
-        let mut draw = setup.draw(((level as u64 + 1) << 32) + block as u64);
-        let data = setup.data_vectors();
-        for (panel, squares) in probes.chunks_mut(TARGET_PANELS).enumerate() {
-            let lanes =
-                data.saturating_sub(panel * PANEL).min(PANEL)..(setup.vectors() - panel * PANEL).min(PANEL);
-            for column in squares.as_flattened_mut() {
-                column[lanes.clone()].fill_with(&mut draw);
-            }
-        }
-        let mut values = Vec::new();
-        for vector in 0..data {
-            values.clear();
-            for &quad in &regression.quads {
-                values.extend_from_slice(self.0.data_in_quad(vector, level, quad as usize));
-            }
-            let columns = probes[vector / PANEL * TARGET_PANELS..].as_flattened_mut().iter_mut();
-            let whitened = weighted(&regression.weights, &values, |term| term);
-            columns.zip(whitened).for_each(|(column, entry)| column[vector % PANEL] = entry);
-        }
-        probes
     }
 }

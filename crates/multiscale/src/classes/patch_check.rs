@@ -93,8 +93,7 @@ impl<const IMAGES: bool> TaskClass<1> for PatchChecks<IMAGES> {
     }
 
     fn run(&self, node: &Node, [nth]: [usize; 1], open: &mut Self::State, steps: &[Step<Task>]) -> Ran {
-        let Context { setup, shape, .. } = &*self.0;
-        let level = shape.patch(nth).0;
+        let setup = &self.0.setup;
         for step in steps {
             match step.task {
                 Task::Copy { quads, first, slice } => {
@@ -109,7 +108,7 @@ impl<const IMAGES: bool> TaskClass<1> for PatchChecks<IMAGES> {
                 }
                 Task::Measure(patch) => {
                     let residuals = open.as_ref().ok_or(Failure::Damaged)?;
-                    let (mut sums, g, z) = self.measure(level, patch, step.operands, residuals)?;
+                    let (mut sums, g, z) = self.measure(nth, patch, step.operands, residuals)?;
                     if let Some(second) = &self.1 {
                         let images = images::of(second, (1 << 32) + nth as u64, &g, &z);
                         return finish(Summary::Something, node.keep(images)?);
@@ -141,18 +140,15 @@ impl<const IMAGES: bool> PatchChecks<IMAGES> {
     /// The patch's own sums, and its part of `[w G]` and of `U'` times the residuals.
     fn measure(
         &self,
-        level: usize,
+        nth: usize,
         patch: &Patch,
         operands: &[Held],
         residuals: &Dense,
     ) -> Result<(Sums, Dense, Dense), Failure> {
-        let Context { setup, matrix, .. } = &*self.0;
+        let (Context { setup, matrix, .. }, level) = (&*self.0, self.0.shape.level_of(nth).0);
         // The vectors have been through these rotations.
         patch.cells.iter().for_each(|&cell| matrix.note_use(level, [cell as usize]));
         matrix.check_what_was_used()?;
-        if operands[0].numbers().checksum() != patch.checksum {
-            return Err(Failure::Damaged);
-        }
         // The fingerprint goes with the sums that it vouches for: after a loss, the audit may see a remade patch.
         let sums = if setup.deflated > 0 { Sums::default() } else { Sums::clone(&patch.sums) };
         if !patch.sums.is_intact() {
@@ -160,7 +156,9 @@ impl<const IMAGES: bool> PatchChecks<IMAGES> {
         }
         let cells = patch.quads.len() * TARGET_PANELS;
         let (mut g, mut z) = (setup.zeros(cells), setup.zeros(cells));
-        for (nth, Block { weights, probes, .. }) in blocks_of_pass(setup, patch, operands)?.enumerate() {
+        for (nth, Block { weights, probes, .. }) in
+            blocks_of_pass(&self.0, (nth, patch), operands)?.enumerate()
+        {
             let places = patch.places_among_reached(nth);
             for (panel, probes) in probes.chunks(TARGET_PANELS).enumerate() {
                 let images = &mut z.squares_mut(panel).as_chunks_mut().0[nth];

@@ -64,12 +64,12 @@ impl TaskClass<1> for OfPatch {
         doubles(self.0.setup.vectors(), columns_in(&form, summary.parts().len() * QUAD))
     }
 
-    fn run(&self, node: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
+    fn run(&self, node: &Node, [nth]: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
         let (setup, patch) = (&self.0.setup, steps[0].task);
         // Of most cells only the smooth quad is reached.
         let reached = patch.reached.clone();
         let mut product = setup.zeros(reached.len().div_ceil(QUADS_IN_PANEL));
-        let blocks = blocks_of_pass(setup, patch, steps[0].operands)?;
+        let blocks = blocks_of_pass(&self.0, (nth, patch), steps[0].operands)?;
         for (nth, Block { weights, probes, .. }) in blocks.enumerate() {
             let places = patch.places_among_reached(nth);
             for (panel, probes) in probes.as_chunks().0.iter().enumerate() {

@@ -9,7 +9,7 @@ use check::{Parts, Remeasured};
 use geometry::SIBLINGS;
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs};
 use graph::faults::{self, Place};
-use graph::{Class, Failure, Patch, Stage, Summary};
+use graph::{Class, Patch, Stage, Summary};
 use itertools::Itertools;
 use method::remeasure::{if_wanted, report};
 use ptg::{Form, Home};
@@ -66,10 +66,7 @@ impl TaskClass<1> for Retraces {
 
     fn run(&self, _: &Node, [nth]: [usize; 1], (): &mut (), steps: &[Step<Arc<Patch>>]) -> Ran {
         let (context, patch, tile) = (&self.0, steps[0].task, steps[0].operand(0));
-        if tile.checksum() != patch.checksum {
-            return Err(Failure::Damaged);
-        }
-        let blocks = blocks(patch, tile, context.setup.panels())?.collect_vec();
+        let blocks = blocks(patch, tile, &context.setup)?.collect_vec();
         let weights = blocks.iter().map(|block| &block.weights[..]).collect_vec();
         let mut logdet = trace(context.exact_matrix(), context.shape.patch(nth).0, &patch.quads, &weights);
         for (weights, v) in itertools::iproduct!(&weights, 0..TARGET_PANELS * PANEL) {

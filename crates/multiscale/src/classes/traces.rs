@@ -94,7 +94,7 @@ impl TaskClass<2> for PatchTraces {
         let (context, patch) = (&*self.0, steps[0].task);
         context.is_worth_going_on()?;
         let (level, mut sums) = (context.shape.patch(nth).0, DerivativeSums::default());
-        let blocks = patch.quads.iter().zip(blocks(patch, steps[0].operand(0), context.setup.panels())?);
+        let blocks = patch.quads.iter().zip(blocks(patch, steps[0].operand(0), &context.setup)?);
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
             if matrix > 0 && level == 0 {
                 let (terms, entries): (Vec<_>, Vec<_>) =

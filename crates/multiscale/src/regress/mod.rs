@@ -9,7 +9,7 @@ mod trace;
 mod tracer;
 mod workspace;
 
-pub(super) use self::regression::{Regression, Regressor, split};
+pub(super) use self::regression::{Regression, Regressor};
 pub(super) use self::trace::weighted;
 pub(super) use self::tracer::Tracer;
 pub(super) use self::workspace::Workspace;

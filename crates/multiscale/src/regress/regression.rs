@@ -11,8 +11,8 @@ use itertools::Itertools;
 use method::Pace;
 use problem::predictors::OfBlock;
 use tile::{
-    BLANK, Bordered, Covariances, Fingerprint, PANEL, Pivot, Precision, QUAD, QUADS_IN_PANEL, QuadId, Sketch,
-    Square, TARGET_PANELS,
+    BLANK, Bordered, Covariances, Fingerprint, Grid, PANEL, Pivot, Precision, QUAD, QUADS_IN_PANEL, QuadId,
+    Sketch, Square, TARGET_PANELS,
 };
 
 use super::kept;
@@ -24,8 +24,12 @@ use crate::matrix::{Errors, View};
 
 /// The quads of a block.
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
-/// The share of a block's budget that rounding to single may take, in the factor and again in the weights.
+/// The share of a block's budget that rounding to single may take in the factor.
 const ROUNDING_SHARE: f64 = 0.03;
+/// The same for rounding the weights to fixed point. Whole bytes have bits to spare, so that takes about a tenth of this.
+const FIXED_POINT_SHARE: f64 = 0.1;
+/// Errors along the constant field add up over all blocks, so they count this many times.
+const ALONG_THE_SILL: f64 = 64.0;
 /// A factor in double is dearer by the cube of its order. So one with more quads than this may take a larger share, by that cube.
 const CHEAP_IN_DOUBLE: f64 = 96.0;
 /// But no more than this, since the share is only estimated.
@@ -41,8 +45,8 @@ pub(crate) struct Regression {
     pub weights: Vec<Square>,
     /// Their sizes.
     pub groups: Vec<Group>,
-    /// Single if every weight is one. Otherwise each is exactly the sum of its [`split`].
-    pub kept_in: Precision,
+    /// What the weights on each variable, in each panel, are rounded to.
+    pub grids: Vec<Grid>,
     pub cost: Regressed,
     /// The block's share of `tr F`, which only rounding keeps from zero.
     pub trace: f64,
@@ -58,13 +62,6 @@ pub(crate) struct Regression {
     pub fingerprint: Fingerprint,
     /// A guess at its share of `|F|^2`. There is one only if it searched for predictors.
     pub unexplained: Option<f64>,
-}
-
-/// Two singles whose sum is within `2^-48` of a double, and is exact in double.
-#[inline(always)]
-pub(crate) fn split(double: f64) -> [f32; 2] {
-    let leading = double as f32;
-    [leading, (double - f64::from(leading)) as f32]
 }
 
 /// How many weights a block's targets have on later targets. With any, its diagonal would not give the determinant
@@ -190,7 +187,7 @@ impl<'a> Regressor<'a> {
         assert!(self.members[TARGETS..].iter().all(is_earlier));
         let panels = self.members.len() / QUADS_IN_PANEL;
         faults::expose(Place::Regressed, weights.as_flattened_mut().as_flattened_mut());
-        let kept_in = self.round(&mut weights, ROUNDING_SHARE * budget);
+        let grids = self.round(&mut weights, FIXED_POINT_SHARE * budget);
         let (mut trace, rounding) = trace::of_block(
             &self.nearby,
             &self.members,
@@ -211,8 +208,8 @@ impl<'a> Regressor<'a> {
             groups,
             quads,
             weights,
-            kept_in,
-            cost: self.cost(kept_in),
+            cost: self.cost(&grids),
+            grids,
             trace: trace.value - order,
             logdet,
             logdet_again,
@@ -223,36 +220,21 @@ impl<'a> Regressor<'a> {
         }
     }
 
-    /// Rounds the weights to single, if that is expected to add no more than `allowed` to `|F|^2`, and otherwise to
-    /// the sum of two singles.
-    fn round(&self, weights: &mut [Square], allowed: f64) -> Precision {
+    /// Rounds the weights to fixed point, so that they are expected to add no more than `allowed` to `|F|^2`.
+    fn round(&self, weights: &mut [Square], allowed: f64) -> Vec<Grid> {
+        // An error in a weight adds twice its square times the variable's variance, and its mean square is a twelfth of the step's.
+        let each = 6.0 * allowed.min(FIXED_POINT_SHARE) / (weights.len() * PANEL * PANEL) as f64;
         let variances = self.rows.iter().enumerate().flat_map(|(nth, row)| self.nearby.variances(row[nth]));
-        let variances =
-            variances.zip(&self.totals).map(|(centred, total)| centred + self.nearby.sill() * total * total);
-        let (variances, rows): (Vec<_>, _) = (variances.collect(), weights.as_flattened_mut());
-        tile::vectorized(
-            #[inline(always)]
-            || {
-                let mut added = [0.0; PANEL];
-                for panel in rows.chunks(variances.len()) {
-                    for (weights, variance) in panel.iter().zip(&variances) {
-                        for (added, &weight) in added.iter_mut().zip(weights) {
-                            *added += variance * (weight - f64::from(weight as f32)).powi(2);
-                        }
-                    }
-                }
-                let is_single = 2.0 * added.iter().sum::<f64>() <= allowed;
-                for weight in rows.as_flattened_mut() {
-                    let [leading, rest] = split(*weight).map(f64::from);
-                    *weight = if is_single { leading } else { leading + rest };
-                }
-                if is_single { Precision::F32 } else { Precision::F64 }
-            },
-        )
+        let sill = ALONG_THE_SILL * self.nearby.sill();
+        let longest = |(centred, total): (f64, &f64)| (each / (centred + sill * total * total).abs()).sqrt();
+        let steps = Vec::from_iter(variances.zip(&self.totals).map(longest));
+        Grid::round(weights.as_flattened_mut(), steps.iter().copied().cycle())
     }
 
     /// The leading terms. Choosing the predictors is not counted, nor is a factor that was given up.
-    fn cost(&self, kept_in: Precision) -> Regressed {
+    fn cost(&self, grids: &[Grid]) -> Regressed {
+        let is_narrow = grids.iter().all(|grid| grid.bytes() <= size_of::<f32>());
+        let kept_in = if is_narrow { Precision::F32 } else { Precision::F64 };
         let [order, targets, first] =
             [self.members.len() * QUAD, TARGETS * QUAD, PANEL].map(|count| count as u64);
         let (double, working) =
