@@ -4,7 +4,8 @@
     python tests/millions.py rings.csv --sites 10000000 > rings.json
 
 It splits the matrix by frequency as `exact/fourier.py` does, but in double, for the exponential covariance only, and without keeping the
-factors. Ten million sites take about five core-minutes and 20 GB; `--passes` divides the memory and repeats the transforms.
+factors. An entry of a frequency's matrix is analytic in the mean of its two radii, so it is interpolated in that. And it falls as their ratio
+to the power of the frequency, so the matrix is banded. Both errors are below rounding.
 """
 
 import argparse
@@ -13,40 +14,47 @@ import math
 
 import numpy as np
 from exact.fourier import Rings, hartley, in_threads
+from numpy.polynomial import chebyshev
 from scipy import fft, linalg
 
 # The annulus has these radii. With ten sites on a ring for each ring, sites are about as far apart along the rings as across them.
 INNER, OUTER, ASPECT = 0.25, 0.5, 10
+# The singularities are at imaginary radii, so each of Chebyshev's nodes gains a factor of 5.8.
+NODES = 26
+# An entry is left out once it has fallen by this power of e.
+FALL = 45
 
 
-def draw(sites, model, seed, passes=1):
+def draw(sites, model, seed):
     """Returns the rings, values in the order of their sites, and the log-likelihood of those."""
     radii = np.linspace(INNER, OUTER, round(math.sqrt(sites / ASPECT)))
     count = 2 * round(sites / len(radii) / 2)
     half = count // 2 + 1
     squared_chords = 4 * np.sin(np.pi * np.arange(half) / count) ** 2
     white = np.random.default_rng(seed).standard_normal((count, len(radii)))
-    spectrum, triangle, logdets = np.empty_like(white), np.tril_indices(len(radii)), []
-    for frequencies in np.array_split(np.arange(half), passes):
-        packed = np.empty((len(frequencies), len(triangle[0])))
+    rings, nodes = len(radii), chebyshev.chebpts1(NODES)
+    means = (INNER + OUTER + (OUTER - INNER) * nodes[:, None]) / 2
+    # Column `a + b` has the weights of the nodes for rings `a` and `b`. The rest pads the band.
+    weights = np.zeros((NODES, 3 * rings))
+    at_nodes, at_means = (chebyshev.chebvander(it, NODES - 1).T for it in (nodes, np.linspace(-1, 1, 2 * rings - 1)))
+    weights[:, : 2 * rings - 1] = linalg.solve(at_nodes, at_means)
 
-        def fill(a, frequencies=frequencies, packed=packed):
-            others = radii[: a + 1, None]
-            apart = np.sqrt((radii[a] - others) ** 2 + radii[a] * others * squared_chords)
-            transformed = fft.dct(model["variance"] * np.exp(apart / -model["range"]), type=1)
-            packed[:, a * (a + 1) // 2 :][:, : a + 1] = transformed[:, frequencies].T
+    def diagonal(gap):
+        apart = np.sqrt(gap**2 + (means**2 - gap**2 / 4) * squared_chords)
+        transformed = fft.dct(model["variance"] * np.exp(apart / -model["range"]), type=1)
+        return transformed.T[: math.ceil(FALL * OUTER / gap) if gap else half].copy()
 
-        def factor(nth, frequencies=frequencies, packed=packed):
-            matrix = np.zeros((len(radii), len(radii)))
-            matrix[triangle] = packed[nth]
-            lower = linalg.cholesky(matrix + model["nugget"] * np.eye(len(radii)), lower=True, check_finite=False)
-            both = sorted({frequencies[nth], -frequencies[nth] % count})
-            spectrum[both] = white[both] @ lower.T
-            return 2 * len(both) * math.fsum(np.log(lower.diagonal()))
+    def factor(frequency):
+        both = sorted({frequency, -frequency % count})
+        by_sum = np.array([it[frequency] for it in diagonals if frequency < len(it)]) @ weights
+        band = np.array([row[gap::2][:rings] for gap, row in enumerate(by_sum)])
+        band[0] += model["nugget"]
+        lower = linalg.cholesky_banded(band, lower=True, check_finite=False)
+        spectrum[both] = [linalg.blas.dtbmv(len(band) - 1, lower, white[it], lower=True) for it in both]
+        return 2 * len(both) * math.fsum(np.log(lower[0]))
 
-        in_threads(fill, range(len(radii)))
-        logdets += in_threads(factor, range(len(frequencies)))
-        del packed, fill, factor
+    spectrum, diagonals = np.empty_like(white), in_threads(diagonal, radii - INNER)
+    logdets = in_threads(factor, range(half))
     loglik = -(white.size * math.log(2 * math.pi) + math.fsum(logdets) + math.fsum(white.ravel() ** 2)) / 2
     return Rings.concentric(radii, count), hartley(spectrum).T.ravel(), loglik
 
@@ -58,10 +66,9 @@ def main():
     for name, value in {"variance": 1.0, "range": 0.1, "nugget": 0.1}.items():
         parser.add_argument(f"--{name}", type=float, default=value)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--passes", type=int, default=1)
     options = parser.parse_args()
     model = {"variance": options.variance, "range": options.range, "smoothness": 0.5, "nugget": options.nugget}
-    rings, values, loglik = draw(options.sites, model, options.seed, options.passes)
+    rings, values, loglik = draw(options.sites, model, options.seed)
     rows = np.random.default_rng(options.seed).permutation(np.column_stack([rings.coordinates, values]))
     with open(options.output, "w") as file:
         file.write("x,y,value\n")
