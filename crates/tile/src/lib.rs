@@ -55,14 +55,13 @@ pub use kernels::lower::{Lower, Squares};
 pub use kernels::mixing::{
     BLOCK_QUADS, BlockBasis, BlockSquares, MIXED_QUADS, Mixing, Review, review_blocks, rotate_blocks,
 };
+pub use kernels::named::{QuadId, row_times};
 pub use kernels::prefetch::prefetch;
-pub use kernels::quads::{
-    Mask, QUAD, QUADS_IN_PANEL, Quad, QuadId, Quads, SKETCHES, hull, rotate, rotate_transposed,
-};
+pub use kernels::quads::{Mask, QUAD, QUADS_IN_PANEL, Quad, SKETCHES, hull, rotate, rotate_transposed};
 pub use kernels::radial::{Facing, Radial, RadialMoments};
 pub use kernels::ragged::{LaneSums, Strided, add_matrix_product, multiply_both_ways};
 pub use kernels::rounded_once::{rotate_blocks_exactly, rotate_exactly};
-pub use kernels::slots::{Arena, Line, Slots};
+pub use kernels::slots::{Arena, Note, Reserved, Slots};
 pub use kernels::squares::{add_products, add_products_transposed, checksum};
 pub use kernels::trace::{Trace, trace_of_form, unchecked_trace_of_form};
 pub use kernels::turning::{OVERRUN, Turn, turn, turn_precisely};

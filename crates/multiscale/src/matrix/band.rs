@@ -34,7 +34,7 @@ impl Maker<'_> {
             let row = self.matrix.store.row(level, a / SIBLINGS);
             for &(b, _) in columns.iter().rev().take(LONGEST_ROW) {
                 let errors =
-                    self.fetch((&row, row.tile(b / SIBLINGS, false)), (level, [a, b]), ALL, &mut pair);
+                    self.unmixed(&row, level, [a / SIBLINGS, b / SIBLINGS]).fetch([a, b], ALL, &mut pair);
                 let cells = [a as u32, b as u32];
                 each(&Smooth { quad: pair.quads[0], seal: pair.seals[0], errors, cells }, &pair);
             }
@@ -49,9 +49,7 @@ impl Matrix {
         (pair.quads[0], pair.seals[0]) = (smooth.quad, smooth.seal);
         let made = (&mut pair.quads[..], &pair.seals[..]);
         let row = self.store.row(level, a / SIBLINGS);
-        row.keep(
-            row.tile(b / SIBLINGS, false).slot(cells),
-            mask,
+        row.room(row.tile(b / SIBLINGS, false), cells, mask).keep(
             made,
             [smooth.errors; 2],
             Place::Remembered,

@@ -5,7 +5,7 @@ use std::f64::consts::SQRT_2;
 use bytemuck::{Pod, Zeroable};
 use check::{MIXING_ROUNDINGS, ORTHOGONALITY, ROTATION_ROUNDINGS};
 use covariance::Accuracy;
-use tile::{PANEL, Square};
+use tile::{PANEL, QuadId, Square};
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// What undoing a rotation on both sides adds to the error of a square, as a share of its norm. On each side the arithmetic
@@ -23,6 +23,12 @@ pub(crate) struct Errors {
 }
 
 impl Errors {
+    /// Those that a quad is kept with.
+    #[inline]
+    pub fn of(quad: QuadId) -> Self {
+        bytemuck::cast(*quad.note())
+    }
+
     /// The errors of a square of entries that has this [`norm`], between cells of this mass.
     pub(super) fn of_entries(size: f64, mass: f64, Accuracy { relative, absolute }: Accuracy) -> Self {
         Self { expansions: 0.0, rounding: relative * size + absolute * mass }

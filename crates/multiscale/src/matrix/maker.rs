@@ -1,6 +1,6 @@
-//! Making a pair of cells, each step with its witness, and choosing what to keep of it.
+//! Making a pair of cells, each step with its witness.
 
-use std::array::from_fn;
+use std::convert::identity;
 use std::num::Wrapping;
 
 use farfield::{Checksum, Plan};
@@ -10,13 +10,10 @@ use tile::{Aligned, BLANK, Fingerprint, PANEL, QUAD, Quad, Square};
 
 use super::errors::norm;
 use super::far::Far;
-use super::pair::{ALL, Mask, Pair, SMOOTH, bits, mark};
-use super::store::{Row, Tile};
-use super::{Errors, Matrix, Readers};
+use super::pair::{ALL, Mask, Pair, SMOOTH, bits, children, mark, slot};
+use super::scratch::Scratch;
+use super::{Errors, Matrix, Readers, transposed};
 use crate::shape::FIRST_SHARED;
-
-/// Without expansions all pairs are near. A row then keeps no more of them unasked once it takes this much.
-const LONGEST_ROW: usize = 2 << 20;
 
 /// For variables that are rotated already, or never are.
 pub(super) static UNROTATED: Aligned<[Square; SIBLINGS]> = {
@@ -46,17 +43,21 @@ pub(crate) struct Maker<'a> {
     pub readers: Option<&'a Readers>,
 }
 
-/// The pairs of cells of two blocks, by their places. Within one block they are the lower half.
-pub(super) fn children([a, b]: [usize; 2]) -> impl Iterator<Item = ([usize; 2], [usize; 2])> + Clone {
-    let places =
-        (0..PANEL).map(|nth| [nth / SIBLINGS, nth % SIBLINGS]).filter(move |[r, c]| a != b || r >= c);
-    places.map(move |[r, c]| ([r, c], [a * SIBLINGS + r, b * SIBLINGS + c]))
-}
-
 impl Maker<'_> {
     /// Writes the square of the coarse matrix between cells `a >= b`.
     pub fn coarse(self, cells: [usize; 2], square: &mut Square) -> Given {
-        self.square((self.matrix.levels().len(), cells), ALL, square)
+        self.square((self.matrix.levels().len(), cells), &mut Pair::default(), square)
+    }
+
+    /// The same for any level above the finest, by way of some `room`.
+    pub(super) fn square(
+        self,
+        (level, cells): (usize, [usize; 2]),
+        room: &mut Pair,
+        square: &mut Square,
+    ) -> Given {
+        let blocks = cells.map(|cell| cell / SIBLINGS);
+        self.unmixed(&self.matrix.store.row(level, blocks[0]), level, blocks).square(cells, ALL, room, square)
     }
 
     /// Counts a task as done with these blocks.
@@ -71,124 +72,32 @@ impl Maker<'_> {
         self.release(level, self.readers.iter().flat_map(|readers| readers.blocks_of(patch)).copied());
     }
 
-    /// Writes some quads of a pair above the finest level into a blank square.
-    pub(super) fn square(
-        self,
-        (level, cells): (usize, [usize; 2]),
-        mask: Mask,
-        square: &mut Square,
-    ) -> Given {
-        let (row, mut pair) = (self.matrix.store.row(level, cells[0] / SIBLINGS), Pair::default());
-        let errors =
-            self.fetch((&row, row.tile(cells[1] / SIBLINGS, false)), (level, cells), mask, &mut pair);
-        let mut fingerprint = Wrapping(0);
-        for bit in bits(mask) {
-            place(square, [bit % SIBLINGS, bit / SIBLINGS], &pair.quads[bit]);
-            fingerprint += pair.seals[bit] - mark(cells, bit);
-        }
-        Given { fingerprint, errors, size: self.size(square) }
-    }
-
-    /// Writes the `wanted` quads of a pair above the finest level, and keeps what others are likely to want.
-    pub(super) fn fetch(
-        self,
-        (row, tile): (&Row, &Tile),
-        (level, cells): (usize, [usize; 2]),
-        wanted: Mask,
-        pair: &mut Pair,
-    ) -> Errors {
-        tile.slot(cells).copy(wanted, pair).unwrap_or_else(|| {
-            let plan = self.plan(tile, level, cells);
-            let has_room = self.matrix.has_expansions() || row.bytes() < LONGEST_ROW;
-            let kept = if has_room { self.foreseen(level, cells, plan.is_none()) } else { 0 };
-            let place = place_of(level, plan.is_none());
-            let errors = self.make((level, cells), plan, wanted | kept, pair);
-            row.keep(tile.slot(cells), kept, (&mut pair.quads, &pair.seals), [errors; 2], place);
-            errors
-        })
-    }
-
-    /// Keeps one quad of a pair for a reader, and those that others are likely to want. If that quad was not foreseen, the
-    /// reader has to `guess` at those.
-    pub(super) fn learn(
-        self,
-        (row, tile): (&Row, &Tile),
-        (level, cells): (usize, [usize; 2]),
-        bit: usize,
-        guess: impl FnOnce() -> Mask,
-    ) {
-        let plan = if level > 0 { self.plan(tile, level, cells) } else { None };
-        let mut kept = self.foreseen(level, cells, plan.is_none());
-        if kept >> bit & 1 == 0 || kept == SMOOTH && self.readers.is_none() {
-            kept |= guess();
-        }
-        kept |= if matches!(tile.above.get(), Some(Some(_))) { SMOOTH } else { 0 };
-        let (kept, mut pair) = (kept & !tile.slot(cells).mask(), Pair::default());
-        let place = place_of(level, plan.is_none());
-        let errors = self.make((level, cells), plan, kept, &mut pair);
-        row.keep(tile.slot(cells), kept, (&mut pair.quads, &pair.seals), [errors; 2], place);
-    }
-
-    /// The quads of a pair that are worth keeping before they are asked for.
-    fn foreseen(self, level: usize, cells: [usize; 2], is_near: bool) -> Mask {
-        let matrix = self.matrix;
-        let is_read =
-            level < matrix.levels().len() && !matrix.is_mixed(level, cells.map(|cell| cell / SIBLINGS));
-        match self.readers {
-            _ if is_near && level >= FIRST_SHARED => ALL,
-            Some(readers) if is_read => readers.mask(level, cells),
-            // Without expansions the next level asks for every pair of the first, and for each only once.
-            None if level > 0 && matrix.has_expansions() && is_near => ALL,
-            None if level > 0 && matrix.has_expansions() && is_read => SMOOTH,
-            _ => 0,
-        }
-    }
-
-    fn plan(self, tile: &Tile, level: usize, cells: [usize; 2]) -> Option<Plan> {
-        self.matrix.plan(level, cells, self.above(tile, level, cells.map(|cell| cell / SIBLINGS))).ok()
-    }
-
-    /// What a tile's blocks hand down, if they are near as cells of the next level.
-    pub(super) fn above(self, tile: &Tile, level: usize, blocks: [usize; 2]) -> Option<f64> {
-        let is_coarse = level == self.matrix.levels().len();
-        *tile.above.get_or_init(|| if is_coarse { None } else { self.matrix.handed_down(level + 1, blocks) })
-    }
-
-    /// Writes at least the quads of a mask. Their bits and the errors do not depend on the mask.
-    fn make(
+    /// Writes at least the quads of a mask, above the finest level. Their bits and the errors do not depend on the mask.
+    pub(super) fn make(
         self,
         (level, cells): (usize, [usize; 2]),
         plan: Option<Plan>,
         mask: Mask,
         pair: &mut Pair,
     ) -> Errors {
-        let (matrix, mut errors) = (self.matrix, Errors::default());
-        if let Some((far, plan)) = matrix.far.as_ref().zip(plan) {
+        if let Some((far, plan)) = self.matrix.far.as_ref().zip(plan) {
             return Errors {
                 expansions: self.expand((far, &plan), (level, cells), mask, pair),
                 rounding: 0.0,
             };
         }
-        let Aligned([square]) = &mut Aligned([BLANK]);
-        let (rotations, is_diagonal) = (cells.map(|cell| self.rotation(level, cell)), cells[0] == cells[1]);
-        if level > 0 {
-            let given = self.assemble(level - 1, cells, square);
-            self.rotate_given(rotations, (level, cells), (square, given), mask, pair);
-            // The coarse variables are not rotated.
-            let is_rotated = level < matrix.levels().len();
-            return if is_rotated { given.errors.rotated(given.size, is_diagonal) } else { given.errors };
-        }
-        self.twice(cells, mask, pair, |quads, is_witness| {
-            // Only earlier details are predictors, so the later cell's are seldom wanted. It is rotated first.
-            let turned = if matrix.rotates_exactly { cells } else { [cells[1], cells[0]] };
-            self.generate(turned, std::slice::from_mut(square));
-            self.rotate::<true>(quads, mask, square, rotations);
-            if is_witness {
-                errors = self.of_entries(turned, square).0;
-            }
-        });
-        matrix.note_use(level, cells);
-        errors
+        let Aligned(square) = &mut Aligned(BLANK);
+        let given = self.assemble(level - 1, cells, pair, square);
+        self.rotate_given(
+            cells.map(|cell| self.rotation(level, cell)),
+            (level, cells),
+            (square, given),
+            mask,
+            pair,
+        );
+        // The coarse variables are not rotated.
+        let is_rotated = level < self.matrix.levels().len();
+        if is_rotated { given.errors.rotated(given.size, cells[0] == cells[1]) } else { given.errors }
     }
 
     /// Writes and seals at least the quads of a mask, and returns their error.
@@ -224,7 +133,7 @@ impl Maker<'_> {
 
     /// Has a step write the quads of a mask. If the matrix is audited, it is first done as its own witness, which gives the seals.
     #[inline(always)]
-    fn twice(
+    pub(super) fn twice(
         self,
         cells: [usize; 2],
         mask: Mask,
@@ -238,96 +147,63 @@ impl Maker<'_> {
         step(std::hint::black_box(&mut pair.quads), false);
     }
 
-    /// The smooth part of the covariance of two near blocks, which is that of two cells of the next level.
-    fn assemble(self, level: usize, blocks @ [a, b]: [usize; 2], square: &mut Square) -> Given {
+    /// Writes the smooth part of the covariance of two near blocks into a blank square. It is that of two cells of the next level.
+    fn assemble(
+        self,
+        level: usize,
+        blocks @ [a, b]: [usize; 2],
+        room: &mut Pair,
+        square: &mut Square,
+    ) -> Given {
         if a != b && self.matrix.entries.covariance.is_diagonal() {
-            *square = BLANK;
             return Given::default();
         }
-        let (mut fingerprint, mut pair, mut all) = (Wrapping(0), Pair::default(), [Errors::default(); PANEL]);
-        let mut put = |(at, cells): ([usize; 2], [usize; 2]), quad: &Quad, seal: Fingerprint| {
-            place(square, at, quad);
+        let (mut fingerprint, mut all) = (Wrapping(0), [Errors::default(); PANEL]);
+        let mut put = |cells: [usize; 2], quad: &Quad, seal: Fingerprint, errors: Errors| {
+            place(square, cells.map(|cell| cell % SIBLINGS), quad);
             fingerprint += seal - mark(cells, 0);
+            all[slot(cells)] = errors;
         };
-        let of_block = |all: [Errors; PANEL]| {
-            Errors::of_block(children(blocks).map(|(at @ [r, c], _)| (at, all[r * SIBLINGS + c])), a == b)
-        };
-        let errors = if self.matrix.is_mixed(level, blocks) {
-            let errors = self.hand_up_mixed(level, blocks, &mut pair);
-            for child @ ([r, c], _) in children(blocks) {
-                put(child, &pair.quads[c * SIBLINGS + r], pair.seals[c * SIBLINGS + r]);
+        let is_mixed = self.matrix.is_mixed(level, blocks);
+        match (level > 0).then(|| self.matrix.store.row(level, a)) {
+            None if is_mixed => {
+                let Pair { quads, seals } = room;
+                let [errors, _] =
+                    Scratch::with(|it| self.mix((0, blocks), &mut it.squares, (quads, seals), ALL));
+                children(blocks)
+                    .for_each(|(_, cells)| put(cells, &quads[slot(cells)], seals[slot(cells)], errors));
             }
-            errors
-        } else if level == 0 {
-            if self.matrix.is_audited() {
-                self.project(blocks, &mut pair, square, Some(&mut all));
-                fingerprint = tile::fingerprint(square.as_flattened());
+            None => self.make_finest(blocks, &[SMOOTH; PANEL], identity, |cells, pair, errors| {
+                put(cells, &pair.quads[0], pair.seals[0], errors);
+            }),
+            Some(row) if is_mixed => {
+                let between = self.between((&row, row.tile(b, true)), level, blocks);
+                between.complete_smooth();
+                for (_, cells) in children(blocks) {
+                    let kept = between.tile.get(cells, 0).expect("it was just made");
+                    put(cells, &kept.get(), *kept.seal(), Errors::of(kept));
+                }
             }
-            self.project(blocks, &mut pair, std::hint::black_box(square), None);
-            of_block(all)
-        } else {
-            let row = self.matrix.store.row(level, a);
-            let tile = row.tile(b, false);
-            for child @ ([r, c], cells) in children(blocks) {
-                all[r * SIBLINGS + c] = self.fetch((&row, tile), (level, cells), SMOOTH, &mut pair);
-                put(child, &pair.quads[0], pair.seals[0]);
+            Some(row) => {
+                let between = self.unmixed(&row, level, blocks);
+                for (_, cells) in children(blocks) {
+                    let errors = between.fetch(cells, SMOOTH, room);
+                    put(cells, &room.quads[0], room.seals[0], errors);
+                }
             }
-            drop(row);
-            self.matrix.store.trim();
-            of_block(all)
-        };
+        }
+        self.matrix.store.trim();
+        // Each quad of mixed blocks has the errors of all.
+        let of_pairs = children(blocks).map(|(at, cells)| (at, all[slot(cells)]));
+        let errors = if is_mixed { all[0] } else { Errors::of_block(of_pairs, a == b) };
         if a == b {
             fingerprint += mirror(square);
         }
         Given { fingerprint, errors, size: self.size(square) }
     }
 
-    /// Writes the smooth quads between two blocks of the finest level, and if asked their errors, row after row.
-    fn project(
-        self,
-        blocks @ [a, b]: [usize; 2],
-        room: &mut Pair,
-        square: &mut Square,
-        mut errors: Option<&mut [Errors; PANEL]>,
-    ) {
-        let Aligned(entries) = &mut Aligned([BLANK; SIBLINGS]);
-        let [rows, columns] = blocks.map(|block| &self.matrix.basis.rotations(0, block).cells);
-        for ([r, c], cells) in children(blocks) {
-            if c == 0 {
-                self.generate(cells, &mut entries[..if a == b { r + 1 } else { SIBLINGS }]);
-            }
-            self.rotate::<false>(&mut room.quads, SMOOTH, &entries[c], [&rows[r], &columns[c]]);
-            place(square, [r, c], &room.quads[0]);
-            errors
-                .iter_mut()
-                .for_each(|errors| errors[r * SIBLINGS + c] = self.of_entries(cells, &entries[c]).0);
-        }
-        self.matrix.note_use(0, blocks.map(|block| block * SIBLINGS));
-    }
-
-    /// The entries between cell `a` of the finest level and some cells from `first` on. They have the same bits each time.
-    pub(super) fn generate(self, [a, first]: [usize; 2], squares: &mut [Square]) {
-        let Matrix { entries, precise, .. } = self.matrix;
-        entries.generate(a, first, squares);
-        precise.iter().for_each(|precise| entries.sharpen(precise, a, first, squares));
-        faults::expose(Place::Generated, squares.as_flattened_mut().as_flattened_mut());
-    }
-
-    /// The errors of a square of entries once it is rotated, and its norm with the sites' scales.
-    pub(super) fn of_entries(self, cells: [usize; 2], square: &Square) -> (Errors, f64) {
-        let Matrix { basis, accuracy, .. } = self.matrix;
-        let size = if basis.scales.is_some() {
-            let [rows, columns] =
-                cells.map(|cell| &basis.scales_of(cell / SIBLINGS).as_chunks::<PANEL>().0[cell % SIBLINGS]);
-            let scaled: Square = from_fn(|c| from_fn(|r| rows[r] * square[c][r] * columns[c]));
-            norm(scaled.as_flattened())
-        } else {
-            norm(square.as_flattened())
-        };
-        (Errors::of_entries(size, basis.mass(0, cells), *accuracy).rotated(size, cells[0] == cells[1]), size)
-    }
-
-    fn size(self, square: &Square) -> f64 {
+    /// The norm of a square, if the errors of rounding are wanted.
+    pub(super) fn size(self, square: &Square) -> f64 {
         if self.matrix.is_audited() { norm(square.as_flattened()) } else { 0.0 }
     }
 
@@ -353,9 +229,9 @@ impl Maker<'_> {
         self.matrix.note_use(level, cells);
     }
 
-    /// An exact rotation is never given the transpose.
+    /// Writes at least the quads of a mask, from a square or from its transpose.
     #[inline]
-    fn rotate<const TRANSPOSED: bool>(
+    pub(super) fn rotate<const TRANSPOSED: bool>(
         self,
         quads: &mut [Quad; PANEL],
         mask: Mask,
@@ -364,6 +240,9 @@ impl Maker<'_> {
     ) {
         let (count, place) = if mask == SMOOTH { (1, Place::Projected) } else { (PANEL, Place::Rotated) };
         match self.matrix.rotates_exactly {
+            true if TRANSPOSED => {
+                tile::rotate_exactly(&mut quads[..count], &transposed(square), rotations[0], rotations[1])
+            }
             true => tile::rotate_exactly(&mut quads[..count], square, rotations[0], rotations[1]),
             false if TRANSPOSED => tile::rotate_transposed(quads, mask, square, rotations),
             false => tile::rotate(quads, mask, square, rotations),
@@ -372,12 +251,7 @@ impl Maker<'_> {
     }
 }
 
-/// Where a test sees a pair that is being kept.
-pub(super) fn place_of(level: usize, is_near: bool) -> Place {
-    if level > 0 && is_near { Place::Remembered } else { Place::Kept }
-}
-
-fn place(square: &mut Square, [r, c]: [usize; 2], quad: &Quad) {
+pub(super) fn place(square: &mut Square, [r, c]: [usize; 2], quad: &Quad) {
     square[c * QUAD..].iter_mut().zip(quad).for_each(|(column, part)| column.as_chunks_mut().0[r] = *part);
 }
 

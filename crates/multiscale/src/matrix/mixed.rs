@@ -5,17 +5,21 @@
 //! level, and are taken from there if they are far apart.
 
 use std::array::from_fn;
-use std::num::Wrapping;
 
 use geometry::SIBLINGS;
 use graph::faults::{self, Place};
-use tile::{Aligned, BLANK, BLOCK_QUADS, BlockBasis, Fingerprint, MIXED_QUADS, PANEL, QUAD, Quad, Square};
+use tile::{
+    Aligned, BLANK, BLOCK_QUADS, BlockBasis, BlockSquares, Fingerprint, MIXED_QUADS, PANEL, QUAD, Quad,
+    Square,
+};
 
 use super::Errors;
+use super::between::{Between, place_of};
 use super::errors::norm;
-use super::maker::{Given, Maker, UNROTATED, children, place_of};
-use super::pair::{ALL, Mask, Pair, SMOOTH, mark};
-use super::store::{Row, Tile};
+use super::maker::{Given, Maker, UNROTATED};
+use super::pair::{ALL, Mask, Masks, Pair, SMOOTH, children, mark, slot};
+use super::scratch::Scratch;
+use super::store::Room;
 
 /// A mixing is wrong if it misses its sums by more than this many times the [mass](crate::basis::Basis::mass) of its blocks. In
 /// practice rounding does under a quarter of that.
@@ -24,108 +28,69 @@ const MIXING_SLACK: f64 = 128.0 * f64::EPSILON;
 /// The quads of a pair that a mixing takes. The smooth variables are made of those alone.
 const MIXED: Mask = 0x0033;
 
-/// For each pair of cells of two blocks, column after column.
-type Masks = [Mask; PANEL];
-
-impl Maker<'_> {
-    /// As [`Self::learn`], for all the cells of two blocks at once.
-    pub(super) fn learn_mixed(
-        self,
-        (row, tile): (&Row, &Tile),
-        (level, cells): (usize, [usize; 2]),
-        bit: usize,
-        guess: impl FnOnce() -> Mask,
-    ) {
-        let blocks = cells.map(|cell| cell / SIBLINGS);
-        let mut masks = self.foreseen_mixed(level, blocks);
-        if masks[cells[1] % SIBLINGS * SIBLINGS + cells[0] % SIBLINGS] >> bit & 1 == 0 {
-            let guess = guess();
-            masks = masks.map(|mask| mask | guess);
-        }
-        if level == 0 || self.above(tile, level, blocks).is_some() {
+impl Between<'_> {
+    /// Keeps the smooth quads of these masks, and their others too unless the quad that is wanted now is smooth.
+    pub(super) fn learn_mixed(&self, masks: Masks, wanted: usize) {
+        let &Self { maker, tile, level, blocks, .. } = self;
+        if level == 0 || self.above().is_some() {
             // The next level will want all the smooth quads.
-            let masks = masks.map(|mask| mask | if level > 0 { SMOOTH } else { 0 });
-            self.mix_and_keep((row, tile), (level, blocks), masks, None);
-            return;
+            return self.mix_and_keep(masks.map(|mask| mask | if level > 0 { SMOOTH } else { 0 }), None);
         }
-        let kept = children(blocks).map(|(_, cells)| tile.slot(cells).get(0).map(|kept| *kept.errors));
-        let of_smooth = kept.reduce(Option::and).flatten().unwrap_or_else(|| {
+        let kept = children(blocks).map(|(_, cells)| tile.get(cells, 0)).reduce(Option::and).flatten();
+        let of_smooth = kept.map(Errors::of).unwrap_or_else(|| {
             let mut smooth = Pair::default();
-            let errors = self.undo(level + 1, blocks, &mut smooth);
-            keep(
-                (row, tile),
-                blocks,
-                [SMOOTH; PANEL],
-                (&mut smooth.quads, &smooth.seals),
-                [errors; 2],
-                Place::Kept,
-            );
+            let errors = maker.undo(level + 1, blocks, &mut smooth);
+            keep(self.rooms([SMOOTH; PANEL]), (&mut smooth.quads, &smooth.seals), [errors; 2], Place::Kept);
             errors
         });
-        if bit > 0 {
-            let masks = masks.map(|mask| mask & !SMOOTH);
-            self.mix_and_keep((row, tile), (level, blocks), masks, Some(of_smooth));
+        if wanted > 0 {
+            self.mix_and_keep(masks.map(|mask| mask & !SMOOTH), Some(of_smooth));
         }
     }
 
-    /// Writes the sixteen smooth quads between two near blocks.
-    pub(super) fn hand_up_mixed(self, level: usize, blocks: [usize; 2], smooth: &mut Pair) -> Errors {
-        // The finest level is regressed long after, so nothing is kept for it.
-        if level == 0 {
-            return self.mix(level, blocks, (&mut smooth.quads, &mut smooth.seals), ALL)[0];
+    /// Keeps all the smooth quads between near blocks, and what is known to be read besides.
+    pub(super) fn complete_smooth(&self) {
+        if children(self.blocks).any(|(_, cells)| self.tile.mask(cells) & SMOOTH == 0) {
+            self.mix_and_keep(self.read.unwrap_or_default().map(|mask| mask | SMOOTH), None);
         }
-        let row = self.matrix.store.row(level, blocks[0]);
-        let (tile, mut errors) = (row.tile(blocks[1], true), Errors::default());
-        if children(blocks).any(|(_, cells)| tile.slot(cells).get(0).is_none()) {
-            let masks = self.foreseen_mixed(level, blocks).map(|mask| mask | SMOOTH);
-            self.mix_and_keep((&row, tile), (level, blocks), masks, None);
-        }
-        for ([r, c], cells) in children(blocks) {
-            let (kept, nth) = (tile.slot(cells).get(0).expect("it was just made"), c * SIBLINGS + r);
-            (smooth.quads[nth], smooth.seals[nth], errors) = (*kept.quad, *kept.seal, *kept.errors);
-        }
-        drop(row);
-        self.matrix.store.trim();
-        errors
-    }
-
-    /// What will be read between two blocks, as far as that is known.
-    fn foreseen_mixed(self, level: usize, [a, b]: [usize; 2]) -> Masks {
-        let cells = |nth: usize| [a * SIBLINGS + nth % SIBLINGS, b * SIBLINGS + nth / SIBLINGS];
-        from_fn(|nth| self.readers.map_or(0, |readers| readers.mask(level, cells(nth))))
     }
 
     /// If the smooth quads came from the next level, the errors of the details include theirs.
-    fn mix_and_keep(
-        self,
-        to: (&Row, &Tile),
-        (level, blocks): (usize, [usize; 2]),
-        masks: Masks,
-        of_smooth: Option<Errors>,
-    ) {
-        if masks.iter().all(|&mask| mask <= SMOOTH) {
-            let Pair { quads, seals } = &mut Pair::default();
-            let errors = self.mix(level, blocks, (quads, seals), ALL);
-            keep(to, blocks, masks, (quads, seals), errors, place_of(level, of_smooth.is_none()));
-        } else {
-            let (Aligned(quads), seals) =
-                (&mut Aligned([Quad::default(); BLOCK_QUADS]), &mut [Wrapping(0); BLOCK_QUADS]);
+    fn mix_and_keep(&self, masks: Masks, of_smooth: Option<Errors>) {
+        let (at, rooms) = ((self.level, self.blocks), self.rooms(masks));
+        let place = place_of(self.level, of_smooth.is_none());
+        Scratch::with(|Scratch { squares, quads, seals, pair }| {
+            if masks.iter().all(|&mask| mask <= SMOOTH) {
+                let errors = self.maker.mix(at, squares, (&mut pair.quads, &mut pair.seals), ALL);
+                return keep(rooms, (&mut pair.quads, &pair.seals), errors, place);
+            }
             let has_column = |column: usize| {
                 masks.as_chunks::<SIBLINGS>().0[column / QUAD]
                     .iter()
                     .any(|mask| mask >> (column % QUAD * QUAD) & 0xf != 0)
             };
             let columns = (0..PANEL).map(|column| Mask::from(has_column(column)) << column).sum();
-            let errors = self.mix(level, blocks, (quads, seals), columns);
+            let errors = self.maker.mix(at, squares, (quads, seals), columns);
             let errors = of_smooth.map_or(errors, |of_smooth| [of_smooth, errors[1].beside(of_smooth)]);
-            keep(to, blocks, masks, (quads, seals), errors, place_of(level, of_smooth.is_none()));
-        }
+            keep(rooms, (quads, seals), errors, place);
+        });
     }
 
+    /// By slot.
+    fn rooms(&self, masks: Masks) -> [Option<Room<'_>>; PANEL] {
+        let mut rooms = [const { None }; PANEL];
+        for (_, cells) in children(self.blocks) {
+            rooms[slot(cells)] = Some(self.row.room(self.tile, cells, masks[slot(cells)]));
+        }
+        rooms
+    }
+}
+
+impl Maker<'_> {
     /// Writes the quads of a far pair as they were before its rotation, which are the smooth ones of the blocks below.
     fn undo(self, level: usize, cells: [usize; 2], smooth: &mut Pair) -> Errors {
         let Aligned(square) = &mut Aligned(BLANK);
-        let given = self.square((level, cells), ALL, square);
+        let given = self.square((level, cells), smooth, square);
         let Aligned([rows, columns]) = &Aligned(cells.map(|cell| transposed(self.rotation(level, cell))));
         self.rotate_given([rows, columns], (level, cells), (square, given), ALL, smooth);
         for ([r, c], child) in children(cells) {
@@ -137,21 +102,25 @@ impl Maker<'_> {
     /// Writes and seals some `columns` of the quads between blocks `a >= b`, as [`tile::rotate_blocks`] orders them. Returns the errors of the smooth ones
     /// alone, and of all that it wrote.
     #[inline(never)]
-    fn mix<const N: usize>(
+    pub(super) fn mix<const N: usize>(
         self,
-        level: usize,
-        blocks @ [a, b]: [usize; 2],
+        (level, blocks @ [a, b]): (usize, [usize; 2]),
+        squares: &mut BlockSquares,
         (quads, seals): (&mut [Quad; N], &mut [Fingerprint; N]),
         columns: Mask,
     ) -> [Errors; 2] {
-        let (matrix, Aligned(squares)) = (self.matrix, &mut Aligned([[BLANK; SIBLINGS]; SIBLINGS]));
+        let matrix = self.matrix;
         let mut given = [[Given::default(); SIBLINGS]; SIBLINGS];
         let witnessed = if level == 0 { matrix.witnessed(blocks) } else { None };
-        for ([r, c], cells) in children(blocks) {
-            if level > 0 {
-                given[r][c] =
-                    self.square((level, cells), if N == PANEL { MIXED } else { ALL }, &mut squares[r][c]);
-            } else if c == 0 {
+        if level > 0 {
+            let (row, mut room) = (matrix.store.row(level, a), Pair::default());
+            let (unmixed, wanted) = (self.unmixed(&row, level, blocks), if N == PANEL { MIXED } else { ALL });
+            for ([r, c], cells) in children(blocks) {
+                squares[r][c] = BLANK;
+                given[r][c] = unmixed.square(cells, wanted, &mut room, &mut squares[r][c]);
+            }
+        } else {
+            for ([r, _], cells) in children(blocks).take(SIBLINGS) {
                 let squares = &mut squares[r][..if a == b { r + 1 } else { SIBLINGS }];
                 if matrix.is_audited() && witnessed.is_none() {
                     self.generate(cells, squares);
@@ -215,22 +184,16 @@ impl Maker<'_> {
 
 /// Keeps some of the quads between two blocks, which are given with their seals: the smooth ones, or all.
 fn keep(
-    (row, tile): (&Row, &Tile),
-    blocks: [usize; 2],
-    masks: Masks,
+    rooms: [Option<Room>; PANEL],
     (quads, seals): (&mut [Quad], &[Fingerprint]),
     errors: [Errors; 2],
     place: Place,
 ) {
-    for ([r, c], cells) in children(blocks) {
-        let (nth, each) = (c * SIBLINGS + r, quads.len() / PANEL);
-        row.keep(
-            tile.slot(cells),
-            masks[nth],
-            (&mut quads[nth * each..], &seals[nth * each..]),
-            errors,
-            place,
-        );
+    let each = quads.len() / PANEL;
+    for (room, made) in rooms.into_iter().zip(quads.chunks_mut(each).zip(seals.chunks(each))) {
+        if let Some(room) = room {
+            room.keep(made, errors, place);
+        }
     }
 }
 

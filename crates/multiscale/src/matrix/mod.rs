@@ -12,13 +12,15 @@
 //! fingerprint as the witness found it. A reader holds the numbers that it read against their seals.
 
 pub(crate) mod band;
+mod between;
 mod errors;
 mod far;
+mod finest;
 mod maker;
 mod mixed;
 pub(crate) mod pair;
 mod readers;
-pub(crate) mod slot;
+mod scratch;
 mod soundness;
 mod store;
 mod table;

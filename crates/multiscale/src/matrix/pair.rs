@@ -3,12 +3,29 @@
 use std::num::Wrapping;
 
 use bytemuck::{Pod, Zeroable};
+use geometry::SIBLINGS;
 pub(crate) use tile::Mask;
 use tile::{Fingerprint, PANEL, QUADS_IN_PANEL, Quad};
 
 /// The first quad, between the smooth variables.
 pub(crate) const SMOOTH: Mask = 1;
 pub(crate) const ALL: Mask = Mask::MAX;
+
+/// One for each pair of cells of two blocks, by its [`slot`].
+pub(crate) type Masks = [Mask; PANEL];
+
+/// The place of two cells among the pairs of their blocks, which go column after column.
+#[inline(always)]
+pub(crate) fn slot([a, b]: [usize; 2]) -> usize {
+    b % SIBLINGS * SIBLINGS + a % SIBLINGS
+}
+
+/// The pairs of cells of two blocks in that order, each with its place in them. Within one block they are the lower half.
+#[inline]
+pub(crate) fn children([a, b]: [usize; 2]) -> impl Iterator<Item = ([usize; 2], [usize; 2])> {
+    let places = bits(if a == b { 0x8cef } else { ALL }).map(|slot| [slot % SIBLINGS, slot / SIBLINGS]);
+    places.map(move |[r, c]| ([r, c], [a * SIBLINGS + r, b * SIBLINGS + c]))
+}
 
 /// The quads that a mask has.
 #[inline]

@@ -9,21 +9,21 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use geometry::SIBLINGS;
 use itertools::Itertools;
 use problem::Cached;
-use tile::{PANEL, QUADS_IN_PANEL};
+use tile::PANEL;
 
-use super::pair::Mask;
+use super::pair::{Mask, Masks, slot};
 use crate::lazy::Lazy;
 use crate::shape::Shape;
 
 /// A set of regressions has a bit for each remainder of their blocks, in this many words. Neighbours seldom share one.
 const WORDS: usize = 4;
 
-type Set = [AtomicU64; WORDS];
-
 #[derive(Default)]
 struct OfBlock {
-    /// By cell and quad.
-    sets: [[Set; QUADS_IN_PANEL]; SIBLINGS],
+    /// By word, and then by cell and quad.
+    sets: [[AtomicU64; PANEL]; WORDS],
+    /// Their union.
+    any: [AtomicU64; WORDS],
     /// How many tasks read any of them.
     tasks: AtomicUsize,
 }
@@ -53,8 +53,12 @@ impl Readers {
         let of_block = |block| self.blocks.get_or_make(level, block, OfBlock::default);
         for block in blocks.clone() {
             for quad in quads_of(block).into_iter().map(|quad| quad as usize) {
-                let set = &of_block(quad / PANEL).sets.as_flattened()[quad % PANEL];
-                set[block / 64 % WORDS].fetch_or(1 << (block % 64), Relaxed);
+                let (OfBlock { sets, any, .. }, word) = (of_block(quad / PANEL), block / 64 % WORDS);
+                for set in [&sets[word][quad % PANEL], &any[word]] {
+                    if set.load(Relaxed) >> (block % 64) & 1 == 0 {
+                        set.fetch_or(1 << (block % 64), Relaxed);
+                    }
+                }
                 read.push(quad / PANEL);
             }
         }
@@ -77,17 +81,40 @@ impl Readers {
 
     /// The quads of two cells that are read.
     pub fn mask(&self, level: usize, cells: [usize; 2]) -> Mask {
-        let sets = |cell: usize| {
-            let sets = &self.blocks.get(level, cell / SIBLINGS)?.sets[cell % SIBLINGS];
-            Some(sets.each_ref().map(|set| set.each_ref().map(|word| word.load(Relaxed))))
+        self.masks(level, cells.map(|cell| cell / SIBLINGS))[slot(cells)]
+    }
+
+    /// The same for all the cells of two blocks.
+    pub(super) fn masks(&self, level: usize, blocks: [usize; 2]) -> Masks {
+        let [Some(rows), Some(columns)] = blocks.map(|block| self.blocks.get(level, block)) else {
+            return Masks::default();
         };
-        let (Some(rows), Some(columns), mut mask) = (sets(cells[0]), sets(cells[1]), 0) else { return 0 };
-        for bit in 0..PANEL {
-            let (row, column) = (&rows[bit % QUADS_IN_PANEL], &columns[bit / QUADS_IN_PANEL]);
-            let shared = (0..WORDS).fold(0, |shared, word| shared | row[word] & column[word]);
-            mask |= Mask::from(shared != 0) << bit;
-        }
-        mask
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                // For each quad of the columns, a bit for each quad of the rows.
+                let (mut met, mut masks) = ([0_u64; PANEL], Masks::default());
+                for word in
+                    (0..WORDS).filter(|&it| rows.any[it].load(Relaxed) & columns.any[it].load(Relaxed) != 0)
+                {
+                    let mut sets = [0; PANEL];
+                    sets.iter_mut().zip(&columns.sets[word]).for_each(|(to, set)| *to = set.load(Relaxed));
+                    for (quad, row) in rows.sets[word].iter().enumerate() {
+                        // Each cell of the rows has a mask's room.
+                        let (row, bit) =
+                            (row.load(Relaxed), 1 << (quad / SIBLINGS * PANEL + quad % SIBLINGS));
+                        met.iter_mut()
+                            .zip(&sets)
+                            .for_each(|(met, set)| *met |= if row & set == 0 { 0 } else { bit });
+                    }
+                }
+                for (masks, [a, b, c, d]) in masks.as_chunks_mut().0.iter_mut().zip(met.as_chunks().0) {
+                    let all = a | b << 4 | c << 8 | d << 12;
+                    *masks = [all as Mask, (all >> 16) as Mask, (all >> 32) as Mask, (all >> 48) as Mask];
+                }
+                masks
+            },
+        )
     }
 
     /// How many tasks read a block.

@@ -6,15 +6,13 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use geometry::SIBLINGS;
-use graph::faults::Place;
+use graph::faults::{self, Place};
 use graph::{note_freed, note_kept};
 use rustc_hash::FxHashMap;
-use tile::{Arena, Fingerprint, Line, Quad, Slots};
+use tile::{Arena, Fingerprint, PANEL, Quad, QuadId, Reserved, Slots};
 
 use super::Errors;
-use super::pair::{Mask, Pair};
-use super::slot::{Slot, lines};
+use super::pair::{Mask, Pair, SMOOTH, bits, slot};
 use super::table::Table;
 use crate::shape::{FIRST_SHARED, Shape};
 
@@ -42,10 +40,41 @@ pub(crate) struct Tile {
 }
 
 impl Tile {
-    /// That of the cells `a >= b`.
+    /// One quad of the cells `a >= b`, if it has that.
     #[inline(always)]
-    pub fn slot(&self, [a, b]: [usize; 2]) -> Slot<'_> {
-        Slot(&self.slots, b % SIBLINGS * SIBLINGS + a % SIBLINGS)
+    pub fn get(&self, cells: [usize; 2], bit: usize) -> Option<QuadId<'_>> {
+        self.slots.get(slot(cells), bit)
+    }
+
+    /// The quads that it has of them. They only grow.
+    #[inline]
+    pub fn mask(&self, cells: [usize; 2]) -> Mask {
+        self.slots.mask(slot(cells))
+    }
+
+    /// Copies the `wanted` ones if it has them all, and returns the pair's errors.
+    pub(super) fn copy(&self, cells: [usize; 2], wanted: Mask, to: &mut Pair) -> Option<Errors> {
+        let mut errors = None;
+        for bit in bits(wanted) {
+            let kept = self.get(cells, bit)?;
+            (to.quads[bit], to.seals[bit], errors) = (kept.get(), *kept.seal(), Some(Errors::of(kept)));
+        }
+        errors
+    }
+}
+
+/// The room for some quads of a pair, which is taken before they are made. There is none if their tile has them.
+pub(super) struct Room<'a>(Option<Reserved<'a>>, Mask);
+
+impl Room<'_> {
+    /// With their `seals`, and the `errors` of the smooth one and of the others. Any that the tile has gained have the same bits.
+    pub fn keep(self, (quads, seals): (&mut [Quad], &[Fingerprint]), errors: [Errors; 2], place: Place) {
+        let Self(Some(reserved), mask) = self else { return };
+        faults::expose(
+            place,
+            quads[..if mask == SMOOTH { 1 } else { PANEL }].as_flattened_mut().as_flattened_mut(),
+        );
+        reserved.fill((quads, seals), bytemuck::cast(errors));
     }
 }
 
@@ -73,19 +102,13 @@ impl Row {
         self.tiles.prefetch(key(block, is_mixed));
     }
 
-    /// Keeps those quads of a mask that a slot of this row lacks.
-    pub(super) fn keep(
-        &self,
-        slot: Slot,
-        mask: Mask,
-        made: (&mut [Quad], &[Fingerprint]),
-        errors: [Errors; 2],
-        place: Place,
-    ) {
-        if mask & !slot.mask() != 0 {
-            self.grow(lines(mask | slot.mask()) * size_of::<Line>());
-            slot.add(mask, made, errors, place);
-        }
+    /// For some quads of two cells, in a tile of this row.
+    pub(super) fn room<'a>(&self, tile: &'a Tile, cells: [usize; 2], mask: Mask) -> Room<'a> {
+        let reserve = || {
+            self.grow(Slots::bytes(mask | tile.mask(cells)));
+            tile.slots.reserve(slot(cells), mask)
+        };
+        Room((mask & !tile.mask(cells) != 0).then(reserve), mask)
     }
 
     pub(super) fn bytes(&self) -> usize {

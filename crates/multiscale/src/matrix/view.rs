@@ -86,21 +86,17 @@ impl<'a> View<'a> {
     /// Puts one quad of the cells `a >= b` into their tile. Unless it was foreseen, so go those of a `guess`, which must include it.
     pub fn learn(&self, tile: &Tile, cells: [usize; 2], bit: usize, guess: impl FnOnce() -> Mask) {
         let blocks = cells.map(|cell| cell / SIBLINGS);
-        let (to, pair) = ((self.row(blocks[0]), tile), (self.level, cells));
-        match self.matrix().is_mixed(self.level, blocks) {
-            true => self.maker.learn_mixed(to, pair, bit, guess),
-            false => self.maker.learn(to, pair, bit, guess),
-        }
+        self.maker.between((self.row(blocks[0]), tile), self.level, blocks).learn(cells, bit, guess);
     }
 
     /// Writes some quads of the cells `a >= b`, each in its place among their sixteen.
     pub fn copy(&self, cells: [usize; 2], wanted: Mask, quads: &mut [Quad]) {
         for bit in bits(wanted) {
             let tile = self.tile(cells.map(|cell| cell / SIBLINGS));
-            if tile.slot(cells).get(bit).is_none() {
+            if tile.get(cells, bit).is_none() {
                 self.learn(tile, cells, bit, || if wanted == SMOOTH { SMOOTH } else { ALL });
             }
-            quads[bit] = *tile.slot(cells).get(bit).expect("it was just made").quad;
+            quads[bit] = tile.get(cells, bit).expect("it was just made").get();
         }
     }
 

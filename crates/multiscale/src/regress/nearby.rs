@@ -1,21 +1,16 @@
 //! The covariances round one block, each found in the node's store, or made when it is first wanted.
 
-use std::array::from_fn;
 use std::hint::select_unpredictable;
 use std::num::Wrapping;
 
 use check::Group;
 use geometry::{Level, SIBLINGS};
 use rustc_hash::FxHashMap;
-use tile::{Fingerprint, PANEL, QUADS_IN_PANEL, QuadId, Quads};
+use tile::{Fingerprint, QUAD, QUADS_IN_PANEL, QuadId};
 
 use super::foresight::Foresight;
 use crate::matrix::pair::{ALL, SMOOTH, factor_of_mark};
-use crate::matrix::slot::Kept;
 use crate::matrix::{Block, Errors, Tile, View};
-
-/// The quads that a usual regression names.
-const USUAL_NAMES: usize = 8_192;
 
 /// So many tiles are fetched together.
 const AT_ONCE: usize = 64;
@@ -48,9 +43,6 @@ pub(crate) struct Audit {
 pub(super) struct Nearby<'a> {
     view: &'a View<'a>,
     foresight: &'a mut Foresight,
-    quads: Quads<'a>,
-    /// For each of those, its seal and its pair's errors. Few are ever read.
-    sealed: Vec<(&'a Fingerprint, &'a Errors)>,
     /// Of the blocks that have been met.
     places: FxHashMap<u32, u16>,
     blocks: Vec<Block<'a>>,
@@ -62,12 +54,9 @@ pub(super) struct Nearby<'a> {
 
 impl<'a> Nearby<'a> {
     pub fn new(view: &'a View<'a>, foresight: &'a mut Foresight) -> Self {
-        let (quads, sealed) = (Quads::with_capacity(USUAL_NAMES), Vec::with_capacity(USUAL_NAMES));
         Self {
             view,
             foresight,
-            quads,
-            sealed,
             places: FxHashMap::default(),
             blocks: Vec::new(),
             found: Vec::new(),
@@ -83,11 +72,6 @@ impl<'a> Nearby<'a> {
         self.view.level
     }
 
-    /// Those that have been named so far.
-    pub fn quads(&self) -> &Quads<'a> {
-        &self.quads
-    }
-
     pub fn member(&mut self, cell: u32, quad: u8) -> Member {
         let count = self.places.len();
         let place = *self.places.entry(cell / SIBLINGS as u32).or_insert_with(|| {
@@ -100,10 +84,26 @@ impl<'a> Nearby<'a> {
     }
 
     /// Lengthens a member's row of the matrix until it has all of these columns.
-    pub fn extend(&mut self, of: Member, row: &mut Vec<QuadId>, columns: &[Member]) {
-        let missing = columns.get(row.len()..).unwrap_or_default();
+    pub fn extend(&mut self, of: Member, row: &mut Vec<QuadId<'a>>, columns: &[Member]) {
         self.find_tiles(of.place.into(), columns);
-        row.extend(missing.iter().map(|&column| self.between(of, column)));
+        let mut done = row.len();
+        row.resize(done.max(columns.len()), QuadId::new(&[[0.0; QUAD]; QUAD]));
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                while done < columns.len() {
+                    let tiles = &self.tiles[..];
+                    for (id, &column) in row[done..].iter_mut().zip(&columns[done..]) {
+                        done += 1;
+                        let Some(kept) = kept(tiles, of, column) else {
+                            *id = self.learn(of, column);
+                            break;
+                        };
+                        *id = kept;
+                    }
+                }
+            },
+        );
     }
 
     /// Finds a block's tiles with the members that are new to it. Few are in the cache, so all are asked for before any is read.
@@ -126,25 +126,8 @@ impl<'a> Nearby<'a> {
 
     /// The covariance of two members. Its bits do not depend on what was asked before.
     #[inline(always)]
-    pub fn between(&mut self, a: Member, b: Member) -> QuadId {
-        let is_transposed = a.cell < b.cell;
-        let (a, b) = select_unpredictable(is_transposed, (b, a), (a, b));
-        let (cells, bit) = ([a.cell as usize, b.cell as usize], usize::from(b.quad * 4 + a.quad) % PANEL);
-        let at = pair_of(a.place.into(), b.place.into());
-        let Kept { quad, seal, errors } = loop {
-            match self.tiles[at].and_then(|tile| tile.slot(cells).get(bit)) {
-                Some(kept) => break kept,
-                None => self.learn(at, cells, bit),
-            }
-        };
-        self.sealed.push((seal, errors));
-        self.quads.name(quad, is_transposed)
-    }
-
-    /// Names a quad of zeros.
-    pub fn zeros(&mut self) -> QuadId {
-        self.sealed.push((&Wrapping(0), &Errors { expansions: 0.0, rounding: 0.0 }));
-        self.quads.name(&[[0.0; tile::QUAD]; tile::QUAD], false)
+    pub fn between(&mut self, a: Member, b: Member) -> QuadId<'a> {
+        kept(&self.tiles, a, b).unwrap_or_else(|| self.learn(a, b))
     }
 
     /// Whether the matrix is zero between any two sites, and so between any two blocks.
@@ -152,14 +135,8 @@ impl<'a> Nearby<'a> {
         self.view.matrix().entries.covariance.is_diagonal()
     }
 
-    /// The diagonal of a quad.
-    pub fn variances(&self, id: QuadId) -> [f64; tile::QUAD] {
-        let quad = self.quads.get(id);
-        from_fn(|v| quad[v][v])
-    }
-
     /// The [totals](crate::matrix::Matrix::totals) of a member's variables, as the basis has them now.
-    pub fn totals(&self, of: Member) -> [f64; tile::QUAD] {
+    pub fn totals(&self, of: Member) -> [f64; QUAD] {
         self.view.matrix().totals(self.view.level, of.cell as usize).as_chunks().0[usize::from(of.quad)]
     }
 
@@ -175,15 +152,12 @@ impl<'a> Nearby<'a> {
         for (first, panel) in (0..).step_by(QUADS_IN_PANEL).zip(members.chunks(QUADS_IN_PANEL)) {
             of_columns += panel.iter().map(factor).sum::<Fingerprint>();
             for (nth, (member, row)) in (first..).zip(panel.iter().zip(&rows[first..])) {
-                rows.get(nth + 1)
-                    .into_iter()
-                    .flatten()
-                    .for_each(|id| tile::prefetch(self.sealed[id.index()].0));
+                rows.get(nth + 1).into_iter().flatten().for_each(|id| tile::prefetch(id.seal()));
                 sealed -= factor(member) * of_columns;
                 for (column, id) in members.iter().zip(&row[..first + QUADS_IN_PANEL]) {
                     // A fingerprint is blind to the order of the numbers.
                     let is_turned = id.is_transposed() != (member.cell < column.cell);
-                    sealed += self.sealed[id.index()].0 + Wrapping(u64::from(is_turned));
+                    sealed += id.seal() + Wrapping(u64::from(is_turned));
                 }
             }
         }
@@ -203,8 +177,7 @@ impl<'a> Nearby<'a> {
         for (count, &(a, of_a)) in standing.iter().enumerate() {
             let mut of_row = Errors::default();
             for &(b, of_b) in &standing[..=count] {
-                let (own, weight) =
-                    (self.sealed[rows[a][b].index()].1, if a == b { of_b } else { 2.0 * of_b });
+                let (own, weight) = (Errors::of(rows[a][b]), if a == b { of_b } else { 2.0 * of_b });
                 of_row.expansions += weight * own.expansions;
                 of_row.rounding += weight * own.rounding;
             }
@@ -214,23 +187,40 @@ impl<'a> Nearby<'a> {
         errors
     }
 
-    /// Finds a tile if it is new, or else makes a quad of it.
+    /// The covariance of two members whose tile has not been found yet, or lacks it.
     #[cold]
-    fn learn(&mut self, at: usize, cells: [usize; 2], bit: usize) {
-        let (view, level) = (self.view, self.cells());
-        let Some(tile) = self.tiles[at] else {
-            self.tiles[at] = Some(view.block(cells[0] / SIBLINGS).tile(view.block(cells[1] / SIBLINGS)));
-            return;
-        };
-        let is_new = tile.slot(cells).mask() == 0;
-        view.learn(tile, cells, bit, || {
-            if self.foresight.expects_details((view.level, level), cells, is_new, bit > 0) {
-                ALL
-            } else {
-                SMOOTH
-            }
-        });
+    #[inline(never)]
+    fn learn(&mut self, a: Member, b: Member) -> QuadId<'a> {
+        let (view, level, (cells, bit)) = (self.view, self.cells(), stored(a, b));
+        let [own, other] = [a, b].map(|member| usize::from(member.place));
+        let tile =
+            *self.tiles[pair_of(own, other)].get_or_insert_with(|| self.blocks[own].tile(self.blocks[other]));
+        let mask = tile.mask(cells);
+        if mask >> bit & 1 == 0 {
+            view.learn(tile, cells, bit, || {
+                if self.foresight.expects_details((view.level, level), cells, mask == 0, bit > 0) {
+                    ALL
+                } else {
+                    SMOOTH
+                }
+            });
+        }
+        kept(&self.tiles, a, b).expect("it was just made")
     }
+}
+
+/// The cells and the quad that the covariance of two members is kept as.
+#[inline(always)]
+fn stored(a: Member, b: Member) -> ([usize; 2], usize) {
+    let (a, b) = select_unpredictable(a.cell < b.cell, (b, a), (a, b));
+    ([a.cell as usize, b.cell as usize], usize::from(b.quad) * QUADS_IN_PANEL + usize::from(a.quad))
+}
+
+/// That covariance, if its tile is among these and has it.
+#[inline(always)]
+fn kept<'a>(tiles: &[Option<&'a Tile>], a: Member, b: Member) -> Option<QuadId<'a>> {
+    let (cells, bit) = stored(a, b);
+    Some(tiles[pair_of(a.place.into(), b.place.into())]?.get(cells, bit)?.transposed_if(a.cell < b.cell))
 }
 
 /// The place of two blocks' tile among [all](Nearby::tiles), from their own places.

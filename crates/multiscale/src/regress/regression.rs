@@ -83,7 +83,7 @@ pub(crate) struct Regressor<'a> {
     pub(super) sketch: Sketch,
     /// The targets, and then the predictors.
     pub(super) members: Vec<Member>,
-    rows: Vec<Vec<QuadId>>,
+    rows: Vec<Vec<QuadId<'a>>>,
     /// Of the members' variables.
     totals: Vec<f64>,
     /// What the next factor begins in. Blocks that follow each other are alike, so this is what the last one needed.
@@ -224,7 +224,7 @@ impl<'a> Regressor<'a> {
     fn round(&self, weights: &mut [Square], allowed: f64) -> Vec<Grid> {
         // An error in a weight adds twice its square times the variable's variance, and its mean square is a twelfth of the step's.
         let each = 6.0 * allowed.min(FIXED_POINT_SHARE) / (weights.len() * PANEL * PANEL) as f64;
-        let variances = self.rows.iter().enumerate().flat_map(|(nth, row)| self.nearby.variances(row[nth]));
+        let variances = self.rows.iter().enumerate().flat_map(|(nth, row)| row[nth].diagonal());
         let sill = ALONG_THE_SILL * self.nearby.sill();
         let longest = |(centred, total): (f64, &f64)| (each / (centred + sill * total * total).abs()).sqrt();
         let steps = Vec::from_iter(variances.zip(&self.totals).map(longest));
@@ -260,7 +260,7 @@ impl<'a> Regressor<'a> {
     }
 
     /// Adds a predictor, with as much of its row of the matrix as is at hand.
-    pub(super) fn push(&mut self, member: Member, row: Vec<QuadId>) {
+    pub(super) fn push(&mut self, member: Member, row: Vec<QuadId<'a>>) {
         self.members.push(member);
         self.rows.push(row);
         self.totals.extend(self.nearby.totals(member));
@@ -315,6 +315,6 @@ impl<'a> Regressor<'a> {
     }
 }
 
-fn covariances<'a>(nearby: &'a Nearby, rows: &'a [Vec<QuadId>], totals: &'a [f64]) -> Covariances<'a> {
-    Covariances { quads: nearby.quads(), rows, totals, sill: nearby.sill() }
+fn covariances<'a>(nearby: &Nearby, rows: &'a [Vec<QuadId<'a>>], totals: &'a [f64]) -> Covariances<'a> {
+    Covariances { rows, totals, sill: nearby.sill() }
 }

@@ -41,10 +41,10 @@ const WORTH_REFINING: f64 = 0.05;
 /// But they are before the search ends, if so much would then be lost without it.
 const WORTH_REVISITING: f64 = 10.0;
 
-struct Candidate {
+struct Candidate<'a> {
     member: Member,
     /// Its covariances with the members so far.
-    row: Vec<QuadId>,
+    row: Vec<QuadId<'a>>,
     /// Given the predictor that led to it.
     variances: [f64; QUAD],
     /// What it would take off `|F|^2` if it were independent of the other members and candidates.
@@ -56,7 +56,7 @@ struct Selection<'r, 'a> {
     cells: &'a Level,
     /// The block's first cell. Details of cells before it, and all smooth variables, are earlier than its own.
     first: u32,
-    candidates: Vec<Candidate>,
+    candidates: Vec<Candidate<'a>>,
     /// By block, a [bit](place) for each quad that is a member or a candidate.
     met: FxHashMap<u32, u16>,
 }
@@ -235,7 +235,7 @@ impl<'r, 'a> Selection<'r, 'a> {
         let member = nearby.member(cell, quad);
         let variances = conditional_variances([[member, member], [member, by], [by, by]].map(|[a, b]| {
             let (id, [rows, columns]) = (nearby.between(a, b), [a, b].map(|it| nearby.totals(it)));
-            let centred = nearby.quads().get(id);
+            let centred = id.get();
             from_fn(|c| from_fn(|r| centred[c][r] + nearby.sill() * (rows[r] * columns[c])))
         }));
         let row = Vec::with_capacity(USUAL as usize);
@@ -251,7 +251,7 @@ impl<'r, 'a> Selection<'r, 'a> {
         let mut rest = &mut self.candidates[first..];
         while let Some(Candidate { member, row, variances, gain }) = rest.split_off_first_mut() {
             let mut covariances =
-                nearby.quads().times(row, &sketch.weights, rest.first().map_or(&[], |next| &next.row));
+                tile::row_times(row, &sketch.weights, rest.first().map_or(&[], |next| &next.row));
             for (sums, total) in covariances.iter_mut().zip(nearby.totals(*member)) {
                 sums.iter_mut().zip(sketch.sills).for_each(|(sum, sill)| *sum += total * sill);
             }

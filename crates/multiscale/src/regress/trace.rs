@@ -19,10 +19,10 @@ type Columns = [f64; TARGET_PANELS * PANEL];
 pub(super) fn of_block(
     nearby: &Nearby,
     members: &[Member],
-    Covariances { quads, rows, totals, sill }: Covariances,
+    Covariances { rows, totals, sill }: Covariances,
     weights: &[Square],
 ) -> (Trace, SumRounding) {
-    let mut trace = tile::trace_of_form(weights, quads, rows);
+    let mut trace = tile::trace_of_form(weights, rows);
     let [deviations, couplings] = bounds_on_entries(nearby, rows, totals);
 
     let sums = weighted(weights, totals, |term| term);
@@ -54,7 +54,7 @@ fn bounds_on_entries(nearby: &Nearby, rows: &[Vec<QuadId>], totals: &[f64]) -> [
     let of_mean = totals[TARGETS * QUAD].abs();
     let with_mean = |nth: usize| {
         let id = if nth < TARGETS { rows[TARGETS][nth].transposed() } else { rows[nth][TARGETS] };
-        nearby.quads().get(id)[0].map(|entry| entry.abs() / of_mean)
+        id.get()[0].map(|entry| entry.abs() / of_mean)
     };
     // If that total is small, as in a block of padding, nothing is subtracted.
     let has_mean = of_mean > 0.5;
@@ -63,7 +63,7 @@ fn bounds_on_entries(nearby: &Nearby, rows: &[Vec<QuadId>], totals: &[f64]) -> [
         (Vec::with_capacity(totals.len()), Vec::with_capacity(totals.len()));
     for (nth, (row, totals)) in rows.iter().zip(totals.chunks(QUAD)).enumerate() {
         let across = if has_mean { with_mean(nth) } else { [0.0; QUAD] };
-        for (variance, across, total) in itertools::izip!(nearby.variances(row[nth]), across, totals) {
+        for (variance, across, total) in itertools::izip!(row[nth].diagonal(), across, totals) {
             let coupling = across + total.abs() * own / 2.0;
             deviations.push((variance.abs() + 2.0 * total.abs() * coupling).sqrt());
             couplings.push(coupling);

@@ -2,7 +2,7 @@
 
 use check::Group;
 use geometry::SIBLINGS;
-use tile::{QUADS_IN_PANEL, Square};
+use tile::{QUAD, QUADS_IN_PANEL, QuadId, Square};
 
 use super::Workspace;
 use super::nearby::{Member, Nearby};
@@ -25,7 +25,9 @@ impl<'a> Tracer<'a> {
             quads.iter().map(|quad| nearby.member(quad / each, (quad % each) as u8)).collect();
         let mut rows = vec![Vec::new(); members.len()];
         let (zeros, block) =
-            (nearby.is_diagonal().then(|| nearby.zeros()), |it: Member| it.cell as usize / SIBLINGS);
+            (nearby.is_diagonal().then(|| QuadId::new(&[[0.0; QUAD]; QUAD])), |it: Member| {
+                it.cell as usize / SIBLINGS
+            });
         for (nth, (&member, row)) in members.iter().zip(&mut rows).enumerate() {
             let columns = &members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)];
             match zeros {
@@ -36,6 +38,6 @@ impl<'a> Tracer<'a> {
             }
         }
         let errors = nearby.errors(&members, &rows, &Group::all(nearby.cells(), quads, weights));
-        (tile::unchecked_trace_of_form(weights, nearby.quads(), &rows), errors.expansions)
+        (tile::unchecked_trace_of_form(weights, &rows), errors.expansions)
     }
 }

@@ -9,8 +9,9 @@
 use std::array::from_fn;
 
 use super::family::{Family, Job};
+use super::named::{QuadId, gather_any, prefetch_any};
 use super::prefetch::Ahead;
-use super::quads::{QUADS_IN_PANEL, QuadId, Quads, SKETCHES};
+use super::quads::{QUADS_IN_PANEL, SKETCHES};
 use super::real::{Real, SquareOf, dot};
 use super::rows::{BAND, Rows, accumulate, squares_in};
 use super::simd::{Isa, Solving, Vector};
@@ -25,10 +26,8 @@ pub const TARGET_PANELS: usize = 3;
 /// The matrix of a regression, `A + sill m m'`. Lists of its *variables* have the targets first, and then the predictors.
 #[derive(Clone, Copy)]
 pub struct Covariances<'a> {
-    /// Where the entries of `A` are.
-    pub quads: &'a Quads<'a>,
     /// The rows of `A`, each long enough to reach past the diagonal square.
-    pub rows: &'a [Vec<QuadId>],
+    pub rows: &'a [Vec<QuadId<'a>>],
     /// `m`, by variables.
     pub totals: &'a [f64],
     /// The factor on `m m'`.
@@ -206,7 +205,7 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
     /// Makes the first square of a panel's row of the factor, but for the solve.
     #[inline(always)]
     fn load_first(&mut self, matrix: Covariances, panel: usize) {
-        matrix.quads.gather_any(self.isa, matrix.rows, [panel, TARGET_PANELS], &mut self.first[panel]);
+        gather_any(self.isa, matrix.rows, [panel, TARGET_PANELS], &mut self.first[panel]);
         matrix.add_sill([panel, TARGET_PANELS], &mut self.first[panel]);
     }
 
@@ -226,7 +225,7 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
         [i, j]: [usize; 2],
         [given, left]: &mut [Square; 2],
     ) {
-        matrix.quads.gather_any(self.isa, matrix.rows, [a, b], given);
+        gather_any(self.isa, matrix.rows, [a, b], given);
         let mut sills = *matrix.totals_of(b);
         sills.iter_mut().for_each(|total| *total *= -matrix.sill);
         let sides = [(&self.first[a], matrix.totals_of(a)), (&self.first[b], &sills)];
@@ -411,7 +410,7 @@ impl Step for Extend<'_> {
                     // The next square of this row, or else the first of the next band.
                     let next =
                         if j < i { [f.panel(i), f.panel(j + 1)] } else { [f.panel(i) + BAND, TARGET_PANELS] };
-                    matrix.quads.prefetch_any(matrix.rows, next);
+                    prefetch_any(matrix.rows, next);
                     f.load(matrix, [f.panel(i), f.panel(j)], [i, j], spare);
                 }
                 f.eliminate(band, 1, j)?;

@@ -19,6 +19,7 @@ mod inverse_factor;
 pub(crate) mod lines;
 pub(crate) mod lower;
 pub(crate) mod mixing;
+pub(crate) mod named;
 pub(crate) mod prefetch;
 pub(crate) mod product;
 pub(crate) mod quads;

@@ -2,7 +2,8 @@
 
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
-use super::quads::{QUADS_IN_PANEL, QuadId, Quads};
+use super::named::{QuadId, gather, prefetch_any};
+use super::quads::QUADS_IN_PANEL;
 use super::real::folded;
 use super::rows::accumulate;
 use super::simd::{Isa, Solving, Vector};
@@ -25,13 +26,13 @@ pub struct Trace {
 }
 
 /// For the [`TARGET_PANELS`] of `U` one after another, and an `A` given as in [`Covariances`](crate::Covariances).
-pub fn trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> Trace {
-    Family::current().run(Form::<true>::new(u, quads, rows))
+pub fn trace_of_form(u: &[Square], rows: &[Vec<QuadId>]) -> Trace {
+    Family::current().run(Form::<true>::new(u, rows))
 }
 
 /// The [value](Trace::value) alone.
-pub fn unchecked_trace_of_form(u: &[Square], quads: &Quads, rows: &[Vec<QuadId>]) -> f64 {
-    Family::current().run(Form::<false>::new(u, quads, rows)).value
+pub fn unchecked_trace_of_form(u: &[Square], rows: &[Vec<QuadId>]) -> f64 {
+    Family::current().run(Form::<false>::new(u, rows)).value
 }
 
 type Lanes = [f64; PANEL];
@@ -40,8 +41,7 @@ type Lanes = [f64; PANEL];
 struct Form<'a, const CHECKED: bool> {
     /// For each panel, by variables.
     u: [&'a [Lanes]; TARGET_PANELS],
-    quads: &'a Quads<'a>,
-    rows: &'a [Vec<QuadId>],
+    rows: &'a [Vec<QuadId<'a>>],
 }
 
 /// Sums over some entries of `P = U A`, by lane. Let `z` have the largest weight of each variable, and `w` their sum.
@@ -92,10 +92,10 @@ impl<const CHECKED: bool> Job for Form<'_, CHECKED> {
                 let (largest, end) = (&largest.as_chunks().0[i], (i + 1).min(first + RUN));
                 let (below, start) = if i + 1 < panels { (i + 1, first) } else { (first + RUN, first + RUN) };
                 for (square, j) in squares.iter_mut().zip(first..end) {
-                    self.quads.gather::<I, false>(isa, &self.rows[i * QUADS_IN_PANEL..], j, square);
+                    gather::<I, false>(isa, &self.rows[i * QUADS_IN_PANEL..], j, square);
                 }
                 for j in start..(below + 1).min(start + RUN) {
-                    self.quads.prefetch_any(self.rows, [below, j]);
+                    prefetch_any(self.rows, [below, j]);
                 }
                 let is_diagonal = i < first + RUN;
                 let parts = [(first..i.min(first + RUN), 1.0), (i..i + usize::from(is_diagonal), 0.5)];
@@ -137,10 +137,10 @@ struct Run<'a, const CHECKED: bool> {
 }
 
 impl<'a, const CHECKED: bool> Form<'a, CHECKED> {
-    fn new(u: &'a [Square], quads: &'a Quads, rows: &'a [Vec<QuadId>]) -> Self {
+    fn new(u: &'a [Square], rows: &'a [Vec<QuadId<'a>>]) -> Self {
         let panels = rows.len() / QUADS_IN_PANEL;
         assert_eq!(u.len(), TARGET_PANELS * panels);
-        Self { u: std::array::from_fn(|t| u[t * panels..][..panels].as_flattened()), quads, rows }
+        Self { u: std::array::from_fn(|t| u[t * panels..][..panels].as_flattened()), rows }
     }
 
     /// Adds the sums over a run.

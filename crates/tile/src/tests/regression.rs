@@ -5,7 +5,7 @@ use std::array::from_fn;
 use super::*;
 use crate::{
     Aligned, BLANK, BLOCK_QUADS, BlockBasis, Bordered, Covariances, InverseBlock, Mixing, PANEL, QUAD, Quad,
-    QuadId, Quads, SKETCHES, Sketch, SortedWeights, Square, TARGET_PANELS, Weights,
+    QuadId, SKETCHES, Sketch, SortedWeights, Square, TARGET_PANELS, Weights,
 };
 
 fn squares(count: usize, seed: usize) -> Vec<Square> {
@@ -55,12 +55,12 @@ fn rotated(square: &Square, rows: &Square, columns: &Square) -> [Quad; PANEL] {
 fn a_rotated_square_matches_plain_sums_whatever_part_of_it_is_made() {
     for_each_family(|| {
         let [square, rows, columns] = squares(3, 4).try_into().unwrap();
-        let (all, mut quads) = (rotated(&square, &rows, &columns), Quads::default());
+        let all = rotated(&square, &rows, &columns);
         for (v, w) in pairs(PANEL) {
             let expected = sum(PANEL, |r| sum(PANEL, |c| rows[r][v] * square[c][r] * columns[c][w]));
-            let id = quads.name(&all[w / QUAD * QUAD + v / QUAD], false);
-            assert_near(quads.get(id)[w % QUAD][v % QUAD], expected);
-            assert_near(quads.get(id.transposed())[v % QUAD][w % QUAD], expected);
+            let id = QuadId::new(&all[w / QUAD * QUAD + v / QUAD]);
+            assert_near(id.get()[w % QUAD][v % QUAD], expected);
+            assert_near(id.transposed().get()[v % QUAD][w % QUAD], expected);
         }
         for mask in (1..=u16::MAX).step_by(97) {
             let (mut some, mut sums, mut turned, mut whole) = Default::default();
@@ -152,27 +152,27 @@ fn a_fingerprint_shows_any_flipped_bit_however_often_it_is_counted() {
 }
 
 /// A positive definite matrix, whole and as rows of quads. Those above the diagonal are transposes.
-fn matrix(panels: usize) -> (Dense, Quads<'static>, Vec<Vec<QuadId>>) {
-    let (order, mut quads) = (panels * PANEL, Quads::default());
+fn matrix(panels: usize) -> (Dense, Vec<Vec<QuadId<'static>>>) {
+    let order = panels * PANEL;
     let root = random(order, order, panels);
     let entry = |r, c| sum(order, |k| root.get(r, k) * root.get(c, k)) / order as f64 + f64::from(r == c);
     let (whole, mut rows) = (Dense::from_fn(order, order, entry), vec![Vec::new(); order / QUAD]);
     for (i, j) in pairs(order / QUAD).filter(|(i, j)| i >= j) {
         let quad = from_fn(|c| from_fn(|r| whole.get(i * QUAD + r, j * QUAD + c)));
-        let id = quads.name(Box::leak(Box::new(quad)), false);
+        let id = QuadId::new(Box::leak(Box::new(quad)));
         rows[i].push(id);
         rows[j].extend((i > j).then_some(id.transposed()));
     }
-    (whole, quads, rows)
+    (whole, rows)
 }
 
 #[test]
 fn a_row_times_a_sketch_matches_plain_sums() {
     for_each_family(|| {
-        let ((whole, quads, rows), weights) = (matrix(2), random(SKETCHES, 2 * PANEL, 5));
+        let ((whole, rows), weights) = (matrix(2), random(SKETCHES, 2 * PANEL, 5));
         let sketch: Vec<_> = (0..2 * PANEL).map(|c| Aligned(from_fn(|v| weights.get(v, c)))).collect();
         for (i, row) in rows.iter().enumerate() {
-            let found = quads.times(row, &sketch, &[]);
+            let found = crate::row_times(row, &sketch, &[]);
             for (r, v) in (0..QUAD).flat_map(|r| (0..SKETCHES).map(move |v| (r, v))) {
                 assert_near(found[r][v], sum(2 * PANEL, |c| whole.get(i * QUAD + r, c) * weights.get(v, c)));
             }
@@ -189,12 +189,12 @@ fn entry(u: &[Square], r: usize, c: usize) -> f64 {
 fn the_trace_of_a_form_matches_plain_sums() {
     for_each_family(|| {
         for panels in [1, 4, 9] {
-            let ((whole, quads, rows), u) = (matrix(panels), squares(TARGET_PANELS * panels, 6));
+            let ((whole, rows), u) = (matrix(panels), squares(TARGET_PANELS * panels, 6));
             let form = |t| {
                 pairs(whole.rows()).map(|(r, c)| entry(&u, t, r) * whole.get(r, c) * entry(&u, t, c)).sum()
             };
-            let trace = crate::trace_of_form(&u, &quads, &rows);
-            assert_eq!(crate::unchecked_trace_of_form(&u, &quads, &rows), trace.value);
+            let trace = crate::trace_of_form(&u, &rows);
+            assert_eq!(crate::unchecked_trace_of_form(&u, &rows), trace.value);
             assert_near(trace.value, sum(TARGET_PANELS * PANEL, form));
             assert_near(trace.again, trace.value);
             let read =
@@ -251,7 +251,7 @@ fn the_norms_of_weights_match_plain_sums() {
 fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
     const TARGETS: usize = TARGET_PANELS * PANEL;
     for_each_family(|| {
-        let ((centred, quads, rows), mut bordered) = (matrix(TARGET_PANELS + 8), Bordered::new(8));
+        let ((centred, rows), mut bordered) = (matrix(TARGET_PANELS + 8), Bordered::new(8));
         let (totals, sill): (Vec<_>, _) = ((0..centred.rows()).map(|v| (v as f64).sin()).collect(), 0.7);
         let whole = Dense::from_fn(totals.len(), totals.len(), |r, c| {
             centred.get(r, c) + sill * totals[r] * totals[c]
@@ -266,7 +266,7 @@ fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
             let (mut sketch, mut before) = (Sketch::default(), None);
             for panels in growth.iter().map(|predictors| TARGET_PANELS + predictors) {
                 let (rows, totals) = (&rows[..panels * PANEL / QUAD], &totals[..panels * PANEL]);
-                let matrix = Covariances { quads: &quads, rows, totals, sill };
+                let matrix = Covariances { rows, totals, sill };
                 bordered.extend(matrix).unwrap();
                 let (order, mut u) = (panels * PANEL, vec![BLANK; TARGET_PANELS * panels]);
                 bordered.weights(&mut u);
@@ -280,7 +280,7 @@ fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
                 assert!(positions(&image).all(|(t, c)| c < TARGETS || is_near(image.get(t, c), 0.0)));
                 let of_sill = sum(TARGETS, |t| sill * sum(order, |r| entry(&u, t, r) * totals[r]).powi(2));
                 assert_near(
-                    crate::trace_of_form(&u, &quads, rows).value + of_sill,
+                    crate::trace_of_form(&u, rows).value + of_sill,
                     sum(TARGETS, |t| sum(order, |c| image.get(t, c) * entry(&u, t, c))),
                 );
 
@@ -311,16 +311,12 @@ fn a_step_that_overflows_cannot_pass_the_bounds_check() {
 fn a_bordered_factor_refuses_what_is_not_positive_definite() {
     for_each_family(|| {
         for (quad, bad) in [(0, -1.0), (11, f64::NAN), (12, 0.0), (19, f64::NAN)] {
-            let (_, mut quads, mut rows) = matrix(TARGET_PANELS + 2);
-            rows[quad][quad] = quads.name(Box::leak(Box::new([[bad; QUAD]; QUAD])), false);
+            let (_, mut rows) = matrix(TARGET_PANELS + 2);
+            rows[quad][quad] = QuadId::new(Box::leak(Box::new([[bad; QUAD]; QUAD])));
             for precision in [Precision::F64, Precision::F32] {
                 let mut bordered = Bordered::new(2);
                 bordered.reset(precision);
-                assert!(
-                    bordered
-                        .extend(Covariances { quads: &quads, rows: &rows, totals: &[0.0; 80], sill: 0.0 })
-                        .is_err()
-                );
+                assert!(bordered.extend(Covariances { rows: &rows, totals: &[0.0; 80], sill: 0.0 }).is_err());
             }
         }
     });
