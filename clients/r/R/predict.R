@@ -231,10 +231,10 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   places <- if (is.null(sites)) {
     list(leave_one_out = is.null(options[["leave_sites_out"]]))
   } else if (length(sites[[1]]) <= most_listed(sites)) {
-    list(predict = lapply(sites, I))
+    list(predict = lapply(sites, I), map_only = TRUE)
   } else {
     # A dataset must have values, though those of new sites are never read.
-    list(predict_at = upload(cluster, list(columns = replace(sites, "value", 0)), loan))
+    list(predict_at = upload(cluster, list(columns = replace(sites, "value", 0)), loan), map_only = TRUE)
   }
   point <- list(covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = fit$spatial[["mean"]])
   series <- open_series(cluster, upload(cluster, data, loan), loan)

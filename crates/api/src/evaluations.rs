@@ -57,6 +57,12 @@ pub struct NewEvaluation {
     /// Or the id of a dataset whose rows are the new sites, however many. Its values are not read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predict_at: Option<String>,
+    // Makes a map of new values at the same sites several times cheaper. Off, since the answer may then lack its
+    // log-likelihood. The shell, Python and R turn it on for every map. See journal/next-hour.md.
+    /// Only the prediction is wanted. It may then take the variances of an earlier one that differed only in the data's values,
+    /// and have no `loglik`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub map_only: bool,
     // Validates at every site from one factor, where folds need one each. Off, since it is another question
     // than the likelihood, and cost up to 1.6 evaluations on nine datasets and 2.3 on a tenth. Turn it on to
     // judge a fitted model. See journal/maps.md.
@@ -139,6 +145,7 @@ impl NewEvaluation {
             mean,
             predict: None,
             predict_at: None,
+            map_only: false,
             leave_one_out: false,
             leave_sites_out: false,
             draws: None,

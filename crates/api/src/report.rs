@@ -23,6 +23,9 @@ pub struct Report {
     /// The `seq` of the earlier evaluation that chose the predictors of its regressions, if it did not choose its own.
     #[serde(default)]
     pub predictors_from: Option<u64>,
+    /// Whether its map took the variances of an earlier one, and so needed no factor.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reused_variances: bool,
     /// How many of its nodes were lost. If the whole cluster stopped meanwhile, it is 1 however many were.
     pub nodes_lost: u64,
     /// The share of worker time in which no task ran.

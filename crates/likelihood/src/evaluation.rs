@@ -9,7 +9,7 @@ use geometry::Sites;
 use graph::totals::Judge;
 use graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use method::{Factor, Gang, Ingredients, Predicts};
-use problem::request::{Places, Product};
+use problem::request::{Places, Product, Request};
 use problem::setup::Setup;
 use problem::{Problem, Targets};
 use queries::map::Mapping;
@@ -18,6 +18,7 @@ use tile::{Intact, Sealed};
 use tiled::Tiling;
 
 use crate::policy::retry::Failed;
+use crate::policy::variances::Variances;
 use crate::policy::{Answer, Attempt, Experience, Found, MOST_FOR_EVERY_PAIR, Refusal, Verdict, budget};
 use crate::report::{Reason, Report};
 use crate::trusted::Trusted;
@@ -275,23 +276,12 @@ impl Evaluation {
         };
         let placed = &self.trusted.sources.last().expect("it has the rows").dataset;
         let prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
-        let prediction = prediction.map(|it| it.summarized(&request.model, request.summaries));
-        let at_new_sites = prediction.as_ref().filter(|_| !request.places.are_left_out());
-        if let Some(site) = at_new_sites.and_then(|it| it.first_overflow()) {
-            return Verdict::Refused(Refusal::Input(format!(
-                "the prediction at new site {site} overflows in the value's own units; check its covariates, and that \
-                 the variances are on the scale of the transform"
-            )));
-        }
-        let prediction = prediction.map(|it| match request.regions.as_ref().zip(request.predict.as_ref()) {
-            Some((regions, sites)) => it.over(regions, sites, request.summaries.limit),
-            None => Ok(it),
-        });
-        let prediction = match prediction.transpose() {
-            Ok(prediction) => prediction,
-            Err(why) => return Verdict::Refused(Refusal::Input(why)),
-        };
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
+        let variances = prediction.as_ref().and_then(|it| Variances::of(&self.attempt, it, coefficients.as_ref()));
+        let prediction = match prediction.map(|it| summarized(it, request)).transpose() {
+            Ok(prediction) => prediction,
+            Err(why) => return Verdict::Refused(why),
+        };
         if coefficients.as_ref().is_some_and(|coefficients| !coefficients.is_finite()) {
             return Verdict::Refused(Refusal::Input(
                 "a coefficient overflows; rescale the covariates".into(),
@@ -339,6 +329,8 @@ impl Evaluation {
                 .map(|it| it.seq),
             experience,
             predictors: found.predictors,
+            variances,
+            reused_variances: false,
             report: Report::new(self.attempt.method, product, self.tiling().n, self.tiling().tile, &spent),
             rates: self.factor.parts().iter().zip(&ending.seconds).map(|(part, took)| part / took).collect(),
             trace: request.trace.then_some(spent.timeline),
@@ -361,6 +353,21 @@ impl Evaluation {
             order: self.factor.order(),
             spent,
         }
+    }
+}
+
+/// A prediction in the value's own units, with the further columns or the regions that were asked for.
+pub(crate) fn summarized(prediction: Prediction, request: &Request) -> Result<Prediction, Refusal> {
+    let prediction = prediction.summarized(&request.model, request.summaries);
+    if let Some(site) = prediction.first_overflow().filter(|_| !request.places.are_left_out()) {
+        return Err(Refusal::Input(format!(
+            "the prediction at new site {site} overflows in the value's own units; check its covariates, and that \
+             the variances are on the scale of the transform"
+        )));
+    }
+    match request.regions.as_ref().zip(request.predict.as_ref()) {
+        Some((regions, sites)) => prediction.over(regions, sites, request.summaries.limit).map_err(Refusal::Input),
+        None => Ok(prediction),
     }
 }
 

@@ -160,7 +160,7 @@ impl<'a> Forecast<'a> {
     }
 
     fn spared_alone(&self) -> f64 {
-        self.attempt.algorithm().spared_alone(&self.job(1))
+        if self.attempt.seeks_variances() { 0.0 } else { self.attempt.algorithm().spared_alone(&self.job(1)) }
     }
 
     /// The memory that the levels of random effects take, beyond that of as many other `vectors` (`journal/effects.md`).
@@ -183,6 +183,9 @@ impl<'a> Forecast<'a> {
 
     fn cost(&self, nodes: usize) -> Cost {
         let (request, denser) = (&self.attempt.request, self.attempt.memory_factor);
+        if self.attempt.seeks_variances() {
+            return crate::reuse::cost(request, self.rows, self.machine);
+        }
         let vectors = 1
             + self.attempt.terms()
             + usize::from(request.needs_slopes())

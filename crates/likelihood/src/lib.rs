@@ -22,6 +22,7 @@ mod methods;
 mod notice;
 mod policy;
 mod report;
+mod reuse;
 pub mod stored;
 mod trial;
 mod trusted;
@@ -45,6 +46,8 @@ pub use problem::request::{Draws, Method, Mode, Places, Product, Request};
 pub use problem::summaries::{CentralInterval, Summaries};
 pub use queries::{AtSites, Coefficients, Gradient, MAX_NEW_SITES, Prediction, ShiftSums};
 pub use report::{Reason, Report, Retry, Updates};
+pub use policy::variances::{Name, Variances};
+pub use reuse::Reuse;
 pub use tiled::{Machine, Tiling};
 #[cfg(feature = "testing")]
 pub use tiled::{cholesky::Task as CholeskyTask, kernels::Update};

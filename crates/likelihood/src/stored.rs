@@ -37,6 +37,7 @@ impl Attempt {
             !model.metric().is_euclidean() && !request.places.are_left_out() && request.targets(n) > 0;
         self.stations.unwrap_or(n) >= FEWEST_STORED
             && !self.holds_all_sites
+            && !self.seeks_variances()
             && self.has_hierarchy()
             && request.product != Some(Product::EveryEntry)
             && !model.has_time()

@@ -30,6 +30,7 @@ pub enum Service {
     Typed,
     Spent,
     Errand,
+    Variances,
 }
 
 impl Service {

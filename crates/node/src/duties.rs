@@ -396,6 +396,9 @@ async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<
     if let Some(predictors) = answer.predictors.take() {
         apart.predictors = node.anchors.store(&node.ledger, run, predictors).await;
     }
+    if let Some(variances) = answer.variances.take() {
+        node.variances.store(&node.ledger, variances).await;
+    }
     if let Some(timeline) = answer.trace.take() {
         apart.trace = node.traces.keep(run.run, timeline, node.datasets.draft()).await;
     }

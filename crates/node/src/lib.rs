@@ -32,6 +32,7 @@ mod startup;
 mod tile_maps;
 pub mod tls;
 mod traces;
+mod variances;
 
 pub(crate) use blocking::{blocking, interruptible};
 pub use error::Error;

@@ -2,12 +2,15 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
+use std::time::Instant;
 
 use geometry::{Census, Columns};
 use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
-use likelihood::{Answer, Prediction, Problem, Request};
+use likelihood::{Answer, Attempt, CoreSeconds, Prediction, Problem, Request, Reuse, Tally, Verdict};
 
-use super::datasets::{Allotment, Incoming, Verified};
+use super::build::BUILD;
+use super::datasets::{Allotment, Incoming, Lease, Verified, process_time};
+use super::memory::resident_bytes;
 use super::{Node, blocking};
 
 /// Text is added to a file in parts of about this size.
@@ -39,6 +42,41 @@ pub(super) async fn new_sites(
             Err(node.datasets.blame(&run.analyst, file, api::invalid(format!("in `{field}`: {error}"))).await)
         }
     }
+}
+
+/// The verdict on an attempt that [seeks variances](Attempt::seeks_variances). It has no graph: its steps follow one another, so it
+/// runs in its owner's turn, as a preparation does.
+pub(super) async fn reuse(
+    node: &Node,
+    (run, allotment): (&Run, &mut Allotment<'_>),
+    lease: Lease,
+    attempt: Attempt,
+) -> Result<Verdict, api::Error> {
+    let (analyst, threads) = (run.analyst.clone(), node.machine.threads);
+    let (ledger, variances) = (node.ledger.clone(), node.variances.clone());
+    let work = move || {
+        let (began, before) = (Instant::now(), process_time());
+        let reuse = match Reuse::new(&lease.problem, attempt, &[&BUILD[..0], &analyst]) {
+            Ok(reuse) => reuse,
+            Err(verdict) => return *verdict,
+        };
+        let kept = tokio::runtime::Handle::current().block_on(variances.find(&ledger, reuse.name()));
+        let spent = || {
+            let worker_seconds = began.elapsed().as_secs_f64() * threads as f64;
+            // This counts whatever else the node has done meanwhile.
+            let tasks = (process_time() - before).as_secs_f64().min(worker_seconds);
+            Tally {
+                worker_seconds,
+                busy_seconds: tasks,
+                task_seconds: tasks,
+                core_seconds: CoreSeconds { tasks, traffic: 0.0, idle: worker_seconds - tasks },
+                peak_rss_bytes: resident_bytes(),
+                ..Tally::default()
+            }
+        };
+        geometry::with_threads(threads, || reuse.verdict(kept, spent))
+    };
+    node.datasets.scan_within(allotment, work).await
 }
 
 /// Stores new sites that a request lists, but that are too many for the ledger. Keep the arrival until the

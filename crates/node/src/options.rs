@@ -15,6 +15,10 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
 
+    /// Folder for the variances that maps keep for later ones [default: `variances` in --data]
+    #[arg(long, value_name = "DIR")]
+    pub variances: Option<PathBuf>,
+
     /// Where to listen for other nodes
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
     pub listen: String,

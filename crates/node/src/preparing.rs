@@ -59,6 +59,10 @@ pub async fn prepare(
             maps::new_sites(node, (run, &mut allotment), (&lease.problem, attempt.request()), id).await?;
         attempt = attempt.with_new_sites(sites);
     }
+    if attempt.seeks_variances() {
+        let verdict = AssertUnwindSafe(maps::reuse(node, (run, &mut allotment), lease, attempt)).catch_unwind();
+        return Ok(Err(verdict.await.unwrap_or_else(|_| Ok(Verdict::Refused(crashed())))?.into()));
+    }
     if !node.anchors.supply(&node.ledger, run, &mut attempt).await? {
         return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
     }

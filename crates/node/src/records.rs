@@ -367,6 +367,18 @@ pub async fn for_its_fit(
             (submission.attempt, submission.demand) = price(counting, rows, machine);
         }
     }
+    // What the usual attempts would be refused for is refused now, since they follow unless variances are found.
+    let is_map_only = decode::<Asked>(&submission.request).is_ok_and(|it| it.request.map_only);
+    if is_map_only
+        && submission.nodes.is_none()
+        && let Some(seeking) = attempt(&submission.attempt).and_then(|it| it.seeking_variances(rows))
+    {
+        let (seeking, demand) = price(seeking, rows, machine);
+        let refusals = tokio::try_join!(ledger.refusal(fit, submission.demand), ledger.refusal(fit, demand))?;
+        if let (None, None) = refusals {
+            (submission.attempt, submission.demand) = (seeking, Demand { work: submission.demand.work, ..demand });
+        }
+    }
     if is_search {
         submission.attempt = for_a_search(&submission.attempt);
     }
@@ -627,6 +639,7 @@ fn report(answer: &likelihood::Answer) -> api::Report {
         retries: answer.retries.iter().map(retry).collect(),
         learned_from: answer.learned_from,
         predictors_from: answer.predictors_from,
+        reused_variances: answer.reused_variances,
         idle_fraction: report.idle_fraction,
         task_seconds: report.task_seconds,
         core_seconds: Some(api::CoreSeconds { tasks, traffic, idle }),

@@ -27,6 +27,7 @@ use super::secrets::Secrets;
 use super::seeds::{Seeds, address_of};
 use super::shares::Shares;
 use super::traces::Traces;
+use super::variances::KeptVariances;
 use super::{Error, Node, Options, crew, duties, host, inquiries, speed, tile_maps};
 
 /// Freeing gigabytes of tiles takes a killed process a while.
@@ -127,6 +128,7 @@ pub async fn start(
         machine: Machine { threads, flops: Machine::USUAL_FLOPS, network },
         ledger,
         anchors: Anchors::start(endpoint.clone(), datasets.clone()),
+        variances: KeptVariances::start(endpoint.clone(), options.variances.clone().unwrap_or(options.data.join("variances"))),
         datasets,
         traces,
         secrets,

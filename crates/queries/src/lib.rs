@@ -10,6 +10,7 @@ mod jackknife;
 mod kriging;
 mod loose;
 pub mod map;
+pub mod means;
 mod prediction;
 mod regions;
 mod shift;

@@ -1,5 +1,8 @@
-//! A whole product in one thread, for a caller that has the vectors on all the sites.
+//! A whole product on one node, for a caller that has the vectors on all the sites.
 
+use std::sync::Mutex;
+
+use geometry::in_parallel;
 use tile::Doubles;
 
 use super::{Contents, Errors, Operator, Package, Packing, Vectors, Watched};
@@ -42,20 +45,26 @@ impl Operator {
     /// the tree's sites. Nothing if the plan has been damaged.
     pub fn times(&self, rows: &[u32], x: &[f64], y: &mut [f64]) -> Option<Errors> {
         let (tree, mut whole) = (&*self.tree, Whole { operator: self, x, rows, packages: Vec::new() });
-        for part in 0..tree.parts() {
-            let Packing { contents, numbers } = self.prepare(part, &whole);
-            let numbers = Vec::from_iter(numbers.iter().map(|piece| &piece[..])).concat();
-            whole.packages.push((contents, Doubles::copy_of(&numbers)));
-        }
-        let distant = Vec::from_iter((tree.regions()..tree.parts()).map(|union| self.distant(union, &whole)));
-        let mut errors = Errors::default();
-        for region in 0..tree.regions() {
+        let package = |part: usize, whole: &Whole| {
+            let Packing { contents, numbers } = self.prepare(part, whole);
+            (contents, Doubles::copy_of(&Vec::from_iter(numbers.iter().map(|piece| &piece[..])).concat()))
+        };
+        whole.packages = in_parallel(0..tree.regions(), |region| package(region, &whole));
+        (tree.regions()..tree.parts()).for_each(|union| whole.packages.push(package(union, &whole)));
+        let distant = in_parallel(tree.regions()..tree.parts(), |union| self.distant(union, &whole));
+        let (mut errors, y) = (Errors::default(), Mutex::new(y));
+        let of_region = |region: usize| {
+            geometry::checkpoint();
             let product = self.multiply(region, &whole, &|union| &distant[union - tree.regions()])?;
+            let mut y = y.lock().expect("nothing panics while it is locked");
             for (&site, row) in tree.rows(region).iter().zip(product.y.chunks(self.width)) {
                 let entries = whole.row(region, site);
                 y[entries.clone()].copy_from_slice(&row[..entries.len()]);
             }
-            errors.add(&product.errors);
+            Some(product.errors)
+        };
+        for more in in_parallel(0..tree.regions(), of_region) {
+            errors.add(&more?);
         }
         Some(errors)
     }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Refusal;
 use super::experience::Lesson;
+use super::variances::Keeping;
 use crate::methods::{self, algorithm};
 use crate::report::{Reason, Retry};
 
@@ -55,6 +56,8 @@ pub struct Attempt {
     pub(crate) panel: PanelSize,
     /// Whether it is priced by the fewest stations, or without its levels or its panel, and so may only [count](Self::counted) them.
     pub(crate) only_counts: bool,
+    /// Whether it looks for the variances of an earlier map, or brings its own for a later one.
+    pub(crate) keeping: Keeping,
     /// Whether all double may supply the gradient and leave the value to double-double, which has no gradient.
     pub(crate) may_borrow_gradient: bool,
     /// The gradient that all double has then supplied.
@@ -109,6 +112,7 @@ impl Attempt {
             levels: 0,
             panel: PanelSize::guess(Census { rows: n, repeats: 0, checks_labels: true }),
             only_counts: false,
+            keeping: Keeping::Nothing,
             may_borrow_gradient: false,
             borrowed_gradient: None,
             predictors: None,

@@ -11,6 +11,7 @@ mod experience;
 pub(crate) mod repeats;
 pub(crate) mod retry;
 mod tuning;
+pub(crate) mod variances;
 mod verdict;
 
 pub(crate) use self::anchor::Found;

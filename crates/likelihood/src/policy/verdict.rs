@@ -9,6 +9,7 @@ use tile::{Intact, checksum_of};
 
 use super::attempt::Attempt;
 use super::experience::Experience;
+use super::variances::Variances;
 use crate::report::{Report, Retry};
 
 /// What an attempt comes to.
@@ -55,6 +56,10 @@ pub struct Answer {
     pub experience: Option<Experience>,
     /// If later ones are to use them.
     pub predictors: Option<Predictors>,
+    /// Those of its map, if later maps may use them.
+    pub variances: Option<Variances>,
+    /// Whether its map has those of an earlier one. It then has no log-likelihood.
+    pub reused_variances: bool,
     /// What it cost.
     pub report: Report,
     /// For each node, its part of the last attempt's work over the seconds that this took its workers. There are none

@@ -67,7 +67,7 @@ impl Allotment<'_> {
 }
 
 /// The processor time of all threads, since a search has several.
-fn process_time() -> Duration {
+pub fn process_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 

@@ -1,4 +1,5 @@
-//! A cluster that lasts for one command, and leaves nothing behind even if the command is killed.
+//! A cluster that lasts for one command, and leaves nothing behind even if the command is killed. Only the variances of
+//! large maps stay, in the user's cache.
 //!
 //! Pipes do the cleaning up, because the kernel closes them however a process ends. The nodes exit when
 //! the command's end of the *tether* closes. A *keeper* process owns the folder, and removes it when
@@ -47,6 +48,7 @@ impl ScratchCluster {
         let ports = Ports::default().claim(nodes)?.without_a_sole_seed();
         let cluster = Cluster::spawn(&dir, ports, None, flags, |node| {
             node.arg("--tethered").stdin(tethered.try_clone()?).stdout(lease.try_clone()?);
+            cache_folder().inspect(|cache| _ = node.arg("--variances").arg(cache.join("cholla/variances")));
             Ok(())
         })?;
         let mut scratch = Self { cluster, _tether: tether, _lease: lease, _keeper: keeper };
@@ -64,6 +66,12 @@ impl ScratchCluster {
             }
         }
     }
+}
+
+/// The user's own, by the XDG convention.
+fn cache_folder() -> Option<PathBuf> {
+    let named = |variable| std::env::var_os(variable).map(PathBuf::from).filter(|path| path.is_absolute());
+    named("XDG_CACHE_HOME").or_else(|| Some(named("HOME")?.join(".cache")))
 }
 
 fn lease_folder() -> io::Result<(Keeper, PipeWriter, PathBuf)> {

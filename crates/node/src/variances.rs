@@ -1,0 +1,177 @@
+//! The [variances](likelihood::Variances) that maps keep for later ones. Losing them costs only time.
+//!
+//! Each has a file, under its name, on the few members that the name picks. Whoever reads it checks its name and its seal.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use itertools::Itertools;
+use ledger::{Caller, Ledger, Role};
+use likelihood::{Name, Variances};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use transport::Endpoint;
+
+use super::blocking::blocking;
+use super::calls::{self, CHUNK, Question, Service};
+use super::folder::make_private;
+
+/// What a folder keeps. The files that have been unused for longest go first.
+const MOST_FILES: usize = 256;
+const MOST_BYTES: u64 = 256 << 20;
+const LONGEST_UNUSED: Duration = Duration::from_secs(8 * 24 * 3600);
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Both are about one chunk of a file. The answer is what was read, if the node could do as asked.
+#[derive(Serialize, Deserialize)]
+enum Ask {
+    Read { name: Name, offset: u64 },
+    Write { name: Name, offset: u64, bytes: Bytes },
+}
+
+impl Question for Ask {
+    const SERVICE: Service = Service::Variances;
+    type Answer = Option<Bytes>;
+}
+
+#[derive(Clone)]
+pub struct KeptVariances {
+    endpoint: Endpoint,
+    folder: Arc<Path>,
+}
+
+impl KeptVariances {
+    pub fn start(endpoint: Endpoint, folder: PathBuf) -> Self {
+        let kept = Self { endpoint, folder: folder.into() };
+        let own = kept.clone();
+        calls::answer(&kept.endpoint, move |ask| own.clone().answer(ask));
+        kept
+    }
+
+    pub async fn store(&self, ledger: &Ledger, variances: Variances) {
+        let name = variances.name();
+        let file = Bytes::from(blocking(move || postcard::to_stdvec(&variances).expect("they are plain data")).await);
+        let copy = async |to| {
+            for offset in (0..file.len()).step_by(CHUNK) {
+                let bytes = file.slice(offset..file.len().min(offset + CHUNK));
+                self.ask(to, Ask::Write { name, offset: offset as u64, bytes }).await?;
+            }
+            Some(())
+        };
+        if file.len() as u64 <= MOST_BYTES / 2 {
+            join_all(holders(ledger, name).await.into_iter().map(copy)).await;
+        }
+    }
+
+    pub async fn find(&self, ledger: &Ledger, name: Name) -> Option<Variances> {
+        let read = async |from, offset: usize| self.ask(from, Ask::Read { name, offset: offset as u64 }).await;
+        let fetch = async |(from, mut chunk): (SocketAddr, Bytes)| {
+            let mut file = chunk.to_vec();
+            while chunk.len() == CHUNK {
+                chunk = read(from, file.len()).await?;
+                file.extend_from_slice(&chunk);
+            }
+            let is_sound = move |it: &Variances| it.name() == name && tile::Intact::is_intact(it);
+            blocking(move || postcard::from_bytes(&file).ok().filter(is_sound)).await
+        };
+        // All are asked at once, so that a silent one delays nothing if another has the file.
+        let offer = |from| async move { Some((from, self.ask(from, Ask::Read { name, offset: 0 }).await?)) };
+        let mut offers: FuturesUnordered<_> = holders(ledger, name).await.into_iter().map(offer).collect();
+        while let Some(offer) = offers.next().await {
+            if let Some(offer) = offer
+                && let Some(variances) = fetch(offer).await
+            {
+                return Some(variances);
+            }
+        }
+        None
+    }
+
+    async fn ask(&self, to: SocketAddr, ask: Ask) -> Option<Bytes> {
+        match to == self.endpoint.me().address {
+            true => timeout(TIMEOUT, self.clone().answer(ask)).await.ok()?,
+            false => calls::ask(&self.endpoint, to, &ask, TIMEOUT).await?,
+        }
+    }
+
+    async fn answer(self, ask: Ask) -> Option<Bytes> {
+        let done = blocking(move || on_disk(&self.folder, ask)).await;
+        done.inspect_err(|error| tracing::debug!(%error, "no kept variances")).ok()
+    }
+}
+
+/// Members keep their files when others come or go.
+async fn holders(ledger: &Ledger, name: Name) -> Vec<SocketAddr> {
+    let status = timeout(TIMEOUT, ledger.status(&Caller { owner: String::new(), role: Role::Analyst })).await;
+    let members = status.into_iter().flatten().flat_map(|it| it.members).map(|member| member.peer.address);
+    let rank = |address: &SocketAddr| *blake3::keyed_hash(&name, address.to_string().as_bytes()).as_bytes();
+    members.sorted_by_cached_key(rank).take(ledger::COPIES).collect()
+}
+
+fn on_disk(folder: &Path, ask: Ask) -> io::Result<Bytes> {
+    let path = |name: Name| folder.join(&*blake3::Hash::from(name).to_hex());
+    match ask {
+        Ask::Read { name, offset } => {
+            let file = File::open(path(name))?;
+            make_private(folder)?;
+            let mut chunk = vec![0; file.metadata()?.len().min(MOST_BYTES).saturating_sub(offset).min(CHUNK as u64) as usize];
+            file.read_exact_at(&mut chunk, offset)?;
+            _ = file.set_modified(SystemTime::now());
+            Ok(chunk.into())
+        }
+        Ask::Write { name, offset, bytes } => {
+            make_private(folder)?;
+            let file = if offset == 0 { File::create(path(name)) } else { File::options().append(true).open(path(name)) };
+            // A full disk has better uses than for a part of a file.
+            file?.write_all(&bytes).inspect_err(|_| _ = fs::remove_file(path(name)))?;
+            make_room(folder).map(|()| Bytes::new())
+        }
+    }
+}
+
+fn make_room(folder: &Path) -> io::Result<()> {
+    let of_entry = |entry: fs::DirEntry| {
+        blake3::Hash::from_hex(entry.file_name().to_str()?).ok()?;
+        let metadata = entry.metadata().ok()?;
+        Some((metadata.modified().ok()?.elapsed().unwrap_or_default(), metadata.len(), entry.path()))
+    };
+    let mut bytes = 0;
+    for (nth, (unused, size, path)) in fs::read_dir(folder)?.flatten().filter_map(of_entry).sorted().enumerate() {
+        bytes += size;
+        if nth >= MOST_FILES || bytes > MOST_BYTES || unused > LONGEST_UNUSED {
+            _ = fs::remove_file(path);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_keeps_only_its_most_recent_files_and_leaves_strangers_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let name = |nth: usize| *blake3::hash(&nth.to_le_bytes()).as_bytes();
+        let write = |nth, hours_ago: u64| {
+            on_disk(folder.path(), Ask::Write { name: name(nth), offset: 0, bytes: "some".into() }).unwrap();
+            let file = File::open(folder.path().join(&*blake3::Hash::from(name(nth)).to_hex())).unwrap();
+            file.set_modified(SystemTime::now() - Duration::from_secs(3600 * hours_ago)).unwrap();
+        };
+        let has = |nth| on_disk(folder.path(), Ask::Read { name: name(nth), offset: 0 }).is_ok();
+        fs::write(folder.path().join("notes"), "").unwrap();
+        [(0, 24 * 9), (1, 3), (2, 2)].into_iter().for_each(|(nth, hours_ago)| write(nth, hours_ago));
+        assert!(!has(0) && has(1));
+        (3..MOST_FILES + 2).for_each(|nth| write(nth, 1));
+        assert!(has(1) && !has(2) && has(3) && folder.path().join("notes").exists());
+    }
+}
