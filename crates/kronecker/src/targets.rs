@@ -108,7 +108,7 @@ impl Wanted {
             .flat_map(|(visit, nth)| visit.rows.clone().map(move |_| nth))
             .collect();
         let new = targets.map(|targets| NewSites {
-            far_field: FarField::new(&joined(&ground.sites, &targets.sites)),
+            far_field: FarField::new(&ground.sites.followed_by(&targets.sites).with_noise(None)),
             targets,
         });
         Self { layout: Layout { field, own, visits, places, groups }.into(), panel, new }
@@ -159,16 +159,5 @@ impl Wanted {
                 + places[station].map_or(0.0, |place| along(&own[visit], &x[place as usize]))
         };
         Ok((Rows::from_fn(self.count(), x.width() / field.width(), entry), errors.unwrap_or_default()))
-    }
-}
-
-/// The blur of `new` sites allows for the `old` ones too.
-fn joined(old: &Sites, new: &Sites) -> Sites {
-    match old.degrees().zip(new.degrees()) {
-        Some((old, new)) => Sites::from_lon_lat(old.iter().chain(new.iter()).copied()),
-        None => Sites::from_placed(
-            [old, new].into_iter().flat_map(|it| (0..it.len()).map(|site| it.placed(site))),
-            new.blur(),
-        ),
     }
 }

@@ -277,7 +277,8 @@ impl Evaluation {
         let placed = &self.trusted.sources.last().expect("it has the rows").dataset;
         let prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
-        let variances = prediction.as_ref().and_then(|it| Variances::of(&self.attempt, it, coefficients.as_ref()));
+        let variances =
+            prediction.as_ref().and_then(|it| Variances::of(&self.attempt, it, coefficients.as_ref()));
         let prediction = match prediction.map(|it| summarized(it, request)).transpose() {
             Ok(prediction) => prediction,
             Err(why) => return Verdict::Refused(why),
@@ -366,7 +367,9 @@ pub(crate) fn summarized(prediction: Prediction, request: &Request) -> Result<Pr
         )));
     }
     match request.regions.as_ref().zip(request.predict.as_ref()) {
-        Some((regions, sites)) => prediction.over(regions, sites, request.summaries.limit).map_err(Refusal::Input),
+        Some((regions, sites)) => {
+            prediction.over(regions, sites, request.summaries.limit).map_err(Refusal::Input)
+        }
         None => Ok(prediction),
     }
 }

@@ -38,6 +38,7 @@ pub use graph::{
 };
 pub use method::{Difficulty, Gang, Pace};
 pub use notice::Notice;
+pub use policy::variances::{Name, Variances};
 pub use policy::{Answer, Attempt, Experience, Refusal, Verdict, Wanted};
 pub use problem::Problem;
 pub use problem::predictors::Predictors;
@@ -46,7 +47,6 @@ pub use problem::request::{Draws, Method, Mode, Places, Product, Request};
 pub use problem::summaries::{CentralInterval, Summaries};
 pub use queries::{AtSites, Coefficients, Gradient, MAX_NEW_SITES, Prediction, ShiftSums};
 pub use report::{Reason, Report, Retry, Updates};
-pub use policy::variances::{Name, Variances};
 pub use reuse::Reuse;
 pub use tiled::{Machine, Tiling};
 #[cfg(feature = "testing")]

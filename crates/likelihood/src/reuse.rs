@@ -23,14 +23,12 @@ use crate::report::Report;
 
 /// A site, or a target, takes about as long as this many flops.
 const FLOPS: f64 = 1.5e6;
-/// What a target takes beside its coordinates, and what a thread does.
-const TARGET_BYTES: usize = 160;
 const THREAD_BYTES: usize = 8 << 20;
 
 /// What such a try costs on a gang of any size, if it finds its variances.
 pub(crate) fn cost(request: &Request, rows: usize, machine: Machine) -> Cost {
-    let ([of_site, of_vector], targets) = (means::BYTES, request.targets(rows));
-    let bytes = rows * (of_site + of_vector * (1 + request.mean.terms())) + TARGET_BYTES * targets;
+    let ([of_either, of_site, of_vector], targets) = (means::BYTES, request.targets(rows));
+    let bytes = rows * (of_site + of_vector * (1 + request.mean.terms())) + of_either * (rows + targets);
     Cost {
         seconds: FLOPS * (rows + targets) as f64 / (machine.flops * machine.threads as f64),
         bytes_moved: 0.0,
@@ -62,11 +60,13 @@ impl<'a> Reuse<'a> {
             let problem = placed.as_deref().unwrap_or(rows);
             (problem.stations().is_none() && problem.dataset().sites().are_on_surfaces()).then_some(())?;
             let setup = attempt.setup(rows, problem).ok()?;
-            let targets = Targets::new(problem.dataset(), &setup.design, request.predict.as_ref()?, request).ok()?;
+            let targets =
+                Targets::new(problem.dataset(), &setup.design, request.predict.as_ref()?, request).ok()?;
             let name = name(scope, request, [rows, problem], &targets)?;
             Some((placed, setup, targets, Origin { name, values: tile::checksum(rows.dataset().values()) }))
         };
-        let (placed, setup, targets, origin) = prepare().ok_or_else(|| attempt.handing_on(Keeping::Nothing))?;
+        let (placed, setup, targets, origin) =
+            prepare().ok_or_else(|| attempt.handing_on(Keeping::Nothing))?;
         Ok(Self { attempt, rows, placed, setup, targets, origin })
     }
 
@@ -80,22 +80,30 @@ impl<'a> Reuse<'a> {
     /// The values that they were made with get their first map again, so that a question that is repeated has the same answer.
     pub fn verdict(self, kept: Option<Variances>, spent: impl FnOnce() -> Tally) -> Verdict {
         let Self { attempt, rows, placed, setup, targets, origin } = &self;
-        let will_do = |it: &Variances| it.is_intact() && it.name() == origin.name && it.origin.values != origin.values;
-        let Some(kept) = kept.filter(will_do) else { return self.if_intact(attempt.handing_on(Keeping::Brings(*origin))) };
+        let will_do =
+            |it: &Variances| it.is_intact() && it.name() == origin.name && it.origin.values != origin.values;
+        let Some(kept) = kept.filter(will_do) else {
+            return self.if_intact(attempt.handing_on(Keeping::Brings(*origin)));
+        };
         let sites = placed.as_deref().unwrap_or(rows).dataset().sites();
         let verdict = match Means::new(setup, sites, targets, &kept.prediction.variance).map(Sealed::from) {
             Ok(means) => Some(self.answer(&kept, &means, spent())).filter(|_| means.is_intact()),
             Err(Unsolved::Inaccurate) => Some(attempt.handing_on(Keeping::Nothing)),
             Err(Unsolved::Damaged) => None,
         };
-        self.if_intact(verdict.filter(|_| kept.is_intact()).unwrap_or_else(|| Attempt::clone(attempt).spoilt()))
+        self.if_intact(
+            verdict.filter(|_| kept.is_intact()).unwrap_or_else(|| Attempt::clone(attempt).spoilt()),
+        )
     }
 
     fn if_intact(&self, verdict: Verdict) -> Verdict {
         let mut problems = self.placed.as_deref().into_iter().chain([self.rows]);
         if !self.attempt.is_intact() {
             Verdict::Refused(crate::Refusal::Damaged)
-        } else if problems.all(|it| it.source().is_intact()) && self.setup.is_intact() && self.targets.is_intact() {
+        } else if problems.all(|it| it.source().is_intact())
+            && self.setup.is_intact()
+            && self.targets.is_intact()
+        {
             verdict
         } else {
             self.rows.source().condemn();
@@ -105,7 +113,11 @@ impl<'a> Reuse<'a> {
 
     fn answer(&self, kept: &Variances, means: &Means, mut spent: Tally) -> Verdict {
         let request = &self.attempt.request;
-        let map = Prediction { mean: means.means.clone(), mean_error_bound: means.error, ..kept.prediction.clone() };
+        let map = Prediction {
+            mean: means.means.clone(),
+            mean_error_bound: means.error,
+            ..kept.prediction.clone()
+        };
         let prediction = match summarized(map, request) {
             Ok(prediction) => prediction,
             Err(why) => return Verdict::Refused(why),
@@ -162,7 +174,8 @@ fn name(scope: &[&str], request: &Request, [rows, placed]: [&Problem; 2], target
     }
     let mut hasher = blake3::Hasher::new();
     hasher.update(&postcard::to_stdvec(&(scope, model, mean, sites.len(), sums, targets.sites.len())).ok()?);
-    let new = mean.covariates.iter().map(|name| predict.as_ref()?.column(name).ok()).collect::<Option<Vec<_>>>()?;
+    let new =
+        mean.covariates.iter().map(|name| predict.as_ref()?.column(name).ok()).collect::<Option<Vec<_>>>()?;
     for site in 0..targets.sites.len() {
         let numbers = place(&targets.sites, site).chain(new.iter().map(|column| column[site]));
         bytes.clear();

@@ -56,7 +56,7 @@ pub(super) async fn reuse(
     let (ledger, variances) = (node.ledger.clone(), node.variances.clone());
     let work = move || {
         let (began, before) = (Instant::now(), process_time());
-        let reuse = match Reuse::new(&lease.problem, attempt, &[&BUILD[..0], &analyst]) {
+        let reuse = match Reuse::new(&lease.problem, attempt, &[BUILD, &analyst]) {
             Ok(reuse) => reuse,
             Err(verdict) => return *verdict,
         };

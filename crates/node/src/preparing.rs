@@ -60,7 +60,8 @@ pub async fn prepare(
         attempt = attempt.with_new_sites(sites);
     }
     if attempt.seeks_variances() {
-        let verdict = AssertUnwindSafe(maps::reuse(node, (run, &mut allotment), lease, attempt)).catch_unwind();
+        let verdict =
+            AssertUnwindSafe(maps::reuse(node, (run, &mut allotment), lease, attempt)).catch_unwind();
         return Ok(Err(verdict.await.unwrap_or_else(|_| Ok(Verdict::Refused(crashed())))?.into()));
     }
     if !node.anchors.supply(&node.ledger, run, &mut attempt).await? {

@@ -376,7 +376,8 @@ pub async fn for_its_fit(
         let (seeking, demand) = price(seeking, rows, machine);
         let refusals = tokio::try_join!(ledger.refusal(fit, submission.demand), ledger.refusal(fit, demand))?;
         if let (None, None) = refusals {
-            (submission.attempt, submission.demand) = (seeking, Demand { work: submission.demand.work, ..demand });
+            (submission.attempt, submission.demand) =
+                (seeking, Demand { work: submission.demand.work, ..demand });
         }
     }
     if is_search {

@@ -128,7 +128,10 @@ pub async fn start(
         machine: Machine { threads, flops: Machine::USUAL_FLOPS, network },
         ledger,
         anchors: Anchors::start(endpoint.clone(), datasets.clone()),
-        variances: KeptVariances::start(endpoint.clone(), options.variances.clone().unwrap_or(options.data.join("variances"))),
+        variances: KeptVariances::start(
+            endpoint.clone(),
+            options.variances.clone().unwrap_or(options.data.join("variances")),
+        ),
         datasets,
         traces,
         secrets,

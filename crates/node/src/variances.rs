@@ -59,7 +59,9 @@ impl KeptVariances {
 
     pub async fn store(&self, ledger: &Ledger, variances: Variances) {
         let name = variances.name();
-        let file = Bytes::from(blocking(move || postcard::to_stdvec(&variances).expect("they are plain data")).await);
+        let file = Bytes::from(
+            blocking(move || postcard::to_stdvec(&variances).expect("they are plain data")).await,
+        );
         let copy = async |to| {
             for offset in (0..file.len()).step_by(CHUNK) {
                 let bytes = file.slice(offset..file.len().min(offset + CHUNK));
@@ -73,7 +75,8 @@ impl KeptVariances {
     }
 
     pub async fn find(&self, ledger: &Ledger, name: Name) -> Option<Variances> {
-        let read = async |from, offset: usize| self.ask(from, Ask::Read { name, offset: offset as u64 }).await;
+        let read =
+            async |from, offset: usize| self.ask(from, Ask::Read { name, offset: offset as u64 }).await;
         let fetch = async |(from, mut chunk): (SocketAddr, Bytes)| {
             let mut file = chunk.to_vec();
             while chunk.len() == CHUNK {
@@ -123,14 +126,22 @@ fn on_disk(folder: &Path, ask: Ask) -> io::Result<Bytes> {
         Ask::Read { name, offset } => {
             let file = File::open(path(name))?;
             make_private(folder)?;
-            let mut chunk = vec![0; file.metadata()?.len().min(MOST_BYTES).saturating_sub(offset).min(CHUNK as u64) as usize];
+            let mut chunk = vec![
+                0;
+                file.metadata()?.len().min(MOST_BYTES).saturating_sub(offset).min(CHUNK as u64)
+                    as usize
+            ];
             file.read_exact_at(&mut chunk, offset)?;
             _ = file.set_modified(SystemTime::now());
             Ok(chunk.into())
         }
         Ask::Write { name, offset, bytes } => {
             make_private(folder)?;
-            let file = if offset == 0 { File::create(path(name)) } else { File::options().append(true).open(path(name)) };
+            let file = if offset == 0 {
+                File::create(path(name))
+            } else {
+                File::options().append(true).open(path(name))
+            };
             // A full disk has better uses than for a part of a file.
             file?.write_all(&bytes).inspect_err(|_| _ = fs::remove_file(path(name)))?;
             make_room(folder).map(|()| Bytes::new())
@@ -145,7 +156,9 @@ fn make_room(folder: &Path) -> io::Result<()> {
         Some((metadata.modified().ok()?.elapsed().unwrap_or_default(), metadata.len(), entry.path()))
     };
     let mut bytes = 0;
-    for (nth, (unused, size, path)) in fs::read_dir(folder)?.flatten().filter_map(of_entry).sorted().enumerate() {
+    for (nth, (unused, size, path)) in
+        fs::read_dir(folder)?.flatten().filter_map(of_entry).sorted().enumerate()
+    {
         bytes += size;
         if nth >= MOST_FILES || bytes > MOST_BYTES || unused > LONGEST_UNUSED {
             _ = fs::remove_file(path);

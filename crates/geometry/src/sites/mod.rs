@@ -94,6 +94,21 @@ impl Sites {
         Self { fourth: fourth.iter().any(|it| it.hi != 0.0).then(|| fourth.into()), blur, ..sites }
     }
 
+    /// These sites and then some `new` ones, which get no known noise. The blur of new sites allows for the old ones too.
+    pub fn followed_by(&self, new: &Self) -> Self {
+        let placed = [self, new].into_iter().flat_map(|it| (0..it.len()).map(|site| it.placed(site)));
+        let zeros = || std::iter::repeat_n(0.0, new.len());
+        Self {
+            degrees: self
+                .degrees()
+                .zip(new.degrees())
+                .map(|(a, b)| a.iter().chain(b.iter()).copied().collect()),
+            noise: self.noise().map(|noise| noise.iter().copied().chain(zeros()).collect()),
+            is_from_surface: self.is_from_surface,
+            ..Self::from_placed(placed, new.blur)
+        }
+    }
+
     /// The same sites, which are on the sphere and have their time for a third coordinate.
     pub(crate) fn in_shell(self) -> Self {
         Self { shell: Some(Shell::round(self.points().map(|point| point[2]))), ..self }

@@ -44,7 +44,11 @@ pub struct Variances {
 
 impl Variances {
     /// Those of an `attempt`, if it is to bring them.
-    pub(crate) fn of(attempt: &Attempt, map: &Prediction, coefficients: Option<&Coefficients>) -> Option<Self> {
+    pub(crate) fn of(
+        attempt: &Attempt,
+        map: &Prediction,
+        coefficients: Option<&Coefficients>,
+    ) -> Option<Self> {
         let Keeping::Brings(origin) = attempt.keeping else { return None };
         let prediction = Prediction { mean: Vec::new(), mean_error_bound: 0.0, ..map.clone() };
         let of_coefficients = coefficients.map_or(Vec::new(), |it| it.covariance.clone());
@@ -84,8 +88,10 @@ impl Attempt {
             && (model.nugget() > 0.0 || marks.noise.is_some())
             && marks.replicate.is_none()
             && !model.has_time();
-        let is_large = (Experience::FEWEST_SITES..=MOST_SITES).contains(&rows) && self.method == Method::Multiscale;
-        (is_plain_map && is_free && has_plain_rows && is_large).then_some(Self { keeping: Keeping::Seeks, ..self })
+        let is_large =
+            (Experience::FEWEST_SITES..=MOST_SITES).contains(&rows) && self.method == Method::Multiscale;
+        (is_plain_map && is_free && has_plain_rows && is_large)
+            .then_some(Self { keeping: Keeping::Seeks, ..self })
     }
 
     /// Whether it is such a try. It then runs as a [`Reuse`], and not as an [`Evaluation`](crate::Evaluation).

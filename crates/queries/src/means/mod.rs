@@ -2,16 +2,18 @@
 //!
 //! Kriging needs `x` and `b` with `Sigma x + F b = v` and `F'x = 0`, where `F` is the basis of the mean. Conjugate gradients find
 //! them with a rough far field. A fresh and finer one then gives the residual, which alone bounds the error of every mean.
+//! Both have the targets among their sites, with `x` zero there, so the same products give the means.
 
 mod descent;
 mod preconditioner;
 
+use std::hint::black_box;
 use std::sync::Arc;
 
-use farfield::{Accuracy, Errors, Operator, Outline, Rows, Tree, Treecode};
-use geometry::{Half, Hierarchy, Sites, halving_order, in_parallel};
+use farfield::{Errors, Operator, Outline, Tree};
+use geometry::{Hierarchy, Sites, in_parallel};
 use graph::faults::{self, Place};
-use itertools::{Itertools, izip};
+use itertools::izip;
 use problem::Targets;
 use problem::setup::Setup;
 use tile::{CompensatedSum, Intact, Sealed, Twofold, checksum_of, dot};
@@ -21,23 +23,20 @@ use self::preconditioner::Preconditioner;
 
 /// No mean may be off by more than this many of its standard errors.
 const TOLERANCE: f64 = 1e-3;
-/// The shares of that which the iterations, the fine far field and the treecode aim at.
-const FOR_ITERATIONS: f64 = 0.6;
+/// The shares of that which the iterations aim at, and the fine far field at the data and at the targets.
+const FOR_ITERATIONS: f64 = 0.55;
 const FOR_FAR_FIELD: f64 = 0.1;
-const FOR_TREECODE: f64 = 0.1;
-/// The errors of a product add up to about so many times the tolerance of one block, in the far field and in the treecode.
-const BLOCKS: [f64; 2] = [100.0, 10.0];
+/// The errors of a product add up to about so many times the tolerance of one block.
+const BLOCKS: f64 = 100.0;
 /// The rough far field has this many times the tolerance of the fine one, whose bound is for the worst vector.
-const ROUGHER: f64 = 1e3;
+const ROUGHER: f64 = 1e4;
 /// With more iterations a factor would be about as quick.
 const MOST_STEPS: usize = 24;
 const MOST_CHECKS: usize = 3;
 /// The levels of the hierarchy whose top cells are the far field's regions.
 const LEVELS: usize = 4;
-/// A thread takes the treecode to about so many targets at a time.
-const BATCH: usize = 8_192;
-/// About what it holds for each site, and for each of the data's vectors there.
-pub const BYTES: [usize; 2] = [preconditioner::BYTES + 900, 24];
+/// About what it holds for each site or target, for each site besides, and for each of the data's vectors there.
+pub const BYTES: [usize; 3] = [1_000, preconditioner::BYTES + 150, 24];
 
 /// In the data's units.
 #[derive(serde::Serialize)]
@@ -64,19 +63,21 @@ pub enum Unsolved {
 /// The equations, in the order of the sites.
 struct System<'a> {
     setup: &'a Setup,
-    sites: &'a Sites,
+    entry_error: f64,
     /// The values, and then the basis.
     vectors: Sealed<Vec<Vec<f64>>>,
     noise: Sealed<Vec<f64>>,
-    tree: Arc<Tree>,
-    /// The site at each place of the tree.
+    /// Operators on the one do not share their rounding with those on the other.
+    trees: [Arc<Tree>; 2],
+    /// The site at each place of the tree. The targets are numbered after the data.
     order: Sealed<Vec<u32>>,
 }
 
 /// An `x` that has been checked.
 #[derive(serde::Serialize)]
 struct Solution {
-    x: Vec<f64>,
+    /// `c'x` for each target, with a bound on its error.
+    fields: Vec<[f64; 2]>,
     /// The combination of the data's vectors that `Sigma x` is near.
     weights: Vec<f64>,
     /// A bound on what that leaves in any prediction, in its standard errors.
@@ -86,12 +87,11 @@ struct Solution {
 impl Means {
     /// At `targets` whose kriging variances are at most these. The data's rows must not be merged, nor have random effects.
     pub fn new(setup: &Setup, sites: &Sites, targets: &Targets, variances: &[f64]) -> Result<Self, Unsolved> {
-        let system = System::new(setup, sites);
-        let solution = system.solve()?;
-        // Nothing else would show a fault in the treecode, so it is run twice.
-        let both = in_parallel(0..2, |_| (halving_order(sites), halving_order(&targets.sites)));
-        let both = both.iter().map(|orders| system.predict(&solution, (targets, variances), orders));
-        let (first, second) = both.collect_tuple().expect("there are two");
+        let system = System::new(setup, sites, &targets.sites);
+        let solution = system
+            .solve(sites, variances.iter().copied().fold(f64::INFINITY, f64::min) / setup.unit().powi(2))?;
+        // Nothing else would show a fault in this, so it is done twice.
+        let [first, second] = [(); 2].map(|()| black_box(&solution).means(setup, targets, variances));
         match checksum_of(&first) == checksum_of(&second) && solution.is_intact() && system.is_intact() {
             true => second.ok_or(Unsolved::Inaccurate),
             false => Err(Unsolved::Damaged),
@@ -99,35 +99,69 @@ impl Means {
     }
 }
 
+impl Solution {
+    /// Nothing unless every mean is within the tolerance.
+    fn means(&self, setup: &Setup, targets: &Targets, variances: &[f64]) -> Option<Means> {
+        let (Self { fields, weights, error }, unit) = (self, setup.unit());
+        let (mut means, mut widest) = (Vec::with_capacity(fields.len()), 0.0_f64);
+        for (target, [field, slip]) in fields.iter().enumerate() {
+            let (trend, deviation) = (targets.trend(setup, target), variances[target].sqrt());
+            let size = field.abs() + izip!(weights, &trend).map(|(a, b)| (a * b).abs()).sum::<f64>();
+            let bound = error * deviation + unit * (slip + (trend.len() + 2) as f64 * f64::EPSILON * size);
+            means.push((bound <= TOLERANCE * deviation).then(|| (field - dot(weights, &trend)) * unit)?);
+            widest = widest.max(bound);
+        }
+        // The first weight is already in the data's units.
+        let mut combination = Vec::from_iter(weights.iter().map(|weight| -weight * unit));
+        combination[0] = -1.0;
+        let coefficients = setup.design.coefficients(&combination);
+        coefficients.iter().all(|it| it.is_finite()).then_some(Means {
+            means,
+            error: widest,
+            coefficients,
+            coefficient_error: *error,
+        })
+    }
+}
+
 impl Intact for System<'_> {
     fn is_intact(&self) -> bool {
-        self.vectors.is_intact() && self.noise.is_intact() && self.tree.is_intact() && self.order.is_intact()
+        self.vectors.is_intact()
+            && self.noise.is_intact()
+            && self.trees.iter().all(Intact::is_intact)
+            && self.order.is_intact()
     }
 }
 
 impl<'a> System<'a> {
-    fn new(setup: &'a Setup, sites: &'a Sites) -> Self {
+    fn new(setup: &'a Setup, sites: &Sites, targets: &Sites) -> Self {
         let vector = |nth| Vec::from_iter((0..sites.len() as u32).map(|row| setup.value_in_row(nth, row)));
         let noise = (0..sites.len()).map(|site| setup.covariance.precise_noise(sites, site).hi);
-        let order = Hierarchy::order(sites, LEVELS);
-        let ordered = Arc::new(sites.select(&order));
-        let outline = Outline::new(&ordered, sites.len(), Hierarchy::sites_in_cell(LEVELS));
+        let all = sites.followed_by(targets);
+        let order = Hierarchy::order(&all, LEVELS);
+        let ordered = Arc::new(all.select(&order));
+        let outline = Outline::new(&ordered, all.len(), Hierarchy::sites_in_cell(LEVELS));
+        let tree = Tree::new(ordered, outline);
         Self {
             setup,
-            sites,
+            entry_error: [sites, targets, &all]
+                .map(|it| setup.covariance.entry_error(it))
+                .into_iter()
+                .fold(0.0, f64::max),
             vectors: Vec::from_iter((0..setup.data_vectors()).map(vector)).into(),
             noise: Vec::from_iter(noise).into(),
-            tree: Tree::new(ordered, outline).into(),
+            trees: [tree.loosened().into(), tree.into()],
             order: order.into(),
         }
     }
 
-    fn solve(&self) -> Result<Sealed<Solution>, Unsolved> {
+    /// No target's variance is below the `surest`.
+    fn solve(&self, sites: &Sites, surest: f64) -> Result<Sealed<Solution>, Unsolved> {
         let (basis, least) = (&self.vectors[1..], self.least_noise());
         if least <= 0.0 {
             return Err(Unsolved::Inaccurate);
         }
-        let preconditioner = Preconditioner::new(self.sites, &self.setup.covariance, &self.noise);
+        let preconditioner = Preconditioner::new(sites, &self.setup.covariance, &self.noise);
         // Taking these off a direction in turn makes it orthogonal to the basis.
         let mut duals = in_parallel(basis.iter(), |term| preconditioner.apply(term));
         let constrained = |mut direction: Vec<f64>, duals: &[Vec<f64>]| {
@@ -137,19 +171,23 @@ impl<'a> System<'a> {
             }
             direction
         };
-        (0..duals.len()).for_each(|nth| duals[nth] = constrained(std::mem::take(&mut duals[nth]), &duals[..nth]));
-        let direction = |residual: &[f64]| constrained(preconditioner.apply(residual), &duals);
+        (0..duals.len())
+            .for_each(|nth| duals[nth] = constrained(std::mem::take(&mut duals[nth]), &duals[..nth]));
+        let direction =
+            |residual: &[f64]| constrained(preconditioner.apply(&residual[..self.noise.len()]), &duals);
 
         let mut descent = Descent::from(vec![0.0; self.noise.len()], self.vectors[0].clone());
+        // At the targets the residual is `-c'x`.
+        descent.residual.resize(self.order.len(), 0.0);
         self.take_off_mean(&mut descent.residual);
         let mut next = Some(direction(&descent.residual));
         // The first direction is near the solution. If the model fits, that is no longer than noise alone would make it.
         let length = next.iter().map(|x| dot(x, x)).fold(least.recip(), f64::max).sqrt();
-        let tolerance = FOR_FAR_FIELD * TOLERANCE * least.sqrt() / length / BLOCKS[0];
-        let (rough, mut steps) = (self.operator((ROUGHER * tolerance).min(1e-5 * least))?.without_weights(), 0);
-        for _ in 0..MOST_CHECKS {
+        let tolerance = FOR_FAR_FIELD * TOLERANCE * least.min(surest).sqrt() / length / BLOCKS;
+        let (rough, mut steps) =
+            (self.operator(0, (ROUGHER * tolerance).min(1e-5 * least))?.without_weights(), 0);
+        for nth in 1..=MOST_CHECKS {
             while self.against_noise(&descent.residual) > FOR_ITERATIONS * TOLERANCE {
-                tracing::info!("outer {:.1e}", self.against_noise(&descent.residual)); // TEMP
                 steps += 1;
                 if steps > MOST_STEPS {
                     return Err(Unsolved::Inaccurate);
@@ -161,32 +199,37 @@ impl<'a> System<'a> {
             if !descent.x.iter().all(|entry| entry.is_finite()) {
                 break;
             }
-            let (solution, residual) = self.check(descent.x.into(), tolerance)?;
-            let left = self.against_noise(&residual);
-            tracing::info!(steps, residual = left, bound = solution.error, "checked the solve for a map's means");
-            if solution.error <= (1.0 - FOR_TREECODE) * TOLERANCE {
+            let (solution, residual) = self.check(&descent, &self.operator(nth, tolerance)?)?;
+            let slip = solution.fields.iter().map(|it| it[1]).fold(0.0, f64::max) / surest.sqrt();
+            tracing::info!(
+                steps,
+                "a map's means are within {:.1e} + {slip:.1e} standard errors",
+                solution.error
+            );
+            if solution.error + slip <= TOLERANCE {
                 return Ok(solution);
-            } else if left <= FOR_ITERATIONS * TOLERANCE {
-                break;
             }
-            descent = Descent::from(solution.x.clone(), residual);
+            descent = Descent::from(descent.x, residual);
         }
         Err(Unsolved::Inaccurate)
     }
 
-    /// The bound of Lemma 65, and the residual. A fault in this product would not leave that small, since `x` was found without it.
-    fn check(&self, x: Sealed<Vec<f64>>, tolerance: f64) -> Result<(Sealed<Solution>, Vec<f64>), Unsolved> {
-        let (image, errors) = self.times(&self.operator(tolerance)?, &x).ok_or(Unsolved::Damaged)?;
-        let mut residual = Vec::from_iter(izip!(&self.vectors[0], &image).map(|(value, image)| value - image));
+    /// The bounds of Lemma 65, and the residual. The products that found `x` are the witness to this one's rounding, and to any fault in it.
+    fn check(&self, descent: &Descent, fine: &Operator) -> Result<(Sealed<Solution>, Vec<f64>), Unsolved> {
+        let x = Sealed::from(descent.x.clone());
+        let (image, errors) = self.times(fine, &x).ok_or(Unsolved::Damaged)?;
+        let mut residual =
+            Vec::from_iter(izip!(&self.vectors[0], &image).map(|(value, image)| value - image));
         let weights = self.take_off_mean(&mut residual);
         // Once more from those weights, so that the residual vouches for them too.
-        residual.iter_mut().zip(&image).for_each(|(entry, image)| *entry = -image);
-        izip!(&weights, &*self.vectors).for_each(|(&weight, vector)| add_scaled(&mut residual, weight, vector));
+        let mut residual = Vec::from_iter(image.iter().map(|image| -image));
+        izip!(&weights, &*self.vectors)
+            .for_each(|(&weight, vector)| add_scaled(&mut residual, weight, vector));
 
         let Setup { design, covariance, .. } = self.setup;
         let (count, sill) = (x.len() as f64, covariance.at_squared_distance(0.0));
         let (length, absolute) = (dot(&x, &*x).sqrt(), x.iter().map(|entry| entry.abs()).sum::<f64>());
-        let of_product = 2.0 * errors.moved[0] + covariance.entry_error(self.sites) * absolute;
+        let of_product = 2.0 * errors.moved[0] + self.entry_error * absolute;
         let rounding = |site: usize| {
             let sizes = weights.iter().enumerate().map(|(nth, weight)| {
                 let size = design.size(nth, site) / if nth == 0 { self.setup.unit() } else { 1.0 };
@@ -195,13 +238,16 @@ impl<'a> System<'a> {
             let sizes = sizes.sum::<f64>() + image[site].abs() + self.noise[site] * x[site].abs();
             of_product + (weights.len() + 4) as f64 * f64::EPSILON * sizes
         };
+        let apart = Vec::from_iter(izip!(&residual, &descent.residual).map(|(own, witness)| own - witness));
         let of_residual = self.against_noise(&residual)
+            + self.against_noise(&apart)
             + self.against_noise(&Vec::from_iter((0..x.len()).map(rounding)))
             + errors.norms * length / self.least_noise().sqrt();
         let largest = count * sill + self.noise.iter().copied().fold(0.0, f64::max);
         let error = (of_residual + self.off_the_basis(&x) * largest.sqrt()) * (1.0 + count * f64::EPSILON);
-        tracing::info!("norms {:.1e} moved {:.1e} basis {:.1e}", errors.norms * length / self.least_noise().sqrt(), of_product * (count / self.least_noise()).sqrt(), self.off_the_basis(&x) * largest.sqrt()); // TEMP
-        let solution = Sealed::from(Solution { x: x.to_vec(), weights, error });
+        let field = |(&image, apart): (&f64, &f64)| [image, errors.norms * length + of_product + apart.abs()];
+        let fields = image.iter().zip(&apart).skip(x.len()).map(field).collect();
+        let solution = Sealed::from(Solution { fields, weights, error });
         x.is_intact().then_some((solution, residual)).ok_or(Unsolved::Damaged)
     }
 
@@ -209,7 +255,8 @@ impl<'a> System<'a> {
     fn off_the_basis(&self, x: &[f64]) -> f64 {
         let (basis, length) = (&self.vectors[1..], dot(x, x).sqrt());
         // Gershgorin's bound on the least eigenvalue of its Gram matrix.
-        let disc = |a: &Vec<f64>| 2.0 * dot(a, a) - basis.iter().map(|b| dot(a, b).abs()).sum::<f64>() * 1.001;
+        let disc =
+            |a: &Vec<f64>| 2.0 * dot(a, a) - basis.iter().map(|b| dot(a, b).abs()).sum::<f64>() * 1.001;
         let least = basis.iter().map(disc).fold(1.0, f64::min).max(0.0);
         let square = |term: &Vec<f64>| {
             let sum = CompensatedSum::of_products(izip!(term, x).map(|(&term, &x)| (term, x)));
@@ -218,49 +265,15 @@ impl<'a> System<'a> {
         (basis.iter().map(square).sum::<f64>() / least).sqrt()
     }
 
-    /// Nothing unless every mean is within the tolerance. The sites and the targets have these halving orders.
-    fn predict(
-        &self,
-        Solution { x, weights, error }: &Solution,
-        (targets, variances): (&Targets, &[f64]),
-        (of_sites, of_targets): &(Vec<u32>, Vec<u32>),
-    ) -> Option<Means> {
-        let (setup @ Setup { covariance, design, .. }, unit) = (self.setup, self.setup.unit());
-        let (sites, new) = (Arc::new(self.sites.select(of_sites)), targets.sites.select(of_targets));
-        let (length, x) = (dot(x, x).sqrt(), Vec::from_iter(of_sites.iter().map(|&site| x[site as usize])));
-        let least = variances.iter().copied().fold(f64::INFINITY, f64::min).sqrt() / unit;
-        let accuracy = Accuracy {
-            tolerance: FOR_TREECODE * TOLERANCE * least / length.max(1.0) / BLOCKS[1],
-            entry_error: covariance.entry_error(&sites).max(covariance.entry_error(&new)),
-        };
-        let (treecode, batches) = (Treecode::new(sites, covariance.clone()), new.len().div_ceil(BATCH).ilog2());
-        let mut products = in_parallel(0..1 << batches, |nth| {
-            geometry::checkpoint();
-            let part = Half::whole(new.len()).part(batches, nth);
-            treecode.multiply((&Rows { numbers: &x, first: 0, width: 1 }, accuracy), &new, part, nth)
-        });
-        products.iter_mut().for_each(|(products, _)| faults::expose(Place::Gaps, products));
-        let products = products.iter().flat_map(|(all, slip)| all.iter().map(move |product| (product, slip)));
-        let (mut means, mut widest) = (vec![0.0; new.len()], 0.0_f64);
-        for (target, (product, slip)) in of_targets.iter().map(|&target| target as usize).zip(products) {
-            let (trend, deviation) = (targets.trend(setup, target), variances[target].sqrt());
-            let size = product.abs() + izip!(weights, &trend).map(|(a, b)| (a * b).abs()).sum::<f64>();
-            let bound = error * deviation + unit * (slip * length + (trend.len() + 2) as f64 * f64::EPSILON * size);
-            (means[target], widest) = ((product - dot(weights, &trend)) * unit, widest.max(bound));
-            (bound <= TOLERANCE * deviation).then_some(())?;
-        }
-        let mut combination = Vec::from_iter(weights.iter().map(|weight| -weight * unit));
-        combination[0] = -1.0;
-        Some(Means { means, error: widest, coefficients: design.coefficients(&combination), coefficient_error: *error })
-    }
-
-    fn operator(&self, tolerance: f64) -> Result<Operator, Unsolved> {
-        Operator::new(self.tree.clone(), self.setup.covariance.clone(), tolerance, 1).ok_or(Unsolved::Inaccurate)
+    fn operator(&self, nth: usize, tolerance: f64) -> Result<Operator, Unsolved> {
+        Operator::new(self.trees[nth % 2].clone(), self.setup.covariance.clone(), tolerance, 1)
+            .ok_or(Unsolved::Inaccurate)
     }
 
     fn times(&self, operator: &Operator, x: &[f64]) -> Option<(Vec<f64>, Errors)> {
-        let mut image = vec![0.0; x.len()];
-        let errors = operator.times(&self.order, x, &mut image)?;
+        let (mut x, mut image) = (x.to_vec(), vec![0.0; self.order.len()]);
+        x.resize(image.len(), 0.0);
+        let errors = operator.times(&self.order, &x, &mut image)?;
         faults::expose(Place::Values, &mut image);
         Some((image, errors))
     }

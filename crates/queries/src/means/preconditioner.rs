@@ -47,16 +47,19 @@ impl Preconditioner {
         order.iter().zip(0..).for_each(|(&site, turn)| turns[site as usize] = turn);
         let points = Vec::from_iter(order.iter().map(|&site| sites.point(site as usize)));
         let (mut columns, mut l) = (vec![[0; WIDTH]; order.len()], vec![[0.0; WIDTH]; order.len()]);
-        in_parallel(izip!(order.chunks(RUN), columns.chunks_mut(RUN), l.chunks_mut(RUN)), |(run, columns, l)| {
-            geometry::checkpoint();
-            for (&site, columns) in run.iter().zip(&mut *columns) {
-                let mut earlier = sequence.before(site).take(NEIGHBOURS);
-                *columns = from_fn(|_| turns[earlier.next().unwrap_or(site) as usize]);
-            }
-            for (columns, l) in columns.chunks(PANEL).zip(l.chunks_mut(PANEL)) {
-                regress((&points, covariance), columns, l);
-            }
-        });
+        in_parallel(
+            izip!(order.chunks(RUN), columns.chunks_mut(RUN), l.chunks_mut(RUN)),
+            |(run, columns, l)| {
+                geometry::checkpoint();
+                for (&site, columns) in run.iter().zip(&mut *columns) {
+                    let mut earlier = sequence.before(site).take(NEIGHBOURS);
+                    *columns = from_fn(|_| turns[earlier.next().unwrap_or(site) as usize]);
+                }
+                for (columns, l) in columns.chunks(PANEL).zip(l.chunks_mut(PANEL)) {
+                    regress((&points, covariance), columns, l);
+                }
+            },
+        );
         let noise = Vec::from_iter(order.iter().map(|&site| noise[site as usize]));
         Self { r: incomplete_factor(&columns, &l, &noise), order, columns, l, noise }
     }
@@ -65,14 +68,14 @@ impl Preconditioner {
     pub fn apply(&self, vector: &[f64]) -> Vec<f64> {
         let scaled = izip!(&self.order, &self.noise).map(|(&site, noise)| vector[site as usize] / noise);
         let mut field = Descent::from(vec![0.0; vector.len()], scaled.collect());
-        let size = |it: &Descent| izip!(&it.residual, &self.noise).map(|(r, noise)| r * r * noise).sum::<f64>();
+        let size =
+            |it: &Descent| izip!(&it.residual, &self.noise).map(|(r, noise)| r * r * noise).sum::<f64>();
         let aim = REDUCTION * REDUCTION * size(&field);
         let times = |x: &[f64]| {
             Some(self.add_precision(x, izip!(x, &self.noise).map(|(x, noise)| x / noise).collect()))
         };
         for _ in 0..MOST_STEPS {
             field.step(self.solve_incompletely(field.residual.clone()), times);
-            tracing::info!("inner {:.1e}", (size(&field) / aim).sqrt() * REDUCTION); // TEMP
             if size(&field) <= aim {
                 break;
             }
@@ -111,7 +114,8 @@ impl Preconditioner {
 fn gather(columns: &[u32; WIDTH], row: &Row, x: &[f64]) -> f64 {
     let mut sums = [0.0; 4];
     for (columns, entries) in izip!(columns.as_chunks::<4>().0, row.as_chunks::<4>().0) {
-        izip!(&mut sums, columns, entries).for_each(|(sum, &column, entry)| *sum += entry * x[column as usize]);
+        izip!(&mut sums, columns, entries)
+            .for_each(|(sum, &column, entry)| *sum += entry * x[column as usize]);
     }
     (sums[0] + sums[1]) + (sums[2] + sums[3])
 }
@@ -136,7 +140,8 @@ fn regress((points, covariance): (&[[f64; 3]], &Covariance), columns: &[[u32; WI
             for (r, a) in points.iter().enumerate() {
                 for (square, b) in matrix[start(r)..].iter_mut().zip(&points[..r]) {
                     for lane in 0..PANEL {
-                        let [x, y, z] = [a[0][lane] - b[0][lane], a[1][lane] - b[1][lane], a[2][lane] - b[2][lane]];
+                        let [x, y, z] =
+                            [a[0][lane] - b[0][lane], a[1][lane] - b[1][lane], a[2][lane] - b[2][lane]];
                         square[lane] = x * x + y * y + z * z;
                     }
                 }

@@ -74,7 +74,8 @@ impl Predictor {
         let most = likelihood::MAX_NEW_SITES.min(MOST_NUMBERS / sites.0.len());
         if sites.rows() > most {
             let predict_at = Some(upload(client, sites).await?);
-            match self.run(client, NewEvaluation { predict_at, map_only: true, ..self.request.clone() }).await {
+            match self.run(client, NewEvaluation { predict_at, map_only: true, ..self.request.clone() }).await
+            {
                 Err(error)
                     if error.code == Code::Inaccurate
                         && self.request.draws.is_none()
@@ -88,7 +89,10 @@ impl Predictor {
             let chunk = sites.0.iter().map(|(name, column)| (name.clone(), column[rows.clone()].to_vec()));
             let mut part;
             (part, coefficients) = self
-                .run(client, NewEvaluation { predict: Some(chunk.collect()), map_only: true, ..self.request.clone() })
+                .run(
+                    client,
+                    NewEvaluation { predict: Some(chunk.collect()), map_only: true, ..self.request.clone() },
+                )
                 .await?;
             part.columns_mut().into_iter().for_each(|(name, more)| all.column_mut(name).append(more));
             all.draws.extend(part.draws);
