@@ -124,6 +124,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [logs](logs.md) | a model of logarithms that answers in the value's units, with a fitted shift |
 | [maps](maps.md) | millions of predictions, leave-one-out and draws from one factor |
 | [noisy maps](noisy-maps.md) | variances within 1% at every site, on noisy stations and tracks |
+| [next hour](next-hour.md) | a map of new values from kept variances, by conjugate gradients and no factor |
 | [draws](draws.md) | conditional draws that are right on lines, tracks and clusters, and their checks |
 | [clients](clients.md) | Python and R |
 | [one-reader](one-reader.md) | what a table means, written once: codes for gaps, dates, labels and separators |

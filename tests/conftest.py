@@ -21,6 +21,12 @@ def pytest_addoption(parser):
     group.addoption("--data", help="a folder of real data sets (*.csv.gz) to compare as well")
 
 
+@pytest.fixture(scope="session", autouse=True)
+def own_cache(tmp_path_factory):
+    """Scratch clusters keep the variances of large maps in the user's cache."""
+    os.environ["CHOLLA_CACHE"] = str(tmp_path_factory.mktemp("cache"))
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """Three nodes shared by a module's tests, which must leave them healthy."""

@@ -23,6 +23,8 @@ LOG_COLUMNS <- c("log_mean", "log_variance")
 #' @param limit Adds the column `exceedance`, the chance that the field is above this.
 #' @param scale After a formula such as `log(value) ~ 1`, a `limit` must be on that scale, and `"formula"` must say so.
 #' @param missing,reading How to read `newdata`, as for [cholla()]; by default, as the data was read.
+#' @param data Other measurements to predict from, with the fit's formula and covariance parameters: the next hour's, say. The
+#'   mean's coefficients are estimated afresh. A large map is far cheaper if only the values differ from an earlier one's.
 #' @param size The number of grid lines, or one number for each of the first two coordinates.
 #' @param bounds `c(x0, x1, y0, y1)`; by default, those of the data.
 #' @param x A prediction.
@@ -40,15 +42,16 @@ LOG_COLUMNS <- c("log_mean", "log_variance")
 predict.cholla <- function(object, newdata, interval = c("none", "confidence", "prediction"), level = 0.95,
                            se.fit = FALSE, precision = c("mixed", "double"), cluster = NULL,
                            progress = interactive(), nsim = 0, limit = NULL, scale = NULL, missing = NULL,
-                           reading = NULL, ...) {
+                           reading = NULL, data = NULL, ...) {
   chkDots(...)
   interval <- match.arg(interval)
   if (interval == "none" && !missing(level)) warning("`level` has no effect without `interval`", call. = FALSE)
   tail_quantiles(level)
+  if (is.null(cluster)) cluster <- recall(object$cluster)
+  if (!is.null(data)) object$spatial <- with_other_data(object, data, cluster)
   model <- object$spatial
   response <- transformed_response(model$terms)
   if (!is.null(limit)) check_scale(response, scale, "a limit in the value's units would give a wrong chance")
-  if (is.null(cluster)) cluster <- recall(object$cluster)
   use_reader(cluster, utils::modifyList(as.list(model[["reading"]]), reading_options(missing, reading)))
   source <- if (!missing(newdata)) as_source(newdata, c(names_sought(list(model$coords)), names(model[["learnt"]])))
   new <- if (is.null(source)) fitted_sites(model) else new_sites(model, source)
@@ -73,6 +76,23 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   attr(prediction, "transformed_response") <- response
   attr(prediction, "withholds_period_errors") <- attr(found, "withholds_period_errors")
   `attr<-`(prediction, "error_bound", attr(found, "error_bound"))
+}
+
+# The fit's model of other `data`, in which its parameters must mean the same.
+with_other_data <- function(fit, data, cluster) {
+  old <- fit$spatial
+  if (!is.null(old[["marks"]][["pollutant"]])) invalid("for two pollutants, give the new `data` to cholla(), with the parameters as `fixed`")
+  is_geometry <- identical(old[["origin"]], "geometry")
+  model <- new_model(
+    stats::formula(old$terms), data, if (!is_geometry) old$coords, old$geographic, fit$reml, if (!is_geometry && !identical(old[["crs"]], "EPSG:4326")) old[["crs"]],
+    old[["marks"]], old[["centre"]], cluster, old[["reading"]]
+  )
+  meaning <- function(it) list(colnames(it$sites), it[["metres"]], it[["site_units"]], it[["dated"]], it[["nugget_levels"]], is.null(it[["crs"]]))
+  if (!identical(meaning(model), meaning(old)) || !identical(model[["crs"]], old[["crs"]]) && as_crs(model$crs) != as_crs(old$crs)) {
+    invalid("`data` must have the coordinate system, the units, the kind of times and the levels of `nugget_by` that the fit's had")
+  }
+  for (name in c("effects", "is_east_first")) model[[name]] <- old[[name]]
+  with_transform(model, old[["transform"]])
 }
 
 # A data frame loses its attributes when columns are chosen, as they are by subset().

@@ -76,3 +76,15 @@ test_that("likelihoods that are gone and fits that are deleted leave nothing, an
   cholla_delete(fits[[3]])
   expect_equal(counts(), c(datasets = 2, fits = 3))
 })
+
+test_that("a map of other data keeps the fit's parameters", {
+  later <- transform(survey, value = rev(value))
+  new <- data.frame(x = c(0.2, 0.7), y = 0.5)
+  weights <- solve(sigma, covariance(rbind(survey[1:2], new))[1:600, 601:602])
+  expect_equal(predict(fit, new, data = later[600:1, ])$mean, c(later$value %*% weights), tolerance = 1e-6)
+  points <- sf::st_as_sf(survey, coords = c("x", "y"), crs = 25832)
+  projected <- cholla(value ~ 0, points, fixed = fit$parameters, cluster = cluster)
+  points$value <- later$value
+  expect_equal(predict(projected, new, data = points)$mean, c(later$value %*% weights), tolerance = 1e-6)
+  expect_error(predict(projected, new, data = sf::st_transform(points, 25833)), "coordinate system")
+})

@@ -122,6 +122,34 @@ impl Search {
         self.turns[site as usize]
     }
 
+    /// Adds those of a `part` whose turn is before a `site`'s, and that are within a squared `radius` of it, with their squared
+    /// distances. It stops once it has `found` more than the `most`.
+    pub fn within(&self, part: Half, (site, radius, most): (u32, f64, usize), found: &mut Vec<(f64, u32)>) {
+        let (Tree { points, corners, .. }, turn) = (&self.tree, self.turn(site));
+        let point = points[site as usize];
+        if part.count() <= LEAF {
+            for other in part.range().filter(|&other| self.turns[other] < turn) {
+                let square = squared_gap(point, [points[other]; 2]);
+                if square <= radius {
+                    found.push((square, other as u32));
+                }
+            }
+            return;
+        }
+        for half in part.halves() {
+            if found.len() <= most
+                && self.earliest[half.index] < turn
+                && squared_gap(point, corners[half.index]) <= radius
+            {
+                self.within(half, (site, radius, most), found);
+            }
+        }
+    }
+
+    pub fn squared_distance(&self, a: u32, b: u32) -> f64 {
+        squared_gap(self.tree.points[a as usize], [self.tree.points[b as usize]; 2])
+    }
+
     /// All sites whose turn is before this one, the nearest to a `site` first.
     pub fn before(&self, turn: u32, site: u32) -> impl Iterator<Item = u32> {
         let Tree { points, corners, .. } = &self.tree;
@@ -169,6 +197,10 @@ fn bisect(part: Half, all: &mut [(Point, u32)], corners: &mut [Corners]) {
     }
 }
 
+#[inline(always)]
 fn squared_gap(point: Point, [low, high]: Corners) -> f64 {
-    (0..4).map(|axis| (point[axis] - point[axis].max(low[axis]).min(high[axis])).powi(2)).sum()
+    // `f64::max` would take several instructions, to pass over a NaN.
+    let larger = |a: f64, b: f64| if a > b { a } else { b };
+    let square = |axis: usize| larger(larger(low[axis] - point[axis], point[axis] - high[axis]), 0.0).powi(2);
+    square(0) + square(1) + square(2) + square(3)
 }

@@ -51,10 +51,11 @@ impl Preconditioner {
             izip!(order.chunks(RUN), columns.chunks_mut(RUN), l.chunks_mut(RUN)),
             |(run, columns, l)| {
                 geometry::checkpoint();
-                for (&site, columns) in run.iter().zip(&mut *columns) {
-                    let mut earlier = sequence.before(site).take(NEIGHBOURS);
-                    *columns = from_fn(|_| turns[earlier.next().unwrap_or(site) as usize]);
-                }
+                let mut rows = columns.iter_mut();
+                sequence.nearest_before(run, NEIGHBOURS, |site, nearest| {
+                    *rows.next().expect("each site has one") =
+                        from_fn(|nth| turns[*nearest.get(nth).unwrap_or(&site) as usize]);
+                });
                 for (columns, l) in columns.chunks(PANEL).zip(l.chunks_mut(PANEL)) {
                     regress((&points, covariance), columns, l);
                 }

@@ -48,7 +48,7 @@ impl ScratchCluster {
         let ports = Ports::default().claim(nodes)?.without_a_sole_seed();
         let cluster = Cluster::spawn(&dir, ports, None, flags, |node| {
             node.arg("--tethered").stdin(tethered.try_clone()?).stdout(lease.try_clone()?);
-            cache_folder().inspect(|cache| _ = node.arg("--variances").arg(cache.join("cholla/variances")));
+            cache_folder().inspect(|cache| _ = node.arg("--variances").arg(cache.join("variances")));
             Ok(())
         })?;
         let mut scratch = Self { cluster, _tether: tether, _lease: lease, _keeper: keeper };
@@ -68,10 +68,13 @@ impl ScratchCluster {
     }
 }
 
-/// The user's own, by the XDG convention.
+/// The user's own, by the XDG convention unless `$CHOLLA_CACHE` is set. There is none if that is empty.
 fn cache_folder() -> Option<PathBuf> {
-    let named = |variable| std::env::var_os(variable).map(PathBuf::from).filter(|path| path.is_absolute());
-    named("XDG_CACHE_HOME").or_else(|| Some(named("HOME")?.join(".cache")))
+    let named = |variable| std::path::absolute(std::env::var_os(variable)?).ok();
+    if std::env::var_os("CHOLLA_CACHE").is_some() {
+        return named("CHOLLA_CACHE");
+    }
+    Some(named("XDG_CACHE_HOME").or_else(|| Some(named("HOME")?.join(".cache")))?.join("cholla"))
 }
 
 fn lease_folder() -> io::Result<(Keeper, PipeWriter, PathBuf)> {

@@ -1,0 +1,49 @@
+# The next hour's map
+
+**Problem.** A network of sensors gives new values at the same sites every hour, and the parameters stay for days. Each map cost as much as the first: 256 core-seconds at ff42fc08, for 800,000 clustered sites
+and a grid of 250,000. The aim was a fifth of that, with the same promises, and with nothing new for the user to say.
+
+Times are core-seconds of the whole command, from a quick build on a shared and busy AMD machine. The same work varied by a fifth from run to run.
+
+## What to keep
+
+| Keep | For 800,000 sites | What is left to do | |
+|---|---|---|---|
+| the order, the predictors and the variances | 10 MB | the pairs, the regressions, and products with one vector | Not built. [Kept predictors](kept-predictors.md) leave 0.7 of an evaluation, and without probes we expected a quarter of a map. |
+| the factor `U` too | 1 to 2 GB, over a gang | the basis, and two or three products | Not built. Every first map would write that, and a command without a cluster would leave it in the user's home. |
+| each target's weights | about 1 GB | one sparse product | Not built. Those means are off by the root of the excess: up to a tenth of a standard error, where a thousandth is promised. |
+| **the variances alone** | 2 MB | a rough inverse, and five products with one vector | Chosen. |
+
+The last is possible because **a solve needs no checked factor.** The noise's own share of a kriging variance is `λ'Dλ`. So a residual `r` moves no mean by more than `|r / sqrt(D)|` of its own standard error
+([Lemma 65](../docs/method.md#lemma-65-a-maps-means-from-a-residual)). That takes no probes, and the preconditioner can be anything. Its price is that there must be noise, and that there is no log-likelihood.
+We could have kept the log-determinant. But the quadratic form would need a product a thousand times finer, and would still fail near zero. So a request says `map_only`, as the three clients do.
+
+## The solve
+
+The preconditioner is that of Schäfer, Katzfuss and Owhadi: Vecchia's approximation of the field *without* its noise, from 31 neighbours, and an incomplete Cholesky factor to bring the noise in.
+*Wrong guess:* that a step would gain a factor of ten, and so that seven would be needed. On the case above the residual went 1,500, 29, 0.85, 0.018, 0.0005. The inner solve takes two steps.
+
+| The means by | |
+|---|---|
+| the maps' treecode, twice (the commit "Map new values at the same sites from kept variances") | Its worst-case rounding grows with the sites, and at 800,000 broke the tolerance. The attempt had taken 56 by then. |
+| **the solve's own products,** with the targets among their sites | 41. A product takes a third longer, and the rough ones are the fine one's witness at the targets too. |
+
+## Finding what was kept
+
+A dataset's hash changes with its values, and the clients delete their datasets after each map. So the name is a hash of the contents: the owner, the build, the model, the mean, the targets,
+and the sum of a hash for each row's site, noise and covariates. No node of a large gang has all the rows. So a first attempt on one node reads them, as one that counts stations does, and hands on if it finds nothing.
+
+| Where they are kept | |
+|---|---|
+| in the ledger, or as a dataset | They would count against a quota, and outlive the clients' loans. A scratch cluster has neither for long. |
+| by the client, which sends them along | Three clients would each need a cache. |
+| **a file on the three members that the name picks** | Chosen. A scratch cluster's nodes use the user's cache, so the shell needs no code of its own. |
+
+A file also has a checksum of its first values. Those get their first map again, so that a command which is repeated has the same bits.
+
+## Not done
+
+- **It runs on one node,** whose threads share only the products and the regressions. On a wide gang of one-core nodes the first map ends sooner. The triangular solves would need a round of messages for each level.
+- An hour in which one sensor is silent is a first map. Its variances differ only near that sensor, but no bound says by how much.
+- Merged stations, random effects, replicates, times and volumes are not served.
+- With next to no noise the solve is tried and fails each hour, which is wasted time.
