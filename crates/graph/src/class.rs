@@ -111,6 +111,11 @@ pub trait TaskClass<const N: usize>: Send + Sync + 'static {
         false
     }
 
+    /// The same, if those tiles only have their homes on [the same node](ptg::Graph::is_local).
+    fn is_local(&self, _at: [usize; N]) -> bool {
+        false
+    }
+
     /// Whether an idle node [may make the tile](ptg::Graph::may_lend) for its owner.
     fn may_lend(&self, _at: [usize; N]) -> bool {
         false

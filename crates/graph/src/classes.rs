@@ -159,6 +159,10 @@ impl Graph for LikelihoodGraph {
         self.class(tile).is_private(tile)
     }
 
+    fn is_local(&self, tile: Tile) -> bool {
+        self.class(tile).is_local(tile)
+    }
+
     fn may_lend(&self, tile: Tile) -> bool {
         self.class(tile).may_lend(tile)
     }
@@ -282,6 +286,7 @@ pub(super) trait AnyClass: Send + Sync {
     fn rank(&self, tile: Tile) -> u64;
     fn last_reader(&self, tile: Tile) -> u64;
     fn is_private(&self, tile: Tile) -> bool;
+    fn is_local(&self, tile: Tile) -> bool;
     fn may_lend(&self, tile: Tile) -> bool;
     fn priority(&self, tile: Tile, step: usize) -> u64;
     fn progress(&self, tile: Tile) -> f64;
@@ -319,6 +324,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
 
     fn is_private(&self, tile: Tile) -> bool {
         self.0.is_private(tile.indices())
+    }
+
+    fn is_local(&self, tile: Tile) -> bool {
+        self.0.is_local(tile.indices())
     }
 
     fn may_lend(&self, tile: Tile) -> bool {

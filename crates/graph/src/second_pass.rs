@@ -63,6 +63,10 @@ impl AnyClass for Second {
         self.class.is_private(tile)
     }
 
+    fn is_local(&self, tile: Tile) -> bool {
+        self.class.is_local(tile)
+    }
+
     /// None has only one step.
     fn may_lend(&self, _: Tile) -> bool {
         false

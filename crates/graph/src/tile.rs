@@ -54,6 +54,7 @@ classes! {
     Halo [node] "regress" "the basis round the cells of node {node}";
     Patch [patch] "regress" "the regressions of patch {patch}";
     PatchProbes [patch] "back" "the probes of patch {patch}";
+    SentProbes [patch] "back" "what other nodes read of the probes of patch {patch}";
     Band [matrix, patch] "regress" "the near pairs of matrix {matrix} above patch {patch}";
     Bands [matrix, level, node] "regress" "the near pairs of matrix {matrix} at level {level} on node {node}";
     Coarse [i, j] "coarse" "tile ({i}, {j}) of the coarse matrix";

@@ -189,7 +189,7 @@ fn damage_to_any_class_of_tile_is_caught_or_bounded() {
     let is_read = |tile: &Tile| tile.class != Class::Branch || tile.indices() >= [2];
     let classes =
         one_of_each(victim.census.held.take().into_iter().filter(is_read).sorted().map(|tile| (tile, ())));
-    assert_eq!(classes.len(), 19, "{classes:?}");
+    assert_eq!(classes.len(), 20, "{classes:?}");
     damage_tiles(&victim, classes.into_values().map(|it| it.0));
 }
 

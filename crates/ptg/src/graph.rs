@@ -60,7 +60,13 @@ pub trait Graph: Sized + 'static {
         false
     }
 
-    /// Whether an idle node may make this tile for its owner. It must have one step, read no private tile, and have the
+    /// The same, if the readers only have their homes on the same node. That node frees the data. Its heirs keep it, as
+    /// they may read each other's.
+    fn is_local(&self, _tile: Self::Tile) -> bool {
+        false
+    }
+
+    /// Whether an idle node may make this tile for its owner. It must have one step, read no private or local tile, and have the
     /// same bits wherever it is made. That pays if the tile takes far longer to make than to send.
     fn may_lend(&self, _tile: Self::Tile) -> bool {
         false

@@ -8,6 +8,7 @@
 //! | `Halo`           | branch              | the slice that the node wants | nothing: the node keeps it with the basis  |
 //! | `Patch`          |                     |                               | the columns of `U` for some blocks         |
 //! | `PatchProbes`    |                     | its `Patch`                   | those columns times `[w G]`                |
+//! | `SentProbes`     |                     | its `PatchProbes`             | the part of those on other nodes' spans    |
 //! | `Band`           |                     |                               | the near pairs of cells above a patch      |
 //! | `Bands`          | band of a level     | the slice that the node wants | nothing: the node keeps their pairs        |
 //! | `Coarse`         |                     |                               | a tile of the coarse matrix                |
@@ -109,6 +110,7 @@ fn patches_in_order(shape: &Shape) -> Vec<usize> {
 fn add_pass(graph: &mut LikelihoodGraph, context: &Arc<Context>, operator: &dyn Operator) -> Vec<Tile> {
     let (shape, tiling) = (context.shape, context.shape.tiling);
     graph.add(probes::OfPatch(context.clone()));
+    graph.add(probes::Sent(probes::OfPatch(context.clone())));
     let near = strays::Near::new(context.clone());
     if context.setup.deflated == 0 {
         graph.add(strays::Strays(near.clone()));

@@ -39,9 +39,8 @@ impl TaskClass<1> for OfPatch {
         Stage::Probes.end()
     }
 
-    /// Which spans a patch reaches is known only once it is finished.
-    fn is_private(&self, _: [usize; 1]) -> bool {
-        self.0.shape.nodes == 1
+    fn is_local(&self, _: [usize; 1]) -> bool {
+        true
     }
 
     fn progress(&self, [patch]: [usize; 1]) -> f64 {
@@ -77,6 +76,73 @@ impl TaskClass<1> for OfPatch {
             }
         }
         finish(Summary::Parts { parts: reached, sums: None }, node.keep(product)?)
+    }
+}
+
+/// What the spans of other nodes read of a patch's product. Only this must be kept for a repair.
+pub(super) struct Sent(pub OfPatch);
+
+impl TaskClass<1> for Sent {
+    /// Some quads, which are this slice of the input.
+    type Task = (Arc<[u32]>, Slice);
+    type State = ();
+
+    const CLASS: Class = Class::SentProbes;
+
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        let has_readers = self.0.0.shape.nodes > 1;
+        self.0.range(node).filter(move |_| has_readers)
+    }
+
+    fn home(&self, at: [usize; 1]) -> Home {
+        self.0.home(at)
+    }
+
+    fn rank(&self, [patch]: [usize; 1]) -> u64 {
+        patch::rank(&self.0.0.shape, patch, 2)
+    }
+
+    fn last_reader(&self, at: [usize; 1]) -> u64 {
+        self.0.last_reader(at)
+    }
+
+    fn progress(&self, at: [usize; 1]) -> f64 {
+        self.0.progress(at)
+    }
+
+    fn steps(&self, _: [usize; 1]) -> usize {
+        1
+    }
+
+    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
+        inputs([Class::PatchProbes.at(at)])
+    }
+
+    fn plan(&self, at @ [patch]: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let (shape, node, quads) = (&self.0.0.shape, self.home(at).node, inputs[0].parts());
+        let level = shape.level_of(patch).0;
+        let cells = Vec::from_iter(quads.iter().map(|quad| quad / QUADS_IN_PANEL as u32));
+        let spans = shape.spans_of_cells(level, &cells).filter(|&span| shape.home_of_span(span).node != node);
+        let runs = Vec::from_iter(spans.map(|span| within(quads, quads_of(shape.cells(level, span)))));
+        if runs.is_empty() {
+            return Plan::Conclude(Summary::Nothing);
+        }
+        let slice = Slice::new(runs.iter().map(|run| run.start * QUAD..run.end * QUAD));
+        Plan::Run((runs.into_iter().flatten().map(|nth| quads[nth]).collect(), slice))
+    }
+
+    fn bytes(&self, at: [usize; 1], form: Form<Precision>, summary: &Summary) -> u64 {
+        self.0.bytes(at, form, summary)
+    }
+
+    fn run(&self, node: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        let (setup, (quads, slice)) = (&self.0.0.setup, steps[0].task);
+        let mut sent = setup.zeros(quads.len().div_ceil(QUADS_IN_PANEL));
+        for panel in 0..setup.panels() {
+            let columns = sent.squares_mut(panel).as_flattened_mut().iter_mut();
+            columns.zip(steps[0].operands[0].columns(slice, panel)).for_each(|(to, from)| *to = *from);
+        }
+        finish(Summary::Parts { parts: quads.clone(), sums: None }, node.keep(sent)?)
     }
 }
 
@@ -123,7 +189,10 @@ impl TaskClass<1> for OnSpan {
 
     fn inputs(&self, at @ [span]: [usize; 1], step: usize) -> Inputs {
         let (shape, near, (class, above)) = (&self.0.shape, self.1.patches(span), self.above(span));
-        let of_patch = |patch| Class::PatchProbes.at([patch]);
+        let of_patch = |patch| match shape.home_of_patch(patch).node == self.home(at).node {
+            true => Class::PatchProbes.at([patch]),
+            false => Class::SentProbes.at([patch]),
+        };
         inputs(match step.checked_sub(self.gate(at)) {
             None if step == 0 => None,
             None if step <= near.len() => Some(of_patch(near[step - 1])),
@@ -149,7 +218,7 @@ impl TaskClass<1> for OnSpan {
         let (shape, index) = (&self.0.shape, || self.inputs([span], step)[0].indices::<1>()[0]);
         let (level, quads) = match inputs {
             [] if step > 0 => return Plan::Run(Task::Synthesize),
-            [] | [Summary::Strays(_)] => return Plan::Skip,
+            [] | [Summary::Strays(_) | Summary::Nothing] => return Plan::Skip,
             [Summary::Parts { parts, .. }] => (shape.level_of(index()).0, parts.clone()),
             _ => {
                 let (level, tile) = (shape.levels_of(span).end, index());

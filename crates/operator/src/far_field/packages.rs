@@ -75,8 +75,8 @@ impl Collector<2> for Packages {
         listed_bytes(&self.0[matrix], summary)
     }
 
-    fn is_private(&self) -> bool {
-        self.0[0].field.spans.nodes == 1
+    fn is_local(&self) -> bool {
+        true
     }
 
     fn finish(&self, node: &Node, [matrix, part]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {

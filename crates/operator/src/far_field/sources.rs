@@ -125,6 +125,10 @@ pub(super) trait Collector<const N: usize>: Send + Sync + 'static {
         false
     }
 
+    fn is_local(&self) -> bool {
+        false
+    }
+
     /// The last step, once all that the chain reads is `kept`.
     fn finish(&self, node: &Node, at: [usize; N], tolerances: &[f64], kept: &Kept) -> Ran;
 }
@@ -162,6 +166,10 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
 
     fn is_private(&self, _: [usize; N]) -> bool {
         self.0.is_private()
+    }
+
+    fn is_local(&self, _: [usize; N]) -> bool {
+        self.0.is_local()
     }
 
     fn progress(&self, at: [usize; N]) -> f64 {

@@ -381,7 +381,7 @@ impl<K: Kernel> Engine<K> {
         };
         self.lanes[lane].open -= 1;
         self.open_ranks.remove(&self.graph.rank(tile));
-        if self.graph.is_private(tile) {
+        if self.graph.is_private(tile) || self.graph.is_local(tile) && self.graph.home(tile).node == self.me {
             self.store.free_after(tile, self.graph.last_reader(tile));
         }
         let until = self.graph.news_waits_until(tile);
