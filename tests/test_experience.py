@@ -63,3 +63,37 @@ def test_a_fit_whose_predictors_are_lost_chooses_them_again(tmp_path):
         answers += [cluster.evaluate(fit, point) for point in PATH[2:]]
         rings.judge(PATH, answers)
         assert [answer["report"]["predictors_from"] for answer in answers] == [None, 0, None, 2]
+
+
+def test_points_that_are_submitted_together_share_predictors_and_have_the_same_bits_after_a_loss(tmp_path):
+    rings = Rings()
+    with Cluster(4, tmp_path) as cluster:
+        dataset, points = cluster.upload(rings.case(START).csv()), [*PATH, FAR_AWAY]
+
+        def batch(nodes):
+            """Behind a long evaluation, so that no outcome shows until all have been submitted."""
+            fit = cluster.new_fit(dataset)
+            cluster.submit(fit, START, method="cholesky", nodes=1)
+            places = [cluster.submit(fit, point, nodes=nodes) for point in points]
+            cluster.request("POST", f"/v1/fits/{fit}/evaluations/0/cancel")
+            return fit, places
+
+        fit, places = batch(nodes=1)
+        calm = [cluster.result(fit, seq) for seq in places]
+        rings.judge(points, calm)
+        assert [answer["report"]["predictors_from"] for answer in calm] == [None, 1, 1, 1, None]
+        assert [answer["report"]["attempts"] for answer in calm] == [1] * len(points)
+
+        twin, places = batch(nodes=4)
+        cluster.result(twin, places[0])
+        cluster.kill(3)
+        assert [bits(cluster.result(twin, seq)) for seq in places] == list(map(bits, calm))
+
+
+def test_a_point_goes_on_if_the_one_that_it_awaits_is_cancelled(tmp_path):
+    rings = Rings()
+    with Cluster(1, tmp_path) as cluster:
+        fit = cluster.new_fit(cluster.upload(rings.case(START).csv()))
+        first, second = (cluster.submit(fit, point) for point in PATH[:2])
+        cluster.request("POST", f"/v1/fits/{fit}/evaluations/{first}/cancel")
+        rings.judge(PATH[1:2], [cluster.result(fit, second)])

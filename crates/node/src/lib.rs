@@ -1,6 +1,7 @@
 //! One node of a cluster: it joins the ledger, the executor and the datasets. Only [`http`] knows of HTTP.
 
 mod anchors;
+mod batches;
 mod blocking;
 mod build;
 mod calls;

@@ -15,15 +15,21 @@ use likelihood::{Allowance, Attempt, Evaluation, Gang, Refusal, Verdict};
 
 use super::datasets::{Allotment, Subscription, View};
 use super::prepared::{Holdings, Prepared, Stopwatch};
-use super::{Node, maps};
+use super::{Node, batches, maps};
 
 /// Returns the prepared run, or else the verdict if that is known without running it.
 pub async fn prepare(
     node: &Node,
     run: &Run,
-    mut attempt: Attempt,
+    attempt: Attempt,
     (stopwatch, stop): (Arc<Stopwatch>, Arc<AtomicBool>),
 ) -> Result<Result<Prepared, Box<Verdict>>, api::Error> {
+    let method = attempt.method();
+    let (mut attempt, has_grown) =
+        batches::after_awaiting((&node.ledger, node.machine), run, attempt).await?;
+    if has_grown || attempt.method() != method {
+        return Ok(Err(Verdict::Again(attempt).into()));
+    }
     let (file, subscription) = match attempt.suits_stored_form(run.dataset.n) {
         true => (None, Some(node.datasets.subscribe(run, &attempt))),
         false => (Some(node.datasets.obtain(&run.dataset, &run.survivors()).await?), None),

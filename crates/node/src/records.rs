@@ -50,7 +50,7 @@ pub struct Asked {
     #[serde(flatten)]
     pub request: NewEvaluation,
     #[serde(skip_serializing_if = "Option::is_none")]
-    new_sites: Option<String>,
+    pub new_sites: Option<String>,
     /// The first evaluation of a search has these parts of its start, for a node that takes over.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub correction: Option<Correction>,
@@ -143,6 +143,14 @@ impl Earlier {
         }
         let ledger::EvaluationState::Saved(answer) = &evaluation.state else { return None };
         Some(Self { seq: evaluation.seq, experience: decode::<Part>(answer).ok()?.experience })
+    }
+}
+
+/// A `first` attempt, with what any `earlier` evaluation can teach it.
+pub fn taught(first: Attempt, earlier: Option<&Earlier>) -> Attempt {
+    match earlier {
+        Some(Earlier { seq, experience }) => first.learning_from(*seq, experience),
+        None => first,
     }
 }
 
@@ -263,9 +271,30 @@ pub fn submission(
     earlier: Option<&Earlier>,
     machine: Machine,
 ) -> Result<(Submission, Option<Arc<Columns>>), api::Error> {
-    let model = request.model()?;
     let (asked, predict) = Asked::of(request)?;
-    let request @ &NewEvaluation { precision, method, tile, nodes, trace, ref mean, .. } = &asked.request;
+    let (first, result_bytes) = first_attempt(&asked.request, predict, census, predict_at)?;
+    let (nodes, apart) = (asked.request.nodes, first.request().predict.clone().filter(|it| is_too_long(it)));
+    let plain = earlier.map(|_| demand(&first, n, &Forecast::new(n, &first, machine)));
+    let (attempt, mut demand) = price(taught(first, earlier), n, machine);
+    demand.is_raised =
+        plain.is_some_and(|plain| demand.bytes > plain.bytes || demand.bytes_per_node > plain.bytes_per_node);
+    let (request, sites) = (encode(&asked), predict_at.map(|sites| ledger::NewSites::Dataset(sites.id)));
+    if request.len() > LONGEST_ASKED {
+        let message =
+            format!("beside its new sites, a request may have {LONGEST_ASKED} bytes; use shorter names");
+        return Err(api::invalid(message));
+    }
+    Ok((Submission { request, attempt, demand, nodes, seq: None, sites, result_bytes }, apart))
+}
+
+/// Checks a request, with the new sites that it listed. Also returns the size of any file of results.
+pub fn first_attempt(
+    request @ &NewEvaluation { precision, method, tile, nodes, trace, ref mean, .. }: &NewEvaluation,
+    predict: Option<api::NewSites>,
+    census @ Census { rows: n, .. }: Census,
+    predict_at: Option<&ledger::Dataset>,
+) -> Result<(Attempt, Option<u64>), api::Error> {
+    let model = request.model()?;
     check_tile(tile, n)?;
     if nodes == Some(0) {
         return Err(api::invalid("nodes must be at least 1, or left out"));
@@ -302,7 +331,6 @@ pub fn submission(
     let further =
         if regions.is_some() { Regions::MOST_COLUMNS } else { summaries.count(&model) + draws.count };
     let result_bytes = (places != Places::Listed || draws.count > 0).then(|| sizes::map_file(rows, further));
-    let apart = predict.clone().filter(|columns| is_too_long(columns));
     let first = Attempt::first_on(
         Request {
             model,
@@ -324,21 +352,7 @@ pub fn submission(
         },
         census,
     );
-    let plain = earlier.map(|_| demand(&first, n, &Forecast::new(n, &first, machine)));
-    let first = match earlier {
-        Some(Earlier { seq, experience }) => first.learning_from(*seq, experience),
-        None => first,
-    };
-    let (attempt, mut demand) = price(first, n, machine);
-    demand.is_raised =
-        plain.is_some_and(|plain| demand.bytes > plain.bytes || demand.bytes_per_node > plain.bytes_per_node);
-    let (request, sites) = (encode(&asked), predict_at.map(|sites| ledger::NewSites::Dataset(sites.id)));
-    if request.len() > LONGEST_ASKED {
-        let message =
-            format!("beside its new sites, a request may have {LONGEST_ASKED} bytes; use shorter names");
-        return Err(api::invalid(message));
-    }
-    Ok((Submission { request, attempt, demand, nodes, seq: None, sites, result_bytes }, apart))
+    Ok((first, result_bytes))
 }
 
 /// What a [`submission`] is made to.
@@ -520,10 +534,11 @@ pub fn demand(attempt: &Attempt, n: usize, forecast: &Forecast) -> Demand {
         work,
         takes_shares,
         is_raised: false,
+        awaits: attempt.awaits(),
     }
 }
 
-fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
+pub fn price(mut attempt: Attempt, n: usize, machine: Machine) -> (Bytes, Demand) {
     let demand = demand(&attempt, n, &Forecast::new(n, &attempt, machine));
     if let Some(columns) = attempt.request().predict.as_ref().filter(|columns| is_too_long(columns)) {
         let first = columns.0.iter().take(1).map(|(name, column)| (name.clone(), column.clone())).collect();

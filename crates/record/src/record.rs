@@ -381,6 +381,9 @@ pub struct Demand {
     /// It is more than was forecast, because an earlier evaluation of its fit needed more.
     #[serde(default)]
     pub is_raised: bool,
+    /// An earlier evaluation of its fit. It does not start until the outcome of that shows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaits: Option<u64>,
 }
 
 /// An evaluation to be queued.

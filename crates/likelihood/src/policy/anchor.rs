@@ -15,11 +15,11 @@ use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
-use super::distance::{Signal, distance, distance_in_shape, rise_in_shape};
+use super::distance::{Signal, distance, distance_in_shape, have_same_order, rise_in_shape};
 use super::tuning::{self, Tuning, dearness_of_vectors};
 
 /// Every node reads the predictors of all the sites, and with more sites than this that is too much.
-const MOST_SITES: usize = 4_000_000;
+pub(super) const MOST_SITES: usize = 4_000_000;
 /// About what the predictors take in memory, beside the file that they are read from.
 const BYTES_A_SITE: u64 = 12;
 
@@ -170,9 +170,7 @@ impl Anchoring {
         signal: &Signal,
         tuning: Tuning,
     ) -> (Self, Tuning) {
-        // Another metric places the sites anew, and so gives them another order.
-        let (a, b) = (last.metric(), next.metric());
-        let has_same_order = a == b || a.is_euclidean() && b.is_euclidean();
+        let has_same_order = have_same_order(last, next);
         let apart = |from: &Model, to: &Model| {
             (DISTANCE_WEIGHT * distance(from, to))
                 .max(SIGNAL_WEIGHT * signal.change(from, to))
@@ -218,7 +216,8 @@ impl Attempt {
 
     /// The memory that each node needs for those predictors, on this many sites.
     pub fn bytes_of_predictors(&self, sites: usize) -> u64 {
-        self.wanted_predictors().map_or(0, |_| BYTES_A_SITE * sites as u64)
+        let has_some = self.wanted_predictors().is_some() || self.awaits.is_some();
+        if has_some { BYTES_A_SITE * sites as u64 } else { 0 }
     }
 
     /// Gives the attempt some predictors. Returns whether they are the ones that it wants.

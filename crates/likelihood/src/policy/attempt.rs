@@ -46,6 +46,8 @@ pub struct Attempt {
     pub(crate) restarts: u8,
     /// What an earlier evaluation of its fit has told it.
     pub(crate) lesson: Option<Lesson>,
+    /// The evaluation of its fit that it [awaits](Self::awaits), and has yet to learn from.
+    pub(crate) awaits: Option<u64>,
     /// How many stations the rows make, if they are known to be merged. Its forecast goes by that.
     pub(crate) stations: Option<usize>,
     /// The fewest that they may make, if that depends on their times or replicates and is not known.
@@ -107,6 +109,7 @@ impl Attempt {
             memory_factor: 1.0,
             restarts: 0,
             lesson: None,
+            awaits: None,
             stations: None,
             fewest_stations: None,
             levels: 0,

@@ -22,6 +22,12 @@ pub(super) fn rise_in_shape(from: &Model, to: &Model) -> f64 {
         .fold(0.0, f64::max)
 }
 
+/// Another metric places the sites anew, and so gives them another order.
+pub(super) fn have_same_order(one: &Model, other: &Model) -> bool {
+    let (a, b) = (one.metric(), other.metric());
+    a == b || a.is_euclidean() && b.is_euclidean()
+}
+
 fn changes(from: &Model, to: &Model) -> impl Iterator<Item = (Role, f64)> {
     let change = |index: usize, a: f64, b: f64| match from.role(index) {
         _ if a == b => 0.0,

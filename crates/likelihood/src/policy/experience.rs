@@ -258,7 +258,9 @@ impl Attempt {
 }
 
 /// A hash of a request's options. The product is left out, since a retry may change it.
-fn options(Request { model, marks, precision, method, tile, mean, restricted, .. }: &Request) -> u64 {
+pub(super) fn options(
+    Request { model, marks, precision, method, tile, mean, restricted, .. }: &Request,
+) -> u64 {
     let kind = (model.name(), model.transformation());
     tile::checksum(format!("{:?}", (kind, marks, precision, method, tile, mean, restricted)).as_bytes())
 }

@@ -5,6 +5,7 @@
 
 mod anchor;
 mod attempt;
+mod batch;
 pub(crate) mod budget;
 mod distance;
 mod experience;

@@ -16,8 +16,8 @@ use super::datasets::refuse_doubted;
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, Path, Query};
 use super::listing::{self, Range};
-use crate::maps;
 use crate::records::{self, Asked, Earlier, Saved};
+use crate::{batches, maps};
 
 /// Room for the most new sites with the most covariates.
 const LONGEST_REQUEST: usize = 12 << 20;
@@ -53,12 +53,15 @@ pub async fn submit(
     };
     let census = geometry::Census { rows: fit.n, repeats: fit.repeats, checks_labels: fit.checks_labels };
     let machine = app.node.machine;
-    let price = move || records::submission(request, census, predict_at.as_ref(), earlier.as_ref(), machine);
+    let lesson = earlier.clone();
+    let price = move || records::submission(request, census, predict_at.as_ref(), lesson.as_ref(), machine);
     let (submission, apart) = app.aside(price).await?;
     let to = records::Destination { fit: id, rows: fit.n, is_search: false };
-    let mut submission =
+    let submission =
         records::for_its_fit((&app.ledger, machine), to, app.ledger.most_seconds(&caller), submission)
             .await?;
+    let (known, by) = ((census, earlier.as_ref()), (&app.ledger, machine));
+    let mut submission = Box::pin(batches::in_its_batch(by, (&caller, &fit), known, submission)).await?;
     let mut _arrival = None;
     if let Some(columns) = apart {
         let (sites, arrival) = maps::store_sites(&app.node, (&caller, key.clone()), columns).await?;

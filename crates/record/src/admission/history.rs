@@ -44,6 +44,8 @@ struct Preparation {
 struct Seen {
     /// As it was last seen, without its evaluations.
     queue: Queue,
+    /// How many of those had ended.
+    ended: u64,
     busy_since: Instant,
     resting_since: Option<Instant>,
     /// Whether it has ever come back from a rest. Many fits have only one evaluation.
@@ -56,6 +58,7 @@ impl History {
         self.time_preparations(queues, now);
         let mut before = std::mem::take(&mut self.fits);
         self.claims.retain(|_, (_, renewed)| now.saturating_duration_since(*renewed) < CLAIM);
+        let next_run = queues.iter().map(|queue| queue.since + 1).max().unwrap_or(0);
         for queue in queues.iter_mut() {
             if let Some(&(want, _)) = self.claims.get(&queue.fit).filter(|_| queue.submitted == 0) {
                 queue.want = want;
@@ -65,10 +68,11 @@ impl History {
                 busy_since = seen.resting_since.map_or(seen.busy_since, |_| now);
                 // The rest may have been too short for anyone to see it.
                 is_looping = seen.is_looping || seen.queue.submitted < queue.submitted;
+                queue.answered = if seen.ended < queue.ended() { next_run } else { seen.queue.answered };
                 queue.last_gang = seen.queue.last_gang;
             }
-            let queue = queue.without_evaluations();
-            self.fits.insert(queue.fit, Seen { queue, busy_since, resting_since: None, is_looping });
+            let (ended, queue) = (queue.ended(), queue.without_evaluations());
+            self.fits.insert(queue.fit, Seen { queue, ended, busy_since, resting_since: None, is_looping });
         }
         for (fit, mut seen) in before {
             let since = *seen.resting_since.get_or_insert(now);

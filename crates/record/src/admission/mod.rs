@@ -139,6 +139,9 @@ pub struct Queue {
     pub want: Want,
     /// The cluster's latest run when it was last served.
     pub since: RunId,
+    /// The first run after its latest evaluation ended. However long ago that began, the fit's next turn comes after those
+    /// of the fits that waited meanwhile.
+    pub answered: RunId,
     /// Where it ran last, or where it searches for its starting point.
     pub last_gang: Vec<MemberId>,
     /// The members that a waiting evaluation has lost before, by its `seq`. It keeps away from them if it can.
@@ -190,6 +193,11 @@ impl Job {
 }
 
 impl Queue {
+    /// How many of its evaluations have ended.
+    fn ended(&self) -> u64 {
+        self.submitted.saturating_sub(self.unfinished as u64)
+    }
+
     fn without_evaluations(&self) -> Self {
         let (jobs, running, lost_before) = Default::default();
         Self { jobs, running, lost_before, unfinished: 0, last_gang: self.last_gang.clone(), ..*self }
@@ -230,7 +238,9 @@ pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &C
     claims.retain(|claim| !claim.queue.jobs.is_empty());
     loop {
         let has_its_share = |claim: &Claim| held_by[&claim.queue.owner] >= claim.share.of_owner;
-        let turn = |&i: &usize| (has_its_share(&claims[i]), claims[i].held, claims[i].queue.since);
+        let turn = |&i: &usize| {
+            (has_its_share(&claims[i]), claims[i].held, claims[i].queue.since.max(claims[i].queue.answered))
+        };
         let Some(next) = (0..claims.len()).min_by_key(turn) else {
             decisions.extend(cluster.giving_way.into_iter().map(Decision::Recall));
             return decisions;

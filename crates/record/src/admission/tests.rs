@@ -442,3 +442,13 @@ fn fits_that_go_on_keep_their_nodes() {
         assert!(seats > 500 && 30 * moves < seats, "on {count} nodes, {moves} of {seats} seats moved");
     }
 }
+
+#[test]
+fn a_fit_that_has_just_had_an_answer_goes_after_one_that_waited_meanwhile() {
+    let (mut history, now) = (History::default(), Instant::now());
+    let fit = |fit, jobs| Queue { submitted: 2, since: 1, ..begun(queue(fit, jobs, 3 * GIB, 1)) };
+    history.complete(&mut vec![fit(1, 2), fit(2, 2)], |_| true, now);
+    let mut queues = vec![fit(1, 1), fit(2, 2)];
+    history.complete(&mut queues, |_| true, now);
+    assert_eq!(starts(nodes(1), queues), [(2, 1)]);
+}

@@ -55,7 +55,7 @@ impl State {
         }
     }
 
-    /// With its waiting evaluations up to the `last`.
+    /// With its waiting evaluations up to the `last`, but for those that await another.
     fn queue(&self, fit: FitId, backlog: &Backlog, now: Stamp, last: u64) -> Queue {
         let job = |(&seq, task): (&u64, &Task)| {
             let step = self.step((fit, seq));
@@ -74,7 +74,9 @@ impl State {
             let age = self.step(underway.place).started.map_or(0, |started| now.abs_diff(started));
             Running { job: job((seq, &underway.task)), run, width: underway.width(), age }
         };
-        let jobs = Vec::from_iter(backlog.waiting.range(..=last).take(LOOK_AHEAD).map(job));
+        let settled = self.series(fit).settled;
+        let may_start = |(_, task): &(&u64, &Task)| task.demand.awaits.is_none_or(|seq| seq < settled);
+        let jobs = Vec::from_iter(backlog.waiting.range(..=last).filter(may_start).take(LOOK_AHEAD).map(job));
         let running = Vec::from_iter(backlog.running.iter().map(running));
         let want = Want::total(jobs.iter().chain(running.iter().map(|it| &it.job)).map(Job::want));
         let harmed = jobs.iter().map(|job| (job.place.1, &self.step(job.place).losses));

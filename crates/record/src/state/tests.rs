@@ -17,6 +17,7 @@ const DEMAND: Demand = Demand {
     work: 9_000,
     takes_shares: false,
     is_raised: false,
+    awaits: None,
     spared_alone: 0,
 };
 const HASH: Digest = [1; 32];

@@ -1,0 +1,70 @@
+//! Lets an evaluation learn from one of its fit that had not ended when it was submitted. See `journal/batches.md`.
+
+use std::time::Duration;
+
+use geometry::Census;
+use ledger::{Caller, EvaluationState, Ledger, Role, Run, Submission};
+use likelihood::{Attempt, Experience, Forecast, Machine};
+
+use super::build::BUILD_MARK;
+use super::records::{self, Asked, Earlier, Saved};
+
+/// A fit's queue is cut into stretches of this length, and an evaluation awaits only one of its own stretch.
+const STRETCH: u64 = 64;
+
+/// The same `submission` to a `fit`, but awaiting one of the evaluations ahead of it if that is worth while. It has learnt
+/// from the `earlier` one.
+pub async fn in_its_batch(
+    (ledger, machine): (&Ledger, Machine),
+    (caller, fit): (&Caller, &ledger::Fit),
+    (census, earlier): (Census, Option<&Earlier>),
+    submission: Submission,
+) -> Result<Submission, ledger::Error> {
+    let count = (fit.submitted - fit.settled) % STRETCH;
+    let own = (count > 0).then(|| records::attempt(&submission.attempt)).flatten();
+    let Some(own) = own.filter(|it| it.would_be_an_anchor(fit.n)) else { return Ok(submission) };
+    let (ahead, _) = ledger.evaluations(caller, fit.id, fit.submitted - count).await?;
+    let first_attempt = |evaluation: &ledger::Evaluation| {
+        let asked = records::decode::<Asked>(&evaluation.request).ok();
+        let asked = asked.filter(|it| it.new_sites.is_none() && it.request.predict_at.is_none())?;
+        let (first, _) = records::first_attempt(&asked.request, None, census, None).ok()?;
+        Some((evaluation.seq, records::taught(first, earlier)))
+    };
+    let Some(seq) = own.worth_awaiting(fit.n, ahead.iter().filter_map(first_attempt)) else {
+        return Ok(submission);
+    };
+    // An earlier release could not read such a demand.
+    if ledger.status(caller).await?.members.iter().any(|member| member.profile.build != BUILD_MARK) {
+        return Ok(submission);
+    }
+    let (attempt, demand) = records::price(own.awaiting(seq), fit.n, machine);
+    let demand = ledger::Demand { is_raised: submission.demand.is_raised, ..demand };
+    Ok(Submission { attempt, demand, ..submission })
+}
+
+/// The attempt of a `run`, with what it has learnt from any evaluation that it awaited. That has ended for good, so every
+/// member and every heir gets the same. Also returns whether it needs more memory than it was admitted with.
+pub async fn after_awaiting(
+    (ledger, machine): (&Ledger, Machine),
+    run: &Run,
+    attempt: Attempt,
+) -> Result<(Attempt, bool), api::Error> {
+    let Some(seq) = attempt.awaits() else { return Ok((attempt, false)) };
+    let owner = Caller { owner: run.analyst.clone(), role: Role::Analyst };
+    let awaited = ledger.evaluation(&owner, run.fit, seq, Duration::ZERO).await?;
+    // A member that cannot read it must not go on with another attempt than the rest.
+    let unreadable = || api::Error::new(api::Code::Unavailable, "an earlier evaluation cannot be read");
+    let experience = match &awaited.state {
+        EvaluationState::Saved(answer) => Saved::read(answer).map_err(|_| unreadable())?.experience,
+        EvaluationState::Failed(_) => None,
+        EvaluationState::Queued | EvaluationState::Running => return Err(unreadable()),
+    };
+    let experience = experience.and_then(|it| serde_json::from_value::<Experience>(it).ok());
+    let needs = |attempt: &Attempt| {
+        records::demand(attempt, run.dataset.n, &Forecast::new(run.dataset.n, attempt, machine))
+    };
+    let admitted = needs(&attempt);
+    let attempt = attempt.after_awaiting(experience.as_ref());
+    let ledger::Demand { bytes, bytes_per_node, .. } = needs(&attempt);
+    Ok((attempt, bytes > admitted.bytes || bytes_per_node > admitted.bytes_per_node))
+}
