@@ -100,12 +100,9 @@ impl TaskClass<1> for Patches {
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
             let (each, mut unexplained, mut precision) =
                 (budget / shape.blocks() as f64, 0.0, Precision::F32);
-            let mut trends = crate::regress::Trends::new(basis, &setup.covariance);
             for block in blocks {
-                let mut of = |members: &[_]| trends.of(level, members);
                 let view = maker.view(level);
                 let mut regressor = Regressor::new(&view, workspace, &mut precision);
-                regressor.trends = Some(&mut of);
                 let regression = match setup.predictors.kept(level, block) {
                     Some(kept) => regressor.regress_on(kept, block, each),
                     None => regressor.regress(block, each),

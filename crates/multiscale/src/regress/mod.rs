@@ -7,11 +7,9 @@ mod regression;
 mod selection;
 mod trace;
 mod tracer;
-mod trends;
 mod workspace;
 
 pub(super) use self::regression::{Regression, Regressor};
 pub(super) use self::trace::weighted;
 pub(super) use self::tracer::Tracer;
-pub(super) use self::trends::Trends;
 pub(super) use self::workspace::Workspace;

@@ -17,7 +17,7 @@ const AT_ONCE: usize = 64;
 
 /// Four variables of a cell: its smooth ones, or a third of its details.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Member {
+pub(super) struct Member {
     pub cell: u32,
     pub quad: u8,
     /// Its block's place among those that have been met.

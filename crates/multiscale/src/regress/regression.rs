@@ -88,7 +88,6 @@ pub(crate) struct Regressor<'a> {
     totals: Vec<f64>,
     /// What the next factor begins in. Blocks that follow each other are alike, so this is what the last one needed.
     precision: &'a mut Precision,
-    pub trends: Option<&'a mut dyn FnMut(&[Member]) -> Vec<Square>>,
 }
 
 impl<'a> Regressor<'a> {
@@ -108,7 +107,6 @@ impl<'a> Regressor<'a> {
             rows,
             totals,
             precision,
-            trends: None,
         }
     }
 
@@ -289,20 +287,7 @@ impl<'a> Regressor<'a> {
     /// Takes any new predictors into the factor, and solves for the weights.
     pub(super) fn weights(&mut self, budget: f64) -> Result<Vec<Square>, Pivot> {
         let mut weights = vec![BLANK; TARGET_PANELS * self.members.len() / QUADS_IN_PANEL];
-        let trends = self.trends.as_mut().map(|it| it(&self.members)).unwrap_or_default();
-        let mut trends = trends;
-        if !trends.is_empty() {
-            self.solve(budget, |bordered, _| bordered.weights(&[], &mut weights))?;
-            let mut sum = 0.0;
-            for w in weights.chunks(trends.len()) {
-                let mut m = BLANK;
-                tile::add_products_transposed(&mut m, w, &trends);
-                sum += tile::dot(m.as_flattened(), m.as_flattened());
-            }
-            let f = (budget / sum).min(1.0);
-            trends.as_flattened_mut().as_flattened_mut().iter_mut().for_each(|it| *it *= f);
-        }
-        self.solve(budget, |bordered, _| bordered.weights(&trends, &mut weights)).map(|()| weights)
+        self.solve(budget, |bordered, _| bordered.weights(&mut weights)).map(|()| weights)
     }
 
     /// Completes the factor, and gives it to `solve`, which returns the [rounding](Sketch::rounding). If single precision

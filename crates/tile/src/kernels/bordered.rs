@@ -7,7 +7,6 @@
 //! variables share: what it leaves of the matrix can then usually be factored in single.
 
 use std::array::from_fn;
-use std::slice::from_ref;
 
 use super::family::{Family, Job};
 use super::named::{QuadId, gather_any, prefetch_any};
@@ -23,8 +22,6 @@ use crate::{Aligned, BLANK, PANEL, Pivot, Precision, Square};
 
 /// The targets fill this many panels.
 pub const TARGET_PANELS: usize = 3;
-/// A trend that differs from a sum of the others by less than this share of its square is taken for that sum.
-const LEAST_RIDGE: f64 = 1e-10;
 
 /// The matrix of a regression, `A + sill m m'`. Lists of its *variables* have the targets first, and then the predictors.
 #[derive(Clone, Copy)]
@@ -133,9 +130,9 @@ impl Bordered {
     }
 
     /// Writes the targets' rows of the inverse factor, a panel after another. Returns their [`Sketch::rounding`].
-    pub fn weights(&mut self, trends: &[Square], weights: &mut [Square]) -> f64 {
+    pub fn weights(&mut self, weights: &mut [Square]) -> f64 {
         assert_eq!(weights.len(), TARGET_PANELS * (TARGET_PANELS + self.panels));
-        self.run(Weights(weights, trends))
+        self.run(Weights(weights))
     }
 
     /// Writes a sketch of the residuals, at a third of the arithmetic.
@@ -239,7 +236,9 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
         if a == b {
             self.variances[a] = from_fn(|d| left[d][d]);
         }
-        narrow(self.l.at(i, j), left);
+        for (to, from) in self.l.at(i, j).as_flattened_mut().iter_mut().zip(left.as_flattened()) {
+            *to = T::nearest(*from).flushed();
+        }
     }
 
     /// Finishes column `j` of some rows, given the factor's columns from `from` on. If the first of them is row `j`,
@@ -266,69 +265,12 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
         for j in corner.clone().rev().chain((1..self.panels).rev()) {
             let (panel, end) = (self.panel(j), if j < self.capacity { self.panels } else { corner.end });
             if j < self.capacity {
+                rows.iter().for_each(|&row| *self.l.at(row, j) = [[T::ZERO; PANEL]; PANEL]);
                 self.l.update::<I, false>(isa, rows, j, corner.clone(), None);
                 see(panel, self.l.at(rows[0], j));
             }
             self.l.update::<I, false>(isa, rows, j, j + 1..end, Some(&narrowed(&self.reciprocals[panel])));
         }
-    }
-
-    /// Empties the predictors' columns of a row.
-    #[inline(always)]
-    fn clear(&mut self, row: usize) {
-        (1..self.panels).for_each(|j| *self.l.at(row, j) = [[T::ZERO; PANEL]; PANEL]);
-    }
-
-    /// Puts in the predictors' columns of the weights' rows the least multiples of the whitened predictors that take the
-    /// `trends` out of the residuals, by ridge regression. Returns those of the first panel.
-    #[inline(always)]
-    fn offset(&mut self, trends: &[Square]) -> Aligned<[Square; TARGET_PANELS]> {
-        let (isa, rows, row) = (self.isa, self.targets(2), self.targets(3)[0]);
-        let mut firsts = Aligned([BLANK; TARGET_PANELS]);
-        if trends.is_empty() {
-            rows.into_iter().for_each(|row| self.clear(row));
-            return firsts;
-        }
-        let Aligned([first, gram, wide, sum]) = &mut Aligned([trends[TARGET_PANELS], BLANK, BLANK, BLANK]);
-        substitute::<I, f64, true>(isa, first, &self.first[TARGET_PANELS], &self.reciprocals[TARGET_PANELS]);
-        add_product::<I, true>(isa, (gram, 1.0), first, first);
-        for j in (1..self.panels).chain(self.targets(0)) {
-            let panel = self.panel(j);
-            *wide = trends[panel];
-            add_product::<I, true>(isa, (wide, -1.0), first, &self.first[panel]);
-            narrow(self.l.at(row, j), wide);
-            let reciprocals = narrowed(&self.reciprocals[panel]);
-            if j < self.capacity {
-                self.l.update::<I, true>(isa, &[row], j, 1..j, Some(&reciprocals));
-                widen(wide, self.l.at(row, j));
-                add_product::<I, true>(isa, (gram, 1.0), wide, wide);
-            } else {
-                self.l.update::<I, true>(isa, &[row], j, 1..self.panels, None);
-                self.l.update::<I, true>(isa, &[row], j, self.capacity..j, Some(&reciprocals));
-            }
-        }
-        (0..PANEL).for_each(|d| gram[d][d] += 1.0 + LEAST_RIDGE * gram[d][d]);
-        let Ok(reciprocals) = factor(gram, PANEL) else {
-            rows.into_iter().for_each(|row| self.clear(row));
-            return firsts;
-        };
-        let Aligned(shares) = &mut Aligned([BLANK; TARGET_PANELS]);
-        for (t, share) in shares.iter_mut().enumerate() {
-            widen(wide, self.l.at(row, self.capacity + t));
-            *share = from_fn(|c| from_fn(|r| wide[r][c]));
-            substitute::<I, f64, true>(isa, share, gram, &reciprocals);
-            substitute::<I, f64, false>(isa, share, gram, &reciprocals);
-            add_product::<I, false>(isa, (&mut firsts.0[t], -1.0), share, first);
-        }
-        for j in 1..self.panels {
-            widen(wide, self.l.at(row, j));
-            for (share, row) in shares.iter().zip(rows) {
-                *sum = BLANK;
-                add_product::<I, false>(isa, (sum, -1.0), share, wide);
-                narrow(self.l.at(row, j), sum);
-            }
-        }
-        firsts
     }
 
     /// Each covariance is off by about a roundoff of the two deviations. Some weights add up those errors, to this
@@ -346,12 +288,15 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
 
     /// Shows `see` the weights in a row, in double, and last those that follow for the first panel.
     #[inline(always)]
-    fn widen(&mut self, row: usize, first: &Square, mut see: impl FnMut(usize, &Square)) {
-        let Aligned([own, wide]) = &mut Aligned([*first, BLANK]);
+    fn widen(&mut self, row: usize, mut see: impl FnMut(usize, &Square)) {
+        let Aligned([own, wide]) = &mut Aligned([BLANK; 2]);
         for j in (1..self.panels).chain(self.targets(0)) {
             let panel = self.panel(j);
-            widen(wide, self.l.at(row, j));
-            add_product::<I, false>(self.isa, (own, -1.0), wide, &self.first[panel]);
+            for (to, from) in wide.as_flattened_mut().iter_mut().zip(self.l.at(row, j).as_flattened()) {
+                *to = (*from).into();
+            }
+            let (left, right) = (std::slice::from_ref(&*wide), &self.first[panel..=panel]);
+            multiply::<I, false>(self.isa, (own, -1.0), left, (right, 1), &mut Ahead::default());
             see(panel, wide);
         }
         substitute::<I, f64, false>(
@@ -361,26 +306,6 @@ impl<I: Isa, T: Real> Factor<'_, I, T> {
             &self.reciprocals[TARGET_PANELS],
         );
         see(TARGET_PANELS, own);
-    }
-}
-
-/// Adds a multiple of `a b'` to a square if `TRANSPOSED`, or else of `a b`.
-#[inline(always)]
-fn add_product<I: Isa, const TRANSPOSED: bool>(isa: I, to: (&mut Square, f64), a: &Square, b: &Square) {
-    multiply::<I, TRANSPOSED>(isa, to, from_ref(a), (from_ref(b), 1), &mut Ahead::default());
-}
-
-#[inline(always)]
-fn narrow<T: Real>(to: &mut SquareOf<T>, from: &Square) {
-    for (to, from) in to.as_flattened_mut().iter_mut().zip(from.as_flattened()) {
-        *to = T::nearest(*from).flushed();
-    }
-}
-
-#[inline(always)]
-fn widen<T: Real>(to: &mut Square, from: &SquareOf<T>) {
-    for (to, from) in to.as_flattened_mut().iter_mut().zip(from.as_flattened()) {
-        *to = (*from).into();
     }
 }
 
@@ -506,7 +431,7 @@ impl Step for Extend<'_> {
     }
 }
 
-struct Weights<'a>(&'a mut [Square], &'a [Square]);
+struct Weights<'a>(&'a mut [Square]);
 
 impl Step for Weights<'_> {
     type Output = f64;
@@ -520,12 +445,10 @@ impl Step for Weights<'_> {
                 (0..if s == t { PANEL } else { 0 }).for_each(|d| f.l.at(row, column)[d][d] = T::ONE);
             }
         }
-        let firsts = f.offset(self.1);
         f.express(&rows, |_, _| {});
-        for (t, weights) in self.0.chunks_mut(TARGET_PANELS + f.panels).enumerate() {
+        for (row, weights) in rows.into_iter().zip(self.0.chunks_mut(TARGET_PANELS + f.panels)) {
             f.widen(
-                rows[t],
-                &firsts.0[t],
+                row,
                 #[inline(always)]
                 |panel, square| weights[panel] = *square,
             );
@@ -562,7 +485,6 @@ impl Step for &mut Sketch {
                 lanes[SKETCHES + (v + 3 * (v / SKETCHES)) % SKETCHES] = sign(0xd1b5_4a32_d192_ed03);
             }
         }
-        f.clear(row);
         f.express(
             &[row],
             #[inline(always)]
@@ -574,7 +496,6 @@ impl Step for &mut Sketch {
         );
         f.widen(
             row,
-            &BLANK,
             #[inline(always)]
             |panel, square| {
                 for (to, lanes) in weights[panel * PANEL..].iter_mut().zip(square) {

@@ -13,7 +13,7 @@ use crate::PANEL;
 /// The most rows that are updated together.
 pub(super) const BAND: usize = 3;
 /// How many rows lie below the triangle.
-const BORDER: usize = 3 * BAND + 1;
+const BORDER: usize = 3 * BAND;
 
 /// A lower triangle of squares, of order `capacity`, and below it a border of rows that have [`BAND`] more columns.
 /// The border comes first in memory, so that a small factor touches few pages.

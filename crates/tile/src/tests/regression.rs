@@ -269,7 +269,7 @@ fn a_bordered_factor_gives_rows_of_the_inverse_factor_as_it_grows() {
                 let matrix = Covariances { rows, totals, sill };
                 bordered.extend(matrix).unwrap();
                 let (order, mut u) = (panels * PANEL, vec![BLANK; TARGET_PANELS * panels]);
-                bordered.weights(&[], &mut u);
+                bordered.weights(&mut u);
                 let image =
                     Dense::from_fn(TARGETS, order, |t, c| sum(order, |r| entry(&u, t, r) * whole.get(r, c)));
                 for (t, s) in pairs(TARGETS) {
