@@ -138,6 +138,12 @@ impl Level {
         cells.flat_map(|cell| self.cells.neighbours[cell].iter().copied())
     }
 
+    /// That of a cell's box, if it has sites.
+    #[inline]
+    pub fn centre(&self, cell: usize) -> Option<[f64; 3]> {
+        self.cells.discs[0].get(cell).map(|disc| disc.0)
+    }
+
     /// For each cell that has sites, how many cells up to it are within a few diagonals of it. This takes time in the
     /// square of the cells, once.
     pub fn near_counts(&self) -> &[u32] {

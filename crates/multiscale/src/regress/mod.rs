@@ -1,6 +1,7 @@
 //! Regressing blocks of details on earlier variables, which gives the columns of the sparse inverse factor.
 
 mod foresight;
+mod gaps;
 mod kept;
 mod nearby;
 mod regression;

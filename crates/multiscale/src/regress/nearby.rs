@@ -68,6 +68,11 @@ impl<'a> Nearby<'a> {
         &self.view.matrix().levels()[self.view.level]
     }
 
+    /// Those, and the levels above.
+    pub fn levels(&self) -> &'a [Level] {
+        &self.view.matrix().levels()[self.view.level..]
+    }
+
     pub fn level(&self) -> usize {
         self.view.level
     }

@@ -11,9 +11,11 @@ use geometry::{Level, SIBLINGS};
 use rustc_hash::FxHashMap;
 use tile::{Pivot, QUAD, QUADS_IN_PANEL, Quad, QuadId};
 
+use super::gaps;
 use super::nearby::Member;
 use super::regression::{Regressor, TARGETS};
 use super::workspace::MOST_PREDICTORS;
+use crate::shape::FIRST_SHARED;
 
 /// The smooth quads of neighbours that are taken in unasked.
 const NEAREST: usize = 16;
@@ -109,7 +111,8 @@ impl<'r, 'a> Selection<'r, 'a> {
     fn grow(&mut self, whole_budget: f64) -> Result<f64, Pivot> {
         // Gains are guesses. Each round shows how far to trust them.
         let (mut judged, mut expected, mut trust) = (TARGETS + SIBLINGS, 0.0, 2.0);
-        let mut revisited = Vec::new();
+        // At the shared levels a node is sent only the cells within some hops.
+        let (mut revisited, mut may_look_across) = (Vec::new(), self.regressor.nearby.level() < FIRST_SHARED);
         loop {
             self.regressor.sketch(whole_budget)?;
             let members = self.regressor.members.len();
@@ -123,6 +126,9 @@ impl<'r, 'a> Selection<'r, 'a> {
             if unexplained <= budget {
                 let weighed = self.candidates.len();
                 self.revisit(&mut revisited, budget);
+                if std::mem::take(&mut may_look_across) {
+                    self.look_across_gaps();
+                }
                 self.fill_panel();
                 unexplained = trust * self.weigh_candidates(weighed);
             }
@@ -182,6 +188,12 @@ impl<'r, 'a> Selection<'r, 'a> {
                 revisited.push(nth);
                 self.meet_details(member);
             }
+        }
+    }
+
+    fn look_across_gaps(&mut self) {
+        for cell in gaps::seen_across(self.regressor.nearby.levels(), self.first as usize / SIBLINGS) {
+            self.meet(cell, 1, self.regressor.members[TARGETS]);
         }
     }
 
