@@ -36,14 +36,14 @@ const LEAST_INFORMATION: f64 = 5e-4;
 const SMOOTHEST: f64 = 3.03;
 /// The range is at least this many spacings.
 const LEAST_RANGE: f64 = 8.0;
-/// The size of the log-likelihood is at most this for each site. With more, the budget is so loose that distant data does
-/// not matter.
-const MOST_SIZE: f64 = 3.0;
-/// The details have at least this many times the variance of the noise: in general, and if that size is below the
-/// next constant.
-const LEAST_SIGNAL: [f64; 2] = [2.5, 0.07];
-const MOST_SIZE_IN_NOISE: f64 = 0.7;
+/// And this many for each unit of the log-likelihood's size a site. With a loose budget, distant data matters less.
+const LEAST_RANGE_A_SIZE: f64 = 10.0;
+/// The details have at least this many times the variance of the noise.
+const LEAST_SIGNAL: f64 = 0.07;
 
+/// On a surface the weights for the mean count this many times, so that every cell takes them up. One that does not
+/// depends on all distant data.
+const MEAN_FIRST: f64 = 100.0;
 /// Near a block, the field's mean given distant data is about a polynomial in the offsets. Their unit of length is this
 /// many radii of the patch.
 const RADII: f64 = 1.5;
@@ -190,7 +190,11 @@ impl Influence {
         // At the finest level we offer the weights of all sixteen monomials, and the basis picks the largest four.
         if level == 0 {
             let size = (0..PANEL).map(|monomial| mean_size(&under[0].of_sites, monomial)).fold(0.0, f64::max);
-            return under[0].of_sites.iter().map(|site| site.map(|weight| weight / size)).collect();
+            let mut all = under[0].of_sites.iter().map(|site| site.map(|weight| weight / size)).collect_vec();
+            if self.across.is_none() {
+                all.iter_mut().for_each(|[mean, ..]| *mean *= MEAN_FIRST);
+            }
+            return all;
         }
         if self.across.is_none() {
             return under.iter().flat_map(|block| block.on_a_surface(centre, radius)).collect();
@@ -306,12 +310,12 @@ impl Weights {
 fn fades_slowly(setup: &Setup, grains: &[f64]) -> bool {
     let (covariance, size) = (&setup.covariance, setup.guess.map_or(f64::INFINITY, |guess| guess.size));
     let Some(&grain) = grains.get(grains.len() / 2) else { return false };
-    if covariance.model().fields().count() > 1 || size > MOST_SIZE {
+    if covariance.model().fields().count() > 1 {
         return false;
     }
     let signal = detail_variance(covariance, grain);
-    signal >= LEAST_SIGNAL[usize::from(size < MOST_SIZE_IN_NOISE)] * setup.noise.usual
-        && covariance.model().range() >= LEAST_RANGE * grain
+    signal >= LEAST_SIGNAL * setup.noise.usual
+        && covariance.model().range() >= LEAST_RANGE.max(LEAST_RANGE_A_SIZE * size) * grain
         && detail_variance(covariance, 2.0 * grain) <= SMOOTHEST * signal
 }
 
