@@ -36,8 +36,6 @@ const REGRET: f64 = 0.33;
 const REGRET_OF_A_SECOND_PASS: f64 = 0.5;
 /// Beyond this, a point is an anchor at once.
 const FARTHEST: f64 = 1.4;
-/// With less than this share of the anchor's budget, nearly every block would search, and had better start afresh.
-const LEAST_SHARE: f64 = 0.3;
 /// The predictors are stored again if at least this share of the blocks had to search for more.
 const RENEWING: f64 = 0.03;
 /// A block at first leaves out predictors for this share of whatever budget it has beyond the anchor's. Predictors that are
@@ -246,7 +244,7 @@ impl Attempt {
     ) -> f64 {
         if let Anchoring::At(anchor) = self.anchoring()
             && let tuning::Choice { probes, budget } = choose(setup, Some(anchor.budget))
-            && budget >= LEAST_SHARE * anchor.budget
+            && budget >= tuning::LEAST_SHARE * anchor.budget
         {
             let predictors = self.predictors.clone();
             setup.probes = probes;

@@ -45,6 +45,8 @@ const LEAST_USE: f64 = 0.8;
 /// Regressions whose `|F|^2` is this many times their budget are as large as they may be, so a smaller budget would not
 /// help.
 const SATURATED: f64 = 2.5;
+/// With less than this share of the anchor's budget, nearly every block would search, and had better start afresh.
+pub(super) const LEAST_SHARE: f64 = 0.3;
 /// When the budget is lowered, the error falls with only this power of it, since the easiest blocks are below any budget
 /// already.
 const TIGHTENING_POWER: f64 = 0.75;
@@ -208,7 +210,13 @@ impl Tuning {
             let searched = kept_for.map_or(1.0, |kept_for| libm::log(kept_for / budget).clamp(0.0, 1.0));
             let cost =
                 regressions(squared_norm) * (1.0 + searching * searched) + vector * probes.count as f64;
-            (!is_saturated || squared_norm >= last.squared_norm).then_some((Choice { probes, budget }, cost))
+            // A somewhat smaller budget makes few blocks search, so kept predictors leave what they would at their own.
+            let least = match kept_for.filter(|kept_for| budget >= LEAST_SHARE * kept_for) {
+                _ if is_saturated => 1.0,
+                Some(kept_for) => libm::pow((kept_for / last.budget).min(1.0), TIGHTENING_POWER),
+                None => 0.0,
+            };
+            (squared_norm >= least * last.squared_norm).then_some((Choice { probes, budget }, cost))
         };
         let as_it_was = |probes: Probes| {
             let vectors = 2 * probes.count + probes.at_least_many().count;
