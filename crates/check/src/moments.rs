@@ -53,14 +53,12 @@ impl SecondOrder {
         let squared_norm = own().sum::<f64>() / count;
         let moved = damage * (2.0 * (squared_norm + rounding).sqrt() + damage) + rounding;
         let (overlap, overlap_moved) = (over_pairs(probes, &product), moved * (count / (count - 1.0)).sqrt());
-        let of_square = probes.overlap_margin * (overlap + overlap_moved);
         let scatter: f64 = own().map(|square| (square - squared_norm).powi(2)).sum();
         let spread = (overlap * overlap + scatter / (count * (count - 1.0))).sqrt();
         let peak =
             spectral_norm(probes.count, |a, b| product(a, b) - if a == b { squared_norm } else { 0.0 });
-        let second = moved
-            + probes.spread_margin * (spread + overlap_moved)
-            + probes.peak_margin * (peak + count * moved);
+        let [of_trace, of_square] = probes.bounds(spread + overlap_moved, peak + count * moved);
+        let second = moved + of_trace;
         // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
         let largest = of_square.sqrt();
         let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
@@ -83,20 +81,20 @@ fn over_pairs(probes: Probes, entry: impl Fn(usize, usize) -> f64) -> f64 {
         .sqrt()
 }
 
-/// A bound on the spectral norm of a symmetric matrix, from its lower half: the Frobenius norm of its eighth power, to the
-/// power 1/8. That is a few percent too large. It has the same bits on every CPU.
+/// A bound on the spectral norm of a symmetric matrix, from its lower half: the Frobenius norm of its 16th power, to the
+/// power 1/16. That is a few percent too large. It has the same bits on every CPU.
 fn spectral_norm(order: usize, entry: impl Fn(usize, usize) -> f64) -> f64 {
     let entries = itertools::iproduct!(0..order, 0..order).map(|(a, b)| entry(a.max(b), a.min(b)));
     let (mut matrix, mut bound) = (Vec::from_iter(entries), 1.0);
-    for power in [1.0, 2.0, 4.0, 8.0] {
+    for power in [1.0, 2.0, 4.0, 8.0, 16.0] {
         let size = matrix.iter().fold(f64::MIN_POSITIVE, |size, entry| entry.abs().max(size));
         matrix.iter_mut().for_each(|entry| *entry /= size);
         bound *= libm::pow(size, 1.0 / power);
-        if power < 8.0 {
+        if power < 16.0 {
             matrix = square(&matrix, order);
         }
     }
-    bound * libm::pow(tile::dot(&matrix, &matrix), 1.0 / 16.0)
+    bound * libm::pow(tile::dot(&matrix, &matrix), 1.0 / 32.0)
 }
 
 /// Of a symmetric matrix.
@@ -270,6 +268,7 @@ mod tests {
             let product = |a, b| (0..g.cols()).map(|c| weight(c) * g.get(a, c) * g.get(b, c)).sum::<f64>();
             let f = SecondOrder::new(probes, product, 0.0, 0.0);
             assert!((spike * spike + 399e-8 - f.squared_norm).abs() <= 2.0 * f.error, "{probes:?} {spike}");
+            assert!(f.largest.powi(4) >= spike.powi(4) + 399e-16, "{probes:?} {spike}");
         }
     }
 

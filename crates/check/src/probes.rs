@@ -14,12 +14,10 @@ use super::PROBES;
 pub struct Probes {
     /// How many probes there are.
     pub count: usize,
-    /// `|F^2|` is at most this many times the root mean square of `Fg . Fh`, over pairs of different probes (Lemma 3).
+    /// The norm of a matrix `A` is at most this many times the root mean square of `g'Ah`, over pairs of different probes (Lemma 3).
     pub(super) overlap_margin: f64,
-    /// The mean of `|Fg|^2` differs from `|F|^2` by at most this many times the *spread* of the products `Fg . Fh`, which
-    /// is about their root mean square too, plus the next margin times their *peak* (Lemma 4a).
-    pub(super) spread_margin: f64,
-    pub(super) peak_margin: f64,
+    /// The `nu`, `beta`, `alpha` and `kappa` of Lemma 4a.
+    margins: [f64; 4],
 }
 
 /// Only the count is stored, so that the margins are always those of the build that reads it.
@@ -47,20 +45,30 @@ impl TryFrom<Count> for Probes {
 
 impl Probes {
     /// Those of the first-order check.
-    pub const FEWEST: Self = Self::new(PROBES, 18.5, [7.37, 0.319]);
+    pub const FEWEST: Self = Self::new(PROBES, 18.5, [6.83, 1.47, 0.489, 1.85]);
     /// For regressions that are cheap.
-    pub const FEW: Self = Self::new(46, 8.6, [2.52, 0.109]);
+    pub const FEW: Self = Self::new(46, 8.6, [2.64, 0.67, 0.145, 1.06]);
     /// What a second-order check begins with.
-    pub const USUAL: Self = Self::new(62, 5.85, [1.68, 0.051]);
+    pub const USUAL: Self = Self::new(62, 5.85, [1.94, 0.79, 0.0635, 0.98]);
     /// For a retry, or for dear regressions.
-    pub const MANY: Self = Self::new(126, 3.11, [1.0, 0.009]);
+    pub const MANY: Self = Self::new(126, 3.11, [1.075, 0.83, 0.0094, 1.04]);
     /// For regressions that can be made no better.
-    pub const MOST: Self = Self::new(254, 2.13, [0.68, 0.0018]);
+    pub const MOST: Self = Self::new(254, 2.13, [0.695, 0.64, 0.0017, 1.04]);
     /// Every count that has margins, from the fewest.
     pub const ALL: [Self; 5] = [Self::FEWEST, Self::FEW, Self::USUAL, Self::MANY, Self::MOST];
 
-    const fn new(count: usize, overlap_margin: f64, [spread_margin, peak_margin]: [f64; 2]) -> Self {
-        Self { count, overlap_margin, spread_margin, peak_margin }
+    const fn new(count: usize, overlap_margin: f64, margins: [f64; 4]) -> Self {
+        Self { count, overlap_margin, margins }
+    }
+
+    /// Lemma 4a, from the `spread` and the `peak` of the products `Fg . Fh`: bounds on how far the mean of `|Fg|^2` is from
+    /// `|F|^2`, and on `|F^2|`.
+    pub(super) fn bounds(self, spread: f64, peak: f64) -> [f64; 2] {
+        let [nu, beta, alpha, kappa] = self.margins;
+        let (flat, spiky) = (nu * spread, beta * spread + alpha * peak);
+        // Unlike `max`, this keeps what is not a number.
+        let of_trace = if flat > spiky { flat } else { spiky };
+        [of_trace, of_trace + kappa * spread]
     }
 
     pub(super) fn with_count(count: usize) -> Self {
@@ -81,25 +89,26 @@ impl Probes {
     /// Forecasts what the terms of second order in Lemma 8 come to, over `|F^2| / 2`. No bound relies on it. It allows
     /// for the peaks of many eigenvalues and of one at once, since the factors that miss have their errors in few directions.
     pub fn second_order(self) -> f64 {
-        self.second_order_with(1.0)
+        self.expected_bounds(1.0)[0]
     }
 
-    /// The same if the largest eigenvalue has this share of `|F^2|`.
-    pub(super) fn second_order_with(self, spike: f64) -> f64 {
+    /// Forecasts the two [bounds](Self::bounds) over `|F^2|`, if the largest eigenvalue has this share of that.
+    pub(super) fn expected_bounds(self, spike: f64) -> [f64; 2] {
         let count = self.count as f64;
-        self.spread_margin + self.peak_margin * (2.0 * count.sqrt() + spike * count)
+        let [flat, spiky] = [0.0, count].map(|more| self.bounds(1.0, 2.0 * count.sqrt() + more));
+        [0, 1].map(|nth| flat[nth] + spike * (spiky[nth] - flat[nth]))
     }
 
-    /// The same of the terms of third order, over `|F| |F^2|`, if the whitened data have a mean square of `misfit`. The
+    /// Forecasts the terms of third order, over `|F| |F^2|`, if the whitened data have a mean square of `misfit`. The
     /// quadratic form's term is among them (Lemma 16).
-    pub fn third_order(self, misfit: f64) -> f64 {
-        misfit * self.vector_margin() + self.overlap_margin / 3.0
+    pub(super) fn third_order(self, misfit: f64, spike: f64) -> f64 {
+        misfit * self.vector_margin() + self.expected_bounds(spike)[1] / 3.0
     }
 
     /// Forecasts the largest `|F|^2` for which each of those stays below `allowed`, if `F^2` has this effective `rank`.
     pub fn tolerated(self, allowed: f64, rank: f64, misfit: f64) -> f64 {
         let second = 2.0 * allowed * rank.sqrt() / self.second_order();
-        let third = libm::cbrt((allowed * rank.sqrt() / self.third_order(misfit)).powi(2));
+        let third = libm::cbrt((allowed * rank.sqrt() / self.third_order(misfit, 1.0)).powi(2));
         second.min(third)
     }
 }
@@ -137,23 +146,65 @@ pub(super) mod tests {
         }
     }
 
-    /// The integral of Lemma 4a, with its names. Its integrand is taken at the upper end of each step, where it is largest.
+    /// Step 3 of Lemma 4a, for `W = 1`.
+    struct Usual {
+        /// Even steps from zero.
+        taus: Vec<f64>,
+        /// The `Z` of each.
+        zs: Vec<f64>,
+        /// Each `omega`, and for each `tau` the bounds on `D` and on the norm.
+        bounds: Vec<(f64, Vec<[f64; 2]>)>,
+    }
+
+    impl Usual {
+        fn new(count: usize) -> Self {
+            let taus = Vec::from_iter((0..=500).map(|step| 0.136 * f64::from(step) / count as f64));
+            let invert = |&tau: &f64| {
+                let steps = (0..50).map(|halvings| 32.0 / 2_f64.powi(halvings));
+                steps.fold(0.0, |z, step: f64| match (z + step).ln_1p() - 1.0 + 1.0 / (1.0 + z + step) {
+                    reached if reached < tau => z + step,
+                    _ => z,
+                })
+            };
+            let zs = Vec::from_iter(taus.iter().map(invert));
+            let g = Vec::from_iter(zs.iter().zip(&taus).map(|(z, tau)| z - (2.0 * tau).sqrt()));
+            let both = |omega: f64, all: usize| {
+                let with_largest = |j: usize| {
+                    let (w, m) = (omega.min((j as f64 / all as f64).sqrt()), j.min(all - j).max(1));
+                    let flat = w * (2.0 * taus[j]).sqrt() + (2.0 * taus[all - j] * (1.0 - w * w)).sqrt();
+                    flat + omega * (g[j] + taus[all - j] * g[m] / taus[m])
+                };
+                [(1..=all).map(with_largest).fold(0.0, f64::max), 1.0 + omega * zs[all]]
+            };
+            let omegas = (1..=200).map(|step| f64::from(step) / 200.0);
+            let bounds = omegas.map(|omega| (omega, (0..taus.len()).map(|all| both(omega, all)).collect()));
+            Self { bounds: bounds.collect(), taus, zs }
+        }
+    }
+
+    /// The integrals of Lemma 4a, with its names. An integrand is taken at the upper end of each step, where it is largest.
     #[test]
     fn the_spread_margins_have_the_stated_confidence() {
-        for probes @ Probes { spread_margin: nu, peak_margin: alpha, .. } in Probes::ALL {
-            let (s, k) = (probes.count as f64, probes.count as f64 / 2.0);
-            let of_lengths = |x: f64| {
+        for probes @ Probes { margins: [nu, beta, alpha, kappa], count, .. } in Probes::ALL {
+            let (s, k, Usual { taus, zs, bounds }) = (count as f64, count as f64 / 2.0, Usual::new(count));
+            let of_lengths = |x: f64, claim: usize| {
                 let ratio = 8.0 * x / (s * (s - 1.0));
-                let delta = ratio / 2.0 + (ratio * ratio / 4.0 + ratio).sqrt();
-                let n = (nu * (1.0 - delta).sqrt() - 2.0 * alpha * x.sqrt()).max(0.0);
-                let z = alpha * (s - 1.0) + n;
-                let (flat, spike) = (n * n / 2.0, z.ln_1p() - z / (1.0 + z));
-                ((-k * flat.min(spike)).exp() + (-k * flat).exp()).min(1.0)
+                let seen = (1.0 - ratio / 2.0 - (ratio * ratio / 4.0 + ratio).sqrt()).sqrt();
+                let (n, p) = (nu * seen, beta * seen - 2.0 * alpha * x.sqrt());
+                let largest = |(omega, by_tau): &(f64, Vec<[f64; 2]>)| {
+                    let phi = n.max((p.max(0.0) + alpha * (s - 1.0) * omega) / (1.0 - p.min(0.0) / n));
+                    by_tau.iter().take_while(|it| it[claim] <= [phi, phi + kappa * seen][claim]).count() - 1
+                };
+                let tau = bounds.iter().map(largest).min().unwrap();
+                let too_short = (-k * taus[tau]).exp() * (1.0 + 1.0 / zs[tau]) / k.sqrt();
+                (too_short + [(-k * n * n / 2.0).exp(), 0.0][claim]).min(1.0)
             };
-            let (beyond, x) = (|x: f64| (2.0 * (-x).exp()).min(1.0), |step: u32| f64::from(step) / 4.0);
-            let of_step = |step| (beyond(x(step)) - beyond(x(step + 1))) * of_lengths(x(step + 1));
-            let chance = (0..128).map(of_step).sum::<f64>() + beyond(x(128));
-            assert!(chance <= 2.0 * f64::exp(-28.3), "{probes:?}: {chance:e}");
+            let (beyond, x) = (|x: f64| (2.0 * (-x).exp()).min(1.0), |step: u32| f64::from(step) / 16.0);
+            for (claim, tails) in [(0, 2.0), (1, 1.0)] {
+                let of_step = |step| (beyond(x(step)) - beyond(x(step + 1))) * of_lengths(x(step + 1), claim);
+                let chance = (0..512).map(of_step).sum::<f64>() + beyond(x(512));
+                assert!(chance <= tails * f64::exp(-28.3), "{probes:?}, claim {claim}: {chance:e}");
+            }
         }
     }
 }

@@ -34,8 +34,8 @@ impl Spectrum {
 
     /// The probes' terms and the residual's, in twice the log-likelihood.
     fn terms(self, probes: Probes, squared_norm: f64) -> f64 {
-        let third = probes.third_order(self.misfit) * squared_norm.sqrt();
-        (probes.second_order_with(self.spike) / 2.0 + third) * squared_norm / self.rank.sqrt()
+        let third = probes.third_order(self.misfit, self.spike) * squared_norm.sqrt();
+        (probes.expected_bounds(self.spike)[0] / 2.0 + third) * squared_norm / self.rank.sqrt()
     }
 
     /// The `|F|^2` for which those come to `allowed`.
