@@ -46,9 +46,8 @@ impl Basis {
         }
     }
 
-    /// Writes in row `k` the coefficients of polynomial `k` of `shift + scale * x`.
+    /// Writes in row `k`, which must be zero, the coefficients of polynomial `k` of `shift + scale * x`.
     pub fn shift(self, (shift, scale): (f64, f64), rows: &mut [[f64; MAX_ORDER]]) {
-        rows.fill([0.0; MAX_ORDER]);
         rows[0][0] = 1.0;
         for k in 1..rows.len() {
             let (known, rest) = rows.split_at_mut(k);

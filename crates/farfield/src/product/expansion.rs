@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use geometry::Sites;
 use itertools::{Itertools, iproduct};
-use tile::{Doubles, LineMatrix, Strided, add_matrix_product};
+use tile::{Aligned, Doubles, LineMatrix, OVERRUN, Strided, Turn, add_matrix_product};
 
 use super::basis::{Basis, CHEBYSHEV};
 use super::narrowing::Narrowing;
@@ -185,14 +185,16 @@ impl Expansion {
     pub fn add_across(&mut self, other: View, [outer, inner]: [&Frame; 2], way: Way) {
         let mut moved =
             Self::truncated(other, if way == Way::Up { self.degrees } else { other.0 }, self.space);
-        let (starts, entries) = (moved.degrees.starts(), &mut [[0.0; MAX_ORDER]; MAX_ORDER]);
-        for (axis, order) in moved.degrees.orders().into_iter().enumerate().filter(|it| it.1 > 1) {
-            self.space.bases[axis].shift(outer.place(inner, axis), &mut entries[..order]);
-            moved.multiply(
-                (axis, &starts),
-                LineMatrix { entries, is_lower: true, is_transposed: way == Way::Down },
-            );
-        }
+        let (orders, bases) = (moved.degrees.orders(), self.space.bases);
+        let shifts = [0, 1, 2].map(|axis| {
+            let mut entries = vec![[0.0; MAX_ORDER]; orders[axis].next_multiple_of(LineMatrix::BAND)];
+            bases[axis].shift(outer.place(inner, axis), &mut entries[..orders[axis]]);
+            entries
+        });
+        let is_transposed = way == Way::Down;
+        moved.multiply(&[shifts
+            .each_ref()
+            .map(|entries| Some(LineMatrix { entries, is_lower: true, is_transposed }))]);
         self.add(moved.view());
     }
 
@@ -236,19 +238,62 @@ impl Expansion {
     /// Powers go by way of Chebyshev polynomials. One matrix for both steps would spread the rounding of the highest degrees over
     /// all of them.
     fn between_nodes_and_moments(&mut self, bases: [Basis; 3], way: Way) {
-        let (starts, orders, is_transposed) =
-            (self.degrees.starts(), self.degrees.orders(), way == Way::Down);
-        for (is_lower, axis) in iproduct!([!is_transposed, is_transposed], 0..3) {
-            if orders[axis] > 1 && (!is_lower || bases[axis] == Basis::Powers) {
+        let (orders, is_transposed) = (self.degrees.orders(), way == Way::Down);
+        self.multiply(&[!is_transposed, is_transposed].map(|is_lower| {
+            [0, 1, 2].map(|axis| {
                 let entries = if is_lower { &*CHEBYSHEV } else { rule(orders[axis]).coefficients() };
-                self.multiply((axis, &starts), LineMatrix { entries, is_lower, is_transposed });
-            }
-        }
+                (!is_lower || bases[axis] == Basis::Powers).then_some(LineMatrix {
+                    entries,
+                    is_lower,
+                    is_transposed,
+                })
+            })
+        }));
     }
 
-    fn multiply(&mut self, (axis, starts): (usize, &[u32]), matrix: LineMatrix) {
-        let [places, ends] = self.degrees.lines_along(axis, starts);
-        tile::multiply_lines(&mut self.numbers, self.space.width, [&places, &ends], matrix);
+    /// In each step, multiplies the lines along each axis by any matrix that it has.
+    fn multiply(&mut self, steps: &[[Option<LineMatrix>; 3]]) {
+        let (starts, orders, width) = (self.degrees.starts(), self.degrees.orders(), self.space.width);
+        let axes = || (0..3).rev().filter(|&axis| orders[axis] > 1);
+        if width >= SHORTEST_ROW {
+            let lines = axes().map(|axis| (axis, self.degrees.lines_along(axis, &starts))).collect_vec();
+            for (step, (axis, [places, ends])) in iproduct!(steps, &lines) {
+                step[*axis].inspect(|&it| tile::multiply_lines(&mut self.numbers, width, [places, ends], it));
+            }
+            return;
+        }
+        // Few vectors fill no register. So a register takes a part of a line, in the whole box round the staircase.
+        let (count, mut turn): (_, Turn) = (crate::rank(orders), Aligned([[0.0; MAX_ORDER]; MAX_ORDER]));
+        let lines =
+            || starts.iter().tuple_windows().map(|(&from, &to)| from as usize * width..to as usize * width);
+        for vector in 0..width {
+            let [mut whole, mut spare] = [0; 2].map(|_| Doubles::zeros(count + OVERRUN));
+            for (line, padded) in lines().zip(whole.chunks_mut(orders[0])) {
+                self.numbers[line].chunks_exact(width).zip(padded).for_each(|(row, to)| *to = row[vector]);
+            }
+            for (step, axis) in
+                iproduct!(steps.iter().filter(|step| step.iter().any(Option::is_some)), axes())
+            {
+                let order = orders[axis];
+                for (index, row) in turn.0[..order].iter_mut().enumerate() {
+                    match step[axis] {
+                        Some(LineMatrix { entries, is_transposed: true, .. }) => *row = entries[index],
+                        Some(it) => {
+                            row.iter_mut().zip(&it.entries[..order]).for_each(|(to, from)| *to = from[index])
+                        }
+                        None => *row = std::array::from_fn(|column| f64::from(column == index)),
+                    }
+                }
+                tile::turn(&whole, &mut spare, &turn, [order, count / order]);
+                std::mem::swap(&mut whole, &mut spare);
+            }
+            for (line, padded) in lines().zip(whole.chunks(orders[0])) {
+                self.numbers[line]
+                    .chunks_exact_mut(width)
+                    .zip(padded)
+                    .for_each(|(row, &it)| row[vector] = it);
+            }
+        }
     }
 }
 

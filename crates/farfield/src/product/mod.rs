@@ -26,9 +26,11 @@ mod handover;
 mod moments;
 mod narrowing;
 mod package;
+mod pairs;
 mod plan;
 mod sampling;
 mod staircase;
+mod steps;
 mod table;
 mod transform;
 mod translate;
@@ -38,35 +40,24 @@ use std::sync::{Arc, OnceLock};
 
 use covariance::{Accuracy, Covariance, Sample, Sampler};
 use itertools::Itertools;
-use rustc_hash::FxHashMap;
 use tile::Doubles;
 
-use self::across::{Across, Weights};
 use self::basis::Basis;
 use self::entry_error::Kernel;
 use self::errors::Charges;
 pub use self::errors::Errors;
-use self::expansion::{Expansion, Space, Way};
-use self::export::Exporter;
+use self::expansion::Space;
 pub use self::forms::{Form, Forms};
 use self::handover::Handover;
-use self::moments::{Known, Needs, Polynomials, Wanted, gather, largest, made_from};
 use self::narrowing::Narrowing;
 pub use self::package::{Contents, Package, Packing, Vectors, Watched};
-use self::plan::{Pair, Planner, Side};
-use self::staircase::Staircase;
+use self::pairs::{Cover, Plan};
 use self::table::Table;
-use self::translate::Translation;
 use crate::tree::Id;
-use crate::tree::neighbours::Neighbours;
 use crate::{ErrorBound, Tree};
 
 /// In a region of at most this many sites, even a small cluster is read by so many others that its moments are kept.
 pub const MUCH_READ: usize = 1_024;
-/// Elsewhere each reader makes those of a cluster with at most this many, which saves the memory of two more copies of the vectors.
-const REMADE: usize = 192;
-/// The most bytes of tables, and of values, that wait for their second part, for each of a node's sites.
-const HANDED_OVER: usize = 256;
 
 /// A symmetric approximation of one covariance matrix, or of one of its derivatives, for a number of vectors.
 pub struct Operator {
@@ -93,19 +84,6 @@ pub struct Operator {
     tables: Handover<Table>,
     /// For few vectors, what a block of entries gives to the second part's side.
     values: Handover<(Doubles, Sample)>,
-}
-
-/// It is planned when either of its two regions first needs it.
-type Cover = OnceLock<Vec<Pair>>;
-
-/// The blocks in the rows of one part, other than those that a union above it has taken.
-struct Plan {
-    /// The pairs that it makes, whole, with another part.
-    far: Vec<Pair>,
-    /// The parts that it has a block with, unless that is dropped or left to its halves. In order.
-    partners: Vec<usize>,
-    /// The degrees that its far pairs, and those of the unions above, need of its moments.
-    degrees: Option<Staircase>,
 }
 
 /// One region's share of a product.
@@ -183,175 +161,6 @@ impl Operator {
         if vectors <= block::FEW { vectors } else { vectors.next_multiple_of(8) }
     }
 
-    /// Whether the pairs of `reader` may read the vectors on `source`. A region reads its own.
-    pub fn reads(&self, reader: usize, source: usize) -> bool {
-        self.takes([reader, source].map(Id::of_part))
-            && self.plan(reader).partners.binary_search(&source).is_ok()
-    }
-
-    /// Whether a part has a package. That of a union is made from those of its halves.
-    pub fn has_package(&self, part: usize) -> bool {
-        part < self.tree.regions() || self.plan(part).degrees.is_some()
-    }
-
-    /// Whether a union has any pair to multiply in [`Self::distant`].
-    pub fn has_distant(&self, union: usize) -> bool {
-        self.plan(union).partners.iter().any(|&source| self.takes([union, source].map(Id::of_part)))
-    }
-
-    /// The parts that may read the vectors on a part, for their pairs or for their own packages.
-    pub fn readers(&self, part: usize) -> impl Iterator<Item = usize> {
-        let partners = self.plan(part).partners.iter().copied();
-        let parent = self.tree.above(part).next().filter(|&parent| self.has_package(parent));
-        partners.filter(move |&reader| self.takes([reader, part].map(Id::of_part))).chain(parent)
-    }
-
-    /// A part's own package. A region's is made from its vectors, and a union's from the packages of its halves.
-    pub fn prepare(&self, part: usize, vectors: &dyn Vectors) -> Packing {
-        let (tree, whole) = (&*self.tree, Id::of_part(part));
-        let (mut packing, mut kept) = (Packing::default(), Needs::new());
-        if let Some(halves) = tree.halves(part) {
-            let Some(degrees) = self.plan(part).degrees else { return Packing::default() };
-            let mut moments = Expansion::zeros(degrees, self.space());
-            for half in halves.map(Id::of_part) {
-                let known = self.known(half.part(), [(half, Some(degrees))], vectors);
-                let frames = [whole, half].map(|id| &tree[id].frame);
-                moments.add_across(known.moments(half, degrees), frames, Way::Up);
-            }
-            self.narrowing.for_sites(tree.run(part).len()).round(degrees, &mut moments.numbers);
-            packing.push((whole, degrees), moments.numbers, self.width);
-            return packing;
-        }
-        self.tables.widen(HANDED_OVER * tree.run(part).len());
-        self.values.widen(HANDED_OVER * tree.run(part).len());
-        // A half gets the degrees of the cluster round it, so that an export may send it in place of that.
-        let read = Wanted::new(tree, self.sides(part, |_| true));
-        let mut left = vec![(whole, None)];
-        while let Some((id, outer)) = left.pop() {
-            let (Some(halves), degrees) = (made_from(tree, id), largest(outer, read.degrees(id))) else {
-                continue;
-            };
-            kept.extend(degrees.map(|degrees| (id, degrees)));
-            left.extend(halves.map(|half| (half, degrees)));
-        }
-        let is_kept = |id: Id| tree.run(part).len() <= MUCH_READ || tree[id].sites.len() > REMADE;
-        for (&id, &degrees) in read.moments.iter().filter(|(id, _)| is_kept(**id)) {
-            kept.entry(id).or_insert(degrees);
-        }
-        let degrees = largest(self.plan(part).degrees, read.degrees(whole));
-        kept.extend(degrees.map(|degrees| (whole, degrees)));
-        let nothing = Package { contents: &Contents::default(), numbers: &[] };
-        self.with_moments(packing, &kept, (part, nothing), vectors)
-    }
-
-    /// What some of a part's [readers](Self::readers) need of its vectors.
-    pub fn export(&self, part: usize, vectors: &dyn Vectors, is_reader: impl Fn(usize) -> bool) -> Packing {
-        let (tree, own) = (&*self.tree, (part, vectors.package(part)));
-        let parent = tree.above(part).next().filter(|&parent| is_reader(parent));
-        let for_parent =
-            parent.and_then(|parent| Some((Id::of_part(part), Some(self.plan(parent).degrees?))));
-        let wanted = Wanted::new(tree, self.sides(part, &is_reader).chain(for_parent));
-        let (sites, moments) = Exporter::choose(tree, own, &wanted, self.narrowing);
-        let numbers = vec![gather(tree, (part, &sites), self.width, vectors)];
-        let contents = Contents { is_export: true, sites, ..Contents::default() };
-        self.with_moments(Packing { contents, numbers }, &moments, own, vectors)
-    }
-
-    /// What its pairs give to a union, for each matrix: their charges to its [`Errors`], and then a polynomial.
-    pub fn distant(&self, union: usize, vectors: &dyn Vectors) -> Doubles {
-        let (whole, pairs) = (Id::of_part(union), self.pairs_to_multiply(union));
-        let Some(degrees) = self.distant_degrees(union) else { return Doubles::default() };
-        let (wanted, sources) =
-            (Wanted::new(&self.tree, [(whole, Some(degrees))]), self.sources(union, &pairs, [], vectors));
-        let of_kernel = |kernel: usize| {
-            let (mut polynomials, mut charges) = (self.polynomials(&wanted), FxHashMap::default());
-            self.multiply_pairs(
-                (union, kernel),
-                &pairs,
-                (vectors, &sources),
-                (&mut polynomials, &mut []),
-                &mut charges,
-            );
-            [&charges[&whole].numbers()[..], &polynomials.at(whole).numbers].concat()
-        };
-        Doubles::copy_of(&(0..self.kernels.len()).map(of_kernel).concat())
-    }
-
-    /// How many numbers that is.
-    pub fn distant_numbers(&self, union: usize) -> usize {
-        let of_kernel = |degrees: Staircase| self.no_charges().numbers().len() + degrees.len() * self.width;
-        self.kernels.len() * self.distant_degrees(union).map_or(0, of_kernel)
-    }
-
-    /// The product on a region, with what is [distant](Self::distant) from each union above it that has any.
-    /// Nothing if the plan has been damaged.
-    pub fn multiply<'a>(
-        &self,
-        region: usize,
-        vectors: &dyn Vectors,
-        distant: &dyn Fn(usize) -> &'a [f64],
-    ) -> Option<Product> {
-        let (pairs, mut charges) = (self.pairs_to_multiply(region), FxHashMap::default());
-        let (wanted, mut sources) = (self.written(region, &pairs), self.sources(region, &pairs, [], vectors));
-        let (mut polynomials, mut y) =
-            (self.polynomials(&wanted), Doubles::zeros(self.tree.run(region).len() * self.width));
-        self.inherit((region, 0), distant, &mut polynomials, &mut charges);
-        self.multiply_pairs(
-            (region, 0),
-            &pairs,
-            (vectors, &sources),
-            (&mut polynomials, &mut y),
-            &mut charges,
-        );
-        polynomials.hand_down(Id::of_part(region), None, &mut y);
-        Some(Product { x: sources.remove(&region)?.into_rows(), y, errors: self.errors(region, charges)? })
-    }
-
-    /// The clusters of a region that its pairs, and the unions above it, give polynomials to.
-    fn written(&self, region: usize, pairs: &[Pair]) -> Wanted {
-        let own = pairs.iter().flat_map(|pair| pair.sides).filter(|side| side.0.part() == region);
-        let above = self.tree.above(region).filter_map(|union| self.distant_degrees(union));
-        Wanted::new(&self.tree, own.chain(above.map(|degrees| (Id::of_part(region), Some(degrees)))))
-    }
-
-    fn polynomials<'a>(&'a self, wanted: &'a Wanted) -> Polynomials<'a> {
-        Polynomials { tree: &self.tree, space: self.space(), wanted, by_cluster: FxHashMap::default() }
-    }
-
-    /// Adds what the unions above a region have been given by one kernel.
-    fn inherit<'a>(
-        &self,
-        (region, kernel): (usize, usize),
-        distant: &dyn Fn(usize) -> &'a [f64],
-        polynomials: &mut Polynomials,
-        charges: &mut FxHashMap<Id, Charges>,
-    ) {
-        let (tree, whole) = (&*self.tree, Id::of_part(region));
-        for (union, degrees) in
-            tree.above(region).filter_map(|union| Some((union, self.distant_degrees(union)?)))
-        {
-            let (id, mut its) = (Id::of_part(union), self.no_charges());
-            let polynomial =
-                its.read(&distant(union)[self.distant_numbers(union) / self.kernels.len() * kernel..]);
-            polynomials.at(whole).add_across(
-                (degrees, polynomial),
-                [&tree[id].frame, &tree[whole].frame],
-                Way::Down,
-            );
-            let its = its.for_region(tree.run(union).start == tree.run(region).start);
-            charges.entry(id).or_insert_with(|| self.no_charges()).add(&its);
-        }
-    }
-
-    fn errors(&self, region: usize, charges: FxHashMap<Id, Charges>) -> Option<Errors> {
-        let all = self.pairs(region).chain(self.tree.above(region).flat_map(|union| self.pairs(union)));
-        Errors::of(self, region, all, charges)
-    }
-
-    fn planner(&self) -> Planner<'_> {
-        Planner { operator: self, tree: &self.tree, tolerance: self.tolerance }
-    }
-
     fn space(&self) -> Space {
         // A table has each latitude for a variable of its own, so it needs no powers of those.
         let later = if self.tree.is_spherical() { Basis::Chebyshev } else { self.basis };
@@ -375,170 +184,6 @@ impl Operator {
 
     fn is_centred(&self) -> bool {
         self.kernels[0].covariance.subtracted().hi > 0.0
-    }
-
-    fn with_rounding(&self, mut pairs: Vec<Pair>) -> Vec<Pair> {
-        for Pair { sides, rounding, .. } in pairs.iter_mut().filter(|pair| pair.grid.is_none()) {
-            let frames = sides.map(|side| &self.tree[side.0].frame);
-            *rounding = self.entry_error(frames, sides.map(|side| side.1.is_some()), self.variogram(frames));
-        }
-        pairs
-    }
-
-    /// Both parts of a block plan it, and get the same pairs.
-    fn plan(&self, part: usize) -> &Plan {
-        self.plans[part].get_or_init(|| {
-            let (tree, parent) = (&self.tree, self.tree.above(part).next());
-            let Neighbours { far, open, .. } = tree.neighbours(part);
-            let whole =
-                |&other: &usize| self.planner().whole([part.max(other), part.min(other)].map(Id::of_part));
-            let far = far.iter().map(whole).collect_vec();
-            let kept = far.iter().filter(|pair| !pair.is_dropped).map(|pair| pair.seen_from(part));
-            let neighbours = open.iter().copied().filter(|_| part < tree.regions());
-            let partners = kept.clone().map(|[_, other]| other.0.part()).chain(neighbours).sorted().collect();
-            let inherited = parent.and_then(|parent| self.plan(parent).degrees);
-            let degrees = kept.map(|[own, _]| own.1).fold(inherited, largest);
-            Plan { far: self.with_rounding(far), partners, degrees }
-        })
-    }
-
-    /// All that have a side in a part.
-    fn pairs(&self, part: usize) -> impl Iterator<Item = &Pair> {
-        let open = self.tree.neighbours(part).open.iter().filter(move |_| part < self.tree.regions());
-        open.flat_map(move |&other| self.cover([part.max(other), part.min(other)]))
-            .chain(&self.plan(part).far)
-    }
-
-    /// The pairs between a region and one that is no later.
-    fn cover(&self, regions @ [later, earlier]: [usize; 2]) -> &[Pair] {
-        let partners = self.tree.partners(later);
-        let covers = self.covers[later].get_or_init(|| partners.iter().map(|_| Cover::new()).collect());
-        // A list of partners that has been damaged leaves entries uncovered, which the product reports.
-        let Ok(nth) = partners.binary_search(&earlier) else { return &[] };
-        covers[nth].get_or_init(|| {
-            let mut pairs = Vec::new();
-            self.planner().cover(regions.map(Id::of_part), &mut pairs);
-            self.with_rounding(pairs)
-        })
-    }
-
-    /// Whether the block with these rows and columns is multiplied.
-    fn takes(&self, [rows, columns]: [Id; 2]) -> bool {
-        !self.is_lower_half || self.tree[rows].sites.start >= self.tree[columns].sites.start
-    }
-
-    /// Those that add to the product on a part, first those with tables. Those of one cluster come together, while its vectors are in the cache.
-    fn pairs_to_multiply(&self, part: usize) -> Vec<Pair> {
-        let adds = |[own, other]: [Side; 2]| other.0.part() == part || self.takes([own.0, other.0]);
-        let place = |pair: &Pair| {
-            let sites = &self.tree[pair.seen_from(part)[0].0].sites;
-            (pair.grid.is_none(), sites.end, sites.len())
-        };
-        let all = self.pairs(part).filter(|pair| !pair.is_dropped && adds(pair.seen_from(part)));
-        all.copied().sorted_by_key(place).collect()
-    }
-
-    /// The sides in a part that are read by the pairs of some parts.
-    fn sides(&self, part: usize, is_reader: impl Fn(usize) -> bool) -> impl Iterator<Item = Side> {
-        let ways = self.pairs(part).filter(|pair| !pair.is_dropped);
-        let ways = ways.flat_map(|&Pair { sides: [a, b], .. }| [[a, b], [b, a]]);
-        let is_read = move |[own, other]: &[Side; 2]| {
-            own.0.part() == part && is_reader(other.0.part()) && self.takes([other.0, own.0])
-        };
-        ways.filter(is_read).map(|[own, _]| own)
-    }
-
-    fn distant_degrees(&self, union: usize) -> Option<Staircase> {
-        self.pairs_to_multiply(union).iter().map(|pair| pair.seen_from(union)[0].1).fold(None, largest)
-    }
-
-    fn known<'a>(
-        &'a self,
-        part: usize,
-        sides: impl IntoIterator<Item = Side>,
-        from: &'a dyn Vectors,
-    ) -> Known<'a> {
-        Known::new(
-            (&self.tree, self.space()),
-            (part, from.package(part)),
-            &Wanted::new(&self.tree, sides),
-            from,
-        )
-    }
-
-    /// What the pairs of a part read, and some `more`, by the part that has it. A region reads all of its own sites.
-    fn sources<'a>(
-        &'a self,
-        own: usize,
-        pairs: &[Pair],
-        more: impl IntoIterator<Item = Side>,
-        from: &'a dyn Vectors,
-    ) -> FxHashMap<usize, Known<'a>> {
-        let ways = pairs.iter().flat_map(|&Pair { sides: [a, b], .. }| [[a, b], [b, a]]);
-        let read = ways
-            .filter(|[rows, columns]| {
-                self.has_weights || rows.0.part() == own && self.takes([rows.0, columns.0])
-            })
-            .map(|[_, columns]| columns);
-        let read = read.chain(more).chain((own < self.tree.regions()).then_some((Id::of_part(own), None)));
-        let by_part = read.into_group_map_by(|side| side.0.part());
-        by_part.into_iter().map(|(part, sides)| (part, self.known(part, sides, from))).collect()
-    }
-
-    /// A new package of a part, with these moments added. Those that are not in the `old` one are made.
-    fn with_moments(
-        &self,
-        mut new: Packing,
-        moments: &Needs,
-        old: (usize, Package),
-        vectors: &dyn Vectors,
-    ) -> Packing {
-        let wanted = Wanted::new(&self.tree, moments.iter().map(|(&id, &degrees)| (id, Some(degrees))));
-        let mut known = Known::new((&self.tree, self.space()), old, &wanted, vectors);
-        for (&id, &degrees) in moments {
-            let (mut numbers, sites) = (known.take(id, degrees), self.tree[id].sites.len());
-            if new.contents.is_export {
-                numbers = self.narrowing.for_sites(sites).pack((degrees, &numbers), self.width);
-            }
-            new.push((id, degrees), numbers, self.width);
-        }
-        new
-    }
-
-    /// Adds what the pairs give, for one kernel, to the polynomials of a part's clusters, to `y` at its sites, and to the charges.
-    fn multiply_pairs(
-        &self,
-        (part, kernel): (usize, usize),
-        pairs: &[Pair],
-        (vectors, sources): (&dyn Vectors, &FxHashMap<usize, Known>),
-        (polynomials, y): (&mut Polynomials, &mut [f64]),
-        charges: &mut FxHashMap<Id, Charges>,
-    ) {
-        let (with_tables, pairs) = pairs.split_at(pairs.partition_point(|pair| pair.grid.is_some()));
-        let kernel = &self.kernels[kernel];
-        Translation { operator: self, kernel, part, vectors, sources }.multiply(
-            with_tables,
-            polynomials,
-            charges,
-        );
-        polynomials.by_cluster.values_mut().for_each(|it| vectors.watch(Watched::Values, &mut it.numbers));
-        let weights = |(id, degrees): Side| match (&sources[&id.part()], degrees) {
-            (known, None) => Weights::AtSites(known.sites(id)),
-            (known, Some(degrees)) => Weights::AtNodes(Expansion::at_nodes(
-                known.moments(id, degrees),
-                degrees.orders(),
-                self.space(),
-            )),
-        };
-        let close = |(id, degrees): Side, values: Doubles, more: &Charges| {
-            charges.entry(id).or_insert_with(|| self.no_charges()).add(more);
-            match degrees {
-                Some(degrees) => polynomials.at(id).add_values(degrees.orders(), &values),
-                None => add(&mut y[self.tree.within_region(id).start * self.width..], &values),
-            }
-        };
-        Across { operator: self, covariance: &kernel.covariance, part, vectors }
-            .multiply(pairs, weights, close);
     }
 }
 

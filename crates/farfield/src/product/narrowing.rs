@@ -46,6 +46,9 @@ impl Narrowing {
 
     /// Rounds moments to the nearest that can be packed.
     pub fn round(self, degrees: Staircase, numbers: &mut [f64]) {
+        if self.bytes(SAVED.len() - 1) == size_of::<f64>() {
+            return;
+        }
         let mut rows = numbers.chunks_mut(numbers.len() / degrees.len());
         tile::vectorized(
             #[inline(always)]

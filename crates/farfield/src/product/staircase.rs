@@ -96,12 +96,13 @@ impl Staircase {
     /// Where each of its [lines](Self::lines) starts, and then where the last one ends.
     pub fn starts(self) -> Vec<u32> {
         let ([_, lines, planes], mut end) = (self.orders(), 0);
-        let mut starts = Vec::with_capacity(lines * planes + 1);
-        starts.push(0);
-        self.lines().for_each(|(_, length)| {
-            end += length as u32;
-            starts.push(end);
-        });
+        let mut starts = vec![0; lines * planes + 1];
+        for (k, ends) in starts[1..].chunks_exact_mut(lines).enumerate() {
+            for (j, own) in ends.iter_mut().enumerate() {
+                end += self.length([j, k]) as u32;
+                *own = end;
+            }
+        }
         starts
     }
 

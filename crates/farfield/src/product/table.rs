@@ -5,7 +5,7 @@
 //! staircase, with about a fifth of the products that nodes would have.
 
 use covariance::{Covariance, Precise};
-use tile::{Convolution, PANEL, Twofold, TwofoldColumn};
+use tile::{PANEL, Twofold, TwofoldColumn};
 
 use super::staircase::in_oval;
 use super::transform::{Cube, POWERS, roundings, rule};
@@ -64,23 +64,29 @@ pub(super) struct TableErrors {
     pub coefficients: f64,
 }
 
-/// A copy of a table, as a [`Convolution`] is given it.
+/// The polynomial's derivatives at zero. Along a latitude, its Chebyshev coefficients take their place.
+#[derive(Clone, Default)]
 pub(super) struct Table {
-    extents: Orders,
-    lengths: Vec<u8>,
-    numbers: Vec<f64>,
-    errors: TableErrors,
+    pub extents: Orders,
+    /// Of each line along the first variable.
+    pub lengths: Vec<u8>,
+    /// Line after line.
+    pub numbers: Vec<f64>,
+    pub errors: TableErrors,
+}
+
+impl Table {
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.lengths.len() + size_of_val(&self.numbers[..])
+    }
 }
 
 /// The memory in which tables are made, and the last of them.
 #[derive(Default)]
 pub(super) struct Tabulator {
-    /// The polynomial's derivatives at zero. Along a latitude, its Chebyshev coefficients take their place.
-    pub convolution: Convolution,
-    pub errors: TableErrors,
+    pub table: Table,
     values: Cube,
     kept: Cube,
-    lengths: Vec<u8>,
     panel: Vec<[f64; PANEL]>,
     columns: Vec<TwofoldColumn>,
 }
@@ -124,31 +130,22 @@ impl Tabulator {
         }
         let constant = (constant + self.kept.hi[0]).hi;
         self.kept.hi[0] = constant;
-        self.convolution.set(extents, &self.lengths, &self.kept.hi[..rank(extents)]);
+        self.table.extents = extents;
+        self.table.numbers.clear();
+        for (line, &length) in self.kept.hi.chunks(extents[0]).zip(&self.table.lengths).filter(|it| *it.1 > 0)
+        {
+            self.table.numbers.extend_from_slice(&line[..length.into()]);
+        }
         // Every other term of a sum is zero. Each of the rest is rounded as it is added, and so are its factor and product.
         // The factors of the convolution may have the same bits in both operators, so their roundings are counted too: three
         // for each degree, and two in the product over the variables of either side.
         let of_variable = |&extent: &usize| extent.div_ceil(2) + 1 + 3 * (extent - 1);
         let in_powers = &extents[..if differences.is_spherical() { 1 } else { 3 }];
         let roundings = 5 + in_powers.iter().filter(|&&it| it > 1).map(of_variable).sum::<usize>();
-        self.errors = TableErrors {
+        self.table.errors = TableErrors {
             anywhere: 1.001 * factor * (known + dropped),
             coefficients: 1.001 * factor * ROUNDOFF * (roundings as f64 * size + constant.abs()),
         };
-    }
-
-    /// A copy of the last table, and its bytes.
-    pub fn copy(&self) -> (Table, usize) {
-        let extents = self.convolution.extents();
-        let (lengths, numbers) = (self.lengths.clone(), self.kept.hi[..rank(extents)].to_vec());
-        let bytes = size_of::<Table>() + lengths.len() + size_of_val(&numbers[..]);
-        (Table { extents, lengths, numbers, errors: self.errors }, bytes)
-    }
-
-    /// As if it had made this table.
-    pub fn adopt(&mut self, table: &Table) {
-        self.convolution.set(table.extents, &table.lengths, &table.numbers);
-        self.errors = table.errors;
     }
 
     /// The covariance at every node, less its value at a middle one, which is returned.
@@ -301,13 +298,18 @@ impl Tabulator {
         (differences, &Grid { nodes, terms, .. }): (&Differences, &Grid),
         budget: f64,
     ) -> (Orders, [f64; 2]) {
+        let mut by_latitude = [[0; MAX_ORDER]; 2];
+        for (lengths, order) in by_latitude.iter_mut().zip(&terms[1..]).filter(|_| differences.is_spherical())
+        {
+            (0..*order).for_each(|j| lengths[j] = in_oval([terms[0], *order, 1], [j, 0]));
+        }
         let longest = |j: usize, k: usize| match differences.is_spherical() {
-            true => in_oval([terms[0], terms[1], 1], [j, 0]).min(in_oval([terms[0], terms[2], 1], [k, 0])),
+            true => by_latitude[0][j].min(by_latitude[1][k]),
             false => in_oval(terms, [j, k]),
         };
         self.values.hi[rank(nodes)..][..4 * LANES].fill(0.0);
         let threshold = self.threshold(rank(nodes), budget);
-        let (values, lengths) = (&self.values.hi, &mut self.lengths);
+        let (values, lengths) = (&self.values.hi, &mut self.table.lengths);
         lengths.clear();
         lengths.resize(terms[1] * terms[2], 0);
         for k in (0..terms[2]).rev() {
@@ -425,7 +427,7 @@ mod tests {
                     false => variable * terms[k - 1] / k as f64,
                 });
             }
-            terms.into_iter().take(tabulator.convolution.extents()[nth])
+            terms.into_iter().take(tabulator.table.extents[nth])
         });
         iproduct!(c, b, a).zip(&tabulator.kept.hi).map(|((c, b, a), &number)| a * b * c * number).sum()
     }
@@ -457,7 +459,7 @@ mod tests {
                 continue;
             };
             tabulator.make(&operator.kernels[0], (&differences, &grid), pair.error, &NoVectors);
-            let errors = tabulator.errors;
+            let errors = tabulator.table.errors;
             for (row, column) in iproduct!(0..10, SITES..SITES + 10) {
                 let mut exact = [TwofoldColumn::default()];
                 covariance.precise().unwrap().full_panel(

@@ -5,15 +5,14 @@
 //! the moments against the powers of `v` is a convolution.
 
 use rustc_hash::FxHashMap;
-use tile::{MOST_TERMS, Terms};
+use tile::{Convolution, MOST_TERMS, Terms};
 
 use super::basis::{Basis, flushed};
 use super::errors::Charges;
-use super::expansion::View;
-use super::moments::{Known, Polynomials, Wanted};
+use super::moments::{Known, Polynomials, largest};
 use super::plan::Pair;
 use super::staircase::Staircase;
-use super::table::{Grid, TableErrors, Tabulator};
+use super::table::{TableErrors, Tabulator};
 use super::{Kernel, Operator, Vectors};
 use crate::tree::Id;
 
@@ -27,6 +26,24 @@ pub(super) struct Translation<'a> {
     pub sources: &'a FxHashMap<usize, Known<'a>>,
 }
 
+/// The moments of a cluster that some pairs read.
+struct Read<'a> {
+    degrees: Staircase,
+    starts: Vec<u32>,
+    numbers: &'a [f64],
+    /// For each vector, the largest size of one that is read. Empty unless the operator has weights.
+    sizes: Vec<f64>,
+}
+
+/// What is kept from one pair to the next.
+#[derive(Default)]
+struct Workspace {
+    tabulator: Tabulator,
+    convolution: Convolution,
+    /// Those of each polynomial's lines.
+    starts: FxHashMap<Id, Vec<u32>>,
+}
+
 impl Translation<'_> {
     /// Adds to the polynomials of the part's clusters, and to their charges.
     pub fn multiply(
@@ -35,20 +52,13 @@ impl Translation<'_> {
         polynomials: &mut Polynomials,
         charges: &mut FxHashMap<Id, Charges>,
     ) {
-        let (operator, mut tabulator, sizes) = (self.operator, Tabulator::default(), self.sizes(pairs));
+        let (operator, mut workspace, read) = (self.operator, Workspace::default(), self.read(pairs));
         for (nth, pair) in pairs.iter().enumerate() {
-            let next = pairs.get(nth + 1).and_then(|next| {
-                let [_, (id, degrees)] = next.seen_from(self.part);
-                let (held, numbers) = operator
-                    .takes([next.seen_from(self.part)[0].0, id])
-                    .then(|| Some(self.moments(id, degrees?)))??;
-                Some(&numbers[..held.len() * operator.width])
-            });
-            let (ids, grid) =
-                (pair.sides.map(|side| side.0), pair.grid.as_ref().expect("these pairs have tables"));
-            let errors = self.block((pair, grid), next.unwrap_or_default(), polynomials, &mut tabulator);
+            let next = pairs.get(nth + 1).and_then(|next| read.get(&next.seen_from(self.part)[1].0));
+            let (ids, next) = (pair.sides.map(|side| side.0), next.map_or(&[][..], |it| it.numbers));
+            let errors = self.block(pair, (&read, next), polynomials, &mut workspace);
             for [own, other] in [ids, [ids[1], ids[0]]].into_iter().filter(|ids| ids[0].part() == self.part) {
-                let sizes = [own, other].map(|id| sizes.get(&id).map_or(&[][..], Vec::as_slice));
+                let sizes = [own, other].map(|id| read.get(&id).map_or(&[][..], |it| &it.sizes));
                 let sites = [own, other].map(|id| operator.tree[id].sites.len() as f64);
                 self.charge(
                     (pair, other.part() != self.part),
@@ -60,48 +70,51 @@ impl Translation<'_> {
         }
     }
 
-    fn moments(&self, id: Id, degrees: Staircase) -> View<'_> {
-        self.sources[&id.part()].moments(id, degrees)
-    }
-
-    /// For each cluster and vector, the largest size of a moment that these pairs read. Nothing unless the operator has weights.
-    fn sizes(&self, pairs: &[Pair]) -> FxHashMap<Id, Vec<f64>> {
-        let sides = pairs.iter().flat_map(|pair| pair.sides).filter(|_| self.operator.has_weights);
-        let (read, width) = (Wanted::new(&self.operator.tree, sides), self.operator.width);
-        let largest = |(&id, &degrees): (&Id, &Staircase)| {
-            let ((held, numbers), mut sizes) = (self.moments(id, degrees), vec![0.0_f64; width]);
-            let starts = held.starts();
-            for ([j, k], length) in degrees.lines().filter(|line| line.1 > 0) {
-                let line = &numbers[starts[k * held.orders()[1] + j] as usize * width..][..length * width];
+    fn read(&self, pairs: &[Pair]) -> FxHashMap<Id, Read<'_>> {
+        let (operator, mut needs) = (self.operator, FxHashMap::<Id, Option<Staircase>>::default());
+        for (id, degrees) in operator.sides_read(self.part, pairs) {
+            let all = needs.entry(id).or_default();
+            *all = largest(*all, degrees);
+        }
+        let read = |(id, needed): (Id, Option<Staircase>)| {
+            let (needed, width) = (needed.expect("a table reads moments"), operator.width);
+            let (degrees, numbers) = self.sources[&id.part()].moments(id, needed);
+            let (starts, mut sizes) = (degrees.starts(), vec![0; operator.weighed()]);
+            for ([j, k], length) in needed.lines().take_while(|_| operator.has_weights) {
+                let line = &numbers[starts[k * degrees.orders()[1] + j] as usize * width..][..length * width];
                 for (vector, size) in sizes.iter_mut().enumerate() {
-                    let larger = |most: f64, it: &f64| if it.abs() > most { it.abs() } else { most };
-                    *size = line[vector..].iter().step_by(width).fold(*size, larger);
+                    *size =
+                        line.chunks_exact(width).map(|row| row[vector].abs().to_bits()).fold(*size, u64::max);
                 }
             }
-            (id, sizes)
+            let sizes = sizes.into_iter().map(f64::from_bits).collect();
+            (id, Read { degrees, starts, numbers: &numbers[..degrees.len() * width], sizes })
         };
-        read.moments.iter().map(largest).collect()
+        needs.into_iter().map(read).collect()
     }
 
     fn block(
         &self,
-        (pair, grid): (&Pair, &Grid),
-        next: &[f64],
+        pair: &Pair,
+        (read, next): (&FxHashMap<Id, Read>, &[f64]),
         polynomials: &mut Polynomials,
-        tabulator: &mut Tabulator,
+        Workspace { tabulator, convolution, starts }: &mut Workspace,
     ) -> TableErrors {
         let (operator, ids) = (self.operator, pair.sides.map(|side| side.0));
+        let grid = pair.grid.as_ref().expect("these pairs have tables");
         let differences = operator.tree[ids[0]].frame.differences(&operator.tree[ids[1]].frame);
         let make = |it: &mut Tabulator| it.make(self.kernel, (&differences, grid), pair.error, self.vectors);
-        if operator.is_shared(ids, self.part, self.vectors) {
-            let left = operator.tables.take_or_leave(ids, self.part, || {
+        let left = if operator.is_shared(ids, self.part, self.vectors) {
+            operator.tables.take_or_leave(ids, self.part, || {
                 make(tabulator);
-                tabulator.copy()
-            });
-            left.inspect(|table| tabulator.adopt(table));
+                (tabulator.table.clone(), tabulator.table.bytes())
+            })
         } else {
             make(tabulator);
-        }
+            None
+        };
+        let table = left.as_ref().unwrap_or(&tabulator.table);
+        convolution.set(table.extents, &table.lengths, &table.numbers);
         let scale = |share: f64, nth: usize| match operator.space().bases[nth] {
             Basis::Powers => powers(share, grid.terms[nth]),
             Basis::Chebyshev => [1.0; MOST_TERMS],
@@ -110,10 +123,9 @@ impl Translation<'_> {
         let counts = [0, 1].map(|side| differences.of_side(side, grid.terms));
         for [own, other] in [[0, 1], [1, 0]] {
             if ids[own].part() == self.part && operator.takes([ids[own], ids[other]]) {
-                let read = pair.sides[other].1.expect("a table reads moments");
-                let (y, (held, x)) = (polynomials.at(ids[own]), self.moments(ids[other], read));
-                let starts = [y.degrees, held].map(Staircase::starts);
-                let [of_y, of_x] = [(own, y.degrees, &starts[0]), (other, held, &starts[1])].map(
+                let (y, x) = (polynomials.at(ids[own]), &read[&ids[other]]);
+                let starts = &*starts.entry(ids[own]).or_insert_with(|| y.degrees.starts());
+                let [of_y, of_x] = [(own, y.degrees, starts), (other, x.degrees, &x.starts)].map(
                     |(side, degrees, starts)| {
                         let (axes, strides) = (differences.axes(side), [0, 1, degrees.orders()[1]]);
                         Terms {
@@ -124,10 +136,10 @@ impl Translation<'_> {
                         }
                     },
                 );
-                tabulator.convolution.add((&mut y.numbers, of_y), (x, of_x), operator.width, next);
+                convolution.add((&mut y.numbers, of_y), (x.numbers, of_x), operator.width, next);
             }
         }
-        tabulator.errors
+        table.errors
     }
 
     /// The plan has charged the pair's tolerance. This adds any excess over that, and the rounding of the coefficients, for

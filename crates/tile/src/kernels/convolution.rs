@@ -1,7 +1,7 @@
 //! A table in three variables times vectors: `y[a] += sum over b of table[a + b] x[b]`.
 //!
-//! The table is zero outside a *staircase*, a set of indices that is closed downwards. For each tile of `y` the `b` that
-//! reach the staircase are listed first, so that the inner loop is long and has no branch.
+//! The table is zero outside a *staircase*, a set of indices that is closed downwards. With many vectors, the `b` with which each
+//! tile of `y` reaches the staircase are listed first, so that the inner loop is long and has no branch.
 
 use super::family::{Family, Job};
 use super::prefetch::{into_l1, into_l2};
@@ -12,8 +12,8 @@ use crate::Doubles;
 pub const MOST_TERMS: usize = 40;
 /// With fewer vectors than this, a register holds neighbouring terms of one vector. Otherwise they come in multiples of it.
 const LANES: usize = 8;
-/// The terms of a tile along the first variable and along the second, for many vectors and for few.
-const TILES: [[usize; 2]; 2] = [[2, 2], [LANES, 4]];
+/// With many vectors, a tile has this many terms along the first variable and along a second.
+const TILE: usize = 2;
 
 /// How the terms of `x` or of `y` lie in memory. Each term is a row, with a number for each vector.
 #[derive(Clone, Copy)]
@@ -49,7 +49,7 @@ pub struct Convolution {
     /// With margins of zeros, into which a tile may reach.
     table: Vec<f64>,
     strides: [usize; 3],
-    /// The terms of `x` that are in the staircase, with their scales, for a few vectors after another.
+    /// The terms of `x` that are in the staircase, with their scales, for one group of vectors after another.
     scaled: Doubles,
     /// For each line, its first term among those. Then their number.
     starts: Vec<u32>,
@@ -60,7 +60,7 @@ pub struct Convolution {
 }
 
 impl Convolution {
-    /// Takes a table whose first variable runs fastest. No line is longer than one before it in either other variable.
+    /// Takes the staircase of a table, with the first variable running fastest. No line is longer than one before it in either other variable.
     pub fn set(&mut self, extents: [usize; 3], lengths: &[u8], numbers: &[f64]) {
         assert!(extents.iter().all(|extent| (1..=MOST_TERMS).contains(extent)));
         assert!(
@@ -68,24 +68,19 @@ impl Convolution {
         );
         assert!(lengths.chunks(extents[1]).all(|plane| plane.is_sorted_by(|a, b| a >= b)));
         assert!(lengths.iter().zip(&lengths[extents[1]..]).all(|(a, b)| a >= b));
-        let margins = [TILES[1][0] - 1, TILES[1][1] - 1, if extents[2] > 1 { TILES[1][1] - 1 } else { 0 }];
-        let [line, lines, planes] = [0, 1, 2].map(|variable| extents[variable] + margins[variable]);
+        let line = extents[0] + LANES - 1;
+        let [lines, planes] = [extents[1] + TILE - 1, extents[2] + if extents[2] > 1 { TILE - 1 } else { 0 }];
         (self.extents, self.strides) = (extents, [1, line, line * lines]);
         lengths.clone_into(&mut self.lengths);
         self.table.clear();
         self.table.resize(line * lines * planes, 0.0);
-        for (plane, numbers) in
-            self.table.chunks_mut(line * lines).zip(numbers.chunks(extents[0] * extents[1]))
-        {
-            for (line, numbers) in plane.chunks_mut(line).zip(numbers.chunks(extents[0])) {
-                line[..numbers.len()].copy_from_slice(numbers);
+        let mut numbers = numbers;
+        for (plane, lengths) in self.table.chunks_mut(line * lines).zip(lengths.chunks(extents[1])) {
+            for (line, &length) in plane.chunks_mut(line).zip(lengths).take_while(|it| *it.1 > 0) {
+                let own = numbers.split_off(..length.into()).expect("each line has its numbers");
+                line[..own.len()].copy_from_slice(own);
             }
         }
-    }
-
-    /// Those that the table was given with.
-    pub fn extents(&self) -> [usize; 3] {
-        self.extents
     }
 
     /// Adds the table's product with `x` to `y`. Both have rows of `width`, which is below 8 or a multiple of it. Meanwhile
@@ -192,14 +187,26 @@ impl Job for Product<'_> {
     #[inline(always)]
     fn run<I: Isa>(mut self, _: I) {
         let (counts, lanes) = ([self.of_y.counts, self.of_x.counts], I::Double::LANES);
+        if self.width < LANES {
+            for vector in 0..self.width {
+                // SAFETY: the argument proves the features.
+                unsafe {
+                    match lanes {
+                        8 => self.one_vector::<I::Double, 1, 8>(vector),
+                        4 => self.one_vector::<I::Double, 2, 4>(vector),
+                        _ => self.one_vector::<I::Double, 4, 2>(vector),
+                    }
+                }
+            }
+            return;
+        }
         let second = if counts[0][2] > counts[0][1] { 2 } else { 1 };
         let mut steps = [1; 3];
-        [steps[0], steps[second]] = TILES[usize::from(self.width < LANES)];
+        [steps[0], steps[second]] = [TILE; 2];
         self.convolution.list_lines(counts[1]);
         self.convolution.list_tiles(counts, steps);
         // As many registers of each row as leave room for a tile's sums.
         let group = match (self.width / lanes, I::Double::COLUMNS) {
-            _ if self.width < LANES => 1,
             (registers, 8) => lanes * if registers <= 6 { registers } else { 4 },
             (_, 6) => 3 * lanes,
             _ => 2 * lanes,
@@ -209,7 +216,6 @@ impl Job for Product<'_> {
             self.scale::<I::Double>(group);
             for column in (0..self.width).step_by(group) {
                 match (group.min(self.width - column) / lanes, I::Double::COLUMNS) {
-                    (0, _) => self.one_vector::<I::Double>(column, second),
                     (6, 8) => self.many_vectors::<I::Double, 6>([column, group], second),
                     (5, 8) => self.many_vectors::<I::Double, 5>([column, group], second),
                     (4, 8) => self.many_vectors::<I::Double, 4>([column, group], second),
@@ -225,7 +231,7 @@ impl Job for Product<'_> {
 /// The vectors are taken in groups, of which each starts at a `column`. The small terms are added first.
 ///
 /// # Safety
-/// The CPU has the features of `V`. The lists are for tiles of the right one of [`TILES`], along the first variable and the
+/// The CPU has the features of `V`. The lists are for tiles along the first variable and the
 /// `second`. A corner and a listed term then add up to a place in the staircase, and the rest of the tile is in its margins.
 impl Product<'_> {
     #[inline(always)]
@@ -238,15 +244,6 @@ impl Product<'_> {
             let [start, end] = [0, 1].map(|next| starts[k * counts[1] + j + next] as usize);
             let line = &self.x[self.of_x.row([0, j, k]) * width..][..(end - start) * width];
             let others = scales[1][j] * scales[2][k];
-            if width < LANES {
-                for vector in 0..width {
-                    let to = &mut scaled[vector * sources..][start..end];
-                    for (i, (to, along)) in to.iter_mut().zip(&scales[0]).enumerate() {
-                        *to = line[i * width + vector] * (along * others);
-                    }
-                }
-                continue;
-            }
             for (i, along) in scales[0][..end - start].iter().enumerate() {
                 let (row, mut column) = (&line[i * width..][..width], 0);
                 while column < width {
@@ -286,7 +283,8 @@ impl Product<'_> {
         let (Convolution { table, strides, scaled, tiles, list, .. }, count) =
             (&*self.convolution, N * V::LANES);
         let scaled = &scaled[column * self.convolution.sources()..];
-        let (mut start, mut next) = (0, std::mem::take(&mut self.next));
+        let (mut start, mut next) = (0, self.next.as_ptr_range());
+        self.next = &self.next[self.next.len()..];
         for &(corner, end) in tiles {
             let place: usize = (0..3).map(|variable| corner[variable] * strides[variable]).sum();
             let rows = [self.reached(corner, (second, 0)), self.reached(corner, (second, 1))];
@@ -299,9 +297,9 @@ impl Product<'_> {
                 let mut sums = [[V::zero(); N]; 4];
                 let lines = [table.as_ptr().add(place), table.as_ptr().add(place + strides[second])];
                 for &item in list[start..end].iter().rev() {
-                    if let Some(rest) = next.get(LANES..) {
-                        into_l2(std::mem::replace(&mut next, rest).as_ptr());
-                    }
+                    // With a branch here, the compiler would spill one of the twelve sums of AVX2.
+                    next.start = next.start.wrapping_add(LANES).min(next.end);
+                    into_l2(next.start);
                     let (at, row) =
                         (item as u32 as usize, scaled.as_ptr().add((item >> 32) as usize * group));
                     let mut vectors = [V::zero(); N];
@@ -330,44 +328,75 @@ impl Product<'_> {
             start = end;
         }
     }
+}
 
+impl Product<'_> {
+    /// A tile of `y` has `M` registers in each of `N` lines. One load from the table serves all those lines, each of which takes
+    /// its factor from another line of `x`. The small terms are added first.
+    ///
+    /// # Safety
+    /// The CPU has the features of `V`, and `M` registers have [`LANES`] numbers.
     #[inline(always)]
-    unsafe fn one_vector<V: Solving<Word = f64> + AddTo<f64>>(&mut self, column: usize, second: usize) {
-        let Convolution { table, strides, scaled, tiles, list, .. } = &*self.convolution;
-        let scaled = &scaled[column * self.convolution.sources()..];
-        let mut start = 0;
-        for &(corner, end) in tiles {
-            let place: usize = (0..3).map(|variable| corner[variable] * strides[variable]).sum();
-            let (length, mut tile) = (LANES.min(self.of_y.counts[0] - corner[0]), [[0.0; LANES]; 4]);
-            for lane in (0..length).step_by(V::LANES) {
-                // SAFETY: as above.
+    unsafe fn one_vector<V: Solving<Word = f64>, const M: usize, const N: usize>(&mut self, vector: usize) {
+        let (of_y, of_x, width) = (self.of_y, self.of_x, self.width);
+        let Convolution { extents, lengths, table, strides, scaled, .. } = &mut *self.convolution;
+        let lengths = |k: usize| &lengths[k * extents[1]..][..extents[1]];
+        // Before and after each plane of `x` there are lines of zeros.
+        let apart = of_x.counts[1] + N - 1;
+        let x = scaled.reuse((of_x.counts[2] * apart + N - 1) * MOST_TERMS).as_chunks_mut::<MOST_TERMS>().0;
+        for (k, plane) in x.chunks_mut(apart).enumerate() {
+            plane[..N - 1].fill([0.0; MOST_TERMS]);
+            for (j, line) in plane[N - 1..].iter_mut().enumerate() {
+                let (length, others) =
+                    (of_x.counts[0].min(lengths(k)[j].into()), of_x.scales[1][j] * of_x.scales[2][k]);
+                let terms = self.x[of_x.row([0, j, k]) * width..][..length * width].chunks_exact(width);
+                for ((to, row), along) in line.iter_mut().zip(terms).zip(&of_x.scales[0]) {
+                    *to = row[vector] * (along * others);
+                }
+            }
+        }
+        for (k, j) in (0..of_y.counts[2]).flat_map(|k| (0..of_y.counts[1]).step_by(N).map(move |j| (k, j))) {
+            for i in (0..of_y.counts[0].min(lengths(k)[j].into())).step_by(LANES) {
+                let mut tile = [[0.0; LANES]; N];
+                // SAFETY: the caller vouches for `V`. A load starts in the staircase, and so ends in the margin of its line.
                 unsafe {
-                    let (mut sums, first) = ([V::zero(); 4], table.as_ptr().add(place + lane));
-                    for &item in list[start..end].iter().rev() {
-                        let word = V::splat(*scaled.get_unchecked((item >> 32) as usize));
-                        for (line, sum) in sums.iter_mut().enumerate() {
-                            *sum = V::load(first.add(line * strides[second] + item as u32 as usize))
-                                .mul_add(word, *sum);
+                    let mut sums = [[V::zero(); M]; N];
+                    for plane in (0..of_x.counts[2].min(extents[2] - k)).rev() {
+                        let lengths = &lengths(k + plane)[j..];
+                        let reached = lengths.iter().take(apart).filter(|&&it| usize::from(it) > i).count();
+                        for line in (0..reached).rev() {
+                            let first =
+                                table.as_ptr().add(i + (j + line) * strides[1] + (k + plane) * strides[2]);
+                            let x: &[_; N] = x[plane * apart + line..].first_chunk().expect("it has margins");
+                            for term in (0..(usize::from(lengths[line]) - i).min(of_x.counts[0])).rev() {
+                                let mut vectors = [V::zero(); M];
+                                for (nth, vector) in vectors.iter_mut().enumerate() {
+                                    *vector = V::load(first.add(term + nth * V::LANES));
+                                }
+                                for (nth, sums) in sums.iter_mut().enumerate() {
+                                    let word = V::splat(*x[N - 1 - nth].get_unchecked(term));
+                                    for (sum, vector) in sums.iter_mut().zip(vectors) {
+                                        *sum = vector.mul_add(word, *sum);
+                                    }
+                                }
+                            }
                         }
                     }
-                    for (line, sum) in tile.iter_mut().zip(sums) {
-                        sum.add_to(line.as_mut_ptr().add(lane), 1.0);
+                    for (line, sums) in tile.iter_mut().zip(sums) {
+                        for (nth, sum) in sums.into_iter().enumerate() {
+                            sum.store(line.as_mut_ptr().add(nth * V::LANES));
+                        }
+                    }
+                }
+                for (j, sums) in (j..of_y.counts[1]).zip(&tile) {
+                    let (end, others) =
+                        (of_y.counts[0].min(lengths(k)[j].into()), of_y.scales[1][j] * of_y.scales[2][k]);
+                    let line = &mut self.y[of_y.row([0, j, k]) * width..];
+                    for (i, sum) in (i..end).zip(sums) {
+                        line[i * width + vector] += of_y.scales[0][i] * others * sum;
                     }
                 }
             }
-            for (line, sums) in tile.iter().enumerate().take(self.of_y.counts[second] - corner[second]) {
-                let mut index = corner;
-                index[second] += line;
-                let rows = self.reached(corner, (second, line));
-                let (scales, others) = (
-                    &self.of_y.scales[0][corner[0]..],
-                    self.of_y.scales[1][index[1]] * self.of_y.scales[2][index[2]],
-                );
-                for (row, (sum, scale)) in rows.zip(sums.iter().zip(scales)) {
-                    self.y[row * self.width + column] += scale * others * sum;
-                }
-            }
-            start = end;
         }
     }
 }
@@ -411,7 +440,8 @@ mod tests {
             let x: Vec<_> = (0..all(of_x.counts).count() * width).map(|nth| (nth % 13) as f64).collect();
             let (mut y, mut convolution) =
                 (vec![1.0; all(of_y.counts).count() * width], Convolution::default());
-            convolution.set(extents, &lengths, &all(extents).map(entry).collect::<Vec<_>>());
+            let staircase = all(extents).filter(|&[i, j, k]| i < length(j, k));
+            convolution.set(extents, &lengths, &staircase.map(entry).collect::<Vec<_>>());
             convolution.add((&mut y, of_y), (&x, of_x), width, &x);
             for (a, vector) in iproduct!(all(of_y.counts), [0, width / 2, width - 1]) {
                 let term = |b: [usize; 3]| {

@@ -6,21 +6,25 @@ use super::simd::{Isa, Solving, Vector};
 
 /// The most doubles in a register.
 const WIDEST: usize = 8;
-/// The rows of a line that are made together.
-const BAND: usize = 4;
+const BAND: usize = LineMatrix::BAND;
 
 /// A square matrix, of which a line takes as many rows and columns as it is long.
 #[derive(Clone, Copy)]
 pub struct LineMatrix<'a> {
-    /// Row by row.
-    pub entries: &'a [[f64; MOST_TERMS]; MOST_TERMS],
+    /// Row by row, in whole [bands](Self::BAND).
+    pub entries: &'a [[f64; MOST_TERMS]],
     /// Whether they are zero above the diagonal.
     pub is_lower: bool,
     /// Whether the lines are multiplied by their transpose.
     pub is_transposed: bool,
 }
 
-/// The `numbers` are in rows of `width`, which is below 8 or a multiple of it. Each line is a list of `rows`, up to the next of the `ends`. If the matrix is lower
+impl LineMatrix<'_> {
+    /// The rows of a line that are made together.
+    pub const BAND: usize = 4;
+}
+
+/// The `numbers` are in rows of `width`, which is a multiple of 8. Each line is a list of `rows`, up to the next of the `ends`. If the matrix is lower
 /// triangular, the bits of a number do not depend on how long its line is.
 pub fn multiply_lines(numbers: &mut [f64], width: usize, [rows, ends]: [&[u32]; 2], matrix: LineMatrix) {
     Family::current().run(Lines { numbers, width, rows, ends, matrix });
@@ -41,15 +45,11 @@ impl Job for Lines<'_> {
     fn run<I: Isa>(mut self, _: I) {
         let (lanes, count, mut start) = (I::Double::LANES, self.numbers.len() / self.width, 0);
         assert!(self.rows.iter().all(|&row| (row as usize) < count));
-        if self.width < WIDEST {
-            // SAFETY: the argument proves the features.
-            return unsafe { self.one_by_one::<I::Double>() };
-        }
         assert!(self.width.is_multiple_of(WIDEST));
         for &end in self.ends {
             let (line, mut column) =
                 (&self.rows[std::mem::replace(&mut start, end as usize)..end as usize], 0);
-            assert!(line.len() <= MOST_TERMS);
+            assert!(line.len().next_multiple_of(BAND) <= MOST_TERMS.min(self.matrix.entries.len()));
             while column < self.width {
                 // SAFETY: the argument proves the features, and the rows have these columns.
                 column += unsafe {
@@ -65,48 +65,6 @@ impl Job for Lines<'_> {
 }
 
 impl Lines<'_> {
-    /// With short rows, a register holds neighbouring numbers of one line.
-    ///
-    /// # Safety
-    /// The CPU has the features of `V`.
-    #[inline(always)]
-    unsafe fn one_by_one<V: Solving<Word = f64>>(&mut self) {
-        let LineMatrix { entries, is_transposed, .. } = self.matrix;
-        let lines = self
-            .ends
-            .iter()
-            .scan(0, |start, &end| Some(&self.rows[std::mem::replace(start, end as usize)..*start]));
-        let mut transposed = Vec::new();
-        if !is_transposed {
-            transposed.resize(lines.clone().map(<[u32]>::len).max().unwrap_or(0), [0.0; MOST_TERMS]);
-            for (row, entries) in entries[..transposed.len()].iter().enumerate() {
-                transposed.iter_mut().zip(entries).for_each(|(column, &entry)| column[row] = entry);
-            }
-        }
-        let columns = if is_transposed { &entries[..] } else { &transposed };
-        let (mut old, mut new) = ([0.0; MOST_TERMS], [0.0; MOST_TERMS]);
-        for line in lines {
-            for vector in 0..self.width {
-                for (old, &row) in old.iter_mut().zip(line) {
-                    *old = self.numbers[row as usize * self.width + vector];
-                }
-                for lane in (0..line.len()).step_by(V::LANES) {
-                    // SAFETY: the caller vouches for `V`. The line is no longer than a column, which is a whole number of registers.
-                    unsafe {
-                        let mut sum = V::zero();
-                        for (column, &old) in columns[..line.len()].iter().zip(&old) {
-                            sum = V::load(column.as_ptr().add(lane)).mul_add(V::splat(old), sum);
-                        }
-                        sum.store(new.as_mut_ptr().add(lane));
-                    }
-                }
-                for (&new, &row) in new.iter().zip(line) {
-                    self.numbers[row as usize * self.width + vector] = new;
-                }
-            }
-        }
-    }
-
     /// Takes `N` registers of each row from a `column` on, and makes [`BAND`] rows at a time. Returns how many columns that was.
     ///
     /// # Safety
@@ -117,7 +75,6 @@ impl Lines<'_> {
         line: &[u32],
         column: usize,
     ) -> usize {
-        const { assert!(MOST_TERMS.is_multiple_of(BAND)) };
         let (LineMatrix { entries, is_lower, is_transposed }, numbers) =
             (self.matrix, self.numbers.as_mut_ptr());
         let (across, along) = if is_transposed { (1, MOST_TERMS) } else { (MOST_TERMS, 1) };
@@ -173,12 +130,12 @@ mod tests {
     fn every_family_agrees_with_the_definition() {
         let (rows, ends) = ((0..61).map(|nth| nth * 7 % 61).collect_vec(), [1, 1, 41, 48, 61]);
         for (family, width, is_lower, is_transposed) in
-            iproduct!(Family::available(), [1, 3, 8, 40, 48], [false, true], [false, true])
+            iproduct!(Family::available(), [8, 16, 40, 48], [false, true], [false, true])
         {
             UNDER_TEST.set(Some(family));
             let entry =
                 |r: usize, c: usize| if is_lower && c > r { 0.0 } else { ((3 * r + c) % 7) as f64 - 2.0 };
-            let entries = &from_fn(|r| from_fn(|c| entry(r, c)));
+            let entries = &from_fn::<_, MOST_TERMS, _>(|r| from_fn(|c| entry(r, c)));
             let old = (0..rows.len() * width).map(|nth| (nth % 13) as f64).collect_vec();
             let mut new = old.clone();
             multiply_lines(&mut new, width, [&rows, &ends], LineMatrix { entries, is_lower, is_transposed });
