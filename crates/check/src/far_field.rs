@@ -3,7 +3,9 @@
 //! The probes are multiplied by a rough operator, with error `R`, and so measure `F - U'RU` in place of `F`. The data's
 //! solutions `x` are multiplied by a fine one, with error `E`, and by the rough one too.
 
-use farfield::Errors;
+use std::ops::Range;
+
+use farfield::{Errors, Product};
 use serde::{Deserialize, Serialize};
 use tile::{Strided, add_matrix_product, dot};
 
@@ -16,6 +18,8 @@ use super::{Grams, PROBES, Sensitivity, Setting, accumulate};
 const OVERLAPPING: [(usize, f64); 3] = [(PROBES, 37.0), (46, 14.0), (62, INVERSE_MARGIN)];
 /// That margin for the usual probes.
 pub const INVERSE_MARGIN: f64 = 8.6;
+/// No eigenvalue of `I + F` is above this, if an attempt passes.
+pub const MOST_STRETCH: f64 = 1.5;
 /// The two products are compared in groups of this many sites.
 const GROUP: usize = 1_024;
 /// The rough operator's own error in a form is seldom above this many times the root of the sum of its terms' squares.
@@ -32,8 +36,12 @@ pub struct FarFieldSums {
     differences: Vec<f64>,
     /// The same on the others, with each square divided by the site's noise (Lemma 25).
     noisy_differences: Vec<f64>,
-    /// `|x . d|`, added up over groups of sites, for each `x` and each `d`.
-    witness: Vec<f64>,
+    /// The same on all sites, with each square divided by the site's own variance (Lemma 35).
+    own_differences: Vec<f64>,
+    /// At least the sum of the squares of the entries of `R`, each divided by the own variances of its two sites.
+    own_squares: f64,
+    /// `|x . d|` on groups of sites, added up, for each `x` and each `d`. Then the sums of their squares.
+    witness: [Vec<f64>; 2],
     /// Likewise `x . d` itself, and the sum of the squares of its terms.
     net_witness: [Vec<f64>; 2],
     /// `Ug . d`, for each of the data's vectors and each of the first [`PROBES`] probes.
@@ -43,15 +51,17 @@ pub struct FarFieldSums {
 }
 
 impl FarFieldSums {
-    /// The sums over one region. `X` has a row of `width` for each site: first the data's vectors, then the `probes`.
-    /// `differences` has the fine product less the rough one, for each site and each of the data's vectors. Each site
-    /// comes with its noise, if that is large.
+    /// The sums over one region, from its `rough` product and the errors of the `fine`. `X` has a row for each site: first the
+    /// data's vectors, then the `probes`. `differences` has the fine product less the rough one, for each site and each of the
+    /// data's vectors. Each site comes with its noise, if that is large, and with its [own variance](farfield::Tree::own_variances).
     pub fn measure(
-        (x, width): (&[f64], usize),
+        (rough, fine): (&Product, Errors),
         probes: usize,
-        (differences, large_noises): (&[f64], impl Iterator<Item = Option<f64>>),
-        errors: [Errors; 2],
+        differences: &[f64],
+        (large_noises, own_variances): (impl Iterator<Item = Option<f64>>, &[f64]),
     ) -> Self {
+        let (x, width, errors) =
+            (&rough.x[..], rough.x.len() / own_variances.len(), [rough.errors.clone(), fine]);
         let data = differences.len() / (x.len() / width);
         let products = |left: &[f64], stride: usize, count: usize, x: &[f64]| {
             let mut products = vec![0.0; count * width];
@@ -60,12 +70,13 @@ impl FarFieldSums {
         };
         let (overlapping, _) = OVERLAPPING[OVERLAPPING.partition_point(|it| it.0 <= probes) - 1];
         let gram = products(x, width, data + overlapping, x);
-        let (mut skews, mut witness) = (Vec::new(), Vec::new());
+        let (mut skews, mut witness) = (Vec::new(), [Vec::new(), Vec::new()]);
         for (x, differences) in x.chunks(GROUP * width).zip(differences.chunks(GROUP * data)) {
             let more = products(differences, data, data, x);
             let of_data: Vec<_> =
                 more.chunks(width).flat_map(|row| &row[..data]).map(|sum| sum.abs()).collect();
-            accumulate(&mut witness, &of_data);
+            accumulate(&mut witness[0], &of_data);
+            accumulate(&mut witness[1], &Vec::from_iter(of_data.iter().map(|sum| sum * sum)));
             accumulate(&mut skews, &more);
         }
         let x_squares = Vec::from_iter(x.chunks(width).flat_map(|row| &row[..data]).map(|x| x * x));
@@ -77,7 +88,15 @@ impl FarFieldSums {
             let sums = if noise.is_some() { &mut noisy } else { &mut plain };
             sums.iter_mut().zip(row).for_each(|(sum, d)| *sum += d * d / noise.unwrap_or(1.0));
         }
+        let precisions = Vec::from_iter(own_variances.iter().map(|own| 1.0 / own));
+        let weighed =
+            |a: usize| differences[a..].iter().step_by(data).zip(&precisions).map(|(d, p)| d * d * p).sum();
+        let of_run = |(rows, squares): &(Range<usize>, f64)| {
+            squares * precisions[rows.clone()].iter().sum::<f64>().powi(2) / rows.len() as f64
+        };
         Self {
+            own_differences: (0..data).map(weighed).collect(),
+            own_squares: rough.squares.iter().filter(|run| run.1 != 0.0).map(of_run).sum(),
             forms: (0..data)
                 .map(|a| errors[1].norms * gram[a * width + a] + errors[1].coefficients[a])
                 .collect(),
@@ -94,7 +113,9 @@ impl FarFieldSums {
     /// Adds the sums over other sites.
     pub fn add(&mut self, other: &Self) {
         self.errors.iter_mut().zip(&other.errors).for_each(|(errors, more)| errors.add(more));
-        accumulate(&mut self.witness, &other.witness);
+        self.own_squares += other.own_squares;
+        accumulate(&mut self.own_differences, &other.own_differences);
+        self.witness.iter_mut().zip(&other.witness).for_each(|(sums, more)| accumulate(sums, more));
         self.net_witness.iter_mut().zip(&other.net_witness).for_each(|(sums, more)| accumulate(sums, more));
         accumulate(&mut self.forms, &other.forms);
         accumulate(&mut self.differences, &other.differences);
@@ -115,15 +136,17 @@ impl FarFieldSums {
         EntryRounding::new(&fine.weights, fine.sample.as_ref(), fine.least_rounding, setting)
     }
 
-    /// A fault in the fine operator could cancel the rough one's error in every group, if there are few or if it is in a large block.
-    /// It cannot also cancel the scatter of that error from site to site.
+    /// A fault in the fine operator could hide behind the rough one's error in the whole sum. The groups show how large that error is,
+    /// unless there are few or the fault is in a large block. It cannot also cancel the scatter of that error from site to site.
     fn witnessed(&self) -> Vec<f64> {
-        let [sums, squares] = &self.net_witness;
-        let larger = |(by_groups, sum, squares): (&f64, &f64, &f64)| {
-            let in_all = sum.abs() + SCATTER * squares.sqrt();
-            if in_all < *by_groups { *by_groups } else { in_all }
+        let ([sizes, of_groups], [sums, of_sites]) = (&self.witness, &self.net_witness);
+        let charge = |nth: usize| {
+            let [by_groups, by_sites] =
+                [of_groups, of_sites].map(|it| sums[nth].abs() + SCATTER * it[nth].sqrt());
+            let by_groups = by_groups.min(sizes[nth]);
+            if by_sites < by_groups { by_groups } else { by_sites }
         };
-        itertools::izip!(&self.witness, sums, squares).map(larger).collect()
+        (0..sums.len()).map(charge).collect()
     }
 
     /// Lemma 14. `seen` bounds the spectral norm of the `F` that the probes saw.
@@ -134,7 +157,9 @@ impl FarFieldSums {
         // No eigenvalue of the matrix is below the nugget, or the padding's 1.
         let least = setting.nugget.min(1.0) - rough.norms - sites * setting.entry_error.max(rough.magnified);
         let largest = frobenius.min((1.0 + seen) / least.max(0.0));
-        let interpolated = (largest * rough.squares.sqrt()).min(frobenius * rough.norms);
+        let interpolated = (largest * rough.squares.sqrt())
+            .min(frobenius * rough.norms)
+            .min(MOST_STRETCH * self.own_squares.sqrt());
         let gain = (sites * largest).min(sensitivity.gain(sites));
         let rounded = rough.magnified * gain;
         let roots = |squares: &[f64]| squares.iter().map(|square| square.sqrt()).collect();
@@ -150,6 +175,7 @@ impl FarFieldSums {
             forms: roots(&self.forms),
             differences: roots(&self.differences),
             noisy_differences: roots(&self.noisy_differences),
+            own_differences: roots(&self.own_differences),
             witness: self.witnessed(),
             weights: fine.weights.iter().zip(&fine.coefficients).map(|(a, b)| (a + b).sqrt()).collect(),
         }
@@ -178,6 +204,7 @@ pub(super) struct FarFieldBounds {
     forms: Vec<f64>,
     differences: Vec<f64>,
     noisy_differences: Vec<f64>,
+    own_differences: Vec<f64>,
     weights: Vec<f64>,
     /// [`FarFieldSums::witnessed`], for each pair of the data's vectors.
     witness: Vec<f64>,
@@ -203,9 +230,10 @@ impl FarFieldBounds {
     pub fn slack(&self, direction: &Direction) -> f64 {
         let rounded =
             (self.factor * self.entry_gain * self.weight(direction)).min(along(direction, &self.whitened));
-        self.factor * (self.fine_norm * direction.solution + along(direction, &self.differences))
-            + 2.0 * along(direction, &self.noisy_differences)
-            + rounded
+        let by_noise = self.factor * along(direction, &self.differences)
+            + 2.0 * along(direction, &self.noisy_differences);
+        let witnessed = by_noise.min(MOST_STRETCH.sqrt() * along(direction, &self.own_differences));
+        self.factor * self.fine_norm * direction.solution + witnessed + rounded
     }
 }
 

@@ -48,7 +48,7 @@ pub use self::derivatives::{DerivativeSums, Term, form};
 pub use self::direction::Direction;
 pub use self::effects::Effects;
 use self::far_field::FarFieldBounds;
-pub use self::far_field::{FarFieldSums, INVERSE_MARGIN};
+pub use self::far_field::{FarFieldSums, INVERSE_MARGIN, MOST_STRETCH};
 pub use self::grams::Grams;
 pub use self::groups::Group;
 pub use self::kriging::{Kriged, VARIANCE_TOLERANCE};

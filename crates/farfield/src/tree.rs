@@ -5,6 +5,7 @@
 //! work is cut. Within a region a frame is cut at its middle, which leaves empty space outside the frames. Those cuts
 //! are made when the region is first looked into, so a node of a gang makes only its own and its neighbours'.
 
+mod isolation;
 pub(crate) mod neighbours;
 
 use std::borrow::Borrow;
@@ -50,6 +51,8 @@ struct Region {
     clusters: Sealed<Vec<Cluster>>,
     /// The same, for a loosened tree.
     loose: OnceLock<Sealed<Vec<Cluster>>>,
+    /// How far each site is from all others, at least.
+    nearest: OnceLock<Sealed<Vec<f64>>>,
 }
 
 impl Intact for Tree {
@@ -60,7 +63,11 @@ impl Intact for Tree {
 
 impl Intact for Region {
     fn is_intact(&self) -> bool {
-        self.rows.is_intact() && self.sites.is_intact() && self.clusters.is_intact() && self.loose.is_intact()
+        self.rows.is_intact()
+            && self.sites.is_intact()
+            && self.clusters.is_intact()
+            && self.loose.is_intact()
+            && self.nearest.is_intact()
     }
 }
 
@@ -190,8 +197,11 @@ impl Tree {
 
     /// About how much memory it takes now, without the caller's sites.
     pub fn heap_bytes(&self) -> usize {
-        let inside =
-            |it: &Region| size_of_val(&**it.rows) + it.sites.heap_bytes() + 2 * size_of_val(&**it.clusters);
+        let inside = |it: &Region| {
+            it.rows.len() * (size_of::<u32>() + size_of::<f64>())
+                + it.sites.heap_bytes()
+                + 2 * size_of_val(&**it.clusters)
+        };
         size_of_val(&*self.parts) + self.regions.iter().filter_map(OnceLock::get).map(inside).sum::<usize>()
     }
 
@@ -358,7 +368,13 @@ impl Tree {
         let rows: Vec<_> = order.iter().map(|site| site.1).collect();
         let sites =
             self.all_sites().select(&rows.iter().map(|row| row + run.start as u32).collect::<Vec<_>>());
-        Region { rows: rows.into(), sites, clusters: clusters.into(), loose: OnceLock::new() }
+        Region {
+            rows: rows.into(),
+            sites,
+            clusters: clusters.into(),
+            loose: OnceLock::new(),
+            nearest: OnceLock::new(),
+        }
     }
 }
 

@@ -21,3 +21,26 @@ fn partners_are_mutual_and_stay_few() {
         assert!(many < 100 && 2 * many < 3 * few, "{layout}: {few} partners became {many}");
     }
 }
+
+#[test]
+fn a_site_keeps_to_itself_what_its_nearest_neighbour_allows() {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+    for layout in common::LAYOUTS {
+        let (sites, tree) = common::tree_of(&common::layout(layout, 3_000, &mut rng), 40);
+        let model = covariance::Model::matern(2.0, sites.diameter(), 0.5, 0.0);
+        let [factor, _] = model.family().isolated(model.shape()).unwrap();
+        let (covariance, mut exact) = (covariance::Covariance::new(&model), 0);
+        for region in 0..tree.regions() {
+            for (&row, own) in tree.rows(region).iter().zip(tree.own_variances(region, &covariance)) {
+                let site = tree.run(region).start + row as usize;
+                let others = (0..sites.len()).filter(|&other| other != site);
+                let nearest =
+                    others.map(|other| sites.squared_distance(site, other)).fold(f64::MAX, f64::min);
+                let allowed = 2.0 * factor * nearest.sqrt() / model.range();
+                assert!(own <= 1.000_001 * allowed, "{layout}: {own} over {allowed}");
+                exact += usize::from(own >= 0.999 * allowed);
+            }
+        }
+        assert!(exact > 2_700, "{layout}: {exact}");
+    }
+}

@@ -8,7 +8,7 @@ use super::{Extent, Pilot};
 
 /// The far field may add this share of what the terms of second order are expected to. A tenth as much costs a
 /// quarter more of its time.
-const FAR_FIELD_SHARE: f64 = 0.15;
+const FAR_FIELD_SHARE: f64 = 0.17;
 
 /// What the far field aims at, if the method has this budget. A retry tightens both alike.
 pub fn for_far_field(problem: &Problem, setup: &Setup, budget: f64) -> Aim {

@@ -116,6 +116,14 @@ pub trait Family: Sync {
         None
     }
 
+    /// A factor and an exponent such that any matrix of correlations stays positive semidefinite when `factor * min(t, 1)^exponent` is
+    /// taken off each diagonal entry, where `t` is that of the site's nearest neighbour.
+    ///
+    /// With little noise, the far field can then be far rougher (Lemma 35 of `docs/method.md`).
+    fn isolated(&self, _shape: &[f64]) -> Option<[f64; 2]> {
+        None
+    }
+
     /// A way to the Taylor series of its curves in double-double. With that and a [branch cut](Self::branch_cut), distant cells of a
     /// plane or a sphere are expanded. Otherwise their covariances are made from every entry, in time that grows as the square of the sites.
     fn series(&self) -> Option<LongSeries> {

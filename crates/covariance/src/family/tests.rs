@@ -148,6 +148,30 @@ fn matrices_are_positive_definite_and_made_of_single_entries() {
     }
 }
 
+/// Lemma 35. On a dense lattice it is within a factor of twenty of the truth, unless the field is smooth.
+#[test]
+fn a_matrix_stays_positive_definite_without_what_its_sites_share_with_no_other() {
+    for (nu, range, power) in itertools::iproduct!([0.01, 0.2, 0.5, 1.0, 2.5, 10.0], [0.3, 1.0, 20.0], [1, 2])
+    {
+        let along = || (0..6).map(move |step| f64::from(step).powi(power));
+        let sites = Sites::from_points(itertools::iproduct!(along(), along(), along()).map(<[f64; 3]>::from));
+        let model = Model::matern(1.0, range, nu, 1e-12);
+        let (matrix, [factor, exponent]) =
+            (Covariance::new(&model).tile(&sites, 0..216, 0..216), Matern.isolated(model.shape()).unwrap());
+        let own = |site: usize| {
+            let others = (0..216).filter(|&other| other != site);
+            let t =
+                others.map(|other| sites.squared_distance(site, other) / (range * range)).fold(1.0, f64::min);
+            factor * t.powf(exponent)
+        };
+        let stays = |times: f64| {
+            SmallFactor::new(216, 216, |r, c| matrix.get(r, c) - if r == c { times * own(r) } else { 0.0 })
+                .is_some()
+        };
+        assert!(stays(1.0) && (nu > 1.0 || range < 1.0 || !stays(20.0)), "{model:?}");
+    }
+}
+
 #[test]
 fn derivatives_agree_with_differences() {
     for model in families().flat_map(models) {

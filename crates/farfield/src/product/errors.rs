@@ -106,7 +106,7 @@ impl Errors {
         operator: &Operator,
         region: usize,
         pairs: impl Iterator<Item = &'a Pair>,
-        mut charges: FxHashMap<Id, Charges>,
+        charges: &mut FxHashMap<Id, Charges>,
     ) -> Option<Self> {
         let (tree, mut entries) = (&*operator.tree, 0);
         let (size, run) = (|(cluster, _): Side| tree[cluster].sites.len(), tree.run(region));
@@ -130,7 +130,7 @@ impl Errors {
             }
         }
         let (mut errors, mut all) = (Self::default(), operator.no_charges());
-        for (&cluster, own) in &charges {
+        for (&cluster, own) in &*charges {
             // A site is charged for all the clusters that it is in.
             let mut on_path = operator.no_charges();
             tree.path(cluster).filter_map(|id| charges.get(&id)).for_each(|more| on_path.add(more));

@@ -99,7 +99,7 @@ impl Operator {
             form
         };
         let forms = (0..self.kernels.len()).map(of_kernel).collect();
-        let Errors { norms, coefficients, .. } = self.errors(region, charges)?;
+        let Errors { norms, coefficients, .. } = self.errors(region, &mut charges)?;
         let square = |vector: usize| x[vector..].iter().step_by(width).map(|x| x * x).sum::<f64>();
         let errors =
             coefficients.iter().enumerate().map(|(vector, rounding)| norms * square(vector) + rounding);

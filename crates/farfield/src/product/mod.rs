@@ -36,6 +36,7 @@ mod transform;
 mod translate;
 mod whole;
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use covariance::{Accuracy, Covariance, Sample, Sampler};
@@ -94,6 +95,8 @@ pub struct Product {
     pub y: Doubles,
     /// Those of its rows.
     pub errors: Errors,
+    /// What [`Errors::squares`] is the sum of: some runs of rows, and what the blocks with just those rows add for each.
+    pub squares: Vec<(Range<usize>, f64)>,
 }
 
 impl Operator {

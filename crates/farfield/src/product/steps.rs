@@ -119,7 +119,10 @@ impl Operator {
             &mut charges,
         );
         polynomials.hand_down(Id::of_part(region), None, &mut y);
-        Some(Product { x: sources.remove(&region)?.into_rows(), y, errors: self.errors(region, charges)? })
+        let (errors, run) = (self.errors(region, &mut charges)?, self.tree.run(region));
+        let rows = |id: Id| if self.tree.is_union(id) { 0..run.len() } else { self.tree.within_region(id) };
+        let squares = charges.iter().map(|(&id, it)| (rows(id), it.squares)).collect();
+        Some(Product { x: sources.remove(&region)?.into_rows(), y, errors, squares })
     }
 
     /// The clusters of a region that its pairs, and the unions above it, give polynomials to.
@@ -158,7 +161,7 @@ impl Operator {
         }
     }
 
-    pub(super) fn errors(&self, region: usize, charges: FxHashMap<Id, Charges>) -> Option<Errors> {
+    pub(super) fn errors(&self, region: usize, charges: &mut FxHashMap<Id, Charges>) -> Option<Errors> {
         let all = self.pairs(region).chain(self.tree.above(region).flat_map(|union| self.pairs(union)));
         Errors::of(self, region, all, charges)
     }

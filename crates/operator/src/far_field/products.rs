@@ -1,7 +1,7 @@
 //! The two classes that multiply: by the pairs of a union of spans, and by those of one span.
 
 use check::{DerivativeSums, FarFieldSums, Sums};
-use farfield::{Operator, Product};
+use farfield::Operator;
 use graph::class::{Node, Ran, announce, doubles, finish};
 use graph::{Class, Failure, Stage, Summary};
 use itertools::iproduct;
@@ -178,7 +178,8 @@ impl Collector<2> for Products {
         }
         let products =
             [0, 1].map(|nth| operators[nth].multiply(span, &kept.vectors(matrix, nth), &distant[nth]));
-        let [Some(Product { x, mut y, errors }), Some(fine)] = products else { return Err(Failure::Damaged) };
+        let [Some(mut rough), Some(fine)] = products else { return Err(Failure::Damaged) };
+        let mut y = std::mem::take(&mut rough.y);
         let (widths, data) = (matrix.widths(), matrix.vectors[1]);
         let mut differences = Vec::with_capacity(y.len() / widths[0] * data);
         for (rough, fine) in y.chunks_mut(widths[0]).zip(fine.y.chunks(widths[1])) {
@@ -187,7 +188,6 @@ impl Collector<2> for Products {
         }
         let of_sill = matrix.of_sill(tolerances);
         y.chunks_mut(widths[0]).for_each(|row| add(row, &of_sill));
-        let x = (&x[..], widths[0]);
         let (FarField { setup, regions, .. }, probes) = (&matrix.field, matrix.vectors[0] - data);
         let first = regions.tree.run(span).start;
         let large_noises = regions
@@ -195,7 +195,8 @@ impl Collector<2> for Products {
             .rows(span)
             .iter()
             .map(|&place| setup.large_noise(&regions.order, first + place as usize));
-        let sums = FarFieldSums::measure(x, probes, (&differences, large_noises), [errors, fine.errors]);
+        let own = regions.tree.own_variances(span, &setup.covariance);
+        let sums = FarFieldSums::measure((&rough, fine.errors), probes, &differences, (large_noises, &own));
         let sums = Summary::of_sums(Sums { far_field: Some(sums), ..Sums::default() });
         finish(sums, node.keep(self.lay_out(span, &y, kept))?)
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use check::INVERSE_MARGIN;
+use check::{INVERSE_MARGIN, MOST_STRETCH};
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use graph::{Class, Stage, Summary};
 use problem::setup::Setup;
@@ -29,8 +29,16 @@ const WITNESS: f64 = 1.5e-4;
 const POOLS: [(usize, f64); 2] = [(64, 2.5), (1_024, 0.7)];
 /// Those count as at least this share of `|x|^2`.
 const LEAST_POOLED: f64 = 0.15;
-/// With fewer sites than this, less of that difference cancels.
+/// With fewer sites than this, less of that difference cancels. With more, more does, but less surely.
 const MANY_SITES: f64 = 40_000.0;
+/// The fine operator's share of the error. It costs less than the rough one, and less again to make it finer.
+const FINE_SHARE: f64 = 0.3;
+/// A map is charged the rough operator's error at every site, so for a map that has only this share.
+const SHARE_IN_MAPS: f64 = 0.3;
+/// Lemma 35 takes means over clusters of about this many sites.
+const CLUSTER: usize = 96;
+/// Its precisions are about this many times the diagonal of the inverse.
+const UNSHARED: f64 = 10.0;
 /// Below this the rounding of the entries is the larger error, even as a sample measures it.
 const FINEST: f64 = 2e-17;
 /// The two tolerances differ by at least this factor, so that the operators have different nodes.
@@ -64,14 +72,14 @@ pub struct Aim {
 /// derivatives are nearly alike, and what tells them apart is smaller again. So the margin over `Sigma` shrinks too, to none.
 pub(super) fn for_a_derivative([rough, fine]: [f64; 2], swing: f64) -> [f64; 2] {
     let size = if swing > 0.0 { (swing / USUAL_SWING).min(1.0) } else { 1.0 };
-    [(1_000.0, rough), (100.0, fine)]
+    [(400.0, rough), (100.0, fine)]
         .map(|(margin, usual): (f64, f64)| (margin * size).max(USUAL_SWING) * size * usual)
 }
 
 /// Sums over sites of `v x`, `x^2`, `x^4` and what that is [expected](SolutionSizes::expected_fourths) to be; the squares of the
-/// sums of `x` over [`POOLS`]; and then the sum of each vector.
+/// sums of `x` over [`POOLS`]; the squared precisions of Lemma 35; and then the sum of each vector.
 #[derive(Default)]
-pub(super) struct Sizes([f64; 5], Vec<f64>);
+pub(super) struct Sizes([f64; 6], Vec<f64>);
 
 /// Announces the [`Sizes`] on one span.
 pub(super) struct SolutionSizes(pub FarField);
@@ -136,6 +144,10 @@ impl TaskClass<1> for SolutionSizes {
             add(&mut sizes.0, &[setup.value(&regions.order, 0, site) * x, x * x, x.powi(4)]);
         }
         sizes.0[3] = self.expected_fourths(span);
+        let of_cluster =
+            |own: &[f64]| own.iter().map(|it| it.recip()).sum::<f64>().powi(2) / own.len() as f64;
+        sizes.0[5] =
+            regions.tree.own_variances(span, &setup.covariance).chunks(CLUSTER).map(of_cluster).sum();
         let columns = &steps[0].operand(0).squares(0).as_flattened()[..regions.tree.run(span).len()];
         for (sites, weight) in POOLS {
             let sums = columns.chunks(sites).map(|pool| pool.iter().map(|it| it[0]).sum::<f64>());
@@ -156,31 +168,37 @@ impl TaskClass<1> for SolutionSizes {
 pub(super) struct Tolerances(pub FarField);
 
 impl Aim {
-    /// Each of the three terms of the error gets a third of what is allowed.
+    /// The rough operator errs in the probes' images and in the witness, and the fine one in the quadratic form.
     fn tolerances(
         &self,
-        setup: &Setup,
+        (setup, is_for_map): (&Setup, bool),
         sites: usize,
-        [quadratic, squares, fourths, expected, pooled]: [f64; 5],
+        [quadratic, squares, fourths, expected, pooled, precisions]: [f64; 6],
     ) -> [f64; 2] {
-        let (n, share) = (sites as f64, self.error / 3.0);
+        let n = sites as f64;
         // If the model fits, `x^2` at a site is about the diagonal of the inverse there.
         let inverse_norm = INVERSE_MARGIN * (fourths.sqrt() * n / quadratic.abs()).max(expected.sqrt());
-        let by_nugget = FROBENIUS * n.sqrt() / setup.noise.least;
+        let by_norms = (FROBENIUS * n.sqrt() / setup.noise.least).min(BLOCKS_A_SITE * inverse_norm);
+        let (in_defect, share) = match is_for_map {
+            true => (by_norms, SHARE_IN_MAPS),
+            false => (by_norms.min(MOST_STRETCH * FROBENIUS * precisions.sqrt()), 1.0 - FINE_SHARE),
+        };
+        let cancelling = (n / MANY_SITES).sqrt();
+        let in_witness = WITNESS * pooled.max(LEAST_POOLED * squares) / cancelling.min(cancelling.sqrt());
         // An error in `F` counts as its product with `|F|`.
-        let for_probes = share / self.squared_norm.sqrt() / by_nugget.min(BLOCKS_A_SITE * inverse_norm);
-        let for_witness =
-            share / (WITNESS * pooled.max(LEAST_POOLED * squares)) * (n / MANY_SITES).sqrt().min(1.0);
-        let rough = ROUGHEST.min(for_probes).min(for_witness).max(APART * FINEST);
-        [rough, (rough / APART).min(share / (BLOCKS_A_SITE * squares)).max(FINEST)]
+        let rough = ROUGHEST
+            .min(share * self.error / (in_defect * self.squared_norm.sqrt() + in_witness))
+            .max(APART * FINEST);
+        [rough, (rough / APART).min(FINE_SHARE * self.error / (BLOCKS_A_SITE * squares)).max(FINEST)]
     }
 
     /// What those are likely to be, before there is a solution.
     pub(super) fn expected_tolerances(&self, setup: &Setup, sites: usize) -> [f64; 2] {
         let of_normal = |precision: f64| {
-            [1.0, precision, 3.0 * precision * precision, 0.0, precision].map(|each| each * sites as f64)
+            [1.0, precision, 3.0 * precision * precision, 0.0, precision, (UNSHARED * precision).powi(2)]
+                .map(|each| each * sites as f64)
         };
-        self.precision.map_or(USUAL, |precision| self.tolerances(setup, sites, of_normal(precision)))
+        self.precision.map_or(USUAL, |precision| self.tolerances((setup, false), sites, of_normal(precision)))
     }
 }
 
@@ -234,9 +252,10 @@ impl TaskClass<0> for Tolerances {
                 add(&mut sizes.1, totals);
             }
             if step.index + 1 == self.steps([]) {
-                let FarField { aim, setup, regions, .. } = &self.0;
+                let FarField { aim, setup, regions, keeps_terms, .. } = &self.0;
                 let mut chosen =
-                    [&aim.tolerances(setup, regions.order.rows.len(), sizes.0), &sizes.1[..]].concat();
+                    [&aim.tolerances((setup, *keeps_terms), regions.order.rows.len(), sizes.0), &sizes.1[..]]
+                        .concat();
                 if let Some(quantum) = self.quantum(sizes) {
                     chosen.extend([quantum].iter().chain(if is_size { &[1.0] } else { &step.task[..] }));
                 }

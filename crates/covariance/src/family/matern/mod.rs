@@ -2,6 +2,7 @@
 
 mod cut;
 mod descent;
+mod isolated;
 mod mixture;
 mod series;
 mod weights;
@@ -70,6 +71,10 @@ impl Family for Matern {
 
     fn branch_cut(&self, scaled: &Scaled) -> Option<Vec<BranchCut>> {
         Some(cut::of(scaled.curve, order(scaled.shape)))
+    }
+
+    fn isolated(&self, shape: &[f64]) -> Option<[f64; 2]> {
+        Some([isolated::factor(order(shape)), order(shape)])
     }
 
     fn series(&self) -> Option<LongSeries> {
