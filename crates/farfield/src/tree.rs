@@ -24,6 +24,9 @@ use crate::interpolation::{coordinates, margins};
 const LEAF: usize = 64;
 /// A frame that crosses the date line spans fewer degrees than this. The frames within it are then all narrow too.
 const WIDEST_TURNED: f64 = 179.0;
+/// A frame that has this share of the sites' whole thickness is given all of it. A table between two such frames is even along
+/// the third axis, and so has half the terms.
+const FILLING: f64 = 0.85;
 /// Adding 360 to a longitude rounds it by less than this.
 const TURNING_ERROR: f64 = 256.0 * f64::EPSILON;
 
@@ -31,6 +34,8 @@ const TURNING_ERROR: f64 = 256.0 * f64::EPSILON;
 pub struct Tree {
     sites: Arc<dyn Borrow<Sites> + Send + Sync>,
     margins: [f64; 3],
+    /// The least and the greatest third coordinate.
+    layer: [f64; 2],
     /// The regions, and then their unions. Each comes after its halves.
     parts: Vec<Cluster>,
     regions: Arc<[OnceLock<Region>]>,
@@ -38,7 +43,7 @@ pub struct Tree {
     neighbours: Arc<[OnceLock<Neighbours>]>,
     /// If the tree has been [loosened](Self::loosened), these take the place of the parts.
     loose: Option<Vec<Cluster>>,
-    /// Of the margins and the parts.
+    /// Of the margins, the layer and the parts.
     seal: u64,
 }
 
@@ -57,7 +62,7 @@ struct Region {
 
 impl Intact for Tree {
     fn is_intact(&self) -> bool {
-        checksum_of(&(self.margins, &self.parts)) == self.seal && self.regions.is_intact()
+        checksum_of(&(self.margins, self.layer, &self.parts)) == self.seal && self.regions.is_intact()
     }
 }
 
@@ -161,7 +166,9 @@ impl Tree {
     pub fn new(sites: Arc<dyn Borrow<Sites> + Send + Sync>, outline: Outline) -> Self {
         let regions = outline.regions.iter().map(|_| OnceLock::new()).collect();
         let neighbours = (1..2 * outline.regions.len()).map(|_| OnceLock::new()).collect();
+        let all = outline.regions.iter().map(|region| region.1).reduce(union).expect("there is a region");
         let mut tree = Self {
+            layer: all.map(|corner| corner[2]),
             margins: outline.margins,
             sites,
             parts: Vec::new(),
@@ -176,7 +183,7 @@ impl Tree {
             tree.parts.push(tree.cluster(run, own, true));
         }
         tree.join(0, &corners);
-        Self { seal: checksum_of(&(tree.margins, &tree.parts)), ..tree }
+        Self { seal: checksum_of(&(tree.margins, tree.layer, &tree.parts)), ..tree }
     }
 
     /// The same clusters, with frames that are wider in their last few bits. A site's place in its frame is rounded, and
@@ -187,6 +194,7 @@ impl Tree {
         Self {
             sites: sites.clone(),
             margins: *margins,
+            layer: self.layer,
             parts: parts.clone(),
             regions: regions.clone(),
             neighbours: self.neighbours.clone(),
@@ -303,7 +311,10 @@ impl Tree {
     /// One with no parent and no children yet. If it `may_turn`, its frame crosses the date line where that makes it narrow.
     fn cluster(&self, sites: Range<usize>, corners @ [low, high]: Corners, may_turn: bool) -> Cluster {
         let is_turned = may_turn && high[0] - low[0] > 180.0 && high[3] - low[3] < WIDEST_TURNED;
-        let corners = corners.map(|[x, y, z, turned]| [if is_turned { turned } else { x }, y, z]);
+        let mut corners = corners.map(|[x, y, z, turned]| [if is_turned { turned } else { x }, y, z]);
+        if high[2] - low[2] >= FILLING * (self.layer[1] - self.layer[0]) {
+            [corners[0][2], corners[1][2]] = self.layer;
+        }
         let frame = Frame::of(corners.into_iter(), self.all_sites().degrees().is_some())
             .widened(if is_turned { [TURNING_ERROR, 0.0, 0.0] } else { self.margins });
         Cluster { sites, frame, is_turned, nests: true, parent: None, children: None }

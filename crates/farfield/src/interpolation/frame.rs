@@ -54,6 +54,12 @@ impl Differences {
         self.frames[0].is_spherical()
     }
 
+    /// Whether the covariance is an even function of the third variable, and not a constant.
+    pub fn is_even(&self) -> bool {
+        let [a, b] = &self.frames;
+        a.centre[2] == b.centre[2] && b.half[2] > 0.0
+    }
+
     /// The orders of the variables, from those of the two [frames](Self::frames).
     pub fn of_variables(&self, [a, b]: [Orders; 2]) -> Orders {
         if self.is_spherical() { [a[0], a[1], b[1]] } else { [a[0], b[1], b[2]] }

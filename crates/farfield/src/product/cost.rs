@@ -10,7 +10,7 @@ use crate::tree::Id;
 use crate::{Tree, rank};
 
 /// Generating an entry.
-const ENTRY: f64 = 22.0;
+const ENTRY: f64 = 33.0;
 /// What a block of entries costs besides those, in entries.
 const OVERHEAD: f64 = 600.0;
 /// What it costs to bring weights to one node and values back, in entries, for each order along each axis.
@@ -27,7 +27,11 @@ const SELDOM_BEATEN: f64 = 3.3;
 const ROW: f64 = 30.0;
 /// The share of all products of two clusters' terms that a staircase has, by the number of its long variables.
 const STAIRCASE: [f64; 4] = [1.0, 0.55, 0.34, 0.11];
-/// The same on the sphere.
+/// An even table has this share of those.
+const EVEN: f64 = 0.55;
+/// Few vectors do not fill the registers, so each costs this many times as much.
+const ALONE: f64 = 2.0;
+/// The share of a staircase on the sphere.
 const SPHERICAL_STAIRCASE: f64 = 0.36;
 
 /// The nodes of about the least table at this tolerance, and what it costs for each vector. It is between two small clusters that
@@ -46,7 +50,8 @@ impl Operator {
         let (making, vectors) =
             (self.making(pair.sides.map(|side| side.0), pair.grid.is_some()), self.vectors());
         let [a, b] = pair.sides.map(|side| points(&self.tree, side));
-        if let Some(Grid { nodes, terms, grade, .. }) = pair.grid {
+        if let Some(grid @ Grid { terms, grade, is_even, .. }) = pair.grid {
+            let nodes = grid.sampled().map(<[_]>::len);
             let (value, step) = match grade {
                 Grade::Double => (120.0, 3.0),
                 Grade::Precise => (400.0, 8.0),
@@ -57,6 +62,7 @@ impl Operator {
                 true => SPHERICAL_STAIRCASE,
                 false => STAIRCASE[terms.iter().filter(|&&terms| terms > 2).count()],
             };
+            let share = share * if is_even && terms[2] > 2 { EVEN } else { 1.0 };
             return making * table + vectors * (share * (a * b) as f64 + MOMENT * (a + b) as f64);
         }
         let transform =
@@ -87,9 +93,8 @@ impl Operator {
         (making * ENTRY + self.vectors()) * (fewest(pair.sides[0]) * fewest(pair.sides[1]) + 2.0 * OVERHEAD)
     }
 
-    /// Few vectors do not fill the registers.
     fn vectors(&self) -> f64 {
-        self.width as f64 * if self.width <= FEW { 3.0 } else { 1.0 }
+        self.width as f64 * if self.width <= FEW { ALONE } else { 1.0 }
     }
 
     /// The share of making a table or a block that falls to each way. Within a region it is made once for both. Between two it

@@ -20,6 +20,8 @@ const LEAST_SEPARATION: f64 = UNIONS_APART / 2.0;
 const BULKY: (usize, f64) = (128, 1.5);
 /// From this many sites on, a cluster keeps further from others, up to twice as far. All clusters within it need its orders.
 const LARGE: f64 = 300.0;
+/// The same for few vectors, whose moments cost little beside the tables.
+const LARGE_FOR_FEW: f64 = 1_000.0;
 /// Interpolated frames with this separation gain nothing by being cut.
 const WELL_APART: f64 = 0.7;
 /// A table aims at this share of the tolerance. It uses all of that, and nodes about as much, since their orders are whole.
@@ -203,7 +205,13 @@ impl Planner<'_> {
                 _ => operator.precise_error(grade, gap)?,
             };
             let of_values = lebesgue(nodes) * of_value;
-            let grid = Grid { nodes, terms, grade, error: interpolation + of_values };
+            let grid = Grid {
+                nodes,
+                terms,
+                grade,
+                is_even: differences.is_even(),
+                error: interpolation + of_values,
+            };
             let error = (1.0 - ARITHMETIC_SHARE) * tolerance + of_values + grade.of_transform(nodes, size);
             Some(Pair { sides, error: error.max(tolerance), grid: Some(grid), ..Pair::at_sites(clusters) })
         };
@@ -301,7 +309,12 @@ impl Planner<'_> {
 
     /// How many times as far from others a cluster keeps as a [small](LARGE) one does.
     fn caution(&self, cluster: Id) -> f64 {
-        (self.size(cluster) as f64 / LARGE).sqrt().clamp(1.0, 2.0)
+        let large = if self.operator.width > FEW || self.operator.basis == Basis::Chebyshev {
+            LARGE
+        } else {
+            LARGE_FOR_FEW
+        };
+        (self.size(cluster) as f64 / large).sqrt().clamp(1.0, 2.0)
     }
 
     fn size(&self, cluster: Id) -> usize {

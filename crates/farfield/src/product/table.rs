@@ -38,8 +38,19 @@ pub(super) struct Grid {
     /// The most terms that may be kept along each. The pair's sides have the moments in their [oval](in_oval).
     pub terms: Orders,
     pub grade: Grade,
+    /// Whether the table is [even](Differences::is_even).
+    pub is_even: bool,
     /// The proved error of interpolating at these nodes, with what the errors of the values do.
     pub error: f64,
+}
+
+impl Grid {
+    /// The nodes that have values. An even function of `w` is a function of `T_2(w)`, which takes the first half of
+    /// an even number of nodes to those of half the order.
+    pub fn sampled(&self) -> [&'static [Twofold]; 3] {
+        let ([a, b, c], half) = (self.nodes.map(|order| &rule(order).nodes[..]), self.nodes[2].div_ceil(2));
+        [a, b, if self.is_even { &rule(2 * half).nodes[..half] } else { c }]
+    }
 }
 
 impl Grade {
@@ -100,24 +111,32 @@ impl Tabulator {
         tolerance: f64,
         vectors: &dyn Vectors,
     ) {
-        let (nodes, count) = (grid.nodes, rank(grid.nodes));
+        let (nodes, sampled) = (grid.nodes, grid.sampled().map(<[_]>::len));
+        let count = rank(sampled);
         self.values.reuse(nodes);
         let constant = match covariance.precise().filter(|_| grid.grade != Grade::Double) {
             Some(precise) => self.sample_precisely(precise, differences, grid) - covariance.subtracted(),
-            None => self.sample(covariance, differences, nodes).into(),
+            None => self.sample(covariance, differences, grid).into(),
         };
         vectors.watch(Watched::Table, &mut self.values.hi[..count]);
         let magnitude = match grid.grade {
             Grade::Double => {
-                self.values.transform(nodes);
+                self.values.transform(sampled);
                 self.fold_sizes(count, |sum, size| sum + size)
             }
             _ => {
                 let largest = self.fold_sizes(count, |most, size| if size > most { size } else { most });
-                self.values.transform_precisely(nodes, largest);
+                self.values.transform_precisely(sampled, largest);
                 largest
             }
         };
+        let plane = nodes[0] * nodes[1];
+        for k in (1..nodes[2]).rev().filter(|_| grid.is_even) {
+            match k % 2 {
+                0 => self.values.hi.copy_within(k / 2 * plane..(k / 2 + 1) * plane, k * plane),
+                _ => self.values.hi[k * plane..][..plane].fill(0.0),
+            }
+        }
         let tolerance = tolerance / factor;
         let known = grid.error / factor + grid.grade.of_transform(nodes, magnitude);
         let (extents, [dropped, size]) = tile::vectorized(
@@ -149,28 +168,30 @@ impl Tabulator {
     }
 
     /// The covariance at every node, less its value at a middle one, which is returned.
-    fn sample(&mut self, covariance: &Covariance, differences: &Differences, nodes: Orders) -> f64 {
+    fn sample(&mut self, covariance: &Covariance, differences: &Differences, grid: &Grid) -> f64 {
+        let nodes = grid.sampled().map(<[_]>::len);
         let (count, values) = (rank(nodes), &mut self.values.hi);
         if differences.is_spherical() {
             tile::vectorized(
                 #[inline(always)]
-                || differences.squared_chords(nodes.map(|order| &rule(order).nodes[..]), values),
+                || differences.squared_chords(grid.sampled(), values),
             );
             let last = values[count - 1];
             values[count..][..PANEL].fill(last);
             covariance.at_squared_distances(&mut values.as_chunks_mut().0[..count.div_ceil(PANEL)]);
         } else {
             let [a, b] = &differences.frames;
-            let [rows, columns] = [a.nodes([nodes[0], 1, 1]), b.nodes([1, nodes[1], nodes[2]])];
+            let third = nodes[2] << usize::from(grid.is_even);
+            let [rows, columns] = [a.nodes([nodes[0], 1, 1]), b.nodes([1, nodes[1], third])];
             let fill = rows.panels(&columns, covariance);
-            self.panel.resize(nodes[1] * nodes[2], [0.0; PANEL]);
+            self.panel.resize(nodes[1] * third, [0.0; PANEL]);
             // A line's last panel reaches into the next line, which is written later.
             for first in (0..nodes[0]).step_by(PANEL).rev() {
                 fill(first / PANEL, &mut self.panel);
                 // A frame lists its nodes with the last axis running fastest.
                 for (k, j) in itertools::iproduct!(0..nodes[2], 0..nodes[1]) {
                     values[(k * nodes[1] + j) * nodes[0] + first..][..PANEL]
-                        .copy_from_slice(&self.panel[j * nodes[2] + k]);
+                        .copy_from_slice(&self.panel[j * third + k]);
                 }
             }
         }
@@ -185,13 +206,14 @@ impl Tabulator {
 
     /// The same in double-double, for a covariance that is not centred.
     fn sample_precisely(&mut self, precise: &Precise, differences: &Differences, grid: &Grid) -> Twofold {
-        let (nodes, count) = (grid.nodes, rank(grid.nodes));
+        let nodes = grid.sampled().map(<[_]>::len);
+        let count = rank(nodes);
         let Self { values: Cube { hi, lo, .. }, columns, .. } = self;
         columns.resize(count.div_ceil(PANEL), TwofoldColumn::default());
         tile::vectorized(
             #[inline(always)]
             || {
-                let (along, rest) = differences.precise_squares(nodes.map(|order| &rule(order).nodes[..]));
+                let (along, rest) = differences.precise_squares(grid.sampled());
                 // A line's last chunk reaches into the next line, which is written later.
                 let chunks: Vec<_> = along
                     .chunks(LANES)
@@ -437,6 +459,7 @@ mod tests {
     fn a_table_is_within_its_errors_in_every_grade() {
         let (mut rng, mut tabulator, mut grades) =
             (ChaCha8Rng::seed_from_u64(1), Tabulator::default(), Vec::new());
+        let mut even = 0;
         for case in 0..400 {
             let (is_spherical, is_thick) = (case % 3 == 0, case % 3 == 1);
             let sites = Arc::new(draw(&mut rng, is_spherical, is_thick));
@@ -488,7 +511,9 @@ mod tests {
                 errors.anywhere / pair.error
             );
             grades.push(grid.grade as usize);
+            even += usize::from(grid.is_even);
         }
+        assert!(even >= 10, "{even}");
         let counts = grades.into_iter().counts();
         assert!(counts.len() == 3 && counts.values().all(|&count| count >= 10), "{counts:?}");
     }

@@ -114,7 +114,7 @@ impl Translation<'_> {
             None
         };
         let table = left.as_ref().unwrap_or(&tabulator.table);
-        convolution.set(table.extents, &table.lengths, &table.numbers);
+        convolution.set((table.extents, grid.is_even), &table.lengths, &table.numbers);
         let scale = |share: f64, nth: usize| match operator.space().bases[nth] {
             Basis::Powers => powers(share, grid.terms[nth]),
             Basis::Chebyshev => [1.0; MOST_TERMS],

@@ -44,6 +44,8 @@ impl Terms<'_> {
 #[derive(Default)]
 pub struct Convolution {
     extents: [usize; 3],
+    /// A mask. The planes of the table whose indices have its bit are zero.
+    odd: usize,
     /// For each line along the first variable, how much of it is in the staircase.
     lengths: Vec<u8>,
     /// With margins of zeros, into which a tile may reach.
@@ -61,7 +63,9 @@ pub struct Convolution {
 
 impl Convolution {
     /// Takes the staircase of a table, with the first variable running fastest. No line is longer than one before it in either other variable.
-    pub fn set(&mut self, extents: [usize; 3], lengths: &[u8], numbers: &[f64]) {
+    /// If it `is_even`, it is taken as zero at odd indices of the third variable.
+    pub fn set(&mut self, (extents, is_even): ([usize; 3], bool), lengths: &[u8], numbers: &[f64]) {
+        self.odd = usize::from(is_even);
         assert!(extents.iter().all(|extent| (1..=MOST_TERMS).contains(extent)));
         assert!(
             lengths.len() == extents[1] * extents[2] && lengths.iter().all(|&it| it as usize <= extents[0])
@@ -147,7 +151,8 @@ impl Convolution {
     /// Lists the terms of `x` that a tile's corner meets, from `end` on. Returns the new end.
     #[inline(always)]
     fn list_terms(&mut self, [i, j, k]: [usize; 3], of_x: [usize; 3], mut end: usize) -> usize {
-        for plane in 0..of_x[2].min(self.extents[2] - k) {
+        let odd = self.odd;
+        for plane in (0..of_x[2].min(self.extents[2] - k)).filter(|plane| (k + plane) & odd == 0) {
             for line in 0..of_x[1].min(self.extents[1] - j) {
                 let length = self.length(j + line, k + plane).saturating_sub(i).min(of_x[0]);
                 if length == 0 {
@@ -200,7 +205,7 @@ impl Job for Product<'_> {
             }
             return;
         }
-        let second = if counts[0][2] > counts[0][1] { 2 } else { 1 };
+        let second = if counts[0][2] > counts[0][1] && self.convolution.odd == 0 { 2 } else { 1 };
         let mut steps = [1; 3];
         [steps[0], steps[second]] = [TILE; 2];
         self.convolution.list_lines(counts[1]);
@@ -339,7 +344,7 @@ impl Product<'_> {
     #[inline(always)]
     unsafe fn one_vector<V: Solving<Word = f64>, const M: usize, const N: usize>(&mut self, vector: usize) {
         let (of_y, of_x, width) = (self.of_y, self.of_x, self.width);
-        let Convolution { extents, lengths, table, strides, scaled, .. } = &mut *self.convolution;
+        let Convolution { extents, odd, lengths, table, strides, scaled, .. } = &mut *self.convolution;
         let lengths = |k: usize| &lengths[k * extents[1]..][..extents[1]];
         // Before and after each plane of `x` there are lines of zeros.
         let apart = of_x.counts[1] + N - 1;
@@ -361,7 +366,9 @@ impl Product<'_> {
                 // SAFETY: the caller vouches for `V`. A load starts in the staircase, and so ends in the margin of its line.
                 unsafe {
                     let mut sums = [[V::zero(); M]; N];
-                    for plane in (0..of_x.counts[2].min(extents[2] - k)).rev() {
+                    for plane in
+                        (0..of_x.counts[2].min(extents[2] - k)).rev().filter(|plane| (k + plane) & *odd == 0)
+                    {
                         let lengths = &lengths(k + plane)[j..];
                         let reached = lengths.iter().take(apart).filter(|&&it| usize::from(it) > i).count();
                         for line in (0..reached).rev() {
@@ -418,12 +425,13 @@ mod tests {
             ([1, 3, 1], [[4, 4, 4]; 2]),
         ];
         let scales = [0, 1, 2].map(|variable| std::array::from_fn(|nth| (1 + (nth + variable) % 3) as f64));
-        for (family, (extents, counts), width) in
-            iproduct!(Family::available(), shapes, [1, 3, 8, 40, 48, 56])
+        for (family, (extents, counts), width, is_even) in
+            iproduct!(Family::available(), shapes, [1, 3, 8, 40, 48, 56], [false, true])
         {
             UNDER_TEST.set(Some(family));
             let length = |j: usize, k: usize| usize::saturating_sub(extents[0], j * j / 9 + k);
             let entry = |[i, j, k]: [usize; 3]| match j < extents[1] && k < extents[2] && i < length(j, k) {
+                true if is_even && k % 2 == 1 => 0.0,
                 true => ((i * 7 + j * 3 + k) % 11) as f64 - 5.0,
                 false => 0.0,
             };
@@ -441,7 +449,7 @@ mod tests {
             let (mut y, mut convolution) =
                 (vec![1.0; all(of_y.counts).count() * width], Convolution::default());
             let staircase = all(extents).filter(|&[i, j, k]| i < length(j, k));
-            convolution.set(extents, &lengths, &staircase.map(entry).collect::<Vec<_>>());
+            convolution.set((extents, is_even), &lengths, &staircase.map(entry).collect::<Vec<_>>());
             convolution.add((&mut y, of_y), (&x, of_x), width, &x);
             for (a, vector) in iproduct!(all(of_y.counts), [0, width / 2, width - 1]) {
                 let term = |b: [usize; 3]| {
