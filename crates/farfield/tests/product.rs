@@ -121,7 +121,8 @@ fn narrow_moments_hardly_move_a_product_and_it_has_the_same_bits_on_any_gang() {
         let covariance = Arc::new(Covariance::new(&Model::matern(1.0, range, 0.8, 0.1)));
         let operator = || Operator::new(tree.clone(), covariance.clone(), tolerance, 8).unwrap();
         let x = Vec::from_iter((0..sites.len() * 8).map(|_| rng.random_range(-1.7..1.7)));
-        let [one, many] = [1, 5].map(|nodes| common::multiply(&tree, &operator().narrowed(), &x, nodes).0);
+        let [one, many] =
+            [1, 5].map(|nodes| common::multiply(&tree, &operator().narrowed(&[1.0; 8]), &x, nodes).0);
         let wide = common::multiply(&tree, &operator(), &x, 1).0;
         let squares: f64 = one.iter().zip(wide).map(|(narrow, wide)| (narrow - wide).powi(2)).sum();
         let moved = (squares / x.len() as f64).sqrt() / tolerance;

@@ -11,7 +11,6 @@ use itertools::{Itertools, iproduct};
 use tile::{Aligned, Doubles, LineMatrix, OVERRUN, Strided, Turn, add_matrix_product};
 
 use super::basis::{Basis, CHEBYSHEV};
-use super::narrowing::Narrowing;
 use super::staircase::Staircase;
 use super::transform::rule;
 use crate::{Frame, MAX_ORDER, Orders};
@@ -28,7 +27,6 @@ pub(super) struct Space {
     pub width: usize,
     /// Along each axis.
     pub bases: [Basis; 3],
-    pub narrowing: Narrowing,
 }
 
 /// Towards the nodes, or back towards the sites.

@@ -1,4 +1,4 @@
-//! Chooses the fewest rows from which another node can make all that it reads of a region.
+//! Chooses the fewest bits from which another node can make all that it reads of a region.
 //!
 //! A reader wants the moments of clusters that lie one inside another. To make them from sites, or from the moments of
 //! smaller clusters, takes far less time than to be sent them. So a cluster may travel in any of three ways.
@@ -26,7 +26,7 @@ pub(super) struct Exporter<'a> {
     tree: &'a Tree,
     wanted: &'a Wanted,
     package: Package<'a>,
-    narrowing: Narrowing,
+    narrowing: &'a Narrowing,
     /// By cluster, and by the degrees that its parent wants of it.
     best: FxHashMap<(Id, Option<Staircase>), (usize, Choice)>,
 }
@@ -37,7 +37,7 @@ impl<'a> Exporter<'a> {
         tree: &'a Tree,
         (part, package): (usize, Package<'a>),
         wanted: &'a Wanted,
-        narrowing: Narrowing,
+        narrowing: &'a Narrowing,
     ) -> (Runs, Needs) {
         let (whole, mut moments) = (Id::of_part(part), Needs::new());
         if tree.is_union(whole) {
@@ -58,27 +58,25 @@ impl<'a> Exporter<'a> {
         (Runs::new(sites), moments)
     }
 
-    /// The way that takes the fewest rows, and their number.
+    /// The way that takes the fewest bits, and their number.
     fn best(&mut self, id: Id, outer: Option<Staircase>) -> (usize, Choice) {
         if let Some(&known) = self.best.get(&(id, outer)) {
             return known;
         }
         let (tree, degrees) = (self.tree, largest(outer, self.wanted.degrees(id)));
-        let mut ways = vec![(tree[id].sites.len(), Choice::Sites)];
+        let narrowing = self.narrowing;
+        let bits = |degrees| narrowing.guess_bits(tree[id].sites.len(), degrees);
+        let mut ways = vec![(bits(None), Choice::Sites)];
         if !self.wanted.sites.contains(&id) {
             let halves = degrees.and_then(|degrees| Some((made_from(tree, id)?, degrees)));
             // The owner makes a small cluster's moments for the occasion, but not a large one's.
             if halves.is_none_or(|(_, degrees)| self.package.moments(id, degrees, 0).is_some()) {
                 let within: usize = self.wanted.within(tree, id).map(|half| self.best(half, None).0).sum();
-                let narrowing = self.narrowing.for_sites(tree[id].sites.len());
-                ways.push((
-                    degrees.map_or(0, |it| narrowing.guess_rows(it)) + within,
-                    Choice::Moments(degrees),
-                ));
+                ways.push((degrees.map_or(0, |_| bits(degrees)) + within, Choice::Moments(degrees)));
             }
             if let Some((halves, degrees)) = halves {
-                let rows = halves.into_iter().map(|half| self.best(half, Some(degrees)).0).sum();
-                ways.push((rows, Choice::Halves(halves, degrees)));
+                let both = halves.into_iter().map(|half| self.best(half, Some(degrees)).0).sum();
+                ways.push((both, Choice::Halves(halves, degrees)));
             }
         }
         let best = ways.into_iter().min_by_key(|way| way.0).expect("the sites will always do");

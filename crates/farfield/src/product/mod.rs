@@ -15,6 +15,7 @@
 
 mod across;
 mod basis;
+mod bits;
 mod block;
 mod cost;
 mod entry_error;
@@ -129,7 +130,7 @@ impl Operator {
             is_lower_half: false,
             has_weights: true,
             sampler: None,
-            narrowing: Narrowing::NONE,
+            narrowing: Narrowing::default(),
             tables: Handover::default(),
             values: Handover::default(),
         })
@@ -140,10 +141,16 @@ impl Operator {
         Self { has_weights: false, ..self }
     }
 
-    /// The same, but its moments keep only the bytes that its tolerance needs. Its [`Errors`] do not count that rounding.
-    pub fn narrowed(self) -> Self {
+    /// The same, but many vectors and their moments keep only the bits that its tolerance needs. `sizes` has the root mean square of
+    /// each vector. Its [`Errors`] do not count that rounding.
+    pub fn narrowed(self, sizes: &[f64]) -> Self {
+        if self.width < narrowing::LANES {
+            return self;
+        }
         let largest = self.kernels.iter().map(|kernel| kernel.factor).fold(1.0, f64::max);
-        Self { narrowing: Narrowing::new(self.tolerance / largest), ..self }
+        let (sites, sizes) =
+            (self.tree[self.tree.root()].sites.len(), sizes.iter().copied().pad_using(self.width, |_| 1.0));
+        Self { narrowing: Narrowing::new(self.tolerance / largest, sites, sizes), ..self }
     }
 
     /// The same, but it also measures the rounding of its entries on a [sample](Errors::sample). It must have its weights.
@@ -167,7 +174,7 @@ impl Operator {
     fn space(&self) -> Space {
         // A table has each latitude for a variable of its own, so it needs no powers of those.
         let later = if self.tree.is_spherical() { Basis::Chebyshev } else { self.basis };
-        Space { width: self.width, bases: [self.basis, later, later], narrowing: self.narrowing }
+        Space { width: self.width, bases: [self.basis, later, later] }
     }
 
     /// Whether a pair has another part on this node, which multiplies by the same block.

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tile::Doubles;
 
+use super::Operator;
 use super::expansion::{Expansion, Space, View, Way};
+use super::narrowing::Narrowing;
 use super::package::{Contents, Package, Runs, Vectors, Watched};
 use super::plan::Side;
 use super::staircase::Staircase;
@@ -78,8 +80,9 @@ impl Wanted {
 pub(super) struct Known<'a> {
     tree: &'a Tree,
     space: Space,
+    narrowing: &'a Narrowing,
     package: Package<'a>,
-    /// The sites that an export does not bring, and their rows.
+    /// The sites that the package does not bring, or has only packed, and their rows.
     gathered: (Runs, Doubles),
     /// The moments that the package does not bring, or has only packed.
     made: FxHashMap<Id, Expansion>,
@@ -87,31 +90,46 @@ pub(super) struct Known<'a> {
 
 impl<'a> Known<'a> {
     pub fn new(
-        (tree, space): (&'a Tree, Space),
+        operator: &'a Operator,
         (part, package): (usize, Package<'a>),
         wanted: &Wanted,
         vectors: &dyn Vectors,
     ) -> Self {
-        let width = space.width;
-        let mut known =
-            Self { tree, space, package, gathered: Default::default(), made: FxHashMap::default() };
-        if !package.contents.is_export {
-            let missing =
-                wanted.moments.iter().filter(|&(&id, &it)| package.moments(id, it, width).is_none());
-            let clusters = missing.map(|(id, _)| id).chain(&wanted.sites);
-            let runs = Runs::new(clusters.map(|&id| tree.within_region(id)).collect());
-            let rows = gather(tree, (part, &runs), width, vectors);
-            known.gathered = (runs, rows);
+        let (tree, space, narrowing) = (&*operator.tree, operator.space(), &operator.narrowing);
+        let mut known = Self {
+            tree,
+            space,
+            narrowing,
+            package,
+            gathered: Default::default(),
+            made: FxHashMap::default(),
+        };
+        let missing =
+            wanted.moments.iter().filter(|&(&id, &it)| package.moments(id, it, space.width).is_none());
+        let runs = Runs::new(
+            missing.map(|(id, _)| id).chain(&wanted.sites).map(|&id| tree.within_region(id)).collect(),
+        );
+        if known.is_packed() {
+            let (all, runs) = (&package.contents.sites, runs.within(&package.contents.sites));
+            known.gathered.1 = narrowing.unpack_sites(package.numbers, [all, &runs]);
+            known.gathered.0 = runs;
+        } else if !package.contents.is_export {
+            known.gathered.1 = gather(operator, (part, &runs), vectors);
+            known.gathered.0 = runs;
         }
         known.climb(Id::of_part(part), None, wanted);
         known.made.values_mut().for_each(|made| vectors.watch(Watched::Weights, &mut made.numbers));
         known
     }
 
+    fn is_packed(&self) -> bool {
+        self.package.contents.is_export && !self.narrowing.keeps_all()
+    }
+
     /// The rows of a cluster that was wanted at its sites.
     pub fn sites(&self, id: Id) -> &[f64] {
         let (runs, rows) = match self.package.contents {
-            Contents { is_export: true, sites, .. } => (sites, self.package.numbers),
+            Contents { is_export: true, sites, .. } if !self.is_packed() => (sites, self.package.numbers),
             _ => (&self.gathered.0, &*self.gathered.1),
         };
         let place = runs.place(self.tree.within_region(id));
@@ -141,11 +159,11 @@ impl<'a> Known<'a> {
     fn climb(&mut self, id: Id, outer: Option<Staircase>, wanted: &Wanted) {
         let (tree, frame) = (self.tree, &self.tree[id].frame);
         let degrees = largest(outer, wanted.degrees(id));
-        let narrowing = self.space.narrowing.for_sites(tree[id].sites.len());
+        let (narrowing, sites) = (self.narrowing, tree[id].sites.len());
         let brought = degrees.and_then(|degrees| self.package.moments(id, degrees, self.space.width));
-        if let Some(packed) = brought.filter(|_| self.package.contents.is_export) {
+        if let Some(packed) = brought.filter(|_| self.is_packed()) {
             let moments = self.made.entry(id).or_insert(Expansion::zeros(packed.0, self.space));
-            narrowing.unpack(packed, &mut moments.numbers);
+            narrowing.unpack_moments((packed, sites), &mut moments.numbers, self.space);
         }
         let mut missing =
             degrees.filter(|_| brought.is_none()).map(|degrees| Expansion::zeros(degrees, self.space));
@@ -166,23 +184,19 @@ impl<'a> Known<'a> {
             wanted.within(tree, id).for_each(|half| self.climb(half, None, wanted));
         }
         if let Some(mut moments) = missing {
-            narrowing.round(moments.degrees, &mut moments.numbers);
+            narrowing.round_moments((moments.degrees, sites), &mut moments.numbers);
             self.made.insert(id, moments);
         }
     }
 }
 
 /// The rows of some sites of a region on this node.
-pub(super) fn gather(
-    tree: &Tree,
-    (region, runs): (usize, &Runs),
-    width: usize,
-    from: &dyn Vectors,
-) -> Doubles {
-    let sites: Vec<_> = runs.sites().map(|site| tree.rows(region)[site]).collect();
-    let mut rows = Doubles::zeros(sites.len() * width);
+pub(super) fn gather(operator: &Operator, (region, runs): (usize, &Runs), from: &dyn Vectors) -> Doubles {
+    let sites = Vec::from_iter(runs.iter().map(|run| &operator.tree.rows(region)[run])).concat();
+    let mut rows = Doubles::zeros(sites.len() * operator.width);
     if !sites.is_empty() {
         from.gather(region, &sites, &mut rows);
+        operator.narrowing.round_sites(&mut rows);
     }
     rows
 }

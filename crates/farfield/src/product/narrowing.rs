@@ -1,102 +1,250 @@
-//! Moments in fewer bytes, for an operator that is rough.
+//! Vectors and moments in fewer bits, for an operator that is rough.
 //!
-//! A moment of high degree counts for little, so its last bytes are rounded away, and an export leaves them out. Every moment is
-//! rounded as it is made, whether or not it is sent, so no bit of a product depends on the gang. That rounding is not symmetric, and
-//! the check measures it with the rest (Lemma 5).
+//! Each is rounded to a multiple of a *step*, which grows with a moment's degree. That is done as it is read or made, whether or not
+//! it is sent, so no bit of a product depends on the gang. The rounding is not symmetric, and the check measures it with the rest
+//! (Lemma 5).
+//!
+//! An export then has whole numbers, and loses nothing. On `[-1, 1]` the power `k` is within `2^(1-k)` of a polynomial of lower degree. So
+//! the earlier moments predict each later one, and only the difference is sent.
 
 use std::sync::LazyLock;
 
-use super::expansion::View;
+use itertools::izip;
+use tile::Doubles;
+
+use super::basis::{Basis, CHEBYSHEV};
+use super::bits::{Packer, Unpacker};
+use super::expansion::{Space, View};
+use super::package::Runs;
 use super::staircase::Staircase;
 use crate::MAX_ORDER;
 
-/// The sum of a vector over one site keeps this many bits beyond the tolerance. The rounding then moves a product by about
-/// 5e-5 tolerances, where interpolation moves it by 1e-2. `journal/far-field-moments.md` has the measurements.
-const SPARE_BITS: i32 = 17;
-/// The sign and the exponent of a double.
-const HEAD_BITS: i32 = 12;
-const BYTES: [i32; 2] = [3, 8];
+/// The step of a vector at a site is this many bits below the tolerance times its usual size. The rounding then moves a product by
+/// about 3e-5 tolerances, where interpolation moves it by 1e-2. `journal/far-field-bytes.md` has the measurements.
+const SPARE_BITS: i32 = 20;
+/// The check's charge for that grows with the root of the sites, so beyond this many there are more spare bits.
+const MANY_SITES: usize = 50_000;
+/// A number of the usual size takes this many bits more than its ratio to the step.
+const HEAD_BITS: i32 = 3;
+/// Adding this rounds a number to a whole one, which then stands in the last bits.
+const WHOLE: f64 = (3_u64 << 51) as f64;
+/// The vectors come in multiples of this.
+pub(super) const LANES: usize = 8;
 
-/// By total degree, how many bits fewer a moment needs than that sum.
+/// By total degree, how many times the step of a moment is doubled.
 static SAVED: LazyLock<[i32; 3 * MAX_ORDER]> = LazyLock::new(|| {
-    std::array::from_fn(|degree| (0.3 * degree as f64 + 4.0 * libm::log2(1.0 + degree as f64)) as i32)
+    std::array::from_fn(|degree| (0.3 * degree as f64 + 3.0 * libm::log2(1.0 + degree as f64)) as i32)
 });
 
-/// The bits of a moment of degree zero.
-#[derive(Clone, Copy)]
-pub(super) struct Narrowing(i32);
+/// The steps of one operator. By default it has none, and keeps every bit.
+#[derive(Default)]
+pub(super) struct Narrowing {
+    /// For each vector, its step at a site. They are powers of two.
+    steps: Vec<f64>,
+    inverses: Vec<f64>,
+    /// About how many bits a vector takes at a site.
+    bits: i32,
+}
 
 impl Narrowing {
-    /// Keeps every byte.
-    pub const NONE: Self = Self(1_000);
-
-    pub fn new(tolerance: f64) -> Self {
-        Self(HEAD_BITS + SPARE_BITS - libm::ilogb(tolerance).clamp(-1_000, 0))
+    /// For vectors on this many `sites`, each with its root mean square.
+    pub fn new(tolerance: f64, sites: usize, sizes: impl Iterator<Item = f64>) -> Self {
+        let exponent = |number: f64| libm::ilogb(number).clamp(-450, 450);
+        let below = SPARE_BITS + (1 + sites / MANY_SITES).ilog2() as i32 / 2 - exponent(tolerance);
+        let steps = Vec::from_iter(sizes.map(|size| libm::scalbn(1.0, exponent(size) - below)));
+        Self { inverses: steps.iter().map(|step| 1.0 / step).collect(), steps, bits: below + HEAD_BITS }
     }
 
-    /// For a cluster of this many sites. Its moments grow as their root, but the check sees their errors mostly at the edges of boxes.
-    pub fn for_sites(self, sites: usize) -> Self {
-        Self(self.0 + sites.ilog2() as i32 / 4)
+    pub fn keeps_all(&self) -> bool {
+        self.steps.is_empty()
     }
 
-    /// About what some moments of one vector take, in doubles.
-    pub fn guess_rows(self, degrees: Staircase) -> usize {
-        degrees.len() * self.bytes(degrees.orders().iter().sum::<usize>() / 3) / size_of::<f64>()
+    /// About how many bits one vector takes on a cluster of this many `sites`: at the sites, or as some moments.
+    pub fn guess_bits(&self, sites: usize, degrees: Option<Staircase>) -> usize {
+        let degree = degrees.map_or(0, |it| it.orders().iter().sum::<usize>() / 3);
+        let bits = if self.keeps_all() { 64 } else { self.bits - SAVED[degree] - degree as i32 / 2 };
+        degrees.map_or(sites, Staircase::len) * bits.clamp(8, 64) as usize
     }
 
-    /// Rounds moments to the nearest that can be packed.
-    pub fn round(self, degrees: Staircase, numbers: &mut [f64]) {
-        if self.bytes(SAVED.len() - 1) == size_of::<f64>() {
+    /// Rounds the vectors at some sites.
+    pub fn round_sites(&self, rows: &mut [f64]) {
+        self.round(rows, std::iter::repeat(1.0));
+    }
+
+    /// Rounds the moments of a cluster of this many `sites`.
+    pub fn round_moments(&self, (degrees, sites): (Staircase, usize), numbers: &mut [f64]) {
+        let all = degrees.lines().flat_map(|([j, k], length)| j + k..j + k + length);
+        self.round(numbers, all.map(|degree| coarseness(degree, sites)));
+    }
+
+    #[inline(always)]
+    fn round(&self, numbers: &mut [f64], factors: impl Iterator<Item = f64>) {
+        if self.keeps_all() {
             return;
         }
-        let mut rows = numbers.chunks_mut(numbers.len() / degrees.len());
         tile::vectorized(
             #[inline(always)]
             || {
-                for (bytes, row) in self.of_rows(degrees).zip(&mut rows) {
-                    let step = 1_u64 << (64 - 8 * bytes);
-                    for number in row {
-                        *number = f64::from_bits(number.to_bits().saturating_add(step / 2) & !(step - 1));
+                for (row, factor) in numbers.chunks_mut(self.steps.len()).zip(factors) {
+                    let less = 1.0 / factor;
+                    for (number, step, inverse) in izip!(row, &self.steps, &self.inverses) {
+                        *number = (*number * (inverse * less) + WHOLE - WHOLE) * (step * factor);
                     }
                 }
             },
         );
     }
 
-    /// The leading bytes of rounded moments, one after another, in whole rows of `width`.
-    pub fn pack(self, (degrees, numbers): View, width: usize) -> tile::Doubles {
-        // A spare row lets each number be written and read as a whole word.
-        let rows = self.of_rows(degrees).sum::<usize>().div_ceil(size_of::<f64>()) + 1;
-        let (mut packed, mut end) = (tile::Doubles::zeros(rows * width), 0);
-        let all: &mut [u8] = bytemuck::cast_slice_mut(&mut packed);
-        for (bytes, row) in self.of_rows(degrees).zip(numbers.chunks(width)) {
-            for number in row {
-                all[end..][..8].copy_from_slice(&(number.to_bits() >> (64 - 8 * bytes)).to_le_bytes());
-                end += bytes;
-            }
+    /// Packs rounded vectors at some sites.
+    pub fn pack_sites(&self, rows: Doubles) -> Doubles {
+        if self.keeps_all() {
+            return rows;
         }
-        packed
+        let (mut packer, nothing) = (Packer::new(self.steps.len()), vec![0.0; self.steps.len()]);
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for row in rows.chunks(nothing.len()) {
+                    self.write(&mut packer, [row, &nothing], 1.0);
+                }
+            },
+        );
+        packer.finish()
+    }
+
+    /// The rows of the `wanted` sites, of `all` that were packed.
+    pub fn unpack_sites(&self, packed: &[f64], [all, wanted]: [&Runs; 2]) -> Doubles {
+        let (width, nothing) = (self.steps.len(), vec![0.0; self.steps.len()]);
+        let (mut unpacker, mut rows) =
+            (Unpacker::new(packed, [all.len(), width]), Doubles::zeros(wanted.len() * width));
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for (row, place) in rows.chunks_mut(width).zip(wanted.iter().flat_map(|run| all.place(run))) {
+                    unpacker.skip_to(place);
+                    self.read(&mut unpacker, (row, &nothing), 1.0);
+                }
+            },
+        );
+        rows
+    }
+
+    /// Packs the rounded moments of a cluster of this many `sites`.
+    pub fn pack_moments(
+        &self,
+        (degrees, sites): (Staircase, usize),
+        numbers: Doubles,
+        space: Space,
+    ) -> Doubles {
+        if self.keeps_all() {
+            return numbers;
+        }
+        let (mut packer, mut numbers) = (Packer::new(space.width), numbers);
+        predict(
+            (degrees, &mut numbers),
+            space,
+            #[inline(always)]
+            |row, predicted, degree| self.write(&mut packer, [row, predicted], coarseness(degree, sites)),
+        );
+        packer.finish()
     }
 
     /// The other way round.
-    pub fn unpack(self, (degrees, packed): View, numbers: &mut [f64]) {
-        let (all, mut end) = (bytemuck::cast_slice::<f64, u8>(packed), 0);
-        for (bytes, row) in self.of_rows(degrees).zip(numbers.chunks_mut(numbers.len() / degrees.len())) {
-            for number in row {
-                let word = all[end..].first_chunk().expect("there is a spare row");
-                *number = f64::from_bits(u64::from_le_bytes(*word) << (64 - 8 * bytes));
-                end += bytes;
-            }
+    pub fn unpack_moments(
+        &self,
+        ((degrees, packed), sites): (View, usize),
+        numbers: &mut [f64],
+        space: Space,
+    ) {
+        let mut unpacker = Unpacker::new(packed, [degrees.len(), space.width]);
+        predict(
+            (degrees, numbers),
+            space,
+            #[inline(always)]
+            |row, predicted, degree| self.read(&mut unpacker, (row, predicted), coarseness(degree, sites)),
+        );
+    }
+
+    /// One row, whose steps are this `factor` times those at a site.
+    #[inline(always)]
+    fn write(&self, packer: &mut Packer, [row, predicted]: [&[f64]; 2], factor: f64) {
+        let less = 1.0 / factor;
+        for (excess, number, predicted, inverse) in izip!(&mut packer.row, row, predicted, &self.inverses) {
+            let whole = |it: f64| (it * (inverse * less) + WHOLE).to_bits();
+            *excess = whole(*number).wrapping_sub(whole(*predicted));
+        }
+        packer.push();
+    }
+
+    #[inline(always)]
+    fn read(&self, unpacker: &mut Unpacker, (row, predicted): (&mut [f64], &[f64]), factor: f64) {
+        let less = 1.0 / factor;
+        for (number, excess, predicted, step, inverse) in
+            izip!(row, unpacker.row(), predicted, &self.steps, &self.inverses)
+        {
+            let whole = (predicted * (inverse * less) + WHOLE).to_bits().wrapping_add(*excess);
+            *number = (f64::from_bits(whole) - WHOLE) * (step * factor);
         }
     }
+}
 
-    #[inline(always)]
-    fn of_rows(self, degrees: Staircase) -> impl Iterator<Item = usize> {
-        degrees.lines().flat_map(move |([j, k], length)| (0..length).map(move |i| self.bytes(i + j + k)))
-    }
+/// The step of a moment, over that at a site. The check sees the errors of a large cluster mostly at its edges.
+#[inline(always)]
+fn coarseness(degree: usize, sites: usize) -> f64 {
+    (1_i64 << (SAVED[degree] + sites.ilog2().min(20) as i32 / 4)) as f64
+}
 
-    #[inline(always)]
-    fn bytes(self, degree: usize) -> usize {
-        ((self.0 - SAVED[degree] + 7) / 8).clamp(BYTES[0], BYTES[1]) as usize
-    }
+/// Visits each row of some moments in turn, with its prediction and its total degree. The visit may write the row. No product is
+/// fused, so every CPU predicts alike.
+#[inline(always)]
+fn predict(
+    (degrees, numbers): (Staircase, &mut [f64]),
+    space: Space,
+    mut visit: impl FnMut(&mut [f64], &[f64], usize),
+) {
+    let (Space { width, bases }, starts, [_, lines, planes]) = (space, degrees.starts(), degrees.orders());
+    // Moments against the monic Chebyshev polynomials along the first axis, and along the first two.
+    let [mut once, mut twice] =
+        [true, planes > 1].map(|is_read| Doubles::zeros(usize::from(is_read) * numbers.len()));
+    let (mut predicted, mut terms) = (Doubles::zeros(3 * width), [[(0, 0.0); MAX_ORDER / 2]; 3]);
+    tile::vectorized(
+        #[inline(always)]
+        || {
+            for ([j, k], length) in degrees.lines() {
+                for i in 0..length {
+                    let at = |[i, j, k]: [usize; 3]| (starts[k * lines + j] as usize + i) * width;
+                    let mut counts = [0; 3];
+                    for axis in (0..3).filter(|&axis| bases[axis] == Basis::Powers) {
+                        let (mut index, degree) = ([i, j, k], [i, j, k][axis]);
+                        let (row, scale) = (&CHEBYSHEV[degree], -1.0 / CHEBYSHEV[degree][degree]);
+                        counts[axis] = degree / 2;
+                        for term in &mut terms[axis][..degree / 2] {
+                            index[axis] -= 2;
+                            *term = (at(index), scale * row[index[axis]]);
+                        }
+                    }
+                    for column in (0..width).step_by(LANES) {
+                        let mut sums = [0.0; LANES];
+                        for (axis, from) in [&*numbers, &*once, &*twice].into_iter().enumerate() {
+                            for &(place, weight) in &terms[axis][..counts[axis]] {
+                                let earlier = &from[place + column..][..LANES];
+                                (0..LANES).for_each(|lane| sums[lane] += weight * earlier[lane]);
+                            }
+                            predicted[axis * width + column..][..LANES].copy_from_slice(&sums);
+                        }
+                    }
+                    let own = at([i, j, k])..at([i + 1, j, k]);
+                    visit(&mut numbers[own.clone()], &predicted[2 * width..], i + j + k);
+                    for (reduced, predicted) in
+                        [&mut once, &mut twice].into_iter().zip(predicted.chunks(width))
+                    {
+                        let reduced = reduced.get_mut(own.clone()).unwrap_or_default();
+                        for (reduced, number, predicted) in izip!(reduced, &numbers[own.clone()], predicted) {
+                            *reduced = number - predicted;
+                        }
+                    }
+                }
+            }
+        },
+    );
 }

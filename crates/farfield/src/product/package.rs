@@ -13,9 +13,10 @@ use crate::tree::Id;
 /// What a package has rows for, in their order. A row has a number for each vector.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
-    /// Whether it is for another node, which has no other way to the part's vectors. Its moments are then packed.
+    /// Whether it is for another node, which has no other way to the part's vectors. Its rows may then be packed.
     pub(super) is_export: bool,
     pub(super) sites: Runs,
+    pub(super) rows_of_sites: usize,
     /// Each with its number of rows.
     pub(super) moments: BTreeMap<Id, (Staircase, usize)>,
 }
@@ -23,7 +24,7 @@ pub struct Contents {
 impl Contents {
     /// How many rows that makes.
     pub fn rows(&self) -> usize {
-        self.sites.len() + self.moments.values().map(|(_, rows)| rows).sum::<usize>()
+        self.rows_of_sites + self.moments.values().map(|(_, rows)| rows).sum::<usize>()
     }
 }
 
@@ -50,8 +51,15 @@ impl Runs {
         self.0.iter().map(Range::len).sum()
     }
 
-    pub fn sites(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().cloned().flatten()
+    pub fn iter(&self) -> impl Iterator<Item = Range<usize>> {
+        self.0.iter().cloned()
+    }
+
+    /// The sites that both have.
+    pub fn within(&self, others: &Self) -> Self {
+        let both =
+            itertools::iproduct!(&self.0, &others.0).map(|(a, b)| a.start.max(b.start)..a.end.min(b.end));
+        Self(both.filter(|run| !run.is_empty()).collect())
     }
 
     /// Where some of their sites are among all of them.
@@ -92,10 +100,10 @@ pub struct Package<'a> {
 impl<'a> Package<'a> {
     /// The moments of a cluster, if it has them to these degrees at least.
     pub(super) fn moments(self, cluster: Id, degrees: Staircase, width: usize) -> Option<View<'a>> {
-        let Contents { sites, moments, .. } = self.contents;
+        let Contents { rows_of_sites, moments, .. } = self.contents;
         let (own, _) = moments.get(&cluster).filter(|(own, _)| own.holds(degrees))?;
         let before: usize = moments.range(..cluster).map(|(_, (_, rows))| rows).sum();
-        Some((*own, &self.numbers[(sites.len() + before) * width..]))
+        Some((*own, &self.numbers[(rows_of_sites + before) * width..]))
     }
 }
 

@@ -33,7 +33,7 @@ impl Operator {
                 let frames = [whole, half].map(|id| &tree[id].frame);
                 moments.add_across(known.moments(half, degrees), frames, Way::Up);
             }
-            self.narrowing.for_sites(tree.run(part).len()).round(degrees, &mut moments.numbers);
+            self.narrowing.round_moments((degrees, tree.run(part).len()), &mut moments.numbers);
             packing.push((whole, degrees), moments.numbers, self.width);
             return packing;
         }
@@ -66,9 +66,14 @@ impl Operator {
         let for_parent =
             parent.and_then(|parent| Some((Id::of_part(part), Some(self.plan(parent).degrees?))));
         let wanted = Wanted::new(tree, self.sides(part, &is_reader).chain(for_parent));
-        let (sites, moments) = Exporter::choose(tree, own, &wanted, self.narrowing);
-        let numbers = vec![gather(tree, (part, &sites), self.width, vectors)];
-        let contents = Contents { is_export: true, sites, ..Contents::default() };
+        let (sites, moments) = Exporter::choose(tree, own, &wanted, &self.narrowing);
+        let numbers = vec![self.narrowing.pack_sites(gather(self, (part, &sites), vectors))];
+        let contents = Contents {
+            is_export: true,
+            sites,
+            rows_of_sites: numbers[0].len() / self.width,
+            ..Contents::default()
+        };
         self.with_moments(Packing { contents, numbers }, &moments, own, vectors)
     }
 
@@ -172,12 +177,7 @@ impl Operator {
         sides: impl IntoIterator<Item = Side>,
         from: &'a dyn Vectors,
     ) -> Known<'a> {
-        Known::new(
-            (&self.tree, self.space()),
-            (part, from.package(part)),
-            &Wanted::new(&self.tree, sides),
-            from,
-        )
+        Known::new(self, (part, from.package(part)), &Wanted::new(&self.tree, sides), from)
     }
 
     /// What the pairs of a part read, and some `more`, by the part that has it. A region reads all of its own sites.
@@ -203,11 +203,11 @@ impl Operator {
         vectors: &dyn Vectors,
     ) -> Packing {
         let wanted = Wanted::new(&self.tree, moments.iter().map(|(&id, &degrees)| (id, Some(degrees))));
-        let mut known = Known::new((&self.tree, self.space()), old, &wanted, vectors);
+        let mut known = Known::new(self, old, &wanted, vectors);
         for (&id, &degrees) in moments {
             let (mut numbers, sites) = (known.take(id, degrees), self.tree[id].sites.len());
             if new.contents.is_export {
-                numbers = self.narrowing.for_sites(sites).pack((degrees, &numbers), self.width);
+                numbers = self.narrowing.pack_moments((degrees, sites), numbers, self.space());
             }
             new.push((id, degrees), numbers, self.width);
         }

@@ -70,11 +70,16 @@ impl Matrix {
         self.rank(Phase::Product, self.field.tree().regions(), 0)
     }
 
+    /// The sum of each vector and that of its squares, from the summary of the `Tolerances`.
+    fn sums<'a>(&self, tolerances: &'a [f64]) -> &'a [[f64; 2]] {
+        &tolerances[2..].as_chunks().0[..self.vectors[0]]
+    }
+
     /// What the sill adds to each vector's product at every site, from the summary of the `Tolerances`.
     pub fn of_sill(&self, tolerances: &[f64]) -> Vec<f64> {
         // The sill of two fields is not a double. Rounding it first would be a symmetric error, which the check cannot see.
         let sill = self.field.covariance.subtracted();
-        tolerances[2..][..self.vectors[0]].iter().map(|&total| (sill * total).hi).collect()
+        self.sums(tolerances).iter().map(|&[total, _]| (sill * total).hi).collect()
     }
 
     /// The rough and the fine, from the summary of the `Tolerances`.
@@ -101,9 +106,11 @@ impl Matrix {
             };
             let [rough, fine] = [0, 1]
                 .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
-            let sampling = tolerances[2 + setup.vectors()..].split_first().filter(|_| self.index == 0);
+            let sampling = tolerances[2 + 2 * setup.vectors()..].split_first().filter(|_| self.index == 0);
             let sampler = sampling.and_then(|(&quantum, combination)| setup.sampler(quantum, combination));
-            [rough.without_weights().narrowed(), fine.sampled(sampler)]
+            let size = |[_, squares]: &[f64; 2]| (squares / regions.order.rows.len() as f64).sqrt();
+            let sizes = Vec::from_iter(self.sums(tolerances).iter().map(size));
+            [rough.without_weights().narrowed(&sizes), fine.sampled(sampler)]
         })
     }
 }

@@ -77,7 +77,7 @@ pub(super) fn for_a_derivative([rough, fine]: [f64; 2], swing: f64) -> [f64; 2] 
 }
 
 /// Sums over sites of `v x`, `x^2`, `x^4` and what that is [expected](SolutionSizes::expected_fourths) to be; the squares of the
-/// sums of `x` over [`POOLS`]; the squared precisions of Lemma 35; and then the sum of each vector.
+/// sums of `x` over [`POOLS`]; the squared precisions of Lemma 35; and then for each vector its sum, and that of its squares.
 #[derive(Default)]
 pub(super) struct Sizes([f64; 6], Vec<f64>);
 
@@ -154,16 +154,19 @@ impl TaskClass<1> for SolutionSizes {
             sizes.0[4] += weight * sums.map(|sum| sum * sum).sum::<f64>();
         }
         for panel in 0..setup.panels() {
-            let mut totals = [0.0; PANEL];
+            let [mut totals, mut squares] = [[0.0; PANEL]; 2];
             let columns = &steps[0].operand(0).squares(panel).as_flattened()[..regions.tree.run(span).len()];
-            columns.iter().for_each(|column| add(&mut totals, column));
-            sizes.1.extend(totals);
+            for column in columns {
+                add(&mut totals, column);
+                add(&mut squares, &column.map(|it| it * it));
+            }
+            sizes.1.extend(itertools::interleave(totals, squares));
         }
-        announce(Summary::Numbers([&sizes.0, &sizes.1[..setup.vectors()]].concat().into()))
+        announce(Summary::Numbers([&sizes.0, &sizes.1[..2 * setup.vectors()]].concat().into()))
     }
 }
 
-/// A step for each span, and one for any [mean](mean_fit). It announces the rough tolerance and the fine one; each vector's sum; and then, if
+/// A step for each span, and one for any [mean](mean_fit). It announces the rough tolerance and the fine one; each vector's two sums; and then, if
 /// entries are to be sampled, the quantum and the combination.
 pub(super) struct Tolerances(pub FarField);
 
