@@ -1,11 +1,12 @@
-//! What the first part of a pair leaves for the second, if both are on one node.
+//! What one part leaves for others on its node: the table or the values of a pair, or the moments of a cluster.
 //!
-//! The second would make the very same bits. So a product does not depend on what was handed over.
+//! The others would make the very same bits. So a product does not depend on what was handed over.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHashMap;
 
+use super::expansion::Expansion;
 use crate::tree::Id;
 
 /// By the clusters of a pair.
@@ -56,5 +57,47 @@ impl<T> Waiting<T> {
         let (maker, item, bytes) = self.items.remove(&pair)?;
         self.room += bytes;
         Some((maker, item))
+    }
+}
+
+/// A cluster, and the first of the parts that read it from one package.
+pub(super) type Key = (Id, u32);
+
+/// Moments that a package lacks or has only packed, from their first reader to their last.
+#[derive(Default)]
+pub(super) struct Remade(Mutex<Stock>);
+
+#[derive(Default)]
+struct Stock {
+    /// Each with how many parts have read it. Some found no room.
+    items: FxHashMap<Key, (u32, Option<Arc<Expansion>>)>,
+    /// The bytes that further ones may take.
+    room: usize,
+}
+
+impl Remade {
+    /// Lets it hold this many bytes more.
+    pub fn widen(&self, bytes: usize) {
+        self.stock().room += bytes;
+    }
+
+    pub fn get(&self, key: Key) -> Option<Arc<Expansion>> {
+        self.stock().items.get(&key)?.1.clone()
+    }
+
+    /// One of so many `readers` has these moments now.
+    pub fn pass_on(&self, key: Key, readers: u32, moments: &Arc<Expansion>) {
+        let (mut stock, bytes) = (self.stock(), |it: &Arc<Expansion>| size_of_val(&it.numbers[..]));
+        let (before, old) = stock.items.remove(&key).unwrap_or_default();
+        stock.room += old.as_ref().map_or(0, bytes);
+        if before + 1 < readers {
+            let kept = (bytes(moments) <= stock.room).then(|| moments.clone());
+            stock.room -= kept.as_ref().map_or(0, bytes);
+            stock.items.insert(key, (before + 1, kept));
+        }
+    }
+
+    fn stock(&self) -> std::sync::MutexGuard<'_, Stock> {
+        self.0.lock().expect("nothing panics while it is locked")
     }
 }

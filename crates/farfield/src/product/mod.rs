@@ -50,7 +50,7 @@ use self::errors::Charges;
 pub use self::errors::Errors;
 use self::expansion::Space;
 pub use self::forms::{Form, Forms};
-use self::handover::Handover;
+use self::handover::{Handover, Remade};
 use self::narrowing::Narrowing;
 pub use self::package::{Contents, Package, Packing, Vectors, Watched};
 use self::pairs::{Cover, Plan};
@@ -86,6 +86,7 @@ pub struct Operator {
     tables: Handover<Table>,
     /// For few vectors, what a block of entries gives to the second part's side.
     values: Handover<(Doubles, Sample)>,
+    remade: Remade,
 }
 
 /// One region's share of a product.
@@ -133,6 +134,7 @@ impl Operator {
             narrowing: Narrowing::default(),
             tables: Handover::default(),
             values: Handover::default(),
+            remade: Remade::default(),
         })
     }
 

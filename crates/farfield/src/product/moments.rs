@@ -5,14 +5,17 @@
 //! sent it, or is sent the sites and makes it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tile::Doubles;
 
 use super::Operator;
 use super::expansion::{Expansion, Space, View, Way};
+use super::handover::Remade;
 use super::narrowing::Narrowing;
-use super::package::{Contents, Package, Runs, Vectors, Watched};
+use super::package::{Contents, Package, Readers, Runs, Vectors, Watched};
 use super::plan::Side;
 use super::staircase::Staircase;
 use crate::Tree;
@@ -76,16 +79,29 @@ impl Wanted {
     }
 }
 
+/// Of some sides, each with the part that reads it, the moments that several read.
+pub(super) fn shared(sides: impl IntoIterator<Item = (Side, usize)>) -> BTreeMap<Id, Readers> {
+    let reads = sides.into_iter().filter_map(|((id, degrees), reader)| Some((id, (reader as u32, degrees?))));
+    let readers = |(id, mut reads): (Id, Vec<(u32, Staircase)>)| {
+        let degrees = reads.iter().map(|read| read.1).reduce(Staircase::union)?;
+        reads.sort_unstable_by_key(|read| read.0);
+        reads.dedup_by_key(|read| read.0);
+        (reads.len() > 1).then_some((id, Readers { first: reads[0].0, count: reads.len() as u32, degrees }))
+    };
+    reads.into_group_map().into_iter().filter_map(readers).collect()
+}
+
 /// All that one task reads of one part.
 pub(super) struct Known<'a> {
     tree: &'a Tree,
     space: Space,
     narrowing: &'a Narrowing,
+    remade: &'a Remade,
     package: Package<'a>,
     /// The sites that the package does not bring, or has only packed, and their rows.
     gathered: (Runs, Doubles),
     /// The moments that the package does not bring, or has only packed.
-    made: FxHashMap<Id, Expansion>,
+    made: FxHashMap<Id, Arc<Expansion>>,
 }
 
 impl<'a> Known<'a> {
@@ -95,17 +111,13 @@ impl<'a> Known<'a> {
         wanted: &Wanted,
         vectors: &dyn Vectors,
     ) -> Self {
-        let (tree, space, narrowing) = (&*operator.tree, operator.space(), &operator.narrowing);
-        let mut known = Self {
-            tree,
-            space,
-            narrowing,
-            package,
-            gathered: Default::default(),
-            made: FxHashMap::default(),
+        let (Operator { tree, narrowing, remade, .. }, space) = (operator, operator.space());
+        let (gathered, made) = Default::default();
+        let mut known = Self { tree, space, narrowing, remade, package, gathered, made };
+        let is_missing = |&(&id, &degrees): &(&Id, &Staircase)| {
+            package.moments(id, degrees, space.width).is_none() && !known.borrows(id, degrees)
         };
-        let missing =
-            wanted.moments.iter().filter(|&(&id, &it)| package.moments(id, it, space.width).is_none());
+        let missing = wanted.moments.iter().filter(is_missing);
         let runs = Runs::new(
             missing.map(|(id, _)| id).chain(&wanted.sites).map(|&id| tree.within_region(id)).collect(),
         );
@@ -118,8 +130,29 @@ impl<'a> Known<'a> {
             known.gathered.0 = runs;
         }
         known.climb(Id::of_part(part), None, wanted);
-        known.made.values_mut().for_each(|made| vectors.watch(Watched::Weights, &mut made.numbers));
         known
+            .made
+            .values_mut()
+            .filter_map(Arc::get_mut)
+            .for_each(|made| vectors.watch(Watched::Weights, &mut made.numbers));
+        known
+    }
+
+    /// Leaves the moments that were `wanted` for their other readers.
+    pub fn pass_on(&self, wanted: &Wanted) {
+        for (id, readers) in
+            self.package.contents.shared.iter().filter(|it| wanted.moments.contains_key(it.0))
+        {
+            self.made.get(id).inspect(|made| self.remade.pass_on((*id, readers.first), readers.count, made));
+        }
+    }
+
+    /// Whether another reader has left a cluster's moments, to these degrees at least. They are then known.
+    fn borrows(&mut self, id: Id, degrees: Staircase) -> bool {
+        let left = || self.remade.get((id, self.package.contents.shared.get(&id)?.first));
+        let will_do = |it: &Arc<Expansion>| it.degrees.holds(degrees);
+        self.made.get(&id).is_some_and(will_do)
+            || left().filter(will_do).map(|it| self.made.insert(id, it)).is_some()
     }
 
     fn is_packed(&self) -> bool {
@@ -139,12 +172,12 @@ impl<'a> Known<'a> {
     /// The moments of a cluster that was wanted to these degrees at least.
     pub fn moments(&self, id: Id, degrees: Staircase) -> View<'_> {
         let brought = || self.package.moments(id, degrees, self.space.width).expect("the rest were made");
-        self.made.get(&id).map_or_else(brought, Expansion::view)
+        self.made.get(&id).map_or_else(brought, |made| made.view())
     }
 
     /// Those of a cluster that was wanted, to just these degrees.
     pub fn take(&mut self, id: Id, degrees: Staircase) -> Doubles {
-        match self.made.get_mut(&id).filter(|made| made.degrees == degrees) {
+        match self.made.get_mut(&id).and_then(Arc::get_mut).filter(|made| made.degrees == degrees) {
             Some(made) => std::mem::take(&mut made.numbers),
             None => Expansion::truncated(self.moments(id, degrees), degrees, self.space).numbers,
         }
@@ -158,15 +191,18 @@ impl<'a> Known<'a> {
     /// Makes the wanted moments in a cluster, and its own to the `outer` degrees at least.
     fn climb(&mut self, id: Id, outer: Option<Staircase>, wanted: &Wanted) {
         let (tree, frame) = (self.tree, &self.tree[id].frame);
-        let degrees = largest(outer, wanted.degrees(id));
+        let degrees = largest(outer, wanted.degrees(id)).filter(|&it| !self.borrows(id, it));
         let (narrowing, sites) = (self.narrowing, tree[id].sites.len());
         let brought = degrees.and_then(|degrees| self.package.moments(id, degrees, self.space.width));
         if let Some(packed) = brought.filter(|_| self.is_packed()) {
-            let moments = self.made.entry(id).or_insert(Expansion::zeros(packed.0, self.space));
+            let mut moments = Expansion::zeros(packed.0, self.space);
             narrowing.unpack_moments((packed, sites), &mut moments.numbers, self.space);
+            self.made.insert(id, moments.into());
         }
-        let mut missing =
-            degrees.filter(|_| brought.is_none()).map(|degrees| Expansion::zeros(degrees, self.space));
+        let for_all =
+            |own: Staircase| self.package.contents.shared.get(&id).map_or(own, |it| own.union(it.degrees));
+        let degrees = degrees.filter(|_| brought.is_none()).map(for_all);
+        let mut missing = degrees.map(|degrees| Expansion::zeros(degrees, self.space));
         if let Some(moments) = &mut missing
             && let Some(halves) = made_from(tree, id)
         {
@@ -185,7 +221,7 @@ impl<'a> Known<'a> {
         }
         if let Some(mut moments) = missing {
             narrowing.round_moments((moments.degrees, sites), &mut moments.numbers);
-            self.made.insert(id, moments);
+            self.made.insert(id, moments.into());
         }
     }
 }

@@ -19,6 +19,17 @@ pub struct Contents {
     pub(super) rows_of_sites: usize,
     /// Each with its number of rows.
     pub(super) moments: BTreeMap<Id, (Staircase, usize)>,
+    /// The moments that several parts will have to make or to unpack.
+    pub(super) shared: BTreeMap<Id, Readers>,
+}
+
+/// The parts that read one cluster's moments from a package.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Readers {
+    pub first: u32,
+    pub count: u32,
+    /// All that any of them reads.
+    pub degrees: Staircase,
 }
 
 impl Contents {

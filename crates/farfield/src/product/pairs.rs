@@ -113,14 +113,18 @@ impl Operator {
         all.copied().sorted_by_key(place).collect()
     }
 
-    /// The sides in a part that are read by the pairs of some parts.
-    pub(super) fn sides(&self, part: usize, is_reader: impl Fn(usize) -> bool) -> impl Iterator<Item = Side> {
+    /// The sides in a part that are read by the pairs of some parts, each with its reader.
+    pub(super) fn sides(
+        &self,
+        part: usize,
+        is_reader: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = (Side, usize)> {
         let ways = self.pairs(part).filter(|pair| !pair.is_dropped);
         let ways = ways.flat_map(|&Pair { sides: [a, b], .. }| [[a, b], [b, a]]);
         let is_read = move |[own, other]: &[Side; 2]| {
             own.0.part() == part && is_reader(other.0.part()) && self.takes([other.0, own.0])
         };
-        ways.filter(is_read).map(|[own, _]| own)
+        ways.filter(is_read).map(|[own, other]| (own, other.0.part()))
     }
 
     pub(super) fn distant_degrees(&self, union: usize) -> Option<Staircase> {

@@ -8,7 +8,7 @@ use super::across::{Across, Weights};
 use super::errors::Charges;
 use super::expansion::{Expansion, Way};
 use super::export::Exporter;
-use super::moments::{Known, Needs, Polynomials, Wanted, gather, largest, made_from};
+use super::moments::{Known, Needs, Polynomials, Wanted, gather, largest, made_from, shared};
 use super::plan::{Pair, Side};
 use super::staircase::Staircase;
 use super::translate::Translation;
@@ -19,6 +19,8 @@ use crate::tree::Id;
 const REMADE: usize = 192;
 /// The most bytes of tables, and of values, that wait for their second part, for each of a node's sites.
 const HANDED_OVER: usize = 256;
+/// The most rows of moments that wait for further readers, likewise.
+const PASSED_ON: usize = 2;
 
 impl Operator {
     /// A part's own package. A region's is made from its vectors, and a union's from the packages of its halves.
@@ -39,8 +41,10 @@ impl Operator {
         }
         self.tables.widen(HANDED_OVER * tree.run(part).len());
         self.values.widen(HANDED_OVER * tree.run(part).len());
+        self.remade.widen(PASSED_ON * self.width * size_of::<f64>() * tree.run(part).len());
+        let sides = self.sides(part, |_| true).collect_vec();
         // A half gets the degrees of the cluster round it, so that an export may send it in place of that.
-        let read = Wanted::new(tree, self.sides(part, |_| true));
+        let read = Wanted::new(tree, sides.iter().map(|it| it.0));
         let mut left = vec![(whole, None)];
         while let Some((id, outer)) = left.pop() {
             let (Some(halves), degrees) = (made_from(tree, id), largest(outer, read.degrees(id))) else {
@@ -55,6 +59,7 @@ impl Operator {
         }
         let degrees = largest(self.plan(part).degrees, read.degrees(whole));
         kept.extend(degrees.map(|degrees| (whole, degrees)));
+        packing.contents.shared = shared(sides.into_iter().filter(|((id, _), _)| !kept.contains_key(id)));
         let nothing = Package { contents: &Contents::default(), numbers: &[] };
         self.with_moments(packing, &kept, (part, nothing), vectors)
     }
@@ -63,15 +68,16 @@ impl Operator {
     pub fn export(&self, part: usize, vectors: &dyn Vectors, is_reader: impl Fn(usize) -> bool) -> Packing {
         let (tree, own) = (&*self.tree, (part, vectors.package(part)));
         let parent = tree.above(part).next().filter(|&parent| is_reader(parent));
-        let for_parent =
-            parent.and_then(|parent| Some((Id::of_part(part), Some(self.plan(parent).degrees?))));
-        let wanted = Wanted::new(tree, self.sides(part, &is_reader).chain(for_parent));
+        let for_parent = parent.and_then(|it| Some(((Id::of_part(part), Some(self.plan(it).degrees?)), it)));
+        let sides = self.sides(part, &is_reader).chain(for_parent).collect_vec();
+        let wanted = Wanted::new(tree, sides.iter().map(|it| it.0));
         let (sites, moments) = Exporter::choose(tree, own, &wanted, &self.narrowing);
         let numbers = vec![self.narrowing.pack_sites(gather(self, (part, &sites), vectors))];
         let contents = Contents {
             is_export: true,
             sites,
             rows_of_sites: numbers[0].len() / self.width,
+            shared: shared(sides),
             ..Contents::default()
         };
         self.with_moments(Packing { contents, numbers }, &moments, own, vectors)
@@ -177,7 +183,10 @@ impl Operator {
         sides: impl IntoIterator<Item = Side>,
         from: &'a dyn Vectors,
     ) -> Known<'a> {
-        Known::new(self, (part, from.package(part)), &Wanted::new(&self.tree, sides), from)
+        let wanted = Wanted::new(&self.tree, sides);
+        let known = Known::new(self, (part, from.package(part)), &wanted, from);
+        known.pass_on(&wanted);
+        known
     }
 
     /// What the pairs of a part read, and some `more`, by the part that has it. A region reads all of its own sites.
