@@ -7,6 +7,8 @@ pub enum Stage {
     Weights,
     /// The parts of the wavelet basis that nodes send each other.
     Basis,
+    /// The regressions of the finest level that hand their covariances up to the next.
+    EarlyPatches,
     /// The near pairs of cells above each patch.
     Regress,
     /// Those pairs, collected for each node.
@@ -92,9 +94,10 @@ impl Stage {
     }
 
     /// The stages whose tiles other nodes read by the dozen, and need all of before they can go on.
-    pub(super) const ANNOUNCED_TOGETHER: [Self; 12] = [
+    pub(super) const ANNOUNCED_TOGETHER: [Self; 13] = [
         Self::Weights,
         Self::Basis,
+        Self::EarlyPatches,
         Self::Regress,
         Self::Bands,
         Self::UpperPatches,

@@ -67,6 +67,8 @@ impl Context {
             Matrix::new(basis.clone(), entries, &shape, [allowed, setup.noise.usual])
         };
         let matrix = matrix_of(setup.centred(), allowed);
+        let shape =
+            Shape { has_early_patches: setup.predictors.is_kept() && matrix.has_expansions(), ..shape };
         let derivatives = setup
             .derivatives()
             .map(|(term, by)| {

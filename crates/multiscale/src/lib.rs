@@ -145,11 +145,13 @@ impl Multiscale {
 impl Factor for Multiscale {
     fn add_to(&self, graph: &mut LikelihoodGraph) -> Vec<Tile> {
         let context = Arc::new(self.context());
+        let early = classes::early_share(&context.shape);
         graph.expect([
             (Stage::Basis, 0.03),
+            (Stage::EarlyPatches, 0.32 * early),
             (Stage::Regress, 0.2),
             (Stage::UpperPatches, 0.05),
-            (Stage::FinestPatches, 0.32),
+            (Stage::FinestPatches, 0.32 * (1.0 - early)),
             (Stage::Product, if self.far_field.is_some() { 0.35 } else { self.products_by_every_entry() }),
             (Stage::PatchCheck, 0.05),
         ]);

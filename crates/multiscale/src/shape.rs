@@ -56,6 +56,8 @@ pub(crate) struct Shape {
     pub tiling: Tiling,
     /// Of the top levels.
     pub(super) hosts: Hosts,
+    /// Whether some patches of the finest level may go before all others. That changes no bit.
+    pub(super) has_early_patches: bool,
 }
 
 impl Shape {
@@ -81,6 +83,7 @@ impl Shape {
             levels,
             spans,
             hosts: Hosts::default(),
+            has_early_patches: false,
             tiling: Tiling::new(order, tile, nodes, grid(working), Arithmetic::Double),
         }
     }

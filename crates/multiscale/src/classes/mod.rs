@@ -53,6 +53,7 @@ use method::remeasure::Forms;
 use operator::Operator;
 use tiled::{Rule, inverse, probing, sweep};
 
+pub(super) use self::patch::early_share;
 use super::context::Context;
 use super::shape::Shape;
 

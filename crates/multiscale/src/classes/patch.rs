@@ -1,8 +1,10 @@
 //! The regressions of a patch of blocks. They read no tile.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use check::Sums;
+use geometry::Hierarchy;
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, finish, inputs};
 use graph::{Class, Patch, Stage, Summary};
 use itertools::Itertools;
@@ -18,16 +20,43 @@ use crate::shape::Shape;
 
 pub(super) struct Patches(pub Arc<Context>);
 
-/// A node's patches in order of [rank]. All levels above level 1 wait for what that hands up, so it goes first,
-/// unless [its bands do](Shape::bands_go_first). The finest level waits for nothing, and fills the time.
+/// The finest patches of at least so many of a node's sites are left for the time that the upper levels spend waiting.
+const LATE_SITES: usize = 8_192;
+/// In a gang, so is one of this many parts of them. Other nodes may borrow those.
+const LATE_PARTS: usize = 3;
+
+/// A node's finest patches that go before level 1, and the others. The smooth quads of the first are
+/// [handed up](crate::matrix::Maker::handing_up) while they are at hand, where level 1 would make them from the entries again.
+fn early_and_late(shape: &Shape, node: usize) -> [Range<usize>; 2] {
+    let all = shape.patches_of_node(0, node);
+    let sites_in_each = shape.patch(0).1.len() * Hierarchy::sites_in_cell(1);
+    let late = (LATE_SITES / sites_in_each).max(if shape.nodes > 1 { all.len() / LATE_PARTS } else { 0 });
+    let middle = all.start + if shape.has_early_patches { all.len().saturating_sub(late) } else { 0 };
+    [all.start..middle, middle..all.end]
+}
+
+/// About the share of the finest patches that are [early](early_and_late).
+pub(crate) fn early_share(shape: &Shape) -> f64 {
+    let [early, late] = early_and_late(shape, 0).map(|patches| patches.len());
+    early as f64 / (early + late).max(1) as f64
+}
+
+fn is_early(shape: &Shape, patch: usize) -> bool {
+    early_and_late(shape, shape.home_of_patch(patch).node)[0].contains(&patch)
+}
+
+/// A node's patches in order of [rank]. All levels above level 1 wait for what that hands up, so it follows the early patches,
+/// unless [its bands do](Shape::bands_go_first). The rest of the finest level waits for nothing, and fills the time.
 pub(super) fn in_order(shape: &Shape, node: usize) -> impl Iterator<Item = usize> + Send + use<> {
-    let late = if shape.bands_go_first() { 2 } else { 1 }.min(shape.levels);
-    shape.patches_on(node, (late..shape.levels).chain((0..late).rev()))
+    let (low, [early, late]) =
+        (if shape.bands_go_first() { 2 } else { 1 }.min(shape.levels), early_and_late(shape, node));
+    early.chain(shape.patches_on(node, (low..shape.levels).chain(1..low))).chain(late)
 }
 
 /// Of a patch's regressions, and of the tasks that follow them at once.
 pub(super) fn rank(shape: &Shape, patch: usize, least: usize) -> u64 {
     match shape.level_of(patch).0 {
+        0 if is_early(shape, patch) => Stage::EarlyPatches.rank(0, patch, least),
         0 => Stage::FinestPatches.rank(1, patch, least),
         1 if shape.bands_go_first() => Stage::FinestPatches.rank(0, patch, least),
         1 => band::rank(0, 0, patch, least),
@@ -40,11 +69,12 @@ pub(super) fn is_finest(shape: &Shape, patch: usize) -> bool {
     shape.level_of(patch).0 == 0
 }
 
-/// The share of its node's patches of its level that come before a patch.
+/// The share of its node's patches of its level and its stage that come before a patch.
 pub(super) fn progress(shape: &Shape, patch: usize) -> f64 {
-    let (level, blocks) = shape.patch(patch);
-    let own = shape.blocks_of_node(level, shape.home_of_patch(patch).node);
-    (blocks.start - own.start) as f64 / own.len() as f64
+    let node = shape.home_of_patch(patch).node;
+    let finest = early_and_late(shape, node).into_iter().find(|patches| patches.contains(&patch));
+    let own = finest.unwrap_or_else(|| shape.patches_of_node(shape.level_of(patch).0, node));
+    (patch - own.start) as f64 / own.len() as f64
 }
 
 impl TaskClass<1> for Patches {
@@ -75,15 +105,16 @@ impl TaskClass<1> for Patches {
 
     fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
         let (level, node) = (self.0.shape.patch(at[0]).0, self.home(at).node);
-        inputs(if level == 1 { super::weights::gathered(&self.0, node) } else { gathered(0, level, node) })
+        let reads_halo = level == 1 || is_early(&self.0.shape, at[0]);
+        inputs(if reads_halo { super::weights::gathered(&self.0, node) } else { gathered(0, level, node) })
     }
 
     fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
         Plan::RunOn((), Reads::new())
     }
 
-    fn may_lend(&self, [patch]: [usize; 1]) -> bool {
-        is_finest(&self.0.shape, patch)
+    fn may_lend(&self, at @ [patch]: [usize; 1]) -> bool {
+        is_finest(&self.0.shape, patch) && self.inputs(at, 0).is_empty()
     }
 
     /// Its readers live where it does, so it travels only to a node that has borrowed one of them.
@@ -96,6 +127,7 @@ impl TaskClass<1> for Patches {
         let (level, blocks) = shape.patch(patch);
         let maker = self.0.maker(0, patch);
         let (mut packed, mut quads, mut sums) = (Vec::new(), Vec::new(), Sums::default());
+        let mut hand_up = is_early(shape, patch).then(|| maker.handing_up(blocks.clone()));
         let mut choice = Choice { level, blocks: Vec::new() };
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
             let (each, mut unexplained, mut precision) =
@@ -130,6 +162,7 @@ impl TaskClass<1> for Patches {
                 sums.unmatched += regression.fingerprint;
                 sums.flops += regression.cost.flops;
                 quads.push(regression.quads);
+                hand_up.iter_mut().for_each(|hand_up| hand_up(block));
             }
             Ok(())
         })?;

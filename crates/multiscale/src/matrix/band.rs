@@ -27,6 +27,18 @@ pub(crate) struct Smooth {
 }
 
 impl Maker<'_> {
+    /// Returns what makes and keeps the near pairs in any one of these rows of level 1, whose cells are blocks of the finest.
+    pub(crate) fn handing_up(self, rows: Range<usize>) -> impl FnMut(usize) {
+        let (columns, mut pair) = (self.matrix.near_columns(1, rows.clone()), Pair::default());
+        move |a| {
+            let row = self.matrix.store.row(1, a / SIBLINGS);
+            for siblings in columns[a - rows.start].chunk_by(|b, c| b.0 / SIBLINGS == c.0 / SIBLINGS) {
+                let between = self.unmixed(&row, 1, [a / SIBLINGS, siblings[0].0 / SIBLINGS]);
+                siblings.iter().for_each(|&(b, _)| between.keep_near([a, b], &mut pair));
+            }
+        }
+    }
+
     /// Makes and keeps the near pairs in these rows, and shows each to `each`.
     pub(crate) fn make_band(self, level: usize, rows: Range<usize>, mut each: impl FnMut(&Smooth, &Pair)) {
         let mut pair = Pair::default();

@@ -65,21 +65,45 @@ impl Between<'_> {
     }
 
     /// Keeps at least these quads of blocks that are not mixed.
-    pub fn complete(&self, mut masks: Masks) {
-        children(self.blocks).for_each(|(_, cells)| masks[slot(cells)] &= !self.tile.mask(cells));
+    fn complete(&self, mut masks: Masks) {
+        // The next level wants the smooth quads of near blocks. At the finest, one costs less than finding out if they are near.
+        let handed_up = if self.level == 0 || self.above().is_some() { SMOOTH } else { 0 };
+        for (_, cells) in children(self.blocks) {
+            let (mask, lacking) = (&mut masks[slot(cells)], !self.tile.mask(cells));
+            *mask = if *mask & lacking == 0 { 0 } else { (*mask | handed_up) & lacking };
+        }
         if self.level == 0 {
             let room = |cells| self.row.room(self.tile, cells, masks[slot(cells)]);
             return self.maker.make_finest(self.blocks, &masks, room, |room, pair, errors| {
                 room.keep((&mut pair.quads, &pair.seals), [errors; 2], Place::Kept);
             });
         }
-        let (handed_up, mut pair) = (if self.above().is_some() { SMOOTH } else { 0 }, Pair::default());
+        let mut pair = Pair::default();
         for (_, cells) in children(self.blocks).filter(|&(_, cells)| masks[slot(cells)] != 0) {
             let plan = self.plan(cells);
-            let kept = (masks[slot(cells)] | handed_up | self.foreseen(cells, plan.is_none()))
-                & !self.tile.mask(cells);
+            let kept = (masks[slot(cells)] | self.foreseen(cells, plan.is_none())) & !self.tile.mask(cells);
             if kept != 0 {
                 self.make_and_keep(cells, plan, [kept; 2], &mut pair);
+            }
+        }
+    }
+
+    /// Keeps all that is known to be wanted of a near pair, by way of some `room`.
+    pub fn keep_near(&self, cells: [usize; 2], room: &mut Pair) {
+        let is_mixed = self.maker.matrix.is_mixed(self.level, self.blocks);
+        let kept = if is_mixed { ALL } else { self.foreseen(cells, true) | SMOOTH };
+        if kept & !self.tile.mask(cells) != 0 {
+            self.make_and_keep(cells, None, [kept; 2], room);
+        }
+    }
+
+    /// Keeps all the smooth quads between near blocks, and what is known to be read besides.
+    pub fn complete_smooth(&self) {
+        if children(self.blocks).any(|(_, cells)| self.tile.mask(cells) & SMOOTH == 0) {
+            let masks = self.read.unwrap_or_default().map(|mask| mask | SMOOTH);
+            match self.maker.matrix.is_mixed(self.level, self.blocks) {
+                true => self.mix_and_keep(masks, None),
+                false => self.complete(masks),
             }
         }
     }

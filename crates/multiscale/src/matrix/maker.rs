@@ -165,7 +165,15 @@ impl Maker<'_> {
             all[slot(cells)] = errors;
         };
         let is_mixed = self.matrix.is_mixed(level, blocks);
-        match (level > 0).then(|| self.matrix.store.row(level, a)) {
+        let row = match level {
+            // Most rows of the finest level are regressed long after, and nothing is kept for them.
+            0 => self
+                .readers
+                .filter(|_| self.matrix.has_expansions())
+                .and_then(|_| self.matrix.store.listed(0, a)),
+            _ => Some(self.matrix.store.row(level, a)),
+        };
+        match row {
             None if is_mixed => {
                 let Pair { quads, seals } = room;
                 let [errors, _] =
@@ -176,8 +184,8 @@ impl Maker<'_> {
             None => self.make_finest(blocks, &[SMOOTH; PANEL], identity, |cells, pair, errors| {
                 put(cells, &pair.quads[0], pair.seals[0], errors);
             }),
-            Some(row) if is_mixed => {
-                let between = self.between((&row, row.tile(b, true)), level, blocks);
+            Some(row) if is_mixed || level == 0 => {
+                let between = self.between((&row, row.tile(b, is_mixed)), level, blocks);
                 between.complete_smooth();
                 for (_, cells) in children(blocks) {
                     let kept = between.tile.get(cells, 0).expect("it was just made");

@@ -34,7 +34,7 @@ impl Between<'_> {
         let &Self { maker, tile, level, blocks, .. } = self;
         if level == 0 || self.above().is_some() {
             // The next level will want all the smooth quads.
-            return self.mix_and_keep(masks.map(|mask| mask | if level > 0 { SMOOTH } else { 0 }), None);
+            return self.mix_and_keep(masks.map(|mask| mask | SMOOTH), None);
         }
         let kept = children(blocks).map(|(_, cells)| tile.get(cells, 0)).reduce(Option::and).flatten();
         let of_smooth = kept.map(Errors::of).unwrap_or_else(|| {
@@ -48,15 +48,8 @@ impl Between<'_> {
         }
     }
 
-    /// Keeps all the smooth quads between near blocks, and what is known to be read besides.
-    pub(super) fn complete_smooth(&self) {
-        if children(self.blocks).any(|(_, cells)| self.tile.mask(cells) & SMOOTH == 0) {
-            self.mix_and_keep(self.read.unwrap_or_default().map(|mask| mask | SMOOTH), None);
-        }
-    }
-
     /// If the smooth quads came from the next level, the errors of the details include theirs.
-    fn mix_and_keep(&self, masks: Masks, of_smooth: Option<Errors>) {
+    pub(super) fn mix_and_keep(&self, masks: Masks, of_smooth: Option<Errors>) {
         let (at, rooms) = ((self.level, self.blocks), self.rooms(masks));
         let place = place_of(self.level, of_smooth.is_none());
         Scratch::with(|Scratch { squares, quads, seals, pair }| {

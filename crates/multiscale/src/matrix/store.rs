@@ -199,6 +199,11 @@ impl Store {
         listed.row.clone()
     }
 
+    /// The same if it has one.
+    pub fn listed(&self, level: usize, block: usize) -> Option<Arc<Row>> {
+        self.rows().listed.get(&(level, block)).map(|it| it.row.clone())
+    }
+
     /// Counts a task as done with some blocks' rows, and frees each row that has then had all the tasks that it is given with.
     pub fn release(&self, level: usize, blocks: impl Iterator<Item = (usize, usize)>) {
         let mut rows = self.rows();
@@ -232,12 +237,12 @@ impl Store {
         self.shrink_to(self.window.load(Relaxed) / 2)
     }
 
-    /// Frees the rows of the window that nobody holds, the longest unused first. Returns how many.
+    /// Frees the rows of the window that nobody holds: the finest first, and of a level the longest unused. Returns how many.
     fn shrink_to(&self, bytes: usize) -> usize {
         let mut rows = self.rows();
         let idle =
             rows.listed.iter().filter(|(_, it)| it.row.window.is_some() && Arc::strong_count(&it.row) == 1);
-        let mut idle = Vec::from_iter(idle.map(|(&key, it)| (it.last_use, key, it.row.bytes())));
+        let mut idle = Vec::from_iter(idle.map(|(&key, it)| ((key.0, it.last_use), key, it.row.bytes())));
         idle.sort_unstable();
         let mut left = self.window.load(Relaxed);
         let oldest = idle.iter().take_while(|it| {
