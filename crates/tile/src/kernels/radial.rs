@@ -16,7 +16,7 @@ use crate::{Aligned, PANEL};
 const ORDER: usize = 20;
 /// The powers of the Laplacian that there is room for, in whole vectors.
 const POWERS: usize = 12;
-/// Terms of the second cell that are summed together.
+/// The most terms of the second cell that are summed together.
 const GROUP: usize = 8;
 const TERMS: usize = Radial::terms(ORDER);
 
@@ -26,9 +26,9 @@ type Four = [f64; 2 * QUAD];
 /// The moments of a cell, by quad and then by term.
 pub type RadialMoments = [[Four; TERMS]; QUADS_IN_PANEL];
 
-/// The `[m, k]` of each term, in order of degree and then of `k`. The last group is filled with those of the next degree.
-const EXPONENTS: [[usize; 2]; TERMS.next_multiple_of(GROUP)] = {
-    let (mut all, mut nth, mut degree) = ([[0; 2]; TERMS.next_multiple_of(GROUP)], 0, 0);
+/// The `[m, k]` of each term, in order of degree and then of `k`.
+const EXPONENTS: [[usize; 2]; TERMS] = {
+    let (mut all, mut nth, mut degree) = ([[0; 2]; TERMS], 0, 0);
     while nth < all.len() {
         degree += (nth == Radial::terms(degree + 1)) as usize;
         let k = nth - Radial::terms(degree);
@@ -68,8 +68,8 @@ pub struct Radial {
     laplacians: Box<[Coefficients; 2]>,
     /// By the two `m` and the sum of the `k`: that of the real parts, and minus that of the imaginary parts.
     coefficients: Vec<Coefficients>,
-    /// The turned moments of one quad of rows, and its local expansion about the other cell.
-    sums: Box<Aligned<[[Four; EXPONENTS.len()]; 2]>>,
+    /// The turned moments of up to two quads of rows, and their local expansion about the other cell.
+    sums: Box<Aligned<[[[Four; 2]; TERMS]; 2]>>,
     turns: Box<[Turn; 2]>,
     /// For a [checksum](Self::checksum), the sum of each cell's quads of moments.
     summed: Vec<Aligned<[Four; TERMS]>>,
@@ -81,7 +81,7 @@ impl Default for Radial {
         Self {
             laplacians: Box::new([zeros; 2]),
             coefficients: vec![zeros; ORDER],
-            sums: Box::new(Aligned([[[0.0; 2 * QUAD]; EXPONENTS.len()]; 2])),
+            sums: Box::new(Aligned([[[[0.0; 2 * QUAD]; 2]; TERMS]; 2])),
             turns: Box::default(),
             summed: Vec::new(),
         }
@@ -99,7 +99,7 @@ impl Radial {
 
     /// The `[m, k]` of each term.
     pub fn exponents() -> &'static [[usize; 2]] {
-        &EXPONENTS[..TERMS]
+        &EXPONENTS
     }
 
     /// Asks for the moments that an [expansion](Self::expand) will read first, so that they arrive while its coefficients are made.
@@ -159,7 +159,7 @@ impl Radial {
     pub fn sizes(derivatives: &[f64; ORDER], curvature: f64) -> [[f64; ORDER]; ORDER] {
         let (mut sums, mut weights, mut row) =
             ([[0.0; ORDER]; ORDER], [[1.0; ORDER / 2]; ORDER], *derivatives);
-        for &[m, k] in &EXPONENTS[1..TERMS] {
+        for &[m, k] in &EXPONENTS[1..] {
             let (lower, by) = if k > 0 { (weights[m][k - 1], k * (m + k)) } else { (weights[m - 1][0], m) };
             weights[m][k] = lower / by as f64;
         }
@@ -223,13 +223,17 @@ impl Turn {
     /// # Safety
     /// The CPU has the features of `V`, and the term is below [`TERMS`].
     #[inline(always)]
-    unsafe fn apply<V: Complexes>(&self, term: usize, to: V) -> V {
+    unsafe fn apply<V: Complexes, const W: usize>(&self, term: usize, mut to: [V; W]) -> [V; W] {
         // SAFETY: the caller vouches for both, and no exponent of such a term is beyond the powers.
         unsafe {
-            let [m, k] = *Radial::exponents().get_unchecked(term);
-            let power = self.powers.get_unchecked(m).as_ptr();
-            let turned = to.mul_add(V::splat_pair(power), to.swapped().mul(V::splat_pair(power.add(2))));
-            turned.mul(V::splat(*self.squares.get_unchecked(k)))
+            let [m, k] = *EXPONENTS.get_unchecked(term);
+            let (power, square) =
+                (self.powers.get_unchecked(m).as_ptr(), V::splat(*self.squares.get_unchecked(k)));
+            let (real, imaginary) = (V::splat_pair(power), V::splat_pair(power.add(2)));
+            for to in &mut to {
+                *to = to.mul_add(real, to.swapped().mul(imaginary)).mul(square);
+            }
+            to
         }
     }
 }
@@ -245,59 +249,100 @@ struct Expanding<'a> {
 impl Job for Expanding<'_> {
     type Output = ();
 
-    /// Every sum runs from the highest degree down, so that the largest terms are rounded least.
     #[inline(always)]
     fn run<I: Isa>(mut self, isa: I) {
         self.write_coefficients(isa);
-        let Self { room: Radial { coefficients, sums, turns, .. }, facing, moments, quads, mask } = self;
-        let ([of_rows, of_columns], Aligned([turned, local])) = (&mut **turns, &mut **sums);
-        of_rows.set(facing.turns[0], 2.0);
-        of_columns.set(facing.turns[1], 1.0);
-        let (terms, table) = (Radial::terms(facing.order), coefficients.as_ptr().cast());
-        for r in (0..QUADS_IN_PANEL).filter(|r| mask >> r & 0x1111 != 0) {
-            for lane in (0..2 * QUAD).step_by(I::Double::LANES) {
-                // SAFETY: the argument proves the features, vectors divide a term, and the order was checked.
-                unsafe {
-                    for (term, (to, from)) in turned.iter_mut().zip(&moments[0][r][..terms]).enumerate() {
-                        let moment = I::Double::load(from.as_ptr().add(lane));
-                        of_rows.apply(term, moment).store(to.as_mut_ptr().add(lane));
-                    }
-                    let translation = Translation {
-                        order: facing.order,
-                        table,
-                        from: turned.as_ptr().cast::<f64>().add(lane),
-                        to: local.as_mut_ptr().cast::<f64>().add(lane),
-                        turn: of_columns,
-                    };
-                    macro_rules! groups {
-                        ($($first:literal)*) => {$(if $first < terms { translation.group::<I::Double, $first>() })*};
-                    }
-                    groups!(0 8 16 24 32 40 48 56 64 72 80 88 96 104);
+        self.room.turns[0].set(self.facing.turns[0], 2.0);
+        self.room.turns[1].set(self.facing.turns[1], 1.0);
+        let (mask, lanes) = (self.mask, I::Double::LANES);
+        let mut rows = (0..QUADS_IN_PANEL).filter(|r| mask >> r & 0x1111 != 0);
+        // Two vectors at a time load each coefficient, and each moment of the columns, half as often.
+        while let Some(r) = rows.next() {
+            if lanes < 2 * QUAD {
+                for lane in (0..2 * QUAD).step_by(2 * lanes) {
+                    self.write_vectors::<I, 2, 6, 1>(isa, [(r, lane), (r, lane + lanes)]);
                 }
-            }
-            for c in (0..QUADS_IN_PANEL).filter(|c| mask >> (c * QUADS_IN_PANEL + r) & 1 != 0) {
-                quads[c * QUADS_IN_PANEL + r] = evaluate(isa, &local[..terms], &moments[1][c][..terms]);
+            } else if let Some(next) = rows.next() {
+                self.write_vectors::<I, 2, GROUP, 2>(isa, [(r, 0), (next, 0)]);
+            } else {
+                self.write_vectors::<I, 1, GROUP, 2>(isa, [(r, 0)]);
             }
         }
     }
 }
 
 impl Expanding<'_> {
+    /// Writes the rows of `W` vectors, each given by its quad and its first lane. `G` terms are translated together, and the last
+    /// sum has `S` strands. Every sum runs from the highest degree down, so that the largest terms are rounded least.
+    #[inline(always)]
+    fn write_vectors<I: Isa, const W: usize, const G: usize, const S: usize>(
+        &mut self,
+        _: I,
+        vectors: [(usize, usize); W],
+    ) {
+        let (Radial { coefficients, sums, turns, .. }, order) = (&mut *self.room, self.facing.order);
+        let (terms, [turned, local]) =
+            (Radial::terms(order), sums.0.each_mut().map(|it| it.as_mut_ptr().cast::<[I::Double; W]>()));
+        let (mut given, mut columns) = ([std::ptr::null::<f64>(); W], 0);
+        for (given, (r, lane)) in given.iter_mut().zip(vectors) {
+            (*given, columns) =
+                (self.moments[0][r].as_flattened()[lane..].as_ptr(), columns | self.mask >> r);
+        }
+        // SAFETY: the argument proves the features, vectors divide a term, and the order was checked. The sums are aligned, and have room
+        // for two vectors of each term.
+        unsafe {
+            for term in 0..terms {
+                let mut moments = [I::Double::zero(); W];
+                for (moment, given) in moments.iter_mut().zip(given) {
+                    *moment = I::Double::load(given.add(2 * QUAD * term));
+                }
+                turned.add(term).write(turns[0].apply(term, moments));
+            }
+            let translation = Translation {
+                order,
+                table: coefficients.as_ptr().cast(),
+                from: turned,
+                to: local,
+                turn: &turns[1],
+            };
+            macro_rules! groups {
+                ($($nth:literal)*) => {'all: {$(if $nth * G < terms.min(TERMS) { translation.group::<G, $nth>() } else { break 'all })*}};
+            }
+            groups!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18);
+            for c in (0..QUADS_IN_PANEL).filter(|c| columns >> (c * QUADS_IN_PANEL) & 1 != 0) {
+                let products = evaluate::<_, W, S>(local, &self.moments[1][c][..terms]);
+                for (products, (r, lane)) in products.iter().zip(vectors) {
+                    for (column, product) in self.quads[c * QUADS_IN_PANEL + r].iter_mut().zip(products) {
+                        let mut parts = [[0.0; 2]; QUAD];
+                        product.store(parts.as_mut_ptr().cast());
+                        for (entry, [re, im]) in
+                            column[lane / 2..][..I::Double::LANES / 2].iter_mut().zip(parts)
+                        {
+                            *entry = re - im;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
     #[inline(always)]
     fn write_coefficients<I: Isa>(&mut self, _: I) {
         let (Radial { laplacians, coefficients, .. }, &Facing { order, curvature, .. }) =
             (&mut *self.room, self.facing);
-        let (Aligned(table), mut factors) = (&mut laplacians[0], [[0.0; ORDER]; 2]);
+        let (Aligned(table), Aligned([row, own, next])) =
+            (&mut laplacians[0], &mut Aligned([[0.0; ORDER + 4]; 3]));
         for n in 0..ORDER {
-            table[n][0] = [self.facing.derivatives[n]; 2];
-            [factors[0][n], factors[1][n]] = laplacian(n, curvature);
+            (row[n], [own[n], next[n]]) = (self.facing.derivatives[n], laplacian(n, curvature));
         }
-        for power in 1..order.div_ceil(2).min(POWERS) {
-            let [mut own, mut next] = [table[0][power - 1][0], table[1][power - 1][0]];
-            for n in 0..(order - 2 * power).min(ORDER - 2) {
-                let last = table[n + 2][power - 1][0];
-                table[n][power] = [(last + factors[1][n] * next) + factors[0][n] * own; 2];
-                (own, next) = (next, last);
+        for power in 0..order.div_ceil(2).min(POWERS) {
+            let [mut first, mut second] = [row[0], row[1]];
+            for n in 0..(order - 2 * power).min(ORDER) {
+                let third = row[n + 2];
+                (table[n][power], row[n]) = ([first; 2], (third + next[n] * second) + own[n] * first);
+                (first, second) = (second, third);
+                // Or the compiler would gather and scatter.
+                std::hint::black_box(());
             }
         }
         // The first lane of a pair is for two terms as they are, and the second for one of them with the other's conjugate.
@@ -330,84 +375,92 @@ impl Expanding<'_> {
     }
 }
 
-/// From one vector of each turned moment of the rows, to the same of their local expansion.
-struct Translation<'a> {
+/// From `W` vectors of each turned moment of the rows, to the same of their local expansion.
+struct Translation<'a, V, const W: usize> {
     order: usize,
     table: *const f64,
-    from: *const f64,
-    to: *mut f64,
+    from: *const [V; W],
+    to: *mut [V; W],
     turn: &'a Turn,
 }
 
-impl Translation<'_> {
-    /// Writes the terms from `FIRST` on. Those beyond the order are zero.
+impl<V: Complexes, const W: usize> Translation<'_, V, W> {
+    /// Writes the `NTH` group of `G` terms. Those beyond the order are zero.
     ///
     /// # Safety
     /// The CPU has the features of `V`, the first term is within the order, and the pointers are those of a [`Radial`].
     #[inline(always)]
-    unsafe fn group<V: Complexes, const FIRST: usize>(&self) {
-        let degree = |nth: usize| EXPONENTS[FIRST + nth][0] + 2 * EXPONENTS[FIRST + nth][1];
+    unsafe fn group<const G: usize, const NTH: usize>(&self) {
+        let exponents = |nth: usize| EXPONENTS[(G * NTH + nth).min(TERMS - 1)];
+        let degree = |nth: usize| exponents(nth)[0] + 2 * exponents(nth)[1];
+        let exists = |nth: usize| nth < G && G * NTH + nth < TERMS;
         // SAFETY: the caller vouches for all of it.
         unsafe {
-            let (mut sums, left) = ([V::zero(); GROUP], self.order - degree(0));
+            let (mut sums, left) = ([[V::zero(); W]; GROUP], self.order - degree(0));
             let mut term = Radial::terms(left);
             // The rows' highest degree meets only the group's lowest, and each stage takes in one more.
             unroll!(stage in [0 1 2 3 4] {
-                let last = degree(GROUP - 1) - degree(0);
+                let last = degree(G - 1) - degree(0);
                 let end = if stage < last { Radial::terms(left.saturating_sub(stage + 1)) } else { 0 };
                 while stage <= last && term > end {
                     term -= 1;
-                    let moment = V::load(self.from.add(2 * QUAD * term));
-                    let row = self.table.add(*OFFSETS.get_unchecked(term) as usize);
+                    let (moments, row) = (self.from.add(term).read(), self.table.add(*OFFSETS.get_unchecked(term) as usize));
                     unroll!(nth in [0 1 2 3 4 5 6 7] {
-                        let [m, k] = EXPONENTS[FIRST + nth];
-                        if degree(nth) <= degree(0) + stage {
-                            sums[nth] = moment.mul_add(V::splat_pair(row.add(2 * (m * POWERS + k))), sums[nth]);
+                        if exists(nth) && degree(nth) <= degree(0) + stage {
+                            let [m, k] = exponents(nth);
+                            let coefficient = V::splat_pair(row.add(2 * (m * POWERS + k)));
+                            for (sum, moment) in sums[nth].iter_mut().zip(&moments) {
+                                *sum = moment.mul_add(coefficient, *sum);
+                            }
                         }
                     });
                 }
             });
             unroll!(nth in [0 1 2 3 4 5 6 7] {
-                if FIRST + nth < TERMS {
-                    self.turn.apply(FIRST + nth, sums[nth]).store(self.to.add(2 * QUAD * (FIRST + nth)));
+                if exists(nth) {
+                    self.to.add(G * NTH + nth).write(self.turn.apply(G * NTH + nth, sums[nth]));
                 }
             });
         }
     }
 }
 
-/// The real part of the sum of the products of a local expansion's terms with the `moments` of four variables.
+/// The products of a local expansion's terms with the `moments` of each of four variables, summed in `S` strands.
+///
+/// # Safety
+/// The CPU has the features of `V`, and the expansion has as many terms.
 #[inline(always)]
-fn evaluate<I: Isa>(_: I, local: &[Four], moments: &[Four]) -> Quad {
-    let mut products = [[0.0; 2 * QUAD]; QUAD];
-    let ((local, last_local), (moments, last_moments)) = (local.as_chunks::<2>(), moments.as_chunks::<2>());
-    for lane in (0..2 * QUAD).step_by(I::Double::LANES) {
-        // SAFETY: the first argument proves the features, and vectors divide a term.
-        unsafe {
-            let [mut even, mut odd] = [[I::Double::zero(); QUAD]; 2];
-            macro_rules! add {
-                ($sums:ident, $local:expr, $moments:expr) => {
-                    let local = I::Double::load($local.as_ptr().add(lane));
-                    unroll!(v in [0 1 2 3] {
-                        $sums[v] = local.mul_add(I::Double::splat_pair($moments.as_ptr().add(2 * v)), $sums[v]);
-                    });
-                };
-            }
-            if let ([local], [moments]) = (last_local, last_moments) {
-                add!(even, local, moments);
-            }
-            for (local, moments) in local.iter().zip(moments).rev() {
-                add!(odd, local[1], moments[1]);
-                add!(even, local[0], moments[0]);
-            }
-            for v in 0..QUAD {
-                odd[v].mul_add(I::Double::splat(1.0), even[v]).store(products[v].as_mut_ptr().add(lane));
-            }
+unsafe fn evaluate<V: Complexes, const W: usize, const S: usize>(
+    local: *const [V; W],
+    moments: &[Four],
+) -> [[V; QUAD]; W] {
+    // SAFETY: the caller vouches for both.
+    unsafe {
+        let ([mut even, mut odd], mut term) = ([[[V::zero(); QUAD]; W]; 2], moments.len());
+        macro_rules! add_next {
+            ($sums:ident) => {
+                term -= 1;
+                let (local, moments) = (local.add(term).read(), moments.as_ptr().add(term).cast::<f64>());
+                unroll!(v in [0 1 2 3] {
+                    let moment = V::splat_pair(moments.add(2 * v));
+                    for (sums, local) in $sums.iter_mut().zip(&local) {
+                        sums[v] = local.mul_add(moment, sums[v]);
+                    }
+                });
+            };
         }
+        if !term.is_multiple_of(S) {
+            add_next!(even);
+        }
+        while term > 0 {
+            if S == 2 {
+                add_next!(odd);
+            }
+            add_next!(even);
+        }
+        for (even, odd) in even.as_flattened_mut().iter_mut().zip(odd.as_flattened()).filter(|_| S == 2) {
+            *even = odd.mul_add(V::splat(1.0), *even);
+        }
+        even
     }
-    let mut quad = Quad::default();
-    for (entry, [re, im]) in quad.as_flattened_mut().iter_mut().zip(products.as_flattened().as_chunks().0) {
-        *entry = re - im;
-    }
-    quad
 }
