@@ -94,6 +94,8 @@ pub(super) fn norm(numbers: &[f64]) -> f64 {
                     squares[lane] += lanes[lane] * lanes[lane];
                 }
             }
+            // Or the compiler would take two lanes at a time, as the last sums do.
+            let mut squares = std::hint::black_box(squares);
             for half in [8, 4, 2, 1] {
                 (0..half).for_each(|lane| squares[lane] += squares[lane + half]);
             }

@@ -17,7 +17,7 @@ use super::Errors;
 use super::between::{Between, place_of};
 use super::errors::norm;
 use super::maker::{Given, Maker, UNROTATED};
-use super::pair::{ALL, Mask, Masks, Pair, SMOOTH, children, mark, slot};
+use super::pair::{ALL, Mask, Masks, Pair, SMOOTH, children, factor_of_mark, mark, slot};
 use super::scratch::Scratch;
 use super::store::Room;
 
@@ -158,9 +158,14 @@ impl Maker<'_> {
         matrix.witness(
             review.gap <= MIXING_SLACK * matrix.basis.mass(level + 1, blocks) && review.square == fingerprint,
         );
-        for ([r, c], cells) in children(blocks) {
-            let first = (c * SIBLINGS + r) * each;
-            (0..each).for_each(|quad| seals[first + quad] = review.quads[first + quad] + mark(cells, quad));
+        let [of_rows, of_columns] = blocks.map(|block| -> [[_; QUAD]; SIBLINGS] {
+            from_fn(|cell| from_fn(|quad| factor_of_mark(block * SIBLINGS + cell, quad)))
+        });
+        for (slot, (seals, found)) in seals.chunks_mut(each).zip(review.quads.chunks(each)).enumerate() {
+            for (bit, (seal, found)) in seals.iter_mut().zip(found).enumerate() {
+                *seal =
+                    found + of_rows[slot % SIBLINGS][bit % QUAD] * of_columns[slot / SIBLINGS][bit / QUAD];
+            }
         }
         let squares_of_mixed = |square: &Square| {
             let columns = square[..MIXED_QUADS * QUAD].iter().map(|column| &column[..MIXED_QUADS * QUAD]);
