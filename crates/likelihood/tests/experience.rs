@@ -2,11 +2,14 @@
 
 mod common;
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use common::{Spy, Trial, far_field, problem, reshaped};
 use covariance::Model;
 use covariance::simulate::Case;
+use likelihood::faults::{self, Place};
 use likelihood::graph::{Summary, Tile};
 use likelihood::{Answer, Attempt, Experience, Kernels, Predictors, Problem, Request, Verdict};
 use ptg::{Node, Outcome};
@@ -110,4 +113,29 @@ fn so_does_a_rough_field_with_known_noise() {
     // Its matrix is scaled by another power of four than the anchor's.
     let next = model.with("variance", 130.0).with("range", 0.26).with("nugget", 0.11);
     Fit::new(request, "noise", |drawn| 0.1 + drawn).assert_same_on_cold_nodes(next);
+}
+
+/// One node has finest patches that go before level 1, and hand their covariances up to it. Three nodes have too few sites for that.
+#[test]
+fn early_patches_change_no_bit_and_a_fault_in_them_is_caught() {
+    for model in [Model::matern(1.0, 0.1, 0.8, 0.01), Model::matern(1.0, 0.2, 1.5, 0.5)] {
+        let fit = Fit::new(Request::at(model), "unused", |_| 0.0);
+        let attempt = fit.next(model.with("variance", 1.01));
+        let truth = Trial::on(3).answer(&fit.problem, attempt.clone());
+        let run = |spoilt: usize| {
+            let visits = Rc::new(Cell::new(0));
+            let count = visits.clone();
+            let spoil = move |place, entries: &mut [f64]| {
+                if place == Place::Generated && count.replace(count.get() + 1) == spoilt {
+                    entries[1] += 1e-4;
+                }
+            };
+            let verdict =
+                faults::with(spoil, || Trial::on(1).run(&fit.problem, attempt.clone(), ()).unwrap().0);
+            (if let Verdict::Answer(answer) = verdict { Some(answer) } else { None }, visits.get())
+        };
+        let (answer, visits) = run(usize::MAX);
+        assert_eq!(answer.unwrap().checksum, truth.checksum);
+        assert!(run(visits / 4).0.is_none());
+    }
 }

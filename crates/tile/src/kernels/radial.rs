@@ -327,6 +327,7 @@ impl Expanding<'_> {
     }
 
     #[inline(always)]
+    #[allow(clippy::needless_range_loop, reason = "the indices are those of the formula")]
     fn write_coefficients<I: Isa>(&mut self, _: I) {
         let (Radial { laplacians, coefficients, .. }, &Facing { order, curvature, .. }) =
             (&mut *self.room, self.facing);
