@@ -41,6 +41,12 @@ and the sum of a hash for each row's site, noise and covariates. No node of a la
 
 A file also has a checksum of its first values. Those get their first map again, so that a command which is repeated has the same bits.
 
+## The first map
+
+Each batch of a map was worked out twice in full, against flipped bits. But any predictors are valid that share no station. So the second pass now takes the first one's groups and boxes, checks that of them,
+and makes only the last regression again. On 200,000 of the sites above and a grid of 62,500, its regressions went from 10.6 core-seconds to 6.1, in a command of about 62. Each pass's treecode took 3.6.
+We did not replace that regression by a check of its weights, which would still generate every entry.
+
 ## Not done
 
 - **It runs on one node,** whose threads share only the products and the regressions. On a wide gang of one-core nodes the first map ends sooner. The triangular solves would need a round of messages for each level.

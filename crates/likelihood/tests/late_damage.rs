@@ -206,6 +206,24 @@ fn while_a_maps_draws_are_simulated() {
     assert!(is_damaged(&verdict), "{verdict:?}");
 }
 
+/// The second pass takes the first one's predictors, but none of its numbers.
+#[test]
+fn in_any_one_of_a_maps_regressions() {
+    let (problem, new_sites) = (problem(Case::Medium, 300), with_new_sites(Case::Medium.model()));
+    let request = Request { draws: Draws { count: 1, seed: 1 }, ..new_sites.request().clone() };
+    for pass in 0..2 {
+        let mut regressions = 0..;
+        let spoil = move |place, gaps: &mut [f64]| {
+            if place == Place::Gaps && regressions.next() == Some(pass) {
+                gaps[0] += 1e-9;
+            }
+        };
+        let run = || Trial::on(1).run(&problem, Attempt::first(request.clone(), 0), ());
+        let (verdict, _) = faults::with(spoil, run).unwrap();
+        assert!(is_damaged(&verdict), "{verdict:?}");
+    }
+}
+
 /// A tile that has changed keeps every regression from being good enough. The first group must not use up its flops on that.
 #[test]
 fn a_map_that_is_never_good_enough_looks_at_its_seals() {

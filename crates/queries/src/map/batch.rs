@@ -11,6 +11,7 @@ use operator::add;
 use ptg::{Form, Home};
 use tile::{Dense, Intact, Precision, Sealed, checksum};
 
+use super::cover::Cover;
 use super::draws::Drawn;
 use super::group::{Groups, Measured};
 use super::parcels::{Gathered, Layout, Parcels};
@@ -59,6 +60,14 @@ struct Collected<'a> {
     simulated: &'a [f64],
 }
 
+/// One of the two times that a batch is worked out.
+struct Pass<'a> {
+    /// See [`Groups::inspect`].
+    inspect: &'a dyn Fn() -> Result<(), Failure>,
+    /// The first finds each group and its cover, and the second takes them.
+    groups: Vec<(Half, Cover)>,
+}
+
 /// One batch under way.
 struct Batch<'a> {
     mapping: &'a Mapping,
@@ -92,7 +101,7 @@ impl Batches {
         index: usize,
         checked: &Checked,
         solutions: &[f64],
-        inspect: &dyn Fn() -> Result<(), Failure>,
+        pass: &mut Pass,
     ) -> Result<Vec<f64>, Failure> {
         let (mapping, width) = (&*self.mapping, self.mapping.width());
         match &self.collection {
@@ -108,7 +117,7 @@ impl Batches {
                     residuals,
                     simulated,
                 };
-                self.predict(memory, index, checked, collected, inspect)
+                self.predict(memory, index, checked, collected, pass)
             }
             Collection::Parcels(parcels, layouts) => {
                 let node = parcels.homes[index];
@@ -125,7 +134,7 @@ impl Batches {
                     residuals: &residuals,
                     simulated: &[],
                 };
-                let mut rows = self.predict(memory, index, checked, collected, inspect)?;
+                let mut rows = self.predict(memory, index, checked, collected, pass)?;
                 for (row, site) in
                     rows.chunks_mut(mapping.columns()).zip(mapping.rows_of(mapping.batch(index)))
                 {
@@ -144,7 +153,7 @@ impl Batches {
         index: usize,
         checked: &Checked,
         collected: Collected,
-        inspect: &dyn Fn() -> Result<(), Failure>,
+        pass: &mut Pass,
     ) -> Result<Vec<f64>, Failure> {
         let (mapping, Collected { treecode, x, norms, stations, residuals, simulated }) =
             (&*self.mapping, collected);
@@ -161,11 +170,14 @@ impl Batches {
         let absolute = norms[setup.data_vectors()..].iter().copied().fold(0.0, f64::max);
         let judge = &Judge::new(checked, setup.probes.count, absolute, setting.diagonal);
         let mut rows = Vec::with_capacity(part.count() * mapping.columns());
-        let groups = Groups { mapping, memory, stations, judge, residuals, x: all_x, inspect };
+        let groups = Groups { mapping, memory, stations, judge, residuals, x: all_x, inspect: pass.inspect };
         let batch = Batch { mapping, groups, judge, part, simulated, products: &products, slip };
         match mapping.series() {
-            Some(sites) => sites.cut(part).try_for_each(|part| batch.predict(part, &mut rows))?,
-            None => batch.predict(part, &mut rows)?,
+            _ if !pass.groups.is_empty() => batch.repeat(std::mem::take(&mut pass.groups), &mut rows)?,
+            Some(sites) => {
+                sites.cut(part).try_for_each(|part| batch.predict(part, &mut pass.groups, &mut rows))?
+            }
+            None => batch.predict(part, &mut pass.groups, &mut rows)?,
         }
         Ok(rows)
     }
@@ -226,8 +238,9 @@ impl TaskClass<1> for Batches {
                 checked.is_intact() && self.collection.is_intact() && self.mapping.setup.is_intact();
             if is_intact { seal.check(solutions) } else { Err(Failure::Damaged) }
         };
-        // No probe sees a fault in the treecode or a regression. So all is worked out twice, and what both times share is sealed.
-        let make = || self.rows(&node.memory, index, checked, solutions.carried(), &inspect);
+        // No probe sees a fault in the treecode or a regression. So they are worked out twice, and what both times share is sealed.
+        let mut pass = Pass { inspect: &inspect, groups: Vec::new() };
+        let mut make = || self.rows(&node.memory, index, checked, solutions.carried(), &mut pass);
         let (first, rows) = (checksum(&make()?), make()?);
         inspect()?;
         if checksum(&rows) != first {
@@ -238,21 +251,44 @@ impl TaskClass<1> for Batches {
 }
 
 impl Batch<'_> {
-    /// Appends a row for each target of a part, which is first cut into groups.
-    fn predict(&self, part: Half, rows: &mut Vec<f64>) -> Result<(), Failure> {
-        if self.groups.memory.workspaces().lend_room(|| self.predict_group(part, rows))? {
-            return Ok(());
+    /// Appends a row for each target of a part, which is first cut into `groups`.
+    fn predict(
+        &self,
+        part: Half,
+        groups: &mut Vec<(Half, Cover)>,
+        rows: &mut Vec<f64>,
+    ) -> Result<(), Failure> {
+        let as_one = || {
+            self.groups
+                .regress(part, self.products_from(part))?
+                .map(|it| self.write(part, it, rows))
+                .transpose()
+        };
+        match self.groups.memory.workspaces().lend_room(as_one)? {
+            Some(cover) => groups.push((part, cover)),
+            None => part.halves().into_iter().try_for_each(|half| self.predict(half, groups, rows))?,
         }
-        part.halves().into_iter().try_for_each(|half| self.predict(half, rows))
+        Ok(())
     }
 
-    /// Likewise for one group. False if the part should be taken as two.
-    fn predict_group(&self, part: Half, rows: &mut Vec<f64>) -> Result<bool, Failure> {
-        let products =
-            &self.products[(part.range().start - self.part.range().start) * self.mapping.width()..];
-        let Some(Measured { mut regression, gaps, .. }) = self.groups.regress(part, products)? else {
-            return Ok(false);
-        };
+    /// The same for the whole batch, in those groups.
+    fn repeat(&self, groups: Vec<(Half, Cover)>, rows: &mut Vec<f64>) -> Result<(), Failure> {
+        if !groups.iter().flat_map(|(part, _)| part.range()).eq(self.part.range()) {
+            return Err(Failure::Damaged);
+        }
+        groups.into_iter().try_for_each(|(part, cover)| {
+            let again = || self.write(part, self.groups.repeat(part, cover, self.products_from(part))?, rows);
+            self.groups.memory.workspaces().lend_room(again).map(drop)
+        })
+    }
+
+    fn products_from(&self, part: Half) -> &[f64] {
+        &self.products[(part.range().start - self.part.range().start) * self.mapping.width()..]
+    }
+
+    /// Appends the rows of one group, and returns its cover.
+    fn write(&self, part: Half, measured: Measured, rows: &mut Vec<f64>) -> Result<Cover, Failure> {
+        let Measured { mut regression, cover, gaps, .. } = measured;
         let Mapping { setup, draws, .. } = self.mapping;
         let (mut ties, mut kriged) = (Vec::new(), Vec::new());
         if draws.count > 0 {
@@ -293,7 +329,7 @@ impl Batch<'_> {
                 Drawn { ties: &ties[nth], innovations, doubts }.write(self.mapping, rows);
             }
         }
-        Ok(true)
+        Ok(cover)
     }
 
     /// Draws of a target's [innovation](super::ties): that of the simulated field, less its regression on the simulated

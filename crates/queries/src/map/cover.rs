@@ -74,6 +74,7 @@ pub(super) struct Use {
 }
 
 /// In the order of the stations.
+#[derive(Clone)]
 pub(super) struct Cover(pub Vec<Piece>);
 
 impl Cover {

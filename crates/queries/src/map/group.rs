@@ -4,6 +4,7 @@
 //! they judge.
 
 use check::Judge;
+use covariance::Covariance;
 use geometry::{Bounds, Half};
 use graph::faults::{self, Place};
 use graph::{Allowance, Failure};
@@ -58,6 +59,7 @@ pub(super) struct Groups<'a> {
 /// A regression that the probes have measured.
 pub(super) struct Measured<'a> {
     pub regression: Regression<'a>,
+    pub cover: Cover,
     /// A row of [gaps](check::Regressed::gaps) for each target.
     pub gaps: Vec<f64>,
     /// What each target's excess is measured against: its variance, or for a site that is left out its precision.
@@ -77,13 +79,8 @@ impl<'a> Groups<'a> {
     /// the part should be taken as two groups.
     pub fn regress(&self, part: Half, products: &[f64]) -> Result<Option<Measured<'a>>, Failure> {
         let Some(mut cover) = self.first_cover(part) else { return Ok(None) };
-        let Mapping { setup, setting, entry_error, .. } = self.mapping;
-        let (field, group) =
-            ((&*setup.covariance, **entry_error), Group { new_sites: self.mapping.new_sites(), part });
+        let (field, group, own_site) = self.ingredients(part);
         let (mut best, mut spent, allowed) = (None::<Measured>, 0.0, self.allowed_flops(part));
-        let own_site = self.mapping.series().map_or(&[][..], |sites| sites.places(part));
-        let own_site =
-            own_site.iter().map(|&site| self.stations.of_site(site as usize)).sorted_unstable().collect_vec();
         let mut rounds = 0;
         loop {
             geometry::checkpoint();
@@ -95,8 +92,10 @@ impl<'a> Groups<'a> {
             }
             (spent, rounds) = (spent + flops, rounds + 1);
             self.memory.check_for(Regression::bytes(&predictors, group))?;
-            let Some(regression) = Regression::new(field, setting, predictors, group) else { break };
-            let measured = self.measure(regression, part, products);
+            let Some(regression) = Regression::new(field, &self.mapping.setting, predictors, group) else {
+                break;
+            };
+            let measured = self.measure((regression, cover.clone()), part, products);
             let is_needed = spent < allowed && !best.iter().chain([&measured]).any(Measured::will_do);
             if is_needed && spent > SUSPECT_FLOPS {
                 (self.inspect)()?;
@@ -118,7 +117,41 @@ impl<'a> Groups<'a> {
         best.ok_or(Failure::Unpredictable).map(Some)
     }
 
-    fn measure(&self, regression: Regression<'a>, part: Half, products: &[f64]) -> Measured<'a> {
+    /// The regression on a `cover` that was [found](Self::regress) before. Any predictors are valid that share no station, so a fault
+    /// in the search for them does no harm.
+    pub fn repeat(&self, part: Half, cover: Cover, products: &[f64]) -> Result<Measured<'a>, Failure> {
+        geometry::checkpoint();
+        let (field, group, own_site) = self.ingredients(part);
+        let predictors = Predictors::new(self.stations, (&cover, &own_site), field);
+        let left_out =
+            part.range().filter(|_| group.new_sites.is_none()).map(|site| self.stations.of_site(site));
+        if !predictors.are_sound(left_out) {
+            return Err(Failure::Damaged);
+        }
+        self.memory.check_for(Regression::bytes(&predictors, group))?;
+        let regression =
+            Regression::new(field, &self.mapping.setting, predictors, group).ok_or(Failure::Damaged)?;
+        Ok(self.measure((regression, cover), part, products))
+    }
+
+    /// The covariance with the error of its entries, the targets, and the stations that must not predict them.
+    fn ingredients(&self, part: Half) -> ((&'a Covariance, f64), Group<'a>, Vec<usize>) {
+        let Mapping { setup, entry_error, .. } = self.mapping;
+        let own_site = self.mapping.series().map_or(&[][..], |sites| sites.places(part));
+        let own_site = own_site.iter().map(|&site| self.stations.of_site(site as usize)).sorted_unstable();
+        (
+            (&*setup.covariance, **entry_error),
+            Group { new_sites: self.mapping.new_sites(), part },
+            own_site.collect(),
+        )
+    }
+
+    fn measure(
+        &self,
+        (regression, cover): (Regression<'a>, Cover),
+        part: Half,
+        products: &[f64],
+    ) -> Measured<'a> {
         let (width, sill) = (self.mapping.width(), self.mapping.sill());
         let mut gaps = regression.predict(self.residuals, width);
         izip!(&mut gaps, products).for_each(|(gap, product)| *gap = product - *gap);
@@ -137,7 +170,7 @@ impl<'a> Groups<'a> {
                 / scale
         };
         let worst = izip!(gaps.chunks(width), &regression.errors, &scales).map(share).fold(0.0, f64::max);
-        Measured { regression, gaps, scales, worst }
+        Measured { regression, cover, gaps, scales, worst }
     }
 
     /// Nothing if two groups are expected to take less time, or one too much memory.

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use covariance::Covariance;
 use geometry::{Half, Sites};
-use itertools::izip;
+use itertools::{Itertools, izip};
 use tile::{Dense, PANEL, Strided, add_matrix_product, dot};
 
 use super::cover::{Cover, ENTRY_FLOPS, Piece, flops};
@@ -184,6 +184,16 @@ impl<'a> Predictors<'a> {
     pub fn of_station(&self, station: usize) -> usize {
         let Sums { stations, blocks, .. } = &self.taken;
         blocks[blocks.partition_point(|it| stations[it.stations.start] < station)].predictors.start
+    }
+
+    /// Whether no station is taken twice, and each that is `left_out` is a predictor by itself. The bounds rely on nothing else of a cover.
+    pub fn are_sound(&self, mut left_out: impl Iterator<Item = usize>) -> bool {
+        let Sums { stations, blocks, .. } = &self.taken;
+        let is_alone = |station: usize| {
+            let block = blocks.get(blocks.partition_point(|it| stations[it.stations.start] < station));
+            block.is_some_and(|it| stations[it.stations.clone()] == [station])
+        };
+        stations.iter().sorted_unstable().tuple_windows().all(|(a, b)| a < b) && left_out.all(is_alone)
     }
 
     /// No predictor sums more sites.
