@@ -18,6 +18,8 @@ APART <- 1e-9
 #' @param level The probability of the intervals that are scored.
 #' @param cluster By default the fit's own, if this session still has it.
 #' @param progress Show a progress bar.
+#' @param screen Flag faulty sensors: rows that are this many standard errors off (4 if `TRUE`), and stretches of one site's
+#'   rows. The column `flagged` then has the length of the fault that each row is in, or 0.
 #' @param prediction From [predict.cholla()], with `nsim`.
 #' @param regions A label for each of its sites, or `NA`. For a raster it may be a raster of the same cells, or a
 #'   matrix that is laid out as the map is.
@@ -35,14 +37,17 @@ APART <- 1e-9
 #'   `cholla_regions()` returns a data frame with a row for each region.
 #' @export
 cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, level = 0.95, cluster = NULL,
-                            progress = interactive()) {
+                            progress = interactive(), screen = FALSE) {
   tail_quantiles(level)
   model <- fit$spatial
   fold <- deal_folds(model$sites, folds, groups, blocks)
   if (is.null(cluster)) cluster <- recall(fit$cluster)
+  screening <- if (!isFALSE(screen)) list(screen = if (isTRUE(screen)) 4 else screen)
+  if (!is.null(fold) && length(screening)) invalid("`screen` leaves out each row alone, and so takes no folds")
   if (!is.null(fold)) return(as_validation(fit, hold_out(fit, fold, cluster, progress), fold, level))
-  singly <- run_kriging(fit, model, NULL, list(), cluster, progress)
+  singly <- run_kriging(fit, model, NULL, screening, cluster, progress)
   validation <- as_validation(fit, gaussian_part(singly), NULL, level)
+  validation$rows$flagged <- singly[["flagged"]]
   if (isTRUE(attr(singly, "sites_repeat"))) tryCatch({
     by_site <- run_kriging(fit, model, NULL, list(leave_sites_out = TRUE), cluster, progress)
     validation$by_site <- as_validation(fit, gaussian_part(by_site), NULL, level)
@@ -93,6 +98,7 @@ print.cholla_validation <- function(x, ...) {
     cat("Single rows left out:\n")
   }
   print(x$scores, ...)
+  if (!is.null(x$rows[["flagged"]])) cat("Rows flagged:", sum(x$rows$flagged > 0), "\n")
   cat("`$rows` has the", nrow(x$rows), "predictions.\n")
   invisible(x)
 }

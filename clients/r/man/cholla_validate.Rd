@@ -13,7 +13,8 @@ cholla_validate(
   blocks = NULL,
   level = 0.95,
   cluster = NULL,
-  progress = interactive()
+  progress = interactive(),
+  screen = FALSE
 )
 
 \method{plot}{cholla_validation}(x, ...)
@@ -34,6 +35,9 @@ cholla_regions(prediction, regions, weights = 1, limit = NULL, scale = NULL)
 \item{cluster}{By default the fit's own, if this session still has it.}
 
 \item{progress}{Show a progress bar.}
+
+\item{screen}{Flag faulty sensors: rows that are this many standard errors off (4 if \code{TRUE}), and stretches of one site's
+rows. The column \code{flagged} then has the length of the fault that each row is in, or 0.}
 
 \item{x}{A validation. \code{plot()} maps its standardized residuals.}
 

@@ -69,6 +69,12 @@ pub struct NewEvaluation {
     /// Or predict each measurement from all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leave_one_out: bool,
+    // Finds faulty sensors. Off, since real episodes are flagged too, and each round is an evaluation. Turn it on
+    // for sensors that nobody has checked. See journal/screening.md.
+    /// With `leave_one_out`: flag the rows that are this many standard errors off, such as 4, and the stretches of one site's rows that
+    /// are half as many again. They are mended before the others are predicted. Adds the column `flagged`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub screen: Option<f64>,
     /// Or predict each measurement from the rows at other sites, whatever their times and replicates.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leave_sites_out: bool,
@@ -147,6 +153,7 @@ impl NewEvaluation {
             predict_at: None,
             map_only: false,
             leave_one_out: false,
+            screen: None,
             leave_sites_out: false,
             draws: None,
             seed: None,

@@ -44,6 +44,8 @@ impl Evaluation {
         if attempt.follows_damage() {
             problem.forget();
         }
+        let (given, mended) = (problem.source().clone(), attempt.mended(problem)?);
+        let problem = mended.as_ref().unwrap_or(problem);
         let placed = attempt.placed(problem)?;
         let (rows, problem) = (problem, placed.as_deref().unwrap_or(problem));
         if attempt.request.places == Places::SitesLeftOut && rows.dataset().sites().estimate_distinct() < 2 {
@@ -100,7 +102,10 @@ impl Evaluation {
         };
         let mapping = attempt.maps().then(mapping);
         let trusted = Arc::new(Trusted {
-            sources: std::iter::once(rows).chain(placed.as_deref()).map(|it| it.source().clone()).collect(),
+            sources: [given]
+                .into_iter()
+                .chain(mended.iter().chain(placed.as_deref()).map(|it| it.source().clone()))
+                .collect(),
             attempt: attempt.clone(),
             setup: setup.clone(),
             setting: setting.clone(),
@@ -275,7 +280,13 @@ impl Evaluation {
             mapped => mapped.flatten().or(prediction).or(answered.flatten()),
         };
         let placed = &self.trusted.sources.last().expect("it has the rows").dataset;
-        let prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
+        let mut prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
+        let rows = &self.trusted.sources[usize::from(!self.attempt.screening.is_empty())].dataset;
+        match prediction.as_mut().map_or(Ok(None), |left_out| self.attempt.screened(left_out, rows)) {
+            Ok(None) => {}
+            Ok(Some(next)) => return Verdict::Again(Attempt { spent, ..next }),
+            Err(why) => return Verdict::Refused(why),
+        }
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
         let variances =
             prediction.as_ref().and_then(|it| Variances::of(&self.attempt, it, coefficients.as_ref()));
@@ -341,6 +352,10 @@ impl Evaluation {
     }
 
     fn unlearning(&self, verdict: Verdict) -> Verdict {
+        // The next round of a screening follows no failure.
+        if matches!(&verdict, Verdict::Again(next) if next.screening != self.attempt.screening) {
+            return verdict;
+        }
         self.attempt
             .unlearning((&self.setup, self.setting.sites, self.budget), verdict)
             .unless_quadratic(&self.attempt, self.setting.sites)

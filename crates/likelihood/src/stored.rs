@@ -45,6 +45,7 @@ impl Attempt {
             && model.effect_variance().is_some() == request.marks.effects.is_some()
             && !(turns_new_sites && model.fields().any(is_too_rough))
             && request.places != Places::SitesLeftOut
+            && request.screen.is_none()
             && request.draws.count == 0
     }
 

@@ -17,7 +17,7 @@ use crate::policy::Attempt;
 
 /// Those of one attempt, on one node.
 pub(crate) struct Trusted {
-    /// The rows as they were read, and then as the model has placed them if that differs.
+    /// The rows as they were read, and then as a screening has mended them and as the model has placed them, if those differ.
     pub sources: Vec<Arc<Source>>,
     pub attempt: Arc<Sealed<Attempt>>,
     pub setup: Arc<Setup>,

@@ -328,8 +328,11 @@ pub fn first_attempt(
     let gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model))?;
     let rows = new_sites.unwrap_or(n);
     let summaries = summaries(request, &model, predict.is_some() || places != Places::Listed)?;
-    let further =
-        if regions.is_some() { Regions::MOST_COLUMNS } else { summaries.count(&model) + draws.count };
+    let further = if regions.is_some() {
+        Regions::MOST_COLUMNS
+    } else {
+        summaries.count(&model) + draws.count + usize::from(request.screen.is_some())
+    };
     let result_bytes = (places != Places::Listed || draws.count > 0).then(|| sizes::map_file(rows, further));
     let first = Attempt::first_on(
         Request {
@@ -347,6 +350,7 @@ pub fn first_attempt(
             places,
             draws,
             summaries,
+            screen: request.screen,
             regions,
             gradient,
         },
@@ -441,6 +445,12 @@ fn summaries(request: &NewEvaluation, model: &Model, predicts: bool) -> Result<S
         }
         _ if !is_left_out && model.kinds() > 1 && interval == Some(api::IntervalOf::Measurement) => {
             Some("with several nuggets a new measurement has no one interval; ask for that of the `field`")
+        }
+        _ if request.screen.is_some() && !request.leave_one_out => {
+            Some("`screen` needs `leave_one_out`, and so no folds")
+        }
+        _ if request.screen.is_some_and(|limit| limit < 2.0) => {
+            Some("`screen` is in standard errors, and must be at least 2")
         }
         Some(_) if interval.is_none() => Some("`level` is that of an `interval`; give one, or drop it"),
         Some(level) if !(0.0 < level && level < 1.0) => Some("`level` must lie between 0 and 1, like 0.95"),

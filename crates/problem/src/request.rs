@@ -109,6 +109,8 @@ pub struct Request {
     pub draws: Draws,
     /// What else to say of each prediction.
     pub summaries: Summaries,
+    /// If rows are left out singly: flags those that are this many standard errors off, and predicts from the others.
+    pub screen: Option<f64>,
     /// If given, the prediction has a row for each of these, and not for each new site.
     pub regions: Option<Regions>,
     /// The parameters to differentiate by, as places in the model.
@@ -134,6 +136,7 @@ impl Request {
             places: Places::Listed,
             draws: Draws::default(),
             summaries: Summaries::default(),
+            screen: None,
             regions: None,
             gradient: Vec::new(),
         }

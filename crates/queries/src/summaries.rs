@@ -17,7 +17,8 @@ impl Prediction {
             })
         };
         let column = |(name, of): Column| (name.into(), marginals().map(of).collect());
-        self.further = summaries.columns(model).into_iter().map(column).collect();
+        let columns = Vec::from_iter(summaries.columns(model).into_iter().map(column));
+        self.further.splice(..0, columns);
         if shift.is_none() {
             return self;
         }

@@ -603,6 +603,7 @@ class Model:
         groups: str | ArrayLike | None = None,
         blocks: float | None = None,
         seed: int = 1,
+        screen: bool | float = False,
         progress: bool | None = None,
     ) -> Validation:
         """Predicts each measurement from other data. By default each is left out alone, in one evaluation for all.
@@ -613,8 +614,12 @@ class Model:
             folds: Hold out this many random parts in turn instead; 10 if only `groups` or `blocks` is given.
             groups: A column of the data, or a label for each row. Rows with one label stay in one fold.
             blocks: The side of the cubes that stay in one fold, in the units of the coordinates.
+            screen: Flag faulty sensors: rows that are this many standard errors off (4 if `True`), and stretches of one
+                site's rows. It excludes folds, and takes an evaluation for each of a few rounds.
         """
         sites, request = self._data.sites, self._request(parameters, "mixed")
+        if screen:
+            request |= {"screen": 4 if screen is True else screen}
         labels = None if groups is None else self._labels(groups)
         dealt = deal(sites, folds, labels, blocks, seed)
         rows, by_site = self._with_data(lambda it: hold_out(it, request, self._data.table(), dealt, progress))

@@ -33,6 +33,7 @@ class Validation:
             perhaps the `fold`. A row that alone, or with its fold, determines a coefficient has no mean, and is not
             scored. A coordinate with one of those names is put in brackets, as in `(z)`. Under a transform all are in
             the value's own units, but `z` is that of its logarithm, whose `log_mean` and `log_variance` follow.
+            After a screening, `flagged` is the length of the fault that a row is in, or 0.
         by_site: Where sites repeat and no folds were asked for, the same with each whole site left out. That shows how
             well the model maps, whereas a row that is left out alone is mostly predicted by its own site.
     """
@@ -112,7 +113,7 @@ def hold_out(
         rows = kriged.gaussian()
         try:
             if kriged.sites_repeat:
-                by_site = _columns(krige(placement, request | {"leave_sites_out": True}, None, progress).gaussian(), request, table)
+                by_site = _columns(krige(placement, request | {"leave_sites_out": True, "screen": None}, None, progress).gaussian(), request, table)
         except TooLarge as error:
             warn(f"whole sites could not be left out: {error}", PredictionWarning)
     else:
@@ -134,6 +135,8 @@ def hold_out(
         kinds = table[request["nugget_by"]].to_numpy(int) if "nugget_by" in request else 1
         rows[:, 1] += nuggets[kinds - 1] + known
     found = _columns(rows, request, table)
+    if "screen" in request:
+        found["flagged"] = kriged.further["flagged"].astype(int)
     return found if folds is None else found.assign(fold=folds + 1), by_site
 
 

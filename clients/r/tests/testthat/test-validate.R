@@ -88,3 +88,10 @@ test_that("a map of other data keeps the fit's parameters", {
   expect_equal(predict(projected, new, data = points)$mean, c(later$value %*% weights), tolerance = 1e-6)
   expect_error(predict(projected, new, data = sf::st_transform(points, 25833)), "coordinate system")
 })
+
+test_that("a screening flags a wild row, and not its neighbours", {
+  spoilt <- cholla(value ~ soil + height, transform(survey, value = value + 200 * (seq_along(value) == 7)), fixed = point, cluster = cluster)
+  expect_gt(sum(abs(cholla_validate(spoilt)$rows$z) > 4), 1)
+  expect_equal(which(cholla_validate(spoilt, screen = TRUE)$rows$flagged > 0), 7)
+  expect_error(cholla_validate(spoilt, 3, screen = TRUE), "no folds")
+})

@@ -112,6 +112,11 @@ impl Dataset {
         Ok(Self { sites, values, source, placement: Some((marked, metric)), ..*self })
     }
 
+    /// The same rows with other values.
+    pub fn with_values(&self, values: Vec<f64>) -> Self {
+        Self { values: values.into(), ..self.clone() }
+    }
+
     /// These rows, each of which stands for a [station](Sites::station). The file's other columns are still those of all rows.
     pub fn as_stations(&self, rows: &[u32]) -> Self {
         let (sites, values) = (

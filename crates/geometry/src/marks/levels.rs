@@ -78,7 +78,8 @@ impl MarkedSites {
         std::array::from_fn(|_| coordinates.next().unwrap_or(0))
     }
 
-    pub(super) fn replicate(&self, row: usize) -> u32 {
+    /// The number of a row's replicate.
+    pub fn replicate(&self, row: usize) -> u32 {
         self.replicates.as_ref().map_or(0, |all| all[row])
     }
 

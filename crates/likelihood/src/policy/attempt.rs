@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use check::Probes;
 use covariance::{MAX_LEVELS, MAX_STATIONS, MeanError};
-use geometry::{Census, Columns};
+use geometry::{Census, Columns, Dataset, MarkedSites};
 use graph::Tally;
 use method::{Algorithm, Budget, CheckOrder, Job, Overrides, PanelSize, Predicts};
 use problem::Problem;
@@ -12,7 +12,7 @@ use problem::predictors::Predictors;
 use problem::request::{Method, Mode, Places, Request};
 use problem::setup::Setup;
 use problem::stations::Stations;
-use queries::Gradient;
+use queries::{Gradient, Prediction, Screening};
 use serde::{Deserialize, Serialize};
 
 use super::Refusal;
@@ -58,6 +58,8 @@ pub struct Attempt {
     pub(crate) panel: PanelSize,
     /// Whether it is priced by the fewest stations, or without its levels or its panel, and so may only [count](Self::counted) them.
     pub(crate) only_counts: bool,
+    /// What the earlier rounds of a [screening](Request::screen) have found.
+    pub(crate) screening: Screening,
     /// Whether it looks for the variances of an earlier map, or brings its own for a later one.
     pub(crate) keeping: Keeping,
     /// Whether all double may supply the gradient and leave the value to double-double, which has no gradient.
@@ -115,6 +117,7 @@ impl Attempt {
             levels: 0,
             panel: PanelSize::guess(Census { rows: n, repeats: 0, checks_labels: true }),
             only_counts: false,
+            screening: Screening::default(),
             keeping: Keeping::Nothing,
             may_borrow_gradient: false,
             borrowed_gradient: None,
@@ -306,6 +309,34 @@ impl Attempt {
             .and_then(|merged| if merged.is_some() { Ok(merged) } else { problem.placed(model, marks) })
             .and_then(has_its_nuggets)
             .map_err(|why| Refusal::Input(why.to_string()))
+    }
+
+    /// The `rows` without the faults that its screening has found, if there are any.
+    pub(crate) fn mended(&self, rows: &Problem) -> Result<Option<Problem>, Refusal> {
+        if self.screening.is_empty() {
+            return Ok(None);
+        }
+        let values = self
+            .screening
+            .mended((rows.dataset().values(), &self.marked(rows.dataset())?), &self.request.model);
+        Ok(Some(Problem::new(rows.dataset().with_values(values))))
+    }
+
+    /// The next round of its screening, if the one in which each of the `rows` was `left_out` is not the last.
+    pub(crate) fn screened(
+        &self,
+        left_out: &mut Prediction,
+        rows: &Dataset,
+    ) -> Result<Option<Self>, Refusal> {
+        let Some(limit) = self.request.screen else { return Ok(None) };
+        let next =
+            self.screening.after(left_out, (rows.values(), &self.marked(rows)?), &self.request.model, limit);
+        // Its values depend on this round's probes, so it needs others.
+        Ok(next.map(|screening| Self { screening, nth: self.nth + 1, ..self.clone() }))
+    }
+
+    fn marked(&self, rows: &Dataset) -> Result<MarkedSites, MeanError> {
+        MarkedSites::read(rows, &self.request.marks, self.request.model.has_time()).map_err(MeanError::Data)
     }
 
     /// Its scaled matrix, data and probes, on the `problem` that was placed from the `rows`.

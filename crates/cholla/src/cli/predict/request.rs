@@ -111,7 +111,7 @@ impl Predictor {
 
     pub async fn leave_sites_out(&mut self, client: &mut Client) -> Result<Found, Error> {
         self.bar.set_prefix("leaving out whole sites: ");
-        self.run(client, NewEvaluation { leave_sites_out: true, ..self.request.clone() }).await
+        self.run(client, NewEvaluation { leave_sites_out: true, screen: None, ..self.request.clone() }).await
     }
 
     /// Ends the bar.

@@ -43,6 +43,11 @@ pub struct Options {
     #[arg(long, default_value_t = 0.95, value_parser = normal::level)]
     level: f64,
 
+    /// Flag faulty sensors: rows that are Z standard errors off, and stretches of one site's rows [default: 4]
+    #[arg(long, value_name = "Z", num_args = 0..=1, require_equals = true, default_missing_value = "4")]
+    #[arg(conflicts_with_all = ["folds", "group", "blocks"])]
+    screen: Option<f64>,
+
     /// Write each row's value, prediction, variance and standardized residual as CSV
     #[arg(long, short, alias = "output", value_name = "FILE")]
     out: Option<PathBuf>,
@@ -80,6 +85,9 @@ struct Summary {
     variance_error_bound: f64,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     warnings: Vec<String>,
+    /// After a screening: the rows that it has flagged, as the user's file numbers them from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    flagged: Option<Vec<usize>>,
     /// The largest standardized residuals first.
     outliers: Vec<Outlier>,
 }
@@ -99,6 +107,8 @@ struct Outcome {
     rows: Vec<Held>,
     /// The same with whole sites left out, if sites repeat.
     by_site: Option<Vec<Held>>,
+    /// After a screening: the length of the fault that each row is in, or 0.
+    flagged: Option<Vec<f64>>,
     /// On the errors of a mean and of a variance.
     bounds: [f64; 2],
     warnings: Vec<String>,
@@ -109,6 +119,9 @@ struct Outcome {
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (out, sheet) =
         (Destination::of(&options.out, Format::Csv)?, Destination::of(&options.sheet, Format::Png)?);
+    if options.screen.is_some_and(|limit| !limit.is_finite()) {
+        return Err(invalid("--screen takes a number of standard errors, such as 4").into());
+    }
     let Given { data, model, mean } = options.given.load()?;
     let (folds, table) = (options.folds.deal(&data)?, data.table()?);
 
@@ -116,7 +129,11 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut session = interrupts.guard(Session::open(&options.cluster, &data, Keeping::Nothing)).await?;
     // A fold may hold all the rows of a replicate.
     let new_replicates = folds.is_some() && data.marks.replicate.is_some();
-    let request = api::NewEvaluation { new_replicates, ..options.how.request(&model, &data, mean) };
+    let request = api::NewEvaluation {
+        new_replicates,
+        screen: options.screen,
+        ..options.how.request(&model, &data, mean)
+    };
     let mut predictor = Predictor::new(request, session.dataset.id.clone());
     let work = async |client: &mut _| match &folds {
         None => leave_one_out(client, &mut predictor, (&data, &model)).await,
@@ -131,7 +148,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let summary = summarize(&outcome, (&data, &coordinates, &model), folds.as_ref(), options.level)?;
     let mut written = Ok(());
     if let Some(out) = out {
-        written = out.write(|file| write_csv(file, (&data, &coordinates), &outcome.rows, folds.as_ref()));
+        written = out.write(|file| write_csv(file, (&data, &coordinates), &outcome, folds.as_ref()));
     }
     if let Some(sheet) = sheet {
         let ground =
@@ -155,6 +172,7 @@ async fn leave_one_out(
     let mut outcome = Outcome {
         rows: held(&found),
         by_site: None,
+        flagged: found.others.into_iter().find(|column| column.0 == "flagged").map(|column| column.1),
         bounds: [found.mean_error_bound, found.variance_error_bound],
         warnings: found.warnings,
         coefficients,
@@ -186,8 +204,14 @@ async fn hold_out(
     let (values, unknown) =
         (data.dataset.values(), Marginal { location: 0.0, spread: f64::INFINITY, shift: None });
     let rows = values.iter().map(|&value| Held { value, predicted: unknown }).collect();
-    let mut outcome =
-        Outcome { rows, by_site: None, bounds: [0.0; 2], warnings: Vec::new(), coefficients: None };
+    let mut outcome = Outcome {
+        rows,
+        by_site: None,
+        flagged: None,
+        bounds: [0.0; 2],
+        warnings: Vec::new(),
+        coefficients: None,
+    };
     let whole = predictor.mean().clone();
     for fold in 0..folds.count {
         let (held, kept): (Vec<_>, Vec<_>) =
@@ -230,7 +254,12 @@ fn anomalies(table: &Columns, model: &Model, coefficients: Option<&Estimates>) -
 
 fn summarize(
     &Outcome {
-        ref rows, ref by_site, ref warnings, bounds: [mean_error_bound, variance_error_bound], ..
+        ref rows,
+        ref by_site,
+        ref flagged,
+        ref warnings,
+        bounds: [mean_error_bound, variance_error_bound],
+        ..
     }: &Outcome,
     (data, coordinates, model): (&Data, &[&[f64]], &Model),
     folds: Option<&Folds>,
@@ -266,6 +295,9 @@ fn summarize(
         mean_error_bound,
         variance_error_bound,
         warnings: warnings.clone(),
+        flagged: flagged.as_ref().map(|all| {
+            all.iter().positions(|&it| it > 0.0).map(|row| data.rows.number(row)).sorted().dedup().collect()
+        }),
         outliers: scored
             .k_largest_by(OUTLIERS, |a, b| a.1.z().abs().total_cmp(&b.1.z().abs()))
             .map(outlier)
@@ -293,7 +325,7 @@ fn paragraph(mut title: String, scores: &Scores, all: usize) -> String {
     format!("{title}\n{table}\n\n")
 }
 
-fn readable(Summary { scores, by_site, folds, unscored, outliers, .. }: &Summary) -> String {
+fn readable(Summary { scores, by_site, folds, unscored, flagged, outliers, .. }: &Summary) -> String {
     let (rows, all) = (|scores: &Scores| count(scores.sites as u64, "row"), scores.sites + unscored);
     let by_site = by_site.iter().map(|it| {
         paragraph(format!("Left out each whole site, as for a map, and predicted {}", rows(it)), it, all)
@@ -307,17 +339,21 @@ fn readable(Summary { scores, by_site, folds, unscored, outliers, .. }: &Summary
         [it.row.to_string(), site, figure(it.value), figure(it.mean), format!("{:.1}", it.z)]
     };
     let outliers = output::titled(["row", "site", "value", "predicted", "z"], outliers.iter().map(row));
-    format!("{scores}The rows that disagree most with the others:\n{outliers}")
+    let flagged = flagged.as_ref().map_or(String::new(), |all| {
+        format!("Flagged {}, which are scored too; --out marks them.\n\n", count(all.len() as u64, "row"))
+    });
+    format!("{scores}{flagged}The rows that disagree most with the others:\n{outliers}")
 }
 
 fn write_csv(
     file: impl Write,
     (data, coordinates): (&Data, &[&[f64]]),
-    rows: &[Held],
+    Outcome { rows, flagged, .. }: &Outcome,
     folds: Option<&Folds>,
 ) -> io::Result<()> {
     let mut file = csv::Writer::from_writer(file);
     let results = ["row", "value", "mean", "variance", "z"].into_iter().chain(folds.map(|_| "fold"));
+    let results = results.chain(flagged.as_ref().map(|_| "flagged"));
     let mut header = csv_header(&data.axis_names(), &Vec::from_iter(results), []);
     // The row comes before the coordinates.
     header[..=coordinates.len()].rotate_right(1);
@@ -334,6 +370,7 @@ fn write_csv(
             held.predicted.variance(),
             z,
             fold,
+            Vec::from_iter(flagged.as_ref().map(|all| all[index] as usize)),
         ))?;
     }
     file.flush()

@@ -1,0 +1,49 @@
+"""Screening for faulty sensors, on data that are drawn from the model."""
+
+import maps
+import numpy as np
+import pandas as pd
+import pytest
+from cluster import as_flags, cholla, printed, refusal
+from regression import BOTH, PARAMETERS, covariance, draw, open_fit, sites
+
+
+@pytest.mark.parametrize("method, wild", [("cholesky", 1e4), ("multiscale", 40)])
+def test_it_flags_the_faults_alone_and_predicts_from_the_rest(cluster, method, wild):
+    table = draw(800)
+    nearest = np.argsort(np.hypot(table["x"] - table["x"][41], table["y"] - table["y"][41]))[1]
+    faulty = sorted([41, nearest, 500])
+    table.loc[[41, nearest, 500], "value"] += [wild, 15, -10]
+    fit = open_fit(cluster, table)
+    _, plain = maps.run(cluster, fit, PARAMETERS, mean=BOTH, method=method)
+    assert (abs(table["value"] - plain["mean"]) > 4 * plain["variance"] ** 0.5).sum() > len(faulty)
+    evaluation, found = maps.run(cluster, fit, PARAMETERS, mean=BOTH, method=method, screen=4)
+    assert list(np.flatnonzero(found["flagged"])) == faulty and "warnings" not in evaluation["prediction"]
+    mean, variance, *_ = maps.Kriging(table.drop(faulty), PARAMETERS, BOTH).leave_one_out()
+    assert (abs(found["mean"].drop(faulty) - mean) / variance**0.5).max() < 0.5
+
+
+def test_it_needs_leave_one_out_and_a_sensible_limit(cluster):
+    fit = open_fit(cluster, draw(20))
+    for fields in {"screen": 4}, {"screen": 4, "leave_sites_out": True}, {"screen": 0.05, "leave_one_out": True}:
+        assert "`screen`" in str(refusal(cluster.submit, fit, PARAMETERS, **fields))
+
+
+def test_the_shell_finds_a_stretch_of_one_sensor_under_a_transform(tmp_path):
+    point = PARAMETERS | {"variance": 0.2, "range": 0.3, "nugget": 0.02}
+    days, rng = np.arange(120), np.random.default_rng(1)
+    stations = sites(40, 1)[["x", "y"]]
+    in_space = np.linalg.cholesky(covariance(stations, stations, point))
+    field = in_space @ rng.normal(size=(40, 120)) @ np.linalg.cholesky(np.exp(-abs(days - days[:, None]) / 3)).T
+    table = stations.reset_index(names="station").merge(pd.DataFrame({"time": days}), how="cross")
+    table["value"] = np.exp(3 + field.ravel() + rng.normal(0, 0.02**0.5, len(table)))
+    table = table.sample(frac=0.9, random_state=1, ignore_index=True)
+    is_faulty = (table["station"] == 5) & table["time"].between(40, 69)
+    table.assign(value=table["value"] * np.where(is_faulty, 1.6, 1)).to_csv(tmp_path / "data.csv", index=False)
+    words = ["validate", tmp_path / "data.csv", *as_flags(point), "--covariance=separable", "--with=time_range=3"]
+    words += ["--transform=log", "--threads=1", "--out", tmp_path / "out.csv"]
+    assert "flagged" not in printed(*words) and (pd.read_csv(tmp_path / "out.csv")["z"].abs() > 4.5).sum() < 3
+    summary, is_flagged = printed(*words, "--screen=4.5"), pd.read_csv(tmp_path / "out.csv")["flagged"] > 1
+    assert summary["flagged"] == list(1 + np.flatnonzero(is_flagged)) and "by_site" in summary
+    assert (is_flagged != is_faulty).sum() <= 4
+    assert "cannot be used with" in cholla(*words, "--screen", "--folds=3").stderr
