@@ -26,6 +26,8 @@ const TOLERANCE: f64 = 1e-3;
 /// The shares of that which the iterations aim at, and the fine far field at the data and at the targets.
 const FOR_ITERATIONS: f64 = 0.55;
 const FOR_FAR_FIELD: f64 = 0.1;
+/// It is not tried if the entries' rounding is likely to take more than this share.
+const FOR_ROUNDING: f64 = 0.3;
 /// The errors of a product add up to about so many times the tolerance of one block.
 const BLOCKS: f64 = 100.0;
 /// The rough far field has this many times the tolerance of the fine one, whose bound is for the worst vector.
@@ -158,7 +160,10 @@ impl<'a> System<'a> {
     /// No target's variance is below the `surest`.
     fn solve(&self, sites: &Sites, surest: f64) -> Result<Sealed<Solution>, Unsolved> {
         let (basis, least) = (&self.vectors[1..], self.least_noise());
-        if least <= 0.0 {
+        let count = self.noise.len() as f64;
+        let is_hopeless =
+            |length: f64| self.entry_error * count * length >= FOR_ROUNDING * TOLERANCE * least.sqrt();
+        if is_hopeless(count.sqrt()) {
             return Err(Unsolved::Inaccurate);
         }
         let preconditioner = Preconditioner::new(sites, &self.setup.covariance, &self.noise);
@@ -181,11 +186,14 @@ impl<'a> System<'a> {
         descent.residual.resize(self.order.len(), 0.0);
         self.take_off_mean(&mut descent.residual);
         let mut next = Some(direction(&descent.residual));
-        // The first direction is near the solution. If the model fits, that is no longer than noise alone would make it.
-        let length = next.iter().map(|x| dot(x, x)).fold(least.recip(), f64::max).sqrt();
-        let tolerance = FOR_FAR_FIELD * TOLERANCE * least.min(surest).sqrt() / length / BLOCKS;
-        let (rough, mut steps) =
-            (self.operator(0, (ROUGHER * tolerance).min(1e-5 * least))?.without_weights(), 0);
+        // The first direction is near the solution, whose entries are at least about 1 if the model fits.
+        let length = next.iter().map(|x| dot(x, x)).fold(count, f64::max).sqrt();
+        if is_hopeless(length) {
+            return Err(Unsolved::Inaccurate);
+        }
+        let tolerance = (FOR_FAR_FIELD * TOLERANCE * least.min(surest).sqrt() / length / BLOCKS)
+            .max(count * f64::EPSILON / BLOCKS);
+        let (rough, mut steps) = (self.operator(0, ROUGHER * tolerance)?.without_weights(), 0);
         for nth in 1..=MOST_CHECKS {
             while self.against_noise(&descent.residual) > FOR_ITERATIONS * TOLERANCE {
                 steps += 1;
