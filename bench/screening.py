@@ -31,7 +31,8 @@ def main() -> None:
     data, rng = pd.read_csv(options.data), np.random.default_rng(options.seed)
     stations = rng.choice(data["station"].unique(), 12, replace=False)
     since = data["day"] - data["station"].map({station: rng.integers(1, 335) for station in stations})
-    faults = {"none": data["day"] < 0, "spikes": rng.random(len(data)) < 0.02, "months": since.between(0, 29)}
+    spikes = pd.Series(rng.random(len(data))) < 0.02
+    faults = {"none": data["day"] < 0, "spikes": spikes, "months": since.between(0, 29)}
     for name, is_faulty in faults.items():
         spoilt = data.assign(value=data["value"].mask(is_faulty, 3 * data["value"] + 50 * (name == "spikes")))
         at_once = validated(spoilt, "--fit", options.fit)["z"].abs() > 4

@@ -126,6 +126,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [maps](maps.md) | millions of predictions, leave-one-out and draws from one factor |
 | [noisy maps](noisy-maps.md) | variances within 1% at every site, on noisy stations and tracks |
 | [next hour](next-hour.md) | a map of new values from kept variances, by conjugate gradients and no factor |
+| [screening](screening.md) | faulty rows and stretches, by rounds of leave-one-out |
 | [draws](draws.md) | conditional draws that are right on lines, tracks and clusters, and their checks |
 | [clients](clients.md) | Python and R |
 | [one-reader](one-reader.md) | what a table means, written once: codes for gaps, dates, labels and separators |

@@ -16,8 +16,9 @@ from test_network import case as network_case
 ROOT = Path(__file__).parents[2]
 
 
-def code(language, page="tutorial"):
-    return "\n".join(re.findall(rf"^```{language}\n(.*?)^```", (ROOT / f"docs/{page}.md").read_text(), re.MULTILINE | re.DOTALL))
+def code(language, page="tutorial", part=0):
+    text = (ROOT / f"docs/{page}.md").read_text().split("## A year of daily means")[part]
+    return "\n".join(re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
 
 
 @pytest.fixture
@@ -78,13 +79,14 @@ def test_from_parquet_with_gaps_to_a_map(run, request, survey, tmp_path, languag
 
 @pytest.mark.parametrize("language", ["sh", "python", "r"])
 def test_a_year_of_pm10(run, request, tmp_path, language):
-    """The examples of docs/network.md."""
+    """The tutorial's last part."""
     dense, new, _ = network_case(set(), {"covariates": ["height"]}, sites=20, times=15)
     rows = dense.data.rename(columns={"height": "altitude"}).assign(day=dense.data.time - 1e4, value=np.exp(dense.data.value / 15))
     rows.drop(columns="time").to_csv(tmp_path / "pm10.csv", index=False)
+    rows.drop(columns="time").assign(day=rows.day + 365).to_csv(tmp_path / "recent.csv", index=False)
     cells = new[["x", "y"]].assign(altitude=new.height).drop_duplicates()
     cells.to_csv(tmp_path / "cells.csv", index=False)
-    (tmp_path / "example").write_text(code(language, "network"))
+    (tmp_path / "example").write_text(code(language, part=1))
     if language == "sh":
         printed = run("bash", "-eu", "example", cwd=tmp_path, PATH=f"{Path(BINARY).parent}{os.pathsep}{os.environ['PATH']}")
         annual = pd.read_csv(tmp_path / "annual.csv")

@@ -131,8 +131,11 @@ impl Prediction {
         let [mean, variance] = [(); 2].map(|()| further.remove(0).1);
         if let count @ ..Regions::USUAL_DRAWS = found.count() {
             let percent = 100.0 / (2.0 * count as f64).sqrt();
+            let percentile = regions.percentile.map_or(String::new(), |_| {
+                format!("; another seed would move a percentile by about {:.0}% of its error", 2.0 * percent)
+            });
             self.warnings.push(format!(
-                "the standard errors are from {count} draws, and so are good to about {percent:.0}%"
+                "the standard errors are from {count} draws, and so are good to about {percent:.0}%{percentile}"
             ));
         }
         Ok(Self { mean, variance, further, draws: Vec::new(), ..self })
