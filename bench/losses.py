@@ -236,7 +236,7 @@ def time_load(fault: str, nodes: Nodes, options: argparse.Namespace, rng: random
         analysis.result()
     print(
         f"{fault}: {calm:.0f} evaluations an hour calm, {rate:.0f} harmed ({rate / calm:.0%});"
-        f" {len(nodes.replacements) - before} nodes replaced, {lost} lost from evaluations, none refused"
+        f" {len(nodes.replacements) - before} nodes replaced, {sum(lost)} lost from evaluations, none refused"
     )
 
 
