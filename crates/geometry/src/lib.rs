@@ -7,6 +7,8 @@ mod input;
 mod interrupt;
 pub mod longitudes;
 mod marks;
+#[allow(unsafe_code)]
+mod meter;
 mod order;
 mod paged;
 mod sites;
@@ -20,6 +22,7 @@ pub use marks::{
     Anisotropy, Centre, MOST_KINDS, MarkedSites, Marks, Metric, Moment, Numbering, Panel, Station, TIME,
     Visit, compare_kinds,
 };
+pub use meter::{Meter, metered};
 pub use order::{
     Cells, Half, Hierarchy, Level, Preferred, Rotations, SIBLINGS, TileLevels, curve_cut, curve_order,
     halving_order, tile_order,

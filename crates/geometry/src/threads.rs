@@ -7,6 +7,7 @@ use std::sync::{Mutex, PoisonError};
 use itertools::Itertools;
 
 use crate::interrupt::inherited;
+use crate::metered;
 
 thread_local! {
     static THREADS: Cell<usize> = const { Cell::new(1) };
@@ -38,7 +39,7 @@ pub fn in_parallel<I, T: Send>(
     let next = || items.lock().unwrap_or_else(PoisonError::into_inner).next();
     let share = || Vec::from_iter(std::iter::from_fn(next).map(|(nth, item)| (nth, work(item))));
     let shares = std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..threads).map(|_| scope.spawn(inherited(share))));
+        let threads = Vec::from_iter((0..threads).map(|_| scope.spawn(metered(inherited(share)))));
         Vec::from_iter(threads.into_iter().map(|thread| thread.join()))
     });
     let shares = shares.into_iter().map(|share| share.unwrap_or_else(|cause| resume_unwind(cause)));

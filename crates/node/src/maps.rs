@@ -4,12 +4,12 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Instant;
 
-use geometry::{Census, Columns};
+use geometry::{Census, Columns, Meter};
 use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
 use likelihood::{Answer, Attempt, CoreSeconds, Prediction, Problem, Request, Reuse, Tally, Verdict};
 
 use super::build::BUILD;
-use super::datasets::{Allotment, Incoming, Lease, Verified, process_time};
+use super::datasets::{Allotment, Incoming, Lease, Verified};
 use super::memory::resident_bytes;
 use super::{Node, blocking};
 
@@ -55,7 +55,7 @@ pub(super) async fn reuse(
     let (analyst, threads) = (run.analyst.clone(), node.machine.threads);
     let (ledger, variances) = (node.ledger.clone(), node.variances.clone());
     let work = move || {
-        let (began, before) = (Instant::now(), process_time());
+        let (began, meter) = (Instant::now(), Meter::current().unwrap_or_default());
         let reuse = match Reuse::new(&lease.problem, attempt, &[BUILD, &analyst]) {
             Ok(reuse) => reuse,
             Err(verdict) => return *verdict,
@@ -63,8 +63,7 @@ pub(super) async fn reuse(
         let kept = tokio::runtime::Handle::current().block_on(variances.find(&ledger, reuse.name()));
         let spent = || {
             let worker_seconds = began.elapsed().as_secs_f64() * threads as f64;
-            // This counts whatever else the node has done meanwhile.
-            let tasks = (process_time() - before).as_secs_f64().min(worker_seconds);
+            let tasks = meter.read().as_secs_f64().min(worker_seconds);
             Tally {
                 worker_seconds,
                 busy_seconds: tasks,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::Code;
-use rustix::time::{ClockId, clock_gettime};
+use geometry::Meter;
 use tokio::time::{Instant, timeout};
 
 use crate::memory::Reservation;
@@ -47,28 +47,24 @@ impl Allotment<'_> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, api::Error> {
         let Self { owner, what, most_seconds, .. } = *self;
-        let reservation = self.reservation.clone();
+        let meter = Meter::default();
+        let (reservation, own) = (self.reservation.clone(), meter.clone());
         let reserved = move || {
             let _reservation = reservation;
-            work()
+            own.count(work)
         };
         let limit = most_seconds.and_then(|most| Duration::try_from_secs_f64(OVERRUN * most as f64).ok());
         let mut working = pin!(turns.take(owner, 1).await.hold_during(reserved));
         while limit.is_none_or(|limit| self.spent < limit) {
-            let (started, before) = (Instant::now(), process_time());
+            let (started, before) = (Instant::now(), meter.read());
             let lap = timeout(LAP, &mut working).await;
-            self.spent += started.elapsed().min(LAP).min(process_time().saturating_sub(before));
+            self.spent += started.elapsed().min(LAP).min(meter.read().saturating_sub(before));
             if let Ok(outcome) = lap {
                 return Ok(outcome);
             }
         }
         Err(overrun(what, most_seconds.unwrap_or_default()))
     }
-}
-
-/// The processor time of all threads, since a search has several.
-pub fn process_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -104,6 +100,9 @@ mod tests {
         };
         allotment.spend(&turns, compute).await.unwrap();
         assert!(allotment.spent >= 19 * MOMENT);
+        let on_others = || geometry::with_threads(2, || geometry::in_parallel(0..2, |_| compute()));
+        allotment.spend(&turns, on_others).await.unwrap();
+        assert!(allotment.spent >= 38 * MOMENT);
 
         let limit = Duration::from_secs(3600).mul_f64(OVERRUN);
         allotment.spent = limit;

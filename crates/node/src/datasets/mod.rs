@@ -21,7 +21,7 @@ mod typed;
 mod upload;
 mod view;
 
-pub use allotment::{Allotment, OVERRUN, overrun, process_time};
+pub use allotment::{Allotment, OVERRUN, overrun};
 pub use cache::Lease;
 pub use content::{Content, Draft, Verified};
 pub use disk::Disk;

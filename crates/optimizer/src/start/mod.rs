@@ -300,7 +300,10 @@ impl Round {
 }
 
 fn on_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
-    ThreadPoolBuilder::new().num_threads(threads).build().expect("a node can start threads").install(work)
+    let pool = ThreadPoolBuilder::new().num_threads(threads).spawn_handler(|thread| {
+        std::thread::Builder::new().spawn(geometry::metered(|| thread.run())).map(drop)
+    });
+    pool.build().expect("a node can start threads").install(work)
 }
 
 /// Repeated rows are merged for an exact evaluation, which is then cheaper than the approximation. That is also poor
