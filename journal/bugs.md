@@ -247,7 +247,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [The Slurm job never formed unless it exported everything](bug-slurm-export.md)
 - [A map that ended without a quorum was failed](bug-map-in-an-outage.md)
 - [A node that doubted its seeds was given work, and never did it](bug-enrolled-in-doubt.md)
-- [An outage is reported as faulty memory (open)](bug-outage-taken-for-damage.md)
+- [An outage is reported as faulty memory](bug-outage-taken-for-damage.md)
 - [An upgrade priced unfinished work by its rows](bug-priced-anew.md)
 - [A stalled fit did not say what it waited for](bug-silent-fit.md)
 - [Python and R did not say what a fit waits for](bug-clients-hide-a-wait.md)
@@ -281,7 +281,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One small node made a cluster with room refuse draws](bug-draws-on-a-small-member.md)
 - [Draws with the most neighbours took a small node beyond its memory](bug-largest-blocks-outgrow-a-node.md)
 - [Small gradients side by side took a node beyond its memory](bug-small-gradients-side-by-side.md)
-- [A pause was charged to the quota of seconds (open in part)](bug-pause-charged.md)
+- [A pause was charged to the quota of seconds](bug-pause-charged.md)
 - [A map counts twice against the quota while it is stored](bug-map-counts-twice.md)
 - [Draws within the quota of seconds are stopped on a wide gang](bug-draws-and-the-seconds-quota.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
