@@ -149,3 +149,10 @@ Each is `bench/losses.py --nodes 28`, once, on 32 AMD EPYC cores that ran nothin
 
 The 41% and the 73% are not the same measure. The script adds up each analyst's own rate, and those who are done leave their nodes to the rest. By answers over the whole time, the second run had 16 in 213 s against 19 in 140, which is **55%**.
 A steady load should lie between those two figures, so the target of 70% is not shown. Three runs met the time limit that we had given them, so no upgrade of this size has been seen to its end.
+
+### Heirs that lack room
+
+The script now keeps every analyst at work to the end. With the numerics of 3b9f3e80, an upgrade of all 28 nodes then ended, with none refused, at 374 evaluations an hour against 625 (seed 3176642).
+**Churn had not ended after 800 s** (seed 16354714), and nine attempts had outgrown their memory and started again. Members have room for a quarter of a share, and in a gang of four each inherits a third.
+
+Such a run now takes any node with room as a joiner, and waits up to 15 s for one. Under churn that is usually the replacement. Reserving room for a whole share would halve what a calm cluster holds, so we did not build that.

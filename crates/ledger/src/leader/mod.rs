@@ -373,7 +373,8 @@ impl Office {
         let (stamp, state) = (self.stamp(), self.voter.record.state());
         let mut queues = state.queues(stamp);
         history.complete(&mut queues, |fit| state.is_open(fit), now);
-        let damaged = state.damaged_runs();
+        let mut damaged = state.damaged_runs();
+        history.time_vacancies(&mut damaged, now);
         if damaged.is_empty() && queues.iter().all(|queue| queue.jobs.is_empty()) {
             return Vec::new();
         }

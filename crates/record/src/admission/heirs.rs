@@ -7,7 +7,7 @@ use ptg::{Handover, USUAL_STRANDS};
 
 use super::decision::Decision;
 use super::{MOST_RUNS_PER_NODE, Node, Tenant};
-use crate::record::{DatasetId, MemberId};
+use crate::record::{DatasetId, Demand, MemberId};
 
 /// More heirs than these would each have too little to matter, and every member is told of all of them.
 const MOST_HEIRS: usize = 32;
@@ -25,10 +25,11 @@ pub struct Damaged {
     /// How many of the places it began with.
     pub width: usize,
     pub handovers: Vec<Handover>,
-    /// Milliseconds of work in one place's share.
-    pub share: u64,
+    pub demand: Demand,
     /// The members that may join it. They have never been in it, and compute the same bits.
     pub eligible: Vec<MemberId>,
+    /// Whether it waits for a node to join, if its members lack room. The [leader](super::History::time_vacancies) says so.
+    pub is_patient: bool,
 }
 
 /// Names heirs for every vacant place. Only nodes that answer inherit, so the loss of a rack is repaired once, and not
@@ -52,6 +53,11 @@ pub fn appoint_heirs(runs: Vec<Damaged>, nodes: &mut [Node]) -> Vec<Decision> {
     decisions
 }
 
+/// The memory of a node that nothing has claimed.
+fn free(node: &Node) -> u64 {
+    node.runs.iter().map(|it| it.memory).chain([node.occupied]).fold(node.memory, u64::saturating_sub)
+}
+
 impl Damaged {
     fn next_handover(&mut self, nodes: &mut BTreeMap<MemberId, &mut Node>) -> Option<Handover> {
         let is_vacant =
@@ -63,15 +69,23 @@ impl Damaged {
         heirs.first()?;
         // Neighbours in the gang have neighbouring sites, and so already hold much of what the work reads.
         heirs.sort_by_cached_key(|&place| (self.strands_of(place), place.abs_diff(from)));
-        if let Some(joiner) = self.joiner(nodes) {
-            // A member has room for a part of one share. And one that has other runs does not idle while the joiner works.
-            let has_one_run = |id| nodes.get(&id).is_some_and(|node: &&mut Node| node.runs.len() == 1);
+        let (count, node_at) = (heirs.len(), |place: usize| self.gang[place].and_then(|id| nodes.get(&id)));
+        let has_room = |place: usize, heirs: usize| {
+            let strands = self.strands_of(place) + self.strands_of(from).div_ceil(heirs);
+            node_at(place).is_some_and(|node| self.bytes_of(strands) <= free(node) + self.tenant.memory)
+        };
+        let is_crowded = !heirs.iter().all(|&place| has_room(place, count));
+        if let Some(joiner) = self.joiner(nodes, is_crowded) {
+            // A member that has other runs does not idle while the joiner works.
             heirs.retain(|&place| {
-                self.strands_of(place) <= USUAL_STRANDS && self.gang[place].is_some_and(has_one_run)
+                let would_idle = node_at(place).is_some_and(|node| node.runs.len() == 1);
+                would_idle && self.strands_of(place) <= USUAL_STRANDS && has_room(place, count + 1)
             });
             nodes.get_mut(&joiner)?.runs.push(self.tenant);
             heirs.insert(0, self.gang.len());
             self.gang.push(Some(joiner));
+        } else if is_crowded && self.is_patient {
+            return None;
         }
         heirs.truncate(MOST_HEIRS);
         Some(Handover { from, heirs })
@@ -83,20 +97,30 @@ impl Damaged {
         USUAL_STRANDS * usize::from(place < self.width) + dealt.filter(|&&heir| heir == place).count()
     }
 
-    /// A node that could begin soon enough to be of use, and has fewer runs than some member. A run that is left with one member
-    /// takes any node with room, since it would lose all the work at the next loss.
-    fn joiner(&self, nodes: &BTreeMap<MemberId, &mut Node>) -> Option<MemberId> {
+    /// The memory that a node needs for so many strands.
+    fn bytes_of(&self, strands: usize) -> u64 {
+        let of_each = self.demand.bytes / (self.width * USUAL_STRANDS) as u64;
+        of_each.saturating_mul(strands as u64).saturating_add(self.demand.bytes_per_node)
+    }
+
+    /// Milliseconds of work in one place's share.
+    pub(super) fn share(&self) -> u64 {
+        self.demand.work / self.width as u64
+    }
+
+    /// A node that could begin soon enough to be of use, and has fewer runs than some member. A run takes any node with room if
+    /// it might otherwise lose all its work: because it `is_crowded`, or at the next loss because it has one member left.
+    fn joiner(&self, nodes: &BTreeMap<MemberId, &mut Node>, is_crowded: bool) -> Option<MemberId> {
         let is_warm = |node: &Node| node.datasets.contains(&self.dataset);
         let is_alone = self.gang.iter().flatten().count() == 1;
         let members = self.gang.iter().flatten().filter_map(|id| nodes.get(id));
         let most_runs = members.map(|node| node.runs.len()).max()?;
         let suits = |node: &Node| {
             let is_sound = node.answering && !node.is_sick && !node.is_distant && node.speed == 1.0;
-            let taken = node.runs.iter().map(|it| it.memory).fold(node.occupied, u64::saturating_add);
-            let has_room = taken.saturating_add(self.tenant.memory) <= node.memory
-                && node.runs.len() < MOST_RUNS_PER_NODE;
-            let is_quick = node.runs.len() < most_runs && (is_warm(node) || self.share >= WORTH_A_COLD_START);
-            is_sound && has_room && (is_quick || is_alone)
+            let has_room = self.tenant.memory <= free(node) && node.runs.len() < MOST_RUNS_PER_NODE;
+            let is_quick =
+                node.runs.len() < most_runs && (is_warm(node) || self.share() >= WORTH_A_COLD_START);
+            is_sound && has_room && (is_quick || is_alone || is_crowded)
         };
         let suited = self.eligible.iter().filter_map(|id| nodes.get(id)).filter(|node| suits(node));
         suited

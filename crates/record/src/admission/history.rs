@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use super::decision::{Decision, Place};
-use super::{Node, Queue, Running, Want};
+use super::{Damaged, Node, Queue, Running, Want};
 use crate::record::{DatasetId, FitId, MemberId, RunId};
 
 /// How long an optimizer is expected to think between an answer and its next point: this long, or a tenth of the
@@ -21,6 +21,9 @@ const WARM_DATASETS: usize = 3;
 /// A run may take this long to prepare before it has to give way, or a quarter of its forecast if that is longer. Each further
 /// run of the evaluation has twice as long, so it ends however many others come.
 const PREPARATION: Duration = Duration::from_secs(15);
+/// A run whose members lack room for a lost one's work waits this long for another node, or a quarter of its forecast if that is
+/// shorter. If they run out of memory, it starts again.
+const VACANCY: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct History {
@@ -30,6 +33,8 @@ pub struct History {
     preparations: BTreeMap<Place, Preparation>,
     /// What fits that search for their starting points will want, and when their drivers last said so.
     claims: BTreeMap<FitId, (Want, Instant)>,
+    /// Since when each run has had a vacant place.
+    vacancies: BTreeMap<RunId, Instant>,
 }
 
 /// The latest run of an evaluation that has not ended.
@@ -93,6 +98,15 @@ impl History {
     pub fn settle(&mut self, fit: FitId, home: Vec<MemberId>) {
         if let Some(Seen { queue, .. }) = self.fits.get_mut(&fit).filter(|seen| seen.queue.submitted == 0) {
             queue.last_gang = home;
+        }
+    }
+
+    /// Fills in which of the runs are still patient.
+    pub fn time_vacancies(&mut self, runs: &mut [Damaged], now: Instant) {
+        self.vacancies.retain(|&run, _| runs.iter().any(|it| it.tenant.run == run));
+        for run in runs {
+            let since = *self.vacancies.entry(run.tenant.run).or_insert(now);
+            run.is_patient = now - since < VACANCY.min(Duration::from_millis(run.share()) / 4);
         }
     }
 

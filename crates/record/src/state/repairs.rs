@@ -96,7 +96,8 @@ impl State {
                 gang: gang.iter().map(|peer| Some(peer.id).filter(|&id| self.takes_part(id, run))).collect(),
                 width: underway.width(),
                 handovers: handovers.to_vec(),
-                share: task.demand.work / underway.width() as u64,
+                demand: task.demand,
+                is_patient: false,
                 eligible: self.members().filter(is_eligible).map(|member| member.peer.id).collect(),
             })
         };

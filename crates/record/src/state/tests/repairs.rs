@@ -76,6 +76,28 @@ fn a_busy_node_joins_a_run_that_has_one_member_left() {
 }
 
 #[test]
+fn a_run_whose_members_lack_room_waits_a_while_for_a_new_node() {
+    for (seconds, newcomer, heirs) in [(0, None, vec![]), (0, Some(11), vec![3]), (60, None, vec![1, 2])] {
+        let mut state = State::sample(3);
+        state.send(1).unwrap();
+        let mut task = state.active.get_mut(&1).unwrap().waiting.last_entry().unwrap();
+        task.get_mut().demand.bytes = 2_400;
+        let run = state.place(0, &[1, 2, 3]);
+        state.take(Command::Evict(vec![1])).unwrap();
+        let (mut history, began) = (crate::admission::History::default(), std::time::Instant::now());
+        history.time_vacancies(&mut state.damaged_runs(), began);
+        if let Some(id) = newcomer {
+            state.take(Command::Join(member(id))).unwrap();
+        }
+        let mut damaged = state.damaged_runs();
+        history.time_vacancies(&mut damaged, began + std::time::Duration::from_secs(seconds));
+        state.take(Command::Admit(appoint_heirs(damaged, &mut state.nodes()))).unwrap();
+        let named = state.show_run(run).handovers.first().map(|it| it.heirs.clone());
+        assert_eq!(named.unwrap_or_default(), heirs);
+    }
+}
+
+#[test]
 fn an_evaluation_that_has_lost_every_node_shuns_only_the_last() {
     let mut state = State::sample(3);
     state.launch(&[1, 2, 3]);
