@@ -2,11 +2,12 @@
 //!
 //! Unless they are kept, predictors are chosen as a regression goes, so this is a guess. It only decides what the node is sent ahead of time.
 //! Whatever else the node comes to want, it makes for itself from the sites, with the same bits. That is cheap at
-//! level 2 and costs sixteen times as much with each level above, so the guesses for those are generous.
+//! level 2 and costs sixteen times as much with each level above, so the guesses for those are generous. At the top of a large
+//! dataset one cell would take seconds and a hundred megabytes, so there the regressions [keep to the guess](most_hops).
 
 use std::ops::Range;
 
-use geometry::{Level, SIBLINGS};
+use geometry::{Hierarchy, Level, SIBLINGS};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::basis::Basis;
@@ -22,14 +23,28 @@ pub(super) const COLUMN_DETAILS: Mask = 0x1110;
 /// Two cells are near, so that their pair is put together from their children, up to about this many hops apart.
 const NEAR_HOPS: u8 = 6;
 
+/// The furthest that predictors are expected.
+const MOST_HOPS: u8 = 12;
+/// With fewer sites, each node that has a level above the first top one is sent nearly all of it.
+const FEWEST_CONFINED: usize = 1 << 20;
+
+/// The most hops from a block at which its regression may look among the `cells` of a level, if there is a limit.
+pub(super) fn most_hops(level: usize, cells: &Level) -> Option<u8> {
+    (level > FIRST_TOP && cells.count() * Hierarchy::sites_in_cell(level) > FEWEST_CONFINED)
+        .then_some(MOST_HOPS)
+}
+
 /// Up to how many hops from a block its predictors may be details, and smooth variables. A *hop* is from a cell to a
 /// neighbour. They reach much further where distant data matter, and where blocks are mixed.
 fn predictor_hops(basis: &Basis, level: usize) -> [u8; 2] {
+    if let Some(most) = most_hops(level, &basis.levels[level]) {
+        return [most; 2];
+    }
     match (level < FIRST_TOP, basis.influence.is_some()) {
         (true, false) => [4, 8],
         (true, true) => [6, 9],
         (false, false) if !basis.levels[level].has_mixed() => [6, 9],
-        (false, _) => [12, 12],
+        (false, _) => [MOST_HOPS; 2],
     }
 }
 

@@ -15,6 +15,7 @@ use super::gaps;
 use super::nearby::Member;
 use super::regression::{Regressor, TARGETS};
 use super::workspace::MOST_PREDICTORS;
+use crate::reach::{most_hops, within_hops};
 use crate::shape::FIRST_SHARED;
 
 /// The smooth quads of neighbours that are taken in unasked.
@@ -61,6 +62,8 @@ struct Selection<'r, 'a> {
     candidates: Vec<Candidate<'a>>,
     /// By block, a [bit](place) for each quad that is a member or a candidate.
     met: FxHashMap<u32, u16>,
+    /// The only cells that may be met, if there is [a limit](most_hops).
+    in_reach: Option<FxHashMap<usize, u8>>,
 }
 
 /// Takes a block's predictors into its factor. Returns a guess at what they leave of `|F|^2`.
@@ -84,7 +87,9 @@ impl<'r, 'a> Selection<'r, 'a> {
             *met.entry(block).or_default() |= 1 << bit;
         }
         let (cells, first) = (regressor.nearby.cells(), (block * SIBLINGS) as u32);
-        Self { regressor, cells, first, candidates: Vec::new(), met }
+        let own = block * SIBLINGS..(block + 1) * SIBLINGS;
+        let in_reach = most_hops(regressor.nearby.level(), cells).map(|most| within_hops(cells, own, most));
+        Self { regressor, cells, first, candidates: Vec::new(), met, in_reach }
     }
 
     /// The block's own smooth variables, those of its neighbours, and then the details of those.
@@ -225,7 +230,9 @@ impl<'r, 'a> Selection<'r, 'a> {
     /// Makes candidates of the first `quads` of a cell, or of all cells of its block if that is mixed.
     fn meet(&mut self, cell: u32, quads: usize, by: Member) {
         let (block, support) = (cell / SIBLINGS as u32, self.cells.support(cell as usize));
-        if self.met.len() >= MOST_BLOCKS && !self.met.contains_key(&block) {
+        let is_too_far =
+            self.in_reach.as_ref().is_some_and(|all| support.clone().any(|it| !all.contains_key(&it)));
+        if is_too_far || self.met.len() >= MOST_BLOCKS && !self.met.contains_key(&block) {
             return;
         }
         let of_support = ((1 << support.len()) - 1) << (support.start % SIBLINGS);
