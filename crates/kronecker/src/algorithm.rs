@@ -133,7 +133,7 @@ impl Algorithm for ByModes {
     }
 
     /// A node that works alone frees each round's parcels after their last reader.
-    fn spared_alone(&self, job: &Job) -> f64 {
+    fn spared_alone(&self, job: &Job, _: usize) -> f64 {
         let size = Size::of(job);
         size.parcels(
             size.gaps.min(1.0)

@@ -160,7 +160,11 @@ impl<'a> Forecast<'a> {
     }
 
     fn spared_alone(&self) -> f64 {
-        if self.attempt.seeks_variances() { 0.0 } else { self.attempt.algorithm().spared_alone(&self.job(1)) }
+        if self.attempt.seeks_variances() {
+            0.0
+        } else {
+            self.attempt.algorithm().spared_alone(&self.job(1), self.machine.threads)
+        }
     }
 
     /// The memory that the levels of random effects take, beyond that of as many other `vectors` (`journal/effects.md`).

@@ -63,7 +63,7 @@ pub trait Algorithm: Sync {
     fn with_gradient(&self, job: &Job, workload: &Workload, cost: Cost) -> Cost;
 
     /// How much less memory than its cost says it needs on a gang of one.
-    fn spared_alone(&self, _job: &Job) -> f64 {
+    fn spared_alone(&self, _job: &Job, _threads: usize) -> f64 {
         0.0
     }
 

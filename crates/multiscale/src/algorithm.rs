@@ -59,11 +59,11 @@ impl Algorithm for ByWavelets {
         forecast::with_gradient(cost, &shape(job), job.request.generated().count())
     }
 
-    fn spared_alone(&self, job: &Job) -> f64 {
+    fn spared_alone(&self, job: &Job, threads: usize) -> f64 {
         if job.maps {
             return 0.0;
         }
-        forecast::spared_alone(&shape(job), 1 + job.probes.count, job.request.generated().count())
+        forecast::spared_alone(&shape(job), 1 + job.probes.count, job.request.generated().count(), threads)
     }
 
     fn difficulty(&self, job: &Job, problem: &Problem, setup: Arc<Setup>, budget: f64) -> Option<Difficulty> {

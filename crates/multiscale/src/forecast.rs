@@ -35,15 +35,17 @@ const STRAGGLING: f64 = 0.03;
 const UNEVENNESS: f64 = 0.05;
 /// Between the stages the gang waits as long as these bytes would take, for each doubling.
 const WAITING_BYTES: f64 = 0.64e6;
-/// The columns of the inverse factor, for each site, when they are in single and a little longer than usual.
-const FACTOR_BYTES: f64 = 2_000.0;
+/// The columns of the inverse factor, for each site, when they are a little longer than usual.
+const FACTOR_BYTES: f64 = 900.0;
 /// Copies of the vectors that are made with the regressions: the probes, and their products by patch, with the halos.
 const EARLY_COPIES: f64 = 3.0;
 /// Those that are made once the near pairs are freed, besides the product's: by span, and as residuals.
 const LATE_COPIES: f64 = 2.0;
 /// A lone node frees the products by patch, and each span's product as its residuals are made. So it has only these.
-const LONE_COPIES: f64 = 2.6;
-/// The near pairs that a lone node has beside its vectors: a full window of the first level, with its tables.
+const LONE_COPIES: f64 = 1.5;
+/// The share of the factor and of those copies that it has while the upper levels need their near pairs.
+const UPPER_SHARE: f64 = 1.0 / 3.0;
+/// Those pairs: a full window of the first level, with its tables.
 const MOST_LONE_PAIRS: f64 = 565e6;
 /// What the far field keeps for a derivative, for each site.
 const DERIVATIVE_BYTES: f64 = 400.0;
@@ -52,6 +54,10 @@ const NOTE_SECONDS: f64 = 0.005;
 /// The rotations and the moments of the basis, and the audit's tables, for each site. A node has those of its own sites and
 /// round them.
 const BASIS_BYTES: f64 = 1_100.0;
+/// The part of that which is for the halo, with what is kept for the neighbours.
+const HALO_BASIS_BYTES: f64 = 300.0;
+/// What a worker uses of its workspace while it multiplies.
+const MULTIPLYING_BYTES: u64 = 20 << 20;
 /// The vectors that a node keeps for its neighbours, for each site of its halo, in copies.
 const HALO_COPIES: f64 = 1.3;
 
@@ -85,8 +91,7 @@ pub(super) fn cost(
             + seconds(shape, machine, vectors, difficulty, &product),
         bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors, &product),
         bytes: shared * denser + BASIS_BYTES * n,
-        // The node has set aside the workspaces of any further workers.
-        bytes_per_node: copy * reached.min(1.0) + own_pairs + (WORKSPACE_BYTES as f64).min(40e3 * n),
+        bytes_per_node: copy * reached.min(1.0) + own_pairs + workspace_bytes(n),
     }
 }
 
@@ -107,20 +112,29 @@ pub(super) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost
 }
 
 /// How much less memory a lone node needs than a gang's cost says. It has no halo, keeps no tile for a repair, takes the
-/// derivatives wholly in turn, and has only a window of the near pairs at a time.
-pub(super) fn spared_alone(shape: &Shape, vectors: usize, generated: usize) -> f64 {
+/// derivatives wholly in turn, and has only a window of the near pairs at a time. That window is empty by the time of
+/// the product, whose vectors can then have most of the workspaces of the further `threads`.
+pub(super) fn spared_alone(shape: &Shape, vectors: usize, generated: usize, threads: usize) -> f64 {
     let (copy, [pairs, own_pairs]) = (vector_bytes(shape, vectors), Matrix::bytes(shape, 1..=shape.levels));
-    let kept = ProductCost::new(shape.spans, 1, vectors, None).kept;
-    let in_a_gang = EARLY_COPIES * copy + ((LATE_COPIES + kept) * copy).max(pairs);
-    let alone = (LONE_COPIES + kept) * copy + pairs.min(MOST_LONE_PAIRS);
+    let (n, kept) = (shape.n as f64, ProductCost::new(shape.spans, 1, vectors, None).kept);
+    let (factor, workspace) = (FACTOR_BYTES * n, workspace_bytes(n));
     let of_derivatives = match generated {
         0 => 0.0,
-        _ => {
-            Matrix::bytes(shape, 2..=shape.levels)[0]
-                + (generated - 1) as f64 * DERIVATIVE_BYTES * shape.n as f64
-        }
+        _ => Matrix::bytes(shape, 2..=shape.levels)[0] + generated as f64 * DERIVATIVE_BYTES * n,
     };
-    (in_a_gang - alone + own_pairs + of_derivatives).max(0.0)
+    let in_a_gang = factor + EARLY_COPIES * copy + ((LATE_COPIES + kept) * copy).max(pairs);
+    let regressing = UPPER_SHARE * (factor + LONE_COPIES * copy) + pairs.min(MOST_LONE_PAIRS) + workspace;
+    let multiplying = factor + (LONE_COPIES + kept) * copy;
+    // A node that holds this much has about so many further workspaces.
+    let further =
+        (threads as f64 - 1.0).min((regressing + BASIS_BYTES * n) / 2.0 / WORKSPACE_BYTES as f64 + 1.0);
+    let alone = regressing.max(multiplying - further * (WORKSPACE_BYTES - MULTIPLYING_BYTES) as f64);
+    (in_a_gang + workspace + own_pairs + of_derivatives + HALO_BASIS_BYTES * n - alone).max(0.0)
+}
+
+/// Of the first worker. The node has set aside those of any others.
+fn workspace_bytes(n: f64) -> f64 {
+    (WORKSPACE_BYTES as f64).min(40e3 * n)
 }
 
 /// One copy of the vectors on all sites.

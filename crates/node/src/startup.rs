@@ -52,6 +52,8 @@ pub async fn start(
         return Err(Error::Unadvertised(listen));
     }
     let budget = host::budget(options.memory, options.receive_budget)?;
+    let budget =
+        if matches!(secrets.credential(), ledger::Credential::None) { budget.alone() } else { budget };
     let own_name = options.advertise.as_ref().unwrap_or(&options.listen);
     // A silent name server takes longer to give up than a recovered node listens for survivors.
     let seeds = Seeds::look_up(&options.seeds, (own_name, address), failure_timeout / 4).await?;

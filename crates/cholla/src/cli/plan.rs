@@ -100,6 +100,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let inputs = |nodes: usize| spread / nodes as u64 + on_each;
     let memory = |nodes: usize| ledger::footprint(&demand, nodes);
     let budget = Budget::new(options.memory, None).map_err(invalid)?;
+    let budget = if most == 1 { budget.alone() } else { budget };
     let capacity = budget.for_runs(options.threads.into());
     let least = if options.all { most } else { demand.useful_nodes.min(most) };
     let nodes = (least..most).find(|&nodes| memory(nodes) <= capacity).unwrap_or(most);

@@ -7,6 +7,8 @@ const UNCOUNTED: u64 = 48 * MIB;
 const CONNECTION: u64 = 64 << 10;
 const MOST_CONNECTIONS: u64 = 4096;
 const MOST_RECEIVED: u64 = 512 * MIB;
+/// A cluster of one receives nothing, but leaves this much of that part for the allocator's waste.
+const MOST_RECEIVED_ALONE: u64 = 128 * MIB;
 const MOST_FOR_REQUESTS: u64 = 512 * MIB;
 /// After evaluations are stopped, their running tasks and arriving tiles have taken a node up to this much further.
 const OVERSHOOT: u64 = 64 * MIB;
@@ -49,6 +51,12 @@ impl Budget {
             ((memory / 24).clamp(least, MOST_FOR_REQUESTS), (memory / 32).max(least));
         let work = memory - allowance - receive - requests - small_lane;
         Ok(Self { memory, connections, allowance, receive, requests, small_lane, work })
+    }
+
+    /// The same for a cluster of one, which admits no other node.
+    pub fn alone(self) -> Self {
+        let receive = self.receive.min(MOST_RECEIVED_ALONE);
+        Self { receive, work: self.work + self.receive - receive, ..self }
     }
 
     /// What a node with this many threads admits runs to.

@@ -15,7 +15,7 @@ const ORDERED: u64 = 130;
 const ORDERING_THREAD: u64 = 6 << 20;
 const ORDERED_A_THREAD: u64 = 32_768;
 /// What a node has for each site of a stored dataset, whether it holds the site or not: the head, and the empty slots of tables.
-const OUTLINED: u64 = 10;
+const OUTLINED: u64 = 5;
 /// A site of a stored dataset that a node holds, beside the mean's vectors: as it was fetched, as it is used, and in the far field.
 const HELD: u64 = 240;
 /// Sites that a node holds beyond its share: round it, and in the pilot's samples.
