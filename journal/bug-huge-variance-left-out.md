@@ -18,7 +18,10 @@ Any other infinite variance has a warning, if the exact one is finite. That test
 - Data with a row that has no noise at all, or whose rows times the square of the terms are over 2e8.
 
 A stored dataset, from 80,000 sites, at first had no such warning, as no node holds all of its design. That was found by a check of the documents. Now every infinite variance has it there, with the words
-"unless such a row alone determines it", since the two kinds cannot be told apart (`test_so_it_is_in_a_stored_dataset`). A stored dataset has no known noise.
+"unless such a row alone determines it", since the two kinds cannot be told apart (`test_so_it_is_in_a_stored_dataset`).
+
+Once known noise was read by chunk, a lone row of such a dataset got the warning too, where it had had its variance. The two passes are now surveys: each piece fits its own rows, and the fits are joined by rotating in the rows of `R`.
+A survey may wait for the network, so they moved from the verdict into the task that collects the map (`test_a_stored_dataset_has_such_variances_too`). Starting again with all rows on every node would have been less code, but would turn a warning into `too_large`.
 
 **Tests.** `test_a_row_that_all_but_alone_fixes_a_coefficient_has_its_variance` in `tests/test_maps.py`, and the four after it. `test_every_finite_variance_is_given` is expected to fail, in each of the four corners.
 

@@ -131,6 +131,22 @@ def test_so_have_two_such_rows(cluster):
         assert found["variance"] == pytest.approx(variance, rel=1e-4) and abs(found["mean"] - mean) < 1e-3 * np.sqrt(variance)
 
 
+@pytest.mark.parametrize("rows", [80_000, 120_000])
+def test_a_stored_dataset_has_such_variances_too(tmp_path, rows):
+    rng, flagged = np.random.default_rng(0), np.arange(1, 11) * 7_001
+    table = pd.DataFrame(rng.random((80_000, 2))[np.arange(rows) % 80_000], columns=["x", "y"])
+    table = table.assign(level=0.0, noise=1.0)
+    table.loc[[7, *flagged], "level"], table.loc[flagged, "noise"] = 1.0, 1e14 * np.arange(1, 11)
+    table["value"] = np.sqrt(table.noise) * rng.normal(size=rows) + 1e5 * (table.index == 7)
+    point = {"variance": 1, "range": 0.002, "smoothness": 0.5, "nugget": 1}
+    with Cluster(3, tmp_path, threads=1) as cluster:
+        evaluation, found = maps.run(cluster, open_fit(cluster, table), point, mean={"covariates": ["level"]}, noise="noise")
+    weights = 1 / table.noise[flagged]
+    assert found["variance"][7] == pytest.approx(1 / weights.sum(), rel=1e-3)
+    assert found["mean"][7] == pytest.approx(np.average(table.value[flagged], weights=weights), abs=10)
+    assert not evaluation["prediction"].get("warnings")
+
+
 def lone_row_in_a_large_design(cluster):
     """Its rows times the square of its terms are just over 2e8. The variance is that of the flagged rows' weighted mean, to 1e-12."""
     rows, rng = np.arange(20_000), np.random.default_rng(0)

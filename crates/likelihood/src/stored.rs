@@ -12,6 +12,7 @@ use operator::Regions;
 use problem::request::{Places, Product};
 use problem::stations::Stations;
 use problem::{Cached, Ordered, Problem};
+use queries::map::Mapping;
 
 use crate::policy::repeats::Repeat;
 use crate::policy::{Attempt, Refusal, Verdict};
@@ -21,8 +22,10 @@ use crate::policy::{Attempt, Refusal, Verdict};
 const UNCOMPARED: [f64; 2] = [1e-25, 1e-27];
 
 /// Every kind of record that a node may be asked for.
-pub static KINDS: LazyLock<Kinds> =
-    LazyLock::new(|| Regions::kinds(Kept::kinds(Samples::kinds(problem::kinds(geometry::stored::kinds())))));
+pub static KINDS: LazyLock<Kinds> = LazyLock::new(|| {
+    let further = [problem::kinds, Samples::kinds, Kept::kinds, Regions::kinds, Mapping::kinds];
+    further.into_iter().fold(geometry::stored::kinds(), |kinds, add| add(kinds))
+});
 
 impl Attempt {
     /// Whether the attempt runs on the stored form of a dataset of `n` rows. It does not for a model in time, for the whole

@@ -9,6 +9,7 @@ use ptg::{Form, Home};
 use tile::{Dense, Precision, checksum};
 
 use super::Mapping;
+use super::lone::Lone;
 
 /// A step for each batch.
 pub(super) struct Collected(pub Arc<Mapping>);
@@ -72,6 +73,7 @@ impl TaskClass<0> for Collected {
                 if rows.map(of_row).fold(0, u64::wrapping_add) != seal {
                     return Err(Failure::Damaged);
                 }
+                _ = self.0.lone.set(Lone::all(&self.0, tile.whole().carried()).into());
                 return finish(Summary::Something, tile);
             }
         }

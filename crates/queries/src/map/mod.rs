@@ -155,6 +155,8 @@ pub struct Mapping {
     most_in_batch: usize,
     /// That of the targets, if there are draws.
     sequence: OnceLock<Sealed<Sequence>>,
+    /// The rows that are predicted apart, once the `Map` tile is made.
+    lone: OnceLock<Sealed<Vec<lone::Lone>>>,
     /// The last total that was [judged](Self::checked), and what it came to.
     judged: Mutex<Option<Judged>>,
 }
@@ -167,6 +169,7 @@ impl Intact for Mapping {
             && self.draws.is_intact()
             && self.entry_error.is_intact()
             && self.sequence.is_intact()
+            && self.lone.is_intact()
             && self.data.is_intact()
             && self.targets.is_intact()
             && self.new.is_intact()
@@ -234,6 +237,7 @@ impl Mapping {
             entry_error: entry_error.into(),
             most_in_batch: 0,
             sequence: OnceLock::new(),
+            lone: OnceLock::new(),
             judged: Mutex::default(),
         };
         let count = |part: Half| {
@@ -317,6 +321,11 @@ impl Mapping {
         Stations::new(sites, &noise, self.setup.diagonal, self.new.is_some())
     }
 
+    /// These `kinds` of record, and those that a map adds to a stored form.
+    pub fn kinds(kinds: geometry::stored::Kinds) -> geometry::stored::Kinds {
+        kinds.survey::<lone::AllPassed>()
+    }
+
     /// From the numbers of the `Map` tile. Nothing unless they are all numbers.
     pub fn prediction(&self, rows: &[f64], checked: &Checked) -> Option<Prediction> {
         if let Some(sites) = &self.whole_sites {
@@ -326,12 +335,7 @@ impl Mapping {
         }
         // The node with the verdict holds only a part of a stored problem's design.
         let has_design = self.new.is_none() && !self.has_parcels();
-        let candidates = if has_design && self.setup.effects.levels == 0 {
-            lone::candidates(self, rows)
-        } else {
-            Vec::new()
-        };
-        let lone = lone::estimates(self, &candidates, checked.residual.quadratic.hi);
+        let lone = self.lone.get()?;
         let (mut all, mut loose) =
             (Prediction::default(), Loose::new(self.sill() * self.setup.unit().powi(2)));
         // Copies of a new site may fall into two groups, whose regressions differ. Their draws must still have the same bits.
@@ -339,13 +343,17 @@ impl Mapping {
         for index in 0..self.results() {
             let source = firsts.as_ref().map_or(index, |firsts| firsts[index]);
             let row = rows.chunks(self.columns()).nth(source)?;
-            let of_lone = lone.iter().find(|it| it.0 == index).map(|it| self.row_of(Some(it.1)));
+            let lone = lone.iter().find(|it| it.row == index);
+            let estimate = lone.and_then(|it| it.estimate(checked.residual.quadratic.hi));
+            let of_lone = estimate.map(|it| self.row_of(Some(it)));
             let [mean, variance, mean_error, variance_error] = of_lone.unwrap_or(*row.first_chunk()?);
             if !(mean + mean_error + variance_error).is_finite() || variance.is_nan() {
                 return None;
             }
             // A parcel's batch has added the values itself.
-            let [value, rounding] = if has_design { self.value(index) } else { [-0.0; 2] };
+            let given =
+                estimate.and(lone).map(|it| it.value).or_else(|| has_design.then(|| self.values[index]));
+            let [value, rounding] = given.map_or([-0.0; 2], |given| self.gaussian(given));
             let (mean, mean_error) = (value + mean, mean_error + rounding);
             all.push(mean, variance, [mean_error + f64::EPSILON * mean.abs(), variance_error]);
             loose.add(variance, variance_error);
@@ -363,8 +371,13 @@ impl Mapping {
 
     /// The value of a site that is left out, on the scale where the model is Gaussian; and a bound on its rounding.
     fn value(&self, site: usize) -> [f64; 2] {
+        self.gaussian(self.values[site])
+    }
+
+    /// The same for a value as it was `given`.
+    fn gaussian(&self, given: f64) -> [f64; 2] {
         let model = self.setup.covariance.model();
-        let value = model.to_gaussian(self.values[site]);
+        let value = model.to_gaussian(given);
         [value, model.transformation().map_or(0.0, |_| f64::EPSILON * (1.0 + value.abs()))]
     }
 
