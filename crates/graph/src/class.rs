@@ -255,14 +255,14 @@ impl Node {
     /// Takes the memory to keep a finished tile in double.
     pub fn keep(&self, tile: Dense) -> Result<Original, Failure> {
         let tile = Original::new(tile, Precision::F64);
-        self.memory.take(tile.bytes() as u64)?;
+        self.memory.take_for(&tile)?;
         Ok(tile)
     }
 
     /// The same for results in the data's own units, where no number is too small to matter.
     pub fn keep_verbatim(&self, tile: Dense) -> Result<Original, Failure> {
         let tile = Original::verbatim(tile);
-        self.memory.take(tile.bytes() as u64)?;
+        self.memory.take_for(&tile)?;
         Ok(tile)
     }
 

@@ -6,6 +6,8 @@ use std::ptr;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
+use tile::Original;
+
 use super::failure::Failure;
 use super::workspaces::{WORKSPACE_BYTES, Workspaces};
 
@@ -71,6 +73,18 @@ impl Pool {
         self.workspaces.free_one();
     }
 
+    /// Gives each attempt back the bytes of the tiles that it has freed.
+    fn settle(&self) {
+        for attempt in
+            self.attempts.lock().unwrap_or_else(PoisonError::into_inner).iter().filter_map(Weak::upgrade)
+        {
+            let mut watched = attempt.watched.lock().unwrap_or_else(PoisonError::into_inner);
+            let freed = watched.extract_if(.., |(tile, _)| tile.strong_count() == 0).map(|it| it.1).sum();
+            attempt.used.fetch_sub(freed, Relaxed);
+            self.used.fetch_sub(freed, Relaxed);
+        }
+    }
+
     /// How far above its ceiling the node is still safe: at most half the way to its limit.
     fn leeway(&self) -> u64 {
         MOST_LEEWAY.min(self.ceiling.bytes / 16)
@@ -105,6 +119,8 @@ pub struct Allowance {
     admitted: u64,
     /// By its finished tiles.
     used: AtomicU64,
+    /// Some of those, with their bytes, which come back once they are freed.
+    watched: Mutex<Vec<(Weak<dyn Send + Sync>, u64)>>,
     /// By what its tasks keep besides, as far as they have [noted](note_kept) it.
     kept: AtomicI64,
     stopped: OnceLock<Failure>,
@@ -114,8 +130,8 @@ pub struct Allowance {
 impl Allowance {
     /// For an attempt that was promised `admitted` bytes on this node.
     pub fn new(pool: Arc<Pool>, admitted: u64) -> Arc<Self> {
-        let (used, kept, stopped, cache) = Default::default();
-        let it = Arc::new(Self { pool, admitted, used, kept, stopped, cache });
+        let (used, watched, kept, stopped, cache) = Default::default();
+        let it = Arc::new(Self { pool, admitted, used, watched, kept, stopped, cache });
         let mut attempts = it.pool.attempts.lock().unwrap_or_else(PoisonError::into_inner);
         attempts.retain(|attempt| attempt.strong_count() > 0);
         attempts.push(Arc::downgrade(&it));
@@ -135,12 +151,24 @@ impl Allowance {
 
     /// Fails if the attempt has gone too far and must stop.
     pub fn take(&self, bytes: u64) -> Result<(), Failure> {
-        let mine = self.used.fetch_add(bytes, Relaxed) + bytes;
-        let all = self.pool.used.fetch_add(bytes, Relaxed) + bytes;
-        if mine > self.admitted && all > self.pool.capacity {
+        self.used.fetch_add(bytes, Relaxed);
+        self.pool.used.fetch_add(bytes, Relaxed);
+        let is_over =
+            || self.used.load(Relaxed) > self.admitted && self.pool.used.load(Relaxed) > self.pool.capacity;
+        if is_over() && {
+            self.pool.settle();
+            is_over()
+        } {
             return Err(*self.stopped.get_or_init(|| Failure::Memory));
         }
         Ok(())
+    }
+
+    /// The same for a tile that may be freed before the attempt ends.
+    pub fn take_for(&self, tile: &Original) -> Result<(), Failure> {
+        let (bytes, watch) = (tile.bytes() as u64, tile.whole().watch());
+        self.watched.lock().unwrap_or_else(PoisonError::into_inner).push((watch, bytes));
+        self.take(bytes)
     }
 
     pub(crate) fn is_short(&self) -> bool {
@@ -159,7 +187,7 @@ impl Allowance {
         let is_watched = self.stopped.get().is_none() && self.admitted.max(held) >= least_blamed;
         if is_watched
             && self.stays_above(ceiling.saturating_sub(bytes.saturating_sub(self.pool.leeway())))
-            && let Some(failure) = self.blame(held, bytes)
+            && let Some(failure) = self.blame(bytes)
         {
             _ = self.stopped.set(failure);
         }
@@ -193,7 +221,9 @@ impl Allowance {
 
     /// At the ceiling, an attempt that has more than it was promised is to blame. Failing that, the largest is.
     /// Nothing if this one may go on, while the one to blame gives its memory back.
-    fn blame(&self, held: u64, wanted: u64) -> Option<Failure> {
+    fn blame(&self, wanted: u64) -> Option<Failure> {
+        self.pool.settle();
+        let held = self.held() + wanted;
         let attempts = self.pool.attempts.lock().unwrap_or_else(PoisonError::into_inner);
         let others =
             Vec::from_iter(attempts.iter().filter_map(Weak::upgrade).filter(|it| !ptr::eq(&**it, self)));
@@ -273,6 +303,15 @@ mod tests {
             assert_eq!([small.check(), large.check()], [Err(Failure::Squeezed), Err(Failure::Memory)]);
             RESIDENT.store(0, Relaxed);
         }
+    }
+
+    #[test]
+    fn a_tile_that_has_been_freed_no_longer_counts() {
+        let tile = || Original::from(tile::Dense::zeros(32, 32));
+        let allowance = Allowance::new(Pool::new(2 * tile().bytes() as u64, 1, Ceiling::NONE), 0);
+        (0..10).for_each(|_| assert_eq!(allowance.take_for(&tile()), Ok(())));
+        let kept = [tile(), tile(), tile()];
+        assert_eq!(kept.each_ref().map(|it| allowance.take_for(it)), [Ok(()), Ok(()), Err(Failure::Memory)]);
     }
 
     #[test]

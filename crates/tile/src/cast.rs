@@ -159,6 +159,11 @@ impl Cast {
         lanes.iter().sum()
     }
 
+    /// It can be upgraded for as long as the tile's memory is in use.
+    pub fn watch(&self) -> std::sync::Weak<dyn Send + Sync> {
+        Arc::<Buffer>::downgrade(&self.buffer)
+    }
+
     /// The tile as bytes that any CPU can read. It is copied only if it leaves zeros behind.
     pub fn to_wire(&self) -> Bytes {
         struct Shared(Arc<Buffer>);
