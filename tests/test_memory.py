@@ -99,7 +99,7 @@ def test_stopped_attempts_of_either_method_do_not_add_up(tmp_path):
         assert members(cluster)[cluster.urls[0]]["peak_rss_bytes"] < limit
 
 
-@pytest.mark.parametrize("threads, memory, work, workspaces", [(1, 3072, 2320, 0), (4, 3072, 2320, 3), (32, 3072, 2320, 4), (4, 384, 244, 0)])
+@pytest.mark.parametrize("threads, memory, work, workspaces", [(1, 3072, 2576, 0), (4, 3072, 2576, 3), (32, 3072, 2576, 5), (4, 384, 244, 0)])
 def test_workspaces_are_set_aside_up_to_a_third(tmp_path, threads, memory, work, workspaces):
     with Cluster(1, tmp_path, threads, flags=["--memory", f"{memory}MiB"]) as cluster:
         assert members(cluster)[cluster.urls[0]]["memory"] == (work - 160 * workspaces) * MIB

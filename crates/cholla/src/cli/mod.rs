@@ -183,7 +183,9 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
 fn set_up_allocator(affords_huge_pages: bool) {
     const DELAY: &str = "MIMALLOC_PURGE_DELAY";
     if let (None, Ok(program)) = (std::env::var_os(DELAY), std::env::current_exe()) {
-        let a_minute = [(DELAY, "60000"), ("MIMALLOC_ARENA_PURGE_MULT", "1")];
+        // It would otherwise return only whole huge pages, and a full node could not get back a fifth of its memory.
+        let in_small_pieces = ("MIMALLOC_ARENA_PURGE_MIN_SIZE", "64");
+        let a_minute = [(DELAY, "60000"), ("MIMALLOC_ARENA_PURGE_MULT", "1"), in_small_pieces];
         let settings =
             a_minute.into_iter().chain((!affords_huge_pages).then_some(("MIMALLOC_ALLOW_THP", "0")));
         let _ = std::process::Command::new(program).args(std::env::args_os().skip(1)).envs(settings).exec();
