@@ -1,6 +1,7 @@
 //! Multiplies by the blocks of some pairs, from weights at their points to values there.
 
 use covariance::{Covariance, Sample};
+use itertools::iproduct;
 use rustc_hash::FxHashMap;
 use tile::{Doubles, PANEL};
 
@@ -31,8 +32,8 @@ struct Grid<'a> {
     norms: Vec<f64>,
     /// For each vector, the most by which the rounding of its pairs so far moves one of its values.
     moved: Vec<f64>,
-    /// The sum, over its pairs so far, of the error of an entry times the points of the other side over its own.
-    ratios: f64,
+    /// For each vector, what its pairs so far add to [`Errors::weights`](super::Errors::weights).
+    in_forms: Vec<f64>,
     /// Nothing unless entries are sampled.
     sampled: Option<SampledSide>,
     sample: Sample,
@@ -47,15 +48,11 @@ impl Grid<'_> {
         }
     }
 
-    /// The weights follow from `2 |a| |b| <= r |a|^2 + |b|^2 / r`, for any `r`.
     fn charges(&self, side: Side) -> Charges {
         let magnification = magnification(side);
-        let of_vector = |(norm, moved)| OfVector {
-            weights: self.ratios * norm * norm,
-            moved: magnification * moved,
-            coefficients: 0.0,
-        };
-        let vectors = self.norms.iter().zip(&self.moved).map(of_vector).collect();
+        let of_vector =
+            |(&weights, moved)| OfVector { weights, moved: magnification * moved, coefficients: 0.0 };
+        let vectors = self.in_forms.iter().zip(&self.moved).map(of_vector).collect();
         Charges { vectors, sample: self.sample, ..Charges::default() }
     }
 }
@@ -76,7 +73,7 @@ impl<'a> Across<'a> {
         weights: impl Fn(Side) -> Weights<'a>,
         mut close: impl FnMut(Side, Doubles, &Charges),
     ) {
-        let Operator { width, has_weights, .. } = *self.operator;
+        let Operator { width, has_weights, is_lower_half, .. } = *self.operator;
         let (mut uses, mut grids) = (FxHashMap::<Side, usize>::default(), FxHashMap::default());
         pairs.iter().flat_map(|pair| pair.sides).for_each(|side| *uses.entry(side).or_default() += 1);
         let mut multiplier = Multiplier::new(width);
@@ -102,13 +99,17 @@ impl<'a> Across<'a> {
             } else {
                 self.block(&mut both, is_written, (is_diagonal, rounding), &mut multiplier);
             }
-            let ratio = both[1].points as f64 / both[0].points as f64;
+            // Of a derivative, the entries between sites are charged elsewhere (Lemma 34).
+            let is_charged = !is_lower_half || sides.iter().any(|side| side.1.is_some());
             let error = rounding * if is_diagonal { 0.5 } else { 1.0 };
-            both[0].ratios += error * ratio;
-            both[1].ratios += error / ratio;
-            for own in 0..2 {
-                let [own, other] = both.get_disjoint_mut([own, 1 - own]).expect("there are two");
-                own.moved.iter_mut().zip(&other.norms).for_each(|(moved, norm)| *moved += error * norm);
+            for (own, vector) in iproduct!(0..2, 0..self.operator.weighed()).filter(|_| is_charged) {
+                // `2 |a| |b| <= r |a|^2 + |b|^2 / r`, for any `r`. In the lower half, the side that is written pays for both.
+                let (ratio, payer) = (
+                    both[1 - own].points as f64 / both[own].points as f64,
+                    if takes[own] { own } else { 1 - own },
+                );
+                both[payer].in_forms[vector] += error * ratio * both[own].norms[vector].powi(2);
+                both[own].moved[vector] += error * both[1 - own].norms[vector];
             }
             for (side, mut grid) in sides.into_iter().zip(both) {
                 let left = uses.get_mut(&side).expect("every side was counted");
@@ -126,7 +127,7 @@ impl<'a> Across<'a> {
     fn open(&self, side @ (cluster, degrees): Side) -> Grid<'a> {
         let tree = &*self.operator.tree;
         let nodes = degrees.map(|degrees| tree[cluster].frame.nodes(degrees.orders()));
-        let (weights, values, norms, ratios, sampled, sample) = Default::default();
+        let (weights, values, norms, sampled, sample) = Default::default();
         let moved = vec![0.0; self.operator.weighed()];
         Grid {
             cluster,
@@ -135,8 +136,8 @@ impl<'a> Across<'a> {
             weights,
             values,
             norms,
+            in_forms: moved.clone(),
             moved,
-            ratios,
             sampled,
             sample,
         }

@@ -99,10 +99,12 @@ impl Operator {
             form
         };
         let forms = (0..self.kernels.len()).map(of_kernel).collect();
-        let Errors { norms, coefficients, .. } = self.errors(region, &mut charges)?;
+        let Errors { norms, weights, coefficients, .. } = self.errors(region, &mut charges)?;
         let square = |vector: usize| x[vector..].iter().step_by(width).map(|x| x * x).sum::<f64>();
-        let errors =
-            coefficients.iter().enumerate().map(|(vector, rounding)| norms * square(vector) + rounding);
+        let errors = coefficients
+            .iter()
+            .enumerate()
+            .map(|(vector, rounding)| norms * square(vector) + rounding + weights[vector]);
         Some(Forms { forms, errors: errors.collect() })
     }
 }
