@@ -3,8 +3,6 @@
 //! The probes are multiplied by a rough operator, with error `R`, and so measure `F - U'RU` in place of `F`. The data's
 //! solutions `x` are multiplied by a fine one, with error `E`, and by the rough one too.
 
-use std::ops::Range;
-
 use farfield::{Errors, Product};
 use serde::{Deserialize, Serialize};
 use tile::{Strided, add_matrix_product, dot};
@@ -38,8 +36,9 @@ pub struct FarFieldSums {
     noisy_differences: Vec<f64>,
     /// The same on all sites, with each square divided by the site's own variance (Lemma 35).
     own_differences: Vec<f64>,
-    /// At least the sum of the squares of the entries of `R`, each divided by the own variances of its two sites.
-    own_squares: f64,
+    /// At least the sum of the squares of the entries of `R`, each divided by the own variances of its two sites. Then the
+    /// same for their rounding.
+    own_squares: Vec<f64>,
     /// `|x . d|` on groups of sites, added up, for each `x` and each `d`. Then the sums of their squares.
     witness: [Vec<f64>; 2],
     /// Likewise `x . d` itself, and the sum of the squares of its terms.
@@ -91,12 +90,17 @@ impl FarFieldSums {
         let precisions = Vec::from_iter(own_variances.iter().map(|own| 1.0 / own));
         let weighed =
             |a: usize| differences[a..].iter().step_by(data).zip(&precisions).map(|(d, p)| d * d * p).sum();
-        let of_run = |(rows, squares): &(Range<usize>, f64)| {
-            squares * precisions[rows.clone()].iter().sum::<f64>().powi(2) / rows.len() as f64
-        };
+        let mut own_squares = vec![0.0; 2];
+        for (rows, squares) in &rough.squares {
+            let weight = precisions[rows.clone()].iter().sum::<f64>().powi(2) / rows.len() as f64;
+            accumulate(
+                &mut own_squares,
+                &squares.map(|square| if square == 0.0 { 0.0 } else { weight * square }),
+            );
+        }
         Self {
             own_differences: (0..data).map(weighed).collect(),
-            own_squares: rough.squares.iter().filter(|run| run.1 != 0.0).map(of_run).sum(),
+            own_squares,
             forms: (0..data)
                 .map(|a| errors[1].norms * gram[a * width + a] + errors[1].coefficients[a])
                 .collect(),
@@ -113,7 +117,7 @@ impl FarFieldSums {
     /// Adds the sums over other sites.
     pub fn add(&mut self, other: &Self) {
         self.errors.iter_mut().zip(&other.errors).for_each(|(errors, more)| errors.add(more));
-        self.own_squares += other.own_squares;
+        accumulate(&mut self.own_squares, &other.own_squares);
         accumulate(&mut self.own_differences, &other.own_differences);
         self.witness.iter_mut().zip(&other.witness).for_each(|(sums, more)| accumulate(sums, more));
         self.net_witness.iter_mut().zip(&other.net_witness).for_each(|(sums, more)| accumulate(sums, more));
@@ -157,11 +161,10 @@ impl FarFieldSums {
         // No eigenvalue of the matrix is below the nugget, or the padding's 1.
         let least = setting.nugget.min(1.0) - rough.norms - sites * setting.entry_error.max(rough.magnified);
         let largest = frobenius.min((1.0 + seen) / least.max(0.0));
-        let interpolated = (largest * rough.squares.sqrt())
-            .min(frobenius * rough.norms)
-            .min(MOST_STRETCH * self.own_squares.sqrt());
+        let by_blocks = |squares: f64, own: f64| (largest * squares.sqrt()).min(MOST_STRETCH * own.sqrt());
+        let interpolated = by_blocks(rough.squares, self.own_squares[0]).min(frobenius * rough.norms);
         let gain = (sites * largest).min(sensitivity.gain(sites));
-        let rounded = rough.magnified * gain;
+        let rounded = by_blocks(rough.rounded_squares, self.own_squares[1]).min(rough.magnified * gain);
         let roots = |squares: &[f64]| squares.iter().map(|square| square.sqrt()).collect();
         FarFieldBounds {
             norm: interpolated + rounded,

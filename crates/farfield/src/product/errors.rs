@@ -18,6 +18,8 @@ pub struct Errors {
     pub squares: f64,
     /// The most by which rounding moves an entry of an interpolated block, or of any block of a centred covariance.
     pub magnified: f64,
+    /// At least the sum of the squares of what it moves them by.
+    pub rounded_squares: f64,
     /// No generated entry was charged a smaller error.
     pub least_rounding: f64,
     /// For each vector. If these add up to `a` and `b` over all regions, the rounding of generated entries moves the
@@ -37,8 +39,9 @@ pub struct Errors {
 #[derive(Clone, Default)]
 pub(super) struct Charges {
     pub norms: f64,
-    /// For each of its sites.
+    /// These two are for each of its sites.
     pub squares: f64,
+    pub rounded_squares: f64,
     pub magnified: f64,
     pub gain: f64,
     pub sample: Sample,
@@ -57,6 +60,7 @@ impl Charges {
     pub fn add(&mut self, other: &Self) {
         self.norms += other.norms;
         self.squares += other.squares;
+        self.rounded_squares += other.rounded_squares;
         self.magnified = self.magnified.max(other.magnified);
         self.gain += other.gain;
         self.sample.add(&other.sample);
@@ -67,17 +71,34 @@ impl Charges {
         }
     }
 
+    /// Rounding moves each entry of a block with this many `columns` by at most `error`.
+    pub fn round(&mut self, error: f64, columns: f64) {
+        self.magnified = self.magnified.max(error);
+        self.rounded_squares += columns * error * error;
+    }
+
     /// As a tile carries them.
     pub fn numbers(&self) -> Vec<f64> {
-        let Self { norms, squares, magnified, gain, sample, ref vectors } = *self;
+        let Self { norms, squares, rounded_squares, magnified, gain, sample, ref vectors } = *self;
         let vectors = vectors.iter().flat_map(|it| [it.weights, it.coefficients, it.moved]);
-        [norms, squares, magnified, gain, sample.sum, sample.squares].into_iter().chain(vectors).collect()
+        [norms, squares, rounded_squares, magnified, gain, sample.sum, sample.squares]
+            .into_iter()
+            .chain(vectors)
+            .collect()
     }
 
     /// Overwrites them with the first of some [numbers](Self::numbers), and returns the rest.
     pub fn read<'a>(&mut self, numbers: &'a [f64]) -> &'a [f64] {
         let (&first, rest) = numbers.split_first_chunk().expect("they were written");
-        [self.norms, self.squares, self.magnified, self.gain, self.sample.sum, self.sample.squares] = first;
+        [
+            self.norms,
+            self.squares,
+            self.rounded_squares,
+            self.magnified,
+            self.gain,
+            self.sample.sum,
+            self.sample.squares,
+        ] = first;
         for (own, &its) in self.vectors.iter_mut().zip(rest.as_chunks().0) {
             [own.weights, own.coefficients, own.moved] = its;
         }
@@ -122,8 +143,7 @@ impl Errors {
                     continue;
                 }
                 if own.1.or(other.1).is_some() || operator.is_centred() {
-                    charges.magnified =
-                        charges.magnified.max(rounding * magnification(own) * magnification(other));
+                    charges.round(rounding * magnification(own) * magnification(other), size(other) as f64);
                 }
                 let ratio = points(tree, other) as f64 / points(tree, own) as f64;
                 charges.gain += rounding * ratio * magnification(own).powi(2) * size(own) as f64;
@@ -149,7 +169,7 @@ impl Errors {
         })
     }
 
-    /// Takes in those of another region. The `squares`, `weights`, `coefficients` and the sample add up, and of the rest the
+    /// Takes in those of another region. Both `squares`, the `weights`, `coefficients` and the sample add up, and of the rest the
     /// larger is kept.
     pub fn add(&mut self, other: &Self) {
         match (&mut self.sample, &other.sample) {
@@ -162,6 +182,7 @@ impl Errors {
         self.least_rounding = self.least_rounding.max(other.least_rounding);
         self.gain = self.gain.max(other.gain);
         self.squares += other.squares;
+        self.rounded_squares += other.rounded_squares;
         self.magnified = self.magnified.max(other.magnified);
         for (sums, more) in
             [(&mut self.weights, &other.weights), (&mut self.coefficients, &other.coefficients)]

@@ -97,8 +97,9 @@ pub struct Product {
     pub y: Doubles,
     /// Those of its rows.
     pub errors: Errors,
-    /// What [`Errors::squares`] is the sum of: some runs of rows, and what the blocks with just those rows add for each.
-    pub squares: Vec<(Range<usize>, f64)>,
+    /// What [`Errors::squares`] and [`Errors::rounded_squares`] are the sums of: some runs of rows, and
+    /// what the blocks with just those rows add for each.
+    pub squares: Vec<(Range<usize>, [f64; 2])>,
 }
 
 impl Operator {

@@ -132,7 +132,7 @@ impl Operator {
         polynomials.hand_down(Id::of_part(region), None, &mut y);
         let (errors, run) = (self.errors(region, &mut charges)?, self.tree.run(region));
         let rows = |id: Id| if self.tree.is_union(id) { 0..run.len() } else { self.tree.within_region(id) };
-        let squares = charges.iter().map(|(&id, it)| (rows(id), it.squares)).collect();
+        let squares = charges.iter().map(|(&id, it)| (rows(id), [it.squares, it.rounded_squares])).collect();
         Some(Product { x: sources.remove(&region)?.into_rows(), y, errors, squares })
     }
 

@@ -158,7 +158,7 @@ impl Translation<'_> {
         let for_both = if is_alone { 2.0 + excess / pair.error } else { 1.0 };
         charges.norms += for_both * excess * (sites[0] * sites[1]).sqrt();
         charges.squares += excess * (errors.anywhere + pair.error) * sites[1];
-        charges.magnified = charges.magnified.max(errors.coefficients);
+        charges.round(errors.coefficients, sites[1]);
         // A moment is about the root of the sites in size, and at most that times the vector's length.
         let error = errors.coefficients * (sites[1] / sites[0]).sqrt();
         charges.gain += error * sites[0];
