@@ -70,7 +70,7 @@ impl SecondOrder {
     /// to start again.
     pub fn hoped_gain(&self) -> f64 {
         let by_deflating = (1.5 + 2.0 * self.probes.count as f64 / self.rank).powi(2);
-        by_deflating * self.probes.second_order() / self.probes.at_least_many().second_order()
+        by_deflating * self.probes.second_order() / self.probes.in_second_pass().second_order()
     }
 }
 

@@ -75,7 +75,12 @@ impl Probes {
         Self::try_from(Count { count }).expect("every count has its margins")
     }
 
-    /// The probes of a retry, and the fresh ones of a second pass, if these have missed.
+    /// The fresh probes of a second pass, if these have missed. Their margins are less than half as wide, unless these are many.
+    pub fn in_second_pass(self) -> Self {
+        if self == Self::FEWEST { Self::USUAL } else { self.at_least_many() }
+    }
+
+    /// Those of a retry.
     pub fn at_least_many(self) -> Self {
         if self == Self::MOST { self } else { Self::MANY }
     }

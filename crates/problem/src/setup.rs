@@ -167,7 +167,7 @@ impl Setup {
             generated,
             known_noise,
             landmarks,
-            probes: self.probes.at_least_many(),
+            probes: self.probes.in_second_pass(),
             deflated: self.vectors(),
             seed: self.seed.map(|byte| byte ^ 0x55),
             ..*self

@@ -219,7 +219,7 @@ impl Tuning {
             (squared_norm >= least * last.squared_norm).then_some((Choice { probes, budget }, cost))
         };
         let as_it_was = |probes: Probes| {
-            let vectors = 2 * probes.count + probes.at_least_many().count;
+            let vectors = 2 * probes.count + probes.in_second_pass().count;
             let share = if is_saturated { 1.0 } else { guess.size / last.sizes[0] };
             let cost =
                 regressions(share * last.squared_norm) * (1.0 + searching * f64::from(kept_for.is_none()));
