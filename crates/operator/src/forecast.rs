@@ -11,8 +11,8 @@ const GENERATING: f64 = 63.0;
 /// For each site, the far field takes as long as generating this many entries, and multiplying each vector by this many.
 const FAR_FIELD_ENTRIES: [f64; 2] = [7_000.0, 2_600.0];
 /// A node among many is sent this many rows of the vectors for each site along the side of its square of sites. The whole
-/// globe and a layer take half as many again (`journal/far-field-moments.md`).
-const ROWS_ROUND_A_NODE: f64 = 420.0;
+/// globe and a layer take half as many again (`journal/far-field-bytes.md`).
+const ROWS_ROUND_A_NODE: f64 = 275.0;
 /// The packages and the tables that wait come to this many copies of the vectors, with large spans and with small ones. The product is one more, but a
 /// lone node frees the packages as it makes that.
 const PACKAGE_COPIES: [f64; 2] = [2.5, 3.3];
@@ -47,10 +47,11 @@ impl ProductCost {
         // The sides at the edge of the domain have no neighbour.
         let across = (spans.nodes.min(regions) as f64).sqrt();
         let sent = ROWS_ROUND_A_NODE * (across - 1.0) / n.sqrt();
-        // An export is kept by its owner and by its reader.
+        // An export is kept by its owner and by its reader, whose tasks also pass on what they make of it.
         let kept = PACKAGE_COPIES[usize::from(spans.size <= farfield::MUCH_READ)]
             + f64::from(spans.nodes > 1)
-            + 2.0 * sent;
+            + 2.0 * sent
+            + sent.min(1.0);
         Self { flops: busiest * n * (GENERATING * generated + multiplying * multiplied), kept, sent }
     }
 }

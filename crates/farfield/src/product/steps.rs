@@ -19,8 +19,6 @@ use crate::tree::Id;
 const REMADE: usize = 192;
 /// The most bytes of tables, and of values, that wait for their second part, for each of a node's sites.
 const HANDED_OVER: usize = 256;
-/// The most rows of moments that wait for further readers, likewise.
-const PASSED_ON: usize = 2;
 
 impl Operator {
     /// A part's own package. A region's is made from its vectors, and a union's from the packages of its halves.
@@ -41,7 +39,7 @@ impl Operator {
         }
         self.tables.widen(HANDED_OVER * tree.run(part).len());
         self.values.widen(HANDED_OVER * tree.run(part).len());
-        self.remade.widen(PASSED_ON * self.width * size_of::<f64>() * tree.run(part).len());
+        self.remade.widen(self.width * size_of::<f64>() * tree.run(part).len());
         let sides = self.sides(part, |_| true).collect_vec();
         // A half gets the degrees of the cluster round it, so that an export may send it in place of that.
         let read = Wanted::new(tree, sides.iter().map(|it| it.0));
