@@ -328,6 +328,9 @@ struct Defects {
     hoped_gain: f64,
     /// An estimate of `|F|^2`, if the check is of second order.
     squared_norm: f64,
+    /// By how much the log-determinant could be lowered, and its bound with it (Lemma 8). And by how much it has been.
+    leeway: f64,
+    lowered: f64,
 }
 
 impl Defects {
@@ -414,6 +417,7 @@ impl Defects {
         let precise_error = sums.remeasured.parts.has(Parts::FORMS).then(|| setting.precise_error());
         let hoped_gain =
             second_order.as_ref().filter(|_| form_error.is_none()).map_or(1.0, |f| f.hoped_gain());
+        let leeway = second_order.as_ref().filter(|_| form_error.is_none()).map_or(0.0, |f| f.leeway);
         let squared_norm = second_order.as_ref().map_or(0.0, |f| f.squared_norm);
         let image = second_order.map(|f| ImageBound {
             probes: f.probes,
@@ -442,6 +446,8 @@ impl Defects {
                 second_far_field,
                 hoped_gain,
                 squared_norm,
+                leeway,
+                lowered: 0.0,
             },
             logdet,
         )
@@ -641,6 +647,12 @@ impl Checked {
             (along, product)
         });
         terms.sums += ROUNDOFF * deviance.hi.abs();
+        // If the best estimate is not within the tolerance of all that the truth may be, we take the nearest number that is.
+        let excess = terms.of_factor() + terms.of_rounding() - 0.999 * TOLERANCE * deviance.hi.abs();
+        if sums.modes.is_none() && 0.0 < excess && excess <= defects.leeway {
+            (deviance, logdet.value) = (deviance - excess, logdet.value - excess);
+            (terms.probes, defects.lowered) = (terms.probes - excess, excess);
+        }
         Self {
             loglik: -0.5 * deviance.hi,
             logdet: logdet.value.hi,

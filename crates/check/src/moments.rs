@@ -34,6 +34,8 @@ pub(super) struct SecondOrder {
     pub squared_norm: f64,
     /// A bound on the error in `logdet(I + F) = tr F - squared_norm / 2`.
     pub error: f64,
+    /// Lowering that estimate by up to this much lowers the bound alike.
+    pub leeway: f64,
     /// A bound on the largest eigenvalue of `F`, in size.
     pub largest: f64,
     /// A bound on the root mean square error of the computed images.
@@ -62,8 +64,18 @@ impl SecondOrder {
         // By Cauchy and Schwarz, the eigenvalues' cubes add up to at most `|F| |F^2|`.
         let largest = of_square.sqrt();
         let third = (squared_norm + second).sqrt() * of_square / (3.0 * (1.0 - largest));
+        let leeway = probes.lopsidedness(spread + overlap_moved, of_trace) / 2.0;
         let rank = (squared_norm / spread).powi(2);
-        Self { squared_norm, error: second / 2.0 + third, largest, damage, surplus: 0.0, probes, rank }
+        Self {
+            squared_norm,
+            error: second / 2.0 + third,
+            leeway,
+            largest,
+            damage,
+            surplus: 0.0,
+            probes,
+            rank,
+        }
     }
 
     /// Guesses by how many times a second pass would lower the error. It errs on the hopeful side, since the other choice is
@@ -210,10 +222,13 @@ impl Moments {
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
     use rand::{Rng, SeedableRng};
     use rand_distr::StandardNormal;
 
     use super::*;
+    use crate::fixtures::PLAIN;
+    use crate::{Checked, Sums};
 
     /// What the probes measure of a diagonal `F`, with one vector of data.
     fn measured(eigenvalues: &[f64], seed: u64) -> Moments {
@@ -240,6 +255,7 @@ mod tests {
             let f = judged(&measured_by(probes, &eigenvalues, seed));
             let beyond_trace: f64 = eigenvalues.iter().map(|f| f.ln_1p() - f).sum();
             assert!((beyond_trace + f.squared_norm / 2.0).abs() <= f.error && f.largest >= spike);
+            assert!((beyond_trace + f.squared_norm / 2.0 + f.leeway).abs() <= f.error - f.leeway);
         }
     }
 
@@ -287,6 +303,20 @@ mod tests {
                 (f64::ln_1p(-1e-4) + f.squared_norm / 2.0).abs() <= f.error + f.surplus && f.largest >= 0.01
             );
         }
+    }
+
+    /// The quadratic form sets the tolerance, from too small to ample.
+    #[test]
+    fn an_answer_is_moved_only_if_that_lets_it_pass_and_stays_within_its_bound() {
+        let (moments, truth) = (measured(&[1e-4, -1e-4].repeat(300), 1), 300.0 * f64::ln_1p(-1e-8));
+        let estimate = -judged(&moments).squared_norm / 2.0;
+        let outcome = |step: i32| {
+            let grams = Grams { quadratic: vec![(20.0 * f64::from(step) - 160.0).into()], ..Grams::zeros(1) };
+            let checked = Checked::new(&Sums { grams, moments: moments.clone(), ..Sums::default() }, &PLAIN);
+            assert!((checked.logdet - truth).abs() <= 2.0 * checked.error());
+            (checked.passes(), checked.logdet != estimate)
+        };
+        assert_eq!((0..30).map(outcome).dedup().collect_vec(), [(false, false), (true, true), (true, false)]);
     }
 
     #[test]

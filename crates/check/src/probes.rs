@@ -16,8 +16,8 @@ pub struct Probes {
     pub count: usize,
     /// The norm of a matrix `A` is at most this many times the root mean square of `g'Ah`, over pairs of different probes (Lemma 3).
     pub(super) overlap_margin: f64,
-    /// The `nu`, `beta`, `alpha` and `kappa` of Lemma 4a.
-    margins: [f64; 4],
+    /// The `nu`, `beta`, `alpha`, `kappa` and `nu'` of Lemma 4a.
+    margins: [f64; 5],
 }
 
 /// Only the count is stored, so that the margins are always those of the build that reads it.
@@ -45,30 +45,36 @@ impl TryFrom<Count> for Probes {
 
 impl Probes {
     /// Those of the first-order check.
-    pub const FEWEST: Self = Self::new(PROBES, 18.5, [6.83, 1.47, 0.489, 1.85]);
+    pub const FEWEST: Self = Self::new(PROBES, 18.5, [6.83, 1.47, 0.489, 1.85, 2.3]);
     /// For regressions that are cheap.
-    pub const FEW: Self = Self::new(46, 8.6, [2.64, 0.67, 0.145, 1.06]);
+    pub const FEW: Self = Self::new(46, 8.6, [2.64, 0.67, 0.145, 1.06, 1.76]);
     /// What a second-order check begins with.
-    pub const USUAL: Self = Self::new(62, 5.85, [1.94, 0.79, 0.0635, 0.98]);
+    pub const USUAL: Self = Self::new(62, 5.85, [1.94, 0.79, 0.0635, 0.98, 1.5]);
     /// For a retry, or for dear regressions.
-    pub const MANY: Self = Self::new(126, 3.11, [1.075, 0.83, 0.0094, 1.04]);
+    pub const MANY: Self = Self::new(126, 3.11, [1.075, 0.83, 0.0094, 1.04, 1.03]);
     /// For regressions that can be made no better.
-    pub const MOST: Self = Self::new(254, 2.13, [0.695, 0.64, 0.0017, 1.04]);
+    pub const MOST: Self = Self::new(254, 2.13, [0.695, 0.64, 0.0017, 1.04, 0.695]);
     /// Every count that has margins, from the fewest.
     pub const ALL: [Self; 5] = [Self::FEWEST, Self::FEW, Self::USUAL, Self::MANY, Self::MOST];
 
-    const fn new(count: usize, overlap_margin: f64, margins: [f64; 4]) -> Self {
+    const fn new(count: usize, overlap_margin: f64, margins: [f64; 5]) -> Self {
         Self { count, overlap_margin, margins }
     }
 
     /// Lemma 4a, from the `spread` and the `peak` of the products `Fg . Fh`: bounds on how far the mean of `|Fg|^2` is from
     /// `|F|^2`, and on `|F^2|`.
     pub(super) fn bounds(self, spread: f64, peak: f64) -> [f64; 2] {
-        let [nu, beta, alpha, kappa] = self.margins;
+        let [nu, beta, alpha, kappa, _] = self.margins;
         let (flat, spiky) = (nu * spread, beta * spread + alpha * peak);
         // Unlike `max`, this keeps what is not a number.
         let of_trace = if flat > spiky { flat } else { spiky };
         [of_trace, of_trace + kappa * spread]
+    }
+
+    /// The mean of `|Fg|^2` may be far too small, but never much too large. So the middle of what `|F|^2` may be lies this far above it,
+    /// given the first of those bounds.
+    pub(super) fn lopsidedness(self, spread: f64, bound: f64) -> f64 {
+        (bound - self.margins[4] * spread) / 2.0
     }
 
     pub(super) fn with_count(count: usize) -> Self {
@@ -190,7 +196,7 @@ pub(super) mod tests {
     /// The integrals of Lemma 4a, with its names. An integrand is taken at the upper end of each step, where it is largest.
     #[test]
     fn the_spread_margins_have_the_stated_confidence() {
-        for probes @ Probes { margins: [nu, beta, alpha, kappa], count, .. } in Probes::ALL {
+        for probes @ Probes { margins: [nu, beta, alpha, kappa, nu_above], count, .. } in Probes::ALL {
             let (s, k, Usual { taus, zs, bounds }) = (count as f64, count as f64 / 2.0, Usual::new(count));
             let of_lengths = |x: f64, claim: usize| {
                 let ratio = 8.0 * x / (s * (s - 1.0));
@@ -202,7 +208,7 @@ pub(super) mod tests {
                 };
                 let tau = bounds.iter().map(largest).min().unwrap();
                 let too_short = (-k * taus[tau]).exp() * (1.0 + 1.0 / zs[tau]) / k.sqrt();
-                (too_short + [(-k * n * n / 2.0).exp(), 0.0][claim]).min(1.0)
+                (too_short + [(-k * (nu_above * seen).powi(2) / 2.0).exp(), 0.0][claim]).min(1.0)
             };
             let (beyond, x) = (|x: f64| (2.0 * (-x).exp()).min(1.0), |step: u32| f64::from(step) / 16.0);
             for (claim, tails) in [(0, 2.0), (1, 1.0)] {

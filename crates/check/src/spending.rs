@@ -6,6 +6,8 @@ use super::{Checked, Probes, Remeasured, Setting, Sums, TOLERANCE, Terms};
 
 /// If the worst case of rounding takes less than this share, a better factor can do without measuring it again.
 const MOST_ROUNDING: f64 = 0.6;
+/// A budget counts on this share of what Lemma 8 can gain by moving the answer. That is done only where it would otherwise miss.
+const LEEWAY_USED: f64 = 0.5;
 
 /// What the probes saw of the eigenvalues of `F`, but for their scale. It forecasts their terms for any count of probes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,10 +34,12 @@ impl Spectrum {
         }
     }
 
-    /// The probes' terms and the residual's, in twice the log-likelihood.
+    /// The probes' terms and the residual's, in twice the log-likelihood, less a [part](LEEWAY_USED) of their leeway.
     fn terms(self, probes: Probes, squared_norm: f64) -> f64 {
         let third = probes.third_order(self.misfit, self.spike) * squared_norm.sqrt();
-        (probes.expected_bounds(self.spike)[0] / 2.0 + third) * squared_norm / self.rank.sqrt()
+        let [bound, _] = probes.expected_bounds(self.spike);
+        ((bound - LEEWAY_USED * probes.lopsidedness(1.0, bound)) / 2.0 + third) * squared_norm
+            / self.rank.sqrt()
     }
 
     /// The `|F|^2` for which those come to `allowed`.
@@ -78,8 +82,14 @@ impl Spending {
         let others =
             terms.of_rounding() + terms.of_factor() - terms.probes - terms.residual - expansions - far_field;
         let probes = defects.image.map_or(Probes::FEWEST, |image| image.probes);
+        let counted = terms.probes + defects.lowered - LEEWAY_USED * defects.leeway;
         Self {
-            spectrum: Spectrum::of(&terms, probes, defects.squared_norm, checked.rank()),
+            spectrum: Spectrum::of(
+                &Terms { probes: counted, ..terms },
+                probes,
+                defects.squared_norm,
+                checked.rank(),
+            ),
             is_deflated: sums.remeasured.deflation.is_some(),
             expansions: expansions / allowed,
             far_field: far_field / allowed,
