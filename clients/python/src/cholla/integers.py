@@ -68,6 +68,8 @@ def _outcome(step: Any, columns: Mapping[Any, Any], convert: Callable[[Any], Any
     try:
         with np.errstate(all="ignore"):
             found = eval(compile(ast.fix_missing_locations(ast.Expression(step)), "formula", "eval"), names)
+            # Through the proxy that `C()` returns, NumPy takes text for four times as long, and reads beyond the array.
+            found = getattr(found, "__wrapped__", found)
             return np.ravel(np.asarray(list(found.values()) if isinstance(found, dict) else found))
     except Exception:  # What fails both ways is reported when the whole formula is evaluated.
         return None
