@@ -256,6 +256,7 @@ impl Table {
             gaps: &self.gaps,
             of_new_sites: request.of_new_sites,
             spares_the_comma: self.format.spares_the_comma(),
+            is_frame: self.is_frame(),
             marks: [0, 1].map(needs),
         }
     }

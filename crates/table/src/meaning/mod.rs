@@ -85,6 +85,7 @@ pub(crate) struct Setting<'a> {
     pub of_new_sites: bool,
     /// Whether it is text in which something else than a comma separates the cells.
     pub spares_the_comma: bool,
+    pub is_frame: bool,
     /// How many of its columns of numbers can only be read with each decimal mark.
     pub marks: [usize; 2],
 }
@@ -219,6 +220,8 @@ impl Column<'_> {
     fn mark_of_all_files(&self) -> Result<Decimal> {
         let (Setting { options, marks: [points, commas], spares_the_comma, .. }, census) =
             (self.setting, self.census);
+        // A frame's untyped cells are those that a file left open, and its separator is no longer known.
+        let is_of_a_file = self.setting.is_frame && census.storage == Storage::Untyped;
         let either =
             || format!("say {} or {}", self.option("decimal", "comma"), self.option("decimal", "point"));
         match (&census.tallies[0].misfit, &census.tallies[1].misfit, &census.ambiguous) {
@@ -244,7 +247,7 @@ impl Column<'_> {
             (None, None, Some(cell)) => match (cell.text.contains(','), options.decimal) {
                 (false, _) if *points > 0 && *commas == 0 => Ok(Decimal::Point),
                 (_, Some(stated)) => Ok(stated),
-                (false, None) if !spares_the_comma && *commas < 2 => Ok(Decimal::Point),
+                (false, None) if !spares_the_comma && *commas < 2 && !is_of_a_file => Ok(Decimal::Point),
                 (true, None) if *commas > 0 && *points == 0 => Ok(Decimal::Comma),
                 _ => Err(self.refusal(
                     cell,
