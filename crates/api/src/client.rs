@@ -25,6 +25,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+pub use self::uploads::Csv;
 use crate::{self as api, Code, Error, invalid};
 
 /// How long to keep trying: enough for an election, or for a whole cluster to restart.

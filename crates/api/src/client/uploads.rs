@@ -20,25 +20,55 @@ const QUICK: Duration = Duration::from_secs(4);
 /// How often parts that have lost their disks are sent again.
 const ROUNDS: usize = 4;
 
+/// A CSV file that need not be in memory.
+pub trait Csv {
+    /// Its length in bytes.
+    fn size(&self) -> usize;
+    /// Fills the `buffer` with those from this place on.
+    fn read(&self, from: usize, buffer: &mut [u8]) -> Result<(), Error>;
+
+    /// A `range` of them, after a `prefix`.
+    fn after(&self, prefix: &[u8], range: Range<usize>) -> Result<Bytes, Error> {
+        let mut bytes = prefix.to_vec();
+        bytes.resize(prefix.len() + range.len(), 0);
+        self.read(range.start, &mut bytes[prefix.len()..]).map(|()| bytes.into())
+    }
+
+    /// A `range` alone.
+    fn bytes(&self, range: Range<usize>) -> Result<Bytes, Error> {
+        self.after(&[], range)
+    }
+}
+
+impl Csv for Bytes {
+    fn size(&self) -> usize {
+        self.len()
+    }
+
+    fn read(&self, from: usize, buffer: &mut [u8]) -> Result<(), Error> {
+        buffer.copy_from_slice(&self[from..][..buffer.len()]);
+        Ok(())
+    }
+}
+
 impl Client {
     /// Stores a CSV file, plain or gzipped, and tells `progress` of the bytes of each part that has been saved.
     /// Its numbers are taken as meant: the caller has read the user's table, and judged any codes in it.
-    pub async fn upload(&mut self, csv: Bytes, progress: impl Fn(usize)) -> Result<api::Dataset, Error> {
-        let (header, parts) = cut(&csv, PART_BYTES);
+    pub async fn upload(&mut self, csv: &impl Csv, progress: impl Fn(usize)) -> Result<api::Dataset, Error> {
+        let ((header, parts), size) = (cut(csv, PART_BYTES)?, csv.size());
         if parts.len() < 2 {
             let path = self.on_loan("/v1/datasets") + if self.loan.is_some() { "&" } else { "?" };
-            return self.send_csv(&(path + "missing=none"), csv.len(), csv).await;
+            return self.send_csv(&(path + "missing=none"), size, csv.bytes(0..size)?).await;
         }
         let (path, new) = (self.on_loan("/v1/uploads"), format!(r#"{{"parts": {}}}"#, parts.len()));
         let opened: api::Upload =
-            self.send(Request { load: csv.len(), ..Request::new(Method::POST, &path, new.into()) }).await?;
+            self.send(Request { load: size, ..Request::new(Method::POST, &path, new.into()) }).await?;
         let path = format!("/v1/uploads/{}", opened.id);
         let send = async |client: &mut Self, part: usize| {
-            let rows = csv.slice(parts[part - 1].clone());
-            let (length, file) =
-                (rows.len(), if part == 1 { rows } else { [header, b"\n", &rows].concat().into() });
+            let (rows, header) = (parts[part - 1].clone(), [&header[..], b"\n"].concat());
+            let (length, file) = (rows.len(), csv.after(if part == 1 { &[] } else { &header }, rows)?);
             client
-                .send_csv::<api::Upload>(&format!("{path}/parts/{part}"), csv.len(), file)
+                .send_csv::<api::Upload>(&format!("{path}/parts/{part}"), size, file)
                 .await
                 .map(|_| progress(length))
         };
@@ -97,19 +127,34 @@ impl Client {
 }
 
 /// A file's header, and its bytes in runs of whole lines of about this `length`. No cell of a dataset has a line break.
-fn cut(csv: &[u8], length: usize) -> (&[u8], Vec<Range<usize>>) {
-    let is_break = |byte: &u8| matches!(byte, b'\n' | b'\r');
-    let header = csv.split(is_break).find(|line| !line.is_empty()).unwrap_or_default();
-    let count =
-        if csv.starts_with(&[0x1f, 0x8b]) { 1 } else { csv.len().div_ceil(length).clamp(1, MOST_PARTS) };
+fn cut(csv: &impl Csv, length: usize) -> Result<(Bytes, Vec<Range<usize>>), Error> {
+    let size = csv.size();
+    if size < 2 || csv.bytes(0..2)?[..] == [0x1f, 0x8b] {
+        return Ok((Bytes::new(), Vec::from_iter(Some(0..size))));
+    }
+    let is_break = |byte: u8| matches!(byte, b'\n' | b'\r');
+    let next_line = |from| seek(csv, seek(csv, from, is_break)?, |byte| !is_break(byte));
+    let header = seek(csv, 0, |byte| !is_break(byte))?;
     // A part begins with a row, so that each has one.
-    let begins_a_row = |&at: &usize| is_break(&csv[at - 1]) && !is_break(&csv[at]);
-    let rows =
-        (csv.iter().take_while(|it| is_break(it)).count() + header.len() + 1..csv.len()).find(begins_a_row);
-    let start = |nth: usize| ((nth * csv.len() / count).max(rows? + 1)..csv.len()).find(begins_a_row);
-    let mut edges = Vec::from_iter([0].into_iter().chain((1..count).map_while(start)).chain([csv.len()]));
+    let (rows, count, mut edges) = (next_line(header)?, size.div_ceil(length).min(MOST_PARTS), vec![0]);
+    for nth in 1..=count {
+        edges.push(next_line((nth * size / count - 1).max(rows))?);
+    }
     edges.dedup();
-    (header, edges.windows(2).map(|pair| pair[0]..pair[1]).collect())
+    let parts = edges.windows(2).map(|pair| pair[0]..pair[1]).collect();
+    Ok((csv.bytes(header..seek(csv, header, is_break)?)?, parts))
+}
+
+/// The place of the first such byte at or after `from`, or else the file's size.
+fn seek(csv: &impl Csv, from: usize, is_sought: impl Fn(u8) -> bool) -> Result<usize, Error> {
+    const WINDOW: usize = 4096;
+    for start in (from..csv.size()).step_by(WINDOW) {
+        let window = csv.bytes(start..csv.size().min(start + WINDOW))?;
+        if let Some(place) = window.iter().position(|&byte| is_sought(byte)) {
+            return Ok(start + place);
+        }
+    }
+    Ok(csv.size())
 }
 
 #[cfg(test)]
@@ -121,9 +166,9 @@ mod tests {
         for ending in ["\n", "\r\n", "\r", "\n\n\n\n\n\n\n\n"] {
             let csv = ["", "x,y,value", "1,2,3", "4,5,6", "7,8,9", ""].join(ending);
             for length in 1..=csv.len() {
-                let (header, parts) = cut(csv.as_bytes(), length);
+                let (header, parts) = cut(&Bytes::from(csv.clone()), length).unwrap();
                 let lines = |part: &Range<usize>| csv[part.clone()].split_whitespace().collect::<Vec<_>>();
-                assert_eq!(header, b"x,y,value");
+                assert_eq!(header, "x,y,value");
                 assert_eq!(
                     Vec::from_iter(parts.iter().flat_map(lines)),
                     ["x,y,value", "1,2,3", "4,5,6", "7,8,9"]

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::io::IsTerminal;
 use std::time::Duration;
 
-use api::client::Client;
+use api::client::{Client, Csv};
 use api::{Code, Error};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -102,10 +102,10 @@ impl Session {
         let (bar, stored) = (progress::bar().with_message("storing the data"), Cell::new(0));
         let advance = |bytes| {
             stored.update(|before| before + bytes);
-            progress::advance(&bar, stored.get() as f64 / data.csv.len() as f64);
+            progress::advance(&bar, stored.get() as f64 / data.csv.size() as f64);
         };
         Ok(Self {
-            dataset: client.upload(data.csv.clone(), advance).await?,
+            dataset: client.upload(&data.csv, advance).await?,
             rows: data.rows.clone(),
             client,
             scratch,

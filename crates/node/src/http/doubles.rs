@@ -1,6 +1,5 @@
 //! Uploads whose rows come as doubles, for clients that are slow at printing numbers. They are stored as CSV all the same.
 
-use std::io::Write;
 use std::num::NonZeroUsize;
 
 use serde::Deserialize;
@@ -36,15 +35,11 @@ impl Printer {
         let Some(start) = self.cells.map(|_| 0).or_else(of_header) else { return bytes.to_vec() };
         let (mut text, cells) = (bytes[..start].to_vec(), self.cells.get_or_insert(0));
         let bytes = [&self.begun, &bytes[start..]].concat();
-        let (numbers, rest) = bytes.as_chunks();
+        let ((numbers, rest), mut digits) = (bytes.as_chunks(), zmij::Buffer::new());
         for &number in numbers {
             *cells += 1;
-            _ = write!(
-                text,
-                "{:?}{}",
-                f64::from_le_bytes(number),
-                if *cells % self.columns == 0 { '\n' } else { ',' }
-            );
+            text.extend_from_slice(digits.format(f64::from_le_bytes(number)).as_bytes());
+            text.push(if *cells % self.columns == 0 { b'\n' } else { b',' });
         }
         self.begun = rest.to_vec();
         text
@@ -75,7 +70,7 @@ mod tests {
         for length in 1..=body.len() {
             assert_eq!(
                 print(&body, length).unwrap(),
-                format!("a,b\n0.30000000000000004,-0.0\n{:?},1e21\n", numbers[2])
+                format!("a,b\n0.30000000000000004,-0.0\n{:?},1e+21\n", numbers[2])
             );
             assert_eq!([1, 8].map(|lost| print(&body[..body.len() - lost], length)), [None, None]);
         }

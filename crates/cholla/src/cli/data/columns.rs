@@ -267,10 +267,11 @@ pub fn write(columns: &[Sent]) -> Vec<u8> {
     header.write_record(columns.iter().map(|column| &column.name)).expect(in_memory);
     let (mut csv, rows) = (header.into_inner().expect(in_memory), columns[0].converted.len());
     let part = |&first: &usize| {
-        let (mut text, mut digits) = (Vec::new(), ryu::Buffer::new());
+        let (mut text, mut digits) = (Vec::new(), zmij::Buffer::new());
         for row in first..rows.min(first + ROWS_AT_ONCE) {
             for column in columns {
-                text.extend(digits.format(column.at(row)).trim_end_matches(".0").as_bytes());
+                let number = digits.format(column.at(row)).as_bytes();
+                text.extend_from_slice(number.strip_suffix(b".0").unwrap_or(number));
                 text.push(b',');
             }
             text.pop();

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use table::{Allowance, Dates, Decimal, Holds, Interface, Levels, Request, Source, Spelling, Storage, Table};
 
+use super::outgoing::{MOST_HELD, Outgoing, Unchanged};
 use crate::cli::cannot;
 use crate::cli::output::{count, note};
 
@@ -118,22 +119,23 @@ impl File {
     }
 
     /// All of it, if the cluster would find the same header in it, and the same numbers or none.
-    pub fn plain_bytes(&self) -> Option<Bytes> {
-        let source = self.source.as_ref()?;
-        let whole = || table::Cursor::new(source.clone(), 0);
-        let is_plain =
-            geometry::Table::open(std::io::BufReader::new(whole())).ok()?.header() == self.table.header();
-        (is_plain && self.table.options().decimal.is_none()).then_some(())?;
-        let mut bytes = vec![0; source.size() as usize];
-        whole().read_exact(&mut bytes).ok().map(|()| bytes.into())
+    pub fn as_it_is(&self) -> Option<Outgoing> {
+        let source = self.source.clone()?;
+        let text = std::io::BufReader::new(table::Cursor::new(source.clone(), 0));
+        let is_plain = geometry::Table::open(text).ok()?.header() == self.table.header();
+        (is_plain && self.table.options().decimal.is_none()).then(|| Outgoing::new(source).ok())?
     }
 }
 
 fn open(path: &Path) -> Result<Arc<dyn Source>, Error> {
     let open = || -> std::io::Result<Arc<dyn Source>> {
         let (mut file, mut bytes) = (std::fs::File::open(path)?, Vec::new());
-        if file.metadata()?.is_file() {
-            return Ok(Arc::new(file));
+        match file.metadata()? {
+            about if about.is_file() && about.len() > MOST_HELD => {
+                return Ok(Arc::new(Unchanged { file, about }));
+            }
+            about if about.is_file() => return Ok(Arc::new(file)),
+            _ => {}
         }
         // A pipe cannot be read twice.
         file.read_to_end(&mut bytes)?;

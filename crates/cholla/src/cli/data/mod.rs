@@ -3,6 +3,7 @@
 mod columns;
 mod file;
 mod new_sites;
+mod outgoing;
 mod pollutants;
 mod rows;
 
@@ -10,7 +11,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use api::{Effects, Error, Fit};
-use bytes::Bytes;
 use covariance::Model;
 use geometry::{Centre, Columns, DataError, Dataset, MarkedSites, Marks, TIME};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use table::{Request, SiteChoice, Sites, Use};
 
 use self::columns::{Column, Sent, name_apart};
 use self::file::{Cells, File, FileOptions};
+use self::outgoing::Outgoing;
 use self::pollutants::Pollutants;
 pub use self::rows::Rows;
 use super::invalid;
@@ -112,7 +113,7 @@ pub struct Terms {
 
 /// Measurements that are ready for the cluster.
 pub struct Data {
-    pub csv: Bytes,
+    pub csv: Outgoing,
     pub dataset: Dataset,
     /// How the file was read, with the coordinates and the centre filled in.
     pub columns: ColumnOptions,
@@ -288,7 +289,7 @@ impl Data {
                 .chain(self.pollutants.iter().flat_map(Pollutants::terms))
                 .chain(["value".into()]),
         );
-        Columns::from_csv(&self.csv, &names).map_err(invalid)
+        Columns::read(&self.csv, &names).map_err(invalid)
     }
 }
 
@@ -449,22 +450,14 @@ fn converted(columns: &[Column], cells: Vec<Cells>, rows: &Rows) -> Result<Vec<V
 
 /// The user's file itself, if the cluster reads the same numbers in it. It is then one dataset, whichever covariates a
 /// command uses.
-fn as_it_is(rows: &Rows, columns: &[Column], axes: usize) -> Option<(Bytes, Dataset)> {
+fn as_it_is(rows: &Rows, columns: &[Column], axes: usize) -> Option<(Outgoing, Dataset)> {
     (rows.dropped() == 0 && columns.iter().all(Column::is_unchanged)).then_some(())?;
-    let (csv, dataset) = parsed(rows.file.plain_bytes()?).ok()?;
+    let (csv, dataset) = parsed(rows.file.as_it_is()?).ok()?;
     let names = Vec::from_iter(columns.iter().flat_map(Column::names));
     let is_alike = dataset.len() == rows.total && dataset.axes() == names[..axes];
     (is_alike && dataset.columns(&names[axes + 1..]).is_ok()).then_some((csv, dataset))
 }
 
-fn parsed(csv: Bytes) -> Result<(Bytes, Dataset), DataError> {
-    #[derive(Debug)]
-    struct Shared(Bytes);
-
-    impl geometry::Source for Shared {
-        fn text(&self, _: usize) -> Box<dyn std::io::BufRead + '_> {
-            Box::new(&self.0[..])
-        }
-    }
-    Ok((csv.clone(), Dataset::read(Arc::new(Shared(csv)))?))
+fn parsed(csv: Outgoing) -> Result<(Outgoing, Dataset), DataError> {
+    Ok((csv.clone(), Dataset::read(Arc::new(csv))?))
 }

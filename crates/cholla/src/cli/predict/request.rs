@@ -151,7 +151,7 @@ async fn upload(client: &mut Client, columns: &Columns) -> Result<String, Error>
         let numbers = columns.0.values().map(|column| column[row]).chain(filler.map(|_| 0.0));
         csv.serialize(Vec::from_iter(numbers)).expect(in_memory);
     }
-    Ok(client.upload(csv.into_inner().expect(in_memory).into(), drop).await?.id)
+    Ok(client.upload(&bytes::Bytes::from(csv.into_inner().expect(in_memory)), drop).await?.id)
 }
 
 fn read(csv: &[u8], prediction: &mut Prediction) -> csv::Result<()> {
