@@ -78,6 +78,22 @@ def test_python_agrees_with_the_shell_on_either_pollutant(tables, fit, connectio
         assert np.c_[ours.mean, ours.variance] == pytest.approx(theirs[["mean", "variance"]].to_numpy(), rel=1e-6)
 
 
+@pytest.mark.parametrize("name", ["data.csv", "data.parquet"])
+def test_python_takes_a_path(tables, fit, connection, name):
+    (folder, found), data = fit, tables[0]
+    data.to_parquet(folder / "data.parquet")
+    model = cholla.Model(folder / name, ["pm", "no2"], covariates=["height"], cluster=connection)
+    assert model.loglik(found["parameters"]) == pytest.approx(found["loglik"], rel=1e-8)
+
+
+def test_a_mark_that_the_file_leaves_open_is_refused(connection, tmp_path):
+    (tmp_path / "data.csv").write_text("x;y;a;b\n512.345;1;1,5;2\n513.125;2;2,5;3\n514.500;3;;1\n")
+    with pytest.raises(cholla.InvalidInput, match="between thousands"):
+        cholla.Model(tmp_path / "data.csv", ["a", "b"], cluster=connection)
+    model = cholla.Model(tmp_path / "data.csv", ["a", "b"], reading={"decimal": "comma"}, cluster=connection)
+    assert model.n == 5 and model.grid(2).x.max() == 514500
+
+
 def test_the_shell_scores_the_first_pollutant(fit):
     for folds in [], ["--folds", "3"]:
         scores = printed("validate", fit[0] / "data.csv", "--fit", fit[0] / "fit.json", *folds)

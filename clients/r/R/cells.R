@@ -30,14 +30,23 @@ uses_of_marks <- function(marks) {
 
 # The data, with numbers, moments or labels in the columns that are used.
 read_data <- function(data, uses, ...) {
+  wanted <- wanted_of_data(uses)
+  read_columns(data, wanted, ..., finish = function(column, found, name) of_data(column, found, wanted[[name]]$uses))
+}
+
+wanted_of_data <- function(uses) {
   wanted <- lapply(split(unname(uses), factor(names(uses), unique(names(uses)))), unique)
   # Dates that are a term or a label too stay text, so that they mean there what they always do.
-  wanted <- lapply(wanted, function(uses) list(uses = if (length(uses) > 1) setdiff(uses, "time") else uses))
-  read_columns(data, wanted, ..., finish = function(column, found, name) of_data(column, found, wanted[[name]]$uses))
+  lapply(wanted, function(uses) list(uses = if (length(uses) > 1) setdiff(uses, "time") else uses))
 }
 
 # New sites likewise. `learnt` has the different cells of each column of the data that they need.
 read_new_sites <- function(data, uses, learnt) {
+  finish <- function(column, found, name) of_new_sites(column, found, name, uses[names(uses) == name], learnt[[name]])
+  read_columns(data, wanted_of_new_sites(data, uses, learnt), of_new_sites = TRUE, finish = finish)
+}
+
+wanted_of_new_sites <- function(data, uses, learnt) {
   want <- function(name) {
     if (!all(parts_of(name, data) %in% names(data))) invalid("the new sites have no column `", name, "`; their columns are ", toString(names(data)))
     own <- uses[names(uses) == name]
@@ -47,19 +56,20 @@ read_new_sites <- function(data, uses, learnt) {
     if (all(own == "operand") && !is.logical(learnt[[name]]) && !is.object(data[[name]])) return(list(uses = "operand"))
     list(uses = if ("replicate" %in% own || is.logical(learnt[[name]])) "replicate" else "factor")
   }
-  finish <- function(column, found, name) of_new_sites(column, found, name, uses[names(uses) == name], learnt[[name]])
-  read_columns(data, lapply(stats::setNames(nm = intersect(names(uses), names(learnt))), want), of_new_sites = TRUE, finish = finish)
+  lapply(stats::setNames(nm = intersect(names(uses), names(learnt))), want)
 }
 
 # Numbers or truth values, if nothing is lost by that. Otherwise a model must still say what the cells are.
 read_evident <- function(data, names) {
   names <- Filter(function(name) inherits(data[[name]], c("cholla_unread", "cholla_cells")), names)
-  read_columns(data, lapply(stats::setNames(nm = names), function(name) list(uses = "evident")), finish = function(column, found, name) {
+  read_columns(data, wanted_as_evident(names), finish = function(column, found, name) {
     if (isTRUE(found$verbatim)) return(as_cells(replace(column, column == "", NA)))
     if (found$storage == "untyped" && identical(found$spelt_as, "truths")) return(values_of(found))
     if (found$holds == "numbers" && found$storage == "exact") like(column, 0L) else column
   })
 }
+
+wanted_as_evident <- function(names) lapply(stats::setNames(nm = names), function(name) list(uses = "evident"))
 
 # The date and the time of day may be two columns.
 parts_of <- function(name, data) if (name %in% names(data)) name else strsplit(name, ",", fixed = TRUE)[[1]]
@@ -77,11 +87,19 @@ read_columns <- function(data, wanted, ..., finish) {
     is_open <- is.numeric(column) || inherits(column, c("cholla_unread", "cholla_cells")) || is_text && !all(uses == "operand")
     if (length(parts) == 1 && !(is_open && length(column) == nrow(data))) next
     if (is.factor(column) && any(uses %in% c("term", "operand"))) uses <- "factor"
-    asked[[name]] <- list(name = parts[1], clock = if (length(parts) > 1) parts[2], uses = I(uses), dated = wanted[[name]]$dated)
+    asked[[name]] <- as_asked(parts, uses, wanted[[name]]$dated)
   }
   found <- stats::setNames(ask_columns(data, asked, ...), names(asked))
   for (name in names(wanted)) data[[name]] <- finish(as_received(found[[name]], data[[name]]), found[[name]], name)
   data
+}
+
+as_asked <- function(parts, uses, dated) list(name = parts[1], clock = if (length(parts) > 1) parts[2], uses = I(uses), dated = dated)
+
+# What `read_columns` will ask of a file that has this `header`.
+foreseen <- function(header, wanted, ...) {
+  asked <- Map(function(name, it) as_asked(parts_of(name, header), it$uses, it$dated), names(wanted), wanted)
+  as_read(Filter(function(it) all(c(it$name, it$clock) %in% names(header)), asked), ...)
 }
 
 # A frame's numbers and labels keep their `native` type.

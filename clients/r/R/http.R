@@ -24,15 +24,15 @@ stop_if_failed <- function(json) {
   json
 }
 
-# Repeats a request from node to node under one idempotency key. A raw body is CSV, and any other becomes JSON.
+# Repeats a request from node to node under one idempotency key. A raw body is CSV, `streamed()` ones go as they are, and any other becomes JSON.
 request <- function(cluster, method, path, body = NULL) {
   headers <- c(
-    "Content-Type" = if (is.raw(body)) "text/csv" else "application/json",
+    "Content-Type" = if (is.raw(body) || is.environment(body)) "text/csv" else "application/json",
     "Idempotency-Key" = new_key()
   )
   if (is.list(body)) body <- charToRaw(to_json(body))
   limit <- ANSWER_SECONDS
-  longest <- max(LONGEST_ANSWER_SECONDS, length(body) / COPIED_BYTES_A_SECOND)
+  longest <- max(LONGEST_ANSWER_SECONDS, size_of(body) / COPIED_BYTES_A_SECOND)
   spent <- 0
   seconds <- if (length(cluster$urls) > 1) FIRST_ANSWER_SECONDS else ANSWER_SECONDS
   repeat {
@@ -57,6 +57,28 @@ request <- function(cluster, method, path, body = NULL) {
     spent <- spent + PAUSE_SECONDS
   }
 }
+
+# A body of raw vectors and of the files at some paths, one after another, which is read as it is sent.
+streamed <- function(pieces) {
+  nth <- 1
+  connection <- NULL
+  turn_to <- function(piece) {
+    if (!is.null(connection)) close(connection)
+    connection <<- NULL
+    nth <<- piece
+  }
+  read <- function(most) {
+    while (nth <= length(pieces)) {
+      if (is.null(connection)) connection <<- if (is.raw(pieces[[nth]])) rawConnection(pieces[[nth]]) else file(pieces[[nth]], "rb")
+      if (length(bytes <- readBin(connection, "raw", most))) return(bytes)
+      turn_to(nth + 1)
+    }
+    raw()
+  }
+  list2env(list(size = sum(vapply(pieces, size_of, 0)), read = read, rewind = function() turn_to(1)))
+}
+
+size_of <- function(body) if (is.environment(body)) body$size else if (is.character(body)) file.size(body) else length(body)
 
 is_ready <- function(cluster) {
   is.null(exchange(cluster, "GET", "/v1/ready", NULL, NULL, FIRST_ANSWER_SECONDS)$refusal)
@@ -97,10 +119,14 @@ exchange <- function(cluster, method, path, headers, body, seconds) {
   handle <- curl::new_handle(
     fresh_connect = TRUE, forbid_reuse = TRUE,
     customrequest = method, noproxy = "*", followlocation = FALSE, connecttimeout = CONNECT_SECONDS,
-    low_speed_limit = 1, low_speed_time = seconds + min(length(body) %/% CHECKED_BYTES_A_SECOND, LONGEST_ANSWER_SECONDS)
+    low_speed_limit = 1, low_speed_time = seconds + min(size_of(body) %/% CHECKED_BYTES_A_SECOND, LONGEST_ANSWER_SECONDS)
   )
   curl::handle_setheaders(handle, .list = as.list(c(headers, Authorization = paste("Bearer", cluster$token))))
-  if (!is.null(body)) curl::handle_setopt(handle, postfieldsize = length(body), postfields = body)
+  if (is.raw(body)) curl::handle_setopt(handle, postfieldsize = length(body), postfields = body)
+  if (is.environment(body)) {
+    on.exit(body$rewind())
+    curl::handle_setopt(handle, upload = TRUE, infilesize_large = body$size, readfunction = body$read, upload_buffersize = 2^20)
+  }
   if (nzchar(cluster$ca_file)) curl::handle_setopt(handle, cainfo = cluster$ca_file)
   response <- tryCatch(curl::curl_fetch_memory(paste0(server, path), handle), error = identity)
   if (inherits(response, "error")) {
@@ -139,6 +165,14 @@ to_json <- function(body) {
     structure(if (inherits(x, "AsIs")) paste0("[", text, "]") else text, class = "json")
   }
   enc2utf8(jsonlite::toJSON(write(body), auto_unbox = TRUE, json_verbatim = TRUE))
+}
+
+# A file of numbers that the cluster has written.
+from_csv <- function(bytes) {
+  connection <- rawConnection(bytes)
+  on.exit(close(connection))
+  columns <- sapply(strsplit(readLines(connection, 1), ",", fixed = TRUE)[[1]], function(name) 0, simplify = FALSE)
+  list2DF(scan(connection, columns, sep = ",", quote = "", multi.line = FALSE, quiet = TRUE))
 }
 
 from_json <- function(text) {

@@ -30,7 +30,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   # `reml` is off, as in `cholla()`, which says why and when to turn it on (journal/bug-absorbed-field.md).
   split <- split_effects(formula, effects)
   marks <- choose_marks(covariance, time, replicate, noise, split$mark, nugget_by)
-  given <- stack_pollutants(split$formula, data, covariance, marks)
+  given <- stack_pollutants(split$formula, data, covariance, marks, missing = missing, reading = reading, cluster = cluster)
   model <- new_model(given$formula, given$data, coords, geographic, reml, crs, given$marks, centre, cluster, reading_options(missing, reading))
   model$effects <- split$reserved
   model <- with_transform(model, transform)

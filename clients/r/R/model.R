@@ -9,9 +9,13 @@ UPLOAD_CELLS <- 3e6
 new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL) {
   use_reader(cluster, reading)
   formula <- stats::as.formula(formula)
-  source <- as_source(data, c(names_sought(c(formula, coords, marks)), if (is.character(coords)) coords))
+  uses_of <- function(data) c(uses_of_terms(formula, data, "term"), uses_of_marks(marks))
+  source <- as_source(data, c(names_sought(c(formula, coords, marks)), if (is.character(coords)) coords), function(header) {
+    sites <- if (is.null(coords)) usual_coords(names(header), formula, marks, TRUE) else if (is.call(coords)) coords else declared_coords(coords)
+    foreseen(header, c(wanted_of_data(uses_of_terms(sites, header, "coordinate")), wanted_of_data(uses_of(header))))
+  })
   located <- locate(source, coords, geographic, crs, formula, marks)
-  uses <- c(uses_of_terms(formula, located$data, "term"), uses_of_marks(marks))
+  uses <- uses_of(located$data)
   check_layers(source, names(uses))
   refuse_unused_dimensions(source, c(names(uses), all.vars(located$coords)))
   if (source$is_file) located$data <- with_dates_as_labels(located$data, uses)
@@ -28,7 +32,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
   if (!nrow(frame)) invalid("no row is complete")
   for (name in names(frame)) refuse_infinite(frame[[name]], name, attr(frame, "na.action"))
-  response <- stats::model.response(frame)
+  response <- unname(stats::model.response(frame))
   if (!is.numeric(response) || NCOL(response) != 1) invalid("the formula needs one numeric response")
   terms <- attr(frame, "terms")
   design <- refusing(stats::model.matrix(terms, frame))
@@ -271,7 +275,8 @@ site_matrix <- function(coords, data, of_new_sites = TRUE) {
   # The frame also has what the formula takes out, as `~ . - value` does.
   if (length(used <- attr(attr(sites, "terms"), "factors"))) sites <- sites[rowSums(used) > 0]
   if (!all(vapply(sites, is.numeric, NA))) invalid("the coordinates must be numeric")
-  as.matrix(sites)
+  # Names that merely count a map's rows would cost as much as reading its numbers.
+  as.matrix(sites, rownames.force = if (of_new_sites && .row_names_info(data) < 0) FALSE else NA)
 }
 
 # The data's sites, unless they are off the globe or some are at 0,0 for want of a place. Those may be declared gaps.
@@ -288,6 +293,8 @@ offset_of <- function(frame) {
 }
 
 cluster_columns <- function(model, sites, marked, design) {
+  # R spells out the rows' names, which is slow, only once they are copied.
+  rownames(design) <- rownames(sites) <- NULL
   covariates <- design[, attr(design, "assign") != 0, drop = FALSE]
   labels <- trimws(iconv(enc2utf8(as.character(colnames(covariates))), "UTF-8", "UTF-8", sub = "byte"))
   axes <- if (model$geographic) c("lon", "lat") else c("x", "y", "z")[seq_len(ncol(sites))]
@@ -305,7 +312,7 @@ upload <- function(cluster, model, loan = NULL) {
   send <- function(path, k) {
     own <- (floor(as.double(rows) * (k - 1) / parts) + 1):floor(as.double(rows) * k / parts)
     cells <- writeBin(as.double(do.call(rbind, unname(lapply(model$columns, function(it) if (length(it) == 1) it else it[own])))), raw(), endian = "little")
-    request(cluster, "POST", paste0(path, "doubles=", length(model$columns)), c(charToRaw(header_of(model)), as.raw(10), cells))
+    request(cluster, "POST", paste0(path, "doubles=", length(model$columns)), streamed(list(charToRaw(header_of(model)), as.raw(10), cells)))
   }
   if (parts < 2) return(send(paste0(on_loan("/v1/datasets?missing=none", loan), "&"), 1)$id)
   path <- paste0("/v1/uploads/", request(cluster, "POST", on_loan("/v1/uploads", loan), list(parts = parts))$id)

@@ -53,7 +53,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   response <- transformed_response(model$terms)
   if (!is.null(limit)) check_scale(response, scale, "a limit in the value's units would give a wrong chance")
   use_reader(cluster, utils::modifyList(as.list(model[["reading"]]), reading_options(missing, reading)))
-  source <- if (!missing(newdata)) as_source(newdata, c(names_sought(list(model$coords)), names(model[["learnt"]])))
+  source <- if (!missing(newdata)) new_source(model, newdata)
   new <- if (is.null(source)) fitted_sites(model) else new_sites(model, source)
   draws <- if (nsim > 0) list(draws = nsim, seed = sample.int(.Machine$integer.max, 1))
   ends <- if (interval != "none") list(interval = c(confidence = "field", prediction = "measurement")[[interval]], level = level)
@@ -107,6 +107,13 @@ with_marks <- function(table, marks) if (length(marks)) data.frame(table, marks,
 
 fitted_sites <- function(model) {
   list(sites = model$sites, columns = model$columns[names(model$columns) != "value"], offset = offset_of(model$frame))
+}
+
+new_source <- function(model, newdata) {
+  as_source(newdata, c(names_sought(list(model$coords)), names(model[["learnt"]])), function(header) {
+    others <- wanted_of_new_sites(header, uses_at_new_sites(for_new_sites(model, names(header))), model[["learnt"]])
+    foreseen(header, c(wanted_of_data(uses_of_terms(model$coords, header, "coordinate")), others), of_new_sites = TRUE)
+  })
 }
 
 new_sites <- function(model, source) {
@@ -264,7 +271,7 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   rows <- if (is.null(found[["file"]])) {
     data.frame(found[names(found) %in% c("mean", "variance", "lower", "upper", LOG_COLUMNS)])
   } else {
-    utils::read.csv(text = rawToChar(download(cluster, found$file)), colClasses = "numeric")
+    from_csv(download(cluster, found$file))
   }
   structure(rows, error_bound = c(mean = found$mean_error_bound, variance = found$variance_error_bound),
             sites_repeat = found[["sites_repeat"]], withholds_period_errors = found[["withholds_period_errors"]])

@@ -1,5 +1,8 @@
 # Asks the cluster what a table means. The rules are the program's, so they are the same in every interface.
 
+# The header of a long file is first sought in this much of it.
+START_BYTES <- 384 * 2^10
+
 # Tables are read on this cluster and with these options, until the function that calls this returns.
 use_reader <- function(cluster, options, caller = parent.frame()) {
   restore <- bquote(assign("reader", .(session[["reader"]]), .(session)))
@@ -14,11 +17,12 @@ reading_options <- function(missing, reading) {
 }
 
 # The answer of `POST /v1/tables`, in which each column that has changed gets its `numbers`.
-ask_reader <- function(question, contents = raw()) {
+# The `contents` are raw vectors or paths.
+ask_reader <- function(question, contents = list()) {
   reader <- session[["reader"]]
   cluster <- if (is.null(reader$cluster)) default_cluster() else reader$cluster
   line <- to_json(c(list(interface = "r", options = if (length(reader$options)) reader$options), question))
-  body <- request(cluster, "POST", "/v1/tables", c(charToRaw(line), charToRaw("\n"), contents))
+  body <- request(cluster, "POST", "/v1/tables", streamed(c(list(charToRaw(paste0(line, "\n"))), contents)))
   connection <- rawConnection(body)
   on.exit(close(connection))
   line <- rawToChar(readBin(connection, "raw", grepRaw("\n", body, fixed = TRUE)))
@@ -28,7 +32,7 @@ ask_reader <- function(question, contents = raw()) {
   dim(numbers) <- c(length(changed), sum(answer$rows))
   for (nth in seq_along(changed)) {
     column <- numbers[nth, ]
-    answer$columns[[changed[nth]]]$numbers <- replace(column, is.na(column), NA)
+    answer$columns[[changed[nth]]]$numbers <- if (anyNA(column)) replace(column, is.na(column), NA) else column
   }
   answer
 }
@@ -47,43 +51,90 @@ from_utf8 <- function(texts) {
   if (length(text) && Sys.getlocale("LC_CTYPE") %in% c("C", "POSIX")) `Encoding<-`(text, "unknown") else text
 }
 
-# A file as a frame whose columns are still unread, since what they mean depends on how a model uses them.
-read_table <- function(paths, expected = character(), is_several = FALSE) {
-  contents <- lapply(paths, function(path) readBin(path, "raw", file.size(path)))
-  files <- if (is_several) unname(Map(list, as_utf8(paths), lengths(contents)))
-  file <- list2env(list(contents = if (is_several) unlist(contents) else contents[[1]]))
-  file$question <- list(expected = I(as_utf8(expected)), files = files)
-  answer <- ask_reader(c(file$question, list(read = list(columns = list()))), file$contents)
-  names <- from_utf8(answer$header)
-  for (name in if (length(answer$undecoded)) setdiff(expected, names)) {
-    invalid("no column is named `", name, "`; ", answer$undecoded)
+# A file as a frame whose columns are still unread, since what they mean depends on how a model uses them. From the same
+# frame without rows, `foresee` tells what `ask_columns` will be asked. That is read now, so the file is sent once.
+read_table <- function(paths, expected, foresee, is_several = FALSE) {
+  file <- list2env(list(paths = normalizePath(paths), names = if (is_several) as_utf8(paths)))
+  file$expected <- I(as_utf8(expected))
+  file$seen <- state_of(file)
+  starts <- lapply(file$paths, start_of)
+  header <- tryCatch(ask_file(file, list(), starts), cholla_invalid_input = function(...) ask_file(file, list()))
+  names <- from_utf8(header$header)
+  for (name in if (length(header$undecoded)) setdiff(expected, names)) {
+    invalid("no column is named `", name, "`; ", header$undecoded)
   }
-  unread <- structure(character(answer$rows), file = file, class = "cholla_unread")
-  structure(rep(list(unread), length(names)), names = names, row.names = c(NA, -answer$rows), class = "data.frame")
+  as_frame <- function(rows) {
+    unread <- structure(character(rows), file = file, class = "cholla_unread")
+    structure(rep(list(unread), length(names)), names = names, row.names = c(NA, -rows), class = "data.frame")
+  }
+  # Whatever is wrong is refused in its turn, and only if that comes.
+  nothing <- list(columns = list())
+  read <- tryCatch(foresee(as_frame(0L)), error = function(...) nothing)
+  ask <- function(read) ask_file(file, list(read = read))
+  answer <- tryCatch(ask(read), cholla_invalid_input = function(...) ask(nothing))
+  if (length(answer$columns)) file$ready <- stats::setNames(answer$columns, keys_of(read))
+  as_frame(answer$rows)
+}
+
+state_of <- function(file) file.info(file$paths, extra_cols = FALSE)[c("size", "mtime")]
+
+# Parquet has its header at its end.
+start_of <- function(path) {
+  connection <- file(path, "rb")
+  on.exit(close(connection))
+  start <- readBin(connection, "raw", START_BYTES)
+  if (!identical(start[1:4], charToRaw("PAR1"))) return(start)
+  seek(connection, max(length(start), file.size(path) - START_BYTES))
+  c(start, readBin(connection, "raw", START_BYTES))
+}
+
+ask_file <- function(file, question, contents = as.list(file$paths)) {
+  check <- function() {
+    if (!identical(state_of(file), file$seen)) invalid("the file changed while it was being read; try again")
+  }
+  check()
+  files <- if (length(file$names)) unname(Map(list, file$names, lapply(contents, size_of)))
+  answer <- ask_reader(c(question, list(expected = file$expected, files = files)), contents)
+  check()
+  answer
 }
 
 is_unread <- function(column) inherits(column, "cholla_unread")
+
+# A question's `read`.
+as_read <- function(asked, ...) {
+  list(columns = unname(lapply(asked, rapply, as_utf8, "character", how = "replace")), ...)
+}
+
+# For each of its columns, all that the answer depends on.
+keys_of <- function(read) {
+  vapply(read$columns, function(it) deparse1(list(it, read[["sites"]], isTRUE(read$of_new_sites))), "")
+}
 
 # What the cluster finds of each of the `wanted` columns, of which some may be unread and some in memory.
 ask_columns <- function(data, wanted, ...) {
   found <- vector("list", length(wanted))
   for (group in split(seq_along(wanted), vapply(wanted, function(it) is_unread(data[[it$name]]), NA))) {
     names <- unique(unlist(lapply(wanted[group], `[`, c("name", "clock"))))
-    in_utf8 <- function(it) rapply(it, as_utf8, "character", how = "replace")
-    question <- list(read = list(columns = unname(lapply(wanted[group], in_utf8)), ...))
-    if (is.null(file <- attr(data[[names[1]]], "file"))) {
+    read <- as_read(wanted[group], ...)
+    file <- attr(data[[names[1]]], "file")
+    found[group] <- if (is.null(file)) {
       sent <- lapply(names, function(name) as_sent(data[[name]], name))
-      question$frame <- list(rows = length(data[[names[1]]]), columns = lapply(sent, `[[`, "described"))
-      file <- list(contents = unlist(lapply(sent, function(it) writeBin(it$doubles, raw(), endian = "little"))))
+      frame <- list(rows = length(data[[names[1]]]), columns = lapply(sent, `[[`, "described"))
+      doubles <- lapply(sent, function(it) writeBin(it$doubles, raw(), endian = "little"))
+      ask_reader(list(read = read, frame = frame), doubles)$columns
+    } else if (all(keys_of(read) %in% names(file$ready))) {
+      file$ready[keys_of(read)]
+    } else {
+      ask_file(file, list(read = read))$columns
     }
-    found[group] <- ask_reader(c(question, file$question), file$contents)$columns
   }
   found
 }
 
 as_sent <- function(column, name) {
   if (is.numeric(column)) return(list(described = list(name = as_utf8(name)), doubles = as.double(column)))
-  labels <- unique(stats::na.omit(as.character(column)))
+  labels <- setdiff(as.character(column), NA)
   storage <- if (inherits(column, "cholla_cells")) "untyped" else "text"
   described <- list(name = as_utf8(name), labels = I(as_utf8(labels)), storage = storage)
   list(described = described, doubles = match(as.character(column), labels) - 1)

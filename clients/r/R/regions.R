@@ -20,7 +20,7 @@ cholla_predict_regions <- function(fit, newdata, regions, weights = 1, limit = N
   check_scale(transformed_response(model$terms), scale, "a region's mean of it cannot be turned into the mean value")
   if (is.null(cluster)) cluster <- recall(fit$cluster)
   use_reader(cluster, as.list(model[["reading"]]))
-  new <- new_sites(model, as_source(newdata, c(names_sought(list(model$coords)), names(model[["learnt"]]))))
+  new <- new_sites(model, new_source(model, newdata))
   if (any(new$offset != 0, na.rm = TRUE)) invalid("the cluster knows of no offset; use cholla_regions()")
   is_complete <- Reduce(`&`, lapply(new$columns, is.finite))
   count_gaps(sum(!is_complete), length(is_complete), "left out")

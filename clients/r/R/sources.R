@@ -25,22 +25,23 @@
 cholla_read <- function(path, layers = NULL, limits = NULL, missing = NULL, reading = NULL, cluster = NULL) {
   use_reader(cluster, reading_options(missing, reading))
   if (!all(limits %in% c("stored", "true"))) invalid('`limits` is "stored" or "true"')
-  data <- read_file(path, layers, limits)
+  data <- read_file(path, layers, limits, foresee = function(header) foreseen(header, wanted_as_evident(own_names(header))))
   for (doubt in attr(data, "undecided")) if (endsWith(doubt, SAY_LIMITS)) invalid(doubt)
   if (identical(class(data), "data.frame")) {
-    data <- data[nzchar(names(data)) & !names(data) %in% names(data)[duplicated(names(data))]]
-    data <- read_evident(data, names(data))
+    data <- read_evident(data[own_names(data)], own_names(data))
   }
   data
 }
 
-read_file <- function(path, layers = NULL, limits = NULL, expected = character()) {
-  if (!utils::file_test("-f", path)) return(read_table(files_named_by(path), expected, is_several = TRUE))
+own_names <- function(data) setdiff(names(data), c("", names(data)[duplicated(names(data))]))
+
+read_file <- function(path, layers = NULL, limits = NULL, expected = character(), foresee) {
+  if (!utils::file_test("-f", path)) return(read_table(files_named_by(path), expected, foresee, is_several = TRUE))
   switch(ending(path),
     gpkg = , shp = , geojson = , fgb = read_points(path),
     tif = , tiff = , asc = , img = , jp2 = , vrt = read_image(path, layers),
     nc = , nc4 = , cdf = read_netcdf(path, layers, limits),
-    read_table(path, expected)
+    read_table(path, expected, foresee)
   )
 }
 
@@ -167,10 +168,10 @@ grid_lines <- function(coordinates) {
 off_grid <- function() invalid("the sites are not on a regular grid; predict on cholla_grid() or on a raster")
 
 # A data frame, and what its container said of where the rows are: their `sites`, the points' Z as `heights`, and a `crs` as text.
-# The names that are `expected` help to find a file's header.
-as_source <- function(data, expected = character()) {
+# The names that are `expected` help to find a file's header, and `foresee` is as for `read_table`.
+as_source <- function(data, expected, foresee) {
   is_file <- is.character(data) && length(data) == 1
-  if (is_file) data <- read_file(data, expected = expected)
+  if (is_file) data <- read_file(data, expected = expected, foresee = foresee)
   data <- as_known_class(data)
   source <- if (inherits(data, "SpatRaster")) {
     raster_source(data)

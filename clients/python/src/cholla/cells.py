@@ -44,6 +44,8 @@ class Use(Enum):
     NAMED_LEVELS = "levels"
     """It is a factor, and the formula may name its levels as numbers."""
     REPLICATE = "replicate"
+    EVIDENT = "evident"
+    """It is not known yet."""
 
 
 LABELS = {Use.FACTOR, Use.NAMED_LEVELS, Use.REPLICATE}
@@ -59,7 +61,7 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], **request: Any
             notation = found["spelt_as"]
             if notation == "integers" or (Use.OPERAND in use and notation == "truths") or (Use.NAMED_LEVELS in use and notation == "numbers"):
                 column = _values(column, found)
-            elif Use.OPERAND in use and found.get("whole"):
+            elif use & {Use.OPERAND, Use.EVIDENT} and found.get("whole"):
                 column = _integers(column)
             elif Use.FACTOR in use and found["holds"] == "labels":
                 column = column.astype(pd.CategoricalDtype(found["spellings"]))
@@ -115,8 +117,8 @@ def matched(column: Column, data: Column, uses: Set[Use], reader: Reader, *, is_
 
 def numbered(column: Column, data: Column) -> Column:
     """The place of each label among the `data`'s. One that the data lacks gets a number after those."""
-    levels = data.drop_duplicates().to_numpy(object)
-    return pd.Series(pd.factorize(np.append(levels, column.to_numpy(object)))[0][len(levels) :], column.index)
+    levels, (codes, labels) = data.drop_duplicates().to_numpy(object), pd.factorize(column, use_na_sentinel=False)
+    return pd.Series(pd.factorize(np.append(levels, labels.to_numpy(object)))[0][len(levels) :][codes], column.index)
 
 
 def _like(column: Column, data: Column) -> Column:
@@ -177,7 +179,7 @@ def _received(found: Any, native: "Column | None", name: str, index: "pd.Index[A
     """A frame's numbers and categories keep their `native` type."""
     if native is not None and found["unchanged"]:
         return native
-    numbers: Column = pd.Series(found["numbers"], index, name=name)
+    numbers: Column = pd.Series(found["numbers"], index, name=name, copy=False)
     if found["holds"] == "moments":
         return pd.Series((found["numbers"] * 1e6).round().astype("datetime64[us]"), index, name=name)
     if native is not None and (is_numeric_dtype(native) or not _is_text(native)):

@@ -13,6 +13,7 @@ import threading
 import time
 import uuid
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, Self
 from urllib.parse import urlencode
@@ -21,6 +22,7 @@ import numpy as np
 import urllib3
 
 from . import errors
+from .bodies import WRITE_BYTES, Body, Parts
 
 CONNECT_SECONDS = 3
 # Longer than a node takes to say that it has no quorum.
@@ -35,10 +37,11 @@ LONGEST_ANSWER_SECONDS = 960
 COPIED_BYTES_A_SECOND = 50_000
 # A node checks an upload before it answers, so a body earns a second of silence for each this many bytes.
 CHECKED_BYTES_A_SECOND = 1_000_000
-# A body is sent in parts, because a socket's timeout is for each write.
-PART_BYTES = 32 << 10
 # A dataset is uploaded in parts of about this many bytes.
-UPLOAD_BYTES = 64 << 20
+UPLOAD_BYTES = 16 << 20
+PARTS_AT_ONCE = 4
+# If the first part takes longer, the link is the limit, and the others go one by one.
+QUICK_SECONDS = 4
 MOST_PARTS = 1024
 BEFORE_A_ROW = re.compile(rb"\n(?=[^\r\n])")
 # Servers that have never answered are more likely a mistyped address than an outage.
@@ -172,22 +175,30 @@ class Cluster:
         """Removes a fit and all its results for good. One that is at work is refused."""
         self.request("DELETE", f"/v1/fits/{fit}")
 
-    def upload(self, csv: bytes, loan: str | None = None, *, missing: str | None = None) -> str:
+    def upload(self, csv: bytes | Parts, loan: str | None = None, *, missing: str | None = None) -> str:
         """Stores a dataset, and returns its id. With `missing="none"`, numbers such as -999 are taken as meant."""
         query = f"?{urlencode({'missing': missing})}" if missing else ""
-        # A long file goes in parts, so that a fault costs only one. Each begins with a row.
-        step, header = max(UPLOAD_BYTES, len(csv) // MOST_PARTS + 1), re.match(rb"(?!\x1f\x8b)[^\r\n]+\r?\n", csv)
-        rows = (BEFORE_A_ROW.search(csv, start) for start in range(step, len(csv), step) if header)
-        edges = [0, *dict.fromkeys(row.end() for row in rows if row), len(csv)]
-        if not header or len(edges) == 2:
-            return str(self.request("POST", on_loan("/v1/datasets" + query, loan), csv)["id"])
-        path = "/v1/uploads/" + self.request("POST", on_loan("/v1/uploads", loan), {"parts": len(edges) - 1})["id"]
+        # A long file goes in parts, so that a fault costs only one.
+        parts = _cut(csv) if isinstance(csv, bytes) else csv
+        if len(parts) == 1:
+            return str(self.request("POST", on_loan("/v1/datasets" + query, loan), parts[0]())["id"])
+        path = "/v1/uploads/" + self.request("POST", on_loan("/v1/uploads", loan), {"parts": len(parts)})["id"]
+        senders = ThreadPoolExecutor(PARTS_AT_ONCE)
+
+        def send(k: int) -> None:
+            # A bad part ends the upload for the others too, and only its own refusal says why.
+            with contextlib.suppress(errors.NotFound):
+                self.request("POST", f"{path}/parts/{k}", parts[k - 1]())
+
         try:
             while missing_parts := self.request("GET", path)["missing"]:
-                for k in missing_parts:
-                    self.request("POST", f"{path}/parts/{k}", header[0] * (k > 1) + csv[edges[k - 1] : edges[k]])
+                start = time.monotonic()
+                send(missing_parts.pop(0))
+                is_quick = time.monotonic() - start < QUICK_SECONDS
+                list(senders.map(send, missing_parts) if is_quick else map(send, missing_parts))
             return str(self.request("POST", f"{path}/finish{query}")["id"])
         finally:
+            senders.shutdown(wait=False, cancel_futures=True)
             self._ask_once("DELETE", path, FAREWELL_SECONDS)
 
     @contextlib.contextmanager
@@ -219,10 +230,10 @@ class Cluster:
         """
         headers = {
             "Authorization": f"Bearer {self._token}",
-            "Content-Type": "text/csv" if isinstance(body, bytes) else "application/json",
+            "Content-Type": "text/csv" if isinstance(body, bytes | Body) else "application/json",
             "Idempotency-Key": uuid.uuid4().hex,
         }
-        if body is not None and not isinstance(body, bytes):
+        if body is not None and not isinstance(body, bytes | Body):
             # A request's length is limited, and an escaped letter would take six bytes.
             text = json.dumps(body, allow_nan=False, ensure_ascii=False, separators=(",", ":"), default=_plain)
             body = text.encode(errors="backslashreplace")
@@ -267,17 +278,17 @@ class Cluster:
             self._own.pool.request(method, self.urls[self._current] + path, headers=headers, timeout=seconds)
 
     def _exchange(
-        self, server: str, method: str, path: str, headers: dict[str, str], body: bytes | None, seconds: float
+        self, server: str, method: str, path: str, headers: dict[str, str], body: bytes | Body | None, seconds: float
     ) -> Any:
         """One try. It ends after so many `seconds` of silence, however long the whole of it takes."""
         checking = min(len(body or b"") / CHECKED_BYTES_A_SECOND, LONGEST_ANSWER_SECONDS)
-        is_long = len(body or b"") > PART_BYTES
+        is_long = len(body or b"") > WRITE_BYTES
         # urllib3 sends the body under the timeout for connecting.
         timeout = urllib3.Timeout(connect=seconds + checking if is_long else CONNECT_SECONDS, read=seconds + checking)
         parts = None
         if body:
             headers = headers | {"Content-Length": str(len(body))}
-            parts = (body[start : start + PART_BYTES] for start in range(0, len(body), PART_BYTES))
+            parts = iter(Body([body]) if isinstance(body, bytes) else body)
         try:
             response = self._own.pool.request(method, server + path, headers=headers, body=parts, timeout=timeout)
         except urllib3.exceptions.HTTPError as cause:
@@ -324,6 +335,25 @@ def _connected(*_settings: str | None) -> Cluster:
 
 def on_loan(path: str, loan: str | None) -> str:
     return f"{path}{'&' if '?' in path else '?'}loan={loan}" if loan else path
+
+
+def part_count(size: int) -> int:
+    """For a dataset of about so many bytes."""
+    return min(size // UPLOAD_BYTES + 1, MOST_PARTS)
+
+
+def _cut(csv: bytes) -> Parts:
+    """Each part begins with a row."""
+    if not (header := re.match(rb"(?!\x1f\x8b)[^\r\n]+\r?\n", csv)):
+        return [lambda: csv]
+
+    def part(start: int, end: int) -> bytes:
+        return header[0] * (start > 0) + csv[start:end]
+
+    step = len(csv) // part_count(len(csv)) + 1
+    rows = (BEFORE_A_ROW.search(csv, start) for start in range(step, len(csv), step))
+    edges = [0, *dict.fromkeys(row.end() for row in rows if row), len(csv)]
+    return [functools.partial(part, *pair) for pair in itertools.pairwise(edges)]
 
 
 def _plain(number: Any) -> Any:

@@ -9,6 +9,7 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from . import cells, longitudes
+from .bodies import Parts
 from .cells import Use
 from .errors import InvalidInput
 from .files import as_csv
@@ -63,7 +64,7 @@ class Data:
         """The cluster's columns."""
         return self._columns(self.sites, self.frame, of_new_sites=False).assign(value=self.values.to_numpy())
 
-    def csv(self) -> bytes:
+    def csv(self) -> Parts:
         return as_csv(self.table())
 
     def new_sites(self, source: Source) -> NewSites:
@@ -107,8 +108,8 @@ class Data:
     def _columns(self, sites: pd.DataFrame, frame: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:
         given = self.marks if self.marks.effects in frame.columns else replace(self.marks, effects=None)
         marks = given.sent(frame, self.frame, of_new_sites=of_new_sites)
-        numbers = np.column_stack([sites, marks, self.terms.design(frame)])
-        return pd.DataFrame(numbers, columns=[*self.axes.sent, *marks.columns, *self.sent_covariates])
+        numbers = pd.concat([it.reset_index(drop=True) for it in (sites, marks, self.terms.design(frame))], axis=1)
+        return numbers.set_axis([*self.axes.sent, *marks.columns, *self.sent_covariates], axis=1)
 
 
 def _by_column(uses: Sequence[tuple[str, Use]]) -> dict[str, set[Use]]:
@@ -151,7 +152,8 @@ def prepare(
         _, sites = _with_sites(own if found.origin == "geometry" else source, {}, found)
     # A raster's empty cells are no mistake.
     complete = complete_rows([frame, sites], "are dropped" if drop_missing or source.raster else None)
-    data = Data(frame[complete], sites[complete], found, terms, marks)
+    frame, sites = frame[complete], sites[complete]
+    data = Data(frame, sites, found, terms, marks)
     # Not in `Data`, for a fit that was saved with such a term must still be loaded.
     if isinstance(terms, Formula):
         terms.check_arithmetic(data.frame)

@@ -3,6 +3,8 @@
 import base64
 import glob
 import os
+from functools import partial
+from itertools import pairwise
 from os import PathLike
 from typing import Any
 
@@ -13,9 +15,15 @@ import pyarrow.parquet  # type: ignore[import-untyped]
 from pandas.io.common import get_handle  # type: ignore[import-not-found]
 
 from . import extras
+from .bodies import OnDisk, Parts
+from .cluster import part_count
 from .errors import InvalidInput
 
 VERIFIED = {"page_checksum_verification": True}
+# Files of up to this many bytes in all are kept in memory, so a model outlives them.
+MOST_HELD = 16 << 20
+# About what a number takes in a dataset.
+CELL_BYTES = 10
 
 
 def named_by(path: str | PathLike[str]) -> list[str]:
@@ -32,18 +40,41 @@ def named_by(path: str | PathLike[str]) -> list[str]:
     raise InvalidInput(f"cannot read {text}: it has no files")
 
 
-def contents_of(path: str | PathLike[str]) -> bytes:
+def contents_of(paths: list[str]) -> list[bytes | OnDisk]:
     """The cluster unpacks all but tar and zstd."""
-    is_foreign = any(ending in str(path).lower()[-8:] for ending in (".tar", ".zst"))
-    with get_handle(path, "rb", compression="infer" if is_foreign else None, is_text=False) as opened:
-        return bytes(opened.handle.read())
+    are_long = sum(map(os.path.getsize, filter(os.path.isfile, paths))) > MOST_HELD
+
+    def contents(path: str) -> bytes | OnDisk:
+        is_foreign = any(ending in path.lower()[-8:] for ending in (".tar", ".zst"))
+        if are_long and os.path.isfile(path) and not is_foreign:
+            return OnDisk(path)
+        with get_handle(path, "rb", compression="infer" if is_foreign else None, is_text=False) as opened:
+            return bytes(opened.handle.read())
+
+    return list(map(contents, paths))
 
 
-def as_csv(numbers: pd.DataFrame) -> bytes:
+def as_csv(numbers: pd.DataFrame) -> Parts:
     """A dataset for the cluster, with every bit of every number."""
-    file = pyarrow.BufferOutputStream()
-    pyarrow.csv.write_csv(pyarrow.Table.from_pandas(numbers, preserve_index=False, nthreads=1), file)
-    return bytes(file.getvalue())
+    table = pyarrow.Table.from_pandas(numbers, preserve_index=False, nthreads=1)
+    count = part_count(CELL_BYTES * numbers.size)
+
+    def part(start: int, end: int) -> bytes:
+        file = pyarrow.BufferOutputStream()
+        pyarrow.csv.write_csv(table[start:end], file)
+        return bytes(file.getvalue())
+
+    edges = [len(table) * nth // count for nth in range(count + 1)]
+    return [partial(part, start, end) for start, end in pairwise(edges) if start < end or count == 1]
+
+
+def from_csv(csv: bytes) -> dict[str, Any]:
+    """The columns of a file of numbers that the cluster has written."""
+    kinds = dict.fromkeys(csv[: csv.index(b"\n")].decode().split(","), pyarrow.float64())
+    # Its threads would not survive a fork.
+    options = pyarrow.csv.ReadOptions(use_threads=False), None, pyarrow.csv.ConvertOptions(column_types=kinds)
+    table = pyarrow.csv.read_csv(pyarrow.BufferReader(csv), *options)
+    return {name: table[name].to_numpy() for name in kinds}
 
 
 def write_csv(table: pd.DataFrame, path: str | PathLike[str]) -> None:

@@ -1,6 +1,5 @@
 """One evaluation that predicts, with its sites and its result in files if they are large."""
 
-import io
 from dataclasses import dataclass
 from typing import Any
 
@@ -9,7 +8,7 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from . import errors
-from .files import as_csv
+from .files import as_csv, from_csv
 from .placement import Placement
 from .series import Series
 
@@ -76,10 +75,9 @@ def _krige(
     for warning in found.get("warnings", []):
         errors.warn(warning, errors.PredictionWarning)
     if "file" in found:
-        file = io.BytesIO(placement.cluster.download(found["file"]))
-        names, rows = file.readline().decode().strip().split(","), np.loadtxt(file, delimiter=",", ndmin=2)
-        further = {name: rows[:, names.index(name)].copy() for name in names[2:] if not name.startswith("draw")}
-        rows = np.delete(rows, slice(2, 2 + len(further)), axis=1) if further else rows
+        columns = from_csv(placement.cluster.download(found["file"]))
+        further = {name: columns.pop(name).copy() for name in list(columns)[2:] if not name.startswith("draw")}
+        rows = np.array(list(columns.values())).T
     else:
         rows = np.column_stack([found["mean"], found["variance"]])
         further = {name: np.array(found[name]) for name in FURTHER if name in found}

@@ -145,19 +145,19 @@ class Model:
     ) -> None:
         time = ",".join(time) if isinstance(time, Sequence) and not isinstance(time, str) else time
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
-        pollutant = None
+        axes = coordinates.values() if isinstance(coordinates, Mapping) else () if coordinates is None else coordinates
+        expected = [*listed, *axes, *str(time or "time").split(","), replicate, noise, effects, nugget_by]
+        options, pollutant = options_of(missing, reading), None
         if isinstance(value, list):
             if nugget_by is not None:
                 raise errors.InvalidInput("each of two pollutants has its own nugget; drop `nugget_by`")
-            data, value = pollutants.stacked(data, value, listed, intercept)
+            source = pollutants.read(data, Reader(cluster, options), expected, value, listed)
+            value = pollutants.formula(listed, intercept)
             pollutant, covariance, covariates, listed, intercept = pollutants.COLUMN, f"{covariance},bivariate", (), [], True
         elif "bivariate" in covariance:
             raise errors.InvalidInput("give the two pollutants as a list in `value`, and drop `bivariate`")
-        axes = coordinates.values() if isinstance(coordinates, Mapping) else () if coordinates is None else coordinates
-        expected = [*names_in("value" if value is None else value), *listed, *axes, *str(time or "time").split(","), replicate, noise]
-        expected += [effects, nugget_by]
-        options = options_of(missing, reading)
-        source = sources.read(data, Reader(cluster, options), expected)
+        else:
+            source = sources.read(data, Reader(cluster, options), [*names_in("value" if value is None else value), *expected])
         if isinstance(value, str) and "~" in value and value not in source.frame:
             value, effects = split(value, effects)
         terms = choose_terms(source, value, covariates, intercept)

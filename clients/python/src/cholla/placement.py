@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from weakref import WeakValueDictionary, ref
 
+from .bodies import Parts
 from .cluster import FIRST_ANSWER_SECONDS, Cluster, default_cluster
 from .series import Series
 
@@ -41,7 +42,7 @@ class Ticket:
     cluster: Cluster | None
     key: str = field(default_factory=lambda: uuid.uuid4().hex)
 
-    def redeem(self, csv: Callable[[], bytes]) -> Placement:
+    def redeem(self, csv: Callable[[], Parts]) -> Placement:
         """A worker process gets a new copy of its model with every task, and uploads the data only for the first."""
         global _latest
         placement = _placements.get(self.key)
@@ -52,7 +53,7 @@ class Ticket:
         _latest = placement
         return placement
 
-    def place(self, cluster: Cluster, csv: bytes) -> Placement:
+    def place(self, cluster: Cluster, csv: Parts) -> Placement:
         _end_loans()
         loan = uuid.uuid4().hex
         placement = Placement(cluster, cluster.upload(csv, loan, missing="none"), loan)

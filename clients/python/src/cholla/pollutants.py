@@ -1,19 +1,45 @@
 """Two columns of values, as the one column of a model of two pollutants."""
 
 from collections.abc import Sequence
+from dataclasses import replace
+from os import PathLike
 from typing import Any
 
 import pandas as pd
 
+from . import cells, sources
 from .errors import InvalidInput
+from .reader import Reader
 
 COLUMN = "pollutant"
 
 
-def stacked(data: Any, values: Sequence[str], covariates: Sequence[str], intercept: bool) -> tuple[pd.DataFrame, str]:
-    """A row for each value that was measured, and a formula that gives each pollutant its own mean."""
-    if not isinstance(data, pd.DataFrame):
-        raise InvalidInput("two pollutants need a data frame; read the file first, as with `cholla.read`")
+def read(
+    data: Any, reader: Reader, expected: Sequence[Any], values: Sequence[str], covariates: Sequence[str]
+) -> sources.Source:
+    """A row for each value that was measured."""
+    if isinstance(data, pd.DataFrame):
+        return sources.read(_stacked(data, values, covariates), reader)
+    if (
+        not isinstance(data, str | PathLike)
+        or (source := sources.read(data, reader, [*values, *expected])).sites is not None
+    ):
+        raise InvalidInput("two pollutants need a data frame, or the path of a table; read points with `cholla.read`")
+    if source.file:
+        names = [name for name in source.frame.columns.drop_duplicates(keep=False) if name]
+        uses = [(name, {cells.Use.NUMBER if name in values else cells.Use.EVIDENT}) for name in names]
+        frame = pd.concat(cells.of_data(source, uses), axis=1)
+        source = replace(source, frame=frame, file=None, raw=frozenset(frame.select_dtypes(exclude="number").columns))
+    return replace(source, frame=_stacked(source.frame, values, covariates))
+
+
+def formula(covariates: Sequence[str], intercept: bool) -> str:
+    """It gives each pollutant its own mean."""
+    terms = [COLUMN if intercept else "0", *(f"`{name}` + `{name}`:{COLUMN}" for name in covariates)]
+    return f"value ~ {' + '.join(terms)}"
+
+
+def _stacked(data: pd.DataFrame, values: Sequence[str], covariates: Sequence[str]) -> pd.DataFrame:
     if (
         len(set(values)) != 2
         or len(values) != 2
@@ -27,5 +53,4 @@ def stacked(data: Any, values: Sequence[str], covariates: Sequence[str], interce
     parts = [data.assign(pollutant=name, value=data[name])[data[name].notna()] for name in values]
     rows = pd.concat(parts, ignore_index=True).drop(columns=list(set(values) - {"value"}))
     rows[COLUMN] = pd.Categorical(rows[COLUMN], list(values))
-    terms = [COLUMN if intercept else "0", *(f"`{name}` + `{name}`:{COLUMN}" for name in covariates)]
-    return rows, f"value ~ {' + '.join(terms)}"
+    return rows

@@ -2,12 +2,14 @@
 
 import json
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from itertools import islice
 from numbers import Real
 from typing import Any, TypeAlias
 
 import numpy as np
 
+from .bodies import WRITE_BYTES, Body, OnDisk
 from .cluster import Cluster, default_cluster
 from .errors import InvalidInput, Unavailable
 
@@ -15,14 +17,14 @@ Codes: TypeAlias = str | float | Sequence[str | float] | None
 """Cells that are gaps, or "none"."""
 
 # The header of a long file is first sought in this much of it.
-START_BYTES = 1 << 20
+START_BYTES = 384 << 10
 
 
 @dataclass(frozen=True, eq=False)
 class File:
     """A file that the cluster reads, or several with their `names`, and the names that are `expected` in its header."""
 
-    contents: list[bytes]
+    contents: list[bytes | OnDisk]
     expected: list[str]
     names: Sequence[str] = ()
 
@@ -41,7 +43,7 @@ class Reader:
     def ask(self, question: Mapping[str, Any], *contents: Any) -> Any:
         """The answer of `POST /v1/tables`, in which each column that has changed gets its `numbers`."""
         line = json.dumps({"interface": "python", "options": dict(self.options), **question}).encode()
-        body = (self.cluster or default_cluster()).request("POST", "/v1/tables", b"".join([line, b"\n", *contents]))
+        body = (self.cluster or default_cluster()).request("POST", "/v1/tables", Body([line + b"\n", *contents]))
         answer = json.loads(body[: (start := body.index(b"\n") + 1)])
         changed = [column for column in answer["columns"] if not column["unchanged"]]
         if len(body) - start != 8 * len(changed) * (answer["rows"] or 0):
@@ -52,9 +54,10 @@ class Reader:
 
     def header(self, file: File) -> tuple[list[str], str | None]:
         """A file's names, and what to say of a name that is not among them."""
+        pieces = (islice(Body([it]), START_BYTES // WRITE_BYTES) for it in file.contents)
+        starts = replace(file, contents=list(map(b"".join, pieces)))
         try:
-            start = ({"expected": file.expected}, file.contents[0][:START_BYTES])
-            answer = self.ask(file.question, *file.contents) if file.names else self.ask(*start)
+            answer = self.ask(starts.question, *starts.contents)
         except InvalidInput:
             answer = self.ask(file.question, *file.contents)
         return answer["header"], answer["undecoded"]

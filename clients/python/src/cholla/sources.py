@@ -6,6 +6,7 @@ import sys
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from os import PathLike
+from os.path import expanduser
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -131,7 +132,7 @@ def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) ->
             return replace(_held(frame), raw=frozenset(map(str, words)))
         case _ if ending in decoding.ENDINGS:
             return _held(decoding.opened(path))
-    contents = [files.contents_of(it) for it in several] or [files.contents_of(path)]
+    contents = files.contents_of(several or [expanduser(path)])
     file = File(contents, [as_text(name) for name in expected if name is not None], list(map(as_text, several)))
     header, undecoded = reader.header(file)
     return Source(pd.DataFrame(columns=header), file=file, undecoded=undecoded)

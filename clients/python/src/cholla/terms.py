@@ -229,6 +229,9 @@ def _widened(frame: pd.DataFrame, side: Any, *, names_levels: bool = False) -> p
     computed = {name for name in operands if _place(name, others) < len(others)} | real
 
     def widest(name: Any, column: "pd.Series[Any]") -> Any:
+        if isinstance(column.dtype, pd.StringDtype) and name not in operands:
+            # Formulaic would make an object of each cell, only to find the levels.
+            return "category"
         if not pd.api.types.is_integer_dtype(column):
             # Dates that are a term by themselves are a factor, as text is.
             return object if pd.api.types.is_datetime64_any_dtype(column) and name not in operands else _widest(column)

@@ -16,6 +16,8 @@ test_that("two pollutants have the dense likelihood and the dense map", {
   fit <- cholla(cbind(o3, no2) ~ height, sites, fixed = point)
   expected <- (c(determinant(inverse)$modulus) - 65 * log(2 * pi) - sum((values - mean[old]) * weights)) / 2
   expect_equal(fit$loglik, expected, tolerance = 1e-9)
+  write.csv(sites, path <- tempfile(fileext = ".csv"), row.names = FALSE)
+  expect_equal(cholla_likelihood(cbind(o3, no2) ~ height, path)(point), expected, tolerance = 1e-9)
   found <- predict(fit, cbind(sites[1:2, c("x", "y", "height")], pollutant = c("o3", "no2")))
   expect_equal(found$mean, c(mean[-old] + signal[-old, old] %*% weights), tolerance = 1e-8, ignore_attr = TRUE)
 })
