@@ -31,6 +31,30 @@ From profiles of the 3 million rows, one run each, on a shared machine whose loa
 
 The node and the shell now print doubles with `zmij`. That was not timed alone.
 
+## On a machine of its own
+
+Release builds took turns on 32 AMD EPYC cores, with the seeds 771201 to 771203. [The manual](../docs/performance.md#reading-a-table) has the ranges. Thirteen cases ran at once, unpinned, which costs the new build more, as it has more threads.
+
+I had expected HTTP to be level, as it was before datasets came in parts. It is not: the screen for codes and labels takes a quarter of the parser's thread.
+So I gave the screen a thread of its own, fed in batches of 64 kB. The commit "Screen an upload on a thread of its own" has that, and the next removes it.
+
+| HTTP, 10 million rows, s | Plain | With a column of text |
+|---|---|---|
+| ff42fc08 | 3.29, 3.23, 2.71 | 3.54, 3.79, 3.34 |
+| as it is, beside the interfaces' benchmark | 3.96, 3.29, 3.27 | 5.39, 4.80, 4.96 |
+| the screen on its own thread, beside the other readings | 4.35, 5.14, 4.10 | 5.83, 6.87, 5.86 |
+
+The loads differed, but it gained nothing on the shared machine either. Handing over a batch probably costs as much as screening it once the cores are busy.
+Nor did the shell gain by parsing a plain file a second time beside its first reading: 2.0 to 2.2 s for 3 million rows, against 2.0 to 2.5.
+The manual's other rows are from the build with that thread, which only a screened upload starts. Checking a file while it arrives, and a cheaper hash for labels, were not tried.
+
+## The gaps between interfaces
+
+At 30,000 sites the interfaces differ by no more than one of them does from run to run. At 500, Python adds about 0.06 s and R 0.12 s, much of which is loading packages.
+The gaps grow with the rows that a client touches, so reading was by far the worst, and then large results.
+R spent 0.6 of its 1.3 s for a map of 300,000 cells on names for the rows, and 0.2 s on turning the result into a string. Both are gone, and Python parses results with PyArrow. These were not timed again alone.
+R still takes 0.4 s for each million numbers of a result. Sending it doubles would end that, and the 4 in 100,000 that its parser rounds the other way.
+
 ## Found on the way
 
 - Two pollutants could not be given by path. Python's refusal advised `cholla.read`, which refuses tables.
