@@ -38,7 +38,7 @@ pub use meaning::{Holds, Labels};
 pub use options::{Dates, Decimal, Interface, Options, Spelling};
 pub use part::Storage;
 pub use reading::{Reading, Request, Table};
-pub use screen::{Feed, Screen, as_labels};
+pub use screen::{Screen, as_labels};
 pub use sites::{SiteChoice, Sites};
 pub use source::{Allowance, Cursor, Source};
 pub use uses::{Use, Wanted};

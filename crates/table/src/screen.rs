@@ -1,7 +1,6 @@
 //! The guard against codes and doubtful labels, for a dataset whose numbers another parser reads.
 
 use std::borrow::Cow;
-use std::sync::mpsc::{SyncSender, sync_channel};
 
 use crate::cells::moments;
 use crate::codes::Spread;
@@ -15,8 +14,6 @@ use crate::{Interface, Options, Result, Use};
 const MOST_DOUBT_BYTES: usize = 4096;
 /// So is one with more than this many different codes in all its columns, since each takes memory.
 const MOST_CODES: usize = 4096;
-/// Cells go to the screen's thread in batches of about this many bytes. Four are in hand.
-const BATCH_BYTES: usize = 64 << 10;
 
 /// The name under which a column is doubted only as a column of labels.
 pub fn as_labels(column: &str) -> String {
@@ -27,8 +24,6 @@ pub fn as_labels(column: &str) -> String {
 #[derive(Default)]
 pub struct Screen {
     rows: usize,
-    /// How many cells of the last row have come.
-    cells: usize,
     columns: Vec<(String, Spread)>,
     codes: usize,
     origin: Origin,
@@ -37,30 +32,7 @@ pub struct Screen {
     dates: Option<usize>,
 }
 
-/// Takes the rows for a [`Screen`] on another thread.
-pub struct Feed {
-    batch: Batch,
-    has_begun: bool,
-    sender: SyncSender<Batch>,
-}
-
-#[derive(Default)]
-struct Batch {
-    /// Only the first has it.
-    header: Option<Vec<String>>,
-    items: Vec<Item>,
-    words: String,
-}
-
-enum Item {
-    /// A row begins, with these as its first two coordinates.
-    Site([f64; 2]),
-    Number(f64),
-    /// Its place in the batch's `words`.
-    Word(std::ops::Range<usize>),
-}
-
-impl Feed {
+impl Screen {
     /// The next row: its first two coordinates, and each cell as a number, or else as its text.
     pub fn add<'a>(
         &mut self,
@@ -68,73 +40,23 @@ impl Feed {
         site: [f64; 2],
         cells: impl Iterator<Item = std::result::Result<f64, Cow<'a, str>>>,
     ) {
-        if !std::mem::replace(&mut self.has_begun, true) {
-            self.batch.header = Some(header.to_vec());
-        }
-        self.batch.items.push(Item::Site(site));
-        for cell in cells {
-            let Batch { items, words, .. } = &mut self.batch;
-            items.push(cell.map(Item::Number).unwrap_or_else(|word| {
-                words.push_str(&word);
-                Item::Word(words.len() - word.len()..words.len())
-            }));
-            if size_of_val(&items[..]) + words.len() >= BATCH_BYTES {
-                self.flush();
-            }
-        }
-    }
-
-    fn flush(&mut self) {
-        let next = Batch { items: Vec::with_capacity(self.batch.items.len() + 2), ..Batch::default() };
-        // It fails only if the screen's thread has panicked, which joining it tells.
-        _ = self.sender.send(std::mem::replace(&mut self.batch, next));
-    }
-}
-
-impl Screen {
-    /// Screens the rows that `parse` feeds it. That has a thread of its own, and so adds little to an upload's time.
-    pub fn beside<T>(parse: impl FnOnce(&mut Feed) -> T) -> (T, Self) {
-        std::thread::scope(|scope| {
-            let (sender, batches) = sync_channel(2);
-            let worker = scope.spawn(move || batches.into_iter().fold(Self::default(), Self::with));
-            let mut feed = Feed { batch: Batch::default(), has_begun: false, sender };
-            let parsed = parse(&mut feed);
-            feed.flush();
-            drop(feed);
-            (parsed, worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-        })
-    }
-
-    fn with(mut self, Batch { header, items, words }: Batch) -> Self {
-        if let Some(header) = header {
+        if self.rows == 0 {
+            self.columns = header.iter().map(|name| (name.clone(), Spread::default())).collect();
             self.dates = header.iter().position(|name| name == "time");
-            self.columns = header.into_iter().map(|name| (name, Spread::default())).collect();
         }
-        for item in items {
-            match item {
-                Item::Site(site) => {
-                    (self.rows, self.cells) = (self.rows + 1, 0);
-                    self.origin.add(site, || Place { row: self.rows, line: None }.into());
-                }
-                Item::Number(number) => self.add(Ok(number)),
-                Item::Word(range) => self.add(Err(&words[range])),
+        self.rows += 1;
+        let place = Place { row: self.rows, line: None };
+        self.origin.add(site, || place.into());
+        for (column, ((_, spread), cell)) in self.columns.iter_mut().zip(cells).enumerate() {
+            let number = cell.map_err(|word| self.spellings.add(self.rows, column, &word)).ok();
+            if self.dates == Some(column) && number.and_then(moments::of_digits).is_none() {
+                self.dates = None;
             }
+            let Some(number) = number.filter(|_| self.codes <= MOST_CODES) else { continue };
+            let known = spread.different_codes();
+            spread.add(number, || Sighting { place: place.into(), text: Cell::Double(number).shown() });
+            self.codes += spread.different_codes() - known;
         }
-        self
-    }
-
-    fn add(&mut self, cell: std::result::Result<f64, &str>) {
-        let (column, place) = (self.cells, Place { row: self.rows, line: None });
-        self.cells += 1;
-        let number = cell.map_err(|word| self.spellings.add(self.rows, column, word)).ok();
-        if self.dates == Some(column) && number.and_then(moments::of_digits).is_none() {
-            self.dates = None;
-        }
-        let Some(number) = number.filter(|_| self.codes <= MOST_CODES) else { return };
-        let spread = &mut self.columns[column].1;
-        let known = spread.different_codes();
-        spread.add(number, || Sighting { place: place.into(), text: Cell::Double(number).shown() });
-        self.codes += spread.different_codes() - known;
     }
 
     /// Fails if the sites or the `value` have a code. Returns the other columns that have one, or a doubtful label, each with the refusal

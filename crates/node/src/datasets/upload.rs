@@ -334,23 +334,17 @@ fn check_rows(
     is_screened: bool,
     mut typing: Option<&mut Typing<Bounded>>,
 ) -> Result<(Checked, Doubts), api::Error> {
-    let mut parse = |mut feed: Option<&mut table::Feed>| {
-        geometry::Dataset::check_each(source, |[x, y, _], numbers, table| {
-            if let Some(feed) = &mut feed {
-                let cell = |(column, number): (usize, &Option<f64>)| number.ok_or_else(|| table.text(column));
-                feed.add(table.header(), [x, y], numbers.iter().enumerate().map(cell));
-            }
-            if let Some(typing) = &mut typing {
-                typing.add(table.header(), numbers);
-            }
-        })
-    };
-    let (checked, screen) = if is_screened {
-        let (checked, screen) = table::Screen::beside(|feed| parse(Some(feed)));
-        (checked, Some(screen))
-    } else {
-        (parse(None), None)
-    };
+    let mut screen = is_screened.then(table::Screen::default);
+    let checked = geometry::Dataset::check_each(source, |[x, y, _], numbers, table| {
+        if let Some(screen) = &mut screen {
+            let cells =
+                numbers.iter().enumerate().map(|(column, number)| number.ok_or_else(|| table.text(column)));
+            screen.add(table.header(), [x, y], cells);
+        }
+        if let Some(typing) = &mut typing {
+            typing.add(table.header(), numbers);
+        }
+    });
     let checked = checked.map_err(api::invalid)?;
     let doubts =
         screen.map_or(Ok(Doubts::new()), |screen| screen.finish(&checked.axes)).map_err(api::invalid)?;
