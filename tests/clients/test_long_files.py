@@ -11,19 +11,19 @@ import pytest
 from asking import POINT
 from cluster import BINARY, as_flags
 
-NOTES = ",".join(["n" * 4000] * 50)
+NOTES = ",".join(["n" * 4000] * 100)
 IN_R = f"c({', '.join(f'{name} = {it}' for name, it in POINT.items())})"
 
 
 @pytest.fixture(scope="module")
 def tables(tmp_path_factory, connection):
-    """The same rows alone and among 200 MB of unused columns, and their log-likelihood."""
+    """The same rows alone and among 400 MB of unused columns, and their log-likelihood."""
     folder, rng = tmp_path_factory.mktemp("long"), np.random.default_rng(1)
     frame = pd.DataFrame(100 * rng.random((1000, 4)), columns=["x", "y", "height", "value"]).assign(plot=[1, 2] * 500)
     frame.to_csv(folder / "short.csv", index=False)
     header, *rows = (folder / "short.csv").read_text().splitlines()
     with (folder / "long.csv").open("w") as file:
-        print(header, *(f"note{nth}" for nth in range(50)), sep=",", file=file)
+        print(header, *(f"note{nth}" for nth in range(100)), sep=",", file=file)
         file.writelines(f"{row},{NOTES}\n" for row in rows)
     yield (
         folder / "short.csv",
@@ -60,7 +60,9 @@ def test_unused_columns_take_no_memory(interface, tables, cluster, run, r_librar
         assert f"{loglik:.12f}"[:9] in printed
         return 1024 * int(printed.split()[-1])
 
-    assert peak(long) - peak(short) < long.stat().st_size / 2
+    # The parts that the shell has in flight take about 100 MB, however long the file is.
+    growth = peak(long) - peak(short)
+    assert growth < long.stat().st_size / 2
 
 
 def test_r_sends_each_file_once(tables, cluster, run, r_library):
