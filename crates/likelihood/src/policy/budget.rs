@@ -2,7 +2,8 @@
 //! a unit of its own, and is asked.
 
 use check::{Probes, TOLERANCE};
-use method::{Budget, Job, Pilot, Singular};
+use geometry::Sites;
+use method::{Budget, Extent, Job, Pilot, Singular};
 use problem::Problem;
 use problem::aims::{Guess, MOST_SIZE, SMALL, rank};
 use problem::setup::Setup;
@@ -24,6 +25,8 @@ const MOST_FOR_GRADIENT: f64 = 100.0;
 /// With at most this many sites a block can be regressed on all earlier variables, in double, at little cost. The budget
 /// may then be tightened by the cube of that.
 const FEW_SITES: f64 = 1_200.0;
+/// From this many sites a first attempt may take [fewer probes](first_probes).
+const MANY_SITES: usize = 200_000;
 
 /// Also sets how many probes the check takes. A budget of zero stands for all double.
 /// Fails if the matrix is plainly singular in double, and too large for more digits.
@@ -71,7 +74,10 @@ pub(crate) fn choose(
     let aim = if n <= FEW_SITES { GRADIENT_AIM / GRADIENT_MARGIN } else { GRADIENT_AIM };
     let for_gradient = (aim / misfit.max(1.0)).powi(2) * rank(n);
     let tuning = attempt.tuning().inspect(|tuning| tuning.aim(setup, sites.len(), guess));
-    let usual = Choice { probes: setup.probes, budget: predicted(setup.probes, sites.len(), guess) };
+    let usual = Choice {
+        probes: first_probes(attempt, setup, sites),
+        budget: predicted(setup.probes, sites.len(), guess),
+    };
     Ok(attempt.choose_predictors(setup, sites, |setup, kept_for| {
         let tuned = tuning.and_then(|tuning| tuning.choose(setup, sites.len(), kept_for));
         let Choice { probes, budget } = tuned.unwrap_or(usual);
@@ -79,6 +85,14 @@ pub(crate) fn choose(
         let budget = if setup.gradient.is_empty() { budget } else { for_gradient.clamp(least, budget) };
         Choice { probes, budget }
     }))
+}
+
+/// The probes that an attempt takes with its predicted budget. That leaves room for errors that gather in few places. On a
+/// large surface the room is seldom needed, and every vector travels.
+fn first_probes(attempt: &Attempt, setup: &Setup, sites: &Sites) -> Probes {
+    let is_usual = setup.probes == Probes::USUAL && attempt.request.targets(1) == 0;
+    let is_large = sites.len() >= MANY_SITES && Extent::of(sites) == Extent::Surface;
+    if is_usual && is_large { Probes::FEW } else { setup.probes }
 }
 
 /// The error in twice the log-likelihood that each order of the check's terms may take, by the pilot's guess.
