@@ -23,6 +23,9 @@ We could have kept the log-determinant. But the quadratic form would need a prod
 The preconditioner is that of Schäfer, Katzfuss and Owhadi: Vecchia's approximation of the field *without* its noise, from 31 neighbours, and an incomplete Cholesky factor to bring the noise in.
 *Wrong guess:* that a step would gain a factor of ten, and so that seven would be needed. On the case above the residual went 1,500, 29, 0.85, 0.018, 0.0005. The inner solve takes two steps.
 
+Smooth fields take more: on a raster with a gap, 7 steps at a smoothness of 1.5, and 11 at 3. At 5 the incomplete factor broke down, until a thousandth of the noise was moved into the field; it then took 15.
+So that is tried if a first inner solve fails.
+
 | The means by | |
 |---|---|
 | the maps' treecode, twice (the commit "Map new values at the same sites from kept variances") | Its worst-case rounding grows with the sites, and at 800,000 broke the tolerance. The attempt had taken 56 by then. |
@@ -47,9 +50,30 @@ Each batch of a map was worked out twice in full, against flipped bits. But any 
 and makes only the last regression again. On 200,000 of the sites above and a grid of 62,500, its regressions went from 10.6 core-seconds to 6.1, in a command of about 62. Each pass's treecode took 3.6.
 We did not replace that regression by a check of its weights, which would still generate every entry.
 
+## Measured
+
+Single runs. The first row is the case above, and the others are from `bench/next_hour.py`, which also holds each map against one from a factor. None was off by more than 0.02 of the two bounds.
+The first maps of the last four rows still searched twice.
+
+| Sites, smoothness, nugget over variance; targets | First | Next | Share |
+|---|---|---|---|
+| 800,000 clustered, 0.8, 0.56; 250,000 | 277 in 6.3 GB | 33 and 31, in 1.0 GB | 0.12 |
+| 50,000 on the sphere, 1, 0.05; a grid of 170 | 14.9 | 5.8 | 0.39 |
+| the same, 1e-4 | 14.8 | 6.8 | 0.46 |
+| 50,000 even, 0.5, 1e-7; 10,000 | 9.0 | 2.5 | 0.28 |
+| 50,000 in cities, 1.5, 1e-6; 10,000 | 27 | 25: rounding rules the solve out, in about 0.8 | |
+| 100,000 even, 0.5, 0.05; 31,000 | 27 | 5.8 | 0.21 |
+| 100,000 in cities, 1.5, 0.01; 31,000 | 46 | 7.8 | 0.17 |
+| 50,000 even, 2.5, 0.5; 16,000 | 48 | 2.5 | 0.05 |
+| 20,000 even, 0.5, 0.05; 100 | 3.8 | 0.9 | 0.23 |
+
+**So the aim is met on the case that set it, and missed on the sphere,** where one product costs far more. Rounding the coordinates to one double for the rough products gained nothing there: 3.7 to 4.0 against 3.1 to 4.9, in three runs each.
+On four one-core nodes, a map of 120,000 sites took 9.9 s and then 4.0 s. With its node killed or paused on the way, it had the same bits.
+
 ## Not done
 
 - **It runs on one node,** whose threads share only the products and the regressions. On a wide gang of one-core nodes the first map ends sooner. The triangular solves would need a round of messages for each level.
 - An hour in which one sensor is silent is a first map. Its variances differ only near that sensor, but no bound says by how much.
 - Merged stations, random effects, replicates, times and volumes are not served.
-- With next to no noise the solve is tried and fails each hour, which is wasted time.
+- A solve that fails is tried again each hour. At worst that wastes 27 products, which is about the cost of a first map.
+- It shows no progress.

@@ -119,6 +119,14 @@ def test_a_solve_that_cannot_be_vouched_for_gives_way_to_a_factor(cluster):
     assert not any(run(cluster, hour(nth), point)[0] for nth in (0, 1))
 
 
+@pytest.mark.parametrize("value", [0, 7])
+def test_values_that_are_all_alike(cluster, value):
+    point = PARAMETERS | {"nugget": 6.0}
+    run(cluster, hour(0), point)
+    is_reused, _, found = run(cluster, hour(0).assign(value=value), point)
+    assert is_reused and abs(found["mean"] - value).max() < 1e-9
+
+
 def test_lost_and_damaged_files_cost_only_time(tmp_path):
     with Cluster(4, tmp_path) as cluster:
         run(cluster, hour(0))

@@ -21,6 +21,8 @@ const NEIGHBOURS: usize = WIDTH - 1;
 pub(super) const BYTES: usize = 20 * WIDTH;
 /// This share of the sill is added to `K`'s diagonal, so that sites may repeat.
 const JITTER: f64 = 1e-11;
+/// For a very smooth field the incomplete factor breaks down. This share of the noise is then added too.
+const LARGE_JITTER: f64 = 1e-3;
 /// A solve with `Q` stops at this share of its first residual, or after so many steps.
 const REDUCTION: f64 = 0.03;
 const MOST_STEPS: usize = 12;
@@ -46,27 +48,45 @@ impl Preconditioner {
         let (order, mut turns) = (sequence.order().to_vec(), vec![0; sites.len()]);
         order.iter().zip(0..).for_each(|(&site, turn)| turns[site as usize] = turn);
         let points = Vec::from_iter(order.iter().map(|&site| sites.point(site as usize)));
-        let (mut columns, mut l) = (vec![[0; WIDTH]; order.len()], vec![[0.0; WIDTH]; order.len()]);
-        in_parallel(
-            izip!(order.chunks(RUN), columns.chunks_mut(RUN), l.chunks_mut(RUN)),
-            |(run, columns, l)| {
-                geometry::checkpoint();
-                let mut rows = columns.iter_mut();
-                sequence.nearest_before(run, NEIGHBOURS, |site, nearest| {
-                    *rows.next().expect("each site has one") =
-                        from_fn(|nth| turns[*nearest.get(nth).unwrap_or(&site) as usize]);
-                });
-                for (columns, l) in columns.chunks(PANEL).zip(l.chunks_mut(PANEL)) {
-                    regress((&points, covariance), columns, l);
-                }
-            },
-        );
+        let mut columns = vec![[0; WIDTH]; order.len()];
+        in_parallel(order.chunks(RUN).zip(columns.chunks_mut(RUN)), |(run, columns)| {
+            geometry::checkpoint();
+            let mut rows = columns.iter_mut();
+            sequence.nearest_before(run, NEIGHBOURS, |site, nearest| {
+                *rows.next().expect("each site has one") =
+                    from_fn(|nth| turns[*nearest.get(nth).unwrap_or(&site) as usize]);
+            });
+        });
+        let least = noise.iter().copied().fold(f64::INFINITY, f64::min);
         let noise = Vec::from_iter(order.iter().map(|&site| noise[site as usize]));
-        Self { r: incomplete_factor(&columns, &l, &noise), order, columns, l, noise }
+        let mut it = Self { l: vec![[0.0; WIDTH]; order.len()], r: Vec::new(), order, columns, noise };
+        for share in [0.0, LARGE_JITTER] {
+            let jitter = JITTER * covariance.at_squared_distance(0.0) + share * least;
+            in_parallel(it.columns.chunks(RUN).zip(it.l.chunks_mut(RUN)), |(columns, l)| {
+                geometry::checkpoint();
+                for (columns, l) in columns.chunks(PANEL).zip(l.chunks_mut(PANEL)) {
+                    regress((&points, covariance, jitter), columns, l);
+                }
+            });
+            it.r = Vec::new();
+            it.r = incomplete_factor(&it.columns, &it.l, &it.noise);
+            if it.smooth(&vec![1.0; points.len()]).1 {
+                break;
+            }
+        }
+        it
     }
 
     /// About `inv(Sigma)` times a vector.
     pub fn apply(&self, vector: &[f64]) -> Vec<f64> {
+        let (mut field, _) = self.smooth(vector);
+        let solution = self.add_precision(&field, vec![0.0; vector.len()]);
+        self.order.iter().zip(solution).for_each(|(&site, entry)| field[site as usize] = entry);
+        field
+    }
+
+    /// About `inv(Q) inv(D)` times one of the caller's vectors, from coarse to fine; and whether that solve converged.
+    fn smooth(&self, vector: &[f64]) -> (Vec<f64>, bool) {
         let scaled = izip!(&self.order, &self.noise).map(|(&site, noise)| vector[site as usize] / noise);
         let mut field = Descent::from(vec![0.0; vector.len()], scaled.collect());
         let size =
@@ -75,16 +95,11 @@ impl Preconditioner {
         let times = |x: &[f64]| {
             Some(self.add_precision(x, izip!(x, &self.noise).map(|(x, noise)| x / noise).collect()))
         };
-        for _ in 0..MOST_STEPS {
+        let has_converged = (0..MOST_STEPS).any(|_| {
             field.step(self.solve_incompletely(field.residual.clone()), times);
-            if size(&field) <= aim {
-                break;
-            }
-        }
-        let mut result = field.residual;
-        let solution = self.add_precision(&field.x, vec![0.0; vector.len()]);
-        self.order.iter().zip(solution).for_each(|(&site, entry)| result[site as usize] = entry);
-        result
+            size(&field) <= aim
+        });
+        (field.x, has_converged)
     }
 
     /// `y + L'L x`.
@@ -122,7 +137,11 @@ fn gather(columns: &[u32; WIDTH], row: &Row, x: &[f64]) -> f64 {
 }
 
 /// The rows of `L` for up to a panel of sites, each in a lane of its own.
-fn regress((points, covariance): (&[[f64; 3]], &Covariance), columns: &[[u32; WIDTH]], rows: &mut [Row]) {
+fn regress(
+    (points, covariance, jitter): (&[[f64; 3]], &Covariance, f64),
+    columns: &[[u32; WIDTH]],
+    rows: &mut [Row],
+) {
     type Lanes = [f64; PANEL];
     const fn start(row: usize) -> usize {
         row * (row + 1) / 2
@@ -134,7 +153,6 @@ fn regress((points, covariance): (&[[f64; 3]], &Covariance), columns: &[[u32; WI
     };
     let points: [[Lanes; 3]; WIDTH] = from_fn(|nth| from_fn(|axis| from_fn(|lane| point(nth, lane)[axis])));
     let (mut matrix, mut weights) = ([[0.0; PANEL]; start(WIDTH)], [[0.0; PANEL]; WIDTH]);
-    let jitter = JITTER * covariance.at_squared_distance(0.0);
     tile::vectorized(
         #[inline(always)]
         || {
