@@ -72,7 +72,7 @@ On four one-core nodes, a map of 120,000 sites took 9.9 s and then 4.0 s. With i
 
 ## Not done
 
-- **It runs on one node,** whose threads share only the products and the regressions. On a wide gang of one-core nodes the first map ends sooner. The triangular solves would need a round of messages for each level.
+- **It runs on one node,** whose threads share only the products and the regressions. So a wide gang would end a first map sooner, and the way is not taken where the fit's share is forecast to be over eight times as fast as one node. There every hour still costs a first map. The triangular solves would need a round of messages for each level.
 - An hour in which one sensor is silent is a first map. Its variances differ only near that sensor, but no bound says by how much.
 - Merged stations, random effects, replicates, times and volumes are not served.
 - A solve that fails is tried again each hour. At worst that wastes 27 products, which is about the cost of a first map.

@@ -390,6 +390,7 @@ pub async fn for_its_fit(
     if is_map_only
         && submission.nodes.is_none()
         && let Some(seeking) = attempt(&submission.attempt).and_then(|it| it.seeking_variances(rows))
+        && !is_far_quicker_on_its_share((ledger, machine), &submission, rows).await?
     {
         let (seeking, demand) = price(seeking, rows, machine);
         let refusals = tokio::try_join!(ledger.refusal(fit, submission.demand), ledger.refusal(fit, demand))?;
@@ -402,6 +403,24 @@ pub async fn for_its_fit(
         submission.attempt = for_a_search(&submission.attempt);
     }
     Ok(submission)
+}
+
+/// Whether a map's usual attempt, on its share of the cluster, would end sooner than one from kept variances does on one node.
+async fn is_far_quicker_on_its_share(
+    (ledger, machine): (&Ledger, Machine),
+    usual: &Submission,
+    rows: usize,
+) -> Result<bool, ledger::Error> {
+    /// The usual attempt is up to this many times the work.
+    const DEARER: f64 = 8.0;
+    let status =
+        ledger.status(&ledger::Caller { owner: String::new(), role: ledger::Role::Operator }).await?;
+    let fits = std::collections::BTreeSet::from_iter(status.runs.iter().map(|run| run.fit));
+    let share = status.members.len() / (1 + fits.len());
+    Ok(attempt(&usual.attempt).is_some_and(|attempt| {
+        let forecast = Forecast::new(rows, &attempt, machine);
+        forecast.seconds(1) > DEARER * forecast.seconds(share.min(usual.demand.useful_nodes).max(1))
+    }))
 }
 
 /// An attempt whose stations have just been counted is new work, but admission takes it for work that it has accepted,
