@@ -15,7 +15,8 @@ use crate::record::{DatasetId, MemberId};
 /// The weight of the latest evaluation against all before it. A machine's speed varies by a fifth between two.
 const LATEST: f64 = 0.4;
 /// A node times its own throughput on a little work of one kind, which overstates how much machines differ. So we raise the
-/// throughput to this power.
+/// throughput to this power. And we never count on more than the median's: the whole gang waits for a member that was given too
+/// much, while one that was given too little borrows from its neighbours.
 const OF_THROUGHPUT: f64 = 0.5;
 /// The weight of a measured rate, against that guess from the throughput.
 const OF_RATE: f64 = 0.85;
@@ -64,7 +65,7 @@ impl Rates {
 /// What one worker of each of these nodes is expected to get through on a dataset. Only the ratios between them mean
 /// anything.
 pub fn expected(gang: &[&Node], dataset: DatasetId) -> Vec<f64> {
-    let guess = |node: &Node| node.throughput.powf(OF_THROUGHPUT);
+    let guess = |node: &Node| node.throughput.min(1.0).powf(OF_THROUGHPUT);
     let ratio = |node: &Node| Some(node.rate.filter(|rate| rate.dataset == dataset)?.value / guess(node));
     let mean = geometric_mean(gang.iter().filter_map(|node| ratio(node)));
     gang.iter().map(|node| guess(node) * ratio(node).map_or(1.0, |it| (it / mean).powf(OF_RATE))).collect()
