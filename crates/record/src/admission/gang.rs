@@ -1,8 +1,10 @@
 //! Choosing the nodes of one gang.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+
+use itertools::Itertools;
 
 use super::{Capacities, Cuts, Job, Node, Queue, Tenant, rates, shares};
 use crate::record::{Demand, FitId, MemberId, OwnerId, RunId};
@@ -42,6 +44,8 @@ pub struct Cluster<'a> {
     pub nodes: Vec<Node>,
     /// For each node, the fit and the owner that it is kept for, until that fit's next evaluation starts.
     kept: Vec<Option<(FitId, OwnerId)>>,
+    /// All the fits that have a last gang, and no run at present.
+    returning: BTreeSet<FitId>,
     cuts: &'a Cuts,
     reserved: Option<Reservation>,
     /// The nodes that the evaluation in hand keeps away from.
@@ -69,9 +73,22 @@ impl<'a> Cluster<'a> {
         kept: impl Iterator<Item = (MemberId, &'q Queue)>,
         cuts: &'a Cuts,
     ) -> Self {
-        let kept: HashMap<_, _> = kept.map(|(node, queue)| (node, (queue.fit, queue.owner))).collect();
-        let kept = nodes.iter().map(|node| kept.get(&node.peer.id).copied()).collect();
-        Self { nodes, kept, cuts, reserved: None, shunned: BTreeSet::new(), giving_way: BTreeSet::new() }
+        let kept = kept.map(|(node, queue)| (node, (queue.fit, queue.owner))).into_group_map();
+        let returning = kept.values().flatten().map(|&(fit, _)| fit).collect();
+        let of_node = |node: &Node| {
+            let came_last = |&(fit, _): &(FitId, _)| node.last_tenant.is_some_and(|it| it.0 == fit);
+            kept.get(&node.peer.id)?.iter().copied().max_by_key(came_last)
+        };
+        let kept = nodes.iter().map(of_node).collect();
+        Self {
+            nodes,
+            kept,
+            returning,
+            cuts,
+            reserved: None,
+            shunned: BTreeSet::new(),
+            giving_way: BTreeSet::new(),
+        }
     }
 
     /// Keeps the next gang off some nodes, if the rest can hold this `demand`. It then returns what they have.
@@ -161,6 +178,7 @@ impl<'a> Cluster<'a> {
         for &i in &gang {
             self.nodes[i].runs.push(Tenant { run: RunId::MAX, owner: queue.owner, memory });
         }
+        self.returning.remove(&queue.fit);
         self.kept.iter_mut().for_each(|kept| _ = kept.take_if(|(fit, _)| *fit == queue.fit));
         Some((gang.iter().map(|&i| self.nodes[i].peer.id).collect(), memory, shares))
     }
@@ -217,8 +235,10 @@ impl<'a> Cluster<'a> {
     }
 
     /// The most that a new run of a fit may have on a node.
-    fn room(&self, i: usize, &Queue { owner, since, .. }: &Queue, is_quick: bool) -> u64 {
+    fn room(&self, i: usize, &Queue { fit, owner, since, is_patient, .. }: &Queue, is_quick: bool) -> u64 {
         let node = &self.nodes[i];
+        let is_spared = |other| is_patient && other != fit && self.returning.contains(&other);
+        let of_returning = node.last_tenant.filter(|it| is_spared(it.0)).map_or(0, |it| it.1);
         let reservation = self.reserved.filter(|reserved| !(is_quick && reserved.is_blocked));
         let reserved = reservation.map_or(0, |it| it.bytes + node.used_after(it.since));
         let (used, is_newcomer) = (node.used_after(0), node.runs.iter().all(|it| it.owner != owner));
@@ -231,7 +251,7 @@ impl<'a> Cluster<'a> {
             Some(it) => lane - node.lane_used_after(it.since, it.owner).min(lane),
             None => lane,
         };
-        let in_the_way = used - node.lane_used_after(since, owner);
+        let in_the_way = used + of_returning - node.lane_used_after(since, owner);
         node.memory.saturating_sub(in_the_way.max(reserved)).max(in_lane.min(passing))
     }
 

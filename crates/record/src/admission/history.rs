@@ -14,6 +14,8 @@ use crate::record::{DatasetId, FitId, MemberId, RunId};
 /// time that its last points took if that is longer.
 const REST: Duration = Duration::from_millis(500);
 const BUSY_FOR_EACH_REST: u32 = 10;
+/// A fit is [patient](Queue::is_patient) for this many times as long as its last evaluation took.
+const PATIENCE: f64 = 1.5;
 /// A fit's claim lasts this long, unless its driver renews it.
 const CLAIM: Duration = Duration::from_secs(1);
 /// The datasets that a node is taken to have in memory.
@@ -28,13 +30,20 @@ const VACANCY: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub struct History {
     fits: BTreeMap<FitId, Seen>,
-    /// Latest first.
-    warm: HashMap<MemberId, VecDeque<DatasetId>>,
+    warm: HashMap<MemberId, Warmth>,
     preparations: BTreeMap<Place, Preparation>,
     /// What fits that search for their starting points will want, and when their drivers last said so.
     claims: BTreeMap<FitId, (Want, Instant)>,
     /// Since when each run has had a vacant place.
     vacancies: BTreeMap<RunId, Instant>,
+}
+
+/// What has lately run on a node.
+#[derive(Default)]
+struct Warmth {
+    /// Latest first.
+    datasets: VecDeque<DatasetId>,
+    last_tenant: Option<(FitId, u64)>,
 }
 
 /// The latest run of an evaluation that has not ended.
@@ -53,6 +62,9 @@ struct Seen {
     ended: u64,
     busy_since: Instant,
     resting_since: Option<Instant>,
+    /// When it was first seen running after its latest answer.
+    started: Option<Instant>,
+    patient_until: Instant,
     /// Whether it has ever come back from a rest. Many fits have only one evaluation.
     is_looping: bool,
 }
@@ -69,15 +81,29 @@ impl History {
                 queue.want = want;
             }
             let (mut busy_since, mut is_looping) = (now, false);
+            let (mut started, mut patient_until) = (None, now);
             if let Some(seen) = before.remove(&queue.fit) {
                 busy_since = seen.resting_since.map_or(seen.busy_since, |_| now);
                 // The rest may have been too short for anyone to see it.
                 is_looping = seen.is_looping || seen.queue.submitted < queue.submitted;
-                queue.answered = if seen.ended < queue.ended() { next_run } else { seen.queue.answered };
+                (queue.answered, started, patient_until) =
+                    (seen.queue.answered, seen.started, seen.patient_until);
+                if seen.ended < queue.ended() {
+                    let answered = seen.resting_since.unwrap_or(now);
+                    let took = started.take().map_or(Duration::ZERO, |started| answered - started);
+                    (queue.answered, patient_until) = (next_run, answered + took.mul_f64(PATIENCE));
+                }
                 queue.last_gang = seen.queue.last_gang;
             }
+            if !queue.running.is_empty() {
+                (started, patient_until) = (started.or(Some(now)), now);
+            }
+            queue.is_patient = now < patient_until;
             let (ended, queue) = (queue.ended(), queue.without_evaluations());
-            self.fits.insert(queue.fit, Seen { queue, ended, busy_since, resting_since: None, is_looping });
+            self.fits.insert(
+                queue.fit,
+                Seen { queue, ended, busy_since, resting_since: None, started, patient_until, is_looping },
+            );
         }
         for (fit, mut seen) in before {
             let since = *seen.resting_since.get_or_insert(now);
@@ -134,20 +160,22 @@ impl History {
             BTreeSet::from_iter(self.preparations.values().filter(|it| it.is_overdue).map(|it| it.run));
         for node in nodes {
             node.overdue = node.preparing.iter().copied().filter(|run| overdue.contains(run)).collect();
-            let datasets = before.remove(&node.peer.id).unwrap_or_default();
-            node.datasets = datasets.iter().copied().collect();
-            self.warm.insert(node.peer.id, datasets);
+            let warmth = before.remove(&node.peer.id).unwrap_or_default();
+            (node.datasets, node.last_tenant) =
+                (warmth.datasets.iter().copied().collect(), warmth.last_tenant);
+            self.warm.insert(node.peer.id, warmth);
         }
     }
 
     /// Notes where evaluations are about to start.
     pub fn note(&mut self, decisions: &[Decision]) {
         for decision in decisions {
-            let Decision::Start { place: (fit, _), gang, .. } = decision else { continue };
+            let Decision::Start { place: (fit, _), gang, memory, .. } = decision else { continue };
             let Some(Seen { queue, .. }) = self.fits.get_mut(fit) else { continue };
             queue.last_gang.clone_from(gang);
             for &member in gang {
-                let datasets = self.warm.entry(member).or_default();
+                let Warmth { datasets, last_tenant } = self.warm.entry(member).or_default();
+                *last_tenant = Some((*fit, *memory));
                 datasets.retain(|&dataset| dataset != queue.dataset);
                 datasets.push_front(queue.dataset);
                 datasets.truncate(WARM_DATASETS);

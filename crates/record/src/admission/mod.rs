@@ -84,6 +84,8 @@ pub struct Node {
     pub is_distant: bool,
     /// Those that it has computed on lately.
     pub datasets: Vec<DatasetId>,
+    /// The fit that started a run here last, and the memory of that run.
+    pub last_tenant: Option<(FitId, u64)>,
 }
 
 /// A run, as one of its nodes sees it.
@@ -142,6 +144,9 @@ pub struct Queue {
     /// The first run after its latest evaluation ended. However long ago that began, the fit's next turn comes after those
     /// of the fits that waited meanwhile.
     pub answered: RunId,
+    /// Whether it has waited for so short a time that it displaces no other fit. Both would then have to order their sites
+    /// and make their bases again. See `journal/batches.md`.
+    pub is_patient: bool,
     /// Where it ran last, or where it searches for its starting point.
     pub last_gang: Vec<MemberId>,
     /// The members that a waiting evaluation has lost before, by its `seq`. It keeps away from them if it can.
@@ -171,6 +176,7 @@ impl Node {
             rate: None,
             is_distant: false,
             datasets,
+            last_tenant: None,
         }
     }
 
@@ -355,7 +361,7 @@ impl Claim {
         let access = if self.held == 0 || width <= due { access } else { Access::Idle };
         let least = if self.held > 0 && forced.is_none() { lane.clamp(narrowest, width) } else { narrowest };
         let Some((gang, memory, shares)) = cluster.take_gang(&job, &self.queue, least..=width, access) else {
-            if self.held == 0 {
+            if self.held == 0 && !self.queue.is_patient {
                 cluster.reserve(&self.queue, &demand, width);
                 if access == Access::Anywhere {
                     cluster.make_way(self.queue.owner, &demand, width);

@@ -452,3 +452,49 @@ fn a_fit_that_has_just_had_an_answer_goes_after_one_that_waited_meanwhile() {
     history.complete(&mut queues, |_| true, now);
     assert_eq!(starts(nodes(1), queues), [(2, 1)]);
 }
+
+/// Twelve fits that each need the memory of three of 28 nodes, and submit again a moment after each answer.
+#[test]
+fn fits_that_take_turns_for_memory_seldom_move_and_none_waits_long() {
+    const TICKS_A_RUN: u64 = 100;
+    let (mut history, began, mut nodes) = (History::default(), Instant::now(), nodes(28));
+    let mut fits = Vec::from_iter((0..12).map(|fit| Queue { submitted: 1, ..queue(fit, 1, 8 * GIB, 42) }));
+    let (mut ends, mut answered, mut gangs) = ([0; 12], [0; 12], vec![Vec::new(); 12]);
+    let (mut runs, mut moves, mut longest_wait) = (0, 0, 0);
+    for tick in 1..40 * TICKS_A_RUN {
+        for (nth, fit) in fits.iter_mut().enumerate() {
+            if fit.unfinished == 0 {
+                *fit = Queue { submitted: fit.submitted + 1, since: runs, ..queue(fit.fit, 1, 8 * GIB, 42) };
+            } else if let Some(ended) = fit.running.pop_if(|_| tick >= ends[nth]) {
+                nodes.iter_mut().for_each(|node| node.runs.retain(|it| it.run != ended.run));
+                (fit.unfinished, answered[nth]) = (0, tick);
+            }
+        }
+        let mut queues = Vec::from_iter(fits.iter().filter(|fit| fit.unfinished > 0).cloned());
+        history.complete(&mut queues, |_| true, began + Duration::from_millis(100 * tick));
+        history.warm(&mut nodes);
+        let decisions = admit(nodes.clone(), &Absent::default(), queues, &Cuts::new());
+        history.note(&decisions);
+        for decision in decisions {
+            let Decision::Start { place: (fit, _), mut gang, memory, .. } = decision else {
+                panic!("{decision:?}")
+            };
+            gang.sort_unstable();
+            let (nth, fit) = (fit as usize, &mut fits[fit as usize]);
+            runs += 1;
+            gang.iter().for_each(|&id| nodes[id as usize].runs.push(Tenant { run: runs, owner: 0, memory }));
+            fit.running.extend(fit.jobs.pop_front().map(|job| Running {
+                job,
+                run: runs,
+                width: gang.len(),
+                age: 0,
+            }));
+            (fit.since, ends[nth]) = (runs, tick + TICKS_A_RUN + runs * 7 % 20);
+            longest_wait = longest_wait.max(tick - answered[nth]);
+            moves += u64::from(std::mem::replace(&mut gangs[nth], gang) != gangs[nth]);
+        }
+    }
+    println!("{runs} runs, {moves} moves, waits of up to {longest_wait}");
+    assert!(runs > 310 && 3 * moves < runs && longest_wait < 3 * TICKS_A_RUN);
+    assert!(fits.iter().all(|fit| 15 * fit.submitted > runs));
+}
