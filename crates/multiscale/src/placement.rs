@@ -19,6 +19,8 @@ const FEWEST_BLOCKS: usize = 16;
 const SHARE_OF_TOP: f64 = 0.05;
 /// The share of all work that grows with the number of near pairs: the bands, and the regressions of level 1.
 const SHARE_OF_NEAR: f64 = 0.4;
+/// That of level 2.
+const SHARE_OF_SECOND: f64 = 0.08;
 /// A span takes its memory however little work it is, so none counts for less than this share of the mean.
 const LEAST_COST: f64 = 0.8;
 /// Near pairs are counted at the finest level that has at most this many cells.
@@ -33,9 +35,9 @@ impl Shape {
         let mut shares = if shares.len() == self.nodes { shares.to_vec() } else { vec![1_000; self.nodes] };
         let groups = self.hosts_of(FIRST_TOP);
         if self.levels > FIRST_TOP && groups < self.nodes && groups <= MOST_CHOSEN {
-            let spared =
-                SHARE_OF_TOP * shares.iter().map(|&share| f64::from(share)).sum::<f64>() / groups as f64;
-            for group in 0..groups {
+            let all = shares.iter().map(|&share| f64::from(share)).sum::<f64>();
+            for (group, part) in self.parts_of_top().into_iter().enumerate() {
+                let spared = all * part;
                 let members = &mut shares[group * self.nodes / groups..(group + 1) * self.nodes / groups];
                 let fastest = members.iter_mut().zip(0..=u8::MAX).min_by_key(|(share, _)| Reverse(**share));
                 let (share, place) = fastest.expect("a group has a node");
@@ -49,12 +51,37 @@ impl Shape {
     pub(super) fn parts(&self, basis: &Basis) -> Vec<f64> {
         let sum = |costs: &[u16]| costs.iter().map(|&cost| f64::from(cost)).sum::<f64>();
         let costs = self.costs(basis);
-        let of_node = |node| {
-            let has_top = self.levels > FIRST_TOP && !self.patches_of_node(FIRST_TOP, node).is_empty();
-            let top = if has_top { SHARE_OF_TOP / self.hosts_of(FIRST_TOP) as f64 } else { 0.0 };
-            (1.0 - SHARE_OF_TOP) * sum(&costs[self.spans.of_node(node)]) / sum(&costs) + top
-        };
-        (0..self.nodes).map(of_node).collect()
+        let of_spans = |node| (1.0 - SHARE_OF_TOP) * sum(&costs[self.spans.of_node(node)]) / sum(&costs);
+        let mut parts = Vec::from_iter((0..self.nodes).map(of_spans));
+        self.parts_of_top().iter().enumerate().for_each(|(group, part)| parts[self.host(group)] += part);
+        parts
+    }
+
+    /// The part of all the work that each group's host has of the top levels. Some have several of those.
+    fn parts_of_top(&self) -> Vec<f64> {
+        let (levels, mut parts) = (FIRST_TOP..self.levels, Vec::new());
+        let each = SHARE_OF_TOP / levels.clone().map(|level| self.hosts_of(level)).sum::<usize>() as f64;
+        for level in levels {
+            parts.resize(self.hosts_of(FIRST_TOP), 0.0);
+            (0..self.hosts_of(level)).for_each(|nth| parts[self.group_of(level, nth)] += each);
+        }
+        parts
+    }
+
+    /// The group that has the `nth` host of a top level.
+    fn group_of(&self, level: usize, nth: usize) -> usize {
+        nth * self.hosts_of(FIRST_TOP) / self.hosts_of(level)
+    }
+
+    fn host(&self, group: usize) -> usize {
+        let place = self.hosts.0.get(group).copied().unwrap_or(0);
+        group * self.nodes / self.hosts_of(FIRST_TOP) + usize::from(place)
+    }
+
+    /// The patches of level 2 over each run of this many sites live with the first of those.
+    fn sites_together(&self) -> usize {
+        let is_agglomerated = self.blocks_in(FIRST_SHARED) < FEWEST_BLOCKS * self.nodes;
+        if is_agglomerated { FEWEST_BLOCKS * Hierarchy::sites_in_cell(FIRST_TOP) } else { 1 }
     }
 
     /// About what each span costs, in thousandths of the mean. A wide cell between clusters is near very many others.
@@ -70,7 +97,14 @@ impl Shape {
         let mean = (f64::from(near.iter().sum::<u32>()) / near.len() as f64).max(1.0);
         let cost =
             |&near: &u32| (1.0 - SHARE_OF_NEAR + SHARE_OF_NEAR * f64::from(near) / mean).max(LEAST_COST);
-        near.iter().map(|near| (1_000.0 * cost(near)) as u16).collect()
+        let together =
+            if self.levels > FIRST_SHARED { self.sites_together().div_ceil(self.spans.size) } else { 1 };
+        let of_run = |run: &[u32]| {
+            let mut costs = Vec::from_iter(run.iter().map(|near| cost(near) - SHARE_OF_SECOND));
+            costs[0] += SHARE_OF_SECOND * run.len() as f64;
+            costs
+        };
+        near.chunks(together).flat_map(of_run).map(|cost| (1_000.0 * cost) as u16).collect()
     }
 
     /// How many nodes a top level is spread over.
@@ -81,16 +115,12 @@ impl Shape {
     pub fn home_of_patch(&self, patch: usize) -> Home {
         match (self.level_of(patch), self.start_of_patch(patch)) {
             ((level @ FIRST_TOP.., nth), _) => {
-                let (hosts, groups) = (self.hosts_of(level), self.hosts_of(FIRST_TOP));
-                let group = nth * hosts / self.patches_in(level) * groups / hosts;
-                let place = self.hosts.0.get(group).copied().unwrap_or(0);
-                Home { node: group * self.nodes / groups + usize::from(place), strand: 0 }
+                let group = self.group_of(level, nth * self.hosts_of(level) / self.patches_in(level));
+                Home { node: self.host(group), strand: 0 }
             }
             // One heir takes all of a lost node's upper patches, since they read the near pairs that were gathered for it.
-            ((2, _), site) => {
-                let is_agglomerated = self.blocks_in(2) < FEWEST_BLOCKS * self.nodes;
-                let group = if is_agglomerated { FEWEST_BLOCKS * Hierarchy::sites_in_cell(3) } else { 1 };
-                Home { strand: 0, ..self.home_of_site(site - site % group) }
+            ((FIRST_SHARED, _), site) => {
+                Home { strand: 0, ..self.home_of_site(site - site % self.sites_together()) }
             }
             (_, site) => self.home_of_site(site),
         }
