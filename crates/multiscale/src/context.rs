@@ -158,7 +158,7 @@ impl Context {
     }
 
     pub fn reach(&self, node: usize) -> &Reach {
-        self.reaches[node].get_or_init(|| Reach::new(&self.basis, &self.shape, node))
+        self.reaches[node].get_or_init(|| Reach::new(&self.basis, &self.shape, &self.setup.predictors, node))
     }
 
     /// The bands whose pairs this node has made itself. Those of a lost node are divided between its heirs.

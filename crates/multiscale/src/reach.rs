@@ -8,7 +8,10 @@
 use std::ops::Range;
 
 use geometry::{Hierarchy, Level, SIBLINGS};
+use itertools::Itertools;
+use problem::predictors::Source;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tile::QUADS_IN_PANEL;
 
 use super::basis::Basis;
 use super::matrix::Readers;
@@ -20,6 +23,10 @@ pub(super) const ROW_DETAILS: Mask = 0x000e;
 /// The other way round.
 pub(super) const COLUMN_DETAILS: Mask = 0x1110;
 
+/// The regressions of level 1 read the blocks up to about this many hops of level 2 from their own.
+const HOPS_FROM_BELOW: u8 = 3;
+/// A node offers its pairs at least this many hops from its border, since kept predictors may go beyond the guess.
+const LEAST_SHARED_HOPS: u8 = 8;
 /// Two cells are near, so that their pair is put together from their children, up to about this many hops apart.
 const NEAR_HOPS: u8 = 6;
 
@@ -41,7 +48,7 @@ fn predictor_hops(basis: &Basis, level: usize) -> [u8; 2] {
         return [most; 2];
     }
     match (level < FIRST_TOP, basis.influence.is_some()) {
-        (true, false) => [4, 8],
+        (true, false) => [4, 6],
         (true, true) => [6, 9],
         (false, false) if !basis.levels[level].has_mixed() => [6, 9],
         (false, _) => [MOST_HOPS; 2],
@@ -58,16 +65,26 @@ struct OfLevel {
     predictors: FxHashMap<usize, bool>,
     /// Those of which no other node's regressions read anything.
     unshared: FxHashSet<usize>,
-    /// Those that are near a cell whose pairs the node makes.
+    /// Those that are near a cell whose pairs the node makes, and do not come after all of those.
     near_rows: FxHashSet<usize>,
+    /// Those that its regressions of the level below may read as blocks, if any of these is mixed. Such a block takes its
+    /// smooth covariances from this level.
+    from_below: Vec<usize>,
     /// Those through whose rotations the node takes vectors.
     in_spans: FxHashSet<usize>,
 }
 
 impl Reach {
-    pub fn new(basis: &Basis, shape: &Shape, node: usize) -> Self {
+    pub fn new(basis: &Basis, shape: &Shape, source: &Source, node: usize) -> Self {
         let level = |level: usize| {
-            let rows = shape.blocks_of_node(level - 1, node);
+            let (rows, below) = (shape.blocks_of_node(level - 1, node), &basis.levels[level - 1]);
+            let from_below = |guess: &dyn Fn() -> Vec<usize>| {
+                let known = || kept_cells(source, (level - 1, below), rows.clone());
+                let blocks = |cells: Vec<usize>| cells.iter().map(|cell| cell / SIBLINGS).dedup().collect();
+                let read = below.has_mixed().then(|| known().map_or_else(guess, blocks));
+                read.filter(|read| read.iter().any(|block| below.is_mixed(block * SIBLINGS)))
+                    .unwrap_or_default()
+            };
             let Some(cells) = basis.levels.get(level) else {
                 let all_if = |is_so: bool| 0..if is_so { shape.cells_in(level) } else { 0 };
                 let factoring = shape.tiling.grid.nodes();
@@ -75,23 +92,30 @@ impl Reach {
                     predictors: all_if(node < factoring).map(|cell| (cell, true)).collect(),
                     unshared: all_if(factoring == 1 && node == 0).collect(),
                     near_rows: all_if(!rows.is_empty()).collect(),
+                    from_below: from_below(&|| all_if(!rows.is_empty()).collect()),
                     ..OfLevel::default()
                 };
             };
             let (blocks, [details, smooth]) =
                 (shape.blocks_of_node(level, node), predictor_hops(basis, level));
             let own = blocks.start * SIBLINGS..blocks.end * SIBLINGS;
-            let hops = within_hops(cells, own.clone(), smooth);
-            let border = hops.iter().filter(|&(_, &hops)| hops == 1).map(|(&cell, _)| cell);
-            let shared = within_hops(cells, border, smooth);
+            // Only earlier details are predictors.
+            let guess = || {
+                let hops = within_hops(cells, own.clone(), smooth).into_iter();
+                hops.map(|(cell, hops)| (cell, hops <= details && cell < own.end)).collect()
+            };
+            let known = kept_cells(source, (level, cells), blocks);
+            let border = within_hops(cells, own.clone(), 1).into_keys().filter(|cell| !own.contains(cell));
+            let shared = within_hops(cells, border, smooth.max(LEAST_SHARED_HOPS));
+            let round_rows = |hops| within_hops(cells, rows.clone(), hops).into_keys();
             OfLevel {
-                // Only earlier details are predictors.
-                predictors: hops
-                    .into_iter()
-                    .map(|(cell, hops)| (cell, hops <= details && cell < own.end))
-                    .collect(),
-                unshared: own.filter(|cell| !shared.contains_key(cell)).collect(),
-                near_rows: within_hops(cells, rows, NEAR_HOPS).into_keys().collect(),
+                predictors: known
+                    .map_or_else(guess, |known| known.into_iter().map(|it| (it, true)).collect()),
+                unshared: own.clone().filter(|cell| !shared.contains_key(cell)).collect(),
+                near_rows: round_rows(NEAR_HOPS).filter(|&cell| cell < rows.end).collect(),
+                from_below: from_below(&|| {
+                    round_rows(if level == FIRST_SHARED { HOPS_FROM_BELOW } else { NEAR_HOPS }).collect()
+                }),
                 in_spans: shape
                     .spans_of_node(level, node)
                     .flat_map(|span| shape.cells(level, span))
@@ -113,15 +137,13 @@ impl Reach {
 
     /// The cells whose rotations the node may read. Some come more than once.
     pub fn rotated(&self, level: usize) -> impl Iterator<Item = usize> {
-        let OfLevel { predictors, near_rows, in_spans, .. } = &self.0[level - FIRST_SHARED];
-        predictors.keys().chain(near_rows).chain(in_spans).copied()
+        let OfLevel { near_rows, in_spans, .. } = &self.0[level - FIRST_SHARED];
+        self.expanded(level).chain(near_rows.iter().chain(in_spans).copied())
     }
 
-    /// Likewise for their moments. A mixed block below takes its smooth covariances from this level.
-    pub fn expanded(&self, basis: &Basis, level: usize) -> impl Iterator<Item = usize> {
-        let OfLevel { predictors, near_rows, .. } = &self.0[level - FIRST_SHARED];
-        let of_mixed = basis.levels[level - 1].has_mixed().then_some(near_rows);
-        predictors.keys().chain(of_mixed.into_iter().flatten()).copied()
+    /// Likewise for their moments, which take nine times the bytes.
+    pub fn expanded(&self, level: usize) -> impl Iterator<Item = usize> {
+        self.predictors(level).chain(self.0[level - FIRST_SHARED].from_below.iter().copied())
     }
 
     /// The quads of the cells `a >= b` that the node reads, given the `rows` whose parents' pairs it makes. It is only a guess
@@ -151,6 +173,18 @@ impl Reach {
         }
         read(cells) | if is_handed_up { SMOOTH } else { 0 }
     }
+}
+
+/// The cells of a level that some of its `blocks` read, in order, if their predictors are kept.
+fn kept_cells(source: &Source, (level, cells): (usize, &Level), blocks: Range<usize>) -> Option<Vec<usize>> {
+    let of_block = |block: usize| {
+        let ranked =
+            source.kept(level, block).and_then(|(kept, spare)| kept.ranked(spare, block, cells.count()));
+        let others = ranked.into_iter().flat_map(|it| it.quads).map(|quad| quad as usize / QUADS_IN_PANEL);
+        others.flat_map(|cell| cells.support(cell)).chain(block * SIBLINGS..(block + 1) * SIBLINGS)
+    };
+    let read = || FxHashSet::from_iter(blocks.flat_map(of_block)).into_iter().sorted_unstable().collect();
+    source.is_kept().then(read)
 }
 
 /// The cells of a level that are at `most` so many hops from some others, each with its hops from the nearest.

@@ -211,13 +211,7 @@ impl Bands {
         self.bands[node][level].get_or_init(|| {
             let (shape, reach) = (&self.context.shape, self.context.reach(node));
             let own = shape.blocks_of_node(level - 1, node);
-            let read = match self.context.readers(0, level, node).filter(|_| level < shape.levels) {
-                Some(readers) => (shape.patches_of_node(level, node))
-                    .flat_map(|patch| readers.blocks_of(patch))
-                    .flat_map(|block| (block * SIBLINGS..).take(SIBLINGS))
-                    .collect_vec(),
-                None => reach.predictors(level).collect(),
-            };
+            let read = reach.predictors(level);
             own.chain(read).map(|row| shape.patch_with(level - 1, row * SIBLINGS)).sorted().dedup().collect()
         })
     }

@@ -76,7 +76,7 @@ impl Part {
                 .extend(reach.rotated(level).map(block).chain(coarse()).map(|it| Self::Rotations(level, it)));
         }
         for level in (FIRST_SHARED..=top).filter(|_| context.matrix.has_expansions()) {
-            parts.extend(reach.expanded(&context.basis, level).map(|cell| Self::Moments(level, cell)));
+            parts.extend(reach.expanded(level).map(|cell| Self::Moments(level, cell)));
         }
         parts
     }
