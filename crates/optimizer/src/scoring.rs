@@ -54,8 +54,8 @@ const NEWTONS_AIM: f64 = 0.1;
 /// gives up.
 const NEWTONS_PATIENCE: [usize; 2] = [12, 28];
 /// A step that is expected to gain less than these many tolerances may be the last, and is evaluated without a gradient:
-/// with no [`Correction`], and with one. A curvature that is off by 45% or by 20% then leaves one tolerance.
-const LAST_GAIN: (f64, f64) = (5.0, 25.0);
+/// with no [`Correction`], and with one. A curvature that is off by 45% or by 14% then leaves one tolerance.
+const LAST_GAIN: (f64, f64) = (5.0, 50.0);
 /// Its end takes over the information from its start, so it may be only this long along any axis.
 const LAST_LENGTH: f64 = 0.1;
 /// Where to try when the start is refused: with its sill this many times smaller, and a nugget of at least this share
