@@ -67,6 +67,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [structure](structure.md) | a task class in one place, and two methods as peers |
 | [left-looking](left-looking.md) † | against right-looking; plain against symmetric grids |
 | [tile-size](tile-size.md) † | 192 to 512, by the size of the matrix |
+| [where-a-gang-waits](where-a-gang-waits.md) | a whole fit's timeline on 42 machines; the straggler of a first point; steering by a rough factor |
 | [batches](batches.md) | points that are submitted together share their predictors; whose turn it is |
 | [admission](admission.md) | narrow gangs against wide; the memory ceiling; warm nodes, bursts and slow machines |
 | [transport](transport.md), [silent-links](silent-links.md), [tls](tls.md) | the wire |

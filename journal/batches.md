@@ -35,3 +35,8 @@ At 30,000 sites of cities the simplex gained nothing (18.4 and 18.2), and a grid
 ## Turns
 
 The leader now remembers when each fit last had an answer, and its turn counts from then.
+
+Strict turns have a price of their own. Each point then goes to whichever gang is free next, which must order the sites and make the basis again. On separate machines a later point of 100,000 sites took 1.2 to 1.35 times as long just after its gang had changed.
+So a fit that waits is *patient* for one and a half times as long as its last evaluation took, and meanwhile displaces no fit that is between two points. This is *delay scheduling* (Zaharia and others, 2010). A fit's first point is never patient, and nor does patience matter where both runs fit.
+
+In the unit test, twelve fits each need three of 28 nodes. Of 330 runs, 77 went to other nodes than their fit's last, where all did before. The longest wait rose from 1.9 runs to 2.2.

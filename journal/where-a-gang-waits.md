@@ -4,3 +4,50 @@
 
 1. Where do those seconds go, from the upload to the estimate?
 2. What does a core do while a later point counts it as idle?
+
+## What the machines showed
+
+The program was 1e416930, as a `quick` build, and the data `cholla simulate --case cities --sites 800000 --seed 5`. Each figure is one run.
+
+| A whole fit of 22.3 s | Seconds | The cores |
+|---|---|---|
+| the upload | 1.4 | |
+| the driver reads the rows, and orders its blocks | 1.7 | one works |
+| the survey, and the climbs on more of the sites | 2.6 | 85% idle |
+| the gang orders the sites | 1.1 | 80% idle |
+| the first point, with its gradient | 12.1 | twice all but idle for two seconds |
+| the last point | 3.3 | |
+
+- **A first point waits for one node.** In a traced one the median node was busy for 5.9 s, and one for 12.5. It had timed itself as fast, so it got seven spans where the mean is 4.7, and was made the host of two top levels. It was no faster than the others.
+  A node times its finest regressions, and those run at more flops a second where they are larger. So hard sites earned a node more of them. It had lent all that can be lent.
+- **A first point moves 3.9 GB without its gradient, and a later one 1.0.** Of those, 1.6 were the basis, and nearly all of that moments: each node was sent those of half the cells of level 2.
+- Fresh pages took 8% of the fit's time on the three nodes that we sampled.
+- In a later point the worker has 48% of a core, the node's other threads 7%, and the tunnels and the kernel's 9%. **The other 36% is true idleness.** It comes in three tails of about 0.3 s: the hosts of the top levels, the far field's unions, and the slowest product.
+
+*Wrong guess:* that the spans' estimated costs were at fault. We replayed the partition on measured processor times. Any weight from 0.25 to 0.4 for the near pairs was within 5% of the best, on gangs of 2 to 44. With equal shares the slowest node had 1.1 times the mean.
+
+## What was changed
+
+| Change | What it gains by itself |
+|---|---|
+| No node counts as faster than the median until an evaluation has shown it | Not timed apart: local nodes are all alike, and we had the machines only twice |
+| A host is spared for each top level that it has, and for an agglomerated level 2 | Not timed apart. Hosts of two levels had 0.3 to 0.4 of a node's mean work there, and the others 0.1; all were spared alike |
+| With polynomials, predictors of level 2 are expected within six hops, not eight, and mixed blocks of level 1 within three, not six. With kept predictors the cells are known | On 200,000 sites and 16 nodes, 13 to 35% fewer bytes of the basis in three layouts. On 8 nodes, 28 more cells' moments were made from the sites, of 794, and no more pairs |
+| The last step goes without a gradient from 0.1 below the peak, not 0.05 | `strong` began 0.079 below, and its second gradient took 225 of 1,046 core-seconds |
+
+For the last, we fitted 27 cases of 20,000 sites with gradients throughout. The seven steps that promised 0.005 to 0.2, and were short enough to be the last, left 0.15 to 1.4% of that. So one from 0.1 ends within the tolerance of 0.002.
+
+## What lost
+
+- **Fewer hops where the basis has kriging weights** (five and six for six and nine; seven and nine for twelve). `strong` moved 0.64 GB less, but its upper regressions took 66 core-seconds against 45.
+- **Four hops with polynomials.** It moved 0.33 GB less than five, and took 4.5 core-seconds more. On these machines that is a tie.
+- **Steering by a rough factor.** We forced `|F|^2` to a multiple of the sites, with 46 probes, and skipped the check's verdict. The figures are for 50,000 sites of cities, `strong`, roads and CO2.
+
+  | The budget, for each site | Processor time, over the checked one's | The gradient's error, in standard errors | Its bound |
+  |---|---|---|---|
+  | 1e-6 | 0.48 to 0.71 | 0.002 to 0.009 | 0.6 to 1.9 |
+  | 1e-5 | 0.32 to 0.66 | 0.009 to 0.026 | 2.4 to 6.9 |
+  | 1e-4, with 30 probes | 0.29 to 0.51 | 0.015 to 0.065 | none of use |
+
+  So such a step would steer well at 0.4 of the cost. But the last point must then choose its own predictors, which takes 0.65 where keeping them takes 0.28. A fit of two points would gain a fifth, and one of one point nothing.
+  Its convergence and its standard errors would rest on a factor that nothing vouches for. Not built.

@@ -15,7 +15,7 @@ its gradient on 768 blocks ([or more](quick-start.md#the-correction-was-noise)),
 exact information. One step then took Jason-3 from 0.07 below its peak to 0.00004, where three had been needed. The matrix is saved with the fit's first evaluation, so a
 node that takes over replays the same path.
 
-**No gradient at the last point.** A short step that is expected to gain less than 0.05 is evaluated without a gradient. Without a correction the limit is 0.01. The gain that it
+**No gradient at the last point.** A short step that is expected to gain less than 0.05 ([now 0.1](where-a-gang-waits.md#what-was-changed)) is evaluated without a gradient. Without a correction the limit is 0.01. The gain that it
 really makes shows the curvature along it. The point counts as the peak only if that leaves under half the tolerance; otherwise the climb goes on with gradients. The curvature
 across the step is not checked, which is why the limit is so low. The standard errors take the information from the step's start.
 
