@@ -38,6 +38,7 @@ pub(crate) type Expand = fn(&[f64], Curve, Twofold) -> Box<Expansions>;
 pub const SERIES_TERMS: usize = 48;
 
 /// Gives a curve without its factor at `t = start * mantissa * (1 + x)`, as a series in `x`. The mantissa is from 1 to 2.
+/// The coefficients of a derivative by a shape must be within a sixteenth of its [accuracy](Family::derivative_accuracy).
 pub(crate) type LongSeries = fn(&Scaled, Twofold, f64) -> [Twofold; SERIES_TERMS];
 
 /// Bounds on a correlation, or on a derivative of it, as a function of a complex `t`. Several such bounds may be added up.

@@ -19,6 +19,7 @@ pub use precise::{Draw, Draws, Precise, Sample, Sampler, Sampling, Urn};
 pub(crate) use profile::Profile;
 use tile::{Dense, Intact, PANEL, Sealed, Twofold, checksum_of};
 
+use crate::family::Curve;
 use crate::octave::{OCTAVE_SHIFT, Octave, ROUNDOFF, SUM_ROUNDINGS};
 use crate::{BranchCut, Model, Role, SERIES_TERMS};
 
@@ -276,6 +277,16 @@ impl Covariance {
         self.profiles.iter().try_fold([Twofold::ZERO; SERIES_TERMS], |sum, profile| {
             profile.series(squared_distance).map(|own| std::array::from_fn(|k| sum[k] + own[k]))
         })
+    }
+
+    /// The most by which a coefficient of that series is off (Lemma 38).
+    pub fn series_error(&self) -> f64 {
+        let of_curve = |profile: &Profile| match profile.curve {
+            Curve::Correlation => Precise::FULL_ACCURACY,
+            Curve::Slope => 2.0 * SERIES_TERMS as f64 * Precise::FULL_ACCURACY,
+            Curve::ByShape(_) => profile.model.family().derivative_accuracy(&profile.scaled(), 0.0) / 16.0,
+        };
+        self.profiles.iter().map(|profile| profile.factor.abs() * of_curve(profile)).sum()
     }
 
     fn of(model: Model, profiles: Vec<Profile>) -> Self {

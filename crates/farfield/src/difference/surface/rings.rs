@@ -4,11 +4,12 @@ use std::array::from_fn;
 use std::f64::consts::PI;
 use std::num::Wrapping;
 
-use covariance::{Covariance, Precise, SERIES_TERMS};
+use covariance::{Covariance, SERIES_TERMS};
 use tile::{Fingerprint, Radial, Twofold};
 
 use super::chart::Surface;
 use super::moments::DEGREES;
+use super::series::ROUNDINGS;
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 const ORDER: usize = Radial::MOST_ORDER;
@@ -43,8 +44,7 @@ impl Ring {
     /// Nothing if the covariance has no series so far out.
     pub fn new(surface: Surface, covariance: &Covariance, [inner, outer]: [f64; 2]) -> Option<Self> {
         let series = covariance.series(outer)?;
-        let (beyond, slip) =
-            (beyond_series(covariance, outer)?, Precise::FULL_ACCURACY * covariance.model().sill());
+        let (beyond, slip) = (beyond_series(covariance, outer)?, covariance.series_error());
         let (mut factorials, mut derivatives) = ([Twofold::from(1.0); SERIES_TERMS], [0.0; SERIES_TERMS + 4]);
         for n in 0..SERIES_TERMS {
             factorials[n] = factorials[n.saturating_sub(1)] * n.max(1) as f64;
@@ -56,12 +56,13 @@ impl Ring {
         let (reach, terms) =
             Majorant { cosine: (1.0 - least).sqrt(), sine: most }.terms(&flat, beyond / (1.0 - shrinkage));
 
-        // A derivative's own terms count once more for each step, as that is how their rounding grows.
+        // A derivative's own terms count once more for each step, as that is how their rounding grows. Its slip counts once, and
+        // not for each of the roundings that all its products are charged.
         let width = 1.0 - inner / outer;
         let size = |n: usize| {
             let (mut sum, mut weight) = (0.0, 1.0);
             for k in 0..STEPS {
-                sum += weight * ((k + 1) as f64 * series[n + k].hi.abs() + slip / ROUNDOFF);
+                sum += weight * ((k + 1) as f64 * series[n + k].hi.abs() + slip / (ROUNDINGS[n] * ROUNDOFF));
                 weight *= width * (n + k + 1) as f64 / (k + 1) as f64;
             }
             let rest = series[n + STEPS..].iter().fold(beyond, |most, it| most.max(it.hi.abs() + slip));

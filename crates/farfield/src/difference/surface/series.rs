@@ -18,7 +18,7 @@ const RING_BITS: u32 = 3;
 const RING_SHIFT: u32 = f64::MANTISSA_DIGITS - 1 - RING_BITS;
 
 /// Apart from the moments' own errors, a product of each degree is off by so many roundoffs (Lemma 38).
-const ROUNDINGS: [f64; DEGREES] = {
+pub(super) const ROUNDINGS: [f64; DEGREES] = {
     let (mut counts, mut degree) = ([0.0; DEGREES], 0);
     while degree < DEGREES {
         counts[degree] = (12 + 24 * degree + 2 * Radial::terms(degree + 1)) as f64;
