@@ -58,6 +58,8 @@ pub(super) struct Far {
     allowed: f64,
     /// The share of that which is aimed at, where rounding lets it.
     wished: f64,
+    /// That of [`MOST_ERROR`], if regressions will be made from the matrix.
+    most_error: f64,
     /// From level 1.
     levels: Vec<Cells>,
 }
@@ -113,7 +115,7 @@ impl Far {
             }
         };
         let levels = (1..=top).map(level).collect();
-        Some(Self { expander, basis: basis.clone(), allowed, wished: 1.0, levels })
+        Some(Self { expander, basis: basis.clone(), allowed, wished: 1.0, most_error: MOST_ERROR, levels })
     }
 
     /// For a derivative of this `covariance`. Its errors count in standard errors. So they must be smaller if a range is beyond
@@ -128,7 +130,12 @@ impl Far {
         let seen = (self.levels[top - 1].deviations.len() as f64 * square / (range * range)).min(1.0);
         let sites = self.basis.order.rows.len() as f64;
         let allowed = self.allowed.max(seen * IN_A_DERIVATIVE.0.min(IN_A_DERIVATIVE.1 / sites));
-        Self { allowed, wished: (sites * variogram.abs() / noise).min(1.0), ..self }
+        Self {
+            allowed,
+            wished: (sites * variogram.abs() / noise).min(1.0),
+            most_error: f64::INFINITY,
+            ..self
+        }
     }
 
     /// If the cells are too near, returns the tolerance that they hand down to their children. That of their own parents is
@@ -139,7 +146,7 @@ impl Far {
             self.basis.levels.get(level).is_some_and(|level| level.is_mixed(a) || level.is_mixed(b));
         let growth = (self.remoteness(level, cells) / LEAST_REMOTENESS).powi(2).min(MOST_GROWTH);
         let share = TOUCHING * (growth * if is_mixed { MIXED } else { 1.0 }).max(1.0);
-        let most = MOST_ERROR / Hierarchy::sites_in_cell(level) as f64;
+        let most = self.most_error / Hierarchy::sites_in_cell(level) as f64;
         let own = (share * self.allowed).min(most) * deviations[a] * deviations[b];
         let above_here =
             above.map_or(f64::INFINITY, |above| above * if level >= FIRST_TOP { THINNING } else { 1.0 });
