@@ -9,7 +9,7 @@ use common::{Spy, Trial, assert_well_formed, attempt, multiscale, reshaped};
 use covariance::Model;
 use likelihood::faults::{self, Place};
 use likelihood::graph::Class;
-use likelihood::{Kernels, Method, Mode, Request};
+use likelihood::{Attempt, Kernels, Method, Mode, Request};
 use ptg::sim::Faults;
 use ptg::{Node, Stint};
 
@@ -112,5 +112,21 @@ fn a_gang_shares_a_layers_kriging_weights_and_gets_a_lone_nodes_bits_whatever_it
             "seed {seed}"
         );
         assert!(takers.0.get() > 0);
+    }
+}
+
+/// Noise dominates, so the finest blocks are mixed. On a strip many of them are far apart and yet in one regression.
+#[test]
+fn a_derivative_that_is_expanded_between_mixed_blocks_keeps_its_trace() {
+    let model = Model::matern(1.0, 1.0, 1.5, 0.5);
+    let problem = reshaped(model, 4_000, |[x, y]| format!("{},{}", 8.0 * x, y / 4.0), "x,y");
+    let request = Request { gradient: vec![1, 2], ..Request::at(model) };
+    let whole = Request { precision: Mode::Double, ..request.clone() };
+    let [exact, found] = [Attempt::first(whole, 0), multiscale(request, 3, 16)]
+        .map(|it| Trial::on(2).answer(&problem, it).gradient);
+    for nth in 0..2 {
+        let error =
+            (found.of_logdet[nth] - exact.of_logdet[nth]).abs() / 2.0 / exact.information[nth][nth].sqrt();
+        assert!(error < 1e-3_f64.min(found.error_bound.unwrap()), "{error:e} standard errors");
     }
 }

@@ -97,14 +97,18 @@ impl TaskClass<2> for PatchTraces {
         let blocks = patch.quads.iter().zip(blocks(patch, steps[0].operand(0), &context.setup)?);
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
             if matrix > 0 && level == 0 {
-                let (terms, entries): (Vec<_>, Vec<_>) =
-                    context.derivatives.iter().map(|(term, matrix)| (*term, &matrix.entries)).unzip();
+                let (terms, matrices): (Vec<_>, Vec<_>) =
+                    context.derivatives.iter().map(|(term, matrix)| (*term, matrix)).unzip();
                 let traces = adjoint::traces(
                     &context.basis,
-                    &entries,
+                    &matrices,
                     blocks.map(|(quads, it)| (&quads[..], it.weights)),
                 );
-                return terms.into_iter().zip(traces).for_each(|(term, trace)| sums.add_trace(term, trace));
+                for (term, [trace, error]) in terms.into_iter().zip(traces) {
+                    sums.add_trace(term, trace);
+                    sums.add_trace_error(term, error);
+                }
+                return;
             }
             if let Some((term, _)) = matrix.checked_sub(1).map(|nth| &context.derivatives[nth]) {
                 let maker = context.maker(matrix, nth);

@@ -48,6 +48,9 @@ const MOST_AT_FIRST_LEVEL: usize = 4_200;
 /// The error that is allowed in a derivative's trace: for each site, and in all. It adds about 0.005 to a gradient's bound.
 const IN_A_DERIVATIVE: (f64, f64) = (2e-5, 4.0);
 
+/// A pair whose weight is known may add this share of the error that is allowed for a site. There is one for every few sites.
+const OF_A_KNOWN_PAIR: f64 = 0.05;
+
 /// Most of an expansion's time goes with the rows of quads that it has.
 const FIRST_ROW: Mask = 0x1111;
 
@@ -159,6 +162,15 @@ impl Far {
             .then(|| self.expander.plan(moments.expansion(), cuboids, aim, most_order))
             .flatten()
             .ok_or(needed)
+    }
+
+    /// For two cells of level 1, whose errors count with this `weight` in the trace of one patch.
+    pub fn plan_for(&self, cells: [usize; 2], weight: f64) -> Option<Plan> {
+        let (moments, needed) =
+            (self.basis.moments(), OF_A_KNOWN_PAIR * self.allowed / (weight * self.basis.mass(1, cells)));
+        let (cuboids, aim) =
+            (cells.map(|cell| moments.cuboid(1, cell)), Aim { wished: self.wished * needed, needed });
+        self.expander.plan(moments.expansion(), cuboids, aim, self.levels[0].most_orders[0])
     }
 
     /// About how many cells lie as near to one as the other does: 8 for cells that are three sides apart. Two

@@ -2,15 +2,44 @@
 
 use std::array::from_fn;
 
+use farfield::Plan;
 use geometry::SIBLINGS;
 use graph::faults::{self, Place};
-use tile::{PANEL, Square};
+use tile::{Aligned, PANEL, Quad, Square};
 
 use super::errors::norm;
+use super::far::Far;
 use super::maker::Maker;
-use super::pair::{Masks, Pair};
+use super::pair::{ALL, Masks, Pair};
 use super::scratch::Scratch;
 use super::{Errors, Matrix};
+
+/// The inner products of some `weights` between the smooth variables of two blocks with each of the `matrices`, which have
+/// one basis. With each comes the most by which it is off. There are none unless all can be expanded there.
+pub(crate) fn inner_products(
+    matrices: &[&Matrix],
+    blocks: [usize; 2],
+    weights: &Square,
+) -> Option<Vec<[f64; 2]>> {
+    let (size, mut plans) = (norm(weights.as_flattened()), Vec::with_capacity(matrices.len()));
+    for matrix in matrices {
+        let plan = || matrix.far.as_ref().and_then(|far| Some((far, far.plan_for(blocks, size)?)));
+        plans.push(if matrix.entries.covariance.is_diagonal() { None } else { Some(plan()?) });
+    }
+    let (maker, Aligned([rotated, quads])) =
+        (Maker { matrix: matrices[0], readers: None }, &mut Aligned([[Quad::default(); PANEL]; 2]));
+    tile::rotate(rotated, ALL, weights, blocks.map(|block| maker.rotation(1, block)));
+    let mut product = |(far, plan): (&Far, Plan)| {
+        let expansions = far.expand(1, blocks, &plan, (quads, ALL));
+        let [rotated, made] = [&*rotated, &*quads].map(|it| it.as_flattened().as_flattened());
+        // Each of the two sums is of sixteen terms.
+        let of_quads = rotated.chunks(PANEL).zip(made.chunks(PANEL)).map(|(a, b)| tile::dot(a, b));
+        let (sum, of_made) = (of_quads.sum(), norm(made));
+        let errors = Errors { expansions, rounding: PANEL as f64 * f64::EPSILON * of_made }.undone(of_made);
+        [sum, size * (errors.expansions + errors.rounding)]
+    };
+    Some(plans.into_iter().map(|plan| plan.map_or([0.0; 2], &mut product)).collect())
+}
 
 impl Maker<'_> {
     /// Makes the quads of some masks between the blocks `a >= b`, which are not mixed. Each pair's cells are shown to `before`,

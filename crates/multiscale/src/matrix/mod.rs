@@ -37,6 +37,7 @@ use tile::PANEL;
 
 pub(crate) use self::errors::Errors;
 use self::far::Far;
+pub(crate) use self::finest::inner_products;
 pub(crate) use self::maker::Maker;
 pub(crate) use self::mixed::transposed;
 pub(crate) use self::readers::Readers;

@@ -54,6 +54,20 @@ impl Default for InverseBlock {
 }
 
 impl InverseBlock {
+    /// The sums between the two blocks' smooth variables, if there are no others. Those of the later block lie along the lanes.
+    pub fn smooth(&self) -> Option<Square> {
+        let is_smooth =
+            |(quad, mask): (usize, &Mask)| mask & if quad % QUADS_IN_PANEL == 0 { !0x1111 } else { !0 } == 0;
+        let column = |variable: usize| self.squares.0[0][variable / QUAD][variable % QUAD];
+        self.masks.iter().enumerate().all(is_smooth).then(|| std::array::from_fn(column))
+    }
+
+    /// Leaves zeros in place of such sums.
+    pub fn clear_smooth(&mut self) {
+        self.squares.0[0].iter_mut().for_each(|cell| cell[..QUAD].fill([0.0; PANEL]));
+        self.masks.iter_mut().step_by(QUADS_IN_PANEL).for_each(|mask| *mask &= !0x1111);
+    }
+
     /// Rotates it back to the sites, given the bases of the later block and of the earlier, and leaves zeros. `each` is shown
     /// every square that may not be zero, with its cells in those blocks. The earlier block's sites lie along the lanes.
     pub fn drain(&mut self, bases: [BlockBasis; 2], each: &mut dyn FnMut([usize; 2], &Square)) {
