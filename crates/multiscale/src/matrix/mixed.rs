@@ -137,7 +137,7 @@ impl Maker<'_> {
             ),
             size: given.as_flattened().iter().map(|given| given.size * given.size).sum::<f64>().sqrt(),
         });
-        if level == 0 && N == PANEL && witnessed.is_none() {
+        if level == 0 && witnessed.is_none() {
             matrix.note_witnessed(blocks, all);
         }
         let bases = blocks.map(|block| match matrix.basis.rotations(level, block).basis() {

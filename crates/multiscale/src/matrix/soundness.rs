@@ -59,8 +59,8 @@ impl Matrix {
         }
     }
 
-    /// What a witness has found of the entries between the blocks `a >= b`. The next level asks for those of near blocks long before
-    /// their own regressions do, and one witness serves both.
+    /// What a witness has found of the entries between the blocks `a >= b`. They are made again for further quads, or once their row has
+    /// been freed, and one witness serves each time.
     pub(super) fn witnessed(&self, [a, b]: [usize; 2]) -> Option<Given> {
         let all =
             self.soundness.as_ref()?.witnessed.get(0, a)?.0.lock().unwrap_or_else(PoisonError::into_inner);
