@@ -85,13 +85,19 @@ impl Errors {
 
 /// The Euclidean norm of whole panels of numbers. It is added up in lanes, in one order on every CPU.
 pub(super) fn norm(numbers: &[f64]) -> f64 {
+    scaled_norm(numbers.as_chunks().0, |_, _| 1.0)
+}
+
+/// The same with each number times the `scale` of its column and its lane.
+#[inline]
+pub(super) fn scaled_norm(columns: &[[f64; PANEL]], scale: impl Fn(usize, usize) -> f64) -> f64 {
     tile::vectorized(
         #[inline(always)]
         || {
             let mut squares = [0.0f64; PANEL];
-            for lanes in numbers.as_chunks::<PANEL>().0 {
+            for (column, lanes) in columns.iter().enumerate() {
                 for lane in 0..PANEL {
-                    squares[lane] += lanes[lane] * lanes[lane];
+                    squares[lane] += (lanes[lane] * scale(column, lane)).powi(2);
                 }
             }
             // Or the compiler would take two lanes at a time, as the last sums do.

@@ -1,13 +1,11 @@
 //! The pairs of cells of the finest level, which are entries from the generator, rotated.
 
-use std::array::from_fn;
-
 use farfield::Plan;
 use geometry::SIBLINGS;
 use graph::faults::{self, Place};
 use tile::{Aligned, PANEL, Quad, Square};
 
-use super::errors::norm;
+use super::errors::{norm, scaled_norm};
 use super::far::Far;
 use super::maker::Maker;
 use super::pair::{ALL, Masks, Pair};
@@ -94,8 +92,7 @@ impl Maker<'_> {
         let size = if basis.scales.is_some() {
             let [rows, columns] =
                 cells.map(|cell| &basis.scales_of(cell / SIBLINGS).as_chunks::<PANEL>().0[cell % SIBLINGS]);
-            let scaled: Square = from_fn(|c| from_fn(|r| rows[r] * square[c][r] * columns[c]));
-            norm(scaled.as_flattened())
+            scaled_norm(square, |c, r| rows[r] * columns[c])
         } else {
             norm(square.as_flattened())
         };
