@@ -165,12 +165,15 @@ impl Maker<'_> {
             all[slot(cells)] = errors;
         };
         let is_mixed = self.matrix.is_mixed(level, blocks);
+        // Nothing is kept of the finest level unless it is about to be read.
+        let is_read = || self.readers.is_some_and(|readers| readers.masks(0, blocks) != [0; PANEL]);
         let row = match level {
-            // Most rows of the finest level are regressed long after, and nothing is kept for them.
             0 => self
-                .readers
-                .filter(|_| self.matrix.has_expansions())
-                .and_then(|_| self.matrix.store.listed(0, a)),
+                .matrix
+                .has_expansions()
+                .then(|| self.matrix.store.listed(0, a))
+                .flatten()
+                .filter(|_| is_read()),
             _ => Some(self.matrix.store.row(level, a)),
         };
         match row {
