@@ -32,7 +32,7 @@ impl Between<'_> {
     /// Keeps the smooth quads of these masks, and their others too unless the quad that is wanted now is smooth.
     pub(super) fn learn_mixed(&self, masks: Masks, wanted: usize) {
         let &Self { maker, tile, level, blocks, .. } = self;
-        if self.above().is_some() {
+        if level == 0 || self.above().is_some() {
             // The next level will want all the smooth quads.
             return self.mix_and_keep(masks.map(|mask| mask | SMOOTH), None);
         }
