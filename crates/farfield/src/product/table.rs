@@ -139,7 +139,7 @@ impl Tabulator {
         }
         let tolerance = tolerance / factor;
         let known = grid.error / factor + grid.grade.of_transform(nodes, magnitude);
-        let (extents, [dropped, size]) = tile::vectorized(
+        let (extents, [dropped, roundoffs]) = tile::vectorized(
             #[inline(always)]
             || self.cut((differences, grid), (0.99 * tolerance - known).max(tolerance / 4.0)),
         );
@@ -155,15 +155,9 @@ impl Tabulator {
         {
             self.table.numbers.extend_from_slice(&line[..length.into()]);
         }
-        // Every other term of a sum is zero. Each of the rest is rounded as it is added, and so are its factor and product.
-        // The factors of the convolution may have the same bits in both operators, so their roundings are counted too: three
-        // for each degree, and two in the product over the variables of either side.
-        let of_variable = |&extent: &usize| extent.div_ceil(2) + 1 + 3 * (extent - 1);
-        let in_powers = &extents[..if differences.is_spherical() { 1 } else { 3 }];
-        let roundings = 5 + in_powers.iter().filter(|&&it| it > 1).map(of_variable).sum::<usize>();
         self.table.errors = TableErrors {
             anywhere: 1.001 * factor * (known + dropped),
-            coefficients: 1.001 * factor * ROUNDOFF * (roundings as f64 * size + constant.abs()),
+            coefficients: 1.001 * factor * ROUNDOFF * (roundoffs + constant.abs()),
         };
     }
 
@@ -312,8 +306,8 @@ impl Tabulator {
         threshold
     }
 
-    /// Keeps a staircase of the coefficients. Returns its extents, the sum of the sizes of the others, and the sum of the sizes
-    /// of the coefficients of the powers in its terms.
+    /// Keeps a staircase of the coefficients. Returns its extents, the sum of the sizes of the others, and the roundoffs that
+    /// its terms will gather on their way to the moments.
     #[inline(always)]
     fn cut(
         &mut self,
@@ -354,6 +348,11 @@ impl Tabulator {
         self.kept.reuse(extents);
         let (mut dropped, mut size, sizes) = ([0.0; LANES], [0.0; LANES], &POWERS.sizes);
         let later = if differences.is_spherical() { &[1.0; MAX_ORDER] } else { sizes };
+        // The factors of the convolution may have the same bits in both operators, so their roundings are counted too.
+        let (at_least, by_degree) = match differences.is_spherical() {
+            true => ((6 + extents[0].div_ceil(2)) as f64, [3.0, 0.0]),
+            false => (11.0, [3.5; 2]),
+        };
         for k in 0..nodes[2] {
             for j in 0..nodes[1] {
                 let is_kept = j < extents[1] && k < extents[2];
@@ -363,11 +362,15 @@ impl Tabulator {
                         (&values[(k * nodes[1] + j) * nodes[0] + first..][..LANES], &sizes[first..][..LANES]);
                     let ([kept, all], mut to) =
                         ([length.into(), nodes[0]].map(|end| end as i64 - first as i64), [0.0; LANES]);
+                    let roundings = at_least + by_degree[0] * first as f64 + by_degree[1] * (j + k) as f64;
                     for lane in 0..LANES {
                         let number = if (lane as i64) < all { from[lane] } else { 0.0 };
                         to[lane] = if (lane as i64) < kept { number } else { 0.0 };
                         dropped[lane] += (number - to[lane]).abs();
-                        size[lane] += to[lane].abs() * along[lane] * (later[j] * later[k]);
+                        size[lane] += to[lane].abs()
+                            * along[lane]
+                            * (later[j] * later[k])
+                            * (roundings + by_degree[0] * lane as f64);
                     }
                     if is_kept && first < extents[0] {
                         self.kept.hi[(k * extents[1] + j) * extents[0] + first..][..LANES]

@@ -1,7 +1,7 @@
 //! Multiplies a small array of several axes by a square matrix, along the axis that runs slowest. In the result that axis
 //! runs fastest, so one step for each axis restores the layout.
 //!
-//! Every family gives the same bits.
+//! A sum runs from its last index down. Every family gives the same bits.
 
 use super::convolution::MOST_TERMS;
 use super::family::{Family, Job};
@@ -81,7 +81,7 @@ impl<const IS_PRECISE: bool> Turning<'_, IS_PRECISE> {
                     // A multiply-add by one of these is compiled to an addition or a subtraction.
                     let (plus, minus) = (V::splat(1.0), V::splat(-1.0));
                     let (mut hi, mut lo) = ([V::splat(bias); N], [V::zero(); N]);
-                    for index in 0..order {
+                    for index in (0..order).rev() {
                         let row = V::load(matrix[0].0.as_flattened().as_ptr().add(index * MOST_TERMS + lane));
                         let row_lo =
                             V::load(matrix[1].0.as_flattened().as_ptr().add(index * MOST_TERMS + lane));
