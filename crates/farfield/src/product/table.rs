@@ -19,6 +19,8 @@ const PRECISE_TRANSFORM: f64 = 1.0 / (1_u128 << 84) as f64;
 /// The threshold for dropping a coefficient is sought by bisection of its logarithm, with these steps up from far below the budget.
 const SEARCH: [f64; 5] = [16.0, 4.0, 2.0, std::f64::consts::SQRT_2, 1.19];
 const LANES: usize = 8;
+/// Ones and then as many zeros, from which the mask of any line is cut.
+static ONES: &[f64] = [[1.0; MAX_ORDER], [0.0; MAX_ORDER]].as_flattened();
 
 /// The arithmetic of a table's values and of their transform.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -331,12 +333,19 @@ impl Tabulator {
         for k in (0..terms[2]).rev() {
             let mut length = 0;
             for j in (0..terms[1]).rev() {
-                let line = &values[(k * nodes[1] + j) * nodes[0]..][..longest(j, k)];
+                let (line, longest) = (&values[(k * nodes[1] + j) * nodes[0]..], longest(j, k));
                 length = length.max(lengths.get((k + 1) * terms[1] + j).copied().unwrap_or(0).into());
                 // A coefficient that is not a number is kept, so that it shows.
                 let is_small = |number: &f64| number.abs() <= threshold;
-                length +=
-                    line[length..].iter().rposition(|number| !is_small(number)).map_or(0, |last| last + 1);
+                let mut large = 0_u64;
+                for first in (length..longest).step_by(LANES) {
+                    let bits = line[first..][..LANES]
+                        .iter()
+                        .enumerate()
+                        .map(|(lane, it)| u8::from(!is_small(it)) << lane);
+                    large |= u64::from(bits.fold(0, |all, bit| all | bit)) << first;
+                }
+                length = length.max((u64::BITS - (large & ((1 << longest) - 1)).leading_zeros()) as usize);
                 lengths[k * terms[1] + j] = length as u8;
             }
         }
@@ -345,36 +354,54 @@ impl Tabulator {
             (0..terms[variable]).take_while(|nth| lengths[nth * step] > 0).count()
         };
         let extents = [lengths[0].into(), extent(1, 1), extent(2, terms[1])];
+        (extents, self.keep((differences, nodes), [terms, extents]))
+    }
+
+    /// Copies the staircase, whose lengths are listed by the `terms`, and lists them by its `extents`. Returns the sums for [`Self::cut`].
+    #[inline(always)]
+    fn keep(
+        &mut self,
+        (differences, nodes): (&Differences, Orders),
+        [terms, extents]: [Orders; 2],
+    ) -> [f64; 2] {
         self.kept.reuse(extents);
-        let (mut dropped, mut size, sizes) = ([0.0; LANES], [0.0; LANES], &POWERS.sizes);
-        let later = if differences.is_spherical() { &[1.0; MAX_ORDER] } else { sizes };
+        let (values, lengths, sizes) = (&self.values.hi, &mut self.table.lengths, &POWERS.sizes);
         // The factors of the convolution may have the same bits in both operators, so their roundings are counted too.
-        let (at_least, by_degree) = match differences.is_spherical() {
-            true => ((6 + extents[0].div_ceil(2)) as f64, [3.0, 0.0]),
-            false => (11.0, [3.5; 2]),
+        let (later, at_least, by_degree) = match differences.is_spherical() {
+            true => (&[1.0; MAX_ORDER], (6 + extents[0].div_ceil(2)) as f64, [3.0, 0.0]),
+            false => (sizes, 11.0, [3.5; 2]),
         };
+        // By the degree along the first variable. The last counts the roundings that do not depend on that.
+        let [mut dropped, mut kept, mut rounded] = [[0.0; MAX_ORDER]; 3];
         for k in 0..nodes[2] {
             for j in 0..nodes[1] {
                 let is_kept = j < extents[1] && k < extents[2];
                 let length = if is_kept { lengths[k * terms[1] + j] } else { 0 };
+                let (weight, roundings) = (later[j] * later[k], at_least + by_degree[1] * (j + k) as f64);
                 for first in (0..nodes[0]).step_by(LANES) {
-                    let (from, along) =
-                        (&values[(k * nodes[1] + j) * nodes[0] + first..][..LANES], &sizes[first..][..LANES]);
-                    let ([kept, all], mut to) =
-                        ([length.into(), nodes[0]].map(|end| end as i64 - first as i64), [0.0; LANES]);
-                    let roundings = at_least + by_degree[0] * first as f64 + by_degree[1] * (j + k) as f64;
+                    let chunk =
+                        |numbers: &[f64]| *numbers[first..].first_chunk::<LANES>().expect("it is padded");
+                    let from = chunk(&values[(k * nodes[1] + j) * nodes[0]..]);
+                    let (within, all) = (
+                        chunk(&ONES[MAX_ORDER - usize::from(length)..]),
+                        chunk(&ONES[MAX_ORDER - nodes[0]..]),
+                    );
+                    let sums = &mut dropped[first..][..LANES];
                     for lane in 0..LANES {
-                        let number = if (lane as i64) < all { from[lane] } else { 0.0 };
-                        to[lane] = if (lane as i64) < kept { number } else { 0.0 };
-                        dropped[lane] += (number - to[lane]).abs();
-                        size[lane] += to[lane].abs()
-                            * along[lane]
-                            * (later[j] * later[k])
-                            * (roundings + by_degree[0] * lane as f64);
+                        sums[lane] += from[lane].abs() * (all[lane] - within[lane]);
                     }
                     if is_kept && first < extents[0] {
-                        self.kept.hi[(k * extents[1] + j) * extents[0] + first..][..LANES]
-                            .copy_from_slice(&to);
+                        let to = &mut self.kept.hi[(k * extents[1] + j) * extents[0] + first..][..LANES];
+                        let (kept, rounded) = (&mut kept[first..][..LANES], &mut rounded[first..][..LANES]);
+                        for lane in 0..LANES {
+                            to[lane] = from[lane] * within[lane];
+                        }
+                        for lane in 0..LANES {
+                            kept[lane] += to[lane].abs() * weight;
+                        }
+                        for lane in 0..LANES {
+                            rounded[lane] += to[lane].abs() * (weight * roundings);
+                        }
                     }
                 }
                 if is_kept {
@@ -383,7 +410,8 @@ impl Tabulator {
             }
         }
         lengths.truncate(extents[1] * extents[2]);
-        (extents, [dropped, size].map(total))
+        let roundoffs = (0..extents[0]).map(|i| sizes[i] * (rounded[i] + by_degree[0] * i as f64 * kept[i]));
+        [dropped[..nodes[0]].iter().sum(), roundoffs.sum()]
     }
 }
 
