@@ -130,6 +130,21 @@ fn narrow_moments_hardly_move_a_product_and_it_has_the_same_bits_on_any_gang() {
     }
 }
 
+#[test]
+fn a_huge_noise_does_not_magnify_the_narrowing() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    let noise = Vec::from_iter((0..2_000).map(|site| [1.0, 1e12][site % 2]));
+    let (sites, tree) =
+        common::tree_of(&common::layout("uniform", 2_000, &mut rng).with_noise(Some(noise)), 4);
+    let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 0.1, 0.8, 0.1)));
+    let operator = || Operator::new(tree.clone(), covariance.clone(), 1e-6, 8).unwrap();
+    let x =
+        Vec::from_iter((0..16_000).map(|nth| rng.random_range(-1.7..1.7) / sites.noise().unwrap()[nth / 8]));
+    let [narrow, wide] =
+        [operator().narrowed(&[1.0; 8]), operator()].map(|it| common::multiply(&tree, &it, &x, 2).0);
+    assert!(narrow.iter().zip(wide).all(|(narrow, wide)| (narrow - wide).abs() < 1e-9));
+}
+
 /// Each derivative's form, and each vector's error.
 fn forms((tree, operator): (&Tree, &Operator), x: &[f64], nodes: usize) -> (Vec<Vec<f64>>, Vec<f64>) {
     let all = common::by_region((tree, operator), x, nodes, &|_, _| (), |region, vectors, distant| {

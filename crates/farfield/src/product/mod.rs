@@ -151,8 +151,7 @@ impl Operator {
             return self;
         }
         let largest = self.kernels.iter().map(|kernel| kernel.factor).fold(1.0, f64::max);
-        let (sites, sizes) =
-            (self.tree[self.tree.root()].sites.len(), sizes.iter().copied().pad_using(self.width, |_| 1.0));
+        let (sites, sizes) = (self.tree.all_sites(), sizes.iter().copied().pad_using(self.width, |_| 1.0));
         Self { narrowing: Narrowing::new(self.tolerance / largest, sites, sizes), ..self }
     }
 

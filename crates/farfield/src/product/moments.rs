@@ -121,7 +121,7 @@ impl<'a> Known<'a> {
         let runs = Runs::new(
             missing.map(|(id, _)| id).chain(&wanted.sites).map(|&id| tree.within_region(id)).collect(),
         );
-        if known.is_packed() {
+        if package.contents.is_export && narrowing.rounds_sites {
             let (all, runs) = (&package.contents.sites, runs.within(&package.contents.sites));
             known.gathered.1 = narrowing.unpack_sites(package.numbers, [all, &runs]);
             known.gathered.0 = runs;
@@ -155,14 +155,12 @@ impl<'a> Known<'a> {
             || left().filter(will_do).map(|it| self.made.insert(id, it)).is_some()
     }
 
-    fn is_packed(&self) -> bool {
-        self.package.contents.is_export && !self.narrowing.keeps_all()
-    }
-
     /// The rows of a cluster that was wanted at its sites.
     pub fn sites(&self, id: Id) -> &[f64] {
         let (runs, rows) = match self.package.contents {
-            Contents { is_export: true, sites, .. } if !self.is_packed() => (sites, self.package.numbers),
+            Contents { is_export: true, sites, .. } if !self.narrowing.rounds_sites => {
+                (sites, self.package.numbers)
+            }
             _ => (&self.gathered.0, &*self.gathered.1),
         };
         let place = runs.place(self.tree.within_region(id));
@@ -194,7 +192,7 @@ impl<'a> Known<'a> {
         let degrees = largest(outer, wanted.degrees(id)).filter(|&it| !self.borrows(id, it));
         let (narrowing, sites) = (self.narrowing, tree[id].sites.len());
         let brought = degrees.and_then(|degrees| self.package.moments(id, degrees, self.space.width));
-        if let Some(packed) = brought.filter(|_| self.is_packed()) {
+        if let Some(packed) = brought.filter(|_| self.package.contents.is_export && !narrowing.keeps_all()) {
             let mut moments = Expansion::zeros(packed.0, self.space);
             narrowing.unpack_moments((packed, sites), &mut moments.numbers, self.space);
             self.made.insert(id, moments.into());

@@ -9,6 +9,7 @@
 
 use std::sync::LazyLock;
 
+use geometry::Sites;
 use itertools::izip;
 use tile::Doubles;
 
@@ -44,15 +45,22 @@ pub(super) struct Narrowing {
     inverses: Vec<f64>,
     /// About how many bits a vector takes at a site.
     bits: i32,
+    /// Not if they have noise of their own. That may be of any size, and would magnify the rounding.
+    pub rounds_sites: bool,
 }
 
 impl Narrowing {
-    /// For vectors on this many `sites`, each with its root mean square.
-    pub fn new(tolerance: f64, sites: usize, sizes: impl Iterator<Item = f64>) -> Self {
+    /// For vectors on these `sites`, each with its root mean square.
+    pub fn new(tolerance: f64, sites: &Sites, sizes: impl Iterator<Item = f64>) -> Self {
         let exponent = |number: f64| libm::ilogb(number).clamp(-450, 450);
-        let below = SPARE_BITS + (1 + sites / MANY_SITES).ilog2() as i32 / 2 - exponent(tolerance);
+        let below = SPARE_BITS + (1 + sites.len() / MANY_SITES).ilog2() as i32 / 2 - exponent(tolerance);
         let steps = Vec::from_iter(sizes.map(|size| libm::scalbn(1.0, exponent(size) - below)));
-        Self { inverses: steps.iter().map(|step| 1.0 / step).collect(), steps, bits: below + HEAD_BITS }
+        Self {
+            inverses: steps.iter().map(|step| 1.0 / step).collect(),
+            steps,
+            bits: below + HEAD_BITS,
+            rounds_sites: !sites.has_own_noise(),
+        }
     }
 
     pub fn keeps_all(&self) -> bool {
@@ -62,13 +70,16 @@ impl Narrowing {
     /// About how many bits one vector takes on a cluster of this many `sites`: at the sites, or as some moments.
     pub fn guess_bits(&self, sites: usize, degrees: Option<Staircase>) -> usize {
         let degree = degrees.map_or(0, |it| it.orders().iter().sum::<usize>() / 3);
-        let bits = if self.keeps_all() { 64 } else { self.bits - SAVED[degree] - degree as i32 / 2 };
+        let is_whole = self.keeps_all() || degrees.is_none() && !self.rounds_sites;
+        let bits = if is_whole { 64 } else { self.bits - SAVED[degree] - degree as i32 / 2 };
         degrees.map_or(sites, Staircase::len) * bits.clamp(8, 64) as usize
     }
 
     /// Rounds the vectors at some sites.
     pub fn round_sites(&self, rows: &mut [f64]) {
-        self.round(rows, std::iter::repeat(1.0));
+        if self.rounds_sites {
+            self.round(rows, std::iter::repeat(1.0));
+        }
     }
 
     /// Rounds the moments of a cluster of this many `sites`.
@@ -97,7 +108,7 @@ impl Narrowing {
 
     /// Packs rounded vectors at some sites.
     pub fn pack_sites(&self, rows: Doubles) -> Doubles {
-        if self.keeps_all() {
+        if !self.rounds_sites {
             return rows;
         }
         let (mut packer, nothing) = (Packer::new(self.steps.len()), vec![0.0; self.steps.len()]);
