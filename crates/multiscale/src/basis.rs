@@ -24,7 +24,11 @@ use super::scales::{AllScales, BLOCK, Scales};
 /// A block is mixed if the field's details have at most this many times the variance of the noise. Near this ratio
 /// both ways cost the same (`journal/wavelet-basis.md`).
 const MOST_SIGNAL: f64 = 0.2;
-/// The same in a layer, whose smooth variables have two fields to carry: the mean across it, and the slope.
+/// The same for a smooth field, whose details have over the next constant times the variance at twice the spacing.
+const MOST_SIGNAL_IF_SMOOTH: f64 = 1.0;
+/// That of a Matérn field with a smoothness of 1.1.
+const SMOOTH_GROWTH: f64 = 4.6;
+/// The ratio in a layer, whose smooth variables have two fields to carry: the mean across it, and the slope.
 const MOST_SIGNAL_IN_A_LAYER: f64 = 4.0;
 /// Grains are rounded down to a power of this, so that nearby models share a basis.
 const GRAIN_STEP: f64 = std::f64::consts::SQRT_2;
@@ -255,9 +259,10 @@ fn widest_noisy_grain(
     let grains = std::iter::successors(Some(widest), |grain| Some(grain / 2.0)).take(40);
     let mut grains = grains.flat_map(|grain| [grain, grain / GRAIN_STEP]);
     let noise = |grain| noise + shorter.iter().map(|field| detail_variance(field, grain).abs()).sum::<f64>();
-    grains
-        .find(|&grain| detail_variance(covariance, grain).abs() < most_signal * noise(grain))
-        .unwrap_or(-1.0)
+    let signal = |grain| detail_variance(covariance, grain).abs();
+    let is_smooth = signal(range / 16.0) > SMOOTH_GROWTH * signal(range / 32.0);
+    let most_signal = if is_smooth { most_signal.max(MOST_SIGNAL_IF_SMOOTH) } else { most_signal };
+    grains.find(|&grain| signal(grain) < most_signal * noise(grain)).unwrap_or(-1.0)
 }
 
 #[cfg(test)]
