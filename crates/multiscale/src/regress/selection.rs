@@ -41,6 +41,8 @@ const WORTH_FOLLOWING: f64 = 0.3;
 const WORTH_FOLLOWING_MIXED: f64 = 1.5;
 /// Nor are the details of its own cell, if it gained less than this.
 const WORTH_REFINING: f64 = 0.05;
+/// The same for a mixed one, whose details take all sixteen pairs of cells with each other member's block.
+const WORTH_REFINING_MIXED: f64 = 0.3;
 /// But they are before the search ends, if so much would then be lost without it.
 const WORTH_REVISITING: f64 = 10.0;
 
@@ -92,7 +94,7 @@ impl<'r, 'a> Selection<'r, 'a> {
         Self { regressor, cells, first, candidates: Vec::new(), met, in_reach }
     }
 
-    /// The block's own smooth variables, those of its neighbours, and then the details of those.
+    /// The block's own smooth variables, those of its neighbours, and then the details of those that are not mixed.
     fn admit_nearest(&mut self) {
         for cell in (self.first..).take(SIBLINGS) {
             let member = self.regressor.nearby.member(cell, 0);
@@ -106,7 +108,10 @@ impl<'r, 'a> Selection<'r, 'a> {
         self.candidates.sort_by_key(degree);
         self.admit(whole_panels(self.candidates.len().min(NEAREST)));
         for nth in TARGETS + SIBLINGS..self.regressor.members.len() {
-            self.meet_details(self.regressor.members[nth]);
+            let member = self.regressor.members[nth];
+            if !cells.is_mixed(member.cell as usize) {
+                self.meet_details(member);
+            }
         }
         self.candidates.sort_by_key(|candidate| (candidate.member.quad == 0, degree(candidate)));
         let details = self.candidates.partition_point(|candidate| candidate.member.quad > 0);
@@ -170,12 +175,18 @@ impl<'r, 'a> Selection<'r, 'a> {
     fn follow(&mut self, nth: usize, budget: f64) -> f64 {
         let member = self.regressor.members[nth];
         let gain = 2.0 * self.regressor.sketch.gains[nth * QUAD..][..QUAD].iter().sum::<f64>();
-        let least =
-            if self.cells.is_mixed(member.cell as usize) { WORTH_FOLLOWING_MIXED } else { WORTH_FOLLOWING };
-        if member.quad == 0 && gain > least * budget {
+        let [following, refining] = match self.cells.is_mixed(member.cell as usize) {
+            // Only the higher degrees of a panel tell of those in the next.
+            true if (member.cell as usize % SIBLINGS) < SIBLINGS / 2 => {
+                [WORTH_FOLLOWING_MIXED, f64::INFINITY]
+            }
+            true => [WORTH_FOLLOWING_MIXED, WORTH_REFINING_MIXED],
+            false => [WORTH_FOLLOWING, WORTH_REFINING],
+        };
+        if member.quad == 0 && gain > following * budget {
             self.meet_neighbours(member);
         }
-        if gain > WORTH_REFINING * budget {
+        if gain > refining * budget {
             self.meet_details(member);
         }
         gain
