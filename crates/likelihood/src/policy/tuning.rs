@@ -13,14 +13,16 @@ use serde::{Deserialize, Serialize};
 use super::budget;
 
 /// With kept predictors, the probes' terms aim this many times lower than they may be: the first number, plus the second for
-/// each unit of the step, and at most the third. About one point in twenty then misses, which more than doubles its time.
-const CAUTION: [f64; 3] = [1.25, 3.0, 3.5];
+/// each unit of the step, and at most the third. About one early point in thirty then misses, which doubles its time.
+const CAUTION: [f64; 3] = [1.1, 1.5, 2.2];
 /// The same for new predictors. Their error is surer, but later points should find some to spare.
 const CAUTION_AFRESH: f64 = 3.0;
+/// This power of the caution is waived, if that spares more probes where kept predictors can do no better.
+const WAIVED: f64 = 0.25;
 /// A change in the logarithm of the log-likelihood's size counts as a step of this much.
 const SIZE_WEIGHT: f64 = 0.3;
 /// A step is expected to bring a [spike](Spectrum::spike) of its own length, up to this.
-const MOST_NEW_SPIKE: f64 = 0.3;
+const MOST_NEW_SPIKE: f64 = 0.2;
 /// The terms that no budget lowers are given this many times what they took.
 const FOR_OTHERS: f64 = 1.15;
 /// If rounding had to be measured again, this further share is left for it. With less room to spare, slower parts of the
@@ -213,7 +215,10 @@ impl Tuning {
             // A somewhat smaller budget makes few blocks search, so kept predictors leave what they would at their own.
             let least = match kept_for.filter(|kept_for| budget >= LEAST_SHARE * kept_for) {
                 _ if is_saturated => 1.0,
-                Some(kept_for) => libm::pow((kept_for / last.budget).min(1.0), TIGHTENING_POWER),
+                Some(kept_for) => {
+                    libm::pow((kept_for / last.budget).min(1.0), TIGHTENING_POWER)
+                        / libm::pow(caution, WAIVED)
+                }
                 None => 0.0,
             };
             (squared_norm >= least * last.squared_norm).then_some((Choice { probes, budget }, cost))
