@@ -133,7 +133,7 @@ impl Anchoring {
         match (self, checksum, tuning) {
             (Self::At(mut anchor), _, Some(tuning)) if setup.predictors.is_kept() => {
                 let is_worn_out = tuning.is_saturated && !anchor.is_saturated;
-                anchor.regret += 0.3 * found.searched
+                anchor.regret += found.searched
                     + REGRET_OF_A_SECOND_PASS * f64::from(took_a_second_pass)
                     + f64::from(is_worn_out);
                 if let Some(checksum) = checksum {
@@ -178,10 +178,7 @@ impl Anchoring {
         let (Self::At(anchor), true) = (self, has_same_order) else {
             return (if has_same_order { Self::Wanted } else { Self::Adrift }, tuning);
         };
-        let from = &anchor.model;
-        let now = (0.35 * distance(from, next).max(signal.change(from, next)))
-            .max(1.6 * signal.rise(from, next))
-            .max(0.9 * signal.fall(from, next));
+        let now = apart(&anchor.model, next);
         let regret = anchor.regret + REGRET * (now - NEAR).max(0.0).powi(2);
         if regret >= 1.0 || now > FARTHEST {
             return (Self::Wanted, tuning);

@@ -46,8 +46,6 @@ fn changes(from: &Model, to: &Model) -> impl Iterator<Item = (Role, f64)> {
 
 /// Beyond these logarithms of the ratio of signal to noise, a level's best basis hardly changes with it.
 const SENSITIVE: [f64; 2] = [-4.0, 4.0];
-/// Blocks may be unmixed from the first of these logarithms, and hardly notice the noise from the second.
-const UNMIXED: [f64; 2] = [-1.0, 2.0];
 /// How much a change counts at each level, from the finest. Each has a quarter of the blocks of the one below.
 const LEVELS: [f64; 3] = [1.0, 0.7, 0.4];
 
@@ -74,11 +72,6 @@ impl Signal<'_> {
         let finest = self.grains.iter().map(|&grain| self.logarithm(from, grain, 0));
         let faint = finest.fold(f64::NEG_INFINITY, f64::max).min(SENSITIVE[0]);
         self.largest([from, to], |from, to| to.min(0.0) - from.max(faint))
-    }
-
-    /// The largest fall in it, where blocks were not mixed. Such blocks need more predictors as the noise takes over.
-    pub fn fall(&self, from: &Model, to: &Model) -> f64 {
-        self.largest([from, to], |from, to| if from > UNMIXED[0] { from.min(UNMIXED[1]) - to } else { 0.0 })
     }
 
     /// Of a function of the two models' logarithms, over the grains and levels. It is at least zero.
