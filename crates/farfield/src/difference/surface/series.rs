@@ -32,7 +32,7 @@ const DISTANCE_ROUNDINGS: f64 = 12.0;
 /// A sum of sixteen quads has at most four times the norm of their errors. So has its checksum, and adding both up costs no more than that again.
 const SLACK: f64 = 16.0;
 /// A pair has a checksum only if the slack is within this share of its tolerance, since it is charged.
-const MOST_SLACK: f64 = 1.0 / 32.0;
+const MOST_SLACK: f64 = 0.5;
 
 struct Prepared {
     facing: Facing,
