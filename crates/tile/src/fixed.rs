@@ -37,6 +37,8 @@ impl Grid {
                     for entry in column {
                         *entry = (if *entry > most { most } else { *entry } + zero) - zero;
                     }
+                    // Or the compiler would make vectors across the columns, which it would have to gather.
+                    std::hint::black_box(());
                 }
             },
         );

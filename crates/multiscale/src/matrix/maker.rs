@@ -110,7 +110,7 @@ impl Maker<'_> {
     ) -> f64 {
         let checksum =
             self.matrix.is_audited().then(|| far.checksum(level, cells, plan, (&mut pair.quads, mask)));
-        let Some(Checksum { mut sum, slack, error }) = checksum.flatten() else {
+        let Some(Checksum { sum, slack, error }) = checksum.flatten() else {
             let mut errors = [0.0; 2];
             self.twice(cells, mask, pair, |quads, is_witness| {
                 errors[usize::from(is_witness)] = far.expand(level, cells, plan, (quads, mask))
@@ -121,13 +121,18 @@ impl Maker<'_> {
         self.matrix.witness(far.expand(level, cells, plan, (&mut pair.quads, tile::hull(mask))) == error);
         // They are sealed first, so that no moment is left in which they could change unseen.
         pair.seal(cells, mask);
-        for bit in bits(tile::hull(mask)) {
-            sum.as_flattened_mut()
-                .iter_mut()
-                .zip(pair.quads[bit].as_flattened())
-                .for_each(|(sum, entry)| *sum -= entry);
-        }
-        self.matrix.witness(sum.as_flattened().iter().all(|gap| gap.abs() <= slack));
+        self.matrix.witness(tile::vectorized(
+            #[inline(always)]
+            || {
+                let mut gaps: [f64; PANEL] = bytemuck::cast(sum);
+                for bit in bits(tile::hull(mask)) {
+                    gaps.iter_mut()
+                        .zip(pair.quads[bit].as_flattened())
+                        .for_each(|(gap, entry)| *gap -= entry);
+                }
+                gaps.iter().fold(true, |all, gap| all & (gap.abs() <= slack))
+            },
+        ));
         error
     }
 

@@ -26,6 +26,16 @@ pub(super) const ROUNDINGS: [f64; DEGREES] = {
     }
     counts
 };
+/// How often the moments' own roundings count in each degree, and that times the degree. The first moments are rounded only once.
+const OF_MOMENTS: [[f64; DEGREES]; 2] = {
+    let (mut times, mut degree) = ([[0.0; DEGREES]; 2], 1);
+    while degree < DEGREES {
+        times[0][degree] = if degree < FIRST_MEASURED { 1.0 } else { 2.0 };
+        times[1][degree] = times[0][degree] * degree as f64;
+        degree += 1;
+    }
+    times
+};
 /// The centres' squared distance is off by at most so many.
 const DISTANCE_ROUNDINGS: f64 = 12.0;
 
@@ -142,14 +152,14 @@ impl Series {
         Radial::prefetch(order, [&a.of_quads, &b.of_quads], mask);
 
         let ([own, by_degree], [other, _]) = (multipoles[0].roundings, multipoles[1].roundings);
-        let mut roundings = [0.0; 8];
+        let (fixed, by_degree, mut of_degrees) =
+            (f64::from(own + other), f64::from(by_degree), [0.0; DEGREES]);
         for n in 0..DEGREES {
-            // The first moments are rounded only once.
-            let of_moments =
-                if n == 0 { 0.0 } else { f64::from(own + other) + f64::from(by_degree) * n as f64 };
-            let of_moments = of_moments * if n < FIRST_MEASURED { 1.0 } else { 2.0 };
-            roundings[n % 8] += (ROUNDINGS[n] + of_moments) * ring.sizes[n] * powers[n];
+            let count = ROUNDINGS[n] + fixed * OF_MOMENTS[0][n] + by_degree * OF_MOMENTS[1][n];
+            of_degrees[n] = count * ring.sizes[n] * powers[n];
         }
+        // Or the compiler would take one degree at a time, as the sum does.
+        let roundings = std::hint::black_box(&of_degrees);
         let [of_rows, of_columns] = [turns[0] * a.radius, turns[1] * b.radius];
         let turns = [[of_rows.re, of_rows.im], [of_columns.re, of_columns.im]];
         let facing = Facing { order, derivatives: ring.derivatives(squared_distance), curvature, turns };
