@@ -33,3 +33,5 @@ Two of the three runs had a suspect left after twelve rounds, so the limit is no
 - Each round makes the same factor again, and on every node loads all the rows. Kept variances and [a solve alone](next-hour.md) would do.
 - The variances are those of all the rows, so beside a fault they are a little too small.
 - A sensor that is off for all its rows is taken up by its own level under `network`, and is not flagged.
+
+At first a screening showed the log-likelihood of its mended values as the dataset's: -709 for -1,382, with a bound of 4e-10. It now shows none once a row is flagged, and takes no gradient.

@@ -15,10 +15,12 @@ def test_it_flags_the_faults_alone_and_predicts_from_the_rest(cluster, method, w
     faulty = sorted([41, nearest, 500])
     table.loc[[41, nearest, 500], "value"] += [wild, 15, -10]
     fit = open_fit(cluster, table)
-    _, plain = maps.run(cluster, fit, PARAMETERS, mean=BOTH, method=method)
+    unscreened, plain = maps.run(cluster, fit, PARAMETERS, mean=BOTH, method=method)
     assert (abs(table["value"] - plain["mean"]) > 4 * plain["variance"] ** 0.5).sum() > len(faulty)
     evaluation, found = maps.run(cluster, fit, PARAMETERS, mean=BOTH, method=method, screen=4)
     assert list(np.flatnonzero(found["flagged"])) == faulty and "warnings" not in evaluation["prediction"]
+    assert not {"loglik", "quadratic", "error_bound"} & set(evaluation)
+    assert cluster.request("GET", f"/v1/fits/{fit}")["loglik"] == unscreened["loglik"]
     mean, variance, *_ = maps.Kriging(table.drop(faulty), PARAMETERS, BOTH).leave_one_out()
     assert (abs(found["mean"].drop(faulty) - mean) / variance**0.5).max() < 0.5
 
@@ -27,6 +29,7 @@ def test_it_needs_leave_one_out_and_a_sensible_limit(cluster):
     fit = open_fit(cluster, draw(20))
     for fields in {"screen": 4}, {"screen": 4, "leave_sites_out": True}, {"screen": 0.05, "leave_one_out": True}:
         assert "`screen`" in str(refusal(cluster.submit, fit, PARAMETERS, **fields))
+    assert "`screen`" in str(refusal(cluster.submit, fit, PARAMETERS, screen=4, leave_one_out=True, gradient=True))
 
 
 def test_the_shell_finds_a_stretch_of_one_sensor_under_a_transform(tmp_path):

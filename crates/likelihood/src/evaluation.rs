@@ -348,6 +348,11 @@ impl Evaluation {
             trace: request.trace.then_some(spent.timeline),
             seal: 0,
         };
+        let answer = match self.attempt.screening.is_empty() {
+            true => answer,
+            // The likelihood of mended values says nothing of the dataset's.
+            false => Answer { error_bound: f64::MAX, is_rough: true, log_jacobian: None, ..answer },
+        };
         Verdict::Answer(answer.sealed())
     }
 

@@ -468,6 +468,11 @@ fn summaries(request: &NewEvaluation, model: &Model, predicts: bool) -> Result<S
         _ if request.screen.is_some() && !request.leave_one_out => {
             Some("`screen` needs `leave_one_out`, and so no folds")
         }
+        _ if request.screen.is_some()
+            && !matches!(request.gradient, None | Some(api::GradientBy::All(false))) =>
+        {
+            Some("`screen` changes the values, so it has no `gradient`; ask for that apart")
+        }
         _ if request.screen.is_some_and(|limit| limit < 2.0) => {
             Some("`screen` is in standard errors, and must be at least 2")
         }

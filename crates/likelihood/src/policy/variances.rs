@@ -94,7 +94,7 @@ impl Attempt {
             .then_some(Self { keeping: Keeping::Seeks, ..self })
     }
 
-    /// Whether it is such a try. It then runs as a [`Reuse`], and not as an [`Evaluation`](crate::Evaluation).
+    /// Whether it is such a try. It then runs as a [`Reuse`](crate::Reuse), and not as an [`Evaluation`](crate::Evaluation).
     pub fn seeks_variances(&self) -> bool {
         matches!(self.keeping, Keeping::Seeks)
     }
