@@ -24,6 +24,7 @@ MOST_PROBES = 32
 HANG_SECONDS = 30
 MOST_TWINS = 6
 STUBBORN_SITES, NEW_SITES = 3000, 600
+HOURLY_SITES = 20_000  # The fewest for which variances and predictors are kept.
 MOST_INVERTED_SITES = 3000  # For gradients and maps, whose references cost far more than a factor.
 ANALYST_HELP = "twelve analysts, with datasets at least this large, take the place of the nine small clients"
 STORED_HELP = "one more client spans the cluster with a dataset this large; from 80000 sites it has a stored form"
@@ -70,6 +71,9 @@ class Run:
         jobs += [(multiscale_client, "far-field", wide, workload.far_field, 1)]
         if self.stored_sites:
             jobs += [(stored_client, "stored", workload.strip(self.stored_sites, self.seed))]
+            strips = (workload.strip(HOURLY_SITES, self.seed + 2, scale) for scale in (1, -0.9, 1.2))
+            hours = [setup.upload(f"hour-{nth}-{workload.STRIP_FILE}", csv) for nth, csv in enumerate(strips)]
+            jobs += [(hourly_client, "hourly", hours, shared[-1]), (batch_client, "batch", hours[0])]
         inverted = min(MOST_INVERTED_SITES, self.wide_sites // 3)
         field = setup.upload("field.csv", workload.csv(inverted, self.seed + 1))
         jobs += [(gradient_client, "gradient", field), (mapping_client, "mapping", field, shared[-1])]
@@ -198,6 +202,26 @@ def stored_client(client, csv):
                 run_batch(client, fit, [request | fields], cancels=0)
 
 
+def hourly_client(client, hours, new_sites):
+    """Maps other values at the same sites, so that all but the first may take the variances that it left."""
+    fits = [client.open_fit(dataset) for dataset in hours]
+    for _ in rounds(client):
+        parameters = workload.parameters(client.rng, workload.STRIP_SHAPES)
+        for fit, _ in zip(client.rng.sample(fits, len(fits)), rounds(client), strict=False):
+            with contextlib.suppress(Denied):
+                make_maps(client, fit, [{"parameters": parameters, "predict_at": new_sites, "map_only": True}])
+
+
+def batch_client(client, dataset):
+    """A new fit's near points await the first one's predictors. Often one of them is cancelled."""
+    for _ in rounds(client):
+        with contextlib.suppress(Denied):
+            shapes, gangs = [client.rng.choice(workload.STRIP_SHAPES)], (2, len(client.run.urls))
+            points = (workload.parameters(client.rng, shapes) for _ in range(3))
+            requests = [{"parameters": point, "nodes": client.rng.choice(gangs)} for point in points]
+            run_batch(client, client.open_fit(dataset), requests, cancels=0.5)
+
+
 def network_client(client, dataset):
     fit = client.open_fit(dataset)
     for _ in itertools.chain([None], rounds(client)):
@@ -215,16 +239,19 @@ def gradient_client(client, dataset):
 
 
 def mapping_client(client, dataset, new_sites):
-    """Downloads each result as soon as it is saved, and then one of any age."""
-    fit, rng, maps = client.open_fit(dataset), client.rng, client.run.maps
+    fit = client.open_fit(dataset)
     for _ in itertools.chain([None], rounds(client)):
         with contextlib.suppress(Denied):
-            requests = [workload.kriging(rng, len(client.run.urls), new_sites) for _ in range(2)]
-            for _, evaluation in run_batch(client, fit, requests):
-                if file := evaluation.get("prediction", {}).get("file"):
-                    maps.append(file)
-                    client.download(file)
-                    client.download(rng.choice(maps))
+            make_maps(client, fit, [workload.kriging(client.rng, len(client.run.urls), new_sites) for _ in range(2)])
+
+
+def make_maps(client, fit, requests):
+    """Downloads each result as soon as it is saved, and then one of any age."""
+    for _, evaluation in run_batch(client, fit, requests):
+        if file := evaluation.get("prediction", {}).get("file"):
+            client.run.maps.append(file)
+            client.download(file)
+            client.download(client.rng.choice(client.run.maps))
 
 
 def note_survivors(client, fit, requests):

@@ -31,7 +31,7 @@ class Reference:
     def loglik(self, file, parameters, has_intercept=False):
         """Scaling the matrix by c adds n log c to logdet and divides the quadratic form by c."""
         n, variance = self.sites(file), parameters["variance"]
-        if file == STRIP_FILE and not has_intercept:
+        if file.endswith(STRIP_FILE) and not has_intercept:
             logdet, quadratic = self._unit_strip(file, _shape(parameters))
         else:
             logdet, about_zero, about_mean = self._unit(file, _shape(parameters))
@@ -65,7 +65,10 @@ class Reference:
         return dense_gradient.parts(table[:, :2], False, table[:, 2], dict(shape), design)
 
     def _unit_map(self, file, shape, has_intercept, new_file):
-        dense = maps.Kriging(self._frame(file), dict(shape), {} if has_intercept else None)
+        table = self._frame(file)
+        if file.endswith(STRIP_FILE) and new_file and not has_intercept:
+            table = table[table["x"] < self._frame(new_file)["x"].max() + UNCORRELATED * dict(shape)["range"]]
+        dense = maps.Kriging(table, dict(shape), {} if has_intercept else None)
         return np.array(dense.predict(self._frame(new_file)) if new_file else dense.leave_one_out())
 
     def _frame(self, file):

@@ -11,6 +11,7 @@ import random
 SHAPES = [(0.1, 0.5, 0.05), (0.2, 1.5, 0.1), (0.05, 0.8, 0.2)]
 WIDE_TILE = 256
 # A dataset too large for a dense reference lies along a strip, with this many sites to a unit of length.
+# The name of its file ends so.
 STRIP_FILE, STRIP_DENSITY = "strip.csv", 250
 STRIP_SHAPES = [SHAPES[0], (0.07, 1.5, 0.1)]
 
@@ -28,8 +29,8 @@ def csv(sites, seed, scale=1, length=1):
     return "\n".join(rows).encode() + b"\n"
 
 
-def strip(sites, seed):
-    return csv(sites, seed, length=sites / STRIP_DENSITY)
+def strip(sites, seed, scale=1):
+    return csv(sites, seed, scale, length=sites / STRIP_DENSITY)
 
 
 def panel(rows, seed):

@@ -34,7 +34,10 @@ def right_number(history, reference):
         if workload.is_singular(answer["parameters"]) or workload.is_invalid(answer["parameters"]):
             yield f"{where} has a number for {answer['parameters']}, which has none"
             continue
-        has_intercept = "mean" in (history.request_of(view) or {})
+        request = history.request_of(view) or {}
+        if request.get("map_only") and answer["report"].get("reused_variances") and "loglik" not in answer:
+            continue
+        has_intercept = "mean" in request
         error = abs(answer["loglik"] / reference.loglik(file, answer["parameters"], has_intercept) - 1)
         if not error <= TOLERANCE:
             yield f"{where} is off by {error:.2e}"
