@@ -1,16 +1,17 @@
 //! `U`, the inverse factor of the complete panel: in each mode, a regression of each block on its window (Lemma 55).
 
 use check::{ModeSums, Sums};
+use covariance::SmallFactor;
 use graph::Failure;
 use itertools::Itertools;
-use tile::rows::{Rows, add, dot};
-use tile::{Original, Twofold};
+use tile::rows::{Rows, add};
 
-use crate::ROUNDOFF;
-use crate::columns::{Block, Columns, Regression};
+use crate::columns::{Block, Columns};
 use crate::entries::{Accuracy, Maker, Piece, of_mode, variables};
 use crate::ground::Ground;
+use crate::knots::Knots;
 use crate::modes::InSpace;
+use crate::regression::{Combination, Regression, Traced, roundings};
 use crate::windows::Window;
 
 /// One region's part of it.
@@ -33,7 +34,10 @@ pub fn compare([first, second]: &[Rows; 2]) -> Result<(), Failure> {
 
 impl Complete {
     pub fn new(ground: &Ground, makers: &mut [Maker; 2], windows: &[Window]) -> Result<Self, Failure> {
-        let Ground { cells, modes, .. } = ground;
+        let (Ground { cells, modes, .. }, knots) = (ground, &ground.knots.complete);
+        let combination = |(mode, &field)| Combination { weights: &knots.weights[mode], noise: 1.0, field };
+        let combinations = modes.values.iter().enumerate().map(combination).collect_vec();
+        let principal = principal(knots, &modes.values);
         let (mut blocks, mut sums, mut found) = (Vec::new(), Sums::default(), ModeSums::default());
         let mut slopes =
             ground.slopes.iter().map(|(in_space, it)| (*in_space, it.maker(), 0.0)).collect_vec();
@@ -41,34 +45,32 @@ impl Complete {
         let mut forms = vec![[0.0; 2]; modes.values.len()];
         for Window { block, pieces, .. } in windows {
             let (both, accuracy) = (made_twice(makers, pieces), ground.correlations[0].accuracy(pieces));
-            let (correlations, own, mut layers) = (&both[0], cells.size(*block), Vec::new());
-            let order = correlations.width();
-            let mut weighted = Rows::zeros(order * usize::from(!slopes.is_empty()), order);
-            for (&value, forms) in modes.values.iter().zip(&mut forms) {
-                geometry::checkpoint();
-                let mut factor = of_mode(correlations, value);
-                factor.cholesky().map_err(|_| Failure::Crowded)?;
-                let (regression, pivots) = Regression::new(Original::verbatim(factor).whole(), own);
-                let (of_field, rounding) = regression.trace(correlations);
-                let of_noise: Twofold =
-                    (0..order).map(|row| dot(&regression.0[row], &regression.0[row])).sum();
-                let (share, of_logarithms) = regression.share(of_field * value + of_noise);
-                sums.log_pivots += share;
-                found.witnesses += (share - pivots).hi.abs();
-                found.rounding += value * (rounding + of_entries(&regression, &accuracy))
-                    + (cells.skew + own as f64 * ROUNDOFF) * of_noise.hi
-                    + of_logarithms;
-                add(forms, 1.0, &[of_noise.hi, of_field.hi]);
-                if !slopes.is_empty() {
-                    let mut rows = regression.0.transposed();
-                    tile::rows::scale(rows.entries_mut(), value.sqrt());
-                    weighted.add_gram(1.0, &rows);
-                }
-                layers.push(regression.in_single());
-                sums.flops.f64 += (order * order * (order / 3 + 3 * own)) as u64;
+            let (correlations, own) = (&both[0], cells.size(*block));
+            let regressions: Vec<_> = knots
+                .values
+                .iter()
+                .map(|&it| Regression::new(of_mode(correlations, it), own))
+                .try_collect()?;
+            let (traced, order) =
+                (Traced::new(&regressions, correlations, &combinations), correlations.width());
+            let of_entries = of_entries(&regressions, &accuracy);
+            sums.log_pivots += traced.share;
+            found.witnesses += traced.witness;
+            found.rounding += traced.rounding;
+            for (combination, own, all) in itertools::izip!(&combinations, &traced.forms, &mut forms) {
+                found.rounding +=
+                    combination.field * combination.size_with(&of_entries) + cells.skew * own[0];
+                add(all, 1.0, own);
             }
+            sums.flops.f64 += (knots.count() * order * order * (order / 3 + 2 * own)) as u64;
             compare(&both)?;
-            slopes.iter_mut().for_each(|(_, maker, trace)| *trace += weighted.inner(&maker.among(pieces)));
+            if !slopes.is_empty() {
+                let weighted = outer_products(&regressions, &principal);
+                slopes
+                    .iter_mut()
+                    .for_each(|(_, maker, trace)| *trace += weighted.inner(&maker.among(pieces)));
+            }
+            let layers = regressions.iter().map(Regression::in_single).collect();
             blocks.push(Block { rows: variables(cells, pieces), layers });
         }
         let of_part = |(in_space, in_modes): &(InSpace, Rows)| {
@@ -80,7 +82,7 @@ impl Complete {
             }
         };
         let traces = ground.derivatives.iter().map(|parts| parts.iter().map(of_part).sum()).collect();
-        let columns = Columns::new(blocks);
+        let columns = Columns::new(blocks, knots.clone());
         Ok(Self {
             sums: Sums { modes: Some(found.into()), checksum: columns.checksum, ..sums },
             columns,
@@ -89,14 +91,53 @@ impl Complete {
     }
 }
 
-/// Bounds what the errors of the entries, and of their products with the columns, do to a trace.
-fn of_entries(regression: &Regression, Accuracy { masses, errors }: &Accuracy) -> f64 {
-    let [mut plain, mut erring] = [0, 1].map(|_| vec![0.0; regression.0.width()]);
-    for (row, (mass, error)) in masses.iter().zip(errors).enumerate() {
-        for (plain, erring, weight) in itertools::izip!(&mut plain, &mut erring, &regression.0[row]) {
-            *plain += mass * weight.abs();
-            *erring += error * mass * weight.abs();
+/// A few combinations of the knots, whose outer products add up to those of all the `modes`, each times its value.
+fn principal(knots: &Knots, modes: &[f64]) -> Vec<Vec<f64>> {
+    let entry = |a: usize, b: usize| {
+        modes
+            .iter()
+            .enumerate()
+            .map(|(mode, value)| value * (knots.weights[mode][a] * knots.weights[mode][b]))
+            .sum()
+    };
+    // Each knot is a mode, so the matrix is definite, but for a knot at zero.
+    let first = usize::from(knots.values[0] == 0.0);
+    let count = knots.count() - first;
+    let factor = SmallFactor::new(count, count, |a, b| entry(first + a, first + b));
+    let entry = |row: usize, column: usize| match row.checked_sub(first).filter(|&row| row >= column) {
+        Some(row) => factor.as_ref().map_or(f64::NAN, |it| it.row(row)[column]),
+        None => 0.0,
+    };
+    (0..count).map(|column| (0..knots.count()).map(|row| entry(row, column)).collect()).collect()
+}
+
+/// The sum of those of the columns of some `combinations`.
+fn outer_products(regressions: &[Regression], combinations: &[Vec<f64>]) -> Rows {
+    let (order, own) = (regressions[0].columns.count(), regressions[0].columns.width());
+    let mut sum = Rows::zeros(order, order);
+    for weights in combinations {
+        let mut columns = Rows::zeros(order, own);
+        for (it, &weight) in regressions.iter().zip(weights).filter(|it| *it.1 != 0.0) {
+            add(columns.entries_mut(), weight, it.columns.entries());
+        }
+        sum.add_gram(1.0, &columns.transposed());
+    }
+    sum
+}
+
+/// For each two regressions, bounds what the errors of the entries, and of their products with the columns, do to their form.
+fn of_entries(regressions: &[Regression], Accuracy { masses, errors }: &Accuracy) -> Rows {
+    let [mut plain, mut erring] =
+        [0, 1].map(|_| Rows::zeros(regressions.len(), regressions[0].columns.width()));
+    for (nth, Regression { columns, .. }) in regressions.iter().enumerate() {
+        for (row, (mass, error)) in masses.iter().zip(errors).enumerate() {
+            let error = 2.0 * error + roundings(masses.len());
+            for (plain, erring, weight) in itertools::izip!(&mut plain[nth], &mut erring[nth], &columns[row])
+            {
+                *plain += mass * weight.abs();
+                *erring += error * mass * weight.abs();
+            }
         }
     }
-    2.0 * dot(&plain, &erring) + regression.roundings() * dot(&plain, &plain)
+    plain.times(&erring.transposed())
 }

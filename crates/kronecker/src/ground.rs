@@ -3,27 +3,47 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use check::TOLERANCE;
-use covariance::{Covariance, Model, Pattern};
+use covariance::{Covariance, Model};
 use geometry::{MarkedSites, Panel, Sites};
 use graph::Failure;
 use itertools::Itertools;
 use problem::setup::Setup;
 use rustc_hash::FxHashMap;
-use tile::rows::Rows;
-use tile::{Dense, Intact, Original, Sealed};
+use tile::{Intact, Sealed};
 
 use crate::cells::Cells;
 use crate::entries::Entries;
 use crate::grid::Grid;
-use crate::modes::{Derivative, InSpace, Modes, lag};
+use crate::knots::Knots;
+use crate::modes::{Derivative, InSpace, Modes};
+use crate::pilot::pilot;
 use crate::product::{FarField, Product};
 
-/// The pilot takes so many cells, and in each so many times of so many stations.
-const PILOT: [usize; 3] = [12, 24, 40];
-/// It is taken to overstate the log-likelihood of a row by this much, and that to be at least the second number.
+/// The pilot is taken to overstate the log-likelihood of a row by this much, and that to be at least the second number.
 const PILOT_ERROR: [f64; 2] = [0.03, 0.03];
 /// The far field's error in the probes' matrix aims at this share of the allowed error, or of 0.05; and in a derivative, at this.
 const ROUGH: [f64; 2] = [1e-3, 0.03];
+
+/// With a larger budget, the defects' norms could not be bounded below 1/2.
+const MOST_BUDGET: f64 = 2.5;
+/// The error of interpolating `U` may be this share of the root of a row's budget.
+const COMPLETE_KNOTS: f64 = 0.2;
+/// That of interpolating `H` may take this share of the allowed error.
+const GAPS_KNOTS: f64 = 0.06;
+
+/// `H` needs more than `U`, since its error is of first order.
+pub struct BothKnots {
+    pub complete: Arc<Sealed<Knots>>,
+    pub gaps: Sealed<Knots>,
+}
+
+/// What the square of a defect may come to, if so much error is `allowed`. The bound grows with that square over the root of
+/// its rank, and faster once the terms of third order count.
+pub fn defect_budget(allowed: f64, grid: &Grid) -> f64 {
+    let rank = (grid.stations() * grid.times()) as f64 / 100.0;
+    let total = allowed * rank.sqrt();
+    (total / (1.0 + 6.0 * total).sqrt()).min(MOST_BUDGET)
+}
 
 /// The random streams of an attempt.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -44,6 +64,7 @@ pub struct Ground {
     pub sites: Arc<Sites>,
     pub cells: Arc<Cells>,
     pub modes: Sealed<Modes>,
+    pub knots: BothKnots,
     /// The cell that each region is.
     pub regions: Vec<usize>,
     /// The first station of each leaf that has an [outage](Grid::outages), with its time.
@@ -65,6 +86,7 @@ impl Intact for Ground {
         let slopes = self.slopes.iter().map(|it| &it.1);
         self.correlations.iter().chain(slopes).all(|it| it.covariance.is_intact())
             && (self.grid.is_intact() && self.sites.is_intact() && self.cells.is_intact())
+            && self.knots.gaps.is_intact()
             && (self.modes.is_intact() && self.derivatives.is_intact() && self.far_field.tree.is_intact())
     }
 }
@@ -101,7 +123,20 @@ impl Ground {
             let stations = &cells[leaf].stations;
             grid.outages(stations.clone()).map(|time| [stations.start, time])
         };
-        let mut ground = Self {
+        let pilot = pilot(&setup, &grid, (&correlation, &sites)).ok_or(Failure::Crowded)?;
+        let size = (pilot.abs() - PILOT_ERROR[0]).clamp(PILOT_ERROR[1], 10.0);
+        // It is rounded, so that nodes with unlike kernels agree on it.
+        let allowed = libm::log2(2.0 * TOLERANCE * size * panel.rows.len() as f64);
+        let allowed = budget * libm::exp2((4.0 * allowed).round() / 4.0);
+        let of_row = defect_budget(allowed, &grid) / (grid.stations() * grid.times()) as f64;
+        let knots = |tolerance| Sealed::from(Knots::new(&modes.values, tolerance));
+        let knots = BothKnots {
+            complete: knots(COMPLETE_KNOTS * of_row.sqrt()).into(),
+            gaps: knots(GAPS_KNOTS * allowed / grid.gaps().max(grid.rows() / 100).max(1) as f64),
+        };
+        tracing::debug!(complete = knots.complete.count(), gaps = knots.gaps.count(), "knots");
+        Ok(Self {
+            knots,
             outages: cells.within(cells.root(), 0).into_iter().flat_map(outages).collect(),
             regions: (0..regions.ilog2()).fold(vec![cells.root()], halved),
             correlations: [0, 1].map(|_| entries(correlation.clone())),
@@ -110,18 +145,12 @@ impl Ground {
             far_field: FarField::new(&sites),
             grid: grid.into(),
             modes: modes.into(),
-            allowed: 0.0,
+            allowed,
             products: Mutex::default(),
             setup,
             sites,
             cells,
-        };
-        let size =
-            (ground.pilot().ok_or(Failure::Crowded)?.abs() - PILOT_ERROR[0]).clamp(PILOT_ERROR[1], 10.0);
-        // It is rounded, so that nodes with unlike kernels agree on it.
-        let allowed = libm::log2(2.0 * TOLERANCE * size * panel.rows.len() as f64);
-        ground.allowed = budget * libm::exp2((4.0 * allowed).round() / 4.0);
-        Ok(ground)
+        })
     }
 
     /// Scaled.
@@ -148,57 +177,5 @@ impl Ground {
         let aim = if slope.is_some() { ROUGH[1] } else { ROUGH[0] * self.allowed.min(0.05) };
         let tolerance = aim / (self.modes.length() * (self.grid.stations() as f64).sqrt()).max(1.0);
         far_field.product(&slope.unwrap_or(&self.correlations[0]).covariance, tolerance, columns).for_probes()
-    }
-
-    /// Guesses the log-likelihood of a row, from a few stations at a time given their neighbours along the curve.
-    fn pilot(&self) -> Option<f64> {
-        let (Self { setup, grid, sites, .. }, model) = (self, self.model());
-        let ([cells, times, stations], terms) = (PILOT, model.terms());
-        let (times, stations) = (times.min(grid.times()), stations.min(grid.stations()));
-        let (mut deviance, mut count) = (0.0, 0.0);
-        for nth in 0..cells {
-            let start = |spare: usize| (2 * nth + 1) * spare / (2 * cells);
-            let (first, begin) = (start(grid.stations() - stations), start(grid.times() - times));
-            let (own, moments) = (first..first + stations, &grid.moments[begin..begin + times]);
-            let in_space = Rows::of_dense(&self.correlations[0].covariance.tile(sites, own.clone(), own));
-            let [field, at_station] = [true, false].map(|is_field| {
-                Rows::from_fn(times, times, |r, c| {
-                    let some = terms.iter().filter(|term| (term.pattern == Pattern::Field) == is_field);
-                    some.filter_map(|it| {
-                        Some(
-                            model.values()[it.variance] * libm::exp(-lag(model, it, moments[r], moments[c])?),
-                        )
-                    })
-                    .sum()
-                })
-            });
-            let of_station = |it| {
-                grid.rows_of(first + it)
-                    .skip(begin)
-                    .zip(0..times)
-                    .filter_map(move |(row, time)| Some((it, time, row?)))
-            };
-            let rows = (0..stations).flat_map(of_station).collect_vec();
-            if rows.is_empty() {
-                continue;
-            }
-            let mut factor = Dense::from_fn(rows.len(), rows.len(), |r, c| {
-                let ((a, t, _), (b, u, _)) = (rows[r], rows[c]);
-                field[t][u] * in_space[a][b] + f64::from(a == b) * at_station[t][u]
-            });
-            (0..rows.len()).for_each(|r| factor.set(r, r, factor.get(r, r) + model.nugget()));
-            factor.cholesky().ok()?;
-            let factor = Original::verbatim(factor);
-            let mut whitened = Dense::from_fn(1, rows.len(), |_, c| setup.value_in_row(0, rows[c].2));
-            whitened.solve_transposed(factor.whole());
-            let later = rows.len() / 3..rows.len();
-            let jacobian = setup.jacobian(rows[later.clone()].iter().map(|it| &it.2));
-            deviance += jacobian.map_or(0.0, |it| 2.0 * it.logs.hi);
-            count += later.len() as f64;
-            later.for_each(|r| {
-                deviance += 2.0 * libm::log(factor.whole().get(r, r)) + whitened.get(0, r).powi(2)
-            });
-        }
-        Some(-(deviance / f64::max(count, 1.0) + libm::log(std::f64::consts::TAU) + setup.log_scale()) / 2.0)
     }
 }

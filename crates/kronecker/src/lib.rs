@@ -12,11 +12,14 @@
 //! | `grid`      | the rows by station and time, and the gaps                                    |
 //! | `cells`     | the tree of the stations, and the moments that stand for a distant cell       |
 //! | `modes`     | the change of basis in time, and the derivatives in that basis                |
+//! | `knots`     | the few modes that are solved for, and from which the others are interpolated |
 //! | `distant`   | the correlations of a huge cell with a distant one, by interpolation          |
 //! | `entries`   | the correlations among the variables of a window                              |
 //! | `product`   | `K`, or a derivative of it, times whole vectors                               |
+//! | `pilot`     | a guess at the size of the log-likelihood                                     |
 //! | `ground`    | all that the tasks of one attempt share                                       |
 //! | `windows`   | choosing each block's window                                                  |
+//! | `regression` | a block's regression on its window, and its trace                            |
 //! | `columns`   | one region's columns of a sparse factor                                       |
 //! | `complete`  | `U`, the factor of the complete panel                                         |
 //! | `gaps`      | `V`, the factor of `H`                                                        |
@@ -42,10 +45,13 @@ mod gaps;
 mod gradient;
 mod grid;
 mod ground;
+mod knots;
 mod map;
 mod modes;
+mod pilot;
 mod product;
 mod program;
+mod regression;
 mod rounds;
 mod solution;
 mod targets;

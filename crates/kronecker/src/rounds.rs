@@ -208,11 +208,17 @@ impl Task<'_> {
         })
     }
 
-    /// Normal vectors with a row for each of some columns, as often as they are asked for.
-    fn probes(&self, stream: Stream, columns: &Columns) -> impl FnMut() -> Rows + use<> {
-        let (mut draw, rows, width) =
-            (self.ground.draw(stream, self.number), columns.count(), self.batches.vectors);
-        move || Rows::from_fn(rows, width, |_, _| draw())
+    /// In each mode, normal vectors with a row for each of some columns.
+    fn probes(&self, stream: Stream, columns: &Columns) -> Vec<Rows> {
+        let mut draw = self.ground.draw(stream, self.number);
+        (0..columns.modes())
+            .map(|_| Rows::from_fn(columns.count(), self.batches.vectors, |_, _| draw()))
+            .collect()
+    }
+
+    /// The parcels of the columns' sums with those.
+    fn coloured(&self, stream: Stream, columns: &Columns) -> Vec<Parcel> {
+        self.batches.split(&columns.colour(&self.probes(stream, columns)))
     }
 
     /// Chooses its windows, and makes its columns of `U`.
@@ -226,10 +232,7 @@ impl Task<'_> {
 
     /// `Ug`.
     pub fn draw(&self, stream: Stream) -> Outcome {
-        let columns = &self.region()?.complete.columns;
-        let mut probes = self.probes(stream, columns);
-        let modes = (0..self.ground.grid.times()).map(|mode| columns.colour(mode, &probes()));
-        Ok(self.batches.split(&modes.collect_vec()).into())
+        Ok(self.coloured(stream, &self.region()?.complete.columns).into())
     }
 
     /// From `Sigma Ug`, and from `Ug` at the gaps: the images of `F`, its columns of `V` with their excess, and then `Vg`.
@@ -237,12 +240,11 @@ impl Task<'_> {
         let Region { complete: Complete { columns, .. }, windows, variables, gaps, of_gaps, .. } =
             self.region()?;
         let products = self.batches.join(&{ products }, variables.len(), self.ground.grid.times());
-        let (mut probes, mut found) = (self.probes(Stream::Complete, columns), ModeSums::default());
-        let places = places_in(variables, &columns.reach).collect_vec();
-        for (mode, product) in products.iter().enumerate() {
-            found
-                .complete
-                .add(&moments(&probes(), &columns.whiten(mode, &product.select(places.iter().copied()))));
+        let (places, mut found) = (places_in(variables, &columns.reach).collect_vec(), ModeSums::default());
+        let images =
+            columns.whiten(&products.iter().map(|it| it.select(places.iter().copied())).collect_vec());
+        for (probes, images) in self.probes(Stream::Complete, columns).iter().zip(images) {
+            found.complete.add(&moments(probes, &images));
         }
         if gaps.is_empty() {
             return Ok(Made { parcels: Vec::new(), sums: Some(of_modes(found)) });
@@ -252,16 +254,15 @@ impl Task<'_> {
             gaps::factor(self.ground, windows, Some(&Probes { products: (variables, products), at_gaps }))?;
         sums.add(&of_modes(found));
         let columns = kept(of_gaps, || self.keep(&columns, &sums).map(|()| columns))?;
-        let drawn = columns.colour(0, &self.probes(Stream::Gaps, columns)());
-        Ok(Made { parcels: self.batches.split(&[drawn]), sums: Some(sums) })
+        Ok(Made { parcels: self.coloured(Stream::Gaps, columns), sums: Some(sums) })
     }
 
     /// From `HVg`: the images of `G`.
     pub fn check_gaps(&self, products: &[Parcel]) -> Outcome {
         let (columns, mut found) = (self.of_gaps()?, ModeSums::default());
         if columns.count() > 0 {
-            let images = columns.whiten(0, &self.batches.join(products, columns.reach.len(), 1)[0]);
-            found.gaps = moments(&self.probes(Stream::Gaps, columns)(), &images);
+            let images = columns.whiten(&self.batches.join(products, columns.reach.len(), 1));
+            found.gaps = moments(&self.probes(Stream::Gaps, columns)[0], &images[0]);
         }
         Ok(Made { parcels: Vec::new(), sums: Some(of_modes(found)) })
     }
@@ -271,7 +272,7 @@ impl Task<'_> {
         let columns = self.of_gaps()?;
         Ok(self
             .batches
-            .split(&[columns.colour(0, &self.ground.trace_probes(self.number, columns.count()))])
+            .split(&columns.colour(&[self.ground.trace_probes(self.number, columns.count())]))
             .into())
     }
 
@@ -281,19 +282,15 @@ impl Task<'_> {
         if values[0].is_empty() {
             return Ok(Made::default());
         }
-        let (columns, layers, sign) = match are_gaps {
-            true => (self.of_gaps()?, 1, -1.0),
-            false => (&self.region()?.complete.columns, self.ground.grid.times(), 1.0),
-        };
-        let (mut all, mut parts) =
-            (self.batches.join(&{ values }, columns.reach.len(), layers), Parts::zeros(self.ground));
-        for (layer, values) in all.iter_mut().enumerate() {
-            let whitened = columns.whiten(layer, values);
+        let (columns, sign) =
+            if are_gaps { (self.of_gaps()?, -1.0) } else { (&self.region()?.complete.columns, 1.0) };
+        let (values, mut parts) =
+            (self.batches.join(&{ values }, columns.reach.len(), columns.modes()), Parts::zeros(self.ground));
+        let all = columns.solve(&{ values }, |whitened| {
             if inform {
-                parts.add_information(sign, &whitened);
+                parts.add_information(sign, whitened);
             }
-            *values = columns.colour(layer, &whitened);
-        }
+        });
         Ok(self.batches.split(&all).into_iter().chain(inform.then(|| parts.parcel())).collect_vec().into())
     }
 }
@@ -320,7 +317,8 @@ impl Task<'_> {
         let (Ground { modes, grid, correlations, sites, .. }, ground) = (self.ground, self.ground);
         let (product, errors) = ground.product(InSpace::Correlation, self.columns()).times(weights)?;
         let rounding = errors.magnified.max(correlations[0].covariance.entry_error(sites));
-        let error = modes.length() * (errors.squares.sqrt() + grid.stations() as f64 * rounding);
+        let error = modes.length() * (errors.squares.sqrt() + grid.stations() as f64 * rounding)
+            + ground.knots.gaps.error * (grid.gaps() as f64).sqrt();
         Ok((ground.add_noise(weights, product), error))
     }
 
@@ -472,8 +470,7 @@ impl Task<'_> {
     pub fn draw_for_map(&self) -> Outcome {
         let (mut made, columns, (_, [variables, gaps])) =
             (self.draw(Stream::MapComplete)?, self.of_gaps()?, self.of_map()?);
-        made.parcels
-            .extend(self.batches.split(&[columns.colour(0, &self.probes(Stream::MapGaps, columns)())]));
+        made.parcels.extend(self.coloured(Stream::MapGaps, columns));
         made.parcels.push(Reaches::parcel([&[], &variables, &gaps]));
         Ok(made)
     }

@@ -101,26 +101,21 @@ impl Explaining<'_> {
             let of_field = correlations
                 .as_ref()
                 .map(|it| (it, solve(it.transposed().transposed_tile(0..order)), it.times(&probed)));
-            let (mut inverse, weights) =
-                (local.inverse(&factor.whole().inverse_transposed()), local.weights(mode));
-            inverse.mirror();
-            let at_gaps = |row: &[f64], first: usize| {
-                local
-                    .gaps
-                    .iter()
-                    .zip(&weights)
-                    .map(|(gap, weight)| weight * row[gap[0] - first])
-                    .collect_vec()
+            let inverse =
+                local.inverse(&factor.whole().inverse_transposed(), &(local.inner..order).collect_vec());
+            let weights = local.weights(mode);
+            let at_gaps = |row: &[f64]| {
+                local.gaps.iter().zip(&weights).map(|(gap, weight)| weight * row[gap[0]]).collect_vec()
             };
             let mut rows = targets.iter().map(|&it| visits[it as usize] as usize).enumerate();
             for (nth, (&(count, _), place)) in stations.iter().zip(&in_window).enumerate() {
                 let of_field = of_field.as_ref().map(|(all, solved, probed)| {
                     let crossed = place.map_or(0.0, |place| solved[nth][place]);
-                    (dot(&all[nth], &solved[nth]), crossed, &probed[nth], at_gaps(&solved[nth], 0))
+                    (dot(&all[nth], &solved[nth]), crossed, &probed[nth], at_gaps(&solved[nth]))
                 });
                 let of_own = place.map(|place| {
                     let row = &inverse[place - local.inner];
-                    (row[place - local.inner], &probed[place], at_gaps(row, local.inner))
+                    (row[place], &probed[place], at_gaps(row))
                 });
                 for (row, visit) in rows.by_ref().take(count) {
                     let (field, own) = (field[visit][mode], own[visit][mode]);
@@ -138,7 +133,13 @@ impl Explaining<'_> {
             for (gap, (&[place, _], &weight)) in local.gaps.iter().zip(&weights).enumerate() {
                 add(&mut of_probes[gap], weight, &probed[place]);
             }
-            local.add_modes(&[(inverse, weights)], &mut among_gaps);
+            let (times, vectors) = (modes.values.len(), &modes.vectors);
+            let in_time = Rows::from_fn(times, times, |r, c| vectors[r][mode] * vectors[c][mode]);
+            local.add_inverse(
+                &inverse.select(local.stations.iter().map(|it| it - local.inner)),
+                &in_time,
+                &mut among_gaps,
+            );
         }
 
         among_gaps.mirror();

@@ -13,7 +13,7 @@ use tile::{Cast, Dense, Original, PANEL};
 
 use crate::cells::{Cells, MOMENTS, RANKS};
 use crate::entries::{Maker, Piece, of_mode};
-use crate::ground::{Ground, Stream};
+use crate::ground::{Ground, Stream, defect_budget};
 
 /// The most stations in a block of the complete panel, and in one of the gaps unless its halo is wide.
 const BLOCKS: [usize; 2] = [192, 256];
@@ -22,8 +22,6 @@ const WIDE: usize = 7;
 /// At first a cell is split if it is within this share of its diagonal from the block.
 const NEAR: f64 = 0.3;
 const SHARES: Shares = Shares { complete: 0.025, excess: 0.012, halo: 0.075 };
-/// With a larger budget in all, the defects' norms could not be bounded below 1/2.
-const MOST_BUDGET: f64 = 2.5;
 /// Moments are dropped if they are worth less than this share of what would split their cell.
 const WORTH_KEEPING: f64 = 0.1;
 /// The budget of a map's window, in which one target stands for the block's gaps. Rows that are left out need the
@@ -142,17 +140,13 @@ impl Search<'_> {
         self.ground.cells[cell].stations.start < self.ground.cells[self.block].stations.start
     }
 
-    /// This block's share of what a defect's square may come to. The bound grows with that over the root of its rank, and
-    /// faster once the terms of third order count.
+    /// This block's share of what a defect's square may come to.
     fn budget(&self) -> f64 {
         if let Purpose::Map(sites) = &self.purpose {
             return FOR_A_TARGET[usize::from(sites.is_none())];
         }
         let Ground { grid, cells, allowed, .. } = self.ground;
-        let rank = (grid.stations() * grid.times()) as f64 / 100.0;
-        let total = allowed * rank.sqrt();
-        (total / (1.0 + 6.0 * total).sqrt()).min(MOST_BUDGET) * cells.size(self.block) as f64
-            / grid.stations() as f64
+        defect_budget(*allowed, grid) * cells.size(self.block) as f64 / grid.stations() as f64
     }
 
     fn window(&self, maker: &mut Maker) -> Result<Window, Failure> {
