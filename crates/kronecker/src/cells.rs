@@ -1,7 +1,8 @@
 //! A binary tree of cells of stations.
 //!
-//! A cell's *moments* are orthonormal sums of its stations, whose weights are polynomials of degree two or less. They are
-//! sums of its halves' moments. The stations and all cells' moments are the *variables*, and are numbered in that order.
+//! A cell's *moments* are orthonormal sums of its *points*, whose weights are polynomials of degree two or less. The points
+//! are its stations, or an even sample of them if they are many. So no pair of cells takes more than a fixed number of entries.
+//! The stations and all cells' moments are the *variables*, and are numbered in that order.
 
 use std::ops::Range;
 
@@ -16,19 +17,26 @@ use crate::ROUNDOFF;
 pub const RANKS: [usize; 3] = [1, 3, 6];
 pub const MOMENTS: usize = RANKS[2];
 
+/// The most points of a cell.
+pub const POINTS: usize = 256;
+
 pub struct Cell {
     pub stations: Range<usize>,
     pub halves: Option<[usize; 2]>,
     pub bounds: Bounds,
-    /// The most steps from it down to a leaf.
-    pub height: usize,
-    /// A column for each moment. The rows are its stations if it is a leaf, and otherwise its halves' moments.
+    /// Every so many of its stations is a point.
+    pub stride: usize,
+    /// Their places in [`Cells::points`].
+    pub points: Range<usize>,
+    /// A row for each point, and a column for each moment.
     pub weights: Rows,
 }
 
 /// Each cell comes after its halves.
 pub struct Cells {
     cells: Vec<Cell>,
+    /// The stations, and then the samples.
+    pub points: Sites,
     /// The Gram matrix of any cell's moments is within this of the identity, in norm.
     pub skew: f64,
     seal: u64,
@@ -44,65 +52,28 @@ impl std::ops::Index<usize> for Cells {
 
 impl Intact for Cells {
     fn is_intact(&self) -> bool {
-        self.seal == self.checksum()
+        self.seal == self.checksum() && self.points.is_intact()
     }
 }
 
 impl Cells {
     /// For at least [`MOMENTS`] sites in their [order along a curve](geometry::curve_order).
     pub fn new(sites: &Sites) -> Self {
-        let mut all = Self { cells: Vec::new(), skew: 0.0, seal: 0 };
-        all.grow(sites, 0..sites.len());
+        let (mut cells, mut points) = (Vec::new(), (0..sites.len() as u32).collect());
+        grow(sites, 0..sites.len(), &mut cells, &mut points);
         let skew = |cell: &Cell| {
             let mut gram = cell.weights.transposed_times(&cell.weights);
             (0..MOMENTS).for_each(|nth| gram[nth][nth] -= 1.0);
             gram.inner(&gram).sqrt() + (MOMENTS * cell.weights.count()) as f64 * ROUNDOFF
         };
-        all.skew = (all[all.root()].height + 1) as f64 * all.cells.iter().map(skew).fold(0.0, f64::max);
+        let skew = cells.iter().map(skew).fold(0.0, f64::max);
+        let all = Self { cells, points: sites.select(&points), skew, seal: 0 };
         Self { seal: all.checksum(), ..all }
     }
 
     fn checksum(&self) -> u64 {
-        let each = self.cells.iter().map(|it| (&it.stations, it.halves, &it.weights));
+        let each = self.cells.iter().map(|it| (&it.stations, it.halves, it.stride, &it.points, &it.weights));
         checksum_of(&(each.collect_vec(), self.skew))
-    }
-
-    /// The weights have the same bits on every CPU, since all nodes must mean the same by a variable.
-    fn grow(&mut self, sites: &Sites, stations: Range<usize>) -> usize {
-        let middle = stations.start + geometry::curve_cut(stations.len());
-        let halves = (stations.len() > PANEL && stations.end - middle >= MOMENTS)
-            .then(|| [stations.start..middle, middle..stations.end].map(|half| self.grow(sites, half)));
-        let bounds = Bounds::of(stations.clone().map(|station| sites.point(station)));
-        let (centre, sides) = (bounds.centre(), bounds.sides());
-        let axes = (0..3).sorted_by(|&a, &b| sides[b].total_cmp(&sides[a])).collect_vec();
-        let powers = |station: usize| {
-            let point = sites.point(station);
-            let [x, y] =
-                [axes[0], axes[1]].map(|it| (point[it] - centre[it]) / sides[it].max(f64::MIN_POSITIVE));
-            [1.0, x, y, x * x, x * y, y * y]
-        };
-        let parts = match halves {
-            Some(halves) => halves.map(|half| self.sums(half, &powers)).concat(),
-            None => stations.clone().map(powers).collect(),
-        };
-        let height = halves.iter().flatten().map(|&half| 1 + self[half].height).max().unwrap_or(0);
-        self.cells.push(Cell { stations, halves, bounds, height, weights: orthonormal(&parts) });
-        self.cells.len() - 1
-    }
-
-    /// A cell's moments of some functions, without the kernels.
-    fn sums(&self, cell: usize, values: &impl Fn(usize) -> [f64; MOMENTS]) -> [[f64; MOMENTS]; MOMENTS] {
-        let (Cell { stations, halves, weights, .. }, mut sums) = (&self[cell], [[0.0; MOMENTS]; MOMENTS]);
-        let take = |(nth, part): (usize, [f64; MOMENTS])| {
-            sums.iter_mut().zip(&weights[nth]).for_each(|(sum, &weight)| add(sum, weight, &part));
-        };
-        match halves {
-            Some(halves) => {
-                halves.iter().flat_map(|&half| self.sums(half, values)).enumerate().for_each(take)
-            }
-            None => stations.clone().map(values).enumerate().for_each(take),
-        }
-        sums
     }
 
     pub fn root(&self) -> usize {
@@ -141,12 +112,12 @@ impl Cells {
 
     /// The roundoffs in a cell's moments of some vectors, as a share of their norm (Lemma 55).
     pub fn roundings(&self, cell: usize) -> f64 {
-        // A leaf has fewer than 40 stations, and each further sum has twice as many terms as there are moments.
-        (40 + 2 * MOMENTS * self[cell].height) as f64 * (MOMENTS as f64).sqrt()
+        self[cell].points.len() as f64 * (MOMENTS as f64).sqrt()
     }
 
-    pub fn variables(&self) -> usize {
-        self.moments(self.root()).end
+    /// How many moments all the cells have.
+    pub fn all_moments(&self) -> usize {
+        MOMENTS * self.cells.len()
     }
 
     /// The variables that are a cell's moments.
@@ -155,56 +126,71 @@ impl Cells {
         first..first + MOMENTS
     }
 
-    /// A cell's moments of some vectors, from their rows at its stations.
-    pub fn moments_of(&self, cell: usize, values: &[f64]) -> Rows {
-        let width = values.len() / self.size(cell);
-        let Some([first, second]) = self[cell].halves else {
-            let mut sums = Rows::zeros(MOMENTS, width);
-            add_matrix_product(sums.entries_mut(), self[cell].weights.view().transposed(), values, width);
-            return sums;
-        };
-        let (before, after) = values.split_at(self.size(first) * width);
-        self.joined(cell, [&self.moments_of(first, before), &self.moments_of(second, after)])
+    /// Takes some `weights` of a cell's moments to the like weights of a `half`'s. Both are scaled as if no station were left out.
+    pub fn handed_down(&self, [cell, half]: [usize; 2], weights: &Rows) -> Rows {
+        let (cell, half) = (&self[cell], &self[half]);
+        let nearest = cell.weights.select(half.sample().map(|it| (it - cell.stations.start) / cell.stride));
+        let mut transfer = half.weights.transposed_times(&nearest);
+        scale(transfer.entries_mut(), (half.stride as f64 / cell.stride as f64).sqrt());
+        transfer.times(weights)
     }
 
-    /// The same from those of its halves.
-    pub fn joined(&self, cell: usize, halves: [&Rows; 2]) -> Rows {
-        let (width, both) = (halves[0].width(), halves.map(Rows::entries).concat());
-        let mut sums = Rows::zeros(MOMENTS, width);
-        add_matrix_product(sums.entries_mut(), self[cell].weights.view().transposed(), &both, width);
-        sums
-    }
-
-    /// The variables that a cell's moments are sums of.
-    fn parts(&self, cell: usize) -> Vec<usize> {
-        match self[cell].halves {
-            Some(halves) => halves.iter().flat_map(|&half| self.moments(half)).collect(),
-            None => self[cell].stations.clone().collect(),
-        }
-    }
-
-    /// All the variables of some vectors on the stations.
+    /// All the moments of some vectors on the stations.
     pub fn up(&self, values: &Rows) -> Rows {
-        let mut all = Rows::zeros(self.variables(), values.width());
-        all.part_mut(0..values.count()).copy_from_slice(values.entries());
-        for (nth, cell) in self.cells.iter().enumerate() {
-            let sums = cell.weights.transposed_times(&all.select(self.parts(nth).into_iter()));
-            all.part_mut(self.moments(nth)).copy_from_slice(sums.entries());
+        let (width, mut all) = (values.width(), Rows::zeros(self.all_moments(), values.width()));
+        for (cell, sums) in self.cells.iter().zip(all.entries_mut().chunks_mut(MOMENTS * width)) {
+            let sample = (cell.stride > 1).then(|| values.select(cell.sample()));
+            let at_points = sample.as_ref().map_or(values.part(cell.stations.clone()), Rows::entries);
+            add_matrix_product(sums, cell.weights.view().transposed(), at_points, width);
         }
         all
     }
 
-    /// Its transpose: the vectors on the stations that some weights of all the variables stand for.
-    pub fn down(&self, mut all: Rows) -> Rows {
-        for (nth, cell) in self.cells.iter().enumerate().rev() {
-            let shares = cell.weights.times(&all.select(self.moments(nth)));
-            self.parts(nth)
-                .into_iter()
-                .enumerate()
-                .for_each(|(row, it)| add(&mut all[it], 1.0, &shares[row]));
+    /// Its transpose: adds what some weights of all the `moments` stand for to vectors on the stations.
+    pub fn down(&self, moments: &Rows, vectors: &mut Rows) {
+        let width = vectors.width();
+        for (cell, own) in self.cells.iter().zip(moments.entries().chunks(MOMENTS * width)) {
+            if cell.stride == 1 {
+                add_matrix_product(vectors.part_mut(cell.stations.clone()), cell.weights.view(), own, width);
+            } else {
+                let mut shares = Rows::zeros(cell.points.len(), width);
+                add_matrix_product(shares.entries_mut(), cell.weights.view(), own, width);
+                cell.sample().enumerate().for_each(|(row, it)| add(&mut vectors[it], 1.0, &shares[row]));
+            }
         }
-        all.truncated(self.size(self.root()))
     }
+}
+
+impl Cell {
+    /// The stations that are its points.
+    fn sample(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.stations.clone().step_by(self.stride)
+    }
+}
+
+/// Adds the cell of some `stations`, and returns its number. The weights have the same bits on every CPU, since all nodes must
+/// mean the same by a variable.
+fn grow(sites: &Sites, stations: Range<usize>, cells: &mut Vec<Cell>, all: &mut Vec<u32>) -> usize {
+    let middle = stations.start + geometry::curve_cut(stations.len());
+    let halves = (stations.len() > PANEL && stations.end - middle >= MOMENTS)
+        .then(|| [stations.start..middle, middle..stations.end].map(|half| grow(sites, half, cells, all)));
+    let bounds = Bounds::of(stations.clone().map(|station| sites.point(station)));
+    let (centre, sides) = (bounds.centre(), bounds.sides());
+    let axes = (0..3).sorted_by(|&a, &b| sides[b].total_cmp(&sides[a])).collect_vec();
+    let powers = |station: usize| {
+        let point = sites.point(station);
+        let [x, y] = [axes[0], axes[1]].map(|it| (point[it] - centre[it]) / sides[it].max(f64::MIN_POSITIVE));
+        [1.0, x, y, x * x, x * y, y * y]
+    };
+    let stride = stations.len().div_ceil(crate::knob("PT", POINTS as f64) as usize);
+    let (sample, mut points) = (stations.clone().step_by(stride), stations.clone());
+    if stride > 1 {
+        points = all.len()..all.len() + sample.len();
+        all.extend(sample.clone().map(|it| it as u32));
+    }
+    let weights = orthonormal(&sample.map(powers).collect_vec());
+    cells.push(Cell { stations, halves, bounds, stride, points, weights });
+    cells.len() - 1
 }
 
 /// Gram and Schmidt's method, with each step taken twice. A column that depends on the earlier ones, as where the stations

@@ -8,11 +8,10 @@ use geometry::Sites;
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use tile::rows::Rows;
-use tile::{Dense, PANEL};
+use tile::{Dense, Doubles, PANEL, add_matrix_product};
 
 use crate::ROUNDOFF;
-use crate::cells::Cells;
-use crate::distant::{self, Distant};
+use crate::cells::{Cell, Cells, MOMENTS};
 
 /// A pair of cells with so many stations each is read by many regions, so a node keeps it.
 const LARGE: usize = 256;
@@ -43,11 +42,11 @@ type Pair = (usize, usize, bool);
 /// One matrix, on one node.
 pub struct Entries {
     pub covariance: Arc<Covariance>,
-    sites: Arc<Sites>,
+
     cells: Arc<Cells>,
     /// Of an entry between two stations.
     error: f64,
-    distant: Distant,
+
     large: Mutex<FxHashMap<Pair, Arc<OnceLock<Arc<Rows>>>>>,
 }
 
@@ -55,6 +54,7 @@ pub struct Entries {
 pub struct Maker<'a> {
     entries: &'a Entries,
     made: FxHashMap<Pair, Arc<Rows>>,
+    panel: Doubles,
 }
 
 /// For each variable of a window. The entry between two is off by at most the product of their masses, times the sum of
@@ -65,31 +65,29 @@ pub struct Accuracy {
 }
 
 impl Entries {
-    pub fn new(covariance: Arc<Covariance>, sites: Arc<Sites>, cells: Arc<Cells>) -> Self {
-        let distant = Distant::new((&covariance, &sites, &cells));
-        Self {
-            distant,
-            error: covariance.entry_error(&sites),
-            covariance,
-            sites,
-            cells,
-            large: Mutex::default(),
-        }
+    pub fn new(covariance: Arc<Covariance>, cells: Arc<Cells>) -> Self {
+        Self { error: covariance.entry_error(&cells.points), covariance, cells, large: Mutex::default() }
     }
 
     pub fn maker(&self) -> Maker<'_> {
-        Maker { entries: self, made: FxHashMap::default() }
+        Maker { entries: self, made: FxHashMap::default(), panel: Doubles::default() }
     }
 
     /// Between the variables of a window and at most a panel of `new` sites, which have a column each.
     pub fn with_sites(&self, pieces: &[Piece], new: (&Sites, Range<usize>)) -> Vec<[f64; PANEL]> {
         let of_piece = |&Piece { cell, moments }: &Piece| {
-            let mut block = vec![[0.0; PANEL]; self.cells.size(cell)];
-            self.covariance.panels_between(new.clone(), (&self.sites, self.cells[cell].stations.clone()))(
-                0, &mut block,
-            );
+            let Cell { points, weights, .. } = &self.cells[cell];
+            let mut block = vec![[0.0; PANEL]; points.len()];
+            self.covariance.panels_between(new.clone(), (&self.cells.points, points.clone()))(0, &mut block);
             let sums = |count| {
-                self.cells.moments_of(cell, block.as_flattened()).part(0..count).as_chunks().0.to_vec()
+                let mut sums = vec![[0.0; PANEL]; count];
+                add_matrix_product(
+                    sums.as_flattened_mut(),
+                    weights.view().transposed(),
+                    block.as_flattened(),
+                    PANEL,
+                );
+                sums
             };
             moments.map(sums).unwrap_or(block)
         };
@@ -98,9 +96,8 @@ impl Entries {
 
     pub fn accuracy(&self, pieces: &[Piece]) -> Accuracy {
         let of_piece = |piece: &Piece| {
-            let size = self.cells.size(piece.cell);
-            let of_sums = self.cells.roundings(piece.cell) * ROUNDOFF
-                + f64::from(distant::is_huge(&self.cells, piece.cell)) * distant::ERROR;
+            let (size, of_sums) =
+                (self.cells[piece.cell].points.len(), self.cells.roundings(piece.cell) * ROUNDOFF);
             let (mass, error) = piece.moments.map_or((1.0, 0.0), |_| ((size as f64).sqrt(), of_sums));
             piece.variables(&self.cells).map(move |_| (mass, self.error / 2.0 + error))
         };
@@ -120,64 +117,91 @@ impl Maker<'_> {
         let order = places.last().expect("a window has a piece").end;
         let mut matrix = Rows::zeros(order, order);
         for (a, b) in (0..pieces.len()).flat_map(|a| (0..=a).map(move |b| (a, b))) {
-            let [a, b] = if key(cells, pieces[a]) < key(cells, pieces[b]) { [b, a] } else { [a, b] };
-            let block = match pieces[a].moments {
-                Some(_) => self.pair((pieces[a].cell, pieces[b].cell, pieces[b].moments.is_none())),
-                None => self.generated(pieces[a].cell, pieces[b].cell).into(),
+            let is_turned = key(cells, pieces[a]) < key(cells, pieces[b]);
+            let [first, second] = if is_turned { [pieces[b], pieces[a]] } else { [pieces[a], pieces[b]] };
+            let block = match first.moments {
+                Some(_) => self.pair((first.cell, second.cell, second.moments.is_none())),
+                None => self.generated(first.cell, second.cell).into(),
             };
             for (r, row) in places[a].clone().enumerate() {
-                for (column, &entry) in places[b].clone().zip(&block[r]) {
-                    (matrix[row][column], matrix[column][row]) = (entry, entry);
+                let entries = matrix[row][places[b].clone()].iter_mut();
+                match is_turned {
+                    true => entries.enumerate().for_each(|(c, to)| *to = block[c][r]),
+                    false => entries.zip(&block[r]).for_each(|(to, &entry)| *to = entry),
                 }
             }
         }
+        matrix.mirror();
         matrix
     }
 
-    /// Between the stations of a cell and those of a leaf.
-    fn generated(&self, cell: usize, leaf: usize) -> Rows {
-        let Entries { covariance, sites, cells, .. } = self.entries;
-        let [rows, columns] = [cell, leaf].map(|it| (&**sites, cells[it].stations.clone()));
-        if columns.1.len() != PANEL {
-            return Rows::of_dense(&covariance.between(rows, columns));
+    /// Between the stations of two leaves.
+    fn generated(&mut self, a: usize, b: usize) -> Rows {
+        self.by_panels([a, b], self.entries.cells.size(a), |entries, rows| rows.copy_from_slice(entries))
+    }
+
+    /// Between the moments of one cell and the points of another.
+    fn with_points(&mut self, a: usize, b: usize) -> Rows {
+        let weights = self.entries.cells[a].weights.view().transposed();
+        self.by_panels([a, b], MOMENTS, |entries, sums| add_matrix_product(sums, weights, entries, PANEL))
+    }
+
+    /// A column for each point of `b`. `reduce` makes so many `rows` of a panel of those, from one for each point of `a`.
+    fn by_panels(&mut self, [a, b]: [usize; 2], rows: usize, reduce: impl Fn(&[f64], &mut [f64])) -> Rows {
+        let Entries { covariance, cells, .. } = self.entries;
+        let [own, columns] = [a, b].map(|it| cells[it].points.clone());
+        let (panel, mut block) = (self.panel.reuse(own.len() * PANEL), Rows::zeros(rows, columns.len()));
+        let mut fill = covariance.panels_between((&cells.points, columns), (&cells.points, own));
+        if block.width() == PANEL {
+            fill(0, panel.as_chunks_mut().0);
+            reduce(panel, block.entries_mut());
+            return block;
         }
-        let mut block = Rows::zeros(rows.1.len(), PANEL);
-        covariance.panels_between(columns, rows)(0, block.entries_mut().as_chunks_mut().0);
+        for nth in 0..block.width().div_ceil(PANEL) {
+            let mut part = Rows::zeros(rows, PANEL);
+            fill(nth, panel.as_chunks_mut().0);
+            reduce(panel, part.entries_mut());
+            (0..rows).for_each(|row| tile::rows::add(&mut block[row][nth * PANEL..], 1.0, &part[row]));
+        }
         block
     }
 
     fn pair(&mut self, pair @ (a, b, _): Pair) -> Arc<Rows> {
-        let Entries { cells, large, .. } = self.entries;
-        if cells.size(a).min(cells.size(b)) >= LARGE {
-            let slot = large.lock().unwrap_or_else(PoisonError::into_inner).entry(pair).or_default().clone();
-            // What it is made from is seldom wanted again.
-            return slot.get_or_init(|| self.entries.maker().make(pair).into()).clone();
-        } else if let Some(known) = self.made.get(&pair) {
+        if let Some(known) = self.made.get(&pair) {
             return known.clone();
         }
-        let block = Arc::new(self.make(pair));
+        let Entries { cells, large, .. } = self.entries;
+        let block = if cells.size(a).min(cells.size(b)) >= LARGE {
+            let slot = large.lock().unwrap_or_else(PoisonError::into_inner).entry(pair).or_default().clone();
+            slot.get_or_init(|| self.make(pair).into()).clone()
+        } else {
+            self.make(pair).into()
+        };
         self.made.insert(pair, block.clone());
         block
     }
 
     fn make(&mut self, (a, b, at_stations): Pair) -> Rows {
-        let Entries { covariance, sites, cells, distant, .. } = self.entries;
-        if let Some(block) = distant.between((covariance, sites, cells), [a, b], at_stations) {
-            return block;
+        let cells = &*self.entries.cells;
+        let Cell { stations, weights, .. } = &cells[b];
+        if at_stations {
+            return self.with_points(a, b);
+        } else if stations.len() >= LARGE || cells[b].stride > 1 {
+            return self.with_points(a, b).times(weights);
         }
-        let halves_first =
-            cells.size(a) >= 2 * LARGE && (at_stations || (LARGE..=cells.size(a)).contains(&cells.size(b)));
-        if let Some(halves) = cells[a].halves.filter(|_| halves_first) {
-            let [first, second] = halves.map(|half| self.pair((half, b, at_stations)));
-            cells.joined(a, [&first, &second])
-        } else if at_stations {
-            cells.moments_of(a, self.generated(a, b).entries())
-        } else if let Some(halves) = cells[b].halves {
-            let [first, second] = halves.map(|half| self.pair((a, half, false)).transposed());
-            cells.joined(b, [&first, &second]).transposed()
-        } else {
-            cells.moments_of(b, self.pair((a, b, true)).transposed().entries()).transposed()
+        // A leaf's block serves all the small cells that it lies in.
+        let mut block = Rows::zeros(MOMENTS, MOMENTS);
+        for leaf in cells.within(b, 0) {
+            let (part, first) = (self.pair((a, leaf, true)), cells[leaf].stations.start - stations.start);
+
+            add_matrix_product(
+                block.entries_mut(),
+                part.view(),
+                weights.part(first..first + part.width()),
+                MOMENTS,
+            );
         }
+        block
     }
 }
 

@@ -110,7 +110,7 @@ impl Ground {
         let halved = |all: Vec<usize>, _| {
             all.into_iter().flat_map(|it| cells[it].halves.expect("it is large")).collect()
         };
-        let entries = |covariance| Entries::new(covariance, sites.clone(), cells.clone());
+        let entries = |covariance| Entries::new(covariance, cells.clone());
         let derivatives =
             setup.gradient.iter().map(|&it| modes.derivative(model, &grid.moments, it)).collect_vec();
         let slope = |in_space| match in_space {

@@ -13,7 +13,6 @@
 //! | `cells`     | the tree of the stations, and the moments that stand for a distant cell       |
 //! | `modes`     | the change of basis in time, and the derivatives in that basis                |
 //! | `knots`     | the few modes that are solved for, and from which the others are interpolated |
-//! | `distant`   | the correlations of a huge cell with a distant one, by interpolation          |
 //! | `entries`   | the correlations among the variables of a window                              |
 //! | `product`   | `K`, or a derivative of it, times whole vectors                               |
 //! | `pilot`     | a guess at the size of the log-likelihood                                     |
@@ -38,7 +37,7 @@ mod algorithm;
 mod cells;
 mod columns;
 mod complete;
-mod distant;
+
 mod entries;
 mod exchange;
 mod gaps;
@@ -62,3 +61,7 @@ mod windows;
 pub use self::algorithm::{ByModes, takes};
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
+
+fn knob(name: &str, usual: f64) -> f64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
+}

@@ -326,8 +326,8 @@ impl Task<'_> {
     pub fn multiply(&self, drawn: Vec<Parcel>, [columns, windows, gaps]: &[Reaches; 3]) -> Outcome {
         let weights = columns.weights(self.ground, &{ drawn }, self.vectors());
         let (product, operator) = self.times(&weights)?;
-        let mut parcels = windows.deal(&self.ground.cells.up(&product));
-        parcels.extend(gaps.deal(&self.ground.at_gaps(&weights)));
+        let mut parcels = windows.deal(self.ground, &product);
+        parcels.extend(gaps.deal_gaps(&self.ground.at_gaps(&weights)));
         Ok(Made { parcels, sums: Some(of_modes(ModeSums { operator, ..ModeSums::default() })) })
     }
 
@@ -336,10 +336,10 @@ impl Task<'_> {
         if fills.iter().all(Vec::is_empty) {
             return Ok(Made::default());
         }
-        let Ground { grid, cells, .. } = self.ground;
+        let grid = &self.ground.grid;
         let mut values = Rows::zeros(grid.stations(), self.vectors() * grid.times());
         self.ground.add_fills(1.0, &gaps.fills(self.ground, fills, self.vectors()), &mut values);
-        Ok(columns.deal(&cells.up(&values)).into())
+        Ok(columns.deal(self.ground, &values).into())
     }
 
     /// From such values `b`, and from `UU'b`: the values that `UU'` takes to `U (I - F) U'b`.
@@ -353,7 +353,7 @@ impl Task<'_> {
         let mut values = product.negated();
         self.ground.add_fills(2.0, &gaps.fills(self.ground, fills, self.vectors()), &mut values);
         let sums = Some(of_modes(ModeSums { operator, ..ModeSums::default() }));
-        Ok(Made { parcels: columns.deal(&self.ground.cells.up(&values)), sums })
+        Ok(Made { parcels: columns.deal(self.ground, &values), sums })
     }
 
     /// The entries of some weights at the gaps, added to any that were there `before`.
@@ -363,7 +363,7 @@ impl Task<'_> {
         }
         let mut picked = self.ground.at_gaps(&columns.weights(self.ground, &{ solved }, self.vectors()));
         tile::rows::add(picked.entries_mut(), 1.0, before);
-        Ok(gaps.deal(&picked).into())
+        Ok(gaps.deal_gaps(&picked).into())
     }
 
     /// The forms of the traces' probes with each derivative.
@@ -399,7 +399,7 @@ impl Task<'_> {
             }
             first += times;
         })?;
-        Ok(columns.deal(&ground.cells.up(&{ images })).into())
+        Ok(columns.deal(ground, &{ images }).into())
     }
 
     /// One step of the solution. From the one `before`, it adds the regions' solution for its residuals, and takes off their
@@ -428,7 +428,7 @@ impl Task<'_> {
             }
         };
         if !is_last && let Some(residuals) = solution.residuals(ground, self.run.predicts)? {
-            let mut parcels = columns.deal(&ground.cells.up(&residuals));
+            let mut parcels = columns.deal(ground, &residuals);
             parcels.extend([solution.parcel(), ground.at_gaps(&solution.weights).entries().to_vec()]);
             return Ok(parcels.into());
         }
@@ -486,8 +486,8 @@ impl Task<'_> {
             (columns.weights(ground, &{ drawn }, self.vectors()), Reaches::of_parcels(&reaches));
         let mut values = self.times(&weights)?.0;
         ground.add_fills(1.0, &filled.fills(ground, &fills, self.vectors()), &mut values);
-        let mut parcels = windows.deal(&ground.cells.up(&{ values }));
-        parcels.extend(gaps.deal(&ground.at_gaps(&weights)));
+        let mut parcels = windows.deal(ground, &{ values });
+        parcels.extend(gaps.deal_gaps(&ground.at_gaps(&weights)));
         let product = wanted
             .new
             .as_ref()

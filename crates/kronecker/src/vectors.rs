@@ -92,33 +92,57 @@ impl Reaches {
         })
     }
 
-    /// Each region's rows.
-    pub fn deal(&self, all: &Rows) -> Vec<Parcel> {
+    fn gather<'a>(&self, width: usize, row: impl Fn(usize) -> &'a [f64]) -> Vec<Parcel> {
         let of_region = |reach: &Vec<usize>| {
-            let mut parcel = parcel(reach.len() * all.width());
-            reach.iter().for_each(|&row| parcel.extend_from_slice(&all[row]));
+            let mut parcel = parcel(reach.len() * width);
+            reach.iter().for_each(|&it| parcel.extend_from_slice(row(it)));
             parcel
         };
         self.0.iter().map(of_region).collect()
     }
 
-    /// Its transpose, for so many `rows` in all.
-    fn add_up(&self, parcels: &[Parcel], rows: usize, width: usize) -> Rows {
-        let mut all = Rows::zeros(rows, width);
-        for (reach, parcel) in self.0.iter().zip(parcels) {
-            reach.iter().zip(parcel.chunks(width)).for_each(|(&row, more)| add(&mut all[row], 1.0, more));
+    /// The rows of the regions' parcels, each with its variable or its gap.
+    fn rows<'a>(
+        &'a self,
+        parcels: &'a [Parcel],
+        width: usize,
+    ) -> impl Iterator<Item = (&'a usize, &'a [f64])> {
+        self.0.iter().zip(parcels).flat_map(move |(reach, parcel)| reach.iter().zip(parcel.chunks(width)))
+    }
+
+    /// Each region's variables of a batch of `values`.
+    pub fn deal(&self, ground: &Ground, values: &Rows) -> Vec<Parcel> {
+        let moments = ground.cells.up(values);
+        self.gather(values.width(), |it| {
+            it.checked_sub(values.count()).map_or_else(|| &values[it], |it| &moments[it])
+        })
+    }
+
+    /// Its transpose: a batch of so many `vectors` of weights, from the regions' sums of the complete panel's columns.
+    pub fn weights(&self, Ground { grid, cells, .. }: &Ground, parcels: &[Parcel], vectors: usize) -> Rows {
+        let [mut weights, mut moments] =
+            [grid.stations(), cells.all_moments()].map(|rows| Rows::zeros(rows, vectors * grid.times()));
+        for (&row, more) in self.rows(parcels, weights.width()) {
+            add(
+                row.checked_sub(grid.stations()).map_or_else(|| &mut weights[row], |it| &mut moments[it]),
+                1.0,
+                more,
+            );
         }
-        all
+        cells.down(&moments, &mut weights);
+        weights
     }
 
-    /// A batch of so many `vectors` of weights, from the regions' sums of the complete panel's columns.
-    pub fn weights(&self, ground: &Ground, parcels: &[Parcel], vectors: usize) -> Rows {
-        ground.cells.down(self.add_up(parcels, ground.cells.variables(), vectors * ground.grid.times()))
+    /// Each region's rows of some vectors on the gaps.
+    pub fn deal_gaps(&self, all: &Rows) -> Vec<Parcel> {
+        self.gather(all.width(), |gap| &all[gap])
     }
 
-    /// The same at the gaps, from sums of their columns.
+    /// Its transpose, from sums of their columns.
     pub fn fills(&self, ground: &Ground, parcels: &[Parcel], vectors: usize) -> Rows {
-        self.add_up(parcels, ground.grid.gaps(), vectors)
+        let mut all = Rows::zeros(ground.grid.gaps(), vectors);
+        self.rows(parcels, vectors).for_each(|(&gap, more)| add(&mut all[gap], 1.0, more));
+        all
     }
 }
 

@@ -55,7 +55,7 @@ pub struct Window {
 
 /// Those of the complete panel, for the blocks of a region. They have only earlier stations.
 pub fn of_complete(ground: &Ground, maker: &mut Maker, region: usize) -> Result<Vec<Window>, Failure> {
-    let blocks = ground.cells.within(region, BLOCKS[0]);
+    let blocks = ground.cells.within(region, crate::knob("B0", BLOCKS[0] as f64) as usize);
     blocks
         .into_iter()
         .map(|block| Search { ground, block, purpose: Purpose::Complete }.window(maker))
@@ -114,6 +114,8 @@ enum Purpose {
 struct Sketch {
     /// What each variable is worth to the trace of the defect.
     worth: Vec<f64>,
+    /// The part of that which is noise. A moment would have next to none if it had all the stations of a large cell.
+    noise: Vec<f64>,
     /// The squares of a station's row, times its gaps, are what it is worth in the halo.
     pull: Rows,
 }
@@ -152,7 +154,11 @@ impl Search<'_> {
     fn window(&self, maker: &mut Maker) -> Result<Window, Failure> {
         let (cells, mut outer, mut halo) = (&*self.ground.cells, Vec::new(), Vec::new());
         let (own, budget) = (leaves(cells, self.block), self.budget());
-        let share = if self.is_all_round() { SHARES.excess } else { SHARES.complete };
+        let share = if self.is_all_round() {
+            crate::knob("SE", SHARES.excess)
+        } else {
+            crate::knob("SC", SHARES.complete)
+        };
         let (to_split, to_keep) = (share * budget, WORTH_KEEPING * share * budget);
         self.cover(cells.root(), &mut outer);
         for round in 1.. {
@@ -162,8 +168,11 @@ impl Search<'_> {
             let places = places(cells, &outer);
             let beyond =
                 |places: &Range<usize>, rank| sketch.worth[places.clone()][rank..].iter().sum::<f64>();
-            let splits =
-                |(piece, places): (&Piece, _)| piece.moments.is_some() && beyond(places, RANKS[1]) > to_split;
+            let splits = |(piece, places): (&Piece, &Range<usize>)| {
+                let noise: f64 = sketch.noise[places.clone()].iter().sum();
+                piece.moments.is_some()
+                    && (beyond(places, RANKS[1]) > to_split || noise > crate::knob("NS", 1.0) * to_keep)
+            };
             if may_grow && outer.iter().zip(&places).any(splits) {
                 let split = |it @ (&piece, _): (&Piece, _)| match cells[piece.cell].halves {
                     _ if !splits(it) => vec![piece],
@@ -183,7 +192,7 @@ impl Search<'_> {
             };
             let mut pulled = outer.iter().zip(&places).map(kept).collect_vec();
             if self.is_all_round() {
-                halo = self.take_halo(&mut pulled, SHARES.halo * budget);
+                halo = self.take_halo(&mut pulled, crate::knob("SH", SHARES.halo) * budget);
             }
             outer = pulled.into_iter().map(|it| it.0).filter(|piece| piece.moments != Some(0)).collect();
             break;
@@ -234,6 +243,7 @@ impl Search<'_> {
         let typical = typical(&self.ground.modes.values, self.ground.grid.stations());
         let mut sketch = Sketch {
             worth: vec![0.0; order],
+            noise: vec![0.0; order],
             pull: Rows::zeros(order, PANEL * typical.len() * (1 + targets.iter().len())),
         };
         // The trace of the inverse over the block, in all modes.
@@ -266,11 +276,21 @@ impl Search<'_> {
         let of_block = of_block
             .into_iter()
             .map(|(value, solved, weight)| (value, solved, factors.map(|it| it * weight)));
+        let cells = &*self.ground.cells;
+        let strides = pieces
+            .iter()
+            .flat_map(|it| it.variables(cells).map(|_| cells[it.cell].stride as f64))
+            .collect_vec();
         for (nth, (value, solved, [worth, pull])) in of_block.chain(of_targets).enumerate() {
             for (variable, row) in solved.panels().flatten().enumerate() {
+                sketch.noise[variable] += worth * dot(row, row) * (1.0 - 1.0 / strides[variable]);
                 sketch.worth[variable] +=
                     worth * dot(row, row) * (1.0 + value * correlations[variable][variable]);
-                tile::rows::add(&mut sketch.pull[variable][nth * PANEL..], pull.sqrt(), row);
+                tile::rows::add(
+                    &mut sketch.pull[variable][nth * PANEL..],
+                    (pull / strides[variable]).sqrt(),
+                    row,
+                );
             }
         }
         Ok(sketch)
@@ -311,9 +331,8 @@ impl Search<'_> {
                 halo.push(Piece { moments: None, ..piece });
                 continue;
             };
-            let shares = cells[piece.cell].weights.times(&pull);
-            for (cell, rows) in halves.into_iter().zip([0..MOMENTS, MOMENTS..2 * MOMENTS]) {
-                pieces.push((Piece { cell, ..piece }, shares.select(rows)));
+            for cell in halves {
+                pieces.push((Piece { cell, ..piece }, cells.handed_down([piece.cell, cell], &pull)));
                 pulls.extend(pieces.last().map(of_gap));
             }
         }
