@@ -186,7 +186,7 @@ fn accumulate<T: AddAssign + Copy + Default>(sums: &mut Vec<T>, more: &[T]) {
 }
 
 /// What the check needs to know besides its sums. All refers to the matrix after it was scaled to a diagonal near 1.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Setting {
     /// The order of the matrix: the rows, or their stations if they are merged.
     pub sites: usize,

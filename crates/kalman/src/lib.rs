@@ -39,4 +39,4 @@ mod sample;
 mod solved;
 
 pub use self::algorithm::ByFilter;
-pub use self::sample::{Rough, Sample};
+pub use self::sample::Sample;

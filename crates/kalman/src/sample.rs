@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use covariance::{Design, Extension, Model, Role};
 use geometry::{MarkedSites, Panel};
-use queries::{Gradient, ShiftSums};
+use queries::{Gradient, Rough, ShiftSums};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
@@ -20,16 +20,6 @@ pub struct Sample {
     rows: Vec<u32>,
     marked: MarkedSites,
     panel: Arc<Sealed<Panel>>,
-}
-
-/// The likelihood of a sample's residuals, as if there were as many rows like those as the dataset has.
-pub struct Rough {
-    /// With any Jacobian.
-    pub loglik: f64,
-    /// `v' inv(Sigma) v`.
-    pub quadratic: f64,
-    /// It has no bound.
-    pub gradient: Gradient,
 }
 
 impl Sample {
@@ -97,21 +87,13 @@ impl Sample {
         let (weight, quadratic) = (vectors[0].len() as f64 / count, product(0, 0));
 
         if parameters.is_empty() {
-            return Some(Rough {
-                loglik: weight * loglik,
-                quadratic: weight * quadratic,
-                gradient: Gradient::default(),
-            });
+            return Rough { loglik, quadratic, gradient: Gradient::default() }.times(weight);
         }
         let fitted =
             Fitted { solutions: filter.back(whitened), removed: None, shift: shift.map(|it| (it, unit)) };
         let mut random = ChaCha8Rng::seed_from_u64(0);
         let draw = || random.sample(StandardNormal);
-        let mut gradient =
-            Derivatives::new(&filter, parameters, fitted, (draw, true)).unscaled(&matrix, unit);
-        let Gradient { of_logdet, of_quadratic, information, .. } = &mut gradient;
-        information.iter_mut().chain([of_logdet, of_quadratic]).flatten().for_each(|entry| *entry *= weight);
-        let rough = Rough { loglik: weight * loglik, quadratic: weight * quadratic, gradient };
-        (rough.loglik.is_finite() && rough.gradient.is_finite()).then_some(rough)
+        let gradient = Derivatives::new(&filter, parameters, fitted, (draw, true)).unscaled(&matrix, unit);
+        Rough { loglik, quadratic, gradient }.times(weight)
     }
 }

@@ -9,8 +9,8 @@ use problem::request::{Method, Places, Request};
 use problem::{Ordered, Problem};
 use tiled::forecast::Cost;
 
+use crate::aims::{Effort, TRACE_PROBES, information_probes};
 use crate::cells::MOMENTS;
-use crate::gradient::{TRACE_PROBES, information_probes};
 use crate::program::Program;
 use crate::rounds::Run;
 use crate::vectors::Batches;
@@ -18,6 +18,12 @@ use crate::windows::MOST_GAPS;
 
 /// The variables of a usual window.
 const WINDOW: f64 = 750.0;
+/// The usual knots of `U`, and of `H`, unless the times are fewer.
+const KNOTS: [f64; 2] = [7.0, 12.0];
+/// Choosing a window takes as long as solving it for this many.
+const TRIALS: f64 = 4.0;
+/// What a task has in hand for each row of a whole vector: of a probe, and of one of the data's.
+const VECTOR_BYTES: [f64; 2] = [40.0, 80.0];
 /// A vector's way through both factors and the far field takes as long as this many flops for each row.
 const VECTOR_FLOPS: f64 = 1.5e4;
 /// What every node holds for each row.
@@ -57,7 +63,7 @@ pub fn takes(request: &Request, problem: &Problem) -> Result<bool, String> {
 }
 
 /// How many regions so many `stations` are cut into. Small ones reach far beyond themselves, but share out the work.
-fn regions(stations: usize) -> usize {
+pub fn regions(stations: usize) -> usize {
     let count = (stations / 256).min(16).max(stations / 2_048).clamp(1, 256);
     1 << count.ilog2()
 }
@@ -99,21 +105,25 @@ impl Algorithm for ByModes {
         let (probes, halo) =
             (probes(job).count as f64, (WINDOW * gaps / job.panel.stations as f64).min(MOST_GAPS as f64));
         let has_gaps = gaps.min(1.0);
-        let of_gaps = has_gaps * cells * 6.0 * WINDOW * WINDOW + gaps * 5.0 * halo * halo;
+        let (stations, knots) = (job.panel.stations as f64, KNOTS.map(|it| it.min(job.panel.visits as f64)));
+        let [of_complete, of_gaps] = knots.map(|knots| stations * (knots + TRIALS) * 4.0 * WINDOW * WINDOW);
+        let of_gaps = has_gaps * (of_gaps + cells * 8.0 * WINDOW * probes) + gaps * 4.0 * halo * halo;
         let vectors = (1.0 + has_gaps) * (probes + 8.0 * data);
         let targets = job.request.targets(job.sites) as f64;
         let of_map = cells.min(3e3 * targets) * 12.0 * WINDOW * WINDOW + targets * TARGET_FLOPS;
-        let flops = of_map + cells * 6.0 * WINDOW * WINDOW + of_gaps + cells * vectors * VECTOR_FLOPS;
+        let flops = of_map + of_complete + of_gaps + cells * vectors * VECTOR_FLOPS;
         let (parcels, threads) = (size.parcels(3.0 * vectors), workload.machine.threads as f64);
         let batches = Batches::new(probes as usize, job.panel.stations, job.panel.visits);
         let at_once = |tasks: f64| threads.min((tasks / job.nodes as f64).ceil());
-        let of_batches = 60.0 * cells * (batches.each as f64 * at_once(batches.count() as f64) + data);
+        let of_batches = cells
+            * (VECTOR_BYTES[0] * batches.each as f64 * at_once(batches.count() as f64)
+                + VECTOR_BYTES[1] * data);
         let of_region = 16.0 * halo * halo + size.parcels(2.0 * probes) / size.regions;
         let scratch = of_batches.max(at_once(size.regions) * of_region);
         Cost {
             seconds: flops / workload.machine.flops / size.workers(job, workload),
             bytes_moved: parcels * (1.0 - 1.0 / job.nodes as f64),
-            bytes: workload.denser * (4.0 * (cells * WINDOW + gaps * halo) + parcels),
+            bytes: workload.denser * (4.0 * (stations * knots[0] * WINDOW + gaps * halo) + parcels),
             bytes_per_node: ROW_BYTES * cells + TARGET_BYTES * targets + workload.denser * scratch,
         }
     }
@@ -153,7 +163,7 @@ impl Algorithm for ByModes {
     ) -> Arc<dyn Factor> {
         let panel = problem.panel(&setup.model);
         let order = Arc::new(Ordered::new(problem.dataset(), panel.rows.clone()));
-        let sizes = (regions(panel.stations.len()), budget);
+        let sizes = (regions(panel.stations.len()), Effort::Checked { budget });
         let run = Run::new(setup, problem.source().clone(), panel, sizes);
         let run = Arc::new(if job.request.targets(1) > 0 { run.predicting(targets) } else { run });
         Arc::new(Program { run, order, probes: probes(job), nodes: job.nodes })

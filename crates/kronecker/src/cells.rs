@@ -1,6 +1,6 @@
 //! A binary tree of cells of stations.
 //!
-//! A cell's *moments* are orthonormal sums of its *points*, whose weights are polynomials of degree two or less. The points
+//! A cell's *moments* are orthonormal sums of its *points*, whose weights are polynomials of degree three or less. The points
 //! are its stations, or an even sample of them if they are many. So no pair of cells takes more than a fixed number of entries.
 //! The stations and all cells' moments are the *variables*, and are numbered in that order.
 
@@ -14,11 +14,11 @@ use tile::{Intact, PANEL, add_matrix_product, checksum_of, dot};
 use crate::ROUNDOFF;
 
 /// How many moments there are of each degree or less.
-pub const RANKS: [usize; 3] = [1, 3, 6];
-pub const MOMENTS: usize = RANKS[2];
+pub const RANKS: [usize; 4] = [1, 3, 6, 10];
+pub const MOMENTS: usize = RANKS[RANKS.len() - 1];
 
 /// The most points of a cell.
-pub const POINTS: usize = 256;
+pub const POINTS: usize = 128;
 
 pub struct Cell {
     pub stations: Range<usize>,
@@ -110,11 +110,6 @@ impl Cells {
         }
     }
 
-    /// The roundoffs in a cell's moments of some vectors, as a share of their norm (Lemma 55).
-    pub fn roundings(&self, cell: usize) -> f64 {
-        self[cell].points.len() as f64 * (MOMENTS as f64).sqrt()
-    }
-
     /// How many moments all the cells have.
     pub fn all_moments(&self) -> usize {
         MOMENTS * self.cells.len()
@@ -132,7 +127,7 @@ impl Cells {
         let nearest = cell.weights.select(half.sample().map(|it| (it - cell.stations.start) / cell.stride));
         let mut transfer = half.weights.transposed_times(&nearest);
         scale(transfer.entries_mut(), (half.stride as f64 / cell.stride as f64).sqrt());
-        transfer.times(weights)
+        transfer.times(weights).truncated(weights.count())
     }
 
     /// All the moments of some vectors on the stations.
@@ -180,7 +175,12 @@ fn grow(sites: &Sites, stations: Range<usize>, cells: &mut Vec<Cell>, all: &mut 
     let powers = |station: usize| {
         let point = sites.point(station);
         let [x, y] = [axes[0], axes[1]].map(|it| (point[it] - centre[it]) / sides[it].max(f64::MIN_POSITIVE));
-        [1.0, x, y, x * x, x * y, y * y]
+        let mut all = [1.0; MOMENTS];
+        for (degree, (&first, &end)) in (1..).zip(RANKS.iter().tuple_windows()) {
+            (first..end - 1).for_each(|nth| all[nth] = x * all[nth - degree]);
+            all[end - 1] = y * all[first - 1];
+        }
+        all
     };
     let stride = stations.len().div_ceil(crate::knob("PT", POINTS as f64) as usize);
     let (sample, mut points) = (stations.clone().step_by(stride), stations.clone());

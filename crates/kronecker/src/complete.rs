@@ -49,7 +49,7 @@ impl Complete {
             let regressions: Vec<_> = knots
                 .values
                 .iter()
-                .map(|&it| Regression::new(of_mode(correlations, it), own))
+                .map(|&it| Regression::new(of_mode(correlations, correlations.width(), it), own))
                 .try_collect()?;
             let (traced, order) =
                 (Traced::new(&regressions, correlations, &combinations), correlations.width());

@@ -64,6 +64,13 @@ pub struct Accuracy {
     pub errors: Vec<f64>,
 }
 
+impl Accuracy {
+    pub fn select(&self, places: &[usize]) -> Self {
+        let (masses, errors) = places.iter().map(|&it| (self.masses[it], self.errors[it])).unzip();
+        Self { masses, errors }
+    }
+}
+
 impl Entries {
     pub fn new(covariance: Arc<Covariance>, cells: Arc<Cells>) -> Self {
         Self { error: covariance.entry_error(&cells.points), covariance, cells, large: Mutex::default() }
@@ -96,9 +103,9 @@ impl Entries {
 
     pub fn accuracy(&self, pieces: &[Piece]) -> Accuracy {
         let of_piece = |piece: &Piece| {
-            let (size, of_sums) =
-                (self.cells[piece.cell].points.len(), self.cells.roundings(piece.cell) * ROUNDOFF);
-            let (mass, error) = piece.moments.map_or((1.0, 0.0), |_| ((size as f64).sqrt(), of_sums));
+            let points = self.cells[piece.cell].points.len() as f64;
+            let (mass, error) =
+                piece.moments.map_or((1.0, 0.0), |_| (points.sqrt(), (points + 1.0) * ROUNDOFF));
             piece.variables(&self.cells).map(move |_| (mass, self.error / 2.0 + error))
         };
         let (masses, errors) = pieces.iter().flat_map(of_piece).unzip();
@@ -151,7 +158,7 @@ impl Maker<'_> {
         let Entries { covariance, cells, .. } = self.entries;
         let [own, columns] = [a, b].map(|it| cells[it].points.clone());
         let (panel, mut block) = (self.panel.reuse(own.len() * PANEL), Rows::zeros(rows, columns.len()));
-        let mut fill = covariance.panels_between((&cells.points, columns), (&cells.points, own));
+        let fill = covariance.panels_between((&cells.points, columns), (&cells.points, own));
         if block.width() == PANEL {
             fill(0, panel.as_chunks_mut().0);
             reduce(panel, block.entries_mut());
@@ -210,9 +217,8 @@ fn key(cells: &Cells, piece: Piece) -> (bool, usize, usize) {
     (piece.moments.is_some(), cells.size(piece.cell), piece.cell)
 }
 
-/// The lower half of `I + value K`, as a tile.
-pub fn of_mode(correlations: &Rows, value: f64) -> Dense {
-    let order = correlations.width();
+/// The lower half of `I + value K`, up to this `order`, as a tile.
+pub fn of_mode(correlations: &Rows, order: usize, value: f64) -> Dense {
     Dense::from_panels(order, order, |nth, panel| {
         let rows = nth * PANEL..order.min((nth + 1) * PANEL);
         for (column, lanes) in panel.iter_mut().enumerate().take(rows.end) {

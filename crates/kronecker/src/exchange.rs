@@ -57,7 +57,7 @@ impl Source {
 }
 
 /// It is given its task's number, and the parcels of each source.
-pub type Kernel = dyn Fn(&Node, usize, Vec<Vec<Parcel>>) -> Result<Made, Failure> + Send + Sync;
+pub type Kernel = dyn Fn(Option<&Node>, usize, Vec<Vec<Parcel>>) -> Result<Made, Failure> + Send + Sync;
 
 pub struct Round {
     pub tasks: usize,
@@ -102,6 +102,38 @@ impl Exchange {
         (0..self.rounds[round].tasks).map(move |task| Class::Round.at([round, task]))
     }
 
+    /// Runs it here, on the threads that [this one may use](geometry::with_threads). Returns the first parcel of the last round,
+    /// and all the sums.
+    pub fn run_here(&self) -> Result<(Parcel, Sums), Failure> {
+        let (mut tiles, mut total) = (Vec::<Vec<Vec<Parcel>>>::new(), Sums::default());
+        for (round, Round { tasks, sources, kernel, .. }) in self.rounds.iter().enumerate() {
+            let made = geometry::in_parallel(0..*tasks, |task| {
+                let mut inputs = (0..).map_while(|step| self.input([round, task], step));
+                let copy = |([round, task], nth): ([usize; 2], usize)| {
+                    tiles[round][task].get(nth).cloned().unwrap_or_default()
+                };
+                kernel(
+                    None,
+                    task,
+                    sources
+                        .iter()
+                        .map(|&it| inputs.by_ref().take(self.count(it)).map(copy).collect())
+                        .collect(),
+                )
+            });
+            let made: Vec<Made> = made.into_iter().try_collect()?;
+            made.iter().flat_map(|it| &it.sums).for_each(|sums| total.add(sums));
+            tiles.push(made.into_iter().map(|it| it.parcels).collect());
+            (0..round).filter(|&it| self.last_round(it) == Some(round)).for_each(|it| tiles[it].clear());
+        }
+        Ok((tiles.pop().expect("there is a round").swap_remove(0).swap_remove(0), total))
+    }
+
+    /// The last that reads a `round`.
+    fn last_round(&self, round: usize) -> Option<usize> {
+        self.rounds.iter().rposition(|later| later.sources.iter().any(|source| source.round() == Some(round)))
+    }
+
     fn count(&self, source: Source) -> usize {
         match source {
             Source::Dealt(round, _) | Source::Shared(round, _) => self.rounds[round].tasks,
@@ -111,16 +143,16 @@ impl Exchange {
     }
 
     /// The tile and the parcel that a step reads, unless it is the last.
-    fn input(&self, [round, task]: [usize; 2], mut step: usize) -> Option<(Tile, usize)> {
+    fn input(&self, [round, task]: [usize; 2], mut step: usize) -> Option<([usize; 2], usize)> {
         for &source in &self.rounds[round].sources {
             if let Some(later) = step.checked_sub(self.count(source)) {
                 step = later;
                 continue;
             }
             return Some(match source {
-                Source::Dealt(round, first) => (Class::Round.at([round, step]), first + task),
-                Source::Shared(round, parcel) => (Class::Round.at([round, step]), parcel),
-                Source::Own(round, parcel) => (Class::Round.at([round, task]), parcel),
+                Source::Dealt(round, first) => ([round, step], first + task),
+                Source::Shared(round, parcel) => ([round, step], parcel),
+                Source::Own(round, parcel) => ([round, task], parcel),
                 Source::None => unreachable!("it has no step"),
             });
         }
@@ -153,7 +185,7 @@ impl TaskClass<2> for Exchange {
     }
 
     fn inputs(&self, at: [usize; 2], step: usize) -> Inputs {
-        inputs(self.input(at, step).map(|it| it.0))
+        inputs(self.input(at, step).map(|it| Class::Round.at(it.0)))
     }
 
     fn plan(&self, at: [usize; 2], step: usize, summaries: &[&Summary]) -> Plan<Slice> {
@@ -161,7 +193,7 @@ impl TaskClass<2> for Exchange {
             return Plan::RunOn(Slice::new([]), Default::default());
         };
         let slice = slice_of(summaries[0], parcel);
-        Plan::RunOn(slice.clone(), sliced(tile, &slice))
+        Plan::RunOn(slice.clone(), sliced(Class::Round.at(tile), &slice))
     }
 
     fn bytes(&self, _: [usize; 2], form: Form<Precision>, summary: &Summary) -> u64 {
@@ -169,9 +201,8 @@ impl TaskClass<2> for Exchange {
     }
 
     fn last_reader(&self, [round, _]: [usize; 2]) -> u64 {
-        let reads = |later: &Round| later.sources.iter().any(|source| source.round() == Some(round));
-        let last = self.rounds.iter().rposition(reads);
-        last.map_or(Stage::Verdict.start(), |last| self.rank([last, self.rounds[last].tasks]))
+        self.last_round(round)
+            .map_or(Stage::Verdict.start(), |last| self.rank([last, self.rounds[last].tasks]))
     }
 
     fn is_private(&self, _: [usize; 2]) -> bool {
@@ -202,7 +233,7 @@ impl TaskClass<2> for Exchange {
         let mut parcels = held.drain(..).map(|(slice, operands)| read(&slice, &operands));
         let given =
             sources.iter().map(|&it| parcels.by_ref().take(self.count(it)).try_collect()).try_collect()?;
-        let Made { parcels, sums } = kernel(node, task, given)?;
+        let Made { parcels, sums } = kernel(Some(node), task, given)?;
 
         let columns =
             |parcel: &Parcel| if parcel.is_empty() { 0 } else { (parcel.len() + 1).div_ceil(STRIP) };

@@ -9,7 +9,7 @@ use check::{ModeSums, Sums};
 use graph::Failure;
 use itertools::Itertools;
 use tile::rows::{Rows, add, dot};
-use tile::{Aligned, BLANK, Dense, Original, PANEL};
+use tile::{Aligned, BLANK, Cast, Dense, Original, PANEL, Strided};
 
 use crate::ROUNDOFF;
 use crate::columns::{Block, Columns, places_in};
@@ -25,7 +25,11 @@ const WITNESSES: usize = 16;
 /// A norm is at most this many times the root mean square of so many images, but for a chance of 2e-18 (Lemma 1).
 const WITNESS_MARGIN: f64 = 21.0;
 /// So many rows of the knots' inverses stay in the cache while they are combined for each mode.
-const BAND: usize = 48;
+const BAND: usize = 24;
+/// The modes that they are combined for in one pass.
+const MODES_AT_ONCE: usize = 32;
+/// A bound on the entries' errors is not worth sharpening below this share of the knots' own tolerance.
+const NEGLIGIBLE: f64 = 0.1;
 
 /// The probes of the complete panel, `x = Ug`, as one region is sent them.
 pub struct Probes<'a> {
@@ -56,8 +60,14 @@ pub fn factor(
         graph::note_scratch(
             size_of::<f64>() * (2 * gaps.len().pow(2) + (4 + knots) * both[0].entries().len()),
         );
-        let local = Local::new(ground, window, &both[0], &gaps);
-        let Among { entries, error, share, mut of_probes } = local.among(&in_time, probes)?;
+        let (all, accuracy) =
+            (variables(&ground.cells, &window.pieces), ground.correlations[0].accuracy(&window.pieces));
+        let (places, inner) = gaps_last(ground, &all, &gaps);
+        let both = both.map(|it| Rows::from_fn(all.len(), all.len(), |r, c| it[places[r]][places[c]]));
+        let local = Local::new(ground, (places.iter().map(|&it| all[it]).collect(), inner), &both[0], &gaps);
+        let draw = ground.draw(Stream::Witness, window.block);
+        let Among { entries, error, share, mut of_probes } =
+            local.among((&in_time, &accuracy.select(&places)), probes, draw)?;
         compare(&both)?;
         let own = ground.grid.gaps_of(ground.cells[window.block].stations.clone()).len();
         let regression = Regression::new(entries.transposed_tile(0..gaps.len()), own)?;
@@ -88,6 +98,33 @@ pub fn factor(
     let columns = Columns::new(blocks, Arc::new(Knots::single().into()));
     let sums = Sums { modes: Some(found.into()), checksum: columns.checksum, ..sums };
     Ok((columns, sums))
+}
+
+/// The places of a window's `variables`, with the stations of some `gaps` last; and how many others there are.
+fn gaps_last(ground: &Ground, variables: &[u32], gaps: &[u32]) -> (Vec<usize>, usize) {
+    let last = located(ground, variables, gaps).into_iter().map(|gap| gap[0]).dedup().collect_vec();
+    let others = (0..variables.len()).filter(|place| last.binary_search(place).is_err());
+    (others.chain(last.iter().copied()).collect(), variables.len() - last.len())
+}
+
+/// For each gap, the place of its station among some `variables`, and its time. They are in the same order.
+fn located(ground: &Ground, variables: &[u32], gaps: &[u32]) -> Vec<[usize; 2]> {
+    let mut place = 0;
+    let of_gap = |&gap: &u32| {
+        let [station, time] = ground.grid.gap(gap as usize);
+        place +=
+            variables[place..].iter().position(|&it| it as usize == station).expect("it is in the window");
+        [place, time]
+    };
+    gaps.iter().map(of_gap).collect()
+}
+
+/// The solutions for some `columns`, by the Cholesky factor of a matrix.
+pub fn solved(factor: &Cast, columns: &Rows) -> Rows {
+    let mut rows = columns.transposed_tile(0..factor.rows());
+    rows.solve_transposed(factor);
+    rows.solve(factor);
+    Rows::of_dense(&rows).transposed()
 }
 
 /// For each knot, the matrix among the times that its inverse is multiplied by in `P`.
@@ -132,37 +169,33 @@ struct Among {
     of_probes: Option<Rows>,
 }
 
+/// A window's variables, of which the last are *inner*. Those include the stations of its gaps.
 pub struct Local<'a> {
     ground: &'a Ground,
-    pub window: &'a Window,
     pub correlations: &'a Rows,
     pub variables: Vec<u32>,
-    /// The first variable of the panel in which the halo begins.
+    /// The first that is inner.
     pub inner: usize,
     /// For each gap, the place of its station in the window, and its time.
     pub gaps: Vec<[usize; 2]>,
-    /// Those places, each once.
-    pub stations: Vec<usize>,
 }
 
 impl<'a> Local<'a> {
-    pub fn new(ground: &'a Ground, window: &'a Window, correlations: &'a Rows, gaps: &[u32]) -> Self {
-        let (all, mut place) = (variables(&ground.cells, &window.pieces), 0);
-        let located = |&gap: &u32| {
-            let [station, time] = ground.grid.gap(gap as usize);
-            place += all[place..].iter().position(|&it| it as usize == station).expect("it is in the window");
-            [place, time]
-        };
-        let gaps = gaps.iter().map(located).collect_vec();
-        Self {
-            stations: gaps.iter().map(|gap| gap[0]).dedup().collect(),
-            ground,
-            window,
-            correlations,
-            variables: all,
-            inner: variables(&ground.cells, &window.pieces[..window.outer]).len() / PANEL * PANEL,
-            gaps,
-        }
+    pub fn new(
+        ground: &'a Ground,
+        (variables, inner): (Vec<u32>, usize),
+        correlations: &'a Rows,
+        gaps: &[u32],
+    ) -> Self {
+        Self { gaps: located(ground, &variables, gaps), ground, correlations, variables, inner }
+    }
+
+    /// The Cholesky factor for its first `count` variables, in a mode with this `value`.
+    pub fn factor(&self, value: f64, count: usize) -> Result<Original, Failure> {
+        geometry::checkpoint();
+        let mut factor = of_mode(self.correlations, count, value);
+        factor.cholesky().map_err(|_| Failure::Crowded)?;
+        Ok(Original::verbatim(factor))
     }
 
     /// Of one mode, at each gap.
@@ -170,32 +203,43 @@ impl<'a> Local<'a> {
         self.gaps.iter().map(|&[_, time]| self.ground.modes.vectors[time][mode]).collect()
     }
 
-    fn among(&self, in_time: &[Rows], probes: Option<&Probes>) -> Result<Among, Failure> {
-        let (Ground { modes, cells, .. }, knots, count) =
-            (self.ground, &self.ground.knots.gaps, self.gaps.len());
-        let accuracy = self.ground.correlations[0].accuracy(&self.window.pieces);
-        let (mut entries, mut inverses, mut shares) = (Rows::zeros(count, count), Vec::new(), Vec::new());
-        for (&value, in_time) in knots.values.iter().zip(in_time) {
-            geometry::checkpoint();
-            let mut factor = of_mode(self.correlations, value);
-            factor.cholesky().map_err(|_| Failure::Crowded)?;
-            let root = Original::verbatim(factor).whole().inverse_transposed();
-            shares.push(self.share(&root, value, &accuracy));
-            let inverse = self.inverse(&root, &self.stations);
-            self.add_inverse(&inverse, in_time, &mut entries);
-            inverses.push(inverse);
+    fn among(
+        &self,
+        (in_time, accuracy): (&[Rows], &Accuracy),
+        probes: Option<&Probes>,
+        mut draw: impl FnMut() -> f64,
+    ) -> Result<Among, Failure> {
+        let (Ground { modes, cells, .. }, knots) = (self.ground, &self.ground.knots.gaps);
+        let (order, count) = (self.variables.len(), self.gaps.len());
+        let witnesses = Rows::from_fn(order, WITNESSES, |row, _| if row < self.inner { 0.0 } else { draw() });
+        let (mut entries, mut inverses, mut solutions) = (Rows::zeros(count, count), Vec::new(), Vec::new());
+        let (mut shares, mut at_most) = (vec![0.0; knots.count()], f64::INFINITY);
+        for (&value, share) in knots.values.iter().zip(&mut shares).rev() {
+            let factor = self.factor(value, order)?;
+            [*share, at_most] = match at_most < NEGLIGIBLE * self.ground.aims.gaps_knots {
+                true => [at_most; 2],
+                false => self.shares(&factor.whole().inverse_transposed(), value, accuracy),
+            };
+            let solved = solved(factor.whole(), &witnesses);
+            let mut residuals = self.correlations.times(&solved);
+            itertools::izip!(residuals.entries_mut(), solved.entries(), witnesses.entries())
+                .for_each(|(it, own, given)| *it = value * *it + own - given);
+            solutions.insert(0, (solved.select(self.inner..order), witnessed(&residuals)));
+            inverses.insert(0, self.inverse(factor.whole()));
         }
+        self.add_inverses(&inverses, in_time, &mut entries);
         entries.mirror();
 
-        let mut draw = self.ground.draw(Stream::Witness, self.window.block);
-        let witnesses = Rows::from_fn(count, WITNESSES, |_, _| draw());
-        let (images, mut differences) =
-            (self.images(&inverses, &witnesses, probes), entries.times(&witnesses));
+        let at_gaps = Rows::from_fn(count, WITNESSES, |_, _| draw());
+        let (images, mut differences) = (self.images(&inverses, &at_gaps, probes)?, entries.times(&at_gaps));
         (0..count).for_each(|gap| add(&mut differences[gap], -1.0, &images[gap]));
-        let mut error = witnessed(&differences);
-        let witnesses = Rows::from_fn(self.stations.len(), WITNESSES, |_, _| draw());
-        for (inverse, &value, in_time) in itertools::izip!(&inverses, &knots.values, in_time) {
-            error += in_time.inner(in_time).sqrt() * self.error_of(inverse, value, &witnesses);
+        let (mut error, witnesses) = (witnessed(&differences), witnesses.select(self.inner..order).negated());
+        for (inverse, (mut differences, residual), in_time) in itertools::izip!(&inverses, solutions, in_time)
+        {
+            differences.add_product(inverse.view(), &witnesses);
+            let largest = largest_row(inverse);
+            let own = witnessed(&differences) + (2.0 * largest).sqrt() * residual;
+            error += in_time.inner(in_time).sqrt() * if own < largest { own } else { f64::INFINITY };
         }
         let of_probes =
             probes.map(|_| Rows::from_fn(count, images.width() - WITNESSES, |r, c| images[r][WITNESSES + c]));
@@ -204,65 +248,56 @@ impl<'a> Local<'a> {
     }
 
     /// At the gaps, the window's solutions for some `witnesses` there, and then for the probes' products.
-    fn images(&self, inverses: &[Rows], witnesses: &Rows, probes: Option<&Probes>) -> Rows {
-        let (Ground { modes, knots, .. }, order) = (self.ground, self.variables.len());
+    fn images(&self, inverses: &[Rows], witnesses: &Rows, probes: Option<&Probes>) -> Result<Rows, Failure> {
+        let (Ground { modes, knots, .. }, stations) = (self.ground, self.variables.len() - self.inner);
         let places =
             probes.map(|it| places_in(it.products.0, &self.variables).collect_vec()).unwrap_or_default();
         let width = WITNESSES + probes.map_or(0, |it| it.at_gaps.1.width());
+        let mut images = Rows::zeros(self.gaps.len(), width);
         let in_mode = |mode: usize| {
-            let mut given = Rows::zeros(order, width);
+            let mut given = Rows::zeros(stations, width);
             for (gap, &[place, time]) in self.gaps.iter().enumerate() {
-                add(&mut given[place], modes.vectors[time][mode], &witnesses[gap]);
+                add(&mut given[place - self.inner], modes.vectors[time][mode], &witnesses[gap]);
             }
-            for (probes, (row, &place)) in itertools::iproduct!(probes, places.iter().enumerate()) {
-                given[row][WITNESSES..].copy_from_slice(&probes.products.1[mode][place]);
+            if let Some(Probes { products: (_, all), .. }) = probes {
+                let left = self.eliminated(modes.values[mode], &all[mode].select(places.iter().copied()))?;
+                (0..stations).for_each(|row| given[row][WITNESSES..].copy_from_slice(&left[row]));
             }
-            given
+            Ok::<_, Failure>((mode, given))
         };
-        let given = (0..modes.values.len()).map(in_mode).collect_vec();
-        let (mut images, mut first) = (Rows::zeros(self.gaps.len(), width), 0);
-        for (nth, band) in self.gaps.chunk_by(|a, b| a[0] == b[0]).collect_vec().chunks(BAND).enumerate() {
-            let mut rows = Rows::zeros(band.len(), order);
-            let of_knots =
-                inverses.iter().map(|it| it.part(nth * BAND..nth * BAND + band.len())).collect_vec();
-            let gaps =
-                band.iter().enumerate().flat_map(|(row, own)| own.iter().map(move |gap| (row, gap[1])));
-            for (mode, given) in given.iter().enumerate() {
-                let mut solved = Rows::zeros(band.len(), width);
-                knots.gaps.combine(mode, &of_knots, rows.entries_mut());
-                tile::add_matrix_product(solved.entries_mut(), rows.view(), given.entries(), width);
-                for ((row, time), gap) in gaps.clone().zip(first..) {
-                    add(&mut images[gap], modes.vectors[time][mode], &solved[row]);
+        for some in &(0..modes.values.len()).chunks(MODES_AT_ONCE) {
+            let given: Vec<_> = some.map(in_mode).try_collect()?;
+            for band in (0..stations).step_by(BAND).map(|first| first..stations.min(first + BAND)) {
+                let (mut rows, first) = (Rows::zeros(band.len(), stations), self.inner + band.start);
+                let of_knots = inverses.iter().map(|it| it.part(band.clone())).collect_vec();
+                let [from, to] =
+                    [first, first + band.len()].map(|end| self.gaps.partition_point(|it| it[0] < end));
+                for &(mode, ref given) in &given {
+                    knots.gaps.combine(mode, &of_knots, rows.entries_mut());
+                    let solved = rows.times(given);
+                    for (gap, &[place, time]) in (from..).zip(&self.gaps[from..to]) {
+                        add(&mut images[gap], modes.vectors[time][mode], &solved[place - first]);
+                    }
                 }
             }
-            first += gaps.count();
         }
-        images
+        Ok(images)
     }
 
-    /// Bounds the Frobenius norm of the error of a knot's inverse among the stations that have gaps.
-    fn error_of(&self, inverse: &Rows, value: f64, witnesses: &Rows) -> f64 {
-        let solved = inverse.transposed_times(witnesses);
-        let mut residuals = self.correlations.times(&solved);
-        residuals
-            .entries_mut()
-            .iter_mut()
-            .zip(solved.entries())
-            .for_each(|(it, own)| *it = value * *it + own);
-        self.stations
-            .iter()
-            .enumerate()
-            .for_each(|(nth, &place)| add(&mut residuals[place], -1.0, &witnesses[nth]));
-        let largest =
-            (0..inverse.count()).map(|row| size(&inverse[row][self.stations[0]..])).fold(0.0, f64::max);
-        Some((2.0 * largest).sqrt() * witnessed(&residuals))
-            .filter(|&it| it < largest)
-            .unwrap_or(f64::INFINITY)
+    /// What is left of some right-hand `sides` at the inner variables, once the others are eliminated in a mode with this `value`.
+    fn eliminated(&self, value: f64, sides: &Rows) -> Result<Rows, Failure> {
+        let (order, mut left) = (sides.count(), sides.select(self.inner..sides.count()));
+        if self.inner > 0 {
+            let mut outer = solved(self.factor(value, self.inner)?.whole(), sides);
+            tile::rows::scale(outer.entries_mut(), -value);
+            left.add_product(Strided::by_rows(self.correlations.part(self.inner..order), order), &outer);
+        }
+        Ok(left)
     }
 
-    /// Bounds what the errors of the correlations do to one mode's inverse among the inner variables, as a share of it.
-    /// The inverse is `root root'`.
-    fn share(&self, root: &Dense, value: f64, Accuracy { masses, errors }: &Accuracy) -> f64 {
+    /// Bounds what the errors of the correlations do to the inverse `root root'`, as a share of it: among the inner variables,
+    /// and among all. The second holds for every smaller `value` too.
+    fn shares(&self, root: &Dense, value: f64, Accuracy { masses, errors }: &Accuracy) -> [f64; 2] {
         let [mut plain, mut erring] = [0, 1].map(|_| vec![0.0; masses.len()]);
         for (nth, (panel, masses, errors)) in
             itertools::izip!(root.panels(), masses.chunks(PANEL), errors.chunks(PANEL)).enumerate()
@@ -279,48 +314,53 @@ impl<'a> Local<'a> {
             let [plain, erring] = [&plain[first..], &erring[first..]];
             2.0 * value * (dot(plain, plain) * dot(erring, erring)).sqrt()
         };
-        from(self.inner) + from(0).powi(2) / (1.0 - 2.0 * from(0)).max(0.0)
+        let of_all = from(0) / (1.0 - 2.0 * from(0)).max(0.0);
+        [from(self.inner) + from(0) * of_all, of_all]
     }
 
-    /// The rows of `root root'` at some rising `places`, which are inner. Their block is exactly symmetric.
-    pub fn inverse(&self, root: &Dense, places: &[usize]) -> Rows {
-        let (order, panels) = (self.variables.len(), self.variables.len().div_ceil(PANEL));
-        let mut inverse = Rows::zeros(places.len(), order);
-        let firsts = (0..=panels).map(|panel| places.partition_point(|&it| it < panel * PANEL)).collect_vec();
-        for (p, q) in (self.inner / PANEL..panels).flat_map(|p| (0..=p).map(move |q| (p, q))) {
+    /// The block of a matrix's inverse among the inner variables, from its Cholesky `factor`.
+    pub fn inverse(&self, factor: &Cast) -> Rows {
+        let (skipped, count) = (self.inner / PANEL, self.variables.len() - self.inner);
+        let (order, spare) = (self.variables.len() - skipped * PANEL, self.inner % PANEL);
+        let last = Dense::from_panels(order, order, |nth, panel| {
+            panel.copy_from_slice(&factor.squares(skipped + nth)[skipped..].as_flattened()[..panel.len()]);
+        });
+        let (root, panels) = (Original::verbatim(last).whole().inverse_transposed(), order.div_ceil(PANEL));
+        let lanes = |panel: usize| spare.saturating_sub(panel * PANEL)..PANEL.min(order - panel * PANEL);
+        let mut inverse = Rows::zeros(count, count);
+        for (p, q) in (0..panels).flat_map(|p| (0..=p).map(move |q| (p, q))) {
             let Aligned(square) = &mut Aligned(BLANK);
             tile::add_products_transposed(square, &root.squares(q)[p..panels], &root.squares(p)[p..panels]);
-            for row in firsts[p]..firsts[p + 1] {
-                let entries = &square[places[row] % PANEL];
-                inverse[row][q * PANEL..].iter_mut().zip(entries).for_each(|(to, &entry)| *to = entry);
-            }
-            for row in (firsts[q]..firsts[q + 1]).filter(|_| q < p) {
-                let lane = places[row] % PANEL;
-                inverse[row][p * PANEL..]
-                    .iter_mut()
-                    .zip(&*square)
-                    .for_each(|(to, entries)| *to = entries[lane]);
+            for lane in lanes(p) {
+                let row = &mut inverse[p * PANEL + lane - spare][q * PANEL + lanes(q).start - spare..];
+                row[..lanes(q).len()].copy_from_slice(&square[lane][lanes(q)]);
             }
         }
+        inverse.mirror();
         inverse
     }
 
-    /// Adds to the lower half of `H` the product of a matrix `in_time`, and an `inverse` at the stations that have gaps.
-    pub fn add_inverse(&self, inverse: &Rows, in_time: &Rows, entries: &mut Rows) {
+    /// Adds to the lower half of `H` the products of some such `inverses`, each with its matrix `in_time`.
+    pub fn add_inverses(&self, inverses: &[Rows], in_time: &[Rows], entries: &mut Rows) {
+        let places = self.gaps.iter().map(|gap| gap[0] - self.inner).collect_vec();
         let with_gaps =
-            Rows::from_fn(in_time.count(), self.gaps.len(), |time, gap| in_time[time][self.gaps[gap][1]]);
-        let (mut end, mut spread) = (0, Vec::new());
+            |it: &Rows| Rows::from_fn(it.count(), places.len(), |time, gap| it[time][self.gaps[gap][1]]);
+        let (in_time, mut end, mut spread) = (in_time.iter().map(with_gaps).collect_vec(), 0, Vec::new());
         tile::vectorized(
             #[inline(always)]
             || {
-                for (row, own) in self.gaps.chunk_by(|a, b| a[0] == b[0]).enumerate() {
-                    let (first, row) = (end, &inverse[row]);
-                    end += own.len();
-                    spread.clear();
-                    spread.extend(self.gaps[..end].iter().map(|gap| row[gap[0]]));
-                    for (gap, &[_, time]) in (first..).zip(own) {
-                        for (entry, a, b) in itertools::izip!(&mut entries[gap], &spread, &with_gaps[time]) {
-                            *entry += a * b;
+                for of_station in places.chunk_by(|a, b| a == b) {
+                    end += of_station.len();
+                    for (inverse, in_time) in inverses.iter().zip(&in_time) {
+                        let row = &inverse[of_station[0]];
+                        spread.clear();
+                        spread.extend(places[..end].iter().map(|&place| row[place]));
+                        for gap in end - of_station.len()..end {
+                            for (entry, a, b) in
+                                itertools::izip!(&mut entries[gap], &spread, &in_time[self.gaps[gap][1]])
+                            {
+                                *entry += a * b;
+                            }
                         }
                     }
                 }

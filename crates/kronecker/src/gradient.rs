@@ -10,20 +10,14 @@ use itertools::Itertools;
 use queries::{Gradient, ShiftSums};
 use tile::rows::{Rows, add};
 
+use crate::aims::TRACE_PROBES;
 use crate::exchange::Parcel;
 use crate::ground::{Ground, Stream};
 use crate::modes::InSpace;
 use crate::vectors::add_mixed;
 
-/// The probes of the gaps' part of the traces. It is a power of two.
-pub const TRACE_PROBES: usize = 32;
-/// The bound takes this many times the scatter of the former. Student's `t` for 32 probes exceeds it with a chance of 1e-9.
+/// The bound takes this many times the scatter of the traces' probes. Student's `t` for 32 probes exceeds it with a chance of 1e-9.
 const SCATTER_MARGIN: f64 = 8.7;
-
-/// The probes of the information, for a panel of so many `rows`.
-pub fn information_probes(rows: usize) -> usize {
-    (3_000_000 / rows).clamp(12, 64)
-}
 
 impl Ground {
     /// Gives `take` the product of each derivative in turn with a batch. Its batches have at most so many `columns`.
@@ -47,12 +41,12 @@ impl Ground {
     /// The probes of the traces, for so many of a region's `columns`. Those of each run of neighbouring columns are exactly
     /// orthogonal, as the rows of a Hadamard matrix are, so the largest entries off the diagonal add no error.
     pub fn trace_probes(&self, region: usize, columns: usize) -> Rows {
-        let mut draw = self.draw(Stream::Traces, region);
-        let mut probes = Rows::zeros(columns, TRACE_PROBES);
-        for run in probes.entries_mut().chunks_mut(TRACE_PROBES * TRACE_PROBES) {
-            let drawn = (0..TRACE_PROBES).map(|row| (row, draw()));
+        let (mut draw, count) = (self.draw(Stream::Traces, region), self.aims.trace_probes);
+        let mut probes = Rows::zeros(columns, count);
+        for run in probes.entries_mut().chunks_mut(count * count) {
+            let drawn = (0..count).map(|row| (row, draw()));
             let shuffled = drawn.sorted_by(|a, b| a.1.abs().total_cmp(&b.1.abs()));
-            for (entries, (row, sign)) in run.chunks_mut(TRACE_PROBES).zip(shuffled) {
+            for (entries, (row, sign)) in run.chunks_mut(count).zip(shuffled) {
                 for (probe, entry) in entries.iter_mut().enumerate() {
                     *entry = if (row & probe).count_ones().is_multiple_of(2) {
                         sign.signum()
@@ -83,9 +77,9 @@ impl Parts {
         let (count, data) = (ground.derivatives.len(), ground.setup.data_vectors());
         Self {
             traces: Rows::zeros(1, count),
-            of_gaps: Rows::zeros(TRACE_PROBES, count),
+            of_gaps: Rows::zeros(ground.aims.trace_probes, count),
             forms: Rows::zeros(count, data * data),
-            information: Rows::zeros(information_probes(ground.grid.rows()), count * count),
+            information: Rows::zeros(ground.aims.information_probes, count * count),
         }
     }
 
@@ -142,7 +136,9 @@ impl Parts {
             let Gradient { of_logdet, of_quadratic, information, .. } = &mut gradient;
             ShiftSums { effects: None, ..sums }.complete(of_logdet, of_quadratic, information);
         }
-        gradient.error_bound = self.bound(ground, checked, &gradient).filter(|bound| bound.is_finite());
+        if ground.aims.is_checked {
+            gradient.error_bound = self.bound(ground, checked, &gradient).filter(|bound| bound.is_finite());
+        }
         gradient.divided(|index| match model.role(index) {
             Role::Variance | Role::Nugget | Role::Effect => setup.unit().powi(2),
             _ => model.unit(index),

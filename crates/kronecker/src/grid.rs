@@ -59,6 +59,16 @@ impl Grid {
         self.rows[station * self.times()..][..self.times()].iter().map(|&row| (row != GAP).then_some(row))
     }
 
+    /// All its rows, by station.
+    pub fn observed(&self) -> impl Iterator<Item = &u32> {
+        self.rows.iter().filter(|&&row| row != GAP)
+    }
+
+    /// Of the complete panel.
+    pub fn cells(&self) -> usize {
+        self.rows.len()
+    }
+
     pub fn rows(&self) -> usize {
         self.rows.len() - self.gaps()
     }

@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-use check::TOLERANCE;
 use covariance::{Covariance, Model};
 use geometry::{MarkedSites, Panel, Sites};
 use graph::Failure;
@@ -11,6 +10,7 @@ use problem::setup::Setup;
 use rustc_hash::FxHashMap;
 use tile::{Intact, Sealed};
 
+use crate::aims::{Aims, Effort};
 use crate::cells::Cells;
 use crate::entries::Entries;
 use crate::grid::Grid;
@@ -19,30 +19,10 @@ use crate::modes::{Derivative, InSpace, Modes};
 use crate::pilot::pilot;
 use crate::product::{FarField, Product};
 
-/// The pilot is taken to overstate the log-likelihood of a row by this much, and that to be at least the second number.
-const PILOT_ERROR: [f64; 2] = [0.03, 0.03];
-/// The far field's error in the probes' matrix aims at this share of the allowed error, or of 0.05; and in a derivative, at this.
-const ROUGH: [f64; 2] = [1e-3, 0.03];
-
-/// With a larger budget, the defects' norms could not be bounded below 1/2.
-const MOST_BUDGET: f64 = 2.5;
-/// The error of interpolating `U` may be this share of the root of a row's budget.
-const COMPLETE_KNOTS: f64 = 0.2;
-/// That of interpolating `H` may take this share of the allowed error.
-const GAPS_KNOTS: f64 = 0.06;
-
 /// `H` needs more than `U`, since its error is of first order.
 pub struct BothKnots {
     pub complete: Arc<Sealed<Knots>>,
     pub gaps: Sealed<Knots>,
-}
-
-/// What the square of a defect may come to, if so much error is `allowed`. The bound grows with that square over the root of
-/// its rank, and faster once the terms of third order count.
-pub fn defect_budget(allowed: f64, grid: &Grid) -> f64 {
-    let rank = (grid.stations() * grid.times()) as f64 / 100.0;
-    let total = allowed * rank.sqrt();
-    (total / (1.0 + 6.0 * total).sqrt()).min(MOST_BUDGET)
 }
 
 /// The random streams of an attempt.
@@ -76,8 +56,7 @@ pub struct Ground {
     /// The derivatives of the correlation that those have.
     pub slopes: Vec<(InSpace, Entries)>,
     pub far_field: FarField,
-    /// The error in twice the log-likelihood that the attempt aims to stay within.
-    pub allowed: f64,
+    pub aims: Aims,
     products: Mutex<FxHashMap<(InSpace, usize), Arc<Product>>>,
 }
 
@@ -92,13 +71,12 @@ impl Intact for Ground {
 }
 
 impl Ground {
-    /// The `panel` is of the `marked` rows. Its stations are cut into so many `regions`, which is a power of two. The
-    /// attempt aims at the tolerance times its `budget`.
+    /// The `panel` is of the `marked` rows. Its stations are cut into so many `regions`, which is a power of two.
     pub fn new(
         setup: Arc<Setup>,
         (marked, panel): (&MarkedSites, &Panel),
         regions: usize,
-        budget: f64,
+        effort: Effort,
     ) -> Result<Self, Failure> {
         let model = setup.covariance.model();
         let sites = marked.stations_of(panel).place(&model.metric()).expect("its rows could be placed");
@@ -123,17 +101,16 @@ impl Ground {
             let stations = &cells[leaf].stations;
             grid.outages(stations.clone()).map(|time| [stations.start, time])
         };
-        let pilot = pilot(&setup, &grid, (&correlation, &sites)).ok_or(Failure::Crowded)?;
-        let size = (pilot.abs() - PILOT_ERROR[0]).clamp(PILOT_ERROR[1], 10.0);
-        // It is rounded, so that nodes with unlike kernels agree on it.
-        let allowed = libm::log2(2.0 * TOLERANCE * size * panel.rows.len() as f64);
-        let allowed = budget * libm::exp2((4.0 * allowed).round() / 4.0);
-        let of_row = defect_budget(allowed, &grid) / (grid.stations() * grid.times()) as f64;
-        let knots = |tolerance| Sealed::from(Knots::new(&modes.values, tolerance));
-        let knots = BothKnots {
-            complete: knots(COMPLETE_KNOTS * of_row.sqrt()).into(),
-            gaps: knots(GAPS_KNOTS * allowed / grid.gaps().max(grid.rows() / 100).max(1) as f64),
+        let aims = match effort {
+            Effort::Checked { budget } => Aims::checked(
+                budget,
+                pilot(&setup, &grid, (&correlation, &sites)).ok_or(Failure::Crowded)?,
+                &grid,
+            ),
+            Effort::Rough { defect, probes } => Aims::rough(defect, probes, &grid),
         };
+        let knots = |tolerance| Sealed::from(Knots::new(&modes.values, tolerance));
+        let knots = BothKnots { complete: knots(aims.complete_knots).into(), gaps: knots(aims.gaps_knots) };
         tracing::debug!(complete = knots.complete.count(), gaps = knots.gaps.count(), "knots");
         Ok(Self {
             knots,
@@ -145,7 +122,7 @@ impl Ground {
             far_field: FarField::new(&sites),
             grid: grid.into(),
             modes: modes.into(),
-            allowed,
+            aims,
             products: Mutex::default(),
             setup,
             sites,
@@ -174,7 +151,7 @@ impl Ground {
     /// The same on any sites.
     pub fn product_on(&self, far_field: &FarField, in_space: InSpace, columns: usize) -> Product {
         let slope = self.slopes.iter().find(|it| it.0 == in_space).map(|it| &it.1);
-        let aim = if slope.is_some() { ROUGH[1] } else { ROUGH[0] * self.allowed.min(0.05) };
+        let aim = if slope.is_some() { self.aims.derivatives } else { self.aims.far_field };
         let tolerance = aim / (self.modes.length() * (self.grid.stations() as f64).sqrt()).max(1.0);
         far_field.product(&slope.unwrap_or(&self.correlations[0]).covariance, tolerance, columns).for_probes()
     }

@@ -16,6 +16,7 @@
 //! | `entries`   | the correlations among the variables of a window                              |
 //! | `product`   | `K`, or a derivative of it, times whole vectors                               |
 //! | `pilot`     | a guess at the size of the log-likelihood                                     |
+//! | `aims`      | how the error that is allowed is shared out                                   |
 //! | `ground`    | all that the tasks of one attempt share                                       |
 //! | `windows`   | choosing each block's window                                                  |
 //! | `regression` | a block's regression on its window, and its trace                            |
@@ -32,12 +33,15 @@
 //! | `rounds`    | what the tasks of each round do                                               |
 //! | `program`   | which rounds an attempt has                                                   |
 //! | `algorithm` | what the policy is told                                                       |
+//! | `draft`     | the unchecked likelihood that a fit starts on                                 |
 
+mod aims;
 mod algorithm;
 mod cells;
 mod columns;
 mod complete;
 
+mod draft;
 mod entries;
 mod exchange;
 mod gaps;
@@ -59,6 +63,7 @@ mod vectors;
 mod windows;
 
 pub use self::algorithm::{ByModes, takes};
+pub use self::draft::Draft;
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 

@@ -22,9 +22,10 @@ use queries::Answers;
 use tile::{Intact, Precision, Sealed};
 use tiled::{Arithmetic, Tiling, grid};
 
+use crate::aims::{TRACE_PROBES, information_probes};
 use crate::exchange::Source::{Dealt, Own, Shared};
 use crate::exchange::{self, Exchange, Made, Parcel, Round, Source};
-use crate::gradient::{Parts, TRACE_PROBES, information_probes};
+use crate::gradient::Parts;
 use crate::ground::Stream;
 use crate::map::Map;
 use crate::rounds::{Announced, Refined, Run, Solving, Task};
@@ -58,7 +59,21 @@ struct Builder<'a> {
 
 type Outcome = Result<Made, Failure>;
 
-impl Builder<'_> {
+impl<'a> Builder<'a> {
+    fn new(run: &'a Arc<Run>) -> Self {
+        let (rounds, products) = (Vec::new(), Vec::new());
+        let mut builder = Self {
+            run,
+            rounds,
+            measured: vec![FACTOR],
+            parts: vec![Shared(FACTOR, Announced::Traces as usize)],
+            products,
+        };
+        builder.by_region(builder.batches(Probes::USUAL.count), [], |task, []| task.factor());
+        builder.rounds[FACTOR].duration *= 2.0;
+        builder
+    }
+
     fn batches(&self, vectors: usize) -> Batches {
         Batches::new(vectors, self.run.panel.stations.len(), self.run.panel.visits.len())
     }
@@ -74,7 +89,7 @@ impl Builder<'_> {
         kernel: impl Fn(&Task, Vec<Vec<Parcel>>) -> Outcome + Send + Sync + 'static,
     ) -> usize {
         let run = self.run.clone();
-        let kernel = move |node: &Node, number, given| {
+        let kernel = move |node: Option<&Node>, number, given| {
             kernel(&Task { run: &run, ground: run.ground()?, node, number, batches }, given)
         };
         self.rounds.push(Round {
@@ -146,20 +161,17 @@ impl Builder<'_> {
     /// Returns the round that makes `V`, if there are gaps.
     fn check(&mut self, probes: Probes) -> Option<usize> {
         let batches = self.batches(probes.count);
-        self.by_region(batches, [], |task, []| task.factor());
-        self.parts.push(Shared(FACTOR, Announced::Traces as usize));
         let drawn = self.by_region(batches, [Source::after(FACTOR)], |task, _| task.draw(Stream::Complete));
         let products =
             self.by_batch(batches, [Dealt(drawn, 0)], |task, [drawn], reaches| task.multiply(drawn, reaches));
         let sources = [Dealt(products, 0), Dealt(products, self.run.regions())];
         let of_gaps = self
             .by_region(batches, sources, |task, [products, at_gaps]| task.check_complete(products, &at_gaps));
-        self.measured.extend([FACTOR, products, of_gaps]);
-        self.rounds[FACTOR].duration *= 8.0;
+        self.measured.extend([products, of_gaps]);
         if !self.has_gaps() {
             return None;
         }
-        self.rounds[of_gaps].duration *= 12.0;
+        self.rounds[of_gaps].duration *= 4.0;
         let first = self.solve_fills(batches, of_gaps);
         let corrected =
             self.by_batch(batches, [Dealt(of_gaps, 0), Dealt(first, 0)], |task, [fills, solved], reaches| {
@@ -173,7 +185,8 @@ impl Builder<'_> {
         Some(of_gaps)
     }
 
-    fn solution(&mut self, of_gaps: Option<usize>) {
+    /// Returns the parcels of which one has the images of the solution, in a rough evaluation.
+    fn solution(&mut self, of_gaps: Option<usize>) -> Vec<Source> {
         let (vectors, regions) = (self.run.setup.data_vectors(), self.run.regions());
         let (batches, own) =
             (Batches { vectors, each: vectors }, |step, it: Refined| Own(step, regions + it as usize));
@@ -201,15 +214,17 @@ impl Builder<'_> {
         }
         self.parts.extend(steps.iter().map(|&step| own(step, Refined::Forms)));
         self.products.extend(steps.iter().map(|&step| own(step, Refined::Products)));
-        self.measured.extend(steps);
+        self.measured.extend(&steps);
+        steps.iter().map(|&step| own(step, Refined::Images)).collect()
     }
 
-    fn traces(&mut self, of_gaps: usize) {
-        let batches = self.batches(TRACE_PROBES);
-        let drawn = self.by_region(batches, [Source::after(of_gaps)], |task, _| task.draw_gaps());
+    /// For the probes from the `first` on.
+    fn traces(&mut self, of_gaps: usize, first: usize, batches: Batches) {
+        let drawn = self.by_region(batches, [Source::after(of_gaps)], move |task, _| task.draw_gaps(first));
         let solved = self.solve_fills(batches, drawn);
-        let forms =
-            self.by_batch(batches, [Dealt(solved, 0)], |task, [solved], reaches| task.trace(solved, reaches));
+        let forms = self.by_batch(batches, [Dealt(solved, 0)], move |task, [solved], reaches| {
+            task.trace(first, solved, reaches)
+        });
         self.parts.push(Shared(forms, 0));
     }
 
@@ -227,7 +242,11 @@ impl Builder<'_> {
             self.by_batch(batches, [Dealt(drawn, 0), explained], |task, [drawn, explained], reaches| {
                 task.differentiate(&drawn, &explained, reaches)
             });
-        let batches = batches.times(self.run.setup.gradient.len());
+        self.inform(batches.times(self.run.setup.gradient.len()), images, of_gaps);
+    }
+
+    /// The forms of the derivatives' `images` with the inverse.
+    fn inform(&mut self, batches: Batches, images: usize, of_gaps: Option<usize>) {
         let solved = self.solve(batches, images, true);
         let filled = of_gaps.map(|of_gaps| self.fill(batches, (solved, Source::None), of_gaps, true));
         self.parts.extend([solved].into_iter().chain(filled).map(|round| Shared(round, batches.count())));
@@ -249,14 +268,18 @@ impl Builder<'_> {
         explained
     }
 
-    /// Adds the lanes of the gradient and of the map. A last round makes one parcel of the gradient's parts, the targets'
-    /// variances and their products.
+    /// Adds the lanes of the gradient and of the map.
     fn queries(&mut self, of_gaps: Option<usize>) {
         if !self.run.setup.gradient.is_empty() {
-            of_gaps.inspect(|&of_gaps| self.traces(of_gaps));
+            of_gaps.inspect(|&of_gaps| self.traces(of_gaps, 0, self.batches(TRACE_PROBES)));
             self.information(of_gaps);
         }
         let explained = if self.run.predicts { Shared(self.map(of_gaps), 0) } else { Source::None };
+        self.collect(explained);
+    }
+
+    /// A last round makes one parcel of the gradient's parts, what is `explained` of the targets, and their products.
+    fn collect(&mut self, explained: Source) {
         let (sources, count) = ([&self.parts, &[explained][..], &self.products].concat(), self.parts.len());
         self.add((1, self.batches(1)), sources, move |task, given| {
             let mut parts = Parts::zeros(task.ground);
@@ -271,15 +294,27 @@ impl Builder<'_> {
     }
 }
 
+/// The rounds of an evaluation that has a gradient but no check. Its `probes` of the traces go a few at a time, to save memory.
+pub fn rough(run: &Arc<Run>, probes: usize) -> Exchange {
+    const AT_ONCE: usize = 8;
+    let (mut builder, count) = (Builder::new(run), run.setup.gradient.len());
+    let batches = Batches { vectors: count, each: count };
+    let of_gaps = builder.has_gaps().then(|| builder.by_region(batches, [], |task, []| task.factor_gaps()));
+    let sources = [vec![Shared(FACTOR, Announced::Reaches as usize)], builder.solution(of_gaps)].concat();
+    let images = builder.add((1, batches), sources, |task, given| {
+        task.deal_images(&given[1..], &Reaches::of_parcels(&given[0]))
+    });
+    builder.inform(batches, images, of_gaps);
+    for (of_gaps, first) in itertools::iproduct!(of_gaps, (0..probes).step_by(AT_ONCE)) {
+        builder.traces(of_gaps, first, Batches { vectors: probes.min(AT_ONCE), each: 1 });
+    }
+    builder.collect(Source::None);
+    Exchange::new(builder.rounds, 1)
+}
+
 impl Program {
     fn built(&self) -> Builder<'_> {
-        let mut builder = Builder {
-            run: &self.run,
-            rounds: Vec::new(),
-            measured: Vec::new(),
-            parts: Vec::new(),
-            products: Vec::new(),
-        };
+        let mut builder = Builder::new(&self.run);
         let of_gaps = builder.check(self.probes);
         builder.solution(of_gaps);
         if self.run.predicts || !self.run.setup.gradient.is_empty() {
@@ -346,7 +381,7 @@ impl Factor for Program {
 struct Queries {
     run: Arc<Run>,
     setting: Arc<Sealed<Setting>>,
-    /// The tile of the [last round](Builder::queries).
+    /// The tile of the [last round](Builder::collect).
     parts: Tile,
 }
 

@@ -15,6 +15,7 @@ use problem::{Source, Targets};
 use tile::rows::Rows;
 use tile::{Intact, Sealed};
 
+use crate::aims::Effort;
 use crate::columns::{Columns, places_in, union};
 use crate::complete::Complete;
 use crate::entries::variables;
@@ -23,7 +24,7 @@ use crate::gaps::{self, Probes};
 use crate::gradient::Parts;
 use crate::ground::{Ground, Stream};
 use crate::modes::InSpace;
-use crate::solution::Solution;
+use crate::solution::{Progress, Solution};
 use crate::targets::Wanted;
 use crate::variances::Explaining;
 use crate::vectors::{Batches, Reaches};
@@ -38,7 +39,7 @@ pub struct Run {
     /// Unless it leaves out rows.
     targets: Option<Arc<Targets>>,
     wanted: OnceLock<Wanted>,
-    budget: f64,
+    effort: Effort,
     ground: OnceLock<Result<Ground, Failure>>,
     regions: Vec<OnceLock<Result<Region, Failure>>>,
 }
@@ -67,6 +68,8 @@ pub enum Refined {
     Solution,
     OnGaps,
     Forms,
+    /// In a rough evaluation, those of the values' solution under each derivative.
+    Images,
     Products,
 }
 
@@ -87,14 +90,14 @@ impl Run {
         setup: Arc<Setup>,
         source: Arc<Source>,
         panel: Arc<Sealed<Panel>>,
-        (regions, budget): (usize, f64),
+        (regions, effort): (usize, Effort),
     ) -> Self {
         let regions = (0..regions).map(|_| OnceLock::new()).collect();
         Self {
             setup,
             panel,
             source,
-            budget,
+            effort,
             predicts: false,
             targets: None,
             wanted: OnceLock::new(),
@@ -128,7 +131,7 @@ impl Run {
                 self.setup.clone(),
                 (&self.source.dataset.marked(), &self.panel),
                 self.regions(),
-                self.budget,
+                self.effort,
             )
         };
         kept(&self.ground, new)
@@ -155,7 +158,8 @@ fn moments(probes: &Rows, images: &Rows) -> Moments {
 pub struct Task<'a> {
     pub run: &'a Run,
     pub ground: &'a Ground,
-    pub node: &'a Node,
+    /// Nothing in a rough evaluation.
+    pub node: Option<&'a Node>,
     /// That of its region, or of its batch.
     pub number: usize,
     /// The vectors that the round works on.
@@ -196,8 +200,9 @@ impl Task<'_> {
     }
 
     fn keep(&self, columns: &Columns, sums: &Sums) -> Result<(), Failure> {
-        self.node.count_regression(Regressed { flops: sums.flops, ..Default::default() });
-        self.node.memory.take(columns.bytes())
+        let Some(node) = self.node else { return Ok(()) };
+        node.count_regression(Regressed { flops: sums.flops, ..Default::default() });
+        node.memory.take(columns.bytes())
     }
 
     fn of_gaps(&self) -> Result<&Columns, Failure> {
@@ -267,13 +272,20 @@ impl Task<'_> {
         Ok(Made { parcels: Vec::new(), sums: Some(of_modes(found)) })
     }
 
-    /// `V` times the probes of the traces.
-    pub fn draw_gaps(&self) -> Outcome {
+    /// `V` times the probes of the traces, from the `first` on.
+    pub fn draw_gaps(&self, first: usize) -> Outcome {
         let columns = self.of_gaps()?;
-        Ok(self
-            .batches
-            .split(&columns.colour(&[self.ground.trace_probes(self.number, columns.count())]))
-            .into())
+        let all = self.ground.trace_probes(self.number, columns.count());
+        let some = Rows::from_fn(all.count(), self.batches.vectors, |r, c| all[r][first + c]);
+        Ok(self.batches.split(&columns.colour(&[some])).into())
+    }
+
+    /// Makes its columns of `V`, without a check.
+    pub fn factor_gaps(&self) -> Outcome {
+        let region = self.region()?;
+        let (columns, sums) = gaps::factor(self.ground, &region.windows, None)?;
+        kept(&region.of_gaps, || Ok(columns))?;
+        Ok(Made { parcels: Vec::new(), sums: Some(sums) })
     }
 
     /// `UU'` times some values, or if they `are_gaps`, `VV'`. If they `inform`, they are the derivatives' images, and a last
@@ -326,8 +338,8 @@ impl Task<'_> {
     pub fn multiply(&self, drawn: Vec<Parcel>, [columns, windows, gaps]: &[Reaches; 3]) -> Outcome {
         let weights = columns.weights(self.ground, &{ drawn }, self.vectors());
         let (product, operator) = self.times(&weights)?;
-        let mut parcels = windows.deal(self.ground, &product);
-        parcels.extend(gaps.deal_gaps(&self.ground.at_gaps(&weights)));
+        let at_gaps = gaps.deal_gaps(&self.ground.at_gaps(&{ weights }));
+        let parcels = windows.deal(self.ground, &product).into_iter().chain(at_gaps).collect();
         Ok(Made { parcels, sums: Some(of_modes(ModeSums { operator, ..ModeSums::default() })) })
     }
 
@@ -366,8 +378,8 @@ impl Task<'_> {
         Ok(gaps.deal_gaps(&picked).into())
     }
 
-    /// The forms of the traces' probes with each derivative.
-    pub fn trace(&self, solved: Vec<Parcel>, [columns, ..]: &[Reaches; 3]) -> Outcome {
+    /// The forms of the traces' probes, from the `first` on, with each derivative.
+    pub fn trace(&self, first: usize, solved: Vec<Parcel>, [columns, ..]: &[Reaches; 3]) -> Outcome {
         let x = columns.weights(self.ground, &{ solved }, self.vectors());
         let (mut parts, mut derivatives) = (Parts::zeros(self.ground), 0..);
         self.ground.differentiate(&x, self.columns(), |image| {
@@ -375,7 +387,7 @@ impl Task<'_> {
             self.batches
                 .range(self.number)
                 .enumerate()
-                .for_each(|(own, probe)| parts.of_gaps[probe][nth] = forms[own][own]);
+                .for_each(|(own, probe)| parts.of_gaps[first + probe][nth] = forms[own][own]);
         })?;
         Ok(vec![parts.parcel()].into())
     }
@@ -387,19 +399,25 @@ impl Task<'_> {
         explained: &[Parcel],
         [columns, ..]: &[Reaches; 3],
     ) -> Outcome {
-        let (ground, count, times) = (self.ground, self.ground.derivatives.len(), self.ground.grid.times());
+        let ground = self.ground;
         let [mut x, explained] = [drawn, explained].map(|it| columns.weights(ground, it, self.vectors()));
         tile::rows::add(x.entries_mut(), -1.0, { explained }.entries());
-        let (mut images, mut first) = (Rows::zeros(x.count(), count * x.width()), 0);
-        ground.differentiate(&x, self.columns(), |image| {
-            for (all, own) in
-                images.entries_mut().chunks_mut(count * times).zip(image.entries().chunks(times))
-            {
-                all[first..first + times].copy_from_slice(own);
+        Ok(columns.deal(ground, &self.images(&x, self.vectors(), |_| ())?).into())
+    }
+
+    /// Those of the first few `vectors` of a batch, side by side. `look` is shown each image of the whole batch.
+    fn images(&self, x: &Rows, vectors: usize, mut look: impl FnMut(&Rows)) -> Result<Rows, Failure> {
+        let (count, times) = (self.ground.derivatives.len(), self.ground.grid.times());
+        let (mut images, mut first) = (Rows::zeros(x.count(), vectors * count * times), 0);
+        self.ground.differentiate(x, self.columns(), |image| {
+            look(&image);
+            for (row, vector) in itertools::iproduct!(0..x.count(), 0..vectors) {
+                images[row][vector * count * times + first..][..times]
+                    .copy_from_slice(&image[row][vector * times..][..times]);
             }
             first += times;
         })?;
-        Ok(columns.deal(ground, &{ images }).into())
+        Ok(images)
     }
 
     /// One step of the solution. From the one `before`, it adds the regions' solution for its residuals, and takes off their
@@ -427,21 +445,32 @@ impl Task<'_> {
                 Solution { weights, fills: all }
             }
         };
-        if !is_last && let Some(residuals) = solution.residuals(ground, self.run.predicts)? {
-            let mut parcels = columns.deal(ground, &residuals);
-            parcels.extend([solution.parcel(), ground.at_gaps(&solution.weights).entries().to_vec()]);
-            return Ok(parcels.into());
-        }
+        let sums = match solution.judge(ground, self.run.predicts, is_last)? {
+            Progress::Ended(sums) => *sums,
+            Progress::Residuals(residuals) => {
+                let mut parcels = columns.deal(ground, &residuals);
+                parcels.extend([solution.parcel(), ground.at_gaps(&solution.weights).entries().to_vec()]);
+                return Ok(parcels.into());
+            }
+        };
         let (x, mut parts, mut forms) = (&solution.weights, Parts::zeros(ground), Vec::new());
-        ground
-            .differentiate(x, x.width(), |image| forms.extend_from_slice(ground.gram(x, &image).entries()))?;
+        let informs = usize::from(!ground.aims.is_checked);
+        let images =
+            self.images(x, informs, |image| forms.extend_from_slice(ground.gram(x, image).entries()))?;
         parts.forms.entries_mut().copy_from_slice(&forms);
         let mut parcels = vec![Vec::new(); self.run.regions() + Refined::Forms as usize];
-        parcels.push(parts.parcel());
+        parcels.extend([parts.parcel(), images.entries().to_vec()]);
         if self.run.predicts {
             parcels.push(crate::map::products(ground, self.run.wanted(ground), x)?);
         }
-        Ok(Made { parcels, sums: Some(solution.check(ground)?) })
+        Ok(Made { parcels, sums: Some(sums) })
+    }
+
+    /// Hands out the images that one of the `steps` has made.
+    pub fn deal_images(&self, steps: &[Vec<Parcel>], [columns, ..]: &[Reaches; 3]) -> Outcome {
+        let mut images = Rows::zeros(self.ground.grid.stations(), self.columns());
+        steps.iter().flatten().for_each(|parcel| tile::rows::add(images.entries_mut(), 1.0, parcel));
+        Ok(columns.deal(self.ground, &images).into())
     }
 }
 

@@ -4,26 +4,36 @@
 
 use check::{FormBounds, Grams, ModeSums, Sums};
 use graph::Failure;
-use itertools::Itertools;
+
 use tile::Twofold;
 use tile::rows::{Rows, add, dot};
 
 use crate::ROUNDOFF;
 use crate::exchange::Parcel;
+use crate::grid::Grid;
 use crate::ground::Ground;
 use crate::modes::InSpace;
 use crate::vectors::add_mixed;
 
-/// The refinement ends when this share of the allowed error is left, relative to each vector's form.
-const CONVERGED: f64 = 1e-3;
-/// A prediction's error is of first order in the residual, so it needs a smaller one.
-const FOR_A_MAP: f64 = 1e-6;
-/// The fine operator aims at this share of it.
+/// A prediction's error is of first order in the residual, so it needs this share of the usual square.
+const FOR_A_MAP: f64 = 1e-3;
+/// The fine operator aims at this share of the allowed error.
 const FINE: f64 = 1e-4;
 /// The operator that is its witness is this many times as rough.
 const ROUGHER: f64 = 16.0;
-/// The two are compared over about so many cells at a time.
+/// Sums are taken over about so many cells at a time.
 const GROUP: usize = 1_024;
+
+fn groups(grid: &Grid) -> impl Iterator<Item = std::ops::Range<usize>> {
+    let each = GROUP.div_ceil(grid.times());
+    (0..grid.stations()).step_by(each).map(move |first| first..grid.stations().min(first + each))
+}
+
+pub enum Progress {
+    Residuals(Rows),
+    /// With the quadratic forms.
+    Ended(Box<Sums>),
+}
 
 pub struct Solution {
     /// A batch.
@@ -80,17 +90,44 @@ impl Solution {
         [values, residuals]
     }
 
-    /// The residuals, unless they and the weights on the gaps are small enough.
-    pub fn residuals(&self, ground: &Ground, predicts: bool) -> Result<Option<Rows>, Failure> {
+    /// It ends if it `is_last`, or if the residuals and the weights on the gaps are small enough.
+    pub fn judge(&self, ground: &Ground, predicts: bool, is_last: bool) -> Result<Progress, Failure> {
         let product = match self.weights.entries().iter().all(|&weight| weight == 0.0) {
             true => self.weights.clone(),
             false => ground.product(InSpace::Correlation, self.weights.width()).times(&self.weights)?.0,
         };
         let [values, residuals] = self.values_and_residuals(ground, product);
         let (left, forms) = (self.left_out(ground, &residuals), ground.gram(&values, &self.weights));
-        let share = if predicts { FOR_A_MAP } else { CONVERGED } * ground.allowed.min(0.01)
-            / (ground.grid.stations() * ground.grid.times()) as f64;
-        Ok((0..forms.width()).any(|it| left[it][it] > share * forms[it][it]).then_some(residuals))
+        let share =
+            if predicts { FOR_A_MAP } else { 1.0 } * ground.aims.residual / ground.grid.cells() as f64;
+        if !is_last && (0..forms.width()).any(|it| left[it][it] > share * forms[it][it]) {
+            return Ok(Progress::Residuals(residuals));
+        } else if !ground.aims.is_checked {
+            return Ok(Progress::Ended(self.sums(ground, &values, &residuals).into()));
+        }
+        drop((values, residuals));
+        Ok(Progress::Ended(self.check(ground)?.into()))
+    }
+
+    /// Without any bound.
+    fn sums(
+        &self,
+        ground @ Ground { grid, setup, modes, .. }: &Ground,
+        values: &Rows,
+        residuals: &Rows,
+    ) -> Sums {
+        let mut grams = Grams::zeros(setup.data_vectors());
+        for some in groups(grid) {
+            let [x, values, residuals] =
+                [&self.weights, values, residuals].map(|all| all.select(some.clone()));
+            let parts = [ground.gram(&values, &x), ground.gram(&x, &residuals)];
+            for (nth, form) in grams.quadratic.iter_mut().enumerate() {
+                *form += Twofold::sum_of(parts[0].entries()[nth], parts[1].entries()[nth]);
+            }
+        }
+        grams.residual = self.left_out(ground, residuals).entries().to_vec();
+        grams.jacobian = setup.jacobian(grid.observed());
+        Sums { log_pivots: modes.logdet * grid.stations() as f64, grams, ..Sums::default() }
     }
 
     /// A Gram matrix whose lengths bound what the forms leave out.
@@ -105,14 +142,14 @@ impl Solution {
     }
 
     /// The quadratic forms, with their bounds. They hold for any weights and any fills.
-    pub fn check(&self, ground: &Ground) -> Result<Sums, Failure> {
+    fn check(&self, ground: &Ground) -> Result<Sums, Failure> {
         let (Ground { grid, setup, modes, .. }, x) = (ground, &self.weights);
         let (vectors, times, stations) = (setup.data_vectors(), grid.times(), grid.stations() as f64);
         let mut squares = vec![0.0; x.width()];
         x.entries()
             .chunks(x.width())
             .for_each(|row| squares.iter_mut().zip(row).for_each(|(sum, x)| *sum += x * x));
-        let tolerance = FINE * ground.allowed / dot(&modes.values, &squares).max(stations);
+        let tolerance = FINE * ground.aims.allowed / dot(&modes.values, &squares).max(stations);
         let [fine, witness] =
             [(&ground.far_field, 1.0), (&ground.far_field.loosened(), ROUGHER)].map(|(far, factor)| {
                 far.product(&ground.correlations[0].covariance, factor * tolerance, x.width()).times(x)
@@ -126,22 +163,11 @@ impl Solution {
         }
         let [values, residuals] = self.values_and_residuals(ground, product);
 
-        let (mut grams, mut witness) = (Grams::zeros(vectors), vec![0.0; vectors * vectors]);
-        let group = GROUP.div_ceil(times);
-        for some in (0..x.count()).step_by(group).map(|first| first..x.count().min(first + group)) {
-            let [x, values, residuals, differences] =
-                [x, &values, &residuals, &differences].map(|all| all.select(some.clone()));
-            let parts =
-                [ground.gram(&values, &x), ground.gram(&x, &residuals), ground.gram(&x, &differences)];
-            for (nth, (form, witness)) in grams.quadratic.iter_mut().zip(&mut witness).enumerate() {
-                *form += Twofold::sum_of(parts[0].entries()[nth], parts[1].entries()[nth]);
-                *witness += parts[2].entries()[nth].abs();
-            }
+        let (mut witness, group) = (vec![0.0; vectors * vectors], GROUP.div_ceil(times));
+        for some in groups(grid) {
+            let part = ground.gram(&x.select(some.clone()), &differences.select(some));
+            witness.iter_mut().zip(part.entries()).for_each(|(sum, part)| *sum += part.abs());
         }
-        grams.residual = self.left_out(ground, &residuals).entries().to_vec();
-        let rows = (0..grid.stations()).flat_map(|station| grid.rows_of(station).flatten()).collect_vec();
-        grams.jacobian = setup.jacobian(rows.iter());
-
         let mut bounds = FormBounds { share: modes.share, witness, ..FormBounds::default() };
         let all = [x, &values, &residuals, &differences, &self.filled(ground)].map(|it| ground.gram(it, it));
         let (basis, model) = (modes.vectors.inner(&modes.vectors).sqrt(), ground.model());
@@ -149,7 +175,8 @@ impl Solution {
         for vector in 0..vectors {
             let [x, value, residual, difference, filled] =
                 all.each_ref().map(|gram| gram[vector][vector].sqrt());
-            let sizes: f64 = rows.iter().map(|&row| setup.design.size(vector, row as usize).powi(2)).sum();
+            let sizes: f64 =
+                grid.observed().map(|&row| setup.design.size(vector, row as usize).powi(2)).sum();
             let given = sizes.sqrt() / if vector == 0 { setup.unit() } else { 1.0 };
             let of_residual = 8.0 * ROUNDOFF * (x + value + residual);
             let of_sums = (group * times) as f64 * ROUNDOFF * (value + residual);
@@ -166,6 +193,6 @@ impl Solution {
             bounds.residuals.push(2.0 * (f64::sqrt(in_product) + difference + of_residual + on_gaps));
         }
         let found = ModeSums { forms: Some(bounds), ..ModeSums::default() };
-        Ok(Sums { log_pivots: modes.logdet * stations, grams, modes: Some(found.into()), ..Sums::default() })
+        Ok(Sums { modes: Some(found.into()), ..self.sums(ground, &values, &residuals) })
     }
 }

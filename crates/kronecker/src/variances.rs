@@ -8,8 +8,8 @@ use tile::{Dense, Original, PANEL};
 
 use crate::ROUNDOFF;
 use crate::columns::places_in;
-use crate::entries::{Entries, of_mode};
-use crate::gaps::{Local, Probes, gaps_in};
+use crate::entries::{Entries, variables};
+use crate::gaps::{Local, Probes, gaps_in, solved};
 use crate::ground::Ground;
 use crate::targets::{Layout, Wanted};
 use crate::windows::Window;
@@ -36,30 +36,31 @@ impl Explaining<'_> {
         let (mut maker, mut all) = (entries.maker(), Vec::new());
         for (window, (_, targets)) in windows.iter().zip(&self.wanted.layout.groups[region]) {
             let (correlations, gaps) = (maker.among(&window.pieces), gaps_in(self.ground, window));
-            let local = Local::new(self.ground, window, &correlations, &gaps);
+            let [own, outer] = [&window.pieces[..], &window.pieces[..window.outer]]
+                .map(|it| variables(&self.ground.cells, it));
+            let local = Local::new(self.ground, (own, outer.len()), &correlations, &gaps);
             graph::note_scratch(size_of::<f64>() * (2 * gaps.len().pow(2) + 4 * AT_ONCE));
             for some in targets.chunks(AT_ONCE / (gaps.len() + correlations.width())) {
                 let products = products.select(all.len() / 2..all.len() / 2 + some.len());
-                all.extend(self.of_targets((&local, &gaps), some, products)?.as_flattened());
+                all.extend(self.of_targets((window, &local, &gaps), some, products)?.as_flattened());
             }
         }
         Ok(all)
     }
 
     /// Of the sites of some `stations` of the targets with the window's variables, a row for each.
-    fn correlations(&self, local: &Local, stations: &[u32]) -> Option<Rows> {
+    fn correlations(&self, (window, local): (&Window, &Local), stations: &[u32]) -> Option<Rows> {
         let own = self.wanted.new.as_ref()?.targets.sites.select(stations);
         let fill = |nth: usize, panel: &mut [[f64; PANEL]]| {
             let some = nth * PANEL..own.len().min((nth + 1) * PANEL);
-            panel
-                .copy_from_slice(&self.ground.correlations[0].with_sites(&local.window.pieces, (&own, some)));
+            panel.copy_from_slice(&self.ground.correlations[0].with_sites(&window.pieces, (&own, some)));
         };
         Some(Rows::of_dense(&Dense::from_panels(own.len(), local.variables.len(), fill)))
     }
 
     fn of_targets(
         &self,
-        (local, gaps): (&Local, &[u32]),
+        (window, local, gaps): (&Window, &Local, &[u32]),
         targets: &[u32],
         products: Rows,
     ) -> Result<Vec<[f64; 2]>, Failure> {
@@ -67,7 +68,7 @@ impl Explaining<'_> {
         let (Layout { field, own, visits, places, .. }, station_of) =
             (&*wanted.layout, |&it: &u32| wanted.panel.station_of[it as usize]);
         let stations = targets.iter().map(station_of).dedup_with_count().collect_vec();
-        let correlations = self.correlations(local, &stations.iter().map(|it| it.1).collect_vec());
+        let correlations = self.correlations((window, local), &stations.iter().map(|it| it.1).collect_vec());
         let in_window = |&(_, station): &(usize, u32)| {
             local.variables.iter().rposition(|&it| Some(it) == places[station as usize])
         };
@@ -86,36 +87,30 @@ impl Explaining<'_> {
         );
         let (mut explained, mut images) = (vec![0.0; targets.len()], products.negated());
         for (mode, &value) in modes.values.iter().enumerate() {
-            geometry::checkpoint();
-            let mut factor = of_mode(local.correlations, value);
-            factor.cholesky().map_err(|_| Failure::Crowded)?;
-            let factor = Original::verbatim(factor);
-            let solve = |mut rows: Dense| {
-                rows.solve_transposed(factor.whole());
-                rows.solve(factor.whole());
-                Rows::of_dense(&rows)
-            };
-            let probed =
-                solve(probes.products.1[mode].select(reach.iter().copied()).transposed_tile(0..order))
-                    .transposed();
+            let factor = local.factor(value, order)?;
+            let probed = solved(factor.whole(), &probes.products.1[mode].select(reach.iter().copied()));
             let of_field = correlations
                 .as_ref()
-                .map(|it| (it, solve(it.transposed().transposed_tile(0..order)), it.times(&probed)));
-            let inverse =
-                local.inverse(&factor.whole().inverse_transposed(), &(local.inner..order).collect_vec());
+                .map(|it| (it, solved(factor.whole(), &it.transposed()).transposed(), it.times(&probed)));
+            let inverse = local.inverse(factor.whole());
             let weights = local.weights(mode);
-            let at_gaps = |row: &[f64]| {
-                local.gaps.iter().zip(&weights).map(|(gap, weight)| weight * row[gap[0]]).collect_vec()
+            let at_gaps = |row: &[f64], first: usize| {
+                local
+                    .gaps
+                    .iter()
+                    .zip(&weights)
+                    .map(|(gap, weight)| weight * row[gap[0] - first])
+                    .collect_vec()
             };
             let mut rows = targets.iter().map(|&it| visits[it as usize] as usize).enumerate();
             for (nth, (&(count, _), place)) in stations.iter().zip(&in_window).enumerate() {
                 let of_field = of_field.as_ref().map(|(all, solved, probed)| {
                     let crossed = place.map_or(0.0, |place| solved[nth][place]);
-                    (dot(&all[nth], &solved[nth]), crossed, &probed[nth], at_gaps(&solved[nth]))
+                    (dot(&all[nth], &solved[nth]), crossed, &probed[nth], at_gaps(&solved[nth], 0))
                 });
                 let of_own = place.map(|place| {
                     let row = &inverse[place - local.inner];
-                    (row[place], &probed[place], at_gaps(row))
+                    (row[place - local.inner], &probed[place], at_gaps(row, local.inner))
                 });
                 for (row, visit) in rows.by_ref().take(count) {
                     let (field, own) = (field[visit][mode], own[visit][mode]);
@@ -135,11 +130,7 @@ impl Explaining<'_> {
             }
             let (times, vectors) = (modes.values.len(), &modes.vectors);
             let in_time = Rows::from_fn(times, times, |r, c| vectors[r][mode] * vectors[c][mode]);
-            local.add_inverse(
-                &inverse.select(local.stations.iter().map(|it| it - local.inner)),
-                &in_time,
-                &mut among_gaps,
-            );
+            local.add_inverses(&[inverse], &[in_time], &mut among_gaps);
         }
 
         among_gaps.mirror();

@@ -11,9 +11,9 @@ use itertools::Itertools;
 use tile::rows::{Rows, dot};
 use tile::{Cast, Dense, Original, PANEL};
 
-use crate::cells::{Cells, MOMENTS, RANKS};
+use crate::cells::{Cells, RANKS};
 use crate::entries::{Maker, Piece, of_mode};
-use crate::ground::{Ground, Stream, defect_budget};
+use crate::ground::{Ground, Stream};
 
 /// The most stations in a block of the complete panel, and in one of the gaps unless its halo is wide.
 const BLOCKS: [usize; 2] = [192, 256];
@@ -55,7 +55,10 @@ pub struct Window {
 
 /// Those of the complete panel, for the blocks of a region. They have only earlier stations.
 pub fn of_complete(ground: &Ground, maker: &mut Maker, region: usize) -> Result<Vec<Window>, Failure> {
-    let blocks = ground.cells.within(region, crate::knob("B0", BLOCKS[0] as f64) as usize);
+    let blocks = ground.cells.within(
+        region,
+        crate::knob("B0", BLOCKS[0] as f64) as usize / if ground.aims.is_checked { 1 } else { 2 },
+    );
     blocks
         .into_iter()
         .map(|block| Search { ground, block, purpose: Purpose::Complete }.window(maker))
@@ -66,7 +69,7 @@ pub fn of_complete(ground: &Ground, maker: &mut Maker, region: usize) -> Result<
 pub fn of_gaps(ground: &Ground, maker: &mut Maker, cell: usize) -> Result<Vec<Window>, Failure> {
     let (cells, whole) = (&*ground.cells, Search { ground, block: cell, purpose: Purpose::Gaps });
     let gaps = whole.gaps(cell);
-    let is_large = cells.size(cell) > BLOCKS[1] || gaps > MOST_GAPS / 8;
+    let is_large = cells.size(cell) > BLOCKS[1] || gaps > MOST_GAPS / 8 / whole.room().1.min(3);
     let halves = match cells[cell].halves {
         _ if gaps == 0 => return Ok(Vec::new()),
         Some(halves) if is_large => halves,
@@ -129,9 +132,28 @@ impl Search<'_> {
         self.purpose != Purpose::Complete
     }
 
-    /// A map's window stops growing where another would be refused. Its variances' bounds then show what that costs.
+    /// The variables at which its window stops splitting, and the share of the limits that its halo may take. The bounds of a
+    /// map's variances show what that costs. A checked factor's window is refused instead.
+    fn room(&self) -> (usize, usize) {
+        match (self.is_for_map(), self.ground.aims.is_checked) {
+            (true, _) => (3 * MOST_VARIABLES / 8, 2),
+            (_, false) => (MOST_VARIABLES / 10, 8),
+            _ => (usize::MAX, 1),
+        }
+    }
+
     fn is_for_map(&self) -> bool {
         matches!(self.purpose, Purpose::Map(_))
+    }
+
+    /// That of its cells' highest moments. A higher one saves splits, but makes the first trial dearer.
+    fn degree(&self) -> usize {
+        (match (self.ground.aims.is_checked, self.is_all_round()) {
+            (true, false) => crate::knob("DG", 3.0),
+            (true, true) => crate::knob("DV", 2.0),
+            (false, false) => 2.0,
+            _ => crate::knob("DR", 1.0),
+        }) as usize
     }
 
     fn may_join_halo(&self, cell: usize) -> bool {
@@ -147,8 +169,8 @@ impl Search<'_> {
         if let Purpose::Map(sites) = &self.purpose {
             return FOR_A_TARGET[usize::from(sites.is_none())];
         }
-        let Ground { grid, cells, allowed, .. } = self.ground;
-        defect_budget(*allowed, grid) * cells.size(self.block) as f64 / grid.stations() as f64
+        let Ground { grid, cells, aims, .. } = self.ground;
+        aims.defect * cells.size(self.block) as f64 / grid.stations() as f64
     }
 
     fn window(&self, maker: &mut Maker) -> Result<Window, Failure> {
@@ -163,15 +185,15 @@ impl Search<'_> {
         self.cover(cells.root(), &mut outer);
         for round in 1.. {
             let sketch = self.sketch(maker, &[&outer[..], &own].concat())?;
-            let may_grow =
-                round < MOST_SPLITS && !(self.is_for_map() && 8 * sketch.worth.len() > 3 * MOST_VARIABLES);
+            let may_grow = round < MOST_SPLITS && sketch.worth.len() <= self.room().0;
             let places = places(cells, &outer);
             let beyond =
                 |places: &Range<usize>, rank| sketch.worth[places.clone()][rank..].iter().sum::<f64>();
             let splits = |(piece, places): (&Piece, &Range<usize>)| {
                 let noise: f64 = sketch.noise[places.clone()].iter().sum();
                 piece.moments.is_some()
-                    && (beyond(places, RANKS[1]) > to_split || noise > crate::knob("NS", 1.0) * to_keep)
+                    && (beyond(places, RANKS[self.degree() - 1]) > to_split
+                        || noise > crate::knob("NS", 1.0) * to_keep)
             };
             if may_grow && outer.iter().zip(&places).any(splits) {
                 let split = |it @ (&piece, _): (&Piece, _)| match cells[piece.cell].halves {
@@ -190,6 +212,12 @@ impl Search<'_> {
                     sketch.pull.select(places.clone()),
                 )
             };
+            tracing::debug!(
+                round,
+                order = sketch.worth.len(),
+                "{}",
+                if self.is_all_round() { "search round" } else { "search half" }
+            );
             let mut pulled = outer.iter().zip(&places).map(kept).collect_vec();
             if self.is_all_round() {
                 halo = self.take_halo(&mut pulled, crate::knob("SH", SHARES.halo) * budget);
@@ -225,7 +253,7 @@ impl Search<'_> {
             Some(halves) if is_near || holds_block => {
                 halves.into_iter().for_each(|half| self.cover(half, pieces))
             }
-            _ => pieces.push(Piece { cell, moments: (!is_near).then_some(MOMENTS) }),
+            _ => pieces.push(Piece { cell, moments: (!is_near).then_some(RANKS[self.degree()]) }),
         }
     }
 
@@ -250,7 +278,7 @@ impl Search<'_> {
         let (mut trace, mut of_block, mut of_targets) = (0.0, Vec::new(), Vec::new());
         for (value, modes) in typical {
             let (mut factor, mut solved, weight) =
-                (of_mode(correlations, value), signs.clone(), modes / PANEL as f64);
+                (of_mode(correlations, order, value), signs.clone(), modes / PANEL as f64);
             factor.cholesky().map_err(|_| Failure::Crowded)?;
             let factor = Original::verbatim(factor);
             if self.is_all_round() {
@@ -319,7 +347,7 @@ impl Search<'_> {
             let counts = self.may_join_halo(piece.cell) && self.gaps(piece.cell) > 0;
             if counts { pull.inner(pull) / cells.size(piece.cell) as f64 } else { 0.0 }
         };
-        let (mut pulls, part) = (pieces.iter().map(of_gap).collect_vec(), 1 + usize::from(self.is_for_map()));
+        let (mut pulls, part) = (pieces.iter().map(of_gap).collect_vec(), self.room().1);
         while pulls.iter().zip(&*pieces).map(|(pull, it)| pull * self.gaps(it.0.cell) as f64).sum::<f64>()
             > budget
             && halo.len() * PANEL <= MOST_VARIABLES / part

@@ -104,8 +104,7 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
     let (mut deadline, give_up_at) = (None, || Instant::now() + node.dataset_patience * RESUBMISSIONS);
     let (owner, threads) =
         (&drive.caller.owner, sizes::search_threads(node.machine.threads, node.account.budget.work));
-    let (rows, thinning) = (drive.dataset.n, sizes::thinning(drive.dataset.n));
-    let bytes = sizes::search(rows / thinning, spec, threads);
+    let (rows, (thinning, bytes)) = (drive.dataset.n, sizes::thinned_search(&drive.dataset, spec, threads));
     let (began, what) = (Instant::now(), "the search for a starting point");
     if let Err(too_large) = node.account.check_size(bytes, what) {
         return Err(tokio::select! {

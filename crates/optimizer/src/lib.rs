@@ -6,7 +6,7 @@
 //! | `components`  | the starts and the bounds that each part of a richer model states          |
 //! | `shift`       | the start, the bounds and the axis of the shift of a model of logarithms   |
 //! | `start`       | the warm start: a survey of the peaks, on Vecchia's approximation          |
-//! | `panel_start` | the same for a model of panels, on a sample of its stations and times      |
+//! | `panel_start` | the same for a model of panels, on a sample, and then on a draft           |
 //! | `peaks`       | the exact climbs to those that may be the highest                          |
 //! | `scoring`     | Fisher scoring, with steps from a `quadratic` model                        |
 //! | `correction`  | the true curvature for those steps, as the warm start has measured it      |
@@ -54,6 +54,7 @@ use self::closer::Closer;
 pub use self::correction::Correction;
 use self::ending::Ending;
 pub use self::intervals::DEFAULT_LEVEL;
+pub use self::panel_start::bytes_for_large_panel;
 use self::peaks::Peaks;
 use self::scales::Scales;
 pub use self::scales::unbounded;
@@ -111,6 +112,8 @@ pub struct Estimate {
 pub struct Data {
     marked: MarkedSites,
     design: Design,
+    /// Only for a model of panels.
+    dataset: Option<geometry::Dataset>,
 }
 
 /// Where a search begins.
@@ -258,7 +261,7 @@ impl Search {
             asked: VecDeque::new(),
             failure: None,
         };
-        Ok((search, Data { marked, design }))
+        Ok((search, Data { marked, design, dataset: start.is_of_panels().then(|| dataset.clone()) }))
     }
 
     /// Its options, with the centre filled in if the model has one.

@@ -1,16 +1,21 @@
 //! The warm start for a model of panels. It climbs from a few guesses on a sample of the stations and the times, where an
 //! evaluation takes milliseconds. Vecchia's approximation would not do: no few neighbours show what lasts at a station.
+//!
+//! With many stations it goes on by a [draft](Draft) of the whole likelihood. See `journal/large-panel-fits.md`.
 
 use std::sync::Arc;
 
-use api::{Code, Error};
+use api::{Code, Error, Optimize};
 use covariance::{Design, Logs, Model};
-use geometry::MarkedSites;
+use geometry::{Dataset, MarkedSites};
 use kalman::Sample;
+use kronecker::Draft;
+use queries::Rough;
+use tile::dot;
 use tokio_util::sync::CancellationToken;
 
-use super::scoring::{Climb, Next};
-use super::space::Space;
+use super::scoring::{Climb, Next, longest};
+use super::space::{Space, moved};
 use super::{Leads, Search, Start, Value};
 
 /// The stations and the rows of each sample. One is used only if the data has several times its stations, but for the first.
@@ -18,8 +23,27 @@ const SAMPLES: [(usize, usize); 2] = [(24, 3_600), (80, 24_000)];
 const WORTH_A_SAMPLE: usize = 2;
 /// A climb on a sample ends when so little is left to gain there, or after so many evaluations.
 const CLIMB: (f64, usize) = (0.02, 40);
+/// Each draft's defect for a row, and its probes; and when a climb on it ends.
+const DRAFTS: [((f64, usize), (f64, usize)); 2] = [((2e-3, 2), (3.0, 12)), ((1e-4, 32), (0.15, 4))];
+/// A draft's windows change from point to point. That moves its log-likelihood by up to this share of its defect.
+const JITTER: f64 = 0.03;
+/// The gradient changes about evenly along a step of up to this length.
+const SHORT_STEP: f64 = 0.5;
 /// A peak is followed up if it is no further below the highest on the sample, and is among the first few.
 const RIVALS: (f64, usize) = (4.0, 3);
+
+/// The further memory that the start takes, if the model is of panels and the `rows` may have many `sites`. Those are an estimate.
+/// Such a start needs all the rows, since a sample of them would be mostly gaps.
+pub fn bytes_for_large_panel(
+    options: &Optimize,
+    (rows, sites): (usize, usize),
+    threads: usize,
+) -> Option<u64> {
+    let is_of_panels = options.model().is_ok_and(|model| model.is_of_panels() && model.has_time());
+    (is_of_panels && 10 * sites >= 9 * Draft::FEWEST_STATIONS).then(|| Draft::bytes(rows, threads))
+}
+
+type Likelihood<'a> = &'a dyn Fn((&Model, Arc<Design>, &[usize])) -> Option<Rough>;
 
 /// What the likelihood of a sample is made from.
 struct Ground<'a> {
@@ -32,12 +56,41 @@ struct Ground<'a> {
 impl Search {
     pub(crate) fn start_of_panel(
         &self,
-        marked: &MarkedSites,
+        (dataset, marked): (Dataset, MarkedSites),
         design: Design,
+        threads: usize,
         stop: &CancellationToken,
     ) -> Start {
         let space = self.space();
-        let peaks = self.peaks_of_samples(marked, &Ground { design: design.into(), space, stop });
+        let ground = Ground { design: design.into(), space, stop };
+        let (mut peaks, rows) = (self.peaks_of_samples(&marked, &ground), dataset.len());
+        let restricted = self.options.mean.as_ref().is_some_and(|mean| mean.reml);
+        let draft = Draft::new(&space.guess, (&{ dataset }, marked), Draft::MOST_ROWS, restricted);
+        for (draft, (nth, ((defect, probes), end))) in
+            itertools::iproduct!(&draft, DRAFTS.into_iter().enumerate())
+        {
+            let knob = |name: &str, usual: f64| {
+                std::env::var(format!("{name}{nth}")).map_or(usual, |it| it.parse().unwrap())
+            };
+            let (defect, probes, end) =
+                (knob("DF", defect), knob("PR", probes as f64) as usize, (knob("TO", end.0), end.1));
+            let effort = (defect * draft.rows() as f64, probes);
+            let (weight, starts) =
+                (rows as f64 / draft.rows() as f64, peaks.iter().map(|it| it.model).collect());
+            let found = ground.peaks(
+                &|point| draft.likelihood(point, effort, threads),
+                (weight, end),
+                JITTER * defect * rows as f64,
+                starts,
+            );
+            if !found.is_empty() {
+                peaks = found.iter().filter_map(a_step_beyond).collect();
+            }
+            // Patches are too far from the whole for a finer draft to help.
+            if found.is_empty() || weight > 1.0 {
+                break;
+            }
+        }
         let model = peaks.first().map_or(space.nearest(&space.guess), |it| {
             it.model.scaled(self.factor_for(it.loglik, Some(super::VOUCHING[0])))
         });
@@ -59,7 +112,14 @@ impl Search {
                 _ => peaks.iter().map(|peak| peak.model).collect(),
             };
             let sample = Sample::new(&ground.space.guess, marked, stations, rows);
-            peaks = ground.peaks(&sample, marked.sites().len() as f64 / sample.rows() as f64, starts);
+            let weight = marked.sites().len() as f64 / sample.rows() as f64;
+            let found = ground.peaks(
+                &|(model, design, by)| sample.likelihood(model, &design, by),
+                (weight, CLIMB),
+                0.0,
+                starts,
+            );
+            peaks = found.iter().filter_map(|peak| Some(peak.best()?.value.clone())).collect();
         }
         peaks
     }
@@ -77,18 +137,38 @@ impl Search {
     }
 }
 
+/// Gives a value the height above a climb's best that their two gradients imply, if that is within the `jitter` of its own.
+fn steadied(value: Value, climb: &Climb, jitter: f64) -> Value {
+    let Some(best) = climb.best().filter(|_| jitter > 0.0) else { return value };
+    let point = climb.space.point(climb.space.scale.best(value));
+    let step = moved(&point.x, &best.x, -1.0);
+    let implied =
+        best.value.loglik + dot(&best.local.gradient, &step).midpoint(dot(&point.local.gradient, &step));
+    let is_believed = (implied - point.value.loglik).abs() < jitter && longest(&step) < SHORT_STEP;
+    Value { loglik: if is_believed { implied } else { point.value.loglik }, ..point.value }
+}
+
+/// A climb's best value, but with the model where one more step would end.
+fn a_step_beyond(climb: &Climb) -> Option<Value> {
+    Some(Value { model: super::start::peak(climb)?, ..climb.best()?.value.clone() })
+}
+
 impl Ground<'_> {
-    /// Those that are worth following up, the highest first. Each row of the sample stands for `weight` rows.
-    fn peaks(&self, sample: &Sample, weight: f64, starts: Vec<Model>) -> Vec<Value> {
+    /// Those that are worth following up, the highest first. Each row of the sample stands for `weight` rows, and its values may be off by the `jitter`.
+    fn peaks(
+        &self,
+        likelihood: Likelihood,
+        (weight, (tolerance, most)): (f64, (f64, usize)),
+        jitter: f64,
+        starts: Vec<Model>,
+    ) -> Vec<Climb> {
         let mut ends = Vec::<Climb>::new();
         for start in starts {
-            let mut climb = Climb::from(&start, self.space.clone(), CLIMB.0 * weight);
-            for _ in 0..CLIMB.1 {
+            let mut climb = Climb::from(&start, self.space.clone(), tolerance * weight);
+            for _ in 0..most {
                 let (&Next::Try(model), false) = (climb.next(), self.stop.is_cancelled()) else { break };
-                climb.tell(
-                    self.evaluate(sample, model)
-                        .ok_or_else(|| Error::new(Code::Inaccurate, "it is singular")),
-                );
+                let value = self.evaluate(likelihood, model).map(|value| steadied(value, &climb, jitter));
+                climb.tell(value.ok_or_else(|| Error::new(Code::Inaccurate, "it is singular")));
             }
             if climb.best().is_some() {
                 ends.push(climb);
@@ -98,21 +178,20 @@ impl Ground<'_> {
         let mut peaks = Vec::<&Climb>::new();
         for end in ends.iter().filter(|end| end.height() >= ends[0].height() - RIVALS.0 * weight) {
             // Two ends of one height are on one peak, or on one ridge.
-            if peaks.iter().all(|peak| peak.height() - end.height() > 5.0 * CLIMB.0 * weight) {
+            if peaks.iter().all(|peak| peak.height() - end.height() > 5.0 * tolerance * weight) {
                 peaks.push(end);
             }
         }
-        peaks.iter().take(RIVALS.1).filter_map(|peak| Some(peak.best()?.value.clone())).collect()
+        peaks.into_iter().take(RIVALS.1).cloned().collect()
     }
 
-    fn evaluate(&self, sample: &Sample, model: Model) -> Option<Value> {
+    fn evaluate(&self, likelihood: Likelihood, model: Model) -> Option<Value> {
         model.validate().ok()?;
         let design = match self.design.logs().zip(model.shift()) {
             Some((first, shift)) => Arc::new(Logs::new(first.given().clone(), shift).ok()?.design(true)),
             None => self.design.clone(),
         };
-        let kalman::Rough { loglik, quadratic, gradient } =
-            sample.likelihood(&model, &design, &self.space.parameters())?;
+        let Rough { loglik, quadratic, gradient } = likelihood((&model, design, &self.space.parameters()))?;
         Some(Value { model, loglik, quadratic, error: 0.0, gradient, coefficients: None })
     }
 }

@@ -207,7 +207,7 @@ fn a_crew_leaves_no_trace_in_the_approximation_whatever_it_loses() {
     ];
     for (header, options) in cases {
         let dataset = Dataset::from_csv(format!("{header}\n{rows}").as_bytes()).unwrap();
-        let (search, Data { marked, design }) =
+        let (search, Data { marked, design, .. }) =
             Search::with_data(&dataset, &serde_json::from_str(options).unwrap()).unwrap();
         let (guess, crew) = (search.space().guess, FickleCrew::default());
         let (blocks, asked) = (Blocks::new(&marked, &guess, &design).unwrap(), crew.0.clone());

@@ -29,3 +29,23 @@ impl Answers {
         postcard::from_bytes(bytemuck::cast_slice(tile.carried())).ok()
     }
 }
+
+/// An unchecked likelihood by such a method, on which a fit finds its start.
+pub struct Rough {
+    /// With any Jacobian.
+    pub loglik: f64,
+    /// `v' inv(Sigma) v`.
+    pub quadratic: f64,
+    /// It has no bound.
+    pub gradient: Gradient,
+}
+
+impl Rough {
+    /// As if each row stood for so many. Nothing unless all is finite.
+    pub fn times(mut self, weight: f64) -> Option<Self> {
+        let Gradient { of_logdet, of_quadratic, information, .. } = &mut self.gradient;
+        let entries = information.iter_mut().chain([of_logdet, of_quadratic]).flatten();
+        entries.chain([&mut self.loglik, &mut self.quadratic]).for_each(|entry| *entry *= weight);
+        (self.loglik.is_finite() && self.gradient.is_finite()).then_some(self)
+    }
+}

@@ -123,10 +123,8 @@ async fn resolve_search(
     let _turn = app.checks.take(caller, 1).await?;
     let (terms, marks) = (sizes::searched_terms(&optimize), optimize.marks());
     let what = "the search for a starting point";
-    let thinning = sizes::thinning(dataset.n);
-    let rows = dataset.n / thinning;
     let threads = sizes::search_threads(app.node.machine.threads, app.node.account.budget.work);
-    let bytes = sizes::search(rows, &optimize, threads);
+    let (thinning, bytes) = sizes::thinned_search(&dataset, &optimize, threads);
     let is_anisotropic = optimize.covariance.as_ref().is_some_and(|name| name.contains("anisotropic"));
     let asked = optimize.clone();
     let with_centre = || async {

@@ -123,9 +123,13 @@ pub fn milliseconds_for_mean(n: usize, request: &Request) -> u64 {
     (5 * n as u64 + new_sites(request)) * request.mean.terms().pow(2) as u64 / PRODUCTS_A_MILLISECOND
 }
 
-/// A fit's options are checked, and its start is sought, on about one of these rows in so many.
-pub fn thinning(n: usize) -> usize {
-    n.div_ceil(MOST_SEARCHED)
+/// A fit's options are checked, and its start is sought, on about one of a dataset's rows in so many. Also gives the memory of
+/// that search.
+pub fn thinned_search(dataset: &ledger::Dataset, options: &api::Optimize, threads: usize) -> (usize, u64) {
+    let for_panel =
+        optimizer::bytes_for_large_panel(options, (dataset.n, dataset.n - dataset.repeats), threads);
+    let thinning = if for_panel.is_some() { 1 } else { dataset.n.div_ceil(MOST_SEARCHED) };
+    (thinning, search(dataset.n / thinning, options, threads) + for_panel.unwrap_or(0))
 }
 
 /// Checking a fit's options against its data: one copy of the sites, and a table that finds repeated ones.
@@ -155,7 +159,7 @@ pub fn errand(threads: usize, parameters: usize) -> u64 {
 }
 
 /// A [`check`], and the search for a starting point, which also orders and places the sites.
-pub fn search(n: usize, options: &api::Optimize, threads: usize) -> u64 {
+fn search(n: usize, options: &api::Optimize, threads: usize) -> u64 {
     let (terms, marks) = (searched_terms(options), &options.marks());
     let may_have_effects = options.effects == Some(api::Effects::Automatic)
         || options.model().is_ok_and(|model| model.effect_variance().is_some());

@@ -86,12 +86,12 @@ impl Search {
     /// no better than a guess. Among like CPUs, neither the threads nor the crew change a bit of it.
     pub fn warm_start(
         &self,
-        Data { marked, design }: Data,
+        Data { marked, design, dataset }: Data,
         (threads, crew): (usize, Arc<dyn Crew>),
         stop: &CancellationToken,
     ) -> Start {
-        if self.space().guess.is_of_panels() {
-            return self.start_of_panel(&marked, design, stop);
+        if let Some(dataset) = dataset {
+            return self.start_of_panel((dataset, marked), design, threads, stop);
         }
         let (space, mean) = (self.space(), self.options.mean.as_ref());
         let explore = || {
@@ -315,7 +315,7 @@ fn has_few_stations(marked: &MarkedSites) -> bool {
 }
 
 /// Where one more step would end, or else the best point of a climb that has not converged.
-fn peak(climb: &Climb) -> Option<Model> {
+pub(crate) fn peak(climb: &Climb) -> Option<Model> {
     let best = climb.best()?.value.model;
     let last = if let Next::Peak(x) = climb.next() { climb.space.model(x) } else { best };
     last.validate().ok().map(|()| last)
