@@ -131,10 +131,15 @@ impl Attempt {
     /// The first try on a dataset. If its rows are sure to be merged, the method and the forecast go by their stations.
     pub fn first_on(request: Request, census @ Census { rows, repeats, .. }: Census) -> Self {
         if request.model.is_of_panels() {
-            // With too many stations it must be admitted all the same, to be told so.
-            let repeats = if rows - repeats > MAX_STATIONS { rows } else { repeats };
-            let panel = PanelSize::guess(Census { repeats, ..census });
-            return Self { panel, only_counts: true, ..Self::first(request, rows) };
+            let counting =
+                Self { panel: PanelSize::guess(census), only_counts: true, ..Self::first(request, rows) };
+            // The filter would ask one node for all the memory. Until they are counted, so many stations have one time.
+            let panel = PanelSize { stations: MAX_STATIONS + 1, visits: 1, longest: 1 };
+            return if rows - repeats > MAX_STATIONS {
+                Self { panel, ..counting }.by_modes()
+            } else {
+                counting
+            };
         }
         // This allows for the error of the estimate.
         let sites = ((rows - repeats) as f64 * 1.05) as usize;
@@ -172,7 +177,8 @@ impl Attempt {
             if kronecker::takes(&self.request, problem).map_err(Refusal::Input)? {
                 return Ok(Some(Self { panel, ..next }.by_modes()));
             }
-            return Ok((!self.panel.covers(panel)).then_some(Self { panel, ..next }));
+            let next = Self { panel, method: Method::Kalman, budget: Budget::AllDouble, ..next };
+            return Ok((!self.panel.covers(panel)).then_some(next));
         }
         let merged = problem.merged(&self.request.model, &self.request.marks);
         let stations = merged.map_err(|why| Refusal::Input(why.to_string()))?.map(|it| it.dataset().len());
