@@ -41,6 +41,24 @@ pub struct Predicted {
 }
 
 impl Checked {
+    /// From a target's simple kriging of each of the data's vectors: its mean, with a bound on the error; and what estimating the
+    /// mean's coefficients adds to its variance, with the most that that may be. `gap_error` bounds the error of a direction's
+    /// kriging less its `trend`.
+    pub fn with_fitted_mean(
+        &self,
+        kriged: &[f64],
+        trend: &[f64],
+        gap_error: impl Fn(&Direction) -> f64,
+    ) -> ([f64; 2], [f64; 2]) {
+        let gap = |along: &Direction| dot(&along.weights, kriged) - dot(&along.weights, trend);
+        let doubt: f64 = self.basis.iter().map(|along| gap(along).powi(2)).sum();
+        let most = doubt.sqrt() + self.basis.iter().map(|along| gap_error(along).powi(2)).sum::<f64>().sqrt();
+        (
+            [gap(&self.residual), gap_error(&self.residual) + most * self.coefficient_error],
+            [doubt, most * most],
+        )
+    }
+
     /// Lemma 20. `sill` is the field's variance at the new site. `trend` holds the entries that the data's vectors would
     /// have there, if its value were 0.
     pub fn predict(&self, site: &Kriged, trend: &[f64], sill: f64) -> Predicted {
@@ -48,7 +66,7 @@ impl Checked {
         // The site's own covariances are rounded too.
         let slip = site.slip + unseen.whitened;
         let length = site.explained.sqrt() + slip;
-        let gap = |along: &Direction| dot(&along.weights, &site.vectors) - dot(&along.weights, trend);
+
         let gap_error = |along: &Direction| {
             let terms = itertools::izip!(&along.weights, trend, &site.vectors);
             let size: f64 =
@@ -59,17 +77,15 @@ impl Checked {
                 + (entry_error + sum_error * sill) * self.defects.absolute(along)
                 + (trend.len() + 3) as f64 * ROUNDOFF * size
         };
-        // Estimating the mean's coefficients adds this to the variance.
-        let doubt: f64 = self.basis.iter().map(|along| gap(along).powi(2)).sum();
-        let doubt_error = self.basis.iter().map(|along| gap_error(along).powi(2)).sum::<f64>().sqrt();
-        let most_doubt = (doubt.sqrt() + doubt_error).powi(2);
+        let ([mean, mean_error], [doubt, most_doubt]) =
+            self.with_fitted_mean(&site.vectors, trend, gap_error);
         let variance_error = (length * length / (1.0 - norm) - site.explained)
             + (most_doubt / (1.0 - self.basis_error) - doubt)
             + (sum_error + 4.0 * ROUNDOFF) * (sill + doubt);
         Predicted {
-            mean: gap(&self.residual),
+            mean,
             variance: (sill - site.explained).max(0.0) + doubt,
-            mean_error: gap_error(&self.residual) + most_doubt.sqrt() * self.coefficient_error,
+            mean_error,
             variance_error,
             excess: variance_error / (VARIANCE_TOLERANCE * (1.0 + doubt)),
             of_factor: site.explained * (norm - unseen.norm),

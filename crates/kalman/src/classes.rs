@@ -9,9 +9,9 @@
 
 use std::sync::{Arc, OnceLock};
 
-use check::{ByPrecision, Checked, Parts, Setting, Sums};
+use check::{ByPrecision, Checked, Parts, Setting};
 use covariance::Covariance;
-use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, finish, inputs};
+use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce};
 use graph::totals::FIRST_NODE;
 use graph::{Class, Failure, LikelihoodGraph, Regressed, Stage, Summary, Tile};
 use method::Factor;
@@ -21,7 +21,7 @@ use problem::setup::Setup;
 use problem::stations::Stations;
 use problem::{Ordered, Problem, Source, Targets};
 use ptg::{Form, Home};
-use queries::{Answers, Gradient, Prediction};
+use queries::{Answering, Answers, Gradient, Passed, Prediction};
 use tile::{Intact, Precision, Sealed};
 use tiled::{Arithmetic, Tiling, grid};
 
@@ -84,6 +84,21 @@ impl Filtering {
         solved.get_or_init(solve).as_ref().map_err(|&failure| failure)
     }
 
+    fn answers(
+        &self,
+        node: &Node,
+        Passed { sums, checked, setting, .. }: Passed,
+    ) -> Result<Answers, Failure> {
+        let (solved, Shared { setup, order, .. }) = (self.solved(node)?, &*self.0);
+        let gradient = match setup.gradient.is_empty() {
+            true => Gradient::default(),
+            false => crate::gradient::of_checked(solved, (setup, order), (checked, setting)),
+        };
+        let prediction = Answers::made_twice(|| self.prediction(solved, checked))?;
+        let is_intact = solved.filter.checksum() == sums.checksum && solved.solutions.is_intact();
+        is_intact.then_some(Answers { gradient, prediction }).ok_or(Failure::Damaged)
+    }
+
     fn prediction(&self, solved: &Solved, checked: &Checked) -> Result<Option<Prediction>, Failure> {
         let Shared { setup, source, matrix, places, new, .. } = &*self.0;
         let left_out = || {
@@ -116,7 +131,8 @@ impl Factor for Filtering {
     }
 
     fn add_answers(&self, graph: &mut LikelihoodGraph, setting: Arc<Sealed<Setting>>) {
-        graph.add(Queries { attempt: self.clone(), setting });
+        let attempt = self.clone();
+        graph.add(Answering::new(setting, None, move |node, passed| attempt.answers(node, passed)));
         graph.expect([(Stage::Map, 3.0)]);
     }
 
@@ -198,69 +214,6 @@ impl TaskClass<0> for Filtering {
 
     fn run(&self, node: &Node, []: [usize; 0], (): &mut (), _: &[Step<()>]) -> Ran {
         announce(Summary::of_sums(self.solved(node)?.sums.clone()))
-    }
-}
-
-struct Queries {
-    attempt: Filtering,
-    setting: Arc<Sealed<Setting>>,
-}
-
-impl TaskClass<0> for Queries {
-    type Task = Arc<Sealed<Sums>>;
-    type State = ();
-
-    const CLASS: Class = Class::Map;
-
-    fn home(&self, []: [usize; 0]) -> Home {
-        FIRST_NODE
-    }
-
-    fn rank(&self, []: [usize; 0]) -> u64 {
-        Stage::Map.start()
-    }
-
-    fn steps(&self, []: [usize; 0]) -> usize {
-        1
-    }
-
-    fn inputs(&self, []: [usize; 0], _: usize) -> Inputs {
-        inputs([Class::WithGradient.at([])])
-    }
-
-    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        let sums = inputs[0].sums().cloned();
-        sums.map_or(Plan::Conclude(Summary::Nothing), |sums| Plan::RunOn(sums, Reads::new()))
-    }
-
-    /// Only the result reads it, which has the same home.
-    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
-        0
-    }
-
-    fn run(&self, node: &Node, []: [usize; 0], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
-        let (sums, Shared { setup, order, .. }) = (steps[0].task, &*self.attempt.0);
-        let checked = Sealed::from(Checked::new(sums, &self.setting));
-        if !checked.suffices(&self.setting) {
-            return announce(Summary::Nothing);
-        }
-        let solved = self.attempt.solved(node)?;
-        let gradient = match setup.gradient.is_empty() {
-            true => Gradient::default(),
-            false => crate::gradient::of_checked(solved, (setup, order), (&checked, &self.setting)),
-        };
-        // No probe would see a fault in a prediction, so it is worked out twice.
-        let first = self.attempt.prediction(solved, &checked)?.as_ref().map(Prediction::checksum);
-        let prediction = self.attempt.prediction(solved, &checked)?;
-        let agrees = first == prediction.as_ref().map(Prediction::checksum);
-        if !(agrees
-            && solved.filter.checksum() == sums.checksum
-            && solved.solutions.is_intact()
-            && checked.is_intact())
-        {
-            return Err(Failure::Damaged);
-        }
-        finish(Summary::Something, node.keep_verbatim(Answers { gradient, prediction }.into_tile())?)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use check::{Checked, Direction, FormBounds};
 use graph::Failure;
-use itertools::Itertools;
+
 use queries::{Loose, Prediction};
 use tile::dot;
 use tile::rows::Rows;
@@ -58,12 +58,12 @@ impl Map<'_> {
         let (errors, products) = products.split_at(vectors);
         // The error of a direction's solution in its own norm, and that of its products.
         let errors_of = |along: &Direction| {
-            let sizes = along.weights.iter().map(|weight| weight.abs()).collect_vec();
-            let of_matrix = 2.0 * bounds.share * along.reach.whitened + dot(&sizes, &bounds.vectors);
-            [1.3 * (along.residual + dot(&sizes, &bounds.residuals)) + of_matrix, dot(&sizes, errors)]
+            let size = |each: &[f64]| {
+                along.weights.iter().zip(each).map(|(weight, it)| weight.abs() * it).sum::<f64>()
+            };
+            let of_matrix = 2.0 * bounds.share * along.reach.whitened + size(&bounds.vectors);
+            [1.3 * (along.residual + size(&bounds.residuals)) + of_matrix, size(errors)]
         };
-        let (of_residual, of_basis) =
-            (errors_of(&checked.residual), checked.basis.iter().map(errors_of).collect_vec());
         // It bounds the root of `c'Pc`.
         let own = |time: usize| dot(&ground.modes.vectors[time], &ground.modes.vectors[time]);
         let length =
@@ -81,14 +81,9 @@ impl Map<'_> {
         {
             let (row, excess) = (row as usize, widening * excess + 2.0 * bounds.share * explained);
             let trend = wanted.new.as_ref().map(|it| it.targets.trend(setup, row)).unwrap_or_default();
-            let gap = |along: &Direction| dot(&along.weights, products) - dot(&along.weights, &trend);
-            let gap_error = |&[solution, product]: &[f64; 2]| length * solution + product;
-            let doubt: f64 = checked.basis.iter().map(|along| gap(along).powi(2)).sum();
-            let most_doubt =
-                doubt.sqrt() + of_basis.iter().map(|it| gap_error(it).powi(2)).sum::<f64>().sqrt();
-            let error = excess + most_doubt.powi(2) * (1.0 + 2.0 * checked.mean_error()) - doubt;
-            let (mean, mean_error) =
-                (gap(&checked.residual), gap_error(&of_residual) + most_doubt * checked.coefficient_error);
+            let ([mean, mean_error], [doubt, most_doubt]) =
+                checked.with_fitted_mean(products, &trend, |along| dot(&[length, 1.0], &errors_of(along)));
+            let error = excess + most_doubt * (1.0 + 2.0 * checked.mean_error()) - doubt;
             if !(mean + mean_error + error).is_finite() {
                 return Err(Failure::Unpredictable);
             }

@@ -10,16 +10,14 @@
 
 use std::sync::Arc;
 
-use check::{Checked, PROBES, Parts as Measurable, Probes, Setting, Sums};
-use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, finish, inputs, sliced};
-use graph::totals::FIRST_NODE;
-use graph::{Class, Failure, LikelihoodGraph, Stage, Summary, Tile};
+use check::{PROBES, Parts as Measurable, Probes, Setting};
+use graph::class::Node;
+use graph::{Class, Failure, LikelihoodGraph, Stage, Tile};
 use method::Factor;
 use operator::Solution;
 use problem::Ordered;
-use ptg::{Form, Home, Slice};
-use queries::Answers;
-use tile::{Intact, Precision, Sealed};
+use queries::{Answering, Answers, Passed};
+use tile::{Intact, Sealed};
 use tiled::{Arithmetic, Tiling, grid};
 
 use crate::aims::{TRACE_PROBES, information_probes};
@@ -340,7 +338,9 @@ impl Factor for Program {
 
     fn add_answers(&self, graph: &mut LikelihoodGraph, setting: Arc<Sealed<Setting>>) {
         let parts = Class::Round.at([self.built().rounds.len() - 1, 0]);
-        graph.add(Queries { run: self.run.clone(), setting, parts });
+        let run = self.run.clone();
+        let answers = move |_: &Node, passed: Passed| answers(&run, passed);
+        graph.add(Answering::new(setting, Some((parts, |summary| exchange::slice_of(summary, 0))), answers));
     }
 
     fn complete(&self, setting: Setting) -> Setting {
@@ -377,69 +377,20 @@ impl Factor for Program {
     }
 }
 
-/// The answers, if the check has passed.
-struct Queries {
-    run: Arc<Run>,
-    setting: Arc<Sealed<Setting>>,
-    /// The tile of the [last round](Builder::collect).
-    parts: Tile,
-}
-
-impl TaskClass<0> for Queries {
-    type Task = (Arc<Sealed<Sums>>, Slice);
-    type State = ();
-
-    const CLASS: Class = Class::Map;
-
-    fn home(&self, []: [usize; 0]) -> Home {
-        FIRST_NODE
-    }
-
-    fn rank(&self, []: [usize; 0]) -> u64 {
-        Stage::Map.start()
-    }
-
-    fn steps(&self, []: [usize; 0]) -> usize {
-        1
-    }
-
-    fn inputs(&self, []: [usize; 0], _: usize) -> Inputs {
-        inputs([Class::WithGradient.at([]), self.parts])
-    }
-
-    fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        let Some(sums) = inputs[0].sums() else { return Plan::Conclude(Summary::Nothing) };
-        let slice = exchange::slice_of(inputs[1], 0);
-        let reads: Reads = sliced(self.parts, &slice);
-        Plan::RunOn((sums.clone(), slice), reads)
-    }
-
-    /// Only the result reads it, which has the same home.
-    fn bytes(&self, []: [usize; 0], _: Form<Precision>, _: &Summary) -> u64 {
-        0
-    }
-
-    fn run(&self, node: &Node, []: [usize; 0], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
-        let ((sums, slice), ground) = (steps[0].task, self.run.ground()?);
-        let checked = Checked::new(sums, &self.setting);
-        if !checked.suffices(&self.setting) {
-            return announce(Summary::Nothing);
-        }
-        let (mut parts, parcel) = (Parts::zeros(ground), exchange::read(slice, steps[0].operands)?);
-        parts.add(&parcel);
-        let (explained, products) = parcel[parts.parcel().len()..].split_at(2 * self.run.predictions());
-        let bounds = sums.modes.as_ref().and_then(|it| it.forms.as_ref()).ok_or(Failure::Damaged)?;
-        let value = |row: usize| ground.model().to_gaussian(self.run.source.dataset.values()[row]);
-        let map = || {
-            Map { ground, wanted: self.run.wanted(ground), checked: &checked, bounds }
-                .prediction(products, explained, value)
-        };
-        let gradient =
-            (!ground.derivatives.is_empty()).then(|| parts.gradient(ground, &checked, &self.setting));
-        let answers = Answers {
-            gradient: gradient.unwrap_or_default(),
-            prediction: self.run.predicts.then(map).transpose()?,
-        };
-        finish(Summary::Something, node.keep_verbatim(answers.into_tile())?)
-    }
+/// From the parcel of the [last round](Builder::collect).
+fn answers(
+    run: &Run,
+    Passed { sums, checked, setting, slice, operands }: Passed,
+) -> Result<Answers, Failure> {
+    let (ground, parcel) = (run.ground()?, exchange::read(slice, operands)?);
+    let mut parts = Parts::zeros(ground);
+    parts.add(&parcel);
+    let (explained, products) = parcel[parts.parcel().len()..].split_at(2 * run.predictions());
+    let bounds = sums.modes.as_ref().and_then(|it| it.forms.as_ref()).ok_or(Failure::Damaged)?;
+    let value = |row: usize| ground.model().to_gaussian(run.source.dataset.values()[row]);
+    let map =
+        || Map { ground, wanted: run.wanted(ground), checked, bounds }.prediction(products, explained, value);
+    let gradient = (!ground.derivatives.is_empty()).then(|| parts.gradient(ground, checked, setting));
+    let prediction = Answers::made_twice(|| run.predicts.then(map).transpose())?;
+    Ok(Answers { gradient: gradient.unwrap_or_default(), prediction })
 }

@@ -18,7 +18,7 @@ mod shift;
 mod summaries;
 mod weights;
 
-pub use self::answers::{Answers, Rough};
+pub use self::answers::{Answering, Answers, Passed, Rough};
 pub use self::coefficients::Coefficients;
 pub use self::gradient::Gradient;
 pub use self::jackknife::jackknife;
