@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use geometry::stored::CHUNK;
-use geometry::{Columns, DataError, Dataset, Paged};
+use geometry::{Columns, DataError, Dataset, MarkedSites, Marks, Paged};
 use serde::{Deserialize, Serialize};
 use tile::{Intact, Twofold, checksum_of};
 
@@ -114,16 +114,21 @@ impl Design {
     /// Reads the covariates and orthonormalizes them. A [sample](Dataset::sample) may lack all the rows that set a covariate
     /// apart, such as those of a rare level. There a collinear one is left out, and only all the rows can refuse it.
     pub fn new(dataset: &Dataset, mean: &Mean) -> Result<Self, MeanError> {
-        Self::with_noise(dataset, mean, None)
+        Self::with_noise(dataset, mean, &Marks::default())
     }
 
     /// Like [`new`](Self::new), with the residual of a fit that gives flagged rows little [weight](crate::trust). Their values may be wild, and
-    /// would leave an ordinary residual far from the final one. `noise` names the column with the known noise.
+    /// would leave an ordinary residual far from the final one. The `marks` name the column with the known noise.
+    /// Without one, each kind of row has its values' variance for a noise. So of two pollutants, one in a far smaller unit is flagged.
     /// The basis stays orthonormal, but for any term that rests on the flagged rows.
-    pub fn with_noise(dataset: &Dataset, mean: &Mean, noise: Option<&String>) -> Result<Self, MeanError> {
+    pub fn with_noise(dataset: &Dataset, mean: &Mean, marks: &Marks) -> Result<Self, MeanError> {
         mean.validate(dataset.len())?;
         let (covariates, values) = (dataset.columns(&mean.covariates)?, dataset.values().to_vec());
-        let known = dataset.columns(noise.filter(|_| mean.terms() > 0).cloned().as_slice())?.pop();
+        let known = match &marks.noise {
+            _ if mean.terms() == 0 => None,
+            Some(column) => dataset.columns(std::slice::from_ref(column))?.pop(),
+            None => marks.nugget_by.as_ref().and_then(|column| variances_by_kind(dataset, column)),
+        };
         let terms = Terms::new(mean.intercept, covariates, values, known);
         let design =
             Weights::new(mean, &terms, dataset.is_sample())?.design(mean, |it| terms.combined(&it).into());
@@ -464,6 +469,23 @@ fn far_out(mean: &Mean, terms: &Terms) -> Vec<usize> {
         rows.retain(|&row| does_without(&[row]));
     }
     rows
+}
+
+/// For each row, that of the values with its label in this `column`. Nothing if the labels are wrong, which is refused elsewhere.
+fn variances_by_kind(dataset: &Dataset, column: &str) -> Option<Vec<f64>> {
+    let marked =
+        MarkedSites::read(dataset, &Marks { nugget_by: Some(column.into()), ..Marks::default() }, false)
+            .ok()?;
+    let (values, count) = (dataset.values(), marked.kinds());
+    marked.check_kinds(count).ok()?;
+    let variance = |kind: usize| {
+        let own = (0..values.len()).filter(|&row| marked.kind(row, count) == kind).map(|row| values[row]);
+        let rows = own.clone().count() as f64;
+        let mean = own.clone().sum::<f64>() / rows;
+        own.map(|value| (value - mean).powi(2)).sum::<f64>() / rows
+    };
+    let each = Vec::from_iter((0..count).map(variance));
+    Some((0..values.len()).map(|row| each[marked.kind(row, count)]).collect())
 }
 
 /// Zero less the fit to the logarithms, from some numbers that stand for each vector of the `basis`.

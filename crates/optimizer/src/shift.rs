@@ -152,7 +152,7 @@ fn design_at_start(
     options: &Optimize,
     shifts: Option<&Shifts>,
 ) -> Result<Design, MeanError> {
-    let plain = Design::with_noise(dataset, &Mean::model(options.mean.as_ref()), options.noise.as_ref())?;
+    let plain = Design::with_noise(dataset, &Mean::model(options.mean.as_ref()), &options.marks())?;
     let Some(shifts) = shifts else { return Ok(plain) };
     Ok(Logs::new(Untransformed::new(dataset.values(), plain.into()).into(), shifts.start)?.design(false))
 }

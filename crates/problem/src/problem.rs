@@ -121,7 +121,7 @@ type Slot = Arc<Mutex<Option<Arc<dyn Cached>>>>;
 pub struct Problem {
     source: Arc<Source>,
     /// Each with the column of known noise that it was made for.
-    designs: Mutex<VecDeque<(Option<String>, Arc<Design>)>>,
+    designs: Mutex<VecDeque<(Marks, Arc<Design>)>>,
     /// The one made last comes first.
     placements: Mutex<VecDeque<Placement>>,
     /// One value of each type.
@@ -328,16 +328,16 @@ impl Problem {
     /// The values and the basis of this mean. The last design is kept.
     pub fn design(&self, mean: &Mean, marks: &Marks) -> Result<Arc<Design>, MeanError> {
         let mut designs = lock(&self.designs);
-        if let Some((_, design)) =
-            designs.iter().find(|(noise, design)| design.mean() == mean && *noise == marks.noise)
-        {
+        if let Some((_, design)) = designs.iter().find(|(its, design)| {
+            design.mean() == mean && its.noise == marks.noise && its.nugget_by == marks.nugget_by
+        }) {
             return Ok(design.clone());
         }
         let design = Arc::new(match self.stored() {
             Some(it) => stored::design(&it.form, mean)?,
-            None => Design::with_noise(self.dataset(), mean, marks.noise.as_ref())?,
+            None => Design::with_noise(self.dataset(), mean, marks)?,
         });
-        designs.push_front((marks.noise.clone(), design.clone()));
+        designs.push_front((marks.clone(), design.clone()));
         designs.truncate(DESIGNS);
         Ok(design)
     }
