@@ -75,12 +75,13 @@ fn row_sums(matrix: &Matrix, block: usize) -> [f64; 2] {
 fn totals(matrix: &Matrix) -> f64 {
     let is_own = |term: &&Term| {
         term.pattern != Pattern::Field
-            && !matrix.panel.has_pollutants
-            && matrix.panel.stations.iter().map(|it| term.pattern.label(it)).all_unique()
+            && matrix.panel.stations.iter().map(|it| (term.pattern.label(it), it.pollutant)).all_unique()
     };
     let by_term = |term: &Term| {
         let links = matrix.steps.iter().map(|step| step.links[matrix.block_of(term)]);
         links.map(|link| link.lost / (1.0 + link.kept)).sum::<f64>() / matrix.variance(term)
     };
-    matrix.terms.iter().filter(is_own).map(by_term).fold(f64::INFINITY, f64::min)
+    // In their units, the matrix between two pollutants has no eigenvalue below this.
+    let least = matrix.model.value("correlation").map_or(1.0, |it| (1.0 - it.abs()) / 4.0);
+    matrix.terms.iter().filter(is_own).map(by_term).fold(f64::INFINITY, f64::min) / least
 }
