@@ -36,3 +36,33 @@ class Network(Mixed):
         kinds = self.data.kind.to_numpy() if "kind" in self.data else np.ones(len(self.data), int)
         noise = nuggets[kinds - 1] + self.data.get("noise", 0)
         return self.between(self.data, self.data, parameters) + np.diag(noise)
+
+
+# That of the moving field in the tests' panels.
+VARIANCE = 37.0
+
+
+def axes_of(features):
+    return ["lon", "lat"] if "sphere" in features else ["x", "y"]
+
+
+def point_of(features, mean, smoothness):
+    """The parameters for a panel in a unit square with these features, and the fields of a request."""
+    size, width = VARIANCE, 111 if "sphere" in features else 1
+    parameters = {"variance": size, "range": 0.2 * width, "smoothness": smoothness, "nugget": 0.2 * size}
+    fields = {"mean": mean, "covariance": "separable" if "separable" in features else "network"}
+    if "anisotropic" in features:
+        parameters |= {"ratio": 0.5, "angle": 30}
+        fields["covariance"] += ",anisotropic"
+    parameters["time_range"] = 1.5
+    if "separable" not in features:
+        parameters |= {"static_variance": size / 2, "drift_variance": size / 3, "drift_range": 6}
+    if "separable" not in features or "effects" in features:
+        parameters["effect_variance"] = size / 4
+    return parameters, fields
+
+
+def with_values(rng, data, parameters, mean):
+    """The model of some rows, whose values are drawn from it."""
+    values = np.linalg.cholesky(Network(data, parameters).sigma) @ rng.standard_normal(len(data))
+    return Network(data.assign(value=values + bool(mean) * (50 + 4 * data.height)), parameters, mean)

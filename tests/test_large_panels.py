@@ -5,7 +5,7 @@ import pandas as pd
 import pytest
 import scipy.linalg
 from cluster import refusal
-from dense_network import Network
+from dense_network import Network, axes_of, point_of, with_values
 from test_effects import MEAN, REML, assert_within_bounds, evaluate, fitted, opened, rows_of
 
 BY_MODES = {"method": "kronecker"}
@@ -22,32 +22,20 @@ CASES = {
 
 def case(features, mean, sites=550, times=4, seed=0):
     """A panel in no order, as a dense model; and the fields of a request."""
-    rng, size = np.random.default_rng(seed), 37.0
+    rng = np.random.default_rng(seed)
     site, moment = np.divmod(np.arange(sites * times), times)
     places = rng.random((sites, 2)) * [1, "road" not in features]
     if "towns" in features:
         places[100:] = places[rng.integers(5, size=sites - 100)] + rng.normal(0, 0.02, (sites - 100, 2))
-    axes, width = (["lon", "lat"], 111) if "sphere" in features else (["x", "y"], 1)
-    table = pd.DataFrame(places[site], columns=axes).assign(height=rng.random(len(site)))
+    table = pd.DataFrame(places[site], columns=axes_of(features)).assign(height=rng.random(len(site)))
     table["time"] = 1e4 + (rng.exponential(size=times) if "uneven" in features else np.ones(times)).cumsum()[moment]
-    parameters = {"variance": size, "range": 0.2 * width, "smoothness": 2.2 if "smooth" in features else 0.6}
-    parameters["nugget"] = 0.2 * size
-    fields = {"mean": mean, "covariance": "separable" if "separable" in features else "network"}
-    if "anisotropic" in features:
-        parameters |= {"ratio": 0.5, "angle": 30}
-        fields["covariance"] += ",anisotropic"
-    parameters["time_range"] = 1.5
-    if "separable" not in features:
-        parameters |= {"static_variance": size / 2, "drift_variance": size / 3, "drift_range": 6}
-        parameters["effect_variance"] = size / 4
+    parameters, fields = point_of(features, mean, smoothness=2.2 if "smooth" in features else 0.6)
     if "replicate" in features:
         table["day"], fields["replicate"] = moment // (times - 1), "day"
     is_gap = rng.random(len(site)) < 0.1 * ("complete" not in features)
     if "outage" in features:
         is_gap |= (places[site, 0] < 0.3) & (moment == 1)
-    data = table[~is_gap].sample(frac=1, random_state=seed)
-    values = np.linalg.cholesky(Network(data, parameters).sigma) @ rng.standard_normal(len(data))
-    return Network(data.assign(value=values + bool(mean) * (50 + 4 * data.height)), parameters, mean), fields
+    return with_values(rng, table[~is_gap].sample(frac=1, random_state=seed), parameters, mean), fields
 
 
 @pytest.fixture(scope="module", params=CASES)
@@ -122,6 +110,24 @@ def test_a_fit_ends_at_the_maximum(cluster):
     assert fit["loglik"] == pytest.approx(exact["loglik"], abs=0.01)
 
 
+@pytest.mark.parametrize("features", [set(), {"separable", "smooth", "towns"}])
+def test_modes_that_are_interpolated_agree_with_the_filter(cluster, features):
+    parameters, fields = point_of(features, MEAN, smoothness=2.2 if "smooth" in features else 0.6)
+    fit = opened(cluster, many_stations(300, 30)[0])
+    answer, exact = (cluster.evaluate(fit, parameters, gradient=True, **fields, **it) for it in (BY_MODES, {}))
+    assert answer["report"]["method"] == "kronecker" and not answer["report"]["retries"]
+    assert abs(answer["loglik"] / exact["loglik"] - 1) <= answer["error_bound"] + exact["error_bound"]
+    assert_same_gradient(answer, exact)
+
+
+@pytest.mark.parametrize("fields", [{"mean": MEAN}, {"mean": REML, "transform": "log"}])
+def test_a_fit_of_many_stations_starts_at_its_maximum(cluster, fields):
+    data = case({"separable"}, MEAN, sites=1_100, times=3)[0].data
+    data = data.assign(value=np.exp(data.value / 20) - 2) if "transform" in fields else data
+    fit = fitted(cluster, data, covariance="separable", effects="none", **fields, **BY_MODES)
+    assert fit["converged"] and fit["evaluations"] <= 2
+
+
 def many_stations(stations=2_100, times=2):
     rng = np.random.default_rng(3)
     rows = pd.DataFrame(rng.random((stations, 2)).repeat(times, axis=0), columns=["x", "y"])
@@ -149,7 +155,7 @@ def test_what_it_cannot_do_is_refused_with_a_remedy(cluster):
         error = cluster.evaluate(opened(cluster, data), parameters, covariance="separable", **fields)["error"]
         assert error["code"] == "invalid_input" and remedy in error["message"] and "2100 stations" in error["message"]
         assert remedy in str(refusal(opened, cluster, data, optimize=fields | {"covariance": "network"}))
-    drawn = {"predict": rows[:2].to_dict("list"), "draws": 2, "covariance": "separable"}
-    assert "there are no draws" in cluster.evaluate(opened(cluster, rows), parameters, **drawn)["error"]["message"]
+    draws = {"predict": rows[:2].to_dict("list"), "draws": 2, "covariance": "separable"}
+    assert "there are no draws" in cluster.evaluate(opened(cluster, rows), parameters, **draws)["error"]["message"]
     error = cluster.evaluate(opened(cluster, rows), parameters | {"nugget": 0}, covariance="separable")["error"]
     assert error["code"] == "inaccurate" and "raise the nugget" in error["message"]

@@ -5,7 +5,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from cluster import refusal
-from dense_network import Network
+from dense_network import VARIANCE, Network, axes_of, point_of, with_values
 from test_effects import MEAN, REML, assert_sites_are_left_out, assert_within_bounds, evaluate, fitted, opened, rows_of
 
 # Each has its features and its mean.
@@ -29,22 +29,12 @@ CASES = {
 def case(features, mean, sites=22, times=21, seed=0):
     """A panel with gaps in no order, as a dense model; new sites; and the fields of a request."""
     sites, times = (9, 8) if "few" in features else (sites, times)
-    rng, size, rows = np.random.default_rng(seed), 37.0, (sites + 3) * times
+    rng, size, rows = np.random.default_rng(seed), VARIANCE, (sites + 3) * times
     site, moment = np.divmod(np.arange(rows), times)
-    axes, width = (["lon", "lat"], 111) if "sphere" in features else (["x", "y"], 1)
-    table = pd.DataFrame(rng.random((rows, 2))[site], columns=axes).assign(height=rng.random(rows)[site])
+    table = pd.DataFrame(rng.random((rows, 2))[site], columns=axes_of(features)).assign(height=rng.random(rows)[site])
     steps = rng.exponential(size=times) if "uneven" in features else np.ones(times)
     table["time"] = 1e4 + steps.cumsum()[moment] + ("own times" in features) * rng.random(rows)
-    parameters = {"variance": size, "range": 0.2 * width, "smoothness": 0.9, "nugget": 0.2 * size}
-    fields = {"mean": mean, "covariance": "separable" if "separable" in features else "network"}
-    if "anisotropic" in features:
-        parameters |= {"ratio": 0.5, "angle": 30}
-        fields["covariance"] += ",anisotropic"
-    parameters["time_range"] = 1.5
-    if "separable" not in features:
-        parameters |= {"static_variance": size / 2, "drift_variance": size / 3, "drift_range": 6}
-    if "separable" not in features or "effects" in features:
-        parameters["effect_variance"] = size / 4
+    parameters, fields = point_of(features, mean, smoothness=0.9)
     if "timeless" in features:
         in_time = ("time_range", "static_variance", "drift_variance", "drift_range")
         parameters, fields["covariance"] = {name: it for name, it in parameters.items() if name not in in_time}, None
@@ -75,8 +65,7 @@ def case(features, mean, sites=22, times=21, seed=0):
     # Gaps, new sites, and both before, between and after the data's times.
     new = pd.concat([table[~is_kept][:6], table[site >= sites][:: times // 3]])
     new = pd.concat([new, new[::4].assign(time=lambda it: it.time + np.resize([-30, 0.3, 25], len(it)))])
-    values = np.linalg.cholesky(Network(data, parameters).sigma) @ rng.standard_normal(len(data))
-    return Network(data.assign(value=values + bool(mean) * (50 + 4 * data.height)), parameters, mean), new, fields
+    return with_values(rng, data, parameters, mean), new, fields
 
 
 @pytest.fixture(scope="module", params=CASES)
@@ -340,3 +329,18 @@ def test_a_station_is_known_again_after_rounding_and_a_near_miss_is_told(cluster
     assert (gaps.lon + 360 - 360 != gaps.lon).any() and "warnings" not in found["prediction"]
     found = evaluate(cluster, dense, fields | {"predict": gaps.astype(np.float32).astype(float).to_dict("list")})
     assert found["prediction"]["warnings"][0].startswith("6 of the new sites are all but at a station")
+
+
+@pytest.mark.parametrize("unit", [1e-9, 1e9])
+def test_two_pollutants_may_have_units_that_are_far_apart(cluster, unit):
+    dense, _, fields = case({"pollutants", "twice"}, None, sites=14, times=12)
+    is_second = dense.data.kind == 2
+    data = dense.data.assign(value=20 + dense.data.value, second=1.0 * is_second, its=dense.data.height * is_second)
+    fields["mean"] = {"covariates": ["height", "second", "its"]}
+    rescaled, point = data.assign(value=data.value * unit**data.second), dense.parameters
+    moved, jacobian = {"scale2": unit * point["scale2"], "nugget2": unit**2 * point["nugget2"]}, np.log(unit) * sum(is_second)
+    plain = cluster.evaluate(opened(cluster, data), point, **fields)
+    answer = cluster.evaluate(opened(cluster, rescaled), point | moved, **fields)
+    assert answer.get("loglik") == pytest.approx(plain["loglik"] - jacobian, rel=1e-8), answer
+    plain, fit = (fitted(cluster, it, **fields) for it in (data, rescaled))
+    assert fit["loglik"] == pytest.approx(plain["loglik"] - jacobian, abs=0.05)

@@ -76,7 +76,7 @@ impl Aims {
             gaps_knots: knots / 10.0,
             far_field: 0.1,
             derivatives: 1.0,
-            residual: crate::knob("RS", 0.1) * defect,
+            residual: 0.1 * defect,
             trace_probes,
             information_probes: 1,
         }

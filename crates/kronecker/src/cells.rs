@@ -182,7 +182,7 @@ fn grow(sites: &Sites, stations: Range<usize>, cells: &mut Vec<Cell>, all: &mut 
         }
         all
     };
-    let stride = stations.len().div_ceil(crate::knob("PT", POINTS as f64) as usize);
+    let stride = stations.len().div_ceil(POINTS);
     let (sample, mut points) = (stations.clone().step_by(stride), stations.clone());
     if stride > 1 {
         points = all.len()..all.len() + sample.len();

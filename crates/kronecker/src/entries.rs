@@ -193,7 +193,7 @@ impl Maker<'_> {
         let Cell { stations, weights, .. } = &cells[b];
         if at_stations {
             return self.with_points(a, b);
-        } else if stations.len() >= LARGE || cells[b].stride > 1 {
+        } else if cells[b].stride > 1 {
             return self.with_points(a, b).times(weights);
         }
         // A leaf's block serves all the small cells that it lies in.

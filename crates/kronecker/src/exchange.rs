@@ -16,6 +16,21 @@ use tile::{Dense, Original, PANEL, Precision, STRIP};
 /// It may have been padded with zeros.
 pub type Parcel = Vec<f64>;
 
+/// Cuts some numbers into so many parcels, since a node may have no room to receive them as one.
+pub fn pieces(numbers: &[f64], count: usize) -> impl Iterator<Item = Parcel> {
+    numbers.chunks(numbers.len().div_ceil(count).max(1)).map(Vec::from).pad_using(count, |_| Vec::new())
+}
+
+/// Puts them together again, if they were so `many`. It is empty if they are.
+pub fn joined(pieces: &[Parcel], many: usize) -> Parcel {
+    pieces
+        .iter()
+        .flat_map(|piece| piece.iter().take(many.div_ceil(pieces.len())))
+        .take(many)
+        .copied()
+        .collect()
+}
+
 /// What a task makes.
 #[derive(Default)]
 pub struct Made {
@@ -39,6 +54,8 @@ pub enum Source {
     Shared(usize, usize),
     /// That one, but only from the task with the reader's own number.
     Own(usize, usize),
+    /// From that task, as many parcels from that one on as the third number says. They are the [pieces] of a long one.
+    Pieces(usize, usize, usize),
     None,
 }
 
@@ -50,7 +67,10 @@ impl Source {
 
     fn round(self) -> Option<usize> {
         match self {
-            Self::Dealt(round, _) | Self::Shared(round, _) | Self::Own(round, _) => Some(round),
+            Self::Dealt(round, _)
+            | Self::Shared(round, _)
+            | Self::Own(round, _)
+            | Self::Pieces(round, ..) => Some(round),
             Self::None => None,
         }
     }
@@ -138,6 +158,7 @@ impl Exchange {
         match source {
             Source::Dealt(round, _) | Source::Shared(round, _) => self.rounds[round].tasks,
             Source::Own(..) => 1,
+            Source::Pieces(.., count) => count,
             Source::None => 0,
         }
     }
@@ -153,6 +174,7 @@ impl Exchange {
                 Source::Dealt(round, first) => ([round, step], first + task),
                 Source::Shared(round, parcel) => ([round, step], parcel),
                 Source::Own(round, parcel) => ([round, task], parcel),
+                Source::Pieces(round, first, _) => ([round, task], first + step),
                 Source::None => unreachable!("it has no step"),
             });
         }
@@ -172,8 +194,14 @@ impl TaskClass<2> for Exchange {
         counts.into_iter().enumerate().flat_map(|(round, tasks)| (0..tasks).map(move |task| [round, task]))
     }
 
+    /// Rounds of one batch go to each node in turn, since a gang keeps their tiles. The last is where the answers are made.
     fn home(&self, [round, task]: [usize; 2]) -> Home {
-        Home { node: task * self.nodes / self.rounds[round].tasks, strand: task }
+        let is_lone = |it: &&Round| it.tasks == 1 && self.rounds[0].tasks > 1;
+        let node = match is_lone(&&self.rounds[round]) {
+            true => self.rounds[round + 1..].iter().filter(is_lone).count() % self.nodes,
+            false => task * self.nodes / self.rounds[round].tasks,
+        };
+        Home { node, strand: task }
     }
 
     fn rank(&self, [round, task]: [usize; 2]) -> u64 {

@@ -66,7 +66,3 @@ pub use self::algorithm::{ByModes, takes};
 pub use self::draft::Draft;
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
-
-fn knob(name: &str, usual: f64) -> f64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}

@@ -21,7 +21,7 @@ use tile::{Intact, Sealed};
 use tiled::{Arithmetic, Tiling, grid};
 
 use crate::aims::{TRACE_PROBES, information_probes};
-use crate::exchange::Source::{Dealt, Own, Shared};
+use crate::exchange::Source::{Dealt, Own, Pieces, Shared};
 use crate::exchange::{self, Exchange, Made, Parcel, Round, Source};
 use crate::gradient::Parts;
 use crate::ground::Stream;
@@ -149,7 +149,7 @@ impl<'a> Builder<'a> {
     ) -> usize {
         let picked =
             self.by_batch(batches, [Dealt(weights, 0), before], |task, [weights, before], reaches| {
-                task.pick(weights, before.first().map_or(&[], |it| it), reaches)
+                task.pick(weights, &before, reaches)
             });
         self.by_region(batches, [Dealt(picked, 0), Source::after(of_gaps)], move |task, [picked, _]| {
             task.solve(picked, Solving { are_gaps: true, inform })
@@ -186,8 +186,9 @@ impl<'a> Builder<'a> {
     /// Returns the parcels of which one has the images of the solution, in a rough evaluation.
     fn solution(&mut self, of_gaps: Option<usize>) -> Vec<Source> {
         let (vectors, regions) = (self.run.setup.data_vectors(), self.run.regions());
-        let (batches, own) =
-            (Batches { vectors, each: vectors }, |step, it: Refined| Own(step, regions + it as usize));
+        let (batches, own) = (Batches { vectors, each: vectors }, |step, it: Refined| {
+            Pieces(step, regions * it as usize, regions)
+        });
         let mut steps =
             vec![self.by_batch(batches, [], |task, [], reaches| task.refine(None, false, reaches))];
         for nth in 1..=REFINEMENTS {
@@ -198,19 +199,11 @@ impl<'a> Builder<'a> {
                 changes = [fills, self.solve_fills(batches, fills)].map(|round| Dealt(round, 0));
             }
             let sources = [own(step, Refined::Solution), Dealt(solved, 0), changes[0], changes[1]];
-            steps.push(self.by_batch(
-                batches,
-                sources,
-                move |task, [before, solved, fills, for_fills], reaches| {
-                    task.refine(
-                        Some((&before[0], [&solved, &fills, &for_fills])),
-                        nth == REFINEMENTS,
-                        reaches,
-                    )
-                },
-            ));
+            steps.push(self.by_batch(batches, sources, move |task, given, reaches| {
+                task.refine(Some(given), nth == REFINEMENTS, reaches)
+            }));
         }
-        self.parts.extend(steps.iter().map(|&step| own(step, Refined::Forms)));
+        self.parts.extend(steps.iter().map(|&step| Own(step, regions * Refined::Forms as usize)));
         self.products.extend(steps.iter().map(|&step| own(step, Refined::Products)));
         self.measured.extend(&steps);
         steps.iter().map(|&step| own(step, Refined::Images)).collect()
@@ -286,7 +279,8 @@ impl<'a> Builder<'a> {
             if task.run.predicts {
                 all.extend(task.explained(&given[count]));
             }
-            all.extend(given[count + 1..].iter().flatten().flatten());
+            let products = (1 + task.run.predictions()) * task.run.setup.data_vectors();
+            all.extend(given[count + 1..].iter().flat_map(|step| exchange::joined(step, products)));
             Ok(vec![all].into())
         });
     }

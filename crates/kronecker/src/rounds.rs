@@ -19,7 +19,7 @@ use crate::aims::Effort;
 use crate::columns::{Columns, places_in, union};
 use crate::complete::Complete;
 use crate::entries::variables;
-use crate::exchange::{Made, Parcel};
+use crate::exchange::{Made, Parcel, joined, pieces};
 use crate::gaps::{self, Probes};
 use crate::gradient::Parts;
 use crate::ground::{Ground, Stream};
@@ -62,15 +62,16 @@ pub enum Announced {
     Traces,
 }
 
-/// The parcels that a [step of the solution](Task::refine) has after those for the regions.
+/// What a [step of the solution](Task::refine) has after the residuals. Each takes as many parcels as there are regions.
 #[derive(Clone, Copy)]
 pub enum Refined {
-    Solution,
+    Solution = 1,
     OnGaps,
-    Forms,
+    Products,
     /// In a rough evaluation, those of the values' solution under each derivative.
     Images,
-    Products,
+    /// This takes only one.
+    Forms,
 }
 
 impl Intact for Run {
@@ -369,12 +370,13 @@ impl Task<'_> {
     }
 
     /// The entries of some weights at the gaps, added to any that were there `before`.
-    pub fn pick(&self, solved: Vec<Parcel>, before: &[f64], [columns, _, gaps]: &[Reaches; 3]) -> Outcome {
+    pub fn pick(&self, solved: Vec<Parcel>, before: &[Parcel], [columns, _, gaps]: &[Reaches; 3]) -> Outcome {
         if solved[0].is_empty() {
             return Ok(Made::default());
         }
         let mut picked = self.ground.at_gaps(&columns.weights(self.ground, &{ solved }, self.vectors()));
-        tile::rows::add(picked.entries_mut(), 1.0, before);
+        let before = joined(before, picked.entries().len());
+        tile::rows::add(picked.entries_mut(), 1.0, &before);
         Ok(gaps.deal_gaps(&picked).into())
     }
 
@@ -424,24 +426,24 @@ impl Task<'_> {
     /// changes of the fills and their solution for those. If that has converged, or `is_last`, it is checked.
     pub fn refine(
         &self,
-        before: Option<(&[f64], [&[Parcel]; 3])>,
+        before: Option<[Vec<Parcel>; 4]>,
         is_last: bool,
         [columns, _, gaps]: &[Reaches; 3],
     ) -> Outcome {
-        let (ground, vectors) = (self.ground, self.vectors());
+        let (ground, vectors, regions) = (self.ground, self.vectors(), self.run.regions());
         let solution = match before {
             None => Solution::first(ground),
-            Some(([], _)) => return Ok(Made::default()),
-            Some((parcel, [for_residuals, fills, for_fills])) => {
-                let Solution { mut weights, fills: mut all } = Solution::of_parcel(ground, parcel);
+            Some([solution, ..]) if solution[0].is_empty() => return Ok(Made::default()),
+            Some([solution, for_residuals, fills, for_fills]) => {
+                let Solution { mut weights, fills: mut all } = Solution::of_pieces(ground, &{ solution });
                 for (sign, solved) in [(1.0, for_residuals), (-1.0, for_fills)] {
                     tile::rows::add(
                         weights.entries_mut(),
                         sign,
-                        columns.weights(ground, solved, vectors).entries(),
+                        columns.weights(ground, &solved, vectors).entries(),
                     );
                 }
-                tile::rows::add(all.entries_mut(), -1.0, gaps.fills(ground, fills, vectors).entries());
+                tile::rows::add(all.entries_mut(), -1.0, gaps.fills(ground, &fills, vectors).entries());
                 Solution { weights, fills: all }
             }
         };
@@ -449,7 +451,8 @@ impl Task<'_> {
             Progress::Ended(sums) => *sums,
             Progress::Residuals(residuals) => {
                 let mut parcels = columns.deal(ground, &residuals);
-                parcels.extend([solution.parcel(), ground.at_gaps(&solution.weights).entries().to_vec()]);
+                parcels.extend(pieces(&solution.parcel(), regions));
+                parcels.extend(pieces(ground.at_gaps(&solution.weights).entries(), regions));
                 return Ok(parcels.into());
             }
         };
@@ -458,18 +461,21 @@ impl Task<'_> {
         let images =
             self.images(x, informs, |image| forms.extend_from_slice(ground.gram(x, image).entries()))?;
         parts.forms.entries_mut().copy_from_slice(&forms);
-        let mut parcels = vec![Vec::new(); self.run.regions() + Refined::Forms as usize];
-        parcels.extend([parts.parcel(), images.entries().to_vec()]);
-        if self.run.predicts {
-            parcels.push(crate::map::products(ground, self.run.wanted(ground), x)?);
-        }
+        let products = self
+            .run
+            .predicts
+            .then(|| crate::map::products(ground, self.run.wanted(ground), x))
+            .transpose()?;
+        let long = [&[], &[], &[], products.as_deref().unwrap_or_default(), images.entries()];
+        let parcels = long.into_iter().flat_map(|it| pieces(it, regions)).chain([parts.parcel()]).collect();
         Ok(Made { parcels, sums: Some(sums) })
     }
 
     /// Hands out the images that one of the `steps` has made.
     pub fn deal_images(&self, steps: &[Vec<Parcel>], [columns, ..]: &[Reaches; 3]) -> Outcome {
         let mut images = Rows::zeros(self.ground.grid.stations(), self.columns());
-        steps.iter().flatten().for_each(|parcel| tile::rows::add(images.entries_mut(), 1.0, parcel));
+        let many = images.entries().len();
+        steps.iter().for_each(|step| tile::rows::add(images.entries_mut(), 1.0, &joined(step, many)));
         Ok(columns.deal(self.ground, &images).into())
     }
 }

@@ -9,7 +9,7 @@ use tile::Twofold;
 use tile::rows::{Rows, add, dot};
 
 use crate::ROUNDOFF;
-use crate::exchange::Parcel;
+use crate::exchange::{Parcel, joined};
 use crate::grid::Grid;
 use crate::ground::Ground;
 use crate::modes::InSpace;
@@ -59,9 +59,10 @@ impl Solution {
         [self.weights.entries(), self.fills.entries()].concat()
     }
 
-    pub fn of_parcel(Ground { grid, setup, .. }: &Ground, parcel: &[f64]) -> Self {
-        let (vectors, mut numbers) = (setup.data_vectors(), parcel.iter());
-        let mut next = |_, _| *numbers.next().expect("the parcel has them all");
+    pub fn of_pieces(Ground { grid, setup, .. }: &Ground, pieces: &[Parcel]) -> Self {
+        let vectors = setup.data_vectors();
+        let mut numbers = joined(pieces, vectors * (grid.cells() + grid.gaps())).into_iter();
+        let mut next = |_, _| numbers.next().expect("the parcel has them all");
         let weights = Rows::from_fn(grid.stations(), vectors * grid.times(), &mut next);
         Self { weights, fills: Rows::from_fn(grid.gaps(), vectors, next) }
     }

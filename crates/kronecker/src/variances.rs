@@ -130,7 +130,9 @@ impl Explaining<'_> {
             }
             let (times, vectors) = (modes.values.len(), &modes.vectors);
             let in_time = Rows::from_fn(times, times, |r, c| vectors[r][mode] * vectors[c][mode]);
-            local.add_inverses(&[inverse], &[in_time], &mut among_gaps);
+            if !gaps.is_empty() {
+                local.add_inverses(&[inverse], &[in_time], &mut among_gaps);
+            }
         }
 
         among_gaps.mirror();

@@ -16,7 +16,7 @@ use crate::entries::{Maker, Piece, of_mode};
 use crate::ground::{Ground, Stream};
 
 /// The most stations in a block of the complete panel, and in one of the gaps unless its halo is wide.
-const BLOCKS: [usize; 2] = [192, 256];
+const BLOCKS: [usize; 2] = [128, 256];
 /// Two blocks try a window together if theirs have this many times their stations.
 const WIDE: usize = 7;
 /// At first a cell is split if it is within this share of its diagonal from the block.
@@ -55,10 +55,7 @@ pub struct Window {
 
 /// Those of the complete panel, for the blocks of a region. They have only earlier stations.
 pub fn of_complete(ground: &Ground, maker: &mut Maker, region: usize) -> Result<Vec<Window>, Failure> {
-    let blocks = ground.cells.within(
-        region,
-        crate::knob("B0", BLOCKS[0] as f64) as usize / if ground.aims.is_checked { 1 } else { 2 },
-    );
+    let blocks = ground.cells.within(region, BLOCKS[0]);
     blocks
         .into_iter()
         .map(|block| Search { ground, block, purpose: Purpose::Complete }.window(maker))
@@ -148,12 +145,7 @@ impl Search<'_> {
 
     /// That of its cells' highest moments. A higher one saves splits, but makes the first trial dearer.
     fn degree(&self) -> usize {
-        (match (self.ground.aims.is_checked, self.is_all_round()) {
-            (true, false) => crate::knob("DG", 3.0),
-            (true, true) => crate::knob("DV", 2.0),
-            (false, false) => 2.0,
-            _ => crate::knob("DR", 1.0),
-        }) as usize
+        1 + usize::from(self.ground.aims.is_checked) + usize::from(!self.is_all_round())
     }
 
     fn may_join_halo(&self, cell: usize) -> bool {
@@ -176,11 +168,7 @@ impl Search<'_> {
     fn window(&self, maker: &mut Maker) -> Result<Window, Failure> {
         let (cells, mut outer, mut halo) = (&*self.ground.cells, Vec::new(), Vec::new());
         let (own, budget) = (leaves(cells, self.block), self.budget());
-        let share = if self.is_all_round() {
-            crate::knob("SE", SHARES.excess)
-        } else {
-            crate::knob("SC", SHARES.complete)
-        };
+        let share = if self.is_all_round() { SHARES.excess } else { SHARES.complete };
         let (to_split, to_keep) = (share * budget, WORTH_KEEPING * share * budget);
         self.cover(cells.root(), &mut outer);
         for round in 1.. {
@@ -192,8 +180,7 @@ impl Search<'_> {
             let splits = |(piece, places): (&Piece, &Range<usize>)| {
                 let noise: f64 = sketch.noise[places.clone()].iter().sum();
                 piece.moments.is_some()
-                    && (beyond(places, RANKS[self.degree() - 1]) > to_split
-                        || noise > crate::knob("NS", 1.0) * to_keep)
+                    && (beyond(places, RANKS[self.degree() - 1]) > to_split || noise > to_keep)
             };
             if may_grow && outer.iter().zip(&places).any(splits) {
                 let split = |it @ (&piece, _): (&Piece, _)| match cells[piece.cell].halves {
@@ -212,15 +199,9 @@ impl Search<'_> {
                     sketch.pull.select(places.clone()),
                 )
             };
-            tracing::debug!(
-                round,
-                order = sketch.worth.len(),
-                "{}",
-                if self.is_all_round() { "search round" } else { "search half" }
-            );
             let mut pulled = outer.iter().zip(&places).map(kept).collect_vec();
             if self.is_all_round() {
-                halo = self.take_halo(&mut pulled, crate::knob("SH", SHARES.halo) * budget);
+                halo = self.take_halo(&mut pulled, SHARES.halo * budget);
             }
             outer = pulled.into_iter().map(|it| it.0).filter(|piece| piece.moments != Some(0)).collect();
             break;

@@ -24,7 +24,7 @@ const WORTH_A_SAMPLE: usize = 2;
 /// A climb on a sample ends when so little is left to gain there, or after so many evaluations.
 const CLIMB: (f64, usize) = (0.02, 40);
 /// Each draft's defect for a row, and its probes; and when a climb on it ends.
-const DRAFTS: [((f64, usize), (f64, usize)); 2] = [((2e-3, 2), (3.0, 12)), ((1e-4, 32), (0.15, 4))];
+const DRAFTS: [((f64, usize), (f64, usize)); 2] = [((2e-3, 2), (3.0, 12)), ((1e-4, 32), (0.025, 4))];
 /// A draft's windows change from point to point. That moves its log-likelihood by up to this share of its defect.
 const JITTER: f64 = 0.03;
 /// The gradient changes about evenly along a step of up to this length.
@@ -66,14 +66,7 @@ impl Search {
         let (mut peaks, rows) = (self.peaks_of_samples(&marked, &ground), dataset.len());
         let restricted = self.options.mean.as_ref().is_some_and(|mean| mean.reml);
         let draft = Draft::new(&space.guess, (&{ dataset }, marked), Draft::MOST_ROWS, restricted);
-        for (draft, (nth, ((defect, probes), end))) in
-            itertools::iproduct!(&draft, DRAFTS.into_iter().enumerate())
-        {
-            let knob = |name: &str, usual: f64| {
-                std::env::var(format!("{name}{nth}")).map_or(usual, |it| it.parse().unwrap())
-            };
-            let (defect, probes, end) =
-                (knob("DF", defect), knob("PR", probes as f64) as usize, (knob("TO", end.0), end.1));
+        for (draft, ((defect, probes), end)) in itertools::iproduct!(&draft, DRAFTS) {
             let effort = (defect * draft.rows() as f64, probes);
             let (weight, starts) =
                 (rows as f64 / draft.rows() as f64, peaks.iter().map(|it| it.model).collect());
