@@ -112,7 +112,7 @@ def test_a_fit_ends_at_the_maximum(cluster):
 
 @pytest.mark.parametrize("features", [set(), {"separable", "smooth", "towns"}])
 def test_modes_that_are_interpolated_agree_with_the_filter(cluster, features):
-    parameters, fields = point_of(features, MEAN, smoothness=2.2 if "smooth" in features else 0.6)
+    parameters, fields = point_of(features, None, smoothness=2.2 if "smooth" in features else 0.6)
     fit = opened(cluster, many_stations(300, 30)[0])
     answer, exact = (cluster.evaluate(fit, parameters, gradient=True, **fields, **it) for it in (BY_MODES, {}))
     assert answer["report"]["method"] == "kronecker" and not answer["report"]["retries"]
