@@ -187,3 +187,22 @@ fn the_forms_of_all_derivatives_are_within_their_errors() {
         }
     }
 }
+
+#[test]
+fn whole_products_may_share_an_operator() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let (sites, tree) = common::tree_of(&common::layout(common::LAYOUTS[0], 12_288, &mut rng), 6);
+    let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 0.3, 0.5, 0.0)));
+    let rows = Vec::from_iter(0..sites.len() as u32);
+    for vectors in [2, 24] {
+        let operator = Operator::new(tree.clone(), covariance.clone(), 1e-6, vectors).unwrap();
+        let all = Vec::from_iter((0..4).map(|_| signs(sites.len() * vectors, &mut rng)));
+        let times = |x: &Vec<f64>| {
+            let mut y = vec![0.0; x.len()];
+            operator.times(&rows, x, &mut y).map(|_| y).unwrap()
+        };
+        let [alone, together] =
+            [1, 4].map(|it| geometry::with_threads(it, || geometry::in_parallel(all.iter(), times)));
+        assert!(alone == together, "{vectors} vectors");
+    }
+}

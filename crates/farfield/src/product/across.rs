@@ -162,7 +162,7 @@ impl<'a> Across<'a> {
     fn shared_block(&self, both: &mut [Grid; 2], error: f64, multiplier: &mut Multiplier) {
         let pair = [both[0].cluster, both[1].cluster];
         let [own, other] = if pair[0].part() == self.part { [0, 1] } else { [1, 0] };
-        let left = self.operator.values.take_or_leave(pair, self.part, || {
+        let left = self.operator.passing(self.vectors).values.take_or_leave(pair, self.part, || {
             both[other].values = Some(Doubles::zeros(both[other].points * self.operator.width));
             self.block(both, [true; 2], (false, error), multiplier);
             let values = both[other].values.take().expect("the block leaves them");

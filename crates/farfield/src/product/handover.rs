@@ -4,10 +4,20 @@
 
 use std::sync::{Arc, Mutex};
 
+use covariance::Sample;
 use rustc_hash::FxHashMap;
+use tile::Doubles;
 
 use super::expansion::Expansion;
 use crate::tree::Id;
+
+/// What of that depends on the vectors. No two products may share it.
+#[derive(Default)]
+pub struct Passing {
+    /// For few vectors, what a block of entries gives to the second part's side.
+    pub(super) values: Handover<(Doubles, Sample)>,
+    pub(super) remade: Remade,
+}
 
 /// By the clusters of a pair.
 pub(super) struct Handover<T>(Mutex<Waiting<T>>);

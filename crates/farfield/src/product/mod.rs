@@ -40,7 +40,7 @@ mod whole;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use covariance::{Accuracy, Covariance, Sample, Sampler};
+use covariance::{Accuracy, Covariance, Sampler};
 use itertools::Itertools;
 use tile::Doubles;
 
@@ -50,7 +50,8 @@ use self::errors::Charges;
 pub use self::errors::Errors;
 use self::expansion::Space;
 pub use self::forms::{Form, Forms};
-use self::handover::{Handover, Remade};
+use self::handover::Handover;
+pub use self::handover::Passing;
 use self::narrowing::Narrowing;
 pub use self::package::{Contents, Package, Packing, Vectors, Watched};
 use self::pairs::{Cover, Plan};
@@ -84,9 +85,8 @@ pub struct Operator {
     /// For each region, and for each of its [partners](Tree::partners) that is no later, the pairs that cover their block.
     covers: Vec<OnceLock<Vec<Cover>>>,
     tables: Handover<Table>,
-    /// For few vectors, what a block of entries gives to the second part's side.
-    values: Handover<(Doubles, Sample)>,
-    remade: Remade,
+    /// That of its one product, unless the vectors [have their own](Vectors::passing).
+    passing: Passing,
 }
 
 /// One region's share of a product.
@@ -134,8 +134,7 @@ impl Operator {
             sampler: None,
             narrowing: Narrowing::default(),
             tables: Handover::default(),
-            values: Handover::default(),
-            remade: Remade::default(),
+            passing: Passing::default(),
         })
     }
 

@@ -109,9 +109,10 @@ impl<'a> Known<'a> {
         operator: &'a Operator,
         (part, package): (usize, Package<'a>),
         wanted: &Wanted,
-        vectors: &dyn Vectors,
+        vectors: &'a dyn Vectors,
     ) -> Self {
-        let (Operator { tree, narrowing, remade, .. }, space) = (operator, operator.space());
+        let (Operator { tree, narrowing, .. }, space) = (operator, operator.space());
+        let remade = &operator.passing(vectors).remade;
         let (gathered, made) = Default::default();
         let mut known = Self { tree, space, narrowing, remade, package, gathered, made };
         let is_missing = |&(&id, &degrees): &(&Id, &Staircase)| {

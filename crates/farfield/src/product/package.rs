@@ -127,6 +127,11 @@ pub trait Vectors {
     /// in the region's [run](crate::Tree::run).
     fn gather(&self, region: usize, sites: &[u32], rows: &mut [f64]);
 
+    /// Their own store, if the operator multiplies other vectors too.
+    fn passing(&self) -> Option<&super::Passing> {
+        None
+    }
+
     /// Is shown numbers before they are used, so that a test can spoil them.
     fn watch(&self, watched: Watched, numbers: &mut [f64]);
 }

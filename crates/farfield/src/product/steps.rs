@@ -21,6 +21,10 @@ const REMADE: usize = 192;
 const HANDED_OVER: usize = 256;
 
 impl Operator {
+    pub(super) fn passing<'a>(&'a self, vectors: &'a dyn Vectors) -> &'a super::Passing {
+        vectors.passing().unwrap_or(&self.passing)
+    }
+
     /// A part's own package. A region's is made from its vectors, and a union's from the packages of its halves.
     pub fn prepare(&self, part: usize, vectors: &dyn Vectors) -> Packing {
         let (tree, whole) = (&*self.tree, Id::of_part(part));
@@ -38,8 +42,8 @@ impl Operator {
             return packing;
         }
         self.tables.widen(HANDED_OVER * tree.run(part).len());
-        self.values.widen(HANDED_OVER * tree.run(part).len());
-        self.remade.widen(self.width * size_of::<f64>() * tree.run(part).len());
+        self.passing(vectors).values.widen(HANDED_OVER * tree.run(part).len());
+        self.passing(vectors).remade.widen(self.width * size_of::<f64>() * tree.run(part).len());
         let sides = self.sides(part, |_| true).collect_vec();
         // A half gets the degrees of the cluster round it, so that an export may send it in place of that.
         let read = Wanted::new(tree, sides.iter().map(|it| it.0));

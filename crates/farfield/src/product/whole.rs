@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use geometry::in_parallel;
 use tile::Doubles;
 
-use super::{Contents, Errors, Operator, Package, Packing, Vectors, Watched};
+use super::{Contents, Errors, Operator, Package, Packing, Passing, Vectors, Watched};
 
 /// Vectors with a row for each site, in the caller's order.
 struct Whole<'a> {
@@ -13,6 +13,7 @@ struct Whole<'a> {
     x: &'a [f64],
     rows: &'a [u32],
     packages: Vec<(Contents, Doubles)>,
+    passing: Passing,
 }
 
 impl Whole<'_> {
@@ -37,6 +38,10 @@ impl Vectors for Whole<'_> {
         }
     }
 
+    fn passing(&self) -> Option<&Passing> {
+        Some(&self.passing)
+    }
+
     fn watch(&self, _: Watched, _: &mut [f64]) {}
 }
 
@@ -44,7 +49,10 @@ impl Operator {
     /// Writes its product with `x` to `y`. They may have fewer vectors than it was made for. `rows` has the row of each of
     /// the tree's sites. Nothing if the plan has been damaged.
     pub fn times(&self, rows: &[u32], x: &[f64], y: &mut [f64]) -> Option<Errors> {
-        let (tree, mut whole) = (&*self.tree, Whole { operator: self, x, rows, packages: Vec::new() });
+        let (tree, mut whole) = (
+            &*self.tree,
+            Whole { operator: self, x, rows, packages: Vec::new(), passing: Passing::default() },
+        );
         let package = |part: usize, whole: &Whole| {
             let Packing { contents, numbers } = self.prepare(part, whole);
             (contents, Doubles::copy_of(&Vec::from_iter(numbers.iter().map(|piece| &piece[..])).concat()))
