@@ -67,7 +67,11 @@ impl Spy for Tamper {
                 numbers.set(0, 0, f64::from_bits(numbers.get(0, 0).to_bits() ^ 1 << bit))
             }
         }
-        *held = Held::Whole(Arc::new(Original::new(numbers, held.numbers().precision())));
+        // A round's tile has checksums among its numbers, which must not be flushed to zero.
+        *held = Held::Whole(Arc::new(match tile.class {
+            Class::Round => Original::verbatim(numbers),
+            _ => Original::new(numbers, held.numbers().precision()),
+        }));
     }
 }
 
