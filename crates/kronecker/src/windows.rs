@@ -16,7 +16,7 @@ use crate::entries::{Maker, Piece, of_mode};
 use crate::ground::{Ground, Stream};
 
 /// The most stations in a block of the complete panel, and in one of the gaps unless its halo is wide.
-const BLOCKS: [usize; 2] = [128, 256];
+const BLOCKS: [usize; 2] = [224, 256];
 /// Two blocks try a window together if theirs have this many times their stations.
 const WIDE: usize = 7;
 /// At first a cell is split if it is within this share of its diagonal from the block.
@@ -55,7 +55,7 @@ pub struct Window {
 
 /// Those of the complete panel, for the blocks of a region. They have only earlier stations.
 pub fn of_complete(ground: &Ground, maker: &mut Maker, region: usize) -> Result<Vec<Window>, Failure> {
-    let blocks = ground.cells.within(region, BLOCKS[0]);
+    let blocks = ground.cells.within(region, BLOCKS[0] / if ground.aims.is_checked { 1 } else { 2 });
     blocks
         .into_iter()
         .map(|block| Search { ground, block, purpose: Purpose::Complete }.window(maker))
