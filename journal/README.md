@@ -121,6 +121,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [network](network.md) | stations over time by a checked Kalman filter |
 | [pollutants](pollutants.md) | two pollutants, as stations of the filter |
 | [large-panels](large-panels.md) | thousands of stations with gaps, by modes in time and windows in space |
+| [large-panel-fits](large-panel-fits.md) | knots between the modes, sampled cells, a draft for the start, and 800,000 stations |
 | [unequal-noise](unequal-noise.md) | repeated sites are merged, and the basis is scaled by the noise |
 | [schema](schema.md) | the centre, the step and the labels are resolved once: three wrong answers and their siblings |
 | [logs](logs.md) | a model of logarithms that answers in the value's units, with a fitted shift |

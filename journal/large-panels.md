@@ -1,6 +1,6 @@
 # Large panels
 
-Times are core-seconds from single runs on a machine with a load of 50 on 32 cores, with the `quick` profile.
+Times are core-seconds from single runs on a machine with a load of 50 on 32 cores, with the `quick` profile. [A later entry](large-panel-fits.md) takes up what this one leaves open.
 
 ## The problem
 

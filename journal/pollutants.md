@@ -26,9 +26,13 @@ On the same kind of data, the fit takes 2.4 s. At 300 new sites the RMSE falls f
 
 The node dropped the new sites' column of pollutants as unused. Since a site without one is of the first pollutant, every map was of that one, without an error. Dense algebra showed it.
 
+**Units that were 1e9 apart were refused.** The mean's orthonormal basis spanned both pollutants, so under the model its Gram matrix had a condition number of 1e18. A constant for each would have needed all three clients to change, and likewise for each covariate.
+The design could already make terms vanish on the sound rows, where others are flagged by a huge known noise. So each kind of row now has its values' variance for a noise there.
+
+**A panel of 800,000 rows was refused,** with a bound of 8e-9. Lemma 53's bound for a lasting field had been switched off for two pollutants. It now holds for them too, with a factor of `4/(1 − |ρ|)`. We have not run that panel again.
+
 ## What is open
 
-- Units that are 1e9 apart are refused. We suspect the mean, whose constant spans both pollutants and is then all but one of their indicators. A constant for each would mend that.
 - More than two pollutants need a parametrization of their correlations that stays positive definite.
 - Logarithms have one shift for both.
 - Known noise is refused, since the check weighs it against the first pollutant's variance.

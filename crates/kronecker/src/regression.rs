@@ -100,6 +100,7 @@ impl Traced {
             |&(a, b): &(usize, usize)| combinations.iter().any(|it| it.weights[a] * it.weights[b] != 0.0);
         let pairs = iproduct!(0..count, 0..count).filter(is_used).collect_vec();
         let mut inner = vec![[Twofold::ZERO; 2]; pairs.len()];
+        #[expect(clippy::needless_range_loop, reason = "it is a row of each product")]
         for row in 0..order {
             for (&(a, b), [plain, with_matrix]) in pairs.iter().zip(&mut inner) {
                 *with_matrix += dot(&columns(a)[row], &products[b][row]);
