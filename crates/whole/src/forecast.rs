@@ -1,6 +1,6 @@
 //! What the whole factor is expected to cost.
 
-use tiled::forecast::{Cost, USUAL_LEGS, sweep_flops};
+use tiled::forecast::{Cost, sweep_flops};
 use tiled::{Arithmetic, Machine, Tiling};
 
 const USUAL_RECEIVE_BUDGET: f64 = (512 << 20) as f64;
@@ -8,6 +8,8 @@ const USUAL_RECEIVE_BUDGET: f64 = (512 << 20) as f64;
 const ALLOCATOR_WASTE: f64 = 0.25;
 /// In all double a node has so much arithmetic in hand that it seldom waits for the chain of columns.
 const DENSE_LEGS: f64 = 0.08;
+/// A small factor in mixed precision has next to none, and each of its three sweeps is such a chain too.
+const MIXED_LEGS: f64 = 2.0;
 /// In a sparse factor a column waits for tiles that are a fraction of a dense one, and only for those that it lists.
 const SPARSE_LEGS: f64 = 0.1;
 
@@ -16,7 +18,7 @@ pub(super) fn cost(tiling: &Tiling, machine: Machine, vectors: usize, new_sites:
     // The transfers that a column waits for, and the bytes of the open tiles for each entry of one.
     let (legs, open_bytes) = match tiling.arithmetic {
         Arithmetic::Double => (DENSE_LEGS, 64 * 12),
-        Arithmetic::Mixed => (USUAL_LEGS, 64 * 12),
+        Arithmetic::Mixed => (MIXED_LEGS, 64 * 12),
         Arithmetic::Sparse => (SPARSE_LEGS, 128 * 15),
     };
     let vector_bytes = tiling.padded_rows() * (vectors * 8) as f64;
