@@ -13,20 +13,20 @@ use super::matrix::Matrix;
 use super::shape::Shape;
 
 /// The regressions of a level take as long as this many flops for each of its variables.
-const REGRESSING: f64 = 3.9e6;
+const REGRESSING: f64 = 2.9e6;
 /// Above the finest level, making and auditing their covariances takes as long as this many more.
-const EXPANDING: f64 = 2.4e6;
+const EXPANDING: f64 = 2.0e6;
 /// All the arithmetic takes this many times as long if the sites are not in a plane.
-const IN_SPACE: f64 = 1.5;
+const IN_SPACE: f64 = 1.2;
 /// Each derivative that is generated adds this share to the time.
-const DERIVING: f64 = 0.8;
+const DERIVING: f64 = 0.5;
 /// A node's *halo* is what it reads round its own sites. For one with `m` sites, that is as much as this many times the
 /// root of `m` more sites would be.
 const HALO: f64 = 200.0;
 /// Every node is allowed the halo of this many sites, if the dataset has so many. A larger halo is charged with the sites.
 const LARGE_SHARE: f64 = 1e6;
 /// The near pairs that a node is sent, for each site of its halo.
-const BAND_BYTES: f64 = 1_100.0;
+const BAND_BYTES: f64 = 300.0;
 /// A site of the halo costs this share of the regressions of one of the node's own.
 const HALO_WORK: f64 = 0.2;
 /// A pass over the matrix waits for its slowest node, which is slower by this share for each doubling of the gang.
@@ -50,7 +50,7 @@ const MOST_LONE_PAIRS: f64 = 565e6;
 /// What the far field keeps for a derivative, for each site.
 const DERIVATIVE_BYTES: f64 = 400.0;
 /// What the stages' notes take, for each other node.
-const NOTE_SECONDS: f64 = 0.005;
+const NOTE_SECONDS: f64 = 0.003;
 /// The rotations and the moments of the basis, and the audit's tables, for each site. A node has those of its own sites and
 /// round them.
 const BASIS_BYTES: f64 = 1_100.0;
