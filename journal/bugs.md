@@ -284,6 +284,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pause was charged to the quota of seconds](bug-pause-charged.md)
 - [A map counts twice against the quota while it is stored](bug-map-counts-twice.md)
 - [Draws within the quota of seconds are stopped on a wide gang](bug-draws-and-the-seconds-quota.md)
+- [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
 - [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)

@@ -29,6 +29,8 @@ const NEIGHBOURS: usize = 16;
 const DWARFING: f64 = 10.0;
 /// The shifts are settled once none would change by this share of its limit.
 const SETTLED: f64 = 0.25;
+/// The next round measures the effect of at most so many of a round's shifts.
+const MOST_MEASURED: usize = 64;
 
 /// What the rounds so far have found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +38,11 @@ pub struct Screening {
     rounds: usize,
     /// Places in the [series](Series), and their shift on the scale where the model is Gaussian.
     faults: Vec<(Range<usize>, f64)>,
+    /// Some stretches that the last round shifted, each with that change and its sum of `x` before it.
+    steps: Vec<(Range<usize>, [f64; 2])>,
+    /// By length, the largest inflation that such a step has shown near that length. It is the model's, and so says how far a shift
+    /// moves the sum. Where that of the data is less, a shift by it would overshoot.
+    responses: Vec<f64>,
 }
 
 /// The rows, one sensor after another and each in the order of time. A sensor is a site, with one kind of measurement.
@@ -202,8 +209,14 @@ impl Screening {
                 shift,
             }));
         }
-        let mut next = Self { rounds: self.rounds + 1, faults: self.faults.clone() };
-        let chosen = local_maxima(&series, suspects);
+        let (faults, responses) = (self.faults.clone(), self.responses_after(&evidence));
+        let mut next = Self { rounds: self.rounds + 1, faults, steps: Vec::new(), responses };
+        let mut chosen = local_maxima(&series, suspects);
+        for Suspect { places, shift, .. } in chosen.iter_mut().filter(|it| it.places.len() > 1) {
+            *shift /= (next.responses[places.len()] / evidence.inflations[places.len() - 1]).max(1.0);
+            next.steps.push((places.clone(), [*shift, evidence.sums(places.clone())[0]]));
+        }
+        next.steps.truncate(MOST_MEASURED);
         for Suspect { places, shift, .. } in &chosen {
             match next.faults[..self.faults.len()].iter_mut().find(|fault| fault.0 == *places) {
                 // What is left of a huge shift would be lost in its rounding.
@@ -213,10 +226,10 @@ impl Screening {
         }
         if !chosen.is_empty() && next.rounds < MOST_ROUNDS && next.faults.len() <= MOST_FAULTS {
             return Some(next);
-        } else if next.faults.len() > self.faults.len() {
+        } else if !chosen.is_empty() {
             left_out.warnings.push(format!(
                 "the screening stopped with {} suspects left; drop the flagged rows, fit and screen again, or raise the limit",
-                next.faults.len() - self.faults.len()
+                chosen.len()
             ));
         }
         let mut flagged = vec![0.0_f64; values.len()];
@@ -227,6 +240,20 @@ impl Screening {
         }
         left_out.further.push(("flagged".into(), flagged));
         None
+    }
+
+    /// The [responses](Self::responses), with what the `evidence` shows of the last steps.
+    fn responses_after(&self, evidence: &Evidence) -> Vec<f64> {
+        let mut responses = self.responses.clone();
+        responses.resize(LONGEST + 1, 0.0);
+        for (places, [step, before]) in &self.steps {
+            let (length, [now, variances]) = (places.len(), evidence.sums(places.clone()));
+            // No sum of so many entries varies more.
+            let shown = ((before - now) / step / variances).min(length as f64);
+            let near = &mut responses[2 * length / 3..=LONGEST.min(3 * length / 2)];
+            near.iter_mut().for_each(|response| *response = response.max(shown));
+        }
+        responses
     }
 }
 
