@@ -51,3 +51,24 @@ For the last, we fitted 27 cases of 20,000 sites with gradients throughout. The 
 
   So such a step would steer well at 0.4 of the cost. But the last point must then choose its own predictors, which takes 0.65 where keeping them takes 0.28. A fit of two points would gain a fifth, and one of one point nothing.
   Its convergence and its standard errors would rest on a factor that nothing vouches for. Not built.
+
+## The forecast
+
+**A small whole factor was given a gang that slowed it.** In `bench/institute.py` an analyst with few stations held three nodes, whose workers were a third busy. These are the best of five runs on local nodes, on a busy machine.
+
+| Seconds | On 1 node | 2 | 3 | 6 | The useful gang: before | now |
+|---|---|---|---|---|---|---|
+| 2,500 stations | 0.07 | 0.10 | 0.13 | 0.14 | 8 | 1 |
+| 3,500 sites | 0.12 | 0.19 | 0.17 | 0.23 | 12 | 2 |
+| 5,500 sites | 0.20 | 0.27 | 0.31 | 0.33 | 12 | 2 |
+
+The forecast had a column wait for half a transfer, and it waits for about two, since each sweep is a chain too. On that machine two nodes are still one too many, as its kernels are twice as fast as the forecast takes them to be. Over a network such a factor already got one node.
+
+**The multiscale method's constants were fitted again,** after the arithmetic had become cheaper. On twelve cases of 50,000 sites the forecast had been 0.8 to 2.1 times a later point's processor time, and 1.2 to 3.0 with a gradient.
+On twelve others, of 30,000, it is now 0.71 to 1.43 times, but 0.59 for Jason-3's winds. With a gradient it is 0.87 to 1.21, but 0.61 for those and 1.64 for a slab. That machine has AVX-512, and was busy.
+The constants for a gang were fitted to the 42 machines above:
+
+| Cities, seconds | 100,000 sites on 1 node | 4 | 10 | 21 | 42 | 800,000 on 42 |
+|---|---|---|---|---|---|---|
+| measured | 4.4 | 2.2 | 1.2 | 0.97 | 0.81 | 2.3 |
+| forecast | 4.1 | 1.8 | 1.1 | 0.98 | 0.97 | 2.6 |
