@@ -21,6 +21,10 @@ const SHARE_OF_TOP: f64 = 0.05;
 const SHARE_OF_NEAR: f64 = 0.4;
 /// That of level 2.
 const SHARE_OF_SECOND: f64 = 0.08;
+/// That of making the [branches](crate::classes::branch), each of which lives with its first span.
+const SHARE_OF_BRANCHES: f64 = 0.1;
+/// Branches of fewer spans fall about evenly on the nodes.
+const LONG_BRANCH: usize = 16;
 /// A span takes its memory however little work it is, so none counts for less than this share of the mean.
 const LEAST_COST: f64 = 0.8;
 /// Near pairs are counted at the finest level that has at most this many cells.
@@ -68,9 +72,10 @@ impl Shape {
         parts
     }
 
-    /// The group that has the `nth` host of a top level.
+    /// The group that has the `nth` host of a top level. Those of different levels above the first are side by side.
     fn group_of(&self, level: usize, nth: usize) -> usize {
-        nth * self.hosts_of(FIRST_TOP) / self.hosts_of(level)
+        let (groups, hosts) = (self.hosts_of(FIRST_TOP), self.hosts_of(level));
+        nth * groups / hosts + level.saturating_sub(FIRST_TOP + 1) % (groups / hosts)
     }
 
     fn host(&self, group: usize) -> usize {
@@ -104,7 +109,15 @@ impl Shape {
             costs[0] += SHARE_OF_SECOND * run.len() as f64;
             costs
         };
-        near.chunks(together).flat_map(of_run).map(|cost| (1_000.0 * cost) as u16).collect()
+        let mut costs = Vec::from_iter(near.chunks(together).flat_map(of_run));
+        let in_branch = Hierarchy::sites_in_cell(self.levels) / self.spans.size;
+        if in_branch >= LONG_BRANCH {
+            costs
+                .iter_mut()
+                .step_by(in_branch)
+                .for_each(|cost| *cost += SHARE_OF_BRANCHES * in_branch as f64);
+        }
+        costs.into_iter().map(|cost| (1_000.0 * cost) as u16).collect()
     }
 
     /// How many nodes a top level is spread over.
