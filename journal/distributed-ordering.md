@@ -78,6 +78,6 @@ No test cuts a single link while a form is read, so the asking of a home through
 - **Each slice sends a message to each bucket.** That is three million at a hundred million rows, and probably most of the 6 µs a site there. One question for all that a member has would help a narrow gang. On a wide one the shuffle connects every pair of members, and would need two stages.
 - **A file that came as one request** is read by at most sixteen members, each of which fetches all of its numbers.
 - **Few stations with very many rows** still load everywhere, since a piece has at least 4,096 stations. So do draws, leaving out whole sites, and models in time.
-- Leave-one-out by chunk does not treat [rows that all but determine a coefficient](bug-huge-variance-left-out.md) apart. With known noise it did until now; such a row now gets the warning.
+- Leave-one-out by chunk did not treat rows that all but determine a coefficient apart. [It now does](bug-huge-variance-left-out.md).
 - A member that serves records before its own reservation has come uses memory that its account has not yet set aside: about 130 bytes for each row of its share.
 - Every client still holds the whole table.
