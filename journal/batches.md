@@ -37,6 +37,9 @@ At 30,000 sites of cities the simplex gained nothing (18.4 and 18.2), and a grid
 The leader now remembers when each fit last had an answer, and its turn counts from then.
 
 Strict turns have a price of their own. Each point then goes to whichever gang is free next, which must order the sites and make the basis again. On separate machines a later point of 100,000 sites took 1.2 to 1.35 times as long just after its gang had changed.
-So a fit that waits is *patient* for one and a half times as long as its last evaluation took, and meanwhile displaces no fit that is between two points. This is *delay scheduling* (Zaharia and others, 2010). A fit's first point is never patient, and nor does patience matter where both runs fit.
+So a fit that waits is *patient* for one and a half times as long as its evaluations usually take, and meanwhile displaces no fit that is between two points. This is *delay scheduling* (Zaharia and others, 2010). A fit's first point is never patient, and nor does patience matter where both runs fit.
 
-In the unit test, twelve fits each need three of 28 nodes. Of 330 runs, 77 went to other nodes than their fit's last, where all did before. The longest wait rose from 1.9 runs to 2.2.
+In the unit test, twelve fits each need three of 28 nodes. Of 330 runs, 82 went to other nodes than their fit's last, where all did before. The longest wait rose from 1.9 runs to 2.2.
+
+On real nodes, five fits of 80,000 sites shared four that each had room for one, for 75 s. The sites were ordered 10 times against 33, and a later point's tasks took 3.3 core-seconds against 3.6; the builds also differed in their arithmetic.
+But the slowest answer took 26 s against 14, since patience then went by the last evaluation, which may be an anchor. It now goes by the shorter of the last two, or by half the first.

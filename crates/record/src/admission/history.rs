@@ -14,7 +14,7 @@ use crate::record::{DatasetId, FitId, MemberId, RunId};
 /// time that its last points took if that is longer.
 const REST: Duration = Duration::from_millis(500);
 const BUSY_FOR_EACH_REST: u32 = 10;
-/// A fit is [patient](Queue::is_patient) for this many times as long as its last evaluation took.
+/// A fit is [patient](Queue::is_patient) for this many times as long as its evaluations usually take.
 const PATIENCE: f64 = 1.5;
 /// A fit's claim lasts this long, unless its driver renews it.
 const CLAIM: Duration = Duration::from_secs(1);
@@ -62,11 +62,28 @@ struct Seen {
     ended: u64,
     busy_since: Instant,
     resting_since: Option<Instant>,
-    /// When it was first seen running after its latest answer.
-    started: Option<Instant>,
-    patient_until: Instant,
+    patience: Patience,
     /// Whether it has ever come back from a rest. Many fits have only one evaluation.
     is_looping: bool,
+}
+
+/// For how long a fit is [patient](Queue::is_patient).
+#[derive(Default)]
+struct Patience {
+    /// When it was first seen running after its latest answer.
+    started: Option<Instant>,
+    /// How long that answer took.
+    took: Option<Duration>,
+    until: Option<Instant>,
+}
+
+impl Patience {
+    /// An evaluation that chooses its predictors, as the first does, takes twice as long as usual.
+    fn renew(&mut self, answered: Instant) {
+        let Some(took) = self.started.take().map(|started| answered - started) else { return };
+        let usual = self.took.replace(took).map_or(took / 2, |before| before.min(took));
+        self.until = Some(answered + usual.mul_f64(PATIENCE));
+    }
 }
 
 impl History {
@@ -81,28 +98,26 @@ impl History {
                 queue.want = want;
             }
             let (mut busy_since, mut is_looping) = (now, false);
-            let (mut started, mut patient_until) = (None, now);
+            let mut patience = Patience::default();
             if let Some(seen) = before.remove(&queue.fit) {
                 busy_since = seen.resting_since.map_or(seen.busy_since, |_| now);
                 // The rest may have been too short for anyone to see it.
                 is_looping = seen.is_looping || seen.queue.submitted < queue.submitted;
-                (queue.answered, started, patient_until) =
-                    (seen.queue.answered, seen.started, seen.patient_until);
+                (queue.answered, patience) = (seen.queue.answered, seen.patience);
                 if seen.ended < queue.ended() {
-                    let answered = seen.resting_since.unwrap_or(now);
-                    let took = started.take().map_or(Duration::ZERO, |started| answered - started);
-                    (queue.answered, patient_until) = (next_run, answered + took.mul_f64(PATIENCE));
+                    queue.answered = next_run;
+                    patience.renew(seen.resting_since.unwrap_or(now));
                 }
                 queue.last_gang = seen.queue.last_gang;
             }
             if !queue.running.is_empty() {
-                (started, patient_until) = (started.or(Some(now)), now);
+                (patience.started, patience.until) = (patience.started.or(Some(now)), None);
             }
-            queue.is_patient = now < patient_until;
+            queue.is_patient = patience.until.is_some_and(|until| now < until);
             let (ended, queue) = (queue.ended(), queue.without_evaluations());
             self.fits.insert(
                 queue.fit,
-                Seen { queue, ended, busy_since, resting_since: None, started, patient_until, is_looping },
+                Seen { queue, ended, busy_since, resting_since: None, patience, is_looping },
             );
         }
         for (fit, mut seen) in before {
