@@ -131,6 +131,32 @@ fn narrow_moments_hardly_move_a_product_and_it_has_the_same_bits_on_any_gang() {
 }
 
 #[test]
+fn the_squares_of_both_errors_are_positive_and_those_of_their_runs_of_rows() {
+    let (sites, tree) =
+        common::tree_of(&common::layout("cities", 6_000, &mut ChaCha8Rng::seed_from_u64(4)), 24);
+    let covariance = Covariance::new(&Model::matern(1.0, 0.1, 0.8, 0.1)).centred().unwrap();
+    let operator = Operator::new(tree.clone(), Arc::new(covariance), 1e-6, 8).unwrap().without_weights();
+    common::by_region(
+        (&tree, &operator),
+        &vec![1.0; 8 * sites.len()],
+        2,
+        &|_, _| (),
+        |region, vectors, distant| {
+            let product = operator.multiply(region, vectors, &|union| &distant[union - tree.regions()])?;
+            let Errors { squares, rounded_squares, magnified, .. } = product.errors;
+            for (nth, total) in [squares, rounded_squares].into_iter().enumerate() {
+                let by_runs: f64 =
+                    product.squares.iter().map(|(rows, each)| rows.len() as f64 * each[nth]).sum();
+                assert!((by_runs / total - 1.0).abs() < 1e-12, "{by_runs:e} is not {total:e}");
+            }
+            let entries = (tree.run(region).len() * sites.len()) as f64;
+            assert!((1.0..=entries).contains(&(rounded_squares / (magnified * magnified))));
+            Some(())
+        },
+    );
+}
+
+#[test]
 fn a_huge_noise_does_not_magnify_the_narrowing() {
     let mut rng = ChaCha8Rng::seed_from_u64(3);
     let noise = Vec::from_iter((0..2_000).map(|site| [1.0, 1e12][site % 2]));

@@ -156,7 +156,9 @@ impl Errors {
             tree.path(cluster).filter_map(|id| charges.get(&id)).for_each(|more| on_path.add(more));
             (errors.norms, errors.gain) = (errors.norms.max(on_path.norms), errors.gain.max(on_path.gain));
             keep_larger(&mut errors.moved, &on_path.vectors.iter().map(|it| it.moved).collect::<Vec<_>>());
-            errors.squares += own.squares * tree[cluster].sites.len().min(run.len()) as f64;
+            let rows = tree[cluster].sites.len().min(run.len()) as f64;
+            errors.squares += own.squares * rows;
+            errors.rounded_squares += own.rounded_squares * rows;
             all.add(own);
         }
         (entries == run.len() * size((tree.root(), None))).then(|| Self {
