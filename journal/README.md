@@ -23,6 +23,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [far-field](far-field.md) | the product in linear time: two bounds on interpolation, two operators, and the argument against faults |
 | [tables-of-differences](tables-of-differences.md) | one polynomial for each pair of boxes, in place of nodes in both; why not equal boxes; fixed neighbours |
 | [far-field-moments](far-field-moments.md) | moments in a staircase and in fewer bytes; tables made once on a node; all derivatives at once; the witness and its forecast |
+| [far-field-bytes](far-field-bytes.md) | exports as whole numbers; moments made once on a node; even tables in a layer; the far field's roofline |
 | [far-field-in-a-gang](far-field-in-a-gang.md) | its regions are the spans; a reader makes the moments that it can; what it moves and computes |
 | [pairs](pairs.md) | each pair of cells made once, into one store, with its witness beside it |
 | [surface-series](surface-series.md) | far pairs of a plane or a sphere by Taylor's series; cheaper witnesses, and those that would not be |
@@ -35,6 +36,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [centring](centring.md) | taking the sill out before rounding, for smooth fields, small nuggets and long ranges |
 | [whole paths](whole-paths.md) | where a path's time goes; the budget and the probes are chosen at the new point; the dearest surfaces |
 | [self-checking predictors](self-checking-predictors.md) | each block finds out how many kept predictors it needs; when a basis is kept; attempts that were wasted |
+| [narrower bounds](narrower-bounds.md) | the larger of two margins; an answer moved within its interval; each site's own precision |
 | [the peak margin](peak-margin.md) | the largest eigenvalue of the probes' products halves their margin |
 | [deflation](deflation.md) | a margin that narrows with more probes, and a second pass in place of a second attempt |
 | [accuracy](accuracy.md) | thousands of cases against SciPy |
