@@ -26,6 +26,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [far-field-bytes](far-field-bytes.md) | exports as whole numbers; moments made once on a node; even tables in a layer; the far field's roofline |
 | [far-field-in-a-gang](far-field-in-a-gang.md) | its regions are the spans; a reader makes the moments that it can; what it moves and computes |
 | [pairs](pairs.md) | each pair of cells made once, into one store, with its witness beside it |
+| [pairs-by-blocks](pairs-by-blocks.md) | the pairs of two blocks together, finest patches first, and the roofline of the pairs; why they did not halve |
 | [surface-series](surface-series.md) | far pairs of a plane or a sphere by Taylor's series; cheaper witnesses, and those that would not be |
 | [upper-levels](upper-levels.md) | far pairs of cells from their moments, with their bound and their audit |
 | [policy](policy.md) | the pilot, the budget, how many probes, and retries |

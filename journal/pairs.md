@@ -1,6 +1,6 @@
 # Each pair of cells is made once
 
-[Planes and spheres have since had other expansions](surface-series.md).
+[Planes and spheres have since had other expansions](surface-series.md), and [pairs are made by blocks](pairs-by-blocks.md).
 
 **Problem.** Making, keeping and auditing the covariances of pairs of cells took about 29 of a warm evaluation's 72 µs a site. A cell of level 1 needs about 100 different
 pairs, and about 330 were made for it. Each worker had its own copies, so every patch made its halo again. A far pair had two tolerances, and was expanded for each.
