@@ -180,7 +180,9 @@ def time_load(fault: str, nodes: Nodes, options: argparse.Namespace, rng: random
     if options.map:
         cells = harness.simulate(options.binary, options.case, options.map, options.seed + 1 + len(analysts))
         requests = [{"predict_at": client.upload(cells), **options.request} for client in analysts]
-    twins: dict[int, list[Any]] = {}
+    twins: list[list[list[Any]]] = [[] for _ in analysts]
+    # Each release has its own last digits.
+    releases = 2 if fault == "upgrade" and options.upgrade_to else 1
 
     is_over, lost = threading.Event(), list[int]()
     # When each analyst's evaluations ended, which is when the next began.
@@ -192,8 +194,11 @@ def time_load(fault: str, nodes: Nodes, options: argparse.Namespace, rng: random
             answer = client.evaluate(client.open_fit(datasets[nth]), harness.CASES[options.case], **requests[nth])
             if "file" in answer.get("prediction", {}):
                 answer["prediction"]["file"] = take_file(client, answer["prediction"]["file"])
-            if bits(answer) != twins.setdefault(nth, bits(answer)):
-                sys.exit(f"WRONG: {answer} differs from {twins[nth]}")
+            own = twins[nth]
+            if bits(answer) not in own:
+                own.append(bits(answer))
+            if len(own) > releases or abs(own[-1][0] / own[0][0] - 1) > own[-1][1] + own[0][1]:
+                sys.exit(f"WRONG: {answer} differs from {own}")
             lost.append(answer["report"]["nodes_lost"])
             ends[nth].append(time.monotonic())
 
