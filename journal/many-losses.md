@@ -156,3 +156,5 @@ The script now keeps every analyst at work to the end. With the numerics of 3b9f
 **Churn had not ended after 800 s** (seed 16354714), and nine attempts had outgrown their memory and started again. Members have room for a quarter of a share, and in a gang of four each inherits a third.
 
 Such a run now takes any node with room as a joiner, and waits up to 15 s for one. Under churn that is usually the replacement. Reserving room for a whole share would halve what a calm cluster holds, so we did not build that.
+
+At 34237c87 churn kept **76%** of the calm rate: 442 against 584, with 60 nodes replaced, and no attempt started again (seed 14863917, one run). That build also needs less memory a site, so the gain is not this rule's alone.
