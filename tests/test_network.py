@@ -338,7 +338,8 @@ def test_two_pollutants_may_have_units_that_are_far_apart(cluster, unit):
     data = dense.data.assign(value=20 + dense.data.value, second=1.0 * is_second, its=dense.data.height * is_second)
     fields["mean"] = {"covariates": ["height", "second", "its"]}
     rescaled, point = data.assign(value=data.value * unit**data.second), dense.parameters
-    moved, jacobian = {"scale2": unit * point["scale2"], "nugget2": unit**2 * point["nugget2"]}, np.log(unit) * sum(is_second)
+    moved = {"scale2": unit * point["scale2"], "nugget2": unit**2 * point["nugget2"]}
+    jacobian = np.log(unit) * sum(is_second)
     plain = cluster.evaluate(opened(cluster, data), point, **fields)
     answer = cluster.evaluate(opened(cluster, rescaled), point | moved, **fields)
     assert answer.get("loglik") == pytest.approx(plain["loglik"] - jacobian, rel=1e-8), answer
