@@ -36,6 +36,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [layers](layers.md) | smooth variables from local kriging weights, for layers, boreholes and rough fields; why cubes stay hard |
 | [centring](centring.md) | taking the sill out before rounding, for smooth fields, small nuggets and long ranges |
 | [whole paths](whole-paths.md) | where a path's time goes; the budget and the probes are chosen at the new point; the dearest surfaces |
+| [few directions](few-directions.md) | predictors across gaps; which fields get kriging weights, and which are mixed; weights with vanishing moments, which lost |
 | [self-checking predictors](self-checking-predictors.md) | each block finds out how many kept predictors it needs; when a basis is kept; attempts that were wasted |
 | [narrower bounds](narrower-bounds.md) | the larger of two margins; an answer moved within its interval; each site's own precision |
 | [the peak margin](peak-margin.md) | the largest eigenvalue of the probes' products halves their margin |

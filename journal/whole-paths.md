@@ -75,4 +75,4 @@ A regression's cost goes with the third root of its budget, and is half of an ev
 - **Accepting a bound of up to 9e-9.** By that law it would gain about a tenth. The other half of 1e-8 is left for the rounding of a user's own reference, which a well-conditioned matrix does not need. But 5e-9 is what the documents promise.
 - **Neighbours by their sites.** Cells are neighbours by their boxes and their centres, so a long thin cell may not be found from beside its end. On `drawn-4201-2` with 80,000 sites, that leaves one block 1,000 budgets, and costs a second pass.
 - **Learning below 20,000 rows,** and the multiscale method for a fit of 3,000 to 6,000 stations. The whole factor takes 0.2 s there, and by our estimate kept predictors would take about half of that.
-- **A floor on the error of kept predictors** (3fe2ca11, untested, and removed again). The tuning expects them to follow a halved budget, but no block searches for so little. On `strong` at 800,000 sites that cost a second pass and a new anchor.
+- **A floor on the error of kept predictors** (3fe2ca11, untested, and removed again). The tuning expects them to follow a halved budget, but no block searches for so little. On `strong` at 800,000 sites that cost a second pass and a new anchor. It was [built later](few-directions.md#the-tuning).

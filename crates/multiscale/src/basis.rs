@@ -26,7 +26,7 @@ use super::scales::{AllScales, BLOCK, Scales};
 const MOST_SIGNAL: f64 = 0.2;
 /// The same for a smooth field, whose details have over the next constant times the variance at twice the spacing.
 const MOST_SIGNAL_IF_SMOOTH: f64 = 1.0;
-/// That of a Matérn field with a smoothness of 1.1.
+/// That of a Matérn field with a smoothness of 1.1 (`journal/few-directions.md`).
 const SMOOTH_GROWTH: f64 = 4.6;
 /// The ratio in a layer, whose smooth variables have two fields to carry: the mean across it, and the slope.
 const MOST_SIGNAL_IN_A_LAYER: f64 = 4.0;
