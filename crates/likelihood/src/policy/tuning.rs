@@ -271,3 +271,43 @@ impl Measured {
 pub(super) fn dearness_of_vectors(sites: f64) -> f64 {
     1.0 + sites / SITES_FOR_TRAFFIC
 }
+
+#[cfg(test)]
+mod tests {
+    use covariance::simulate::Case;
+    use geometry::Dataset;
+    use problem::Problem;
+    use problem::request::Request;
+
+    use super::*;
+    use crate::Attempt;
+
+    #[test]
+    fn kept_predictors_get_enough_probes_for_the_error_that_they_were_chosen_for() {
+        let problem = Problem::new(Dataset::from_csv(b"x,y,value\n0,0,1\n").unwrap());
+        let mut setup =
+            Attempt::first(Request::at(Case::Medium.model()), 1).setup(&problem, &problem).unwrap();
+        setup.guess = Some(Guess { size: 1.0, misfit: 1.0 });
+        let (sites, spectrum, mut kept) = (50_000, Spectrum { rank: 160.0, spike: 0.2, misfit: 1.0 }, 0);
+        for budget in (0..40).map(|nth| 1e-4 * 1.1_f64.powi(nth)) {
+            let measured = Some(Measured {
+                spectrum,
+                budget,
+                squared_norm: budget,
+                use_afresh: 1.0,
+                flops: 1e5,
+                sizes: [1.0; 2],
+                others: [0.0; 2],
+                deflated: None,
+                most_probes: Probes::MOST,
+            });
+            let tuning = Tuning { measured, step: 0.0, is_saturated: false, expansions: 1.0, far_field: 1.0 };
+            let choice = tuning.choose(&setup, sites, Some(budget)).unwrap();
+            if choice.budget >= LEAST_SHARE * budget {
+                assert!(spectrum.tolerated(choice.probes, 2.0 * TOLERANCE * sites as f64) >= budget);
+                kept += 1;
+            }
+        }
+        assert!(kept >= 10);
+    }
+}
