@@ -47,8 +47,6 @@ const SPARED: f64 = 0.8;
 const MOST_DRIFT: [f64; 2] = [0.12, 0.35];
 /// The distance counts towards that drift with this weight. The weights hardly depend on the range or the variance alone.
 const DRIFT_WEIGHT: f64 = 0.2;
-/// A rise in the smoothness by about a sixth.
-const MOST_RISE_IN_A_LAYER: f64 = 0.3;
 
 /// What a fit does about its predictors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -197,12 +195,6 @@ impl Anchoring {
 }
 
 impl Anchor {
-    /// Whether its basis can serve a model. A layer keeps its kriging weights, and those fail a much smoother field.
-    fn suits(&self, model: &Model, sites: &Sites) -> bool {
-        rise_in_shape(&self.model, model) <= MOST_RISE_IN_A_LAYER
-            || !matches!(Extent::of(sites), Extent::Layer { .. })
-    }
-
     /// The point whose kriging weights an attempt is to take. In a layer, other weights would put the variables of a cell
     /// in another order, so those stay.
     fn influence_for(&self, setup: &Setup, sites: &Sites) -> Option<Model> {
@@ -251,7 +243,6 @@ impl Attempt {
         choose: impl Fn(&Setup, Option<f64>) -> tuning::Choice,
     ) -> f64 {
         if let Anchoring::At(anchor) = self.anchoring()
-            && anchor.suits(&setup.model, sites)
             && let tuning::Choice { probes, budget } = choose(setup, Some(anchor.budget))
             && budget >= tuning::LEAST_SHARE * anchor.budget
         {
