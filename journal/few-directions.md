@@ -74,6 +74,20 @@ With the floor, five points 1% apart of `strong` at 800,000 sites took one ancho
 
 **A first point of over 200,000 sites on a surface takes 46 probes,** with the budget that 62 had (c27811e5). That is a quarter fewer vectors. It was not timed by itself.
 
+## A layer's stale weights
+
+A layer keeps its anchor's kriging weights. On `28-7` nearly every point missed once the logarithm of signal over noise had moved by 0.45, with a rank of 14 to 150. Those second passes were why slabs needed more memory than at ff42fc08.
+A layer now takes a new anchor beyond a drift of 0.4. Twenty early points on 20,000 sites, as µs a site, anchors and misses, in single runs:
+
+| A new anchor | `22-7` | `28-7` | `30-7` |
+|---|---|---|---|
+| as on a surface | 158, 9, 3 | 161, 11, 7 | 125, 8, 1 |
+| also after a rise in the smoothness ("Take a new anchor in a layer after a rise in the smoothness") | 172, 13, 3 | 177, 12, 7 | 129, 11, 0 |
+| **beyond that drift** | 164, 18, 0 | 146, 18, 0 | 145, 16, 0 |
+
+So it gains no time, and costs a sixth where the weights would have held. It is there for the memory: `28-7` went from 1,900 MB to 450. The slabs of `bench/paths.py --sites 40000 --points 6` with the seeds 84621 and 84622 went from 870 and 1,110 MB to 500 and 560, where ff42fc08 takes 800 and 1,000.
+Weights that are made again in the order of the old ones might keep the predictors too. That was not tried.
+
 ## What lost
 
 **Weights whose moments vanish** (443e26ab). The largest directions of a rough field looked like its two slopes. So we corrected each block's weights, by the least change, until they did not see polynomials up to the second degree.
@@ -87,6 +101,11 @@ That raised `|F|^2` over twenty thousand times on two cases. Our explanation is 
 | Mixing ten times as much in layers | 12% more equal kflop. |
 | Three times the first budget in layers | A quarter fewer flops at that one point, but half of the tolerance, and more probes at the next in three cases of four. |
 | The multiscale method for a fit of 2,100, 4,100, 4,500 and 5,300 stations | 1.4, 1.0, 1.4 and 0.73 of the whole factor's time. One more level changed little. |
+
+## What it came to
+
+`bench/paths.py --against` ff42fc08, with those options, ran once for a `quick` build of about ce8ef354, which has that day's work on pairs and the far field too. The gains were 1.89 and 1.85 as geometric means, and all 252 answers agreed. **The target is 2.5.**
+Stations gained 1.08 and 1.00, and took 150 MB against 130.
 
 ## Not solved
 

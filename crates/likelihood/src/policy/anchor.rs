@@ -47,6 +47,8 @@ const SPARED: f64 = 0.8;
 const MOST_DRIFT: [f64; 2] = [0.12, 0.35];
 /// The distance counts towards that drift with this weight. The weights hardly depend on the range or the variance alone.
 const DRIFT_WEIGHT: f64 = 0.2;
+/// A layer cannot make its weights again and keep its predictors. Beyond this drift it takes a new anchor.
+const MOST_DRIFT_IN_A_LAYER: f64 = 0.4;
 
 /// What a fit does about its predictors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -243,6 +245,7 @@ impl Attempt {
         choose: impl Fn(&Setup, Option<f64>) -> tuning::Choice,
     ) -> f64 {
         if let Anchoring::At(anchor) = self.anchoring()
+            && (anchor.drift <= MOST_DRIFT_IN_A_LAYER || !matches!(Extent::of(sites), Extent::Layer { .. }))
             && let tuning::Choice { probes, budget } = choose(setup, Some(anchor.budget))
             && budget >= tuning::LEAST_SHARE * anchor.budget
         {
