@@ -77,12 +77,12 @@ With the floor, five points 1% apart of `strong` at 800,000 sites took one ancho
 ## A layer's stale weights
 
 A layer keeps its anchor's kriging weights. On `28-7` nearly every point missed once the logarithm of signal over noise had moved by 0.45, with a rank of 14 to 150. Those second passes were why slabs needed more memory than at ff42fc08.
-A layer now takes a new anchor beyond a drift of 0.4. Twenty early points on 20,000 sites, as µs a site, anchors and misses, in single runs:
+A layer now takes a new anchor beyond a drift of 0.4 (ac08f158). Twenty early points on 20,000 sites, as µs a site, anchors and misses, in single runs:
 
 | A new anchor | `22-7` | `28-7` | `30-7` |
 |---|---|---|---|
 | as on a surface | 158, 9, 3 | 161, 11, 7 | 125, 8, 1 |
-| also after a rise in the smoothness ("Take a new anchor in a layer after a rise in the smoothness") | 172, 13, 3 | 177, 12, 7 | 129, 11, 0 |
+| also after a rise in the smoothness (ec707c29) | 172, 13, 3 | 177, 12, 7 | 129, 11, 0 |
 | **beyond that drift** | 164, 18, 0 | 146, 18, 0 | 145, 16, 0 |
 
 So it gains no time, and costs a sixth where the weights would have held. It is there for the memory: `28-7` went from 1,900 MB to 450. The slabs of `bench/paths.py --sites 40000 --points 6` with the seeds 84621 and 84622 went from 870 and 1,110 MB to 500 and 560, where ff42fc08 takes 800 and 1,000.
