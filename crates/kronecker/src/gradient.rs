@@ -9,10 +9,11 @@ use graph::Failure;
 use itertools::Itertools;
 use queries::{Gradient, ShiftSums};
 use tile::rows::{Rows, add};
+use twox_hash::XxHash3_64;
 
 use crate::aims::TRACE_PROBES;
 use crate::exchange::Parcel;
-use crate::ground::{Ground, Stream};
+use crate::ground::Ground;
 use crate::modes::InSpace;
 use crate::vectors::add_mixed;
 
@@ -39,12 +40,15 @@ impl Ground {
     }
 
     /// The probes of the traces, for so many of a region's `columns`. Those of each run of neighbouring columns are exactly
-    /// orthogonal, as the rows of a Hadamard matrix are, so the largest entries off the diagonal add no error.
+    /// orthogonal, as the rows of a Hadamard matrix are, so the largest entries off the diagonal add no error. They are the
+    /// same at every point, so a fit's draft and its evaluations share their scatter, and agree on the maximum.
     pub fn trace_probes(&self, region: usize, columns: usize) -> Rows {
-        let (mut draw, count) = (self.draw(Stream::Traces, region), self.aims.trace_probes);
+        let hash =
+            |nth: u64| XxHash3_64::oneshot_with_seed(region as u64, &nth.to_le_bytes()).cast_signed() as f64;
+        let (mut draws, count) = ((0..).map(hash), self.aims.trace_probes);
         let mut probes = Rows::zeros(columns, count);
         for run in probes.entries_mut().chunks_mut(count * count) {
-            let drawn = (0..count).map(|row| (row, draw()));
+            let drawn = (0..count).zip(&mut draws);
             let shuffled = drawn.sorted_by(|a, b| a.1.abs().total_cmp(&b.1.abs()));
             for (entries, (row, sign)) in run.chunks_mut(count).zip(shuffled) {
                 for (probe, entry) in entries.iter_mut().enumerate() {

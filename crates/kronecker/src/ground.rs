@@ -32,7 +32,6 @@ pub enum Stream {
     Witness,
     Complete,
     Gaps,
-    Traces,
     Information,
     MapComplete,
     MapGaps,
