@@ -20,7 +20,7 @@ use crate::rounds::Run;
 /// The stations that are taken together, if not all are.
 const PATCH: usize = 256;
 /// What it holds for each row, and for each thread.
-const BYTES: [u64; 2] = [1_000, 64 << 20];
+const BYTES: [u64; 2] = [2_500, 160 << 20];
 const MOST_THREADS: usize = 8;
 
 /// All the rows of a panel, or those of some patches of its stations.
@@ -39,7 +39,7 @@ impl Draft {
     /// The most memory that it takes for a dataset of so many `rows`.
     pub fn bytes(rows: usize, threads: usize) -> u64 {
         let rows = rows.min(Self::MOST_ROWS) as u64;
-        BYTES[0] * rows + (BYTES[1] * threads.min(MOST_THREADS) as u64).min(4 * BYTES[0] * rows)
+        BYTES[0] * rows + (BYTES[1] * threads.min(MOST_THREADS) as u64).min(8 * BYTES[0] * rows)
     }
 
     /// With at most about so many of the `marked` `rows` of a dataset. Nothing if they are no panel for this method, or a small one.

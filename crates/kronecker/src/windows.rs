@@ -11,6 +11,7 @@ use itertools::Itertools;
 use tile::rows::{Rows, dot};
 use tile::{Cast, Dense, Original, PANEL};
 
+use crate::aims::TRACE_PROBES;
 use crate::cells::{Cells, RANKS};
 use crate::entries::{Maker, Piece, of_mode};
 use crate::ground::{Ground, Stream};
@@ -134,7 +135,8 @@ impl Search<'_> {
     fn room(&self) -> (usize, usize) {
         match (self.is_for_map(), self.ground.aims.is_checked) {
             (true, _) => (3 * MOST_VARIABLES / 8, 2),
-            (_, false) => (MOST_VARIABLES / 10, 8),
+            (_, false) if self.ground.aims.trace_probes < TRACE_PROBES => (MOST_VARIABLES / 10, 8),
+            (_, false) => (MOST_VARIABLES / 5, 4),
             _ => (usize::MAX, 1),
         }
     }

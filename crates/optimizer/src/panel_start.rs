@@ -24,7 +24,8 @@ const WORTH_A_SAMPLE: usize = 2;
 /// A climb on a sample ends when so little is left to gain there, or after so many evaluations.
 const CLIMB: (f64, usize) = (0.02, 40);
 /// Each draft's defect for a row, and its probes; and when a climb on it ends.
-const DRAFTS: [((f64, usize), (f64, usize)); 2] = [((2e-3, 2), (3.0, 12)), ((1e-4, 32), (0.025, 4))];
+const DRAFTS: [((f64, usize), (f64, usize)); 3] =
+    [((2e-3, 2), (10.0, 12)), ((1e-4, 8), (0.5, 4)), ((1e-5, 32), (0.1, 2))];
 /// A draft's windows change from point to point. That moves its log-likelihood by up to this share of its defect.
 const JITTER: f64 = 0.03;
 /// The gradient changes about evenly along a step of up to this length.
