@@ -42,4 +42,4 @@ So a fit that waits is *patient* for one and a half times as long as its evaluat
 In the unit test, twelve fits each need three of 28 nodes. Of 330 runs, 82 went to other nodes than their fit's last, where all did before. The longest wait rose from 1.9 runs to 2.2.
 
 On real nodes, five fits of 80,000 sites shared four that each had room for one, for 75 s. The sites were ordered 10 times against 33, and a later point's tasks took 3.3 core-seconds against 3.6; the builds also differed in their arithmetic.
-But the slowest answer took 26 s against 14, since patience then went by the last evaluation, which may be an anchor. It now goes by the shorter of the last two, or by half the first.
+But the slowest answer took 26 s against 14, since patience then went by the last evaluation, which may be an anchor. It now goes by the shorter of the last two, or by half the first. In one run of that, on a less busy machine, 59 later points took 12 orderings, and the slowest 16 s where the median was 4.5.
