@@ -43,3 +43,8 @@ In the unit test, twelve fits each need three of 28 nodes. Of 330 runs, 82 went 
 
 On real nodes, five fits of 80,000 sites shared four that each had room for one, for 75 s. The sites were ordered 10 times against 33, and a later point's tasks took 3.3 core-seconds against 3.6; the builds also differed in their arithmetic.
 But the slowest answer took 26 s against 14, since patience then went by the last evaluation, which may be an anchor. It now goes by the shorter of the last two, or by half the first. In one run of that, on a less busy machine, 59 later points took 12 orderings, and the slowest 16 s where the median was 4.5.
+
+## What it came to
+
+With all this and the same day's cheaper arithmetic, 34237c87 ended 31 evaluations in a window of 150 s, or 744 an hour, and was 8% idle. The first run had ended 13 in 110 s, or 425 an hour.
+These are single runs on two machines of one kind, and both are of first simplexes only.
