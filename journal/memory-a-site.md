@@ -28,7 +28,9 @@ At most 4,672 MB were live at once.
 | The allocator returns pieces of 64 KiB, and not only whole huge pages | Without it three points of four were stopped at the ceiling, with at most 3.5 GB live. With it 3.7 GB were live under that ceiling |
 | A lone node is priced by the fuller of its two phases, and a cluster of one sets aside at most 128 MiB for received tiles | No byte. The fit is admitted |
 
-With `--memory 4GiB` and eight threads the fit now converges in its usual two evaluations, with no retry, at 4,027 MiB. **There is little to spare.** A harder case is refused as `too_large`, or ends unconverged and says so.
+With `--memory 4GiB` and eight threads the fit now converges in its usual two evaluations, with no retry, at 4,027 MiB. **There is little to spare.**
+With ce8ef354 and four threads, `medium` and `cities --seed 2` converged without a retry. `strong --seed 2` converged with its standard errors, but three of its seven points were stopped for memory. 
+**With 32 threads, confined to four cores, every point of `medium` was stopped,** and the fit was refused as `too_large`. Without huge pages, five of its first eight were. I did not profile that.
 
 ### Fixed point
 
