@@ -224,6 +224,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Sound nodes were evicted, because heartbeats waited for arithmetic](bug-frozen-heartbeats.md)
 - [A sick node was never counted as lost](bug-sick-nodes.md)
 - [Reads of old results swamped a leader with a slow disk](bug-swamped-readers.md)
+- [Regular grids near a pole failed their check](bug-grids-near-a-pole.md)
 - [A hung disk took all of a node's threads, and the node never fell sick](bug-hung-saves.md)
 - [One lost node gave a final refusal](bug-spare-node.md)
 - [Work that started again without limit](bug-endless-restarts.md)
