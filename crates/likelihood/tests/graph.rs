@@ -34,6 +34,8 @@ fn counts_on_a_strip(nodes: usize) -> [Vec<usize>; 3] {
         let steps = match tile.class {
             _ if tile.is_second() => 1,
             Class::Form | Class::Remeasured => 1,
+            // There is one of these, and it adds up a few numbers from each span.
+            Class::Tolerances => 0,
             Class::Probes | Class::PatchCheck => graph.gate(tile) + 1,
             _ => graph.steps(tile),
         };
@@ -44,16 +46,20 @@ fn counts_on_a_strip(nodes: usize) -> [Vec<usize>; 3] {
         let owners = inputs.map(|input| graph.home(input).node).filter(|&owner| owner != node).collect_vec();
         [graph.tiles(node).count(), owners.len(), owners.iter().unique().count()]
     };
+    let tiles = (0..nodes).flat_map(|node| graph.tiles(node));
+    assert_eq!(tiles.filter(|tile| tile.class == Class::Tolerances && !tile.is_second()).count(), 1);
     let all = (0..nodes).map(of_node).collect_vec();
     [0, 1, 2].map(|nth| all.iter().map(|counts| counts[nth]).sorted().collect())
 }
 
-/// Two nodes do hear from all: they add up a few numbers from each. The others' partners grow with the depth of the far
+/// Beside the tolerances, two nodes hear from all: they add up a few numbers from each. The others' partners grow with the depth of the far
 /// field's tree.
 #[test]
 fn a_nodes_part_of_the_graph_hardly_grows_when_sites_and_nodes_quadruple() {
     for (few, many, percent) in izip!(counts_on_a_strip(32), counts_on_a_strip(128), [110, 130, 160]) {
-        let [few, many] = [few, many].map(|counts| [counts[counts.len() / 2], counts[counts.len() - 3]]);
+        // The hosts of upper levels get fewer spans. They are about half of a gang, so the median jumps.
+        let mean = |counts: &[usize]| counts.iter().sum::<usize>() / counts.len();
+        let [few, many] = [few, many].map(|all| [mean(&all[..all.len() - 2]), all[all.len() - 3]]);
         assert!(few.iter().zip(many).all(|(few, many)| 100 * many <= percent * few), "{few:?}, {many:?}");
     }
 }
