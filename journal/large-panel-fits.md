@@ -22,7 +22,7 @@ Whole fits, with their checked evaluations:
 | a sample of 80 stations, at 3b9f3e80 | 905; 5 | | | | |
 | two drafts, and all of the above | 306; 2 | 301; 2 | 567; 3 | | 762; 2 |
 | a third draft | | | | | 765; 2 |
-| and the same probes of the traces at every point | 206; 1 |  |  | 624; 2 | 857; 2 |
+| and the same probes of the traces at every point | 206; 1 |  | 868; 4 | 624; 2 | 857; 2 |
 
 **Knots.** We had planned on the product of `|λ − μ|/(λ + μ)`. Chebyshev's and Markov's rational function gives the same product of the roots, which needs a third fewer knots. `U` takes 5 to 7, and `H` 10 to 13.
 We expected far more of them than an eighth. But in the daily case the far field was 53 of the remaining 150, the entries 26, and applying the factors 25.
@@ -59,6 +59,7 @@ Most nodes peaked at 13 to 18 GiB. The one with all the steps of the solution ha
 
 ## What is open
 
+- Where the range is longer than the map, the information's 12 probes scatter too much, and the search repeats whole evaluations for the standard errors: three in the hourly case. A further probe would cost 1.4, and an evaluation costs 180.
 - The solution's steps are one task each. They took 300 of those 513 seconds, while 199 cores were idle.
 - The far field takes 5,000 multiply-adds for a site and a vector, and half as many at a tolerance of 1e-4. A compressed matrix, whose error 30 probes would measure, should take a third of that.
 - There are still no draws, and so no regions or periods.
