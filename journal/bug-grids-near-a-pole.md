@@ -10,3 +10,6 @@ ff42fc08 passed all nine, and 3b9f3e80 four. None of 24 sets of scattered sites 
 Cost: a gang sends the sphere's vectors and moments in full. The figures for the sphere in [the far field's bytes](far-field-bytes.md) no longer hold.
 
 **Test.** `numbers/a_global_grid_falls_back_on_the_whole_factor.py`.
+
+It also mended [two million scattered sites](hundred-million.md#from-a-million-on-24-to-four-million-on-96), whose term for the passes was 4.8 tolerances and called for the quadratic forms.
+`bench/growth.py sphere --seed 1 --sites 2000000` now passes at 0.46 in all, in 252 core-seconds on six nodes (one run). Four million were not run again.
