@@ -29,7 +29,7 @@ def centre(cluster, token, *request):
 with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, flags=["--memory", "2560MiB"]) as cluster:
     ann, bob = analyst(cluster, "ann"), analyst(cluster, "bob")
     dataset = cluster.request("POST", "/v1/datasets", csv, token=ann)["id"]
-    fit, _ = largest_that_starts(cluster, range(140_000, 60_000, -3_000), LONG, width=1, token=bob)
+    fit, _ = largest_that_starts(cluster, range(200_000, 60_000, -3_000), LONG, width=1, token=bob)
     search = {"dataset": dataset, "optimize": {"covariance": "anisotropic"}}
     found = [centre(cluster, ann, "GET", f"/v1/datasets/{dataset}/centre"), centre(cluster, ann, "POST", "/v1/fits", search)]
     assert look(cluster, fit, 0, token=bob)["state"] == "running", "the long evaluation was too short"
