@@ -205,3 +205,30 @@ Someone who wrote none of them read these changes, up to 1a836624. The old forms
 | `an_heir_has_time_for_the_lost_members_part_too` | The same limits, for a gang of four |
 | `test_the_shards_of_a_lost_orderer_*` | Renamed, with the same assertions |
 | `farfield/tests/{product,difference}.rs`, `tile/src/tests/regression.rs`, `test_network.py` | New interfaces, with the same limits and more assertions |
+
+## After 3b9f3e80
+
+Someone who wrote none of them read these changes. An old form was run only where the table says so.
+
+### Another workload, or weaker
+
+| Test | Verdict |
+|---|---|
+| `test_unused_columns_take_no_memory` | Weaker than when it was new. It failed, and its file was doubled, so all three clients may now grow by 200 MB in place of 100. It still fails one that holds the file. The shell grew by 41, 94 and 105 MB for files of 50, 200 and 400 MB, so its growth is bounded |
+| `an_outage_is_taken_for_faulty_memory` | The same verdict, a longer pause, and it must now pass. The old form waited for a log line that is gone, and passes too. Nobody has shown that the new form fails on a program with the bug |
+| The test in `kronecker/src/knots.rs` | Weaker than when it was new: the bound may exceed the true error by 1e-10 in place of 1e-11. It must still hold, and meet the tolerance |
+| `bench/losses.py --upgrade-to` | The old form was wrong: it asked two different releases for the same bits, which is not promised. The new one allows two answers, which must agree within their bounds |
+| The test in `kronecker/src/distant.rs`; widths 1 and 3 in `lines.rs` | Removed with their code |
+| The test in `tile/src/kernels/slots.rs` | Another interface. Four threads race for 125 slots and no longer for one, but a new test forces the race |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `test_upgrade.py` | The same for every older folder. One of format 16 must answer its unfinished prediction, with the mean of a fresh one |
+| `what_is_kept_of_calls_is_bounded`, in b5f42767 | The same encoder under another name, and the same limits |
+| `pollutants_whose_units_are_a_billion_apart_are_refused` | It was removed for a test that does not use the shell. It is back, and passes |
+| `tampering.rs` | Stricter: a round's tile gets only the planted harm. Rebuilding it also spoilt its checksums, which alone could fail the check |
+| `test_workspaces_are_set_aside_up_to_a_third` | Other exact numbers, since a lone node keeps 256 MiB less for receiving |
+| `millions.py` | Another algorithm. On 100,000 sites it is within 1e-15 of `exact/fourier.py` |
+| `multiscale_tampering.rs`, `test_tutorial.py`, `test_network.py`, `test_large_panels.py`, and the other Rust tests | New interfaces or shared helpers, with the same limits and more cases |
