@@ -1,7 +1,50 @@
 # Earlier audits
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. That of 740725f4 has [its own page](audit-of-740725f4.md).
-All but the first twelve were made before [the list of promises](../docs/promise-list.md) was drawn up.
+All but the first thirteen were made before [the list of promises](../docs/promise-list.md) was drawn up.
+
+## With kept variances, screening and batches
+
+The commits run from 2bcb97ee to 3b8d252e. No run under faults lost a saved result or gave a wrong answer, but **one broke a rule.** Plain use found two wrong results in screening, which are mended.
+Each seed was drawn at random and run once, on 32 cores with a load of 30 to 210. So no time here is a measurement.
+
+With `--stored-sites`, the checker now also maps other values at the same sites, and submits near points together. The runs of 30 minutes came before that.
+
+    python -m checker --seed S --minutes M --nodes N --zones Z --wide-sites 6000 --stored-sites 80000 --faults FAULTS
+    python -m audit --seed 463326 --minutes 4 --nodes 5
+    python -m audit.full_fit 689274 28 800000
+
+| Faults | Commit | Nodes, zones | Seed | Exchanges | Saved | After a loss | Rules kept |
+|---|---|---|---|---|---|---|---|
+| 30 minutes of [the long list](#at-1ddaf8cd-and-926ff327) and `rolling_upgrade` | 2bcb97ee | 12, 3 | 413344 | 176,490 | 39,401 | 499 | 24 of 24 |
+| the same, with no stored form | 2bcb97ee | 3, 3 | 779796 | 113,805 | 24,861 | 693 | **23 of 24** |
+| 4 minutes, with churn, an upgrade and a hung disk; 3,000 wide sites | 2bcb97ee | 6, 3 | 439 | 21,864 | 5,086 | 161 | 24 of 24 |
+| 5 minutes of `kill,kill_several,kill_in_repair,destroy_zone,churn,rolling_upgrade,pause,cut_leader` | 3b8d252e | 24, 4 | 605620 | 50,032 | 10,675 | 109 | 24 of 24 |
+| `kill,kill_several,kill_in_repair,kill_all,zone_power_loss` | 3b8d252e | 24, 4 | 152594 | 29,075 | 5,212 | 57 | 24 of 24 |
+| the audit, which drew six kinds | 3b8d252e | 5 | 463326 | 15,115 | 1,584 | 28 | 20 of 20 |
+
+**What broke** was `work_goes_on`, once. One of three nodes was wiped about every 9 s, at a load of 120. An all-double evaluation of 6,000 sites took 81 s and three losses, and the next of its fit stayed queued until the churn was over.
+Both were then saved, and right. That looks like the known lack of checkpoints, but we did not trace it further. It has no case in `tests/bugs`.
+
+**Found and mended,** each with a case in `tests/bugs/numbers`:
+
+- A screening reported the log-likelihood of its mended values, -709 where the dataset's is -1,382, and its fit took that for the best.
+- It diverged on 4 of 12 networks whose model was a little off, three times with no warning. Predictions were up to 187 standard errors from the sound values. After the fix, the worst of 45 fresh networks was 6.5.
+
+| By separate scripts | Commit | Result |
+|---|---|---|
+| a fit of 800,000 sites on 28 nodes, with the leader killed at 33% of the first evaluation | 3b8d252e | converged in 2 evaluations, with its calm twin's bits; off the exact value by 7.0e-12 |
+| `fit_losses.py`, 6 faults (seed 943059) | 585ae58f | 124 saved, 16 after a loss, none broken |
+| 42 odd models and values as the next hour's map, against a map from a factor | 2bcb97ee | 39 agreed within their bounds, and both refused 3 |
+| batches whose first or second point was cancelled or invalid, or all of whose nodes were killed | 2bcb97ee | the other points ended, and agreed with the calm batch |
+| a screening that lost one node, and all | 2bcb97ee | the calm file |
+| uploads of 90 MB by the shell and Python, with a node killed or paused, all killed, or a bad row | 2bcb97ee | the same rows or answer, or the right refusal; no file was left |
+| nearly the largest evaluation that four small nodes admit, by both methods, with one wiped for 1 s or 25 s | 585ae58f | all six had the calm log-likelihood, at the first attempt |
+| eight fits that take turns for the memory of four nodes, for 200 s | cdec0984 | no evaluation took over 19 s from its submission |
+| five nodes of 3b9f3e80 upgraded in turn, under evaluations (seed 4338) and maps (15298) of 82,000 sites | 2bcb97ee | none refused; each answer changed once, within its bounds. Seeds 15876 and 21828 had stopped at that change, by [a fault of the script](changed-tests.md#after-3b9f3e80) |
+| `screen`, `map_only` and batches amid that upgrade | 2bcb97ee | answered or refused, never passed over. The new shell's `predict` fails through an old node, or while the old build computes |
+
+**Not covered:** 30 minutes on the last commit, R's streamed uploads under faults, the sphere beyond the audit's one small fit, and maps of large panels under faults.
 
 ## With rolling upgrades, ordering by the gang and large panels
 

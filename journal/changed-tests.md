@@ -215,6 +215,7 @@ Someone who wrote none of them read these changes. An old form was run only wher
 | Test | Verdict |
 |---|---|
 | `test_unused_columns_take_no_memory` | Weaker than when it was new. It failed, and its file was doubled, so all three clients may now grow by 200 MB in place of 100. It still fails one that holds the file. The shell grew by 41, 94 and 105 MB for files of 50, 200 and 400 MB, so its growth is bounded |
+| `a_nodes_part_of_the_graph_hardly_grows_*` | Weaker. It failed, as the median node's tiles grew from 302 to 359 where a tenth is allowed. It now holds the mean to that, and still the third fullest node. The reads of the one sum of tolerances are no longer counted, so three nodes may hear from all, and not two |
 | `an_outage_is_taken_for_faulty_memory` | The same verdict, a longer pause, and it must now pass. The old form waited for a log line that is gone, and passes too. Nobody has shown that the new form fails on a program with the bug |
 | The test in `kronecker/src/knots.rs` | Weaker than when it was new: the bound may exceed the true error by 1e-10 in place of 1e-11. It must still hold, and meet the tolerance |
 | `bench/losses.py --upgrade-to` | The old form was wrong: it asked two different releases for the same bits, which is not promised. The new one allows two answers, which must agree within their bounds |
@@ -228,6 +229,7 @@ Someone who wrote none of them read these changes. An old form was run only wher
 | `test_upgrade.py` | The same for every older folder. One of format 16 must answer its unfinished prediction, with the mean of a fresh one |
 | `what_is_kept_of_calls_is_bounded`, in b5f42767 | The same encoder under another name, and the same limits |
 | `pollutants_whose_units_are_a_billion_apart_are_refused` | It was removed for a test that does not use the shell. It is back, and passes |
+| `the_spread_margins_have_the_stated_confidence` | The same limit on the chance, for the integrand of the new Lemma 4a, and a second claim. It is only as sound as that lemma, which this reading did not cover |
 | `tampering.rs` | Stricter: a round's tile gets only the planted harm. Rebuilding it also spoilt its checksums, which alone could fail the check |
 | `test_workspaces_are_set_aside_up_to_a_third` | Other exact numbers, since a lone node keeps 256 MiB less for receiving |
 | `millions.py` | Another algorithm. On 100,000 sites it is within 1e-15 of `exact/fourier.py` |
