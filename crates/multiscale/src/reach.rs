@@ -70,6 +70,8 @@ struct OfLevel {
     /// Those that its regressions of the level below may read as blocks, if any of these is mixed. Such a block takes its
     /// smooth covariances from this level.
     from_below: Vec<usize>,
+    /// Those whose pairs with the node's own may go into the near pairs of the next level, whatever its predictors are.
+    handed_up: Vec<usize>,
     /// Those through whose rotations the node takes vectors.
     in_spans: FxHashSet<usize>,
 }
@@ -116,6 +118,10 @@ impl Reach {
                 from_below: from_below(&|| {
                     round_rows(if level == FIRST_SHARED { HOPS_FROM_BELOW } else { NEAR_HOPS }).collect()
                 }),
+                handed_up: within_hops(cells, own.clone(), smooth)
+                    .into_keys()
+                    .filter(|&it| it < own.end)
+                    .collect(),
                 in_spans: shape
                     .spans_of_node(level, node)
                     .flat_map(|span| shape.cells(level, span))
@@ -143,7 +149,8 @@ impl Reach {
 
     /// Likewise for their moments, which take nine times the bytes.
     pub fn expanded(&self, level: usize) -> impl Iterator<Item = usize> {
-        self.predictors(level).chain(self.0[level - FIRST_SHARED].from_below.iter().copied())
+        let OfLevel { from_below, handed_up, .. } = &self.0[level - FIRST_SHARED];
+        self.predictors(level).chain(from_below.iter().chain(handed_up).copied())
     }
 
     /// The quads of the cells `a >= b` that the node reads, given the `rows` whose parents' pairs it makes. It is only a guess
