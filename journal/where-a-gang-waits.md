@@ -72,3 +72,32 @@ The constants for a gang were fitted to the 42 machines above:
 |---|---|---|---|---|---|---|
 | measured | 4.4 | 2.2 | 1.2 | 0.97 | 0.81 | 2.3 |
 | forecast | 4.1 | 1.8 | 1.1 | 0.98 | 0.97 | 2.6 |
+
+## What it came to
+
+A second set of machines was to say how far the targets still are. A `quick` build of 977ff8bc took turns with ff42fc08's release, point by point. Each figure is one run, and [the raw lines](results/where-a-gang-waits.txt) have them all.
+All 16 pairs of answers were within 0.04 of their bounds of each other. The new build's fit of cities came first, on fresh memory. The time ran out after one point of `strong`'s path, which took 11.6 s.
+
+| Case | | Seconds: 977ff8bc | ff42fc08 | Gain | The target's gain |
+|---|---|---|---|---|---|
+| cities | a first point | 9.5 | 16.8 | 1.8 | |
+| | four points 1% apart | 3.2 to 5.1 | 4.6 to 6.8 | 1.3 | 3 |
+| | six points of an optimizer's path | 2.6 to 7.1 | 5.6 to 9.7 | 1.9 | 3 |
+| | a whole fit, with its upload | 23.6 | 55.5 | 2.4 | 3.9 |
+| strong | a first point | 14.8 | 28.3 | 1.9 | |
+| | two points 1% apart | 7.4 to 7.5 | 13.7 to 16.4 | 2.0 | 4.4 |
+| | a whole fit | 27.6 | 94.7 | 3.4 | 3.6 |
+| medium | the tile Cholesky of 150,000 sites, twice | 16.4 to 16.5 | 20.9 to 22.2 | 1.3 | 2.1 |
+
+**Every target is missed, and the fit of cities is no quicker than it was.** Its first point's tasks took 301 s against 312, and it was 35% idle. So the changes to the shares are not shown to gain anything, though these machines were slower: ff42fc08's tile Cholesky took 21 s, where it once took 12.6.
+The fit of `strong` now takes two evaluations. The path of cities comes to 945 evaluations an hour, against 498.
+
+**The near points were 47 to 65% idle, and that was partly our doing.** *Wrong guess:* that with kept predictors a node needs the moments of those cells alone. Its bands read others too. So whenever the shares moved, a new host made them from the sites, while the gang waited.
+Our count of what is made twice had looked only at a first point. On 42 local nodes, over four points, the moments of level 3 were made 2,493 times, and with ce1ec9f5 928 times, for 784 cells. The bits are the same. That has not been timed on separate machines.
+
+## What is left
+
+- The gang idles for over five seconds before a fit's first task. The driver orders its blocks and seeks their neighbours alone, and the gang cannot order the sites until it has a run.
+- A patch of level 1 cannot be lent, though at a first point those are more work than the finest. Nor can a product.
+- A task fetches the chunks that it lacks one at a time.
+- The finest patches that now go before the bands delay the chain of upper levels. We have not timed that on a wide gang.
