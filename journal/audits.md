@@ -5,7 +5,7 @@ All but the first thirteen were made before [the list of promises](../docs/promi
 
 ## With kept variances, screening and batches
 
-The commits run from 2bcb97ee to 3b8d252e. No run under faults lost a saved result or gave a wrong answer, but **one broke a rule.** Plain use found two wrong results in screening, which are mended.
+The commits run from 2bcb97ee to ce1ec9f5. No run under faults lost a saved result or gave a wrong answer, but **one broke a rule.** Plain use found two wrong results in screening, which are mended.
 Each seed was drawn at random and run once, on 32 cores with a load of 30 to 210. So no time here is a measurement.
 
 With `--stored-sites`, the checker now also maps other values at the same sites, and submits near points together. The runs of 30 minutes came before that.
@@ -21,6 +21,7 @@ With `--stored-sites`, the checker now also maps other values at the same sites,
 | 4 minutes, with churn, an upgrade and a hung disk; 3,000 wide sites | 2bcb97ee | 6, 3 | 439 | 21,864 | 5,086 | 161 | 24 of 24 |
 | 5 minutes of `kill,kill_several,kill_in_repair,destroy_zone,churn,rolling_upgrade,pause,cut_leader` | 3b8d252e | 24, 4 | 605620 | 50,032 | 10,675 | 109 | 24 of 24 |
 | `kill,kill_several,kill_in_repair,kill_all,zone_power_loss` | 3b8d252e | 24, 4 | 152594 | 29,075 | 5,212 | 57 | 24 of 24 |
+| `kill,kill_several,kill_in_repair,destroy_zone` | ce1ec9f5 | 12, 3 | 708676 | 31,676 | 6,290 | 48 | 24 of 24 |
 | the audit, which drew six kinds | 3b8d252e | 5 | 463326 | 15,115 | 1,584 | 28 | 20 of 20 |
 
 **What broke** was `work_goes_on`, once. One of three nodes was wiped about every 9 s, at a load of 120. An all-double evaluation of 6,000 sites took 81 s and three losses, and the next of its fit stayed queued until the churn was over.
@@ -34,6 +35,7 @@ Both were then saved, and right. That looks like the known lack of checkpoints, 
 | By separate scripts | Commit | Result |
 |---|---|---|
 | a fit of 800,000 sites on 28 nodes, with the leader killed at 33% of the first evaluation | 3b8d252e | converged in 2 evaluations, with its calm twin's bits; off the exact value by 7.0e-12 |
+| the same (seed 850426) | ce1ec9f5 | converged in 3, with its twin's bits; off by 1.2e-11 |
 | `fit_losses.py`, 6 faults (seed 943059) | 585ae58f | 124 saved, 16 after a loss, none broken |
 | 42 odd models and values as the next hour's map, against a map from a factor | 2bcb97ee | 39 agreed within their bounds, and both refused 3 |
 | batches whose first or second point was cancelled or invalid, or all of whose nodes were killed | 2bcb97ee | the other points ended, and agreed with the calm batch |

@@ -232,5 +232,6 @@ Someone who wrote none of them read these changes. An old form was run only wher
 | `the_spread_margins_have_the_stated_confidence` | The same limit on the chance, for the integrand of the new Lemma 4a, and a second claim. It is only as sound as that lemma, which this reading did not cover |
 | `tampering.rs` | Stricter: a round's tile gets only the planted harm. Rebuilding it also spoilt its checksums, which alone could fail the check |
 | `test_workspaces_are_set_aside_up_to_a_third` | Other exact numbers, since a lone node keeps 256 MiB less for receiving |
+| `a_full_node_cannot_find_a_centre`, `one_analysts_run_keeps_anothers_fit_from_starting` | They seek the largest run that starts from 200,000 sites down, since 140,000 no longer fill the node. The verdicts are the same |
 | `millions.py` | Another algorithm. On 100,000 sites it is within 1e-15 of `exact/fourier.py` |
 | `multiscale_tampering.rs`, `test_tutorial.py`, `test_network.py`, `test_large_panels.py`, and the other Rust tests | New interfaces or shared helpers, with the same limits and more cases |
