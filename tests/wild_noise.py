@@ -29,7 +29,7 @@ def compare(cluster, seed, index):
     table = pd.DataFrame(case.coordinates, columns=case.axes).assign(noise=noise, value=values)
     terms, reml = np.ones((n, int(n > 3 and rng.random() < 0.5))), bool(rng.integers(2))
     fields["mean"] = {"reml": reml} if terms.size else None
-    fit = cluster.new_fit(cluster.upload(table.to_csv(index=False)))
+    fit = cluster.new_fit(cluster.request("POST", "/v1/datasets?missing=none", table.to_csv(index=False).encode())["id"])
     seq = cluster.submit(fit, case.parameters, noise="noise", **fields)
     truth = exact.Solution(*case.sites, values, case.parameters, terms, reml and terms.size > 0, noise=noise)
     answer = cluster.result(fit, seq)
