@@ -88,3 +88,45 @@ The share near 1 with large effects is by design, as far as the code shows. A di
 
 **Not checked.** No fault was planted, so the witnesses were only read. No gradient, prediction or draw was run, so Lemmas 32 and 50 to 52, the derivatives' tables and Lemma 31's gradient were only read too, and of Lemmas 32, 50 and 52 only the proofs.
 Nothing above 20,000 sites was run by multiscale, and no second pass was forced. No table was taken out of the program to be tested alone. The sphere's constants in Lemma 13(b) were not derived again.
+
+## An attack on the narrower bounds
+
+It covered the changes from 3b9f3e80 to 3b8d252e: Lemmas 4a, 8, 14, 33(b), 34, 35, 38, 41(c), 55 to 57, 61 and 65, the weights in fixed point, the exports as whole numbers, and a map's second pass. Each was read against its code by someone who wrote neither.
+No step of a proof was found wrong, and no answer over its bound. Two faults were found, and both are mended.
+
+**A term of the bound was always zero.** From b648e5ee on, the squares of the rough operator's rounding were added up for each cluster, but never for the region. The check took the least of three bounds, and one was that zero. Only reading found it: no test failed, and no error came near its bound.
+39bd2d02 mends it, with a test. The first two rows below ran without the term, as did the first `wild_noise.py`, the dense gradients and about half of the first paths and gradients on rings.
+After the mend, stretches of five fields with no nugget on 50,000 sites took no further attempt, and were 1.8 to 2.4 times cheaper than at ff42fc08.
+
+**[Grids near a pole](bug-grids-near-a-pole.md) failed their check.** On the rings, 24 cases gave way to the whole factor and were cancelled, as were three slow ones. All had little or no nugget, so it was tempting to take them for the method's known limit.
+Eighteen were run again on ff42fc08, and one of those passed. A scan of cases like that one then showed that plain global grids failed too. Eight fresh grids pass on 3b8d252e.
+
+The rings have 21,000 to 70,000 sites in a plane, in a layer or on the sphere, and often repeated or nearly repeated ones. But for the maps, about a quarter have no nugget, and nearly half a log-likelihood near zero.
+
+| Run | Build | Reference | Answers | Largest share of the bound |
+|---|---|---|---|---|
+| `search.py`, seed 619251605 | 2bcb97ee | exact | 5,900, and 52 refused | 0.9999 |
+| on rings of up to 50,000, by the far field; 1979972780 | 2bcb97ee | Fourier | 152; 36 gave way, and 4 were refused | 0.99 |
+| by the far field; 2378041787 | 39bd2d02 | exact | 4,001, and 31 refused | 0.998 |
+| `search.py`, 4038273033 | 3b8d252e | exact | 3,986, and 46 refused | just under 1 |
+| `wild_noise.py`, 169895 and 991450 | 585ae58f, 3b8d252e | exact | 500, 300 | 0.48, 0.44 |
+| paths of six points on rings | up to 39bd2d02, 3b8d252e | Fourier | 319, 75; in all 290 with kept predictors | 0.22, 0.33 |
+| gradients on rings | the same | differences of Fourier | 152, 24 | 0.027, 0.021 |
+| the cases of `test_gradient.py`, 109444 and 846329 | cdec0984 | dense | 226 | 0.10 |
+| maps of three hours on rings, at 24 of their 4,000 sites | up to 585ae58f, 3b8d252e | Fourier | 149, 33; in all 107 from kept variances | means 0.025, variances 0.09 |
+| panels of 200 to 900 stations at 4 to 60 times, by modes | just before the knots landed, 3b8d252e | the filter | 129 of 167, 28 of 35 | 0.19, and 0.47 for a gradient |
+
+The shares near 1 are of two kinds. One is a kriged variance. The other is the whole factor's log-likelihood, with values thousands of times too large; four of those have the same shares on ff42fc08.
+
+Nineteen answers on rings had been moved within their interval by Lemma 8. They have the largest true errors, of up to 1.7e-9.
+
+One log-likelihood with a gradient differed from Fourier's by 1.14 of its bound. Its rings come in pairs 2e-10 apart, so the rounding of the sites matters, and the reference puts its own error at 2e-5. The whole factor in double agrees with the answer to 0.03 of the bound.
+Likewise one map's variance was 5e-5 of itself too small, at a smoothness of 0.18. We take that for the rounding of a new site that lay on an old one. Such sites were then kept to the sphere, where they are exact, and no variance was too small.
+
+**Left as they are.** The first two are the same on 3b9f3e80, in the cases that were run again.
+
+- The filter refused 23 of those 202 panels as too ill-conditioned for double, though `"method": "kronecker"` answers them. Their nuggets go down to 1e-5 of the variance. Both methods refused 12 more, and in 10 the filter withheld its information.
+- On a fresh seed, `test_gradient.py` ends with a `KeyError` if an information is withheld, as in 109444/55 and 87. It did so in the one run that was made, of both its kinds. The row above skips the standard errors of such cases.
+- With values up to a thousand times too large for the model, a map's mean was off by up to 0.25 standard errors. That was 0.003 of its bound.
+
+**Not checked.** No fault was planted. The integrals of Lemma 4a and the constant of Lemma 35 were not computed again. Lemma 53's new term for two pollutants was only read. Nothing was run against an exact value with two fields, anisotropy or over 70,000 sites.
