@@ -4,7 +4,8 @@
 And if they do, how few hold a hundred million, how long does a later point take there, and does an evaluation outlive a zone?
 Does a node's load stay the same from a million sites on 24 nodes to four million on 96? Our own machine has too little memory to spare for 96.
 
-**A hundred million sites have not been evaluated.** That run was to follow the first, which met its target too late.
+**How many machines for a hundred million.** `cholla plan` refuses 400 nodes and accepts 410. But at ten million its figure was the median node's, and the fullest had 1.3 GiB more once a zone was lost.
+With that added, 630 nodes stay within their 3.5 GiB. So the run has 672, in sixteen zones of 42.
 
 ## Ten million
 
