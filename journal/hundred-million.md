@@ -4,8 +4,7 @@
 And if they do, how few hold a hundred million, how long does a later point take there, and does an evaluation outlive a zone?
 Does a node's load stay the same from a million sites on 24 nodes to four million on 96? Our own machine has too little memory to spare for 96.
 
-**How many machines for a hundred million.** `cholla plan` refuses 400 nodes and accepts 410. But at ten million its figure was the median node's, and the fullest had 1.3 GiB more once a zone was lost.
-With that added, 630 nodes stay within their 3.5 GiB. So the run has 672, in sixteen zones of 42.
+**A hundred million sites gave no answer.** They were uploaded and ordered, but [the evaluation ran out of memory](#a-hundred-million) on 448 machines and on 496.
 
 ## Ten million
 
@@ -34,6 +33,40 @@ With the third build, a zone of four nodes was killed 25 s into an evaluation wh
 
 `tests/millions.py` kept every frequency's matrix, which would be 630 GB for a hundred million sites. They are banded, and analytic in the mean of two radii, so it now interpolates their diagonals from 26 nodes.
 On 300,000 sites the two ways agree to 4e-16 in the log-likelihood, and 5e-13 in the values. Without writing the file, ten million take 18 s, and 99,995,088 take four minutes and 4.5 GB. With seed 1 their log-likelihood is -28675299.453795277.
+
+## A hundred million
+
+`cholla plan` refuses 400 nodes and accepts 410. But at ten million its figure was the median node's, and the fullest had 1.3 GiB more once a zone was lost. With that added it takes 630 nodes, so I asked for 672, in sixteen zones.
+Only 500 machines could be had. So I took the plan at its word, with 448. When that failed I tried once more, on 496 fresh nodes with `--receive-budget 192MiB` and no huge pages.
+
+Both runs had 99,995,088 shuffled sites of seed 1, and a `quick` build of 3b8d252e. The storage quota was 50 GiB, and `--failure-timeout` was 15, since this network delays the first packet between two machines. No node was lost.
+
+| | 448 machines | 496 |
+|---|---|---|
+| seconds to upload 6.0 GB | 36 | 34 |
+| to order the sites | 28 | 23 |
+| from the upload until the first attempt was stopped for memory | 106 | 103 |
+| until the second was too, and the evaluation **failed as `too_large`** | 162 | 159 |
+| GiB at a node's peak, by `cholla plan` | 2.63 | 2.49 |
+| on the median node | 2.55 | 2.70 |
+| nodes that reached their ceiling of 3.34 GiB | 44 * | 55 |
+| millions of sites: a node's share | 0.22 | 0.20 |
+| held by the median node, and by the fullest | 1.04, 1.94 * | 1.39, 2.81 |
+| such nodes that the refusal asked for | 676 | 763 |
+
+The figures with a star were read about 20 s before the end. No attempt was seen past 28% of its progress.
+
+**The target is missed.** With no answer there was nothing to check against the exact value, no later point to time, and no evaluation to destroy a zone under.
+Whether 672 or 1,000 machines would do is unknown, and the refusal's figure is only an estimate.
+
+- **`cholla plan` and admission accept a cluster that is too small.** They were within a tenth of the median node, but one full node stops the attempt.
+- **A node holds far more sites than is counted.** Admission allows 400,000 beyond its share. The median node had two to three times that, and the fullest four to six.
+- *Wrong guess:* that a tenth more nodes, and the two settings, would relieve the fullest. More nodes filled, and the median rose. I changed the three together, so I cannot say what each did.
+
+I have not found the cause. In the order of their ids the full nodes come in runs, so it may lie in certain regions of the rings. The waits that were reported were mostly for near pairs.
+I would look first at whether those tasks make cells from their sites, as the search for predictors did at ten million.
+
+For a later try: with the range at 0.101 and the nugget at 0.0995, the exact log-likelihood of the same values is -28676004.266593844.
 
 ## From a million on 24 to four million on 96
 
