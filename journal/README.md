@@ -64,7 +64,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [domains](domains.md) | each node makes only its share of the basis; slices; shares by speed; where the top levels go |
 | [parts](parts.md) | a dataset is a list of files on a few teams, and each is parsed once |
 | [memory-a-site](memory-a-site.md) | weights in fixed point, and what else it took to fit 800,000 sites in 4 GiB |
-| [hundred-million](hundred-million.md) | ten million sites on 64 machines, and how a node's load grows with the gang |
+| [hundred-million](hundred-million.md) | ten million sites on 64 machines, a hundred million that did not fit on 496, and how a node's load grows with the gang |
 | [distributed-ordering](distributed-ordering.md) | a gang orders a large dataset together, and every model of a surface reads it by chunk; it replaces the next two |
 | [shards](shards.md) | a gang shares out the ordered dataset; why one node still orders it, and how that can end |
 | [stored-form](stored-form.md) | one node orders a large dataset, and the others fetch the chunks that they read; maps likewise |
