@@ -47,7 +47,10 @@ fn counts_on_a_strip(nodes: usize) -> [Vec<usize>; 3] {
         [graph.tiles(node).count(), owners.len(), owners.iter().unique().count()]
     };
     let tiles = (0..nodes).flat_map(|node| graph.tiles(node));
-    assert_eq!(tiles.filter(|tile| tile.class == Class::Tolerances && !tile.is_second()).count(), 1);
+    let sums = tiles.filter(|tile| tile.class == Class::Tolerances && !tile.is_second()).collect_vec();
+    let [sum] = sums[..] else { panic!("{sums:?}") };
+    let read = (0..graph.steps(sum)).flat_map(|step| graph.inputs(sum, step)).unique().count();
+    assert!(4 * read <= 13 * nodes, "{read} for {nodes} nodes");
     let all = (0..nodes).map(of_node).collect_vec();
     [0, 1, 2].map(|nth| all.iter().map(|counts| counts[nth]).sorted().collect())
 }
@@ -56,10 +59,15 @@ fn counts_on_a_strip(nodes: usize) -> [Vec<usize>; 3] {
 /// field's tree.
 #[test]
 fn a_nodes_part_of_the_graph_hardly_grows_when_sites_and_nodes_quadruple() {
-    for (few, many, percent) in izip!(counts_on_a_strip(32), counts_on_a_strip(128), [110, 130, 160]) {
-        // The hosts of upper levels get fewer spans. They are about half of a gang, so the median jumps.
+    for (nth, few, many, percent) in
+        izip!(0.., counts_on_a_strip(32), counts_on_a_strip(128), [110, 130, 160])
+    {
+        // The hosts of upper levels get fewer spans. They are about half of a gang, so the median of the tiles jumps.
+        let medians = [&few, &many].map(|all| all[all.len() / 2]);
+        assert!(nth == 0 || 100 * medians[1] <= percent * medians[0], "{medians:?}");
         let mean = |counts: &[usize]| counts.iter().sum::<usize>() / counts.len();
-        let [few, many] = [few, many].map(|all| [mean(&all[..all.len() - 2]), all[all.len() - 3]]);
+        let [few, many] =
+            [few, many].map(|all| [mean(&all[..all.len() - 2]), all[all.len() * 3 / 4], all[all.len() - 3]]);
         assert!(few.iter().zip(many).all(|(few, many)| 100 * many <= percent * few), "{few:?}, {many:?}");
     }
 }
