@@ -158,3 +158,5 @@ The script now keeps every analyst at work to the end. With the numerics of 3b9f
 Such a run now takes any node with room as a joiner, and waits up to 15 s for one. Under churn that is usually the replacement. Reserving room for a whole share would halve what a calm cluster holds, so we did not build that.
 
 At 34237c87 churn kept **76%** of the calm rate: 442 against 584, with 60 nodes replaced, and no attempt started again (seed 14863917, one run). That build also needs less memory a site, so the gain is not this rule's alone.
+
+Single losses at e240fd11 (seed 16123302), on calm twins of 7.1 to 7.7 s: a kill added 1.1 and 0.7 s, the leader's 1.0 and 0.8, and a zone 5.3 and 6.2.
