@@ -46,6 +46,11 @@ Both were then saved, and right. That looks like the known lack of checkpoints, 
 | five nodes of 3b9f3e80 upgraded in turn, under evaluations (seed 4338) and maps (15298) of 82,000 sites | 2bcb97ee | none refused; each answer changed once, within its bounds. Seeds 15876 and 21828 had stopped at that change, by [a fault of the script](changed-tests.md#after-3b9f3e80) |
 | `screen`, `map_only` and batches amid that upgrade | 2bcb97ee | answered or refused, never passed over. The new shell's `predict` fails through an old node, or while the old build computes |
 
+**Two last runs, on a release build of 3b2dd228, did not end within their limit of 480 s.** Neither was repeated.
+
+- The audit (seed 881594831, five nodes, three minutes) finished its faults and its record. Its judge had found 20 of 20 rules kept, and none broken, when it was stopped. It skipped `former_voters`, and planted faults were not confirmed.
+- `search.py` (seed 526820120, four nodes, three minutes, multiscale on rings of up to 100,000 sites) printed only its seed. It gives no verdict, and we do not know whether the reference was slow or an evaluation hung.
+
 **Not covered:** 30 minutes on the last commit, R's streamed uploads under faults, the sphere beyond the audit's one small fit, and maps of large panels under faults.
 
 ## With rolling upgrades, ordering by the gang and large panels

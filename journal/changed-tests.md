@@ -215,7 +215,7 @@ Someone who wrote none of them read these changes. An old form was run only wher
 | Test | Verdict |
 |---|---|
 | `test_unused_columns_take_no_memory` | Weaker than when it was new. It failed, and its file was doubled, so all three clients may now grow by 200 MB in place of 100. It still fails one that holds the file. The shell grew by 41, 94 and 105 MB for files of 50, 200 and 400 MB, so its growth is bounded |
-| `a_nodes_part_of_the_graph_hardly_grows_*` | Weaker. It failed, as the median node's tiles grew from 302 to 359 where a tenth is allowed. It now holds the mean to that, and still the third fullest node. The reads of the one sum of tolerances are no longer counted, so three nodes may hear from all, and not two |
+| `a_nodes_part_of_the_graph_hardly_grows_*`, at e240fd11 | Still weaker, though less so than at f02fdf7d. It failed, as the median node's tiles grew from 302 to 359 where a tenth is allowed, and that median is no longer held. The other two medians and the third fullest node keep their limits, and the mean and upper quartile are new. The one sum of tolerances is counted apart, at most 3.25 reads for each node, so three nodes may hear from all, and not two |
 | `an_outage_is_taken_for_faulty_memory` | The same verdict, a longer pause, and it must now pass. The old form waited for a log line that is gone, and passes too. Nobody has shown that the new form fails on a program with the bug |
 | The test in `kronecker/src/knots.rs` | Weaker than when it was new: the bound may exceed the true error by 1e-10 in place of 1e-11. It must still hold, and meet the tolerance |
 | `bench/losses.py --upgrade-to` | The old form was wrong: it asked two different releases for the same bits, which is not promised. The new one allows two answers, which must agree within their bounds |
@@ -233,5 +233,6 @@ Someone who wrote none of them read these changes. An old form was run only wher
 | `tampering.rs` | Stricter: a round's tile gets only the planted harm. Rebuilding it also spoilt its checksums, which alone could fail the check |
 | `test_workspaces_are_set_aside_up_to_a_third` | Other exact numbers, since a lone node keeps 256 MiB less for receiving |
 | `a_full_node_cannot_find_a_centre`, `one_analysts_run_keeps_anothers_fit_from_starting` | They seek the largest run that starts from 200,000 sites down, since 140,000 no longer fill the node. The verdicts are the same |
+| `wild_noise.py` | As strict. `missing=none` only keeps the upload from refusing a wild value as a code for a gap. The cases, reference and limits are the same. Forty cases (seed 270731) were all answered, within 0.28 of their bounds |
 | `millions.py` | Another algorithm. On 100,000 sites it is within 1e-15 of `exact/fourier.py` |
 | `multiscale_tampering.rs`, `test_tutorial.py`, `test_network.py`, `test_large_panels.py`, and the other Rust tests | New interfaces or shared helpers, with the same limits and more cases |
