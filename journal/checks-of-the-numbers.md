@@ -130,3 +130,5 @@ Likewise one map's variance was 5e-5 of itself too small, at a smoothness of 0.1
 - With values up to a thousand times too large for the model, a map's mean was off by up to 0.25 standard errors. That was 0.003 of its bound.
 
 **Not checked.** No fault was planted. The integrals of Lemma 4a and the constant of Lemma 35 were not computed again. Lemma 53's new term for two pollutants was only read. Nothing was run against an exact value with two fields, anisotropy or over 70,000 sites.
+
+On 3b2dd228, one generation of the search on rings of up to 40,000 sites found none of 96 problems over its bound. Nineteen were cancelled.

@@ -77,3 +77,16 @@ On four one-core nodes, a map of 120,000 sites took 9.9 s and then 4.0 s. With i
 - Merged stations, random effects, replicates, times and volumes are not served.
 - A solve that fails is tried again each hour. At worst that wastes 27 products, which is about the cost of a first map.
 - It shows no progress.
+
+## Where it fails
+
+`bench/next_hour.py cities:SITES --seed 16785`, with its default model and a grid of 200, or 500 for the largest. These are single runs of 3b2dd228, in core-seconds.
+
+| Sites | The next map | The same from a factor | |
+|---|---|---|---|
+| 50,000 | 3.9 | 13.4 | 0.31 |
+| 200,000 | 61 | 43 | **1.42** |
+| 800,000 | 309 | 227 | **1.36** |
+
+The larger two had the factor's very means, so their solves were given up. We have not found whether the steps ran out or the bound stayed too wide, nor whether a later change to the far field caused it.
+The case that gave 0.12 has eleven times the nugget, and was not run again.
