@@ -285,6 +285,27 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pause was charged to the quota of seconds](bug-pause-charged.md)
 - [A map counts twice against the quota while it is stored](bug-map-counts-twice.md)
 - [Draws within the quota of seconds are stopped on a wide gang](bug-draws-and-the-seconds-quota.md)
+- [A decimal comma multiplies typed numbers by a thousand](bug-a-decimal-comma-multiplies-typed-numbers-by-a-thousand.md)
+- [A first new site with a gap shifts all predictions](bug-a-first-new-site-with-a-gap-shifts-all-predictions.md)
+- [A fit in hours is applied to days](bug-a-fit-in-hours-is-applied-to-days.md)
+- [A new time without a zone is taken for UTC](bug-a-new-time-without-a-zone-is-taken-for-utc.md)
+- [A period leaves out the effects of its days](bug-a-period-leaves-out-the-effects-of-its-days.md)
+- [A period of local dates takes the wrong days](bug-a-period-of-local-dates-takes-the-wrong-days.md)
+- [A period whose end has no colon is a day too long](bug-a-period-whose-end-has-no-colon-is-a-day-too-long.md)
+- [A row of totals is fitted as a site](bug-a-row-of-totals-is-fitted-as-a-site.md)
+- [A row of units with a one is refused](bug-a-row-of-units-with-a-one-is-refused.md)
+- [A row that was commented out is fitted](bug-a-row-that-was-commented-out-is-fitted.md)
+- [A short GeoJSON position crashes the shell](bug-a-short-geojson-position-crashes-the-shell.md)
+- [A weekend differs between CSV and Parquet](bug-a-weekend-differs-between-csv-and-parquet.md)
+- [An unused column overrules the decimal mark](bug-an-unused-column-overrules-the-decimal-mark.md)
+- [Another sheet stands in for the one that was named](bug-another-sheet-stands-in-for-the-one-that-was-named.md)
+- [Another table is read than the one meant](bug-another-table-is-read-than-the-one-meant.md)
+- [EPSG codes are judged by their range](bug-epsg-codes-are-judged-by-their-range.md)
+- [Local times in Parquet pass for UTC](bug-local-times-in-parquet-pass-for-utc.md)
+- [One small negative reading lets a code for gaps be fitted](bug-one-small-negative-reading-lets-a-code-for-gaps-be-fitted.md)
+- [Polygons change the size of a GeoTIFF's cells](bug-polygons-change-the-size-of-a-geotiffs-cells.md)
+- [Regions beside a map ignore the number of draws](bug-regions-beside-a-map-ignore-the-number-of-draws.md)
+- [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)

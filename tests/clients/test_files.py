@@ -142,7 +142,7 @@ CASES = {
     "measurements stored as text": Case(parquet([*map(str, DEPTHS)]), "covariate", "row 11, column"),
     "codes stored as text": Case(parquet([f"{it:02}" for it in range(12)]), "covariate", [*"abcdefghijkl"]),
     "a zone only at new sites": Case(csv(["1970-01-01", "1970-01-03"]), "time", [0, 2], parquet([86_400], TOKYO, new=True), [1]),
-    "a zone only in the data": Case(parquet([0, 172_800], TOKYO), "time", [0, 2], parquet([1], pyarrow.date32(), new=True), [1]),
+    "a zone only in the data": Case(parquet([0, 172_800], TOKYO), "time", [0, 2], parquet([1], pyarrow.date32(), new=True), [15 / 24]),
     "a cut Parquet file": Case(parquet(DEPTHS)[:-20], "covariate", "cannot be read"),
 }
 

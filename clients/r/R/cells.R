@@ -60,9 +60,9 @@ wanted_of_new_sites <- function(data, uses, learnt) {
 }
 
 # Numbers or truth values, if nothing is lost by that. Otherwise a model must still say what the cells are.
-read_evident <- function(data, names) {
+read_evident <- function(data, names, ...) {
   names <- Filter(function(name) inherits(data[[name]], c("cholla_unread", "cholla_cells")), names)
-  read_columns(data, wanted_as_evident(names), finish = function(column, found, name) {
+  read_columns(data, wanted_as_evident(names), ..., finish = function(column, found, name) {
     if (isTRUE(found$verbatim)) return(as_cells(replace(column, column == "", NA)))
     if (found$storage == "untyped" && identical(found$spelt_as, "truths")) return(values_of(found))
     if (found$holds == "numbers" && found$storage == "exact") like(column, 0L) else column
@@ -105,7 +105,7 @@ foreseen <- function(header, wanted, ...) {
 # A frame's numbers and labels keep their `native` type.
 as_received <- function(found, native) {
   if (is.null(found$numbers)) return(native)
-  if (found$holds == "moments") return(.POSIXct(found$numbers, "UTC"))
+  if (found$holds == "moments") return(.POSIXct(found$numbers, zone_as_written(found$offsets)))
   if (is.numeric(native)) return(`is.na<-`(native, which(is.na(found$numbers) & !is.na(native))))
   if (found$holds == "numbers") return(found$numbers)
   labels <- if (found$storage == "text" && !is_unread(native)) native[as.integer(found$rows)] else from_utf8(found$spellings)
@@ -166,12 +166,9 @@ of_new_sites <- function(column, found, name, uses, learnt) {
   refuse_cell(column, name, is_unknown, "is a new level, not among those of the data (", toString(utils::head(learnt, 101)), ")")
 }
 
-# Moments that were read from text. A file's are in UTC. A frame's may as well be in the data's zone, in which R prints them.
+# Moments that were read from text, as the data has them.
 in_zone_of <- function(learnt, moments, found, name) {
-  if (inherits(learnt, "POSIXt") && found$storage == "text" && !found$zoned) {
-    is_doubtful <- format(moments, "%F %T") != format(moments, "%F %T", tz = c(attr(learnt, "tzone"), "")[1])
-    refuse_cell(moments, name, is_doubtful, "has no time zone, and the data's is not UTC; convert it with as.POSIXct(), and say its `tz`")
-  }
+  moments <- on_clock_of(zone_of(learnt), moments, found, name)
   if (inherits(learnt, "Date") && all(as.double(moments) %% 86400 == 0, na.rm = TRUE)) as.Date(moments) else moments
 }
 
@@ -183,11 +180,11 @@ in_units_of <- function(learnt, column, name) {
   switch(kind, Date = column, POSIXct = `attr<-`(column, "tzone", attr(learnt, "tzone")), refusing(`units<-`(column, units(learnt))))
 }
 
-# Any vector of times, as numbers or moments. New sites say whether the data's are `dated`.
-as_times <- function(column, name, dated = NULL) {
+# Any vector of times, as numbers or moments. New sites say whether the data's are `dated`, and in which `zone`.
+as_times <- function(column, name, dated = NULL, zone = NULL) {
   data <- structure(list(column), names = name, row.names = c(NA, -length(column)), class = "data.frame")
   wanted <- stats::setNames(list(list(uses = "time", dated = dated)), name)
-  read_columns(data, wanted, of_new_sites = !is.null(dated), finish = function(column, ...) column)[[1]]
+  read_columns(data, wanted, of_new_sites = !is.null(dated), finish = function(...) on_clock_of(zone, ...))[[1]]
 }
 
 # R writes the integer 100000 as such, and the double as 1e+05.

@@ -44,12 +44,12 @@ joint_label <- function(...) {
   interaction(lapply(list(...), as_text), drop = TRUE, sep = " / ")
 }
 
-# New sites say whether the data's times are `dated`.
-read_marks <- function(marks, data, dated = NULL) {
+# New sites say whether the data's times are `dated`, and in which `zone`.
+read_marks <- function(marks, data, dated = NULL, zone = NULL) {
   read <- function(mark, role) {
     column <- eval(mark[[2]], data, environment(mark))
     if (is.function(column) || length(column) != nrow(data)) invalid("`", role, "` needs a value for each row, from ", deparse1(mark))
-    if (role == "time") as_times(column, deparse1(mark[[2]]), dated) else column
+    if (role == "time") as_times(column, deparse1(mark[[2]]), dated, zone) else column
   }
   Map(read, marks, names(marks))
 }

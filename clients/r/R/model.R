@@ -24,6 +24,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   marked <- read_marks(marks, located$data)
   replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
   dated <- has_dates(marked)
+  zone <- zone_of(marked[["time"]])
   groups <- unique(stats::na.omit(as_labels(marked[["effects"]])))
   kinds <- nugget_levels(marked[["nugget_by"]])
   marked <- mark_matrix(marked, replicates, groups)
@@ -37,7 +38,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   terms <- attr(frame, "terms")
   design <- refusing(stats::model.matrix(terms, frame))
   model <- list(
-    terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
+    terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"), zone = zone,
     coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin,
     metres = located[["metres"]], sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
     marks = marks, replicates = replicates, groups = groups, dated = dated, reading = reading, centre = if (!is.null(centre)) as.double(centre)

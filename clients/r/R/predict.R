@@ -138,7 +138,7 @@ new_sites <- function(model, source) {
   }
   learnt <- if (is.null(model[["learnt"]])) learnt_by_earlier_version(model) else model$learnt
   data <- read_new_sites(data, uses_at_new_sites(model), learnt)
-  data <- read_evident(data, setdiff(names(uses_at_new_sites(model)), names(learnt)))
+  data <- read_evident(data, setdiff(names(uses_at_new_sites(model)), names(learnt)), of_new_sites = TRUE)
   terms <- stats::delete.response(model$terms)
   # An earlier version may have judged the terms otherwise, and a function may have been masked since.
   evaluated_again <- c(terms, stats::terms(model$coords, data = data), at_new_sites(model$marks))
@@ -148,7 +148,7 @@ new_sites <- function(model, source) {
   frame <- refusing(frame_of_new_sites(terms, data, model[["inputs"]], model$xlevels))
   refusing(stats::.checkMFClasses(attr(terms, "dataClasses"), frame))
   design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
-  marks <- read_marks(at_new_sites(model[["marks"]]), data, model[["dated"]])
+  marks <- read_marks(at_new_sites(model[["marks"]]), data, model[["dated"]], model[["zone"]])
   if (isTRUE(model[["dated"]] != has_dates(marks))) {
     kind <- if (model$dated) "dates" else "numbers"
     invalid("the data's times are ", kind, ", so the new sites need ", kind, " too")

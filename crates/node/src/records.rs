@@ -28,11 +28,8 @@ use super::traces::Location;
 const LARGEST_TILE: usize = 4096;
 /// Bounds the bookkeeping that a request can cause by asking for tiny tiles.
 const MOST_TILES_ACROSS: usize = 4096;
-/// These bound a result's file to about a gigabyte, and a batch's tile to about 128 MiB.
-const MOST_DRAWN: usize = 50_000_000;
+/// Bounds a batch's tile to about 128 MiB.
 const MOST_DRAWS: usize = 10_000;
-/// Regions get no fewer draws than this unasked, however many sites they have.
-const FEWEST_DRAWS: usize = 10;
 /// Listed new sites with more numbers than this are stored as a file. The attempt then keeps only one of their
 /// columns, which tells how many they are.
 const MOST_LISTED_NUMBERS: usize = 3 * MAX_NEW_SITES;
@@ -501,15 +498,13 @@ fn draws_for_regions(request: &NewEvaluation, new_sites: Option<usize>) -> Resul
             "`percentile` must be from 0 to 100"
         }
         Some(sites) => {
-            return Ok(request
-                .draws
-                .unwrap_or((MOST_DRAWN / sites).clamp(FEWEST_DRAWS, Regions::USUAL_DRAWS)));
+            return Ok(request.draws.unwrap_or(Regions::draws_at(sites)));
         }
     }))
 }
 
 fn check_draws(Draws { count, .. }: Draws, new_sites: Option<usize>) -> Result<(), api::Error> {
-    match new_sites.map(|sites| (sites, MOST_DRAWS.min(MOST_DRAWN / sites))) {
+    match new_sites.map(|sites| (sites, MOST_DRAWS.min(Regions::MOST_DRAWN / sites))) {
         None if count > 0 => Err(api::invalid("`draws` needs new sites, in `predict` or `predict_at`")),
         Some((sites, most)) if count > most => Err(api::invalid(format!(
             "one evaluation makes at most {most} draws at {sites} sites; ask for fewer, and again with another seed"

@@ -21,9 +21,29 @@ pub type Members = Vec<(usize, f64)>;
 
 impl Regions {
     /// Unless told otherwise, regions have this many draws if they can. A standard error is then good to 5%.
-    pub const USUAL_DRAWS: usize = 200;
+    const USUAL_DRAWS: usize = 200;
+    /// They get no fewer than this unasked, however many sites they have.
+    const FEWEST_DRAWS: usize = 10;
+    /// The most numbers that one evaluation draws, which bounds its result's file to about a gigabyte.
+    pub const MOST_DRAWN: usize = 50_000_000;
     /// Their result has at most this many columns besides the mean and the variance.
     pub const MOST_COLUMNS: usize = 9;
+
+    /// How many draws they get unasked, if they have so many `sites` in all.
+    pub fn draws_at(sites: usize) -> usize {
+        (Self::MOST_DRAWN / sites).clamp(Self::FEWEST_DRAWS, Self::USUAL_DRAWS)
+    }
+
+    /// What to tell the user if there are fewer `draws` than usual.
+    pub fn warning(&self, draws: usize) -> Option<String> {
+        let percent = 100.0 / (2.0 * draws as f64).sqrt();
+        let percentile = self.percentile.map_or(String::new(), |_| {
+            format!("; another seed would move a percentile by about {:.0}% of its error", 2.0 * percent)
+        });
+        (draws < Self::USUAL_DRAWS).then(|| {
+            format!("the standard errors are from {draws} draws, and so are good to about {percent:.0}%{percentile}")
+        })
+    }
 
     /// The names of its columns of the new sites.
     pub fn columns(&self) -> impl Iterator<Item = &String> {

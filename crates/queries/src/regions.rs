@@ -129,15 +129,7 @@ impl Prediction {
         };
         let mut further = found.reduce(regions, sites)?;
         let [mean, variance] = [(); 2].map(|()| further.remove(0).1);
-        if let count @ ..Regions::USUAL_DRAWS = found.count() {
-            let percent = 100.0 / (2.0 * count as f64).sqrt();
-            let percentile = regions.percentile.map_or(String::new(), |_| {
-                format!("; another seed would move a percentile by about {:.0}% of its error", 2.0 * percent)
-            });
-            self.warnings.push(format!(
-                "the standard errors are from {count} draws, and so are good to about {percent:.0}%{percentile}"
-            ));
-        }
+        self.warnings.extend(regions.warning(found.count()));
         Ok(Self { mean, variance, further, draws: Vec::new(), ..self })
     }
 }

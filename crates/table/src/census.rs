@@ -41,6 +41,12 @@ pub struct Calendar {
     pub shifted: Option<Sighting>,
     /// The first that names no zone.
     pub zoneless: Option<Sighting>,
+    /// The least and the greatest offset from UTC, in seconds.
+    pub offsets: Option<[i32; 2]>,
+    /// The shortest and the longest span, if cells such as `08:00-09:00` give a start and an end.
+    pub spans: Option<[i32; 2]>,
+    /// The most [whole days](moments::Moment::days) that a cell stands for.
+    pub days: u8,
     /// How many numbers have the [digits of a date](moments::of_digits).
     pub digits: usize,
     /// The first number that has not.
@@ -197,14 +203,14 @@ impl<'a> Census<'a> {
                 self.ambiguous.get_or_insert_with(sighting);
                 false
             }
-            ([Some(_), Some(_)], Cell::Text(text)) => {
+            ([Some(_), Some(_)], Cell::Text(text) | Cell::Stored(text)) => {
                 numbers::are_digits(text.strip_prefix('-').unwrap_or(text))
             }
             _ => false,
         };
         self.are_whole &= is_integer && number.abs() < 1e15;
-        self.has_long_serial |=
-            number.abs() >= 1e15 && matches!(cell, Cell::Text(text) if !text.contains(['e', 'E', 'n', 'N']));
+        self.has_long_serial |= number.abs() >= 1e15
+            && matches!(cell, Cell::Text(text) | Cell::Stored(text) if !text.contains(['e', 'E', 'n', 'N']));
         number
     }
 }
@@ -241,6 +247,7 @@ impl<'a> Content<'a> {
         let readings = match cell {
             Cell::Double(number) if number.is_nan() => return Self::Gap,
             Cell::Double(number) => [Some(number); 2],
+            Cell::Stored(digits) => [digits.parse().ok(); 2],
             Cell::Text(text) => match numbers::readings(text) {
                 [None, None] => return if gaps.among_numbers(text) { Self::Gap } else { Self::Word(text) },
                 readings => readings,
@@ -257,10 +264,11 @@ impl<'a> Content<'a> {
 impl Calendar {
     fn add_number(&mut self, number: f64, sighting: &impl Fn() -> Sighting) {
         self.other_dates += usize::from(moments::are_another_date(number));
-        if moments::of_digits(number).is_none() {
+        let Some(moment) = moments::of_digits(number) else {
             self.other_number.get_or_insert_with(sighting);
             return;
-        }
+        };
+        self.days = self.days.max(moment.days);
         self.digits += 1;
         self.zoneless.get_or_insert_with(sighting);
         if !moments::are_plainly_a_date(number) {
@@ -282,10 +290,20 @@ impl Calendar {
         if other.is_some_and(|other| other != moment) {
             self.ambiguous.get_or_insert_with(sighting);
         }
+        self.days = self.days.max(moment.days);
+        if let Some(offset) = moment.offset {
+            widen(&mut self.offsets, offset);
+            widen(&mut self.spans, -offset - moment.time_of_day());
+        }
         match moment.offset {
             None => _ = self.zoneless.get_or_insert_with(sighting),
             Some(0) => {}
             Some(_) => _ = self.shifted.get_or_insert_with(sighting),
         }
     }
+}
+
+fn widen(bounds: &mut Option<[i32; 2]>, number: i32) {
+    let [least, most] = bounds.unwrap_or([number; 2]);
+    *bounds = Some([least.min(number), most.max(number)]);
 }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use crate::Use;
 use crate::error::Sighting;
-use crate::strays::Ends;
+use crate::strays::{Ends, Stray};
 
 /// Numbers are counted in bins of half an octave, from 1 to 2^128, for each sign.
 const BINS: usize = 256;
@@ -90,7 +90,7 @@ impl Default for Spread {
 }
 
 impl Spread {
-    pub fn add(&mut self, number: f64, sighting: impl FnOnce() -> Sighting) {
+    pub fn add(&mut self, number: f64, sighting: impl Fn() -> Sighting) {
         let bin = bin(number);
         if CODES[bin].iter().any(|code| (number - code).abs() <= CLOSE * code.abs()) {
             match CODES[bin].iter().find(|&&code| is_written_for(number, code)) {
@@ -124,24 +124,55 @@ impl Spread {
         let usual = apart.map(|(_, (count, seen))| Apart { seen, count: *count, is_usual: true });
         let mut apart = Vec::from_iter(usual.chain(self.strays(role)));
         apart.sort();
+        apart.dedup_by(|one, other| one.seen.text == other.seen.text);
         apart
     }
 
     /// The codes that are in no list. A station's coordinates and covariates come again in each of its rows, however
-    /// extreme they are, so only -1 is doubted in a covariate, and nothing in a coordinate.
+    /// extreme they are, so fewer numbers are doubted in a covariate, and none in a coordinate.
     fn strays(&self, role: Use) -> impl Iterator<Item = Apart<'_>> {
-        let (is_measured, near_zero) = (role == Use::Number, u64::from(self.counts[0]));
-        // The tail of true numbers would have passed through 0 and 1, and through any other negative number on its way.
-        let lowest = self.ends.lowest().filter(|it| {
-            (is_measured || role == Use::Term && it.number == -1.0)
-                && (it.count > near_zero || it.count > 1 && (self.ends.has_fractions || it.number < -1.0))
+        let (is_measured, is_term) = (role == Use::Number, role == Use::Term);
+        let negatives = self
+            .ends
+            .negatives()
+            .filter(move |it| (is_measured || is_term && it.number == -1.0) && self.is_no_tail(it));
+        let ends = self.ends.lowest().into_iter().chain(self.ends.highest()).filter(move |it| {
+            let is_like_a_code = it.number < -100.0 || is_near_a_limit(it.number);
+            is_measured && it.count > 2 && self.is_alone(it)
+                || (is_measured || is_term) && is_like_a_code && self.dwarfs_all(it)
         });
-        let highest = self.ends.highest().filter(|it| {
-            let bin = bin(it.number);
-            is_measured && it.count > 2 && bin > 3 && total(&self.counts[bin - 3..=bin]) == it.count
-        });
-        lowest.into_iter().chain(highest).map(|it| Apart { seen: &it.seen, count: it.count, is_usual: false })
+        negatives.chain(ends).map(|it| Apart { seen: &it.seen, count: it.count, is_usual: false })
     }
+
+    /// The tail of true numbers would have passed through 0 and 1, and through other negative numbers on its way to this one.
+    fn is_no_tail(&self, &Stray { number, count, .. }: &Stray) -> bool {
+        let (near_zero, has_fractions) = (u64::from(self.counts[0]), self.ends.has_fractions);
+        match self.ends.below_zero - count {
+            0 => count > near_zero || count > 1 && (has_fractions || number < -1.0),
+            others => count > 1 + 2 * others && (count > near_zero || has_fractions && count > 5 * others),
+        }
+    }
+
+    /// Whether no other number of its sign has over a third of its size, or so.
+    fn is_alone(&self, end: &Stray) -> bool {
+        let bin = bin(end.number);
+        bin % BINS > 3 && total(&self.counts[bin - 3..=bin]) == end.count
+    }
+
+    /// The same, for either sign.
+    fn dwarfs_all(&self, end: &Stray) -> bool {
+        let opposite = bin(-end.number);
+        self.is_alone(end) && total(&self.counts[opposite - 3..=opposite | (BINS - 1)]) == 0
+    }
+}
+
+/// Programs take their codes from the ends of a field's range, which are powers of two or of ten.
+fn is_near_a_limit(number: f64) -> bool {
+    let is_near = |base: u64| {
+        std::iter::successors(Some(base), |power| power.checked_mul(base))
+            .any(|power| power.abs_diff(number as u64) <= 10)
+    };
+    number > 9000.0 && (is_near(2) || is_near(10))
 }
 
 fn total(counts: &[u32]) -> u64 {

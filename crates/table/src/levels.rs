@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::cells::labels::{key, skeleton, tidied};
-use crate::cells::moments;
+use crate::cells::moments::{self, Moment};
 use crate::{Dates, Options, Spelling};
 
 /// From here on, several whole numbers round to one double.
@@ -37,14 +37,12 @@ fn worth(label: &str) -> Option<Worth> {
 }
 
 /// The moment of each label that is one, under each order of day and month that reads the most of them.
-pub(crate) fn instants(labels: &[&str], stated: Option<Dates>) -> Vec<Vec<Option<i128>>> {
+pub(crate) fn instants(labels: &[&str], stated: Option<Dates>) -> Vec<Vec<Option<Moment>>> {
     let orders = moments::orders(stated);
     let under = |&order: &Dates| {
         // In `2024-02-27_1` and `2024-02-27-1`, the last number may count runs and not hours.
         let is_plain = |label: &str| label.contains(':') || moments::is_bare_date(label, order);
-        let read = |label: &&str| {
-            moments::parse(label, order, true).filter(|_| is_plain(label)).map(|it| it.nanoseconds)
-        };
+        let read = |label: &&str| moments::parse(label, order, true).filter(|_| is_plain(label));
         Vec::from_iter(labels.iter().map(read))
     };
     orders.iter().map(under).dedup().max_set_by_key(|instants| instants.iter().flatten().count())
@@ -62,8 +60,8 @@ fn index<K: Eq + Hash>(keys: impl Iterator<Item = Option<K>>) -> impl Fn(Option<
 impl Levels {
     /// The place among these of each of the `labels`, unless it has none or could have several.
     ///
-    /// Text is compared with text as text, and a date with a date by its moment. A stored number matches the one level
-    /// that has its value.
+    /// Text is compared with text as text, and a date with a date by its moment, or by the levels' own clock if it names
+    /// no zone. A stored number matches the one level that has its value.
     pub fn places(&self, labels: &Self, options: &Options) -> Vec<Option<usize>> {
         let all = Vec::from_iter(self.spellings.iter().chain(&labels.spellings).map(|label| tidied(label)));
         let (own, new) = all.split_at(self.spellings.len());
@@ -77,10 +75,16 @@ impl Levels {
         };
         let by_text = index(own.iter().map(|level| spelling(level)));
         let instants = instants(&Vec::from_iter(all.iter().map(String::as_str)), options.dates);
-        let by_moment =
-            Vec::from_iter(instants.iter().map(|all| (index(all[..own.len()].iter().copied()), all)));
+        let by_moment = Vec::from_iter(instants.iter().map(|all| {
+            let by = |key: fn(Moment) -> i128| index(all[..own.len()].iter().map(move |it| it.map(key)));
+            let (in_utc, on_the_clock) = (by(|it| it.nanoseconds), by(Moment::on_its_clock));
+            move |nth: usize| {
+                let Moment { nanoseconds, offset, .. } = all[own.len() + nth]?;
+                if offset.is_some() { in_utc(Some(nanoseconds)) } else { on_the_clock(Some(nanoseconds)) }
+            }
+        }));
         let place = |(nth, label): (usize, &String)| {
-            let mut as_moment = by_moment.iter().map(|(find, all)| find(all[own.len() + nth]));
+            let mut as_moment = by_moment.iter().map(|find| find(nth));
             by_text(spelling(label)).or_else(|| as_moment.all_equal_value().ok()?)
         };
         new.iter().enumerate().map(place).collect()

@@ -34,21 +34,21 @@ pub(crate) struct Heading {
 
 /// One column of a part.
 pub(crate) enum Cells {
-    /// All its cells in one string, and where each ends.
-    Text(String, Vec<u32>),
+    /// All its cells in one string, where each ends, and which are [stored numbers](Cell::Stored), up to the last such.
+    Text(String, Vec<u32>, Vec<bool>),
     /// NaN is a gap.
     Doubles(Vec<f64>),
 }
 
 impl Cells {
     pub fn text() -> Self {
-        Self::Text(String::new(), Vec::new())
+        Self::Text(String::new(), Vec::new(), Vec::new())
     }
 
     /// Adds a cell to a column of text, and returns the memory that it takes.
     #[inline]
     pub fn push(&mut self, cell: &str, place: Place, column: usize) -> Result<usize> {
-        let Self::Text(text, ends) = self else { unreachable!("a format keeps to one kind of cells") };
+        let Self::Text(text, ends, _) = self else { unreachable!("a format keeps to one kind of cells") };
         if cell.len() > LONGEST_CELL {
             return Err(too_long(place, column));
         }
@@ -57,13 +57,22 @@ impl Cells {
         Ok(cell.len() + 12)
     }
 
+    /// Says that the file has the last cell as a number.
+    pub fn mark_as_stored(&mut self) {
+        if let Self::Text(_, ends, are_stored) = self {
+            are_stored.resize(ends.len() - 1, false);
+            are_stored.push(true);
+        }
+    }
+
     #[inline]
     pub fn get(&self, index: usize) -> Cell<'_> {
         match self {
             Self::Doubles(numbers) => Cell::Double(numbers[index]),
-            Self::Text(text, ends) => {
+            Self::Text(text, ends, are_stored) => {
                 let start = index.checked_sub(1).map_or(0, |before| ends[before]);
-                Cell::Text(crate::cells::labels::trimmed(&text[start as usize..ends[index] as usize]))
+                let cell = crate::cells::labels::trimmed(&text[start as usize..ends[index] as usize]);
+                if are_stored.get(index) == Some(&true) { Cell::Stored(cell) } else { Cell::Text(cell) }
             }
         }
     }
@@ -81,6 +90,8 @@ fn too_long(place: Place, column: usize) -> Error {
 #[derive(Clone, Copy)]
 pub(crate) enum Cell<'a> {
     Text(&'a str),
+    /// A number that the file has as such, with all its digits. The rules for decimal marks do not apply to it.
+    Stored(&'a str),
     Double(f64),
 }
 
@@ -88,7 +99,7 @@ impl<'a> Cell<'a> {
     /// A stored -999 is shown as such, and not as `-999.0`.
     pub fn shown(self) -> String {
         match self {
-            Self::Text(text) => text.into(),
+            Self::Text(text) | Self::Stored(text) => text.into(),
             Self::Double(_) => self.spelt().trim_end_matches(".0").into(),
         }
     }
@@ -96,7 +107,7 @@ impl<'a> Cell<'a> {
     /// As a label.
     pub fn spelt(self) -> std::borrow::Cow<'a, str> {
         match self {
-            Self::Text(text) => text.into(),
+            Self::Text(text) | Self::Stored(text) => text.into(),
             Self::Double(number) if number.is_nan() => "".into(),
             // Adding zero makes -0 into 0.
             Self::Double(number) => format!("{:?}", number + 0.0).into(),

@@ -108,6 +108,12 @@ impl Table {
         &self.names
     }
 
+    /// The row below the header, for a message, if that is passed over as a row of units.
+    pub fn units(&self) -> Option<String> {
+        let Format::Text(text) = &self.format else { return None };
+        (!text.units.is_empty()).then(|| listed(&Vec::from_iter(text.units.iter().map(tidied))))
+    }
+
     /// What the user has said of it.
     pub fn options(&self) -> &Options {
         &self.options
@@ -181,6 +187,14 @@ impl Table {
 
     /// `note` sees the censuses after each part.
     fn survey_and<'a>(&'a self, request: &'a Request, note: Note) -> Result<Reading<'a>> {
+        if let Some(refusal) = self.format.stand_in().filter(|_| !request.of_new_sites) {
+            return Err(refusal.clone());
+        } else if let Some(unused) = request.columns.iter().find(|it| it.uses.is_empty()) {
+            return Err(refused(format!(
+                "the column {} needs at least one use",
+                self.interface.column(&unused.name)
+            )));
+        }
         let reading = self.survey_once(request, &vec![false; request.columns.len()], note)?;
         let lacks_spellings =
             |(census, holds): (&Census, &Holds)| census.has_overflowed && matches!(holds, Holds::Labels(_));
@@ -245,10 +259,11 @@ impl Table {
     fn setting(&self, request: &Request, censuses: &[Census]) -> Setting<'_> {
         let needs = |mark: usize| {
             let needing = censuses.iter().filter(|it| {
-                let are_numbers = it.word.is_none() && !it.wanted.has(Use::LABELS);
+                let are_numbers =
+                    it.word.is_none() && !it.wanted.has(Use::LABELS) && it.wanted.uses != [Use::Evident];
                 are_numbers && it.tallies[mark].misfit.is_none() && it.tallies[1 - mark].misfit.is_some()
             });
-            needing.unique_by(|it| &it.wanted.name).count().max(self.format.marks()[mark])
+            needing.unique_by(|it| &it.wanted.name).count()
         };
         Setting {
             options: &self.options,

@@ -5,6 +5,9 @@ use crate::error::Sighting;
 /// A column with fewer different numbers may be a scale or a contrast, whose ends are meant.
 const VARIED: usize = 8;
 
+/// Among more different negative whole numbers than this, none stands out by being negative.
+const MOST_NEGATIVES: usize = 8;
+
 /// A whole number, how often it came, and one of its cells.
 pub struct Stray {
     pub number: f64,
@@ -15,8 +18,12 @@ pub struct Stray {
 /// The two ends of a column.
 #[derive(Default)]
 pub struct Ends {
-    negative: Option<Stray>,
-    has_other_negatives: bool,
+    /// How many numbers are negative, and the first few different whole ones among them.
+    pub below_zero: u64,
+    negatives: Vec<Stray>,
+    least: f64,
+    /// The least number, if it is negative and whole.
+    bottom: Option<Stray>,
     greatest: f64,
     /// The greatest number, once it has come twice.
     top: Option<Stray>,
@@ -27,28 +34,43 @@ pub struct Ends {
 
 impl Ends {
     #[inline]
-    pub fn add(&mut self, number: f64, sighting: impl FnOnce() -> Sighting) {
+    pub fn add(&mut self, number: f64, sighting: impl Fn() -> Sighting) {
         if self.different.len() < VARIED && !self.different.contains(&number) {
             self.different.push(number);
         }
         let is_whole = number as i64 as f64 == number;
         self.has_fractions |= !is_whole;
-        if number < 0.0 && !self.has_other_negatives {
-            match &mut self.negative {
-                Some(stray) if stray.number == number => stray.count += 1,
-                None if is_whole => self.negative = Some(Stray { number, count: 1, seen: sighting() }),
-                _ => self.has_other_negatives = true,
+        let fresh = || Stray { number, count: 1, seen: sighting() };
+        if number < 0.0 {
+            self.below_zero += 1;
+            if number < self.least {
+                (self.least, self.bottom) = (number, is_whole.then(fresh));
+            } else if let Some(bottom) = self.bottom.as_mut().filter(|it| it.number == number) {
+                bottom.count += 1;
+            }
+            if is_whole && self.negatives.len() <= MOST_NEGATIVES {
+                match self.negatives.iter_mut().find(|it| it.number == number) {
+                    Some(stray) => stray.count += 1,
+                    None => self.negatives.push(fresh()),
+                }
             }
         } else if number > self.greatest {
             (self.greatest, self.top) = (number, None);
         } else if number == self.greatest && is_whole {
-            self.top.get_or_insert_with(|| Stray { number, count: 1, seen: sighting() }).count += 1;
+            self.top.get_or_insert_with(fresh).count += 1;
         }
     }
 
-    /// The only negative number of a varied column.
+    /// The negative whole numbers of a varied column, if it has few.
+    pub fn negatives(&self) -> impl Iterator<Item = &Stray> {
+        self.negatives
+            .iter()
+            .filter(|_| self.negatives.len() <= MOST_NEGATIVES && self.different.len() == VARIED)
+    }
+
+    /// The least number of a varied column, if it is negative.
     pub fn lowest(&self) -> Option<&Stray> {
-        self.negative.as_ref().filter(|_| !self.has_other_negatives && self.different.len() == VARIED)
+        self.bottom.as_ref().filter(|_| self.different.len() == VARIED)
     }
 
     /// The greatest number of a varied column, if it is repeated.

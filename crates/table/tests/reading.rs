@@ -253,10 +253,39 @@ fn cells_in_doubt_are_refused_with_what_settles_them() {
 }
 
 #[test]
-fn columns_that_are_not_wanted_tell_the_decimal_mark_too() {
-    let value = |cell| read(format!("x;c\n7,5;{cell}\n8,25;2\n"), &[("c", Use::Number)], Options::default());
-    assert_eq!(value("1,234").unwrap()[0].1, [1.234, 2.0]);
-    assert_refused(value("1.234"), "--decimal");
+fn only_columns_that_are_wanted_tell_the_decimal_mark() {
+    let columns = [("c", Use::Number), ("x", Use::Coordinate)];
+    let value = |cell, count: usize| {
+        read(format!("x;c\n7,5;{cell}\n8,25;2\n"), &columns[..count], Options::default())
+    };
+    assert_eq!(value("1,234", 2).unwrap()[0].1, [1.234, 2.0]);
+    assert_refused(value("1,234", 1), "--decimal");
+    assert_refused(value("1.234", 2), "--decimal");
+}
+
+#[test]
+fn an_unused_column_never_changes_how_a_used_one_is_read() {
+    const USED: [&[&str]; 5] =
+        [&["7", "12"], &["1.234", "987"], &["1,234", "987"], &["1,5", "2,125"], &["1.5", "2.125"]];
+    const UNUSED: [&[&str]; 5] = [&["7.02"], &["2,5", ""], &["1", "0.25"], &["ok", "", "3"], &["2023-01-31"]];
+    for seed in 0..2000 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (kinds, unused) =
+            ([(); 3].map(|()| USED.choose(random).unwrap()), UNUSED.choose(random).unwrap());
+        let mut rows = vec!["x;y;c".to_owned()];
+        rows.extend(random.random_bool(0.3).then(|| "m;m;ppb".into()));
+        rows.extend((0..6).map(|_| kinds.map(|cells| *cells.choose(random).unwrap()).join(";")));
+        let decimal = *[None, Some(Decimal::Point), Some(Decimal::Comma)].choose(random).unwrap();
+        let columns = [("x", Use::Coordinate), ("y", Use::Coordinate), ("c", Use::Number)];
+        let found =
+            |rows: &[String]| read(rows.join("\n"), &columns, Options { decimal, ..Options::default() });
+        let (without, is_first) = (found(&rows), random.random());
+        for (nth, row) in rows.iter_mut().enumerate() {
+            let cell = if nth == 0 { "other" } else { unused.choose(random).unwrap() };
+            *row = if is_first { format!("{cell};{row}") } else { format!("{row};{cell}") };
+        }
+        assert_eq!(found(&rows), without, "seed {seed}");
+    }
 }
 
 /// With the types that DuckDB writes: integers that have only the older kind of annotation, and an interval.

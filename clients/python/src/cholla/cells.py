@@ -13,12 +13,14 @@ from pandas.api.types import (
     infer_dtype,
     is_bool_dtype,
     is_datetime64_any_dtype,
+    is_datetime64_dtype,
     is_float_dtype,
     is_integer_dtype,
     is_numeric_dtype,
     is_timedelta64_dtype,
 )
 
+from . import clocks
 from .errors import InvalidInput
 from .reader import Reader, as_text
 from .sources import Source
@@ -57,6 +59,8 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], **request: Any
     for (_, use), (column, found) in zip(uses, _read(source, [{"name": name, "uses": use} for name, use in uses], request), strict=True):
         if Use.TERM in use and is_timedelta64_dtype(column):
             _refuse(column, "is a duration; divide it by a unit, or make the column a factor with C() in a formula")
+        if Use.OPERAND in use:
+            clocks.check_has_one(column)
         if found.get("storage") == "untyped":
             notation = found["spelt_as"]
             if notation == "integers" or (Use.OPERAND in use and notation == "truths") or (Use.NAMED_LEVELS in use and notation == "numbers"):
@@ -89,9 +93,11 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
         if wants_numbers and use & {Use.TERM, Use.OPERAND} and not is_numeric_dtype(column):
             _refuse(column, NOT_A_NUMBER)
         # A formula may take the hour or the month of a moment, and does so in the data's time zone.
-        if zone := getattr(data[name].dtype, "tz", None):
-            column = column.dt.tz_localize("UTC") if found.get("holds") == "moments" else column
-            column = column.dt.tz_convert(zone) if isinstance(column.dtype, pd.DatetimeTZDtype) else column
+        zone, were_text = getattr(data[name].dtype, "tz", None), found.get("holds") == "moments"
+        if zone and (were_text or source.is_file) and is_datetime64_dtype(column):
+            column = clocks.read_on(zone, column, found)
+        if (zone or were_text) and isinstance(column.dtype, pd.DatetimeTZDtype):
+            column = column.dt.tz_convert(zone)
         columns.append(column)
     return columns
 
@@ -181,7 +187,7 @@ def _received(found: Any, native: "Column | None", name: str, index: "pd.Index[A
         return native
     numbers: Column = pd.Series(found["numbers"], index, name=name, copy=False)
     if found["holds"] == "moments":
-        return pd.Series((found["numbers"] * 1e6).round().astype("datetime64[us]"), index, name=name)
+        return clocks.as_written(pd.Series((found["numbers"] * 1e6).round().astype("datetime64[us]"), index, name=name), found.get("offsets"))
     if native is not None and (is_numeric_dtype(native) or not _is_text(native)):
         is_code = numbers.isna().to_numpy() & native.notna().to_numpy()
         return (native.convert_dtypes() if is_integer_dtype(native) else native).mask(is_code) if is_code.any() else native

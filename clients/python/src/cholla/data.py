@@ -89,7 +89,7 @@ class Data:
                 column = longitudes.nearest(column, (self.sites[name].min() + self.sites[name].max()) / 2)
             frame[name] = column.array
         complete = complete_rows([sites, frame], "are predicted as NaN")
-        rows = self.marks.zoned_alike(frame[complete], self.frame, in_utc=source.is_file).copy()
+        rows = self.marks.zoned_alike(frame[complete], self.frame).copy()
         for name, use in uses.items():
             rows[name] = cells.matched(rows[name], self.frame[name], use, source.reader, is_open=name not in known).array
         if isinstance(self.terms, Formula):

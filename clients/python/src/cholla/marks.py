@@ -59,13 +59,11 @@ class Marks:
         keys = pd.DataFrame({"value": pd.to_numeric(labels, errors="coerce"), "text": labels.map(str)})
         return list(labels[keys.sort_values(["value", "text"]).index])
 
-    def zoned_alike(self, rows: pd.DataFrame, data: pd.DataFrame, *, in_utc: bool) -> pd.DataFrame:
-        """New sites whose moments have a time zone only if the `data`'s do, unless that would take a guess."""
+    def zoned_alike(self, rows: pd.DataFrame, data: pd.DataFrame) -> pd.DataFrame:
+        """New sites whose moments have no time zone if the `data`'s have none, unless that would take a guess."""
         if self.time is None or not (_has_dates(rows[self.time]) and _has_dates(data[self.time])):
             return rows
         moments, zone = rows[self.time].dt, data[self.time].dt.tz
-        if moments.tz is None and zone is not None and in_utc:
-            return rows.assign(**{self.time: moments.tz_localize("UTC").dt.tz_convert(zone)})
         if moments.tz is not None and zone is None and self.in_utc:
             return rows.assign(**{self.time: moments.tz_convert(None)})
         return rows

@@ -75,7 +75,8 @@ impl GivenOptions {
         }
         let SavedFit { model, columns, terms, mean } = SavedFit::read(path)?;
         let covariates = Mean::model(mean.as_ref()).covariates;
-        let data = Data::read(&self.data, &self.columns.or(columns), &terms, &model)?;
+        let data = Data::read(&self.data, &self.columns.or(columns.clone()), &terms, &model)?;
+        data.check_times(columns.dated)?;
         if data.covariates() != covariates {
             let found = data.covariates();
             return Err(invalid(format!(

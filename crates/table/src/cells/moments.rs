@@ -1,6 +1,6 @@
 //! Dates and times, as agencies and spreadsheets write them. This file finds their parts; the calendar is chrono's.
 
-use chrono::{Month, NaiveDate};
+use chrono::{Datelike, Month, NaiveDate};
 
 use super::numbers::are_digits;
 use crate::Dates;
@@ -17,6 +17,8 @@ pub struct Moment {
     pub offset: Option<i32>,
     /// Whether the order of day and month was needed to read it.
     pub needs_order: bool,
+    /// The whole days that it stands for: none if it has a time of day, one for a date, and more for a month.
+    pub days: u8,
 }
 
 impl Moment {
@@ -24,9 +26,19 @@ impl Moment {
         self.nanoseconds.div_euclid(SECOND) as f64 + self.nanoseconds.rem_euclid(SECOND) as f64 / 1e9
     }
 
+    /// Nanoseconds since 1970 on its own clock, as if it had no offset.
+    pub fn on_its_clock(self) -> i128 {
+        self.nanoseconds + i128::from(self.offset.unwrap_or(0)) * SECOND
+    }
+
+    /// Seconds since midnight on its own clock.
+    pub fn time_of_day(self) -> i32 {
+        self.on_its_clock().div_euclid(SECOND).rem_euclid(86_400) as i32
+    }
+
     fn new(date: NaiveDate, nanoseconds: i128) -> Self {
         let midnight = i128::from(date.and_time(Default::default()).and_utc().timestamp());
-        Self { nanoseconds: midnight * SECOND + nanoseconds, offset: None, needs_order: false }
+        Self { nanoseconds: midnight * SECOND + nanoseconds, offset: None, needs_order: false, days: 0 }
     }
 }
 
@@ -45,11 +57,12 @@ pub fn parse(text: &str, order: Dates, has_stated: bool) -> Option<Moment> {
     let mut rest = Rest(text);
     let (date, needs_order) = rest.date(order, has_stated)?;
     rest.skip(&[' ', ',', 'T', 't', '_', ':']);
-    let clock = if rest.0.starts_with(|it: char| it.is_ascii_digit()) { rest.clock()? } else { 0 };
+    let has_clock = rest.0.starts_with(|it: char| it.is_ascii_digit());
+    let clock = if has_clock { rest.clock()? } else { 0 };
     rest.skip(&[' ']);
     let offset = if rest.0.is_empty() { None } else { Some(rest.offset()?) };
     let moment = Moment::new(date, clock - i128::from(offset.unwrap_or(0)) * SECOND);
-    rest.0.is_empty().then_some(Moment { offset, needs_order, ..moment })
+    rest.0.is_empty().then_some(Moment { offset, needs_order, days: u8::from(!has_clock), ..moment })
 }
 
 /// Whether a text is a date and nothing more.
@@ -72,8 +85,10 @@ pub fn of_digits(number: f64) -> Option<Moment> {
         7 => NaiveDate::from_yo_opt(year, part(4, 3)?),
         9 | 11 | 13 => None,
         _ => NaiveDate::from_ymd_opt(year, part(4, 2)?, part(6, 2).unwrap_or(1)),
-    };
-    Some(Moment::new(date?, since_midnight([8, 10, 12].map(|from| part(from, 2).unwrap_or(0)), 0)?))
+    }?;
+    let days = if length == 6 { date.num_days_in_month() } else { u8::from(length <= 8) };
+    let clock = since_midnight([8, 10, 12].map(|from| part(from, 2).unwrap_or(0)), 0)?;
+    Some(Moment { days, ..Moment::new(date, clock) })
 }
 
 /// Whether a number has the digits of a date with a short year or with its year last, as `230131` and `31012023` do.

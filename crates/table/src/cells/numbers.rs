@@ -41,8 +41,9 @@ fn with_mark(text: &str, mark: Decimal) -> Option<f64> {
         None => ("+", text.strip_prefix('+').unwrap_or(text)),
     };
     let (whole, fraction) = size.split_once(mark).map_or((size, None), |(whole, rest)| (whole, Some(rest)));
-    // Without a fraction, `1 000` may as well be two numbers.
-    let mut groups = whole.split(|it| it == other || fraction.is_some() && SPACERS.contains(&it));
+    // With a plain space and no fraction, `1 000` may as well be two numbers, except where decimal commas are the custom.
+    let is_spacer = |it| SPACERS.contains(&it) && (it != ' ' || fraction.is_some() || mark == ',');
+    let mut groups = whole.split(|it| it == other || is_spacer(it));
     let (first, mut digits) = (groups.next()?, Cursor::new([0; LONGEST]));
     let mut add = |piece: &str| digits.write_all(piece.as_bytes()).ok();
     add(sign).and(add(first))?;

@@ -2,16 +2,16 @@
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
+use std::ops::Range;
 
 use csv::StringRecord;
 use itertools::Itertools;
 
-use crate::cells::gaps::Gaps;
 use crate::cells::labels::{folded, tidied, trimmed};
 use crate::cells::{moments, numbers};
 use crate::error::refused;
 use crate::sites::degrees;
-use crate::{Dates, Options, Result};
+use crate::{Dates, Result};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header is among this many rows.
@@ -22,22 +22,16 @@ pub struct Header {
     /// How many rows are above it.
     pub above: usize,
     pub names: Vec<String>,
+    /// Whether each is an expected name, or a usual one.
+    pub are_known: Vec<bool>,
 }
 
 impl Header {
-    /// How many columns of numbers in the `start` of a file can only be read with each decimal mark.
-    pub fn decimal_marks(&self, start: &[u8]) -> [usize; 2] {
-        let (mut fits, gaps) = (vec![[true; 2]; self.names.len()], Gaps::new(&Options::default()));
-        // The first row may hold units.
-        for row in splitter(self.separator).from_reader(start).into_records().skip(self.above + 2).flatten() {
-            for (fits, cell) in
-                fits.iter_mut().zip(row.iter().map(trimmed)).filter(|it| !gaps.among_numbers(it.1))
-            {
-                let readings = numbers::readings(cell);
-                *fits = [0, 1].map(|mark| fits[mark] && readings[mark].is_some());
-            }
-        }
-        [[true, false], [false, true]].map(|only| fits.iter().filter(|&&fits| fits == only).count())
+    /// The columns from the first that has a name to the last.
+    pub fn named(&self) -> Range<usize> {
+        let has_name = |name: &String| !name.is_empty();
+        let end = self.names.iter().rposition(has_name).map_or(0, |last| last + 1);
+        self.names.iter().position(has_name).unwrap_or(0)..end
     }
 }
 
@@ -51,6 +45,10 @@ pub fn splitter(separator: u8) -> csv::ReaderBuilder {
 pub fn is_datum(cell: &str) -> bool {
     let is_date = |order| moments::parse(trimmed(cell), order, true).is_some();
     numbers::readings(trimmed(cell)) != [None; 2] || is_date(Dates::Dmy) || is_date(Dates::Mdy)
+}
+
+fn is_known(name: &str, known: &HashSet<String>) -> bool {
+    !name.is_empty() && (known.contains(&folded(name)) || degrees(name).is_some())
 }
 
 fn filled(row: &StringRecord) -> usize {
@@ -77,8 +75,9 @@ pub fn find(start: &str, expected: &[String]) -> Result<Option<Header>> {
             || splitter(separator).from_reader(start.as_bytes()).into_records().map_while(|row| row.ok());
         let shapes = Vec::from_iter(rows().take(MOST_ROWS).map(|row| Shape::of(&row, &known)));
         let Some(above) = place_among(&shapes, usize::from(stated.is_some())) else { continue };
-        let Shape { known, filled, data } = shapes[above];
         let names = Vec::from_iter(rows().nth(above).iter().flat_map(names));
+        let are_known = names.iter().map(|name| is_known(name, &known)).collect();
+        let Shape { known, filled, data } = shapes[above];
         // Tabs that only pad the cells leave the true separators behind, as names.
         let is_clean = !names.iter().any(|name| name.starts_with([',', ';', '|']));
         let merit = (if known >= 2 { known } else { 0 }, filled >= 2, Reverse(above), is_clean, filled);
@@ -86,7 +85,7 @@ pub fn find(start: &str, expected: &[String]) -> Result<Option<Header>> {
             let stray =
                 shapes[..above].iter().position(|row| row.data >= 3 && row.filled >= filled && data == 0);
             let line = stray.and_then(|stray| Some(rows().nth(stray)?.position()?.line()));
-            best = Some((merit, Header { separator, above, names }, line));
+            best = Some((merit, Header { separator, above, names, are_known }, line));
         }
     }
     match best {
@@ -108,8 +107,7 @@ struct Shape {
 impl Shape {
     fn of(row: &StringRecord, known: &HashSet<String>) -> Self {
         let data = row.iter().filter(|cell| is_datum(cell)).count();
-        let is_known =
-            |name: &String| !name.is_empty() && (known.contains(&folded(name)) || degrees(name).is_some());
+        let is_known = |name: &String| is_known(name, known);
         let known = if data + 2 > row.len() { 0 } else { names(row).filter(is_known).unique().count() };
         Self { known, filled: filled(row), data }
     }

@@ -22,8 +22,8 @@ pub struct Many {
     interface: Interface,
     /// The columns of all the files, so that none is passed over for want of it in the first. Each has the storage that suits all.
     header: Vec<Heading>,
-    /// As for one text file, from the file that has most.
-    pub marks: [usize; 2],
+    /// That of the first file that [has one](Format::stand_in).
+    pub stand_in: Option<Error>,
     pub spares_the_comma: bool,
     /// As the last scan found them.
     scanned: Mutex<Vec<InFile>>,
@@ -41,14 +41,14 @@ pub fn open(
         options: options.clone(),
         interface,
         header: Vec::new(),
-        marks: [0; 2],
+        stand_in: None,
         spares_the_comma: true,
         scanned: Mutex::default(),
     };
     let mut known = HashSet::new();
     for nth in 0..many.files.len() {
         let (format, header) = many.open_one(nth, &allowance.rest())?;
-        many.marks = [0, 1].map(|mark| many.marks[mark].max(format.marks()[mark]));
+        many.stand_in = many.stand_in.or_else(|| format.stand_in().cloned());
         many.spares_the_comma &= format.spares_the_comma();
         let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
         allowance.take(new.iter().map(|it| 512 + 4 * it.name.len() as u64).sum())?;
@@ -75,17 +75,17 @@ impl Many {
         for (nth, (name, _)) in self.files.iter().enumerate() {
             let allowance = allowance.rest();
             let (format, header) = self.open_one(nth, &allowance)?;
-            let [points, commas] = format.marks();
-            let shows = [
-                points > 0 && commas == 0 || !format.spares_the_comma() && commas < 2,
-                commas > 0 && points == 0,
-            ];
-            let file = InFile { before: rows, name: name.clone(), shows };
             let own: Vec<_> = places
                 .iter()
                 .map(|&place| self.place_in(&header, place))
                 .try_collect()
                 .map_err(|it| named(name, it))?;
+            let [points, commas] = format.marks(&own);
+            let shows = [
+                points > 0 && commas == 0 || !format.spares_the_comma() && commas < 2,
+                commas > 0 && points == 0,
+            ];
+            let file = InFile { before: rows, name: name.clone(), shows };
             for (&place, &own) in places.iter().zip(&own) {
                 let Format::Text(text) = &format else { break };
                 let Some(unit) = text.units.get(own).map(tidied).filter(|unit| !unit.is_empty()) else {

@@ -7,6 +7,8 @@ mod packing;
 mod pages;
 mod parquet;
 mod text;
+mod top;
+mod totals;
 mod workbook;
 
 use std::io::Read;
@@ -41,6 +43,7 @@ impl Format {
             .read_to_end(&mut start)
             .map_err(|error| refused(format!("cannot read the file: {error}")))?;
         let other = |kind: &str, advice: &str| Err(refused(format!("the file is {kind}; {advice}")));
+        let mut stand_in = None;
         let packing = match &start[..] {
             [b'P', b'A', b'R', b'1', ..] => return parquet::open(file, allowance),
             [0x1f, 0x8b, ..] => Packing::Gzip,
@@ -49,21 +52,21 @@ impl Format {
             [b'P', b'K', 3 | 5, 4 | 6, ..] => {
                 let members = packing::members(&file, allowance)?;
                 if members.iter().any(|name| name == "xl/workbook.xml") {
-                    let sheet = workbook::as_text(&file, options, interface, allowance)?;
+                    let (sheet, stand_in) = workbook::as_text(&file, options, interface, allowance)?;
                     let packed = Packed::new(Cursor::new(Arc::new(sheet), 0), Packing::Plain, allowance)?;
-                    return text::open(packed, expected, &Options::default(), interface, allowance);
+                    let options = Options { encoding: None, ..options.clone() };
+                    let (text, header) = text::open(packed, expected, &options, interface, allowance)?;
+                    return Ok((Self::Text(text::Text { is_sheet: true, stand_in, ..text }), header));
                 } else if members
                     .iter()
                     .any(|name| ["xl/workbook.bin", "content.xml"].contains(&name.as_str()))
                 {
                     return other("a binary Excel or an OpenDocument workbook", "save it as .xlsx or as CSV");
                 }
-                Packing::Zip(choose(
-                    packing::tables_among(members, options),
-                    "the ZIP archive",
-                    options,
-                    interface,
-                )?)
+                let member;
+                (member, stand_in) =
+                    choose(packing::tables_among(members, options), "the ZIP archive", options, interface)?;
+                Packing::Zip(member)
             }
             [0xd0, 0xcf, 0x11, 0xe0, ..] => {
                 return other(
@@ -91,7 +94,9 @@ impl Format {
             }
             _ => Packing::Plain,
         };
-        text::open(Packed::new(file, packing, allowance)?, expected, options, interface, allowance)
+        let (text, header) =
+            text::open(Packed::new(file, packing, allowance)?, expected, options, interface, allowance)?;
+        Ok((Self::Text(text::Text { stand_in, ..text }), header))
     }
 
     /// Gives `sink` the columns at these different `places` of the header, in that order.
@@ -104,32 +109,46 @@ impl Format {
         }
     }
 
-    /// See [`text::Text::marks`].
-    pub fn marks(&self) -> [usize; 2] {
+    /// How many of the columns at these `places` can only be read with each decimal mark, in the first rows of one file.
+    pub fn marks(&self, places: &[usize]) -> [usize; 2] {
+        let Self::Text(text) = self else { return [0; 2] };
+        [0, 1].map(|mark| places.iter().filter(|&&place| text.marks[place][mark]).count())
+    }
+
+    /// The refusal for measurements, if the file's only table is not the one that was named. New sites may still be read
+    /// from it, since they inherit that name from the data.
+    pub fn stand_in(&self) -> Option<&Error> {
         match self {
-            Self::Text(text) => text.marks,
-            Self::Many(many) => many.marks,
-            Self::Parquet(_) | Self::Frame(_) => [0; 2],
+            Self::Text(text) => text.stand_in.as_ref(),
+            Self::Many(many) => many.stand_in.as_ref(),
+            Self::Parquet(_) | Self::Frame(_) => None,
         }
     }
 
     pub fn spares_the_comma(&self) -> bool {
-        matches!(self, Self::Text(text) if text.separator() != b',')
+        matches!(self, Self::Text(text) if text.is_sheet || text.separator() != b',')
             || matches!(self, Self::Many(many) if many.spares_the_comma)
     }
 }
 
-/// The one table of a `container`, or the one that the user has named.
+/// The one table of a `container`, or the one that the user has named. With it comes any refusal of a [stand-in](Format::stand_in).
 fn choose(
     mut tables: Vec<String>,
     container: &str,
     options: &Options,
     interface: Interface,
-) -> Result<String> {
+) -> Result<(String, Option<Error>)> {
+    let lacking = options.table.as_ref().map(|name| {
+        let (name, all) = (interface.cell(name), listed(&tables));
+        refused(format!(
+            "{container} has no table {name}, only {all}; name one that it has, or leave the file out"
+        ))
+    });
     match (&options.table, tables.len()) {
         (_, 0) => Err(refused(format!("{container} is empty; it needs a table with a header"))),
-        (Some(name), _) if tables.contains(name) => Ok(name.clone()),
-        (_, 1) => Ok(tables.remove(0)),
+        (Some(name), _) if tables.contains(name) => Ok((name.clone(), None)),
+        (_, 1) => Ok((tables.remove(0), lacking)),
+        _ if let Some(refusal) = lacking => Err(refusal),
         _ => {
             let (all, option) = (listed(&tables), interface.option("table", &tables[0]));
             Err(refused(format!("{container} has several tables ({all}); name one, as in {option}")))

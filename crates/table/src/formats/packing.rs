@@ -95,8 +95,15 @@ pub fn tables_among(mut members: Vec<String>, options: &Options) -> Vec<String> 
     members.retain(|name| !is_hidden(name));
     let is_note = |name: &String| {
         let name = name.to_lowercase();
-        ["readme", "licen"].iter().any(|it| name.contains(it))
-            || [".pdf", ".md", ".html"].iter().any(|it| name.ends_with(it))
+        let file = name.rsplit('/').next().unwrap_or_default();
+        let (stem, ending) = file.rsplit_once('.').unwrap_or((file, ""));
+        let is_only_that = ["readme", "license", "licence", "licenses", "licences"].contains(&stem);
+        match ending {
+            "pdf" | "md" | "html" => true,
+            "txt" => is_only_that || stem.contains("readme"),
+            "" | "rtf" | "rst" | "doc" | "docx" => stem.contains("readme") || stem.contains("licen"),
+            _ => is_only_that,
+        }
     };
     if !members.iter().all(is_note) {
         members.retain(|name| !is_note(name) || options.table.as_ref() == Some(name));

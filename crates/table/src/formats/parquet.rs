@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow_array::cast::AsArray;
+use arrow_array::timezone::Tz;
 use arrow_array::types::{Float64Type, Int64Type};
 use arrow_array::{Array, ArrayRef};
 use arrow_cast::cast;
@@ -74,10 +75,9 @@ pub fn open(file: Cursor, allowance: &Allowance) -> Result<(Format, Vec<Heading>
         let fields = fields.map(|(field, stored)| {
             // Nanoseconds would wrap round outside the years 1678 to 2262.
             let is_int96 = stored.is_primitive() && stored.get_physical_type() == Physical::INT96;
-            let kind = if is_int96 {
-                DataType::Timestamp(TimeUnit::Microsecond, None)
-            } else {
-                simplest(field.data_type())
+            let kind = match simplest(field.data_type()) {
+                DataType::Timestamp(_, zone) if is_int96 => DataType::Timestamp(TimeUnit::Microsecond, zone),
+                kind => kind,
             };
             Field::clone(field).with_data_type(kind)
         });
@@ -207,19 +207,17 @@ fn cells(array: &ArrayRef, is_uuid: bool, before: usize, column: usize) -> Resul
                 text.write_str(exact.trim_end_matches('0').trim_end_matches('.'))
             })
         }
-        DataType::Timestamp(unit, _) => {
+        DataType::Timestamp(unit, zone) => {
+            let zone = zone.as_deref().map(str::parse::<Tz>).transpose().map_err(unreadable)?;
             let (counts, decimals) = (counts()?, decimals(unit));
             Box::new(move |row, text| {
                 let (count, second) = (counts.value(row), 10_i64.pow(decimals));
                 let whole =
                     chrono::DateTime::from_timestamp(count.div_euclid(second), 0).ok_or(std::fmt::Error)?;
-                write!(
-                    text,
-                    "{}.{:02$} +00:00",
-                    whole.naive_utc(),
-                    count.rem_euclid(second),
-                    decimals as usize
-                )
+                let local = zone.map(|zone| whole.with_timezone(&zone).fixed_offset());
+                let clock = local.map_or(whole.naive_utc(), |it| it.naive_local());
+                write!(text, "{clock}.{:01$}", count.rem_euclid(second), decimals as usize)?;
+                local.map_or(Ok(()), |it| write!(text, " {}", it.offset()))
             })
         }
         _ => {
@@ -228,6 +226,7 @@ fn cells(array: &ArrayRef, is_uuid: bool, before: usize, column: usize) -> Resul
         }
     };
     let (mut cells, mut text) = (Cells::text(), String::new());
+    let are_numbers = matches!(storage(array.data_type()), Storage::Exact | Storage::Seconds);
     for row in 0..array.len() {
         let place = Place { row: before + row + 1, line: None };
         text.clear();
@@ -236,6 +235,9 @@ fn cells(array: &ArrayRef, is_uuid: bool, before: usize, column: usize) -> Resul
                 .map_err(|_| unreadable(format!("{place}, column {} is out of range", column + 1)))?;
         }
         cells.push(&text, place, column)?;
+        if are_numbers && array.is_valid(row) {
+            cells.mark_as_stored();
+        }
     }
     Ok(cells)
 }

@@ -6,10 +6,11 @@ use csv::StringRecord;
 use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use super::Format;
 use super::header::{self, Header, is_datum, splitter};
 use super::packing::Packed;
-use crate::cells::gaps::Gaps;
+use super::top::Top;
+use super::totals::Totals;
+use super::workbook::STORED;
 use crate::cells::labels::trimmed;
 use crate::error::{Place, refused};
 use crate::part::{Cells, Heading, Part, Sink};
@@ -23,16 +24,17 @@ const ROW_GROWTH: u64 = 16;
 const MOST_COLUMNS: usize = 16_384;
 /// A last line, which a quote that is never closed swallows.
 const END: &str = "\n\u{3}end";
-/// What spreadsheets call a last row that sums up the others.
-const TOTALS: [&str; 9] =
-    ["total", "totals", "grand total", "sum", "mean", "average", "summe", "gesamt", "mittelwert"];
 
 pub struct Text {
-    packed: Packed,
-    encoding: &'static Encoding,
-    header: Header,
-    /// How many columns of its first rows can only be read with each decimal mark, whether they are wanted or not.
-    pub marks: [usize; 2],
+    pub packed: Packed,
+    pub encoding: &'static Encoding,
+    pub header: Header,
+    /// See [`Top::decimal_marks`].
+    pub marks: Vec<[bool; 2]>,
+    /// Whether it was made from a workbook's sheet, whose numbers begin with [`STORED`].
+    pub is_sheet: bool,
+    /// See [`Format::stand_in`](super::Format::stand_in).
+    pub stand_in: Option<Error>,
     /// Its row of units, or no cells.
     pub units: StringRecord,
 }
@@ -43,7 +45,7 @@ pub fn open(
     options: &Options,
     interface: Interface,
     allowance: &Allowance,
-) -> Result<(Format, Vec<Heading>)> {
+) -> Result<(Text, Vec<Heading>)> {
     let label = options.encoding.as_deref().unwrap_or("utf-8");
     let encoding = Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(|| {
         let label = interface.cell(label);
@@ -72,11 +74,10 @@ pub fn open(
     allowance.take(256 * header.names.len() as u64)?;
     let headings =
         header.names.iter().map(|name| Heading { name: name.clone(), storage: Storage::Untyped }).collect();
-    let marks = header.decimal_marks(&start);
-    let below = splitter(header.separator).from_reader(&start[..]).into_byte_records().nth(header.above + 1);
-    let below = below.and_then(|record| record.ok()).map(StringRecord::from_byte_record_lossy);
-    let units = below.filter(|record| Rows::new(&header).could_be_units(record)).unwrap_or_default();
-    Ok((Format::Text(Text { packed, encoding, header, marks, units }), headings))
+    let top = Top::new(&header, &start, options);
+    let units = top.units().unwrap_or_default();
+    let marks = top.decimal_marks(!units.is_empty());
+    Ok((Text { packed, encoding, header, marks, is_sheet: false, stand_in: None, units }, headings))
 }
 
 fn damaged(place: Option<Place>, cause: io::Error) -> Error {
@@ -174,7 +175,7 @@ impl Text {
                 columns: places.iter().map(|_| Cells::text()).collect(),
             };
             let (mut rows, mut record, mut part, mut bytes) =
-                (Rows::new(&self.header), StringRecord::new(), fresh(0), 0);
+                (Rows::new(&self.header, &self.units), StringRecord::new(), fresh(0), 0);
             loop {
                 reader.get_mut().get_mut().0.begin_row();
                 let has_more = reader.read_record(&mut record).map_err(|error| match error.into_kind() {
@@ -190,7 +191,11 @@ impl Text {
                     continue;
                 };
                 for (cells, &column) in part.columns.iter_mut().zip(places) {
-                    bytes += cells.push(record.get(column).unwrap_or(""), place, column)?;
+                    let cell = record.get(column).unwrap_or("");
+                    bytes += cells.push(cell, place, column)?;
+                    if self.is_sheet && cell.starts_with(STORED) {
+                        cells.mark_as_stored();
+                    }
                 }
                 part.lines.extend(place.line);
                 (part.rows, bytes) = (part.rows + 1, bytes + 8);
@@ -206,6 +211,9 @@ impl Text {
 /// Tells the table's rows from what is around and between them. What it passes over cannot be a measurement.
 struct Rows<'a> {
     header: &'a Header,
+    units: &'a StringRecord,
+    /// The columns before the first that has a name.
+    margin: usize,
     /// The header's cells, up to the last that has a name.
     named: usize,
     /// How many records have come, of any kind, and how many were rows.
@@ -217,15 +225,53 @@ struct Rows<'a> {
     first: Option<(Place, usize, bool)>,
     /// A line of prose, which is a footnote unless rows follow.
     footnote: Option<(Place, usize)>,
-    /// The first of the last rows, if all those are named as totals.
-    total: Option<Place>,
+    totals: Totals,
+    /// Of the rows that begin in the first column, and of the others.
+    openings: [Openings; 2],
+}
+
+/// The rows' first cells. `#3` is a cell like any other among words, but among numbers it may be a 3 that was commented out.
+#[derive(Default)]
+struct Openings {
+    /// The first that has `#` before a digit.
+    numbered: Option<Place>,
+    /// Whether any of the others is a number or a date, whether any begins with a digit, and whether any does not.
+    has_datum: bool,
+    has_digit: bool,
+    has_other: bool,
+}
+
+impl Openings {
+    fn add(&mut self, cell: &str, place: Place) {
+        match cell.as_bytes() {
+            [b'#', b'0'..=b'9', ..] => _ = self.numbered.get_or_insert(place),
+            [b'0'..=b'9', ..] | [b'-', b'0'..=b'9', ..] => {
+                (self.has_digit, self.has_datum) = (true, self.has_datum || is_datum(cell));
+            }
+            _ => self.has_other = true,
+        }
+    }
+
+    fn doubtful(&self) -> Option<Place> {
+        self.numbered.filter(|_| self.has_datum || self.has_digit && !self.has_other)
+    }
 }
 
 impl<'a> Rows<'a> {
-    fn new(header: &'a Header) -> Self {
-        let named = header.names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
-        let heading = StringRecord::new();
-        Self { header, named, records: 0, count: 0, heading, first: None, footnote: None, total: None }
+    fn new(header: &'a Header, units: &'a StringRecord) -> Self {
+        Self {
+            header,
+            units,
+            margin: header.named().start,
+            named: header.named().end,
+            records: 0,
+            count: 0,
+            heading: StringRecord::new(),
+            first: None,
+            footnote: None,
+            totals: Totals::default(),
+            openings: Default::default(),
+        }
     }
 
     /// The place of a record that ends on this line, if it is a row.
@@ -242,12 +288,15 @@ impl<'a> Rows<'a> {
             self.heading.clone_from(record);
             return Ok(None);
         }
-        let opening = trimmed(&record[0]);
-        let is_lone = record.iter().skip(1).all(|cell| trimmed(cell).is_empty());
-        // `#3` and `#N/A` are cells like any other.
-        let is_marked = opening
-            .strip_prefix('#')
-            .is_some_and(|rest| !rest.starts_with(|it: char| it.is_ascii_digit()) && rest != "N/A");
+        // A table need not begin in the first column.
+        let mut cells = record.iter().map(trimmed);
+        let opening = cells.by_ref().take(self.margin + 1).find(|cell| !cell.is_empty()).unwrap_or("");
+        let is_lone = cells.all(str::is_empty);
+        // `#N/A` is a cell like any other, and `#3` is left to the openings.
+        let is_marked = opening.starts_with("//")
+            || opening
+                .strip_prefix('#')
+                .is_some_and(|rest| !rest.starts_with(|it: char| it.is_ascii_digit()) && rest != "N/A");
         let has_no_data = || record.len() < self.named || !record.iter().any(is_datum);
         if is_lone && (opening.is_empty() || opening == &END[1..])
             || is_marked && self.named > 1 && has_no_data()
@@ -258,7 +307,7 @@ impl<'a> Rows<'a> {
             self.footnote.get_or_insert((place, 1));
             return Ok(None);
         } else if record.as_slice().trim_start_matches('\u{feff}') == self.heading.as_slice()
-            || self.records == self.header.above + 2 && self.could_be_units(record)
+            || record == self.units
         {
             return Ok(None);
         }
@@ -275,21 +324,12 @@ impl<'a> Rows<'a> {
         {
             return Err(self.ragged(place, record.len()));
         } else if is_marked != was_marked {
-            let place = if is_marked { place } else { first };
-            return Err(refused(format!(
-                "{place} begins with #, and may be a comment or a measurement; remove the row, or the #"
-            )));
+            return Err(commented(if is_marked { place } else { first }));
         }
-        self.total = if self.count > 0 && is_total(opening) { self.total.or(Some(place)) } else { None };
+        self.totals.add(record, place);
+        self.openings[usize::from(trimmed(&record[0]).is_empty())].add(opening, place);
         self.count += 1;
         Ok(Some(place))
-    }
-
-    /// For the row directly below the header: whether it has words, but no number or date.
-    fn could_be_units(&self, record: &StringRecord) -> bool {
-        let is_word = |cell: &str| !Gaps::new(&Options::default()).among_numbers(trimmed(cell));
-        let is_wide = self.named > 2 && record.len() >= self.named;
-        is_wide && !record.iter().any(is_datum) && record.iter().any(is_word)
     }
 
     fn check_quotes(&self, record: &StringRecord, place: Place) -> Result<()> {
@@ -322,13 +362,20 @@ impl<'a> Rows<'a> {
     }
 
     fn finish(&self) -> Result<()> {
-        match self.total.filter(|place| 2 * place.row > self.count + 2) {
-            Some(place) => Err(refused(format!(
+        match (self.openings.iter().find_map(Openings::doubtful), self.totals.first(self.count)) {
+            (Some(place), _) => Err(commented(place)),
+            (None, Some(place)) => Err(refused(format!(
                 "{place} is named as a total or a mean of the others; remove it, or rename it"
             ))),
-            None => Ok(()),
+            (None, None) => Ok(()),
         }
     }
+}
+
+fn commented(place: Place) -> Error {
+    refused(format!(
+        "{place} begins with # or //, and may be a comment or a measurement; remove the row, or that mark"
+    ))
 }
 
 /// Whether the only filled one of so many `cells` is a sentence, such as `Source: the city` or `End`, and not a station's name.
@@ -336,13 +383,4 @@ fn is_prose(text: &str, cells: usize) -> bool {
     text.eq_ignore_ascii_case("end")
         || text.contains(if cells == 1 { " " } else { ": " })
             && !text.starts_with(|it: char| it.is_ascii_digit())
-}
-
-fn is_total(text: &str) -> bool {
-    let is_named = |word: &&str| {
-        text.split_at_checked(word.len()).is_some_and(|(first, rest)| {
-            first.eq_ignore_ascii_case(word) && (matches!(rest, "" | ":") || rest.starts_with(" of "))
-        })
-    };
-    text.starts_with(|it: char| it.is_ascii_alphabetic()) && TOTALS.iter().any(is_named)
 }

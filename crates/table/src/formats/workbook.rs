@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, BufReader, Read};
 
 use bytes::Bytes;
-use calamine::{DataRef, Reader, SheetType, Xlsx};
+use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
 
 use super::header::is_datum;
 use super::{choose, guarded, packing};
@@ -18,14 +18,18 @@ const MOST_COLUMNS: u32 = 1 << 14;
 /// The most XML that a workbook may unpack to, and the most text that a sheet may become.
 const MOST_BYTES: u64 = 4 << 30;
 
+/// Begins each cell of the text that the sheet has as a number. It is invisible, so it is trimmed off with the spaces.
+pub const STORED: char = '\u{2060}';
+
 type Workbook = Xlsx<BufReader<Cursor>>;
 
+/// With any refusal of a [stand-in](super::Format::stand_in).
 pub fn as_text(
     file: &Cursor,
     options: &Options,
     interface: Interface,
     allowance: &Allowance,
-) -> Result<Bytes> {
+) -> Result<(Bytes, Option<Error>)> {
     reserve(file, allowance)?;
     guarded(unreadable, || {
         let mut workbook = Workbook::new(BufReader::new(file.clone())).map_err(unreadable)?;
@@ -38,13 +42,28 @@ pub fn as_text(
                 has_data = has_data || is_datum(cell) && last_datum.replace(row) == Some(row);
                 Ok(())
             })?;
+            if width == 0 && options.table.as_ref() == Some(&name) {
+                return Err(refused(format!("the sheet {} is empty; name another", interface.cell(&name))));
+            }
+            has_data = has_data || has_row_of_formulas(&mut workbook, &name, allowance)?;
             widths.extend((width > 0).then_some((name, (width, has_data))));
         }
         // A sheet of notes has no row with two numbers, so it cannot hold sites.
         if widths.values().any(|&(_, has_data)| has_data) {
             widths.retain(|name, (_, has_data)| *has_data || options.table.as_ref() == Some(name));
         }
-        let name = choose(widths.keys().cloned().collect(), "the Excel workbook", options, interface)?;
+        let (name, stand_in) =
+            choose(widths.keys().cloned().collect(), "the Excel workbook", options, interface)?;
+        let is_hidden = workbook
+            .sheets_metadata()
+            .iter()
+            .any(|it| it.name == name && it.visible != SheetVisible::Visible);
+        if is_hidden && options.table.as_ref() != Some(&name) {
+            let option = interface.option("table", &name);
+            return Err(refused(format!(
+                "the only table of the Excel workbook is on a hidden sheet; say {option} if that is meant"
+            )));
+        }
         let (mut text, mut at, last) = (String::new(), (0, 0), widths[&name].0 - 1);
         let mut is_first = true;
         each_cell(&mut workbook, &name, allowance, |place, cell| {
@@ -69,7 +88,7 @@ pub fn as_text(
             Ok(())
         })?;
         text.extend((at.1..last).map(|_| ','));
-        Ok(text.into())
+        Ok((text.into(), stand_in))
     })
 }
 
@@ -115,14 +134,29 @@ fn each_cell(
     Ok(())
 }
 
+/// Whether two formulas share a row. Those that were never worked out have no values, but their sheet may still be the table.
+fn has_row_of_formulas(workbook: &mut Workbook, sheet: &str, allowance: &Allowance) -> Result<bool> {
+    let (mut cells, mut last) = (workbook.worksheet_cells_reader(sheet).map_err(unreadable)?, None);
+    while let Some(cell) = cells.next_formula().map_err(unreadable)? {
+        (allowance.checkpoint)();
+        let row = cell.get_position().0;
+        if !cell.get_value().is_empty() && last.replace(row) == Some(row) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn spelt(cell: &DataRef) -> String {
     match cell {
         DataRef::Empty => String::new(),
         DataRef::Int(number) => number.to_string(),
-        DataRef::Float(number) => number.to_string(),
+        DataRef::Float(number) => format!("{STORED}{number}"),
         DataRef::Bool(truth) => truth.to_string().to_uppercase(),
-        DataRef::SharedString(text) => (*text).into(),
-        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.clone(),
+        DataRef::SharedString(text) => text.trim_start_matches(STORED).into(),
+        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => {
+            text.trim_start_matches(STORED).into()
+        }
         DataRef::Error(error) => error.to_string(),
         // A time of day is a fraction of the day before Excel's first, and 24:00 is the whole of it.
         DataRef::DateTime(clock) if clock.is_duration() || clock.as_f64() <= 1.0 => {

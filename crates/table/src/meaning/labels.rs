@@ -164,7 +164,12 @@ impl Column<'_> {
         let mut found: Option<Vec<usize>> = None;
         for instants in instants(&texts, self.setting.options.dates) {
             let by = |spell: &dyn Fn(&str) -> String| {
-                firsts(texts.iter().zip(&instants).map(|(text, instant)| instant.ok_or_else(|| spell(text))))
+                firsts(
+                    texts
+                        .iter()
+                        .zip(&instants)
+                        .map(|(text, instant)| instant.map(|it| it.nanoseconds).ok_or_else(|| spell(text))),
+                )
             };
             let clash = |one: &[usize], other: &[usize], advice: String| {
                 let Some(at) = (0..labels.len()).find(|&at| one[at] != other[at]) else { return Ok(()) };

@@ -26,10 +26,15 @@ pub enum Holds {
         /// Whether all were written as integers, of at most 15 digits.
         whole: bool,
     },
-    /// Seconds since 1970, in UTC.
+    /// Seconds since 1970, in UTC. One that names no zone is counted as if its clock were UTC's.
     Moments {
         /// Whether all of them named their zone.
         zoned: bool,
+        /// The least and the greatest of their offsets from UTC, in seconds, if any has one.
+        offsets: Option<[i32; 2]>,
+        /// The most whole days that any stands for: none if all have a time of day.
+        #[serde(skip)]
+        days: u8,
     },
     /// Places among these labels.
     Labels(Labels),
@@ -86,7 +91,7 @@ pub(crate) struct Setting<'a> {
     /// Whether it is text in which something else than a comma separates the cells.
     pub spares_the_comma: bool,
     pub is_frame: bool,
-    /// How many of its columns of numbers can only be read with each decimal mark.
+    /// How many of its wanted columns of numbers can only be read with each decimal mark.
     pub marks: [usize; 2],
 }
 
@@ -216,7 +221,7 @@ impl Column<'_> {
         }
     }
 
-    /// The column's own cells tell its decimal mark. If they do not, those of the other columns may.
+    /// The column's own cells tell its decimal mark. If they do not, the user does, or else the other wanted columns.
     fn mark_of_all_files(&self) -> Result<Decimal> {
         let (Setting { options, marks: [points, commas], spares_the_comma, .. }, census) =
             (self.setting, self.census);
@@ -237,16 +242,18 @@ impl Column<'_> {
                 if !spares_the_comma && *commas < 2 && options.decimal != Some(Decimal::Comma) =>
             {
                 let (option, declare) = (self.option("decimal", "comma"), self.or_declare());
-                Err(self.refusal(
-                    comma,
-                    format!("is not a number unless that is a decimal comma; say {option}{declare}"),
-                ))
+                let what = if comma.text.contains(',') {
+                    "that is a decimal comma"
+                } else {
+                    "spaces part its thousands"
+                };
+                Err(self.refusal(comma, format!("is not a number unless {what}; say {option}{declare}")))
             }
             (Some(_), None, _) => Ok(Decimal::Comma),
             (None, Some(_), _) | (None, None, None) => Ok(Decimal::Point),
             (None, None, Some(cell)) => match (cell.text.contains(','), options.decimal) {
-                (false, _) if *points > 0 && *commas == 0 => Ok(Decimal::Point),
-                (_, Some(stated)) => Ok(stated),
+                (_, Some(stated)) => self.stated_mark(stated, cell),
+                (false, None) if *points > 0 && *commas == 0 => Ok(Decimal::Point),
                 (false, None) if !spares_the_comma && *commas < 2 && !is_of_a_file => Ok(Decimal::Point),
                 (true, None) if *commas > 0 && *points == 0 => Ok(Decimal::Comma),
                 _ => Err(self.refusal(
@@ -254,6 +261,33 @@ impl Column<'_> {
                     format!("may have a decimal mark, or one between thousands; {}", either()),
                 )),
             },
+        }
+    }
+
+    /// The user's word settles an ambiguous `cell`, unless it may have been said of another file: new sites inherit
+    /// it from the data, and later data from a fit.
+    fn stated_mark(&self, stated: Decimal, cell: &Sighting) -> Result<Decimal> {
+        let Setting { marks, spares_the_comma, of_new_sites, is_frame, .. } = *self.setting;
+        let (agreeing, opposed) = (marks[stated as usize], marks[1 - stated as usize]);
+        let is_parted_by_it = stated == Decimal::Comma
+            && !spares_the_comma
+            && !is_frame
+            && self.census.storage == Storage::Untyped
+            && !cell.text.contains(',');
+        match (of_new_sites, is_parted_by_it, opposed > 0) {
+            _ if agreeing > 0 => Ok(stated),
+            (true, true, true) => Ok(Decimal::Point),
+            (true, true, _) | (true, _, true) | (_, true, true) => {
+                let option = self.option("decimal", ["point", "comma"][stated as usize]);
+                let advice = "write the whole file with that mark, or drop the option";
+                Err(self.refusal(
+                    cell,
+                    format!(
+                        "is in a file that seems to have another decimal mark than {option} says; {advice}"
+                    ),
+                ))
+            }
+            _ => Ok(stated),
         }
     }
 

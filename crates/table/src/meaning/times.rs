@@ -74,8 +74,26 @@ impl Column<'_> {
             );
             return Err(self.refusal(zoneless, reason));
         }
+        if let (Some(cell), Some([least, most]), Some([shortest, longest])) =
+            (&calendar.shifted, calendar.offsets, calendar.spans)
+            && least < most
+            && shortest == longest
+            && shortest > 0
+        {
+            return Err(self.refusal(
+                cell,
+                "may be a span of time, and not a time with an offset; write only its start",
+            ));
+        }
         let conversion = Conversion::Moments { order, has_stated: orders.len() == 1 };
-        Ok((Holds::Moments { zoned: calendar.zoneless.is_none() }, conversion))
+        Ok((
+            Holds::Moments {
+                zoned: calendar.zoneless.is_none(),
+                offsets: calendar.offsets,
+                days: calendar.days,
+            },
+            conversion,
+        ))
     }
 
     pub(super) fn either_order(&self) -> String {

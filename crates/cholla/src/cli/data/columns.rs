@@ -7,7 +7,7 @@ use covariance::MAX_COVARIATES;
 use geometry::CellProblem;
 use itertools::Itertools;
 use rayon::prelude::*;
-use table::{Holds, Levels, Use, Wanted};
+use table::{Holds, Levels, Options, Spelling, Use, Wanted};
 
 use super::file::Cells;
 use super::rows::Rows;
@@ -34,8 +34,8 @@ enum Kind {
     Number,
     /// Standard deviations, which become variances.
     Squared,
-    /// Dates or moments, which become days.
-    Days,
+    /// Dates or moments, which become days. It has the least and the greatest of the data's offsets from UTC.
+    Days([i32; 2]),
     /// Each level becomes a column of zeros and ones, but for the first if that is the reference.
     Factor {
         levels: Levels,
@@ -102,10 +102,11 @@ impl Column {
     /// Takes its kind, and any levels, from the data's complete rows. In a mean that has no constant term so far, each
     /// level of a factor gets a coefficient.
     pub fn learn(&mut self, cells: &Cells, has_constant: &mut bool) -> Result<(), Error> {
-        let is_dated = matches!(cells.holds, Holds::Moments { .. });
         let Some(levels) = cells.levels_in_use() else {
             match self.wanted.uses[0] {
-                Use::Time if is_dated => (self.kind, self.wanted.dated) = (Kind::Days, Some(true)),
+                Use::Time if let Holds::Moments { offsets, .. } = cells.holds => {
+                    (self.kind, self.wanted.dated) = (Kind::Days(offsets.unwrap_or_default()), Some(true));
+                }
                 Use::Time => self.wanted.dated = Some(false),
                 Use::Term => self.wanted.uses = vec![Use::Number],
                 _ => {}
@@ -141,7 +142,14 @@ impl Column {
             Kind::Number => return Ok(cells.numbers),
             // A negative one stays so, and is refused as a variance.
             Kind::Squared => return each(|it| if it >= 0.0 { it * it } else { it }, cells.numbers),
-            Kind::Days => return each(|seconds| seconds / SECONDS_A_DAY, cells.numbers),
+            Kind::Days(offsets) => {
+                let ahead = f64::from(self.lacking_offset(&cells.holds, *offsets)?);
+                return Ok(cells
+                    .numbers
+                    .into_iter()
+                    .map(|seconds| (seconds - ahead) / SECONDS_A_DAY)
+                    .collect());
+            }
             Kind::Factor { levels, .. } => (levels, &None),
             Kind::Ranked(levels) => {
                 (levels, &Some((1..=levels.spellings.len()).map(|it| it as f64).collect()))
@@ -149,15 +157,28 @@ impl Column {
             Kind::Replicate { levels, values } => (levels, values),
         };
         let places = levels.places(cells.labels(), rows.options());
+        // Unless the user has said how spellings count, `Urban` beside the data's `urban` is no new level.
+        let loosely = Options {
+            spelling: rows.options().spelling.or(Some(Spelling::Ignore)),
+            ..rows.options().clone()
+        };
+        let alike = if self.is_open && places.contains(&None) {
+            levels.places(cells.labels(), &loosely)
+        } else {
+            Vec::new()
+        };
         let number = |(index, &code): (usize, &f64)| match places[code as usize] {
             Some(place) => Ok(values.as_ref().map_or(place as f64, |values| values[place])),
-            None if self.is_open => Ok(levels.spellings.len() as f64 + code),
+            None if self.is_open && alike[code as usize].is_none() => {
+                Ok(levels.spellings.len() as f64 + code)
+            }
             None => {
                 let reason = match !matches!(self.kind, Kind::Replicate { .. }) {
                     true => format!(
                         "is not among the levels of the data ({}), or could be several of them",
                         levels.spellings.join(", ")
                     ),
+false if self.is_open => "is spelt nearly as a level of the data is; write them alike, or say --spelling ignore or --spelling keep".into(),
                     false => CellProblem::UnknownReplicate.to_string(),
                 };
                 let (row, label) = (rows.name(index), &cells.labels().spellings[code as usize]);
@@ -165,6 +186,20 @@ impl Column {
             }
         };
         cells.numbers.iter().enumerate().map(number).collect()
+    }
+
+    /// The offset that times lack if they name no zone. They are on the clock of the data, which has these `offsets`.
+    fn lacking_offset(&self, times: &Holds, offsets: [i32; 2]) -> Result<i32, Error> {
+        let doubt = match (times, offsets) {
+            (Holds::Moments { zoned: true, .. }, _) | (_, [0, 0]) => return Ok(0),
+            (Holds::Moments { offsets: Some(_), .. }, _) => "others are in UTC, unlike the data's",
+            (_, [least, most]) if least == most => return Ok(least),
+            _ => "the data's times have several offsets",
+        };
+        Err(invalid(format!(
+            "a time in `{}` names no time zone, and {doubt}; give every time its offset, as in +01:00",
+            self.source()
+        )))
     }
 
     /// The columns that it becomes.

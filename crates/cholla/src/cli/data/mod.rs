@@ -6,6 +6,7 @@ mod new_sites;
 mod outgoing;
 mod pollutants;
 mod rows;
+mod times;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -45,6 +46,11 @@ pub struct ColumnOptions {
     #[arg(long, value_name = "COLUMN[,COLUMN]")]
     #[serde(skip_serializing_if = "Option::is_none")]
     time: Option<String>,
+
+    /// Whether those are dates, once the data has been read.
+    #[arg(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dated: Option<bool>,
 
     /// A column with a known error variance for each row, which is added to the nugget
     #[arg(long, value_name = "COLUMN")]
@@ -137,6 +143,7 @@ impl Data {
     pub fn read(path: &Path, options: &ColumnOptions, terms: &Terms, model: &Model) -> Result<Self, Error> {
         let file = File::open(path, &options.expected(terms), &options.reading)?;
         let (sites, mut columns) = options.sites_and_value(&file)?;
+        file.table.units().iter().for_each(|units| note(format_args!("Passed over a row of units: {units}")));
         let (axes, has_time) = (columns.len() - 1, model.has_time());
         let [time, replicate, noise] = options.further(&file, has_time)?;
         let (has_replicate, has_noise) = (replicate.is_some(), noise.is_some());
@@ -229,6 +236,7 @@ impl Data {
                 lon_lat,
                 centre: marks.centre,
                 nugget_levels,
+                dated: beside.iter().find_map(|it| it.wanted.dated),
                 ..options.clone()
             },
             marks,

@@ -3,12 +3,11 @@
 use std::path::Path;
 
 use api::Error;
-use geometry::{Columns, TIME};
-use itertools::Itertools;
+use geometry::Columns;
 use table::Request;
 
 use super::columns::{Column, Sent};
-use super::file::{File, FileOptions};
+use super::file::{Cells, File, FileOptions};
 use super::{Data, Rows, converted, request};
 use crate::cli::output::note;
 use crate::cli::{cannot, invalid};
@@ -22,6 +21,10 @@ impl Data {
         let wanted = columns.iter().chain(self.optional()).map(|column| &column.wanted);
         let expected = wanted.flat_map(|it| [Some(it.name.clone()), it.clock.clone()]).flatten();
         let file = File::open(path, &Vec::from_iter(expected), &self.columns.reading)?;
+        file.table
+            .units()
+            .iter()
+            .for_each(|units| note(format_args!("In the new sites: Passed over a row of units: {units}")));
         let optional = self.optional().filter(is_open);
         columns.extend(optional.filter(|it| file.table.header().contains(&it.wanted.name)).cloned());
         let request = Request { of_new_sites: true, ..request(&columns, &self.sites) };
@@ -61,26 +64,9 @@ impl Data {
         } else if set.is_empty() {
             return Ok(Columns::default());
         }
-        self.read_cells(&columns, set).map_err(|why| invalid(format!("in --set: {why}")))
-    }
-
-    /// The cluster's names for the time, and for any covariate that is the time. None unless the model is in time.
-    pub fn time_names(&self) -> Vec<String> {
-        let Some(time) = self.time() else { return Vec::new() };
-        let trends = self.terms.iter().filter(|it| it.source() == time.source() && !it.is_factor());
-        trends.chain([time]).flat_map(Column::names).unique().collect()
-    }
-
-    /// A time as the user typed it, in the model's unit; and whether the times are dates. The model must be in time.
-    pub fn time_of(&self, text: &str) -> Result<(f64, bool), Error> {
-        let mut time = self.time().expect("the model is in time").clone();
-        time.wanted.clock = None;
-        let (cell, is_dated) = ((time.source().into(), text.into()), time.wanted.dated == Some(true));
-        Ok((self.read_cells(&[time], &[cell])?.0[TIME][0], is_dated))
-    }
-
-    fn time(&self) -> Option<&Column> {
-        self.beside.iter().find(|column| column.wanted.dated.is_some())
+        let numbers =
+            self.read_cells(&columns, set).and_then(|(rows, cells)| converted(&columns, cells, &rows));
+        numbers.map(|numbers| sent(&columns, &numbers)).map_err(|why| invalid(format!("in --set: {why}")))
     }
 
     fn needed(&self) -> impl Iterator<Item = &Column> {
@@ -104,13 +90,16 @@ impl Data {
     }
 
     /// The cells are read from a file, so that dates, labels and factors mean what they do in any other.
-    fn read_cells(&self, columns: &[Column], cells: &[(String, String)]) -> Result<Columns, Error> {
+    pub(super) fn read_cells(
+        &self,
+        columns: &[Column],
+        cells: &[(String, String)],
+    ) -> Result<(Rows, Vec<Cells>), Error> {
         let row = one_row(cells).map_err(cannot("write a temporary file"))?;
         let (names, reading): (Vec<_>, FileOptions) =
             (cells.iter().map(|(name, _)| name.clone()).collect(), self.columns.reading.as_typed());
         let request = Request { sites: None, of_new_sites: true, ..request(columns, &self.sites) };
-        let (rows, cells) = Rows::read(File::open(row.path(), &names, &reading)?, &request, false)?;
-        Ok(sent(columns, &converted(columns, cells, &rows)?))
+        Rows::read(File::open(row.path(), &names, &reading)?, &request, false)
     }
 }
 

@@ -18,6 +18,7 @@ pub struct Rows {
     /// The places of the others, from 0 and in order.
     dropped: Arc<[usize]>,
     pub(super) total: usize,
+    are_new_sites: bool,
     /// For two pollutants: which of the rows that were not dropped each value is from.
     pub(super) stacked: Option<Arc<[usize]>>,
     /// Says how many were dropped, and for which columns, if any were.
@@ -60,7 +61,14 @@ impl Rows {
         let causes = BTreeSet::from_iter(
             lacking().map(|(column, gaps)| format!("`{}` in {}", column.name, gaps.len())),
         );
-        let mut rows = Self { file: file.into(), dropped, total, stacked: None, report: None };
+        let mut rows = Self {
+            file: file.into(),
+            dropped,
+            total,
+            are_new_sites: request.of_new_sites,
+            stacked: None,
+            report: None,
+        };
         if rows.dropped() > 0 {
             let report = format!(
                 "Dropped {} of {total} rows for missing values: {}",
@@ -113,7 +121,11 @@ impl Rows {
 
     /// Their cells in any column of the file.
     fn cells(&self, name: &str, role: Use) -> Result<Cells, Error> {
-        let request = Request { columns: vec![Wanted::new(name.trim(), role)], ..Request::default() };
+        let request = Request {
+            columns: vec![Wanted::new(name.trim(), role)],
+            sites: None,
+            of_new_sites: self.are_new_sites,
+        };
         let mut cells = self.file.read(&request)?.remove(0);
         if cells.numbers.len() != self.total {
             return Err(invalid("the file changed while it was being read; try again"));

@@ -2,6 +2,8 @@
 
 use itertools::Itertools;
 
+use crate::cli::picture::extent;
+
 /// A number may be off its point by this share of a step, as coordinates are that were printed with few digits.
 pub const SLACK: f64 = 0.01;
 
@@ -22,6 +24,12 @@ impl Lattice {
         let step = (distinct[distinct.len() - 1] - distinct[0]) / steps;
         let lattice = Self { first: distinct[0], step, count: (steps as usize).checked_add(1)? };
         distinct.iter().all(|&number| lattice.is_near(number, SLACK)).then_some(lattice)
+    }
+
+    /// The shortest with this `step` that has these numbers, which must be whole steps apart.
+    pub fn with_step(numbers: &[f64], step: f64) -> Self {
+        let (first, last) = extent(numbers);
+        Self { first, step, count: ((last - first) / step).round() as usize + 1 }
     }
 
     /// Whether a number is within this `share` of a step of a point.

@@ -172,7 +172,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let spread =
         period.as_ref().map(|it| it.spread(&regions::members(places.columns.clone()))).transpose()?;
     let sent = spread.as_ref().unwrap_or(&places.columns);
-    let usual = (regions.is_some() && !is_reduced).then_some(likelihood::Regions::USUAL_DRAWS);
+    let usual = (regions.is_some() && !is_reduced).then(|| likelihood::Regions::draws_at(sent.rows()));
     let draws = options.draws.map(usize::from).or(usual);
     let seed =
         (draws.is_some() || is_reduced).then(|| options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
@@ -200,7 +200,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let regions = match regions {
         Some(regions) if is_reduced => regions.results(&columns),
         Some(regions) => {
-            regions.reduce(&places.columns, &all, limit).map(|columns| regions.results(&columns))?
+            regions.reduce(&places.columns, &mut all, limit).map(|columns| regions.results(&columns))?
         }
         None => Vec::new(),
     };

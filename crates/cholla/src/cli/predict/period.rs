@@ -30,9 +30,8 @@ pub struct Options {
 }
 
 pub struct Period {
-    /// Of the cluster's columns that hold the time.
-    names: Vec<String>,
-    times: Vec<f64>,
+    /// A row for each time, with all that follows from it.
+    times: Columns,
 }
 
 impl Period {
@@ -52,7 +51,7 @@ impl Period {
         let ends =
             period.split_once(',').ok_or_else(|| invalid("--period must be like 2005-01-01,2005-12-31"))?;
         let read = |text| data.time_of(text).map_err(|why| invalid(format!("in --period: {why}")));
-        let ((first, _), (last, is_dated)) = (read(ends.0)?, read(ends.1)?);
+        let ((first, _), (last, days)) = (read(ends.0)?, read(ends.1)?);
         let own = distinct(&data.dataset.columns(&[TIME.into()]).map_err(invalid)?[0]);
         let (origin, step, slack) = match (*step, Lattice::through(&own)) {
             (Some(step), _) if step > 0.0 && step.is_finite() => (first, step, ROUNDING),
@@ -64,10 +63,9 @@ impl Period {
             (None, None) => return Err(invalid("the data's times are not evenly spaced; give --step")),
         };
         // A last date without a time of day is that whole day.
-        let is_whole_day = is_dated && !ends.1.contains(':');
         let edges = [
             first - ROUNDING * step,
-            if is_whole_day { last + 1.0 - ROUNDING * step.min(1.0) } else { last + ROUNDING * step },
+            if days > 0 { last + f64::from(days) - ROUNDING * step.min(1.0) } else { last + ROUNDING * step },
         ];
         let [start, end] = edges.map(|edge| ((edge - origin) / step).round());
         let wrong_count =
@@ -93,30 +91,30 @@ impl Period {
             return Err(wrong_count());
         }
         note(format_args!("The period has {}", count(times.len() as u64, "time")));
-        Ok(Some(Self { names, times }))
+        Ok(Some(Self { times: data.at_times(&times)? }))
     }
 
     /// Gives a row its first time.
     pub fn start(&self, row: &mut Columns) -> Result<(), Error> {
-        if row.0.contains_key(TIME) {
+        if self.times.0.keys().any(|name| row.0.contains_key(name)) {
             return Err(invalid("--period says what the times are; drop the time from --set"));
         }
-        row.0.extend(self.names.iter().map(|name| (name.clone(), vec![self.times[0]])));
+        row.0.extend(self.times.0.iter().map(|(name, cells)| (name.clone(), vec![cells[0]])));
         Ok(())
     }
 
     /// Each of the `places` at every time.
     pub fn spread(&self, places: &Columns) -> Result<Columns, Error> {
-        let (rows, times) = (places.rows(), self.times.len());
+        let (rows, times) = (places.rows(), self.times.rows());
         if rows.saturating_mul(times) > MAX_ROWS {
             let remedy = "take fewer places, or a longer --step";
             return Err(invalid(format!(
                 "{rows} places at {times} times are over {MAX_ROWS} new sites; {remedy}"
             )));
         }
-        let spread = |(name, numbers): (&String, &Vec<f64>)| match self.names.contains(name) {
-            true => (name.clone(), self.times.repeat(rows)),
-            false => (name.clone(), numbers.iter().flat_map(|&it| std::iter::repeat_n(it, times)).collect()),
+        let spread = |(name, numbers): (&String, &Vec<f64>)| match self.times.0.get(name) {
+            Some(cells) => (name.clone(), cells.repeat(rows)),
+            None => (name.clone(), numbers.iter().flat_map(|&it| std::iter::repeat_n(it, times)).collect()),
         };
         Ok(Columns(places.0.iter().map(spread).collect()))
     }

@@ -4,8 +4,8 @@ use std::path::Path;
 
 use api::Error;
 use geo::coordinate_position::{CoordPos, CoordinatePosition};
-use geo::{BoundingRect, Coord, Geometry, Intersects, Polygon, Rect};
-use geojson::{Feature, GeoJson, JsonValue};
+use geo::{BoundingRect, Coord, Intersects, LineString, Polygon, Rect};
+use geojson::{Feature, GeoJson, Geometry, GeometryValue, JsonValue, Position};
 use geometry::longitudes;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -105,12 +105,33 @@ fn pieces(feature: Feature, property: Option<&str>) -> Result<Vec<Piece>, String
             return Err(format!("has no name in `{key}`; its properties are: {others}"));
         }
     };
-    let polygons = match Geometry::try_from(feature) {
-        Ok(Geometry::Polygon(polygon)) => vec![polygon],
-        Ok(Geometry::MultiPolygon(polygons)) => polygons.0,
-        _ => return Err("is not a polygon; remove it".into()),
-    };
+    let polygons = feature.geometry.map_or(Ok(Vec::new()), polygons)?;
     let piece =
         |polygon: Polygon| Some(Piece { name: name.clone(), bounds: polygon.bounding_rect()?, polygon });
-    Ok(polygons.into_iter().filter_map(piece).collect())
+    let pieces = Vec::from_iter(polygons.into_iter().filter_map(piece));
+    if pieces.is_empty() {
+        let named = property.map_or(String::new(), |_| format!(" of the region {name:?}"));
+        note(format_args!("warning: a feature{named} is empty, and is left out"));
+    }
+    Ok(pieces)
+}
+
+/// The library's own conversion panics at a position that is too short.
+fn polygons(geometry: Geometry) -> Result<Vec<Polygon>, &'static str> {
+    let corner = |position: &Position| match position.as_slice() {
+        &[x, y, ..] => Ok(Coord { x, y }),
+        _ => Err("has a position with fewer than two numbers; correct it"),
+    };
+    let polygon = |rings: Vec<Vec<Position>>| {
+        let mut rings = rings.iter().map(|ring| ring.iter().map(corner).try_collect().map(LineString));
+        Ok(Polygon::new(rings.next().unwrap_or(Ok(LineString(Vec::new())))?, rings.try_collect()?))
+    };
+    match geometry.value {
+        GeometryValue::Polygon { coordinates } => polygon(coordinates).map(|it| vec![it]),
+        GeometryValue::MultiPolygon { coordinates } => coordinates.into_iter().map(polygon).collect(),
+        GeometryValue::GeometryCollection { geometries } => {
+            geometries.into_iter().map(polygons).flatten_ok().collect()
+        }
+        _ => Err("is not a polygon; remove it"),
+    }
 }

@@ -75,9 +75,14 @@ impl Regions {
     pub fn reduce(
         &self,
         sites: &Columns,
-        all: &Prediction,
+        all: &mut Prediction,
         limit: Option<f64>,
     ) -> Result<Vec<Column>, Error> {
+        let asked = likelihood::Regions::from(self.asked.clone());
+        if let Some(warning) = asked.warning(all.draws.len() / all.mean.len()) {
+            output::note(format_args!("warning: {warning}"));
+            all.warnings.push(warning);
+        }
         let found = AtSites {
             means: &all.mean,
             draws: &all.draws,
@@ -85,7 +90,7 @@ impl Regions {
             is_normal: all.log_mean.is_empty(),
             withholds_period_errors: all.withholds_period_errors,
         };
-        found.reduce(&self.asked.clone().into(), sites).map_err(invalid)
+        found.reduce(&asked, sites).map_err(invalid)
     }
 
     /// Each region, from the `columns` that the sites were reduced to.

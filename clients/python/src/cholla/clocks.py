@@ -1,0 +1,44 @@
+"""The clock of a column of moments. A formula may take their hour or their day, and new times without a zone are read on it."""
+
+from datetime import timedelta, timezone, tzinfo
+from typing import Any
+
+import pandas as pd
+
+from .errors import InvalidInput
+
+SEVERAL_OFFSETS = "Etc/Universal"
+"""The zone of moments that were written with different offsets. It is another name for UTC, so a saved fit keeps it."""
+
+
+def as_written(moments: "pd.Series[Any]", offsets: list[int] | None) -> "pd.Series[Any]":
+    """Moments that the cluster has read, in the zone that their least and greatest offset tell. Those in UTC get none."""
+    least, most = offsets or (0, 0)
+    if least == most == 0:
+        return moments
+    return moments.dt.tz_localize("UTC").dt.tz_convert(
+        timezone(timedelta(seconds=least)) if least == most else SEVERAL_OFFSETS
+    )
+
+
+def check_has_one(column: "pd.Series[Any]") -> None:
+    """Refuses a column of a formula whose local hours and days no one zone gives."""
+    if str(getattr(column.dtype, "tz", None)) == SEVERAL_OFFSETS:
+        raise InvalidInput(
+            f"the times in {column.name!r} have several offsets, so a formula cannot tell their time zone; "
+            "give a frame whose times have their zone, or make the term a column of its own"
+        )
+
+
+def read_on(zone: tzinfo, moments: "pd.Series[Any]", found: Any) -> "pd.Series[Any]":
+    """Naive moments of new sites, on the clock of the data's `zone` unless the cluster has `found` them to be in UTC."""
+    in_utc = moments.dt.tz_localize("UTC")
+    if found.get("zoned"):
+        return in_utc
+    local = moments.dt.tz_localize(zone, ambiguous="NaT", nonexistent="NaT")
+    is_doubtful = local.isna() | (str(zone) == SEVERAL_OFFSETS) | ((local != in_utc) & bool(found.get("offsets")))
+    if (is_doubtful & moments.notna()).any():
+        raise InvalidInput(
+            f"a time in {moments.name!r} names no time zone, and the data's clock does not settle it; give every time its offset, as in +01:00"
+        )
+    return local

@@ -1,0 +1,32 @@
+# The clock of a column of moments. New times without a zone are read on the data's.
+
+# The zone of moments that were written with different offsets. It is another name for UTC.
+SEVERAL_OFFSETS <- "Etc/Universal"
+
+# The zone of moments that the cluster has read, from their least and greatest offset in seconds.
+zone_as_written <- function(offsets) {
+  offsets <- unique(as.integer(unlist(offsets)))
+  if (all(offsets == 0)) return("UTC")
+  if (length(offsets) > 1) return(SEVERAL_OFFSETS)
+  # POSIX counts westwards.
+  format(.POSIXct(abs(offsets), "UTC"), if (offsets > 0) "<+%H%M>-%H:%M:%S" else "<-%H%M>+%H:%M:%S")
+}
+
+zone_of <- function(column) if (inherits(column, "POSIXt")) c(attr(column, "tzone"), "")[1]
+
+# Moments of new sites. If the cluster has `found` any without a zone, they are on the clock of the data's `zone`.
+on_clock_of <- function(zone, moments, found, name) {
+  if (is.null(zone) || !identical(found$holds, "moments") || found$zoned) return(moments)
+  shown <- function(moments, zone) format(moments, "%F %T", tz = zone)
+  clock <- shown(moments, "UTC")
+  local <- as.POSIXct(clock, zone, format = "%F %T") + as.double(moments) %% 1
+  # A frame's text may have been formatted in any zone.
+  advice <- "has no time zone, and the data's is not UTC; convert it with as.POSIXct(), and say its `tz`"
+  refuse_cell(moments, name, found$storage == "text" & local != moments, advice)
+  is_shown <- function(later) !is.na(local) & shown(local + later, zone) == clock
+  # When summer time begins or ends, a clock skips some times, or shows them twice.
+  is_doubtful <- zone == SEVERAL_OFFSETS | !is_shown(0) | is_shown(-3600) | is_shown(3600) | length(found$offsets) > 0 & local != moments
+  reason <- "names no time zone, and the data's clock does not settle it; give every time its offset, as in +01:00"
+  refuse_cell(moments, name, is_doubtful & !is.na(moments), reason)
+  local
+}

@@ -1,0 +1,86 @@
+//! The data's times: their kind, those that the user types, and the columns that follow from them.
+
+use std::collections::HashMap;
+
+use api::Error;
+use geometry::{Columns, TIME};
+use table::Holds;
+
+use super::columns::Column;
+use super::{Data, converted};
+use crate::cli::invalid;
+
+impl Data {
+    /// Fails unless the times are of the same kind as those of a fit, whose ranges in time are in their unit.
+    pub fn check_times(&self, fit_is_dated: Option<bool>) -> Result<(), Error> {
+        let kind = |is_dated| if is_dated { "dates, which count days" } else { "plain numbers" };
+        match (fit_is_dated, self.columns.dated) {
+            (Some(fitted), Some(own)) if fitted != own => Err(invalid(format!(
+                "the fit's times were {}, but this data's are {}; write them alike, or fit again",
+                kind(fitted),
+                kind(own)
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// The cluster's names for the time, and for all that is read from the same columns. None unless the model is in time.
+    pub fn time_names(&self) -> Vec<String> {
+        self.timed().flat_map(Column::names).collect()
+    }
+
+    /// Those columns, with a row for each of these `times`.
+    pub fn at_times(&self, times: &[f64]) -> Result<Columns, Error> {
+        // Adding zero makes -0 into 0.
+        let key = |time: f64| (time + 0.0).to_bits();
+        let own = self.dataset.columns(&[TIME.into()]).map_err(invalid)?;
+        let rows: HashMap<u64, usize> = own[0].iter().enumerate().map(|(row, &it)| (key(it), row)).collect();
+        let (time, mut all) = (&self.time().expect("the model is in time").wanted, Columns::default());
+        for column in self.timed() {
+            let is_trend = time.dated == Some(false) && self.terms.contains(column) && !column.is_factor();
+            // With a clock, a time that was not measured may still be on a day that was, and so have that level.
+            let may_be_new = self.effects.as_ref() == Some(column) && time.clock.is_none();
+            for name in column.names() {
+                if is_trend || self.time() == Some(column) {
+                    all.0.insert(name, times.to_vec());
+                    continue;
+                }
+                let cells = self.dataset.columns(std::slice::from_ref(&name)).map_err(invalid)?;
+                let unused = cells[0].iter().copied().fold(0.0, f64::max) + 1.0;
+                let cell = |(nth, &time): (usize, &f64)| match rows.get(&key(time)) {
+                    Some(&row) => Ok(cells[0][row]),
+                    None if may_be_new => Ok(unused + nth as f64),
+                    None => Err(invalid(format!(
+                        "the model needs `{}` at each time of --period, and the data lacks one of those times; \
+                         list the times in the file for --at",
+                        column.source()
+                    ))),
+                };
+                all.0.insert(name, times.iter().enumerate().map(cell).collect::<Result<_, _>>()?);
+            }
+        }
+        Ok(all)
+    }
+
+    /// A time as the user typed it, in the model's unit, and the whole days that it stands for: none for a number, or with
+    /// a time of day. The model must be in time.
+    pub fn time_of(&self, text: &str) -> Result<(f64, u8), Error> {
+        let mut time = [self.time().expect("the model is in time").clone()];
+        time[0].wanted.clock = None;
+        let (rows, cells) = self.read_cells(&time, &[(time[0].source().into(), text.into())])?;
+        let days = if let Holds::Moments { days, .. } = cells[0].holds { days } else { 0 };
+        Ok((converted(&time, cells, &rows)?[0][0], days))
+    }
+
+    fn time(&self) -> Option<&Column> {
+        self.beside.iter().find(|column| column.wanted.dated.is_some())
+    }
+
+    fn timed(&self) -> impl Iterator<Item = &Column> {
+        self.beside.iter().chain(&self.terms).chain(&self.effects).filter(|it| {
+            self.time().is_some_and(|time| {
+                [Some(time.source()), time.wanted.clock.as_deref()].contains(&Some(it.source()))
+            })
+        })
+    }
+}
