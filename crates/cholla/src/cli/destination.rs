@@ -1,15 +1,19 @@
 //! A file for a command's result, which appears whole or not at all.
 
-use std::fs::{File, Permissions};
+use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::fd::AsFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use api::Error;
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use itertools::Itertools;
 use tempfile::NamedTempFile;
 
+use super::data::files_named_by;
+use super::founding::{parent, sync};
 use super::{cannot, invalid};
 
 /// What a command writes.
@@ -54,6 +58,8 @@ impl Format {
 
 pub struct Destination {
     path: PathBuf,
+    /// A pipe, a device or a descriptor, which is added to and never replaced.
+    is_stream: bool,
     is_gzipped: bool,
     pub is_tiff: bool,
 }
@@ -68,10 +74,14 @@ impl Destination {
         format.check(path)?;
         let ends_in = |text| path.extension().is_some_and(|ending| ending.eq_ignore_ascii_case(text));
         let (is_gzipped, is_tiff) = (ends_in("gz"), ends_in("tif") || ends_in("tiff"));
-        // Through a link, it is the file that is replaced.
-        let destination =
-            Self { path: path.canonicalize().unwrap_or_else(|_| path.into()), is_gzipped, is_tiff };
-        let tried = match destination.is_special() {
+        let is_stream = is_stream(path);
+        let destination = Self {
+            path: if is_stream { path.into() } else { resolved(path) },
+            is_stream,
+            is_gzipped,
+            is_tiff,
+        };
+        let tried = match is_stream {
             true if path.is_dir() => Err(io::ErrorKind::IsADirectory.into()),
             true => Ok(()),
             false => destination.draft().map(drop),
@@ -91,29 +101,71 @@ impl Destination {
             let mut file = BufWriter::new(file);
             fill(&mut file).and_then(|()| file.flush())
         };
-        let written = match self.is_special() {
-            true => File::create(&self.path).and_then(|file| write_to(&file)),
+        let written = match self.is_stream {
+            true => self.stream().and_then(|file| write_to(&file)),
             false => self.draft().and_then(|draft| {
                 write_to(draft.as_file())?;
                 draft.as_file().sync_all()?;
-                draft.persist(&self.path).map(drop).map_err(|failure| failure.error)
+                draft.persist(&self.path)?;
+                // A folder that may be written but not read cannot be synced.
+                drop(sync(parent(&self.path)));
+                Ok(())
             }),
         };
         written.map_err(cannot(format!("write {}", self.path.display()))).map_err(|error| rescue(error, fill))
     }
 
-    /// A pipe or a device cannot be replaced.
-    fn is_special(&self) -> bool {
-        self.path.metadata().is_ok_and(|metadata| !metadata.is_file())
+    /// Standard output is not opened anew, or what is printed next would be written over the result.
+    fn stream(&self) -> io::Result<File> {
+        let own = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let identity = |about: Metadata| (about.dev(), about.ino());
+        match identity(own.metadata()?) == identity(self.path.metadata()?) {
+            true => Ok(own),
+            false => File::options().append(true).open(&self.path),
+        }
     }
 
     fn draft(&self) -> io::Result<NamedTempFile> {
-        let folder = self.path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
-        tempfile::Builder::new()
-            .suffix(".partial")
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(folder)
+        let former = self.path.metadata().map(|about| about.permissions()).ok();
+        let mode = former.clone().unwrap_or(Permissions::from_mode(0o666));
+        let draft =
+            tempfile::Builder::new().suffix(".partial").permissions(mode).tempfile_in(parent(&self.path))?;
+        // The umask is only for new files.
+        former.map_or(Ok(()), |mode| draft.as_file().set_permissions(mode)).map(|()| draft)
     }
+}
+
+/// Refuses `results` that would replace each other, or one of the `inputs`. An input may be a folder or a glob.
+pub fn keep_apart(results: &[&Option<PathBuf>], inputs: &[Option<&Path>]) -> Result<(), Error> {
+    let results = results.iter().copied().flatten().filter(|path| !is_stream(path));
+    let results = Vec::from_iter(results.map(|path| resolved(path)));
+    let refuse = |path: &Path, why| Err(invalid(format!("{} {why}; name another file", path.display())));
+    if let Some(twice) = results.iter().duplicates().next() {
+        return refuse(twice, "would hold two results");
+    }
+    for &input in inputs.iter().flatten().filter(|_| results.iter().any(|path| path.exists())) {
+        let files = files_named_by(input)?.unwrap_or_else(|| vec![input.into()]);
+        if let Some(read) = files.iter().find(|file| results.contains(&resolved(file))) {
+            return refuse(read, "is read by this command, and its result would replace it");
+        }
+    }
+    Ok(())
+}
+
+/// Through a link, it is the file that is replaced.
+fn resolved(path: &Path) -> PathBuf {
+    let new = |_| parent(path).canonicalize().map(|folder| folder.join(path.file_name().unwrap_or_default()));
+    path.canonicalize().or_else(new).unwrap_or_else(|_| path.into())
+}
+
+/// `/dev/stdout` and its like are links into the folder of this process's descriptors.
+fn is_stream(path: &Path) -> bool {
+    /// The system follows no more.
+    const MOST_LINKS: usize = 40;
+    let follow = |link: &PathBuf| Some(parent(link).join(link.read_link().ok()?));
+    let is_descriptor = |link: PathBuf| resolved(parent(&link)) == resolved(Path::new("/proc/self/fd"));
+    path.metadata().is_ok_and(|about| !about.is_file())
+        || std::iter::successors(Some(path.into()), follow).take(MOST_LINKS).any(is_descriptor)
 }
 
 /// The header of a table that has the user's columns `before` and `after` a command's `results`. One of the user's that

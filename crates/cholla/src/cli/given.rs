@@ -53,6 +53,15 @@ pub struct Given {
 }
 
 impl GivenOptions {
+    /// Refuses `results` that would replace each other, the data, the fit or one of the command's `other` inputs.
+    pub fn keep_apart(
+        &self,
+        results: &[&Option<PathBuf>],
+        other: &[Option<&std::path::Path>],
+    ) -> Result<(), Error> {
+        super::destination::keep_apart(results, &[&[Some(&*self.data), self.fit.as_deref()], other].concat())
+    }
+
     /// Whether the user said what the mean is.
     pub fn has_mean(&self) -> bool {
         self.fit.is_some() || self.mean.any()

@@ -41,6 +41,7 @@ pub struct Options {
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let MethodOptions { precision, method, product, tile } = options.how;
+    options.given.keep_apart(&[&options.trace], &[])?;
     let timeline = Destination::of(&options.trace, Format::Json)?;
     let Given { data, model, mean } = options.given.load()?;
     let mean = mean.filter(|_| options.given.has_mean());

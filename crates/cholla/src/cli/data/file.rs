@@ -146,7 +146,7 @@ fn open(path: &Path) -> Result<Arc<dyn Source>, Error> {
 
 /// The files in and below a folder, or those that match a glob, in the order of their paths. Nothing for any other path.
 /// Hidden files are passed over, and in a folder so are marks such as `_SUCCESS`.
-fn files_named_by(path: &Path) -> Result<Option<Vec<PathBuf>>, Error> {
+pub fn files_named_by(path: &Path) -> Result<Option<Vec<PathBuf>>, Error> {
     let text = path.to_string_lossy();
     let pattern = match path.exists() {
         true if path.is_dir() => format!("{}/**/*", glob::Pattern::escape(&text)),

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use table::{Request, SiteChoice, Sites, Use};
 
 use self::columns::{Column, Sent, name_apart};
+pub use self::file::files_named_by;
 use self::file::{Cells, File, FileOptions};
 use self::outgoing::Outgoing;
 use self::pollutants::Pollutants;

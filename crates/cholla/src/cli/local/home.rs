@@ -10,6 +10,7 @@ use node::Key;
 
 use super::{Ports, data_folder, is_empty};
 use crate::cli::founding::{NewCluster, require_no_ledger, write_key};
+use crate::cli::output::note;
 
 pub struct Home {
     pub key_file: PathBuf,
@@ -36,7 +37,7 @@ impl Home {
             return Ok(());
         }
         if self.folders.iter().all(|folder| is_empty(folder)) {
-            return self.with_new_key()?.found(first);
+            return self.with_new_key(None, |cluster| cluster.found(first));
         }
         let key = fs::read_to_string(&self.key_file).ok().and_then(|text| Key::parse(&text));
         let has_key = key.is_some_and(|key| key.cluster.is_some());
@@ -45,7 +46,7 @@ impl Home {
         }
         // If another node has run, the first one's disk may be from before the cluster grew. That node then refuses it.
         if others.iter().all(|folder| require_no_ledger(folder).is_ok()) && self.needs_new_voters(first)? {
-            return self.with_new_key()?.grow(first);
+            return self.with_new_key(None, |cluster| cluster.grow(first));
         }
         if has_key {
             return Ok(());
@@ -63,11 +64,7 @@ impl Home {
     /// token that it replaces open nothing here.
     pub fn restore<T>(&self, unpack: impl FnOnce(&NewCluster, &Path) -> io::Result<T>) -> io::Result<T> {
         self.folders.iter().try_for_each(|folder| require_no_ledger(folder))?;
-        remove_if_there(&self.token_file)?;
-        unpack(
-            &NewCluster { token_file: Some(self.token_file.clone()), ..self.with_new_key()? },
-            &self.folders[0],
-        )
+        self.with_new_key(Some(self.token_file.clone()), |cluster| unpack(cluster, &self.folders[0]))
     }
 
     fn needs_new_voters(&self, first: &Path) -> io::Result<bool> {
@@ -79,18 +76,35 @@ impl Home {
         })
     }
 
-    /// Removes the key, and a token that goes only with that key.
-    fn with_new_key(&self) -> io::Result<NewCluster> {
-        if fs::read_to_string(&self.token_file).is_ok_and(|token| node::cluster_of_token(&token).is_some()) {
-            fs::remove_file(&self.token_file)?;
-        }
-        remove_if_there(&self.key_file)?;
+    /// Has `begin` start a cluster. The key is set aside, and so is a token that is replaced or goes only with that key:
+    /// they may be all that opens a cluster whose folders are elsewhere. They are put back if `begin` fails.
+    fn with_new_key<T>(
+        &self,
+        token_file: Option<PathBuf>,
+        begin: impl FnOnce(&NewCluster) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let token_goes = token_file.is_some()
+            || fs::read_to_string(&self.token_file)
+                .is_ok_and(|token| node::cluster_of_token(&token).is_some());
         let key_file = (self.seeds.len() > 1).then(|| self.key_file.clone());
-        Ok(NewCluster { voters: self.seeds.clone(), key_file, token_file: None })
+        let mut moved = Vec::new();
+        let begun = std::iter::once(&self.key_file)
+            .chain(token_goes.then_some(&self.token_file))
+            .filter(|file| file.symlink_metadata().is_ok())
+            .try_for_each(|file| set_aside(file).map(|aside| moved.push((file, aside))))
+            .and_then(|()| begin(&NewCluster { voters: self.seeds.clone(), key_file, token_file }));
+        for (file, aside) in moved {
+            if begun.is_ok() || fs::rename(&aside, file).is_err() {
+                note(format_args!("The former {} is now {}", file.display(), aside.display()));
+            }
+        }
+        begun
     }
 }
 
-fn remove_if_there(file: &Path) -> io::Result<()> {
-    fs::remove_file(file)
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+/// Gives a file a name that no other has, and returns that.
+fn set_aside(file: &Path) -> io::Result<PathBuf> {
+    let mut names = (1..).map(|nth| file.with_extension(format!("former-{nth}")));
+    let aside = names.find(|name| name.symlink_metadata().is_err()).expect("the names have no end");
+    fs::rename(file, &aside).map(|()| aside)
 }

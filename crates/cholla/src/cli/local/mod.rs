@@ -269,7 +269,8 @@ fn write_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
         let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(contents)?;
         file.sync_all()?;
-        fs::rename(&draft, path)
+        fs::rename(&draft, path)?;
+        super::founding::sync(super::founding::parent(path))
     };
     write().map_err(cannot(format!("write {}", path.display())))
 }

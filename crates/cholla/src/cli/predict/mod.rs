@@ -138,6 +138,8 @@ struct Summary {
 type Column = (String, Vec<f64>);
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+    let inputs = [options.places.at.as_deref(), options.polygons.as_deref()];
+    options.given.keep_apart(&[&options.out, &options.map, &options.regions_out], &inputs)?;
     let (out, map) =
         (Destination::of(&options.out, Format::CsvOrTiff)?, Destination::of(&options.map, Format::Png)?);
     let regions_out = Destination::of(&options.regions_out, Format::Csv)?;

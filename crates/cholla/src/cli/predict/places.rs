@@ -16,7 +16,7 @@ use crate::cli::picture::{extent, shape};
 pub struct Options {
     /// Predict at the rows of this file, which has the coordinates and every covariate
     #[arg(long, value_name = "FILE", required_unless_present = "grid", conflicts_with = "grid")]
-    at: Option<PathBuf>,
+    pub at: Option<PathBuf>,
 
     /// Predict on a grid with N points along its longer side, or with COLUMNSxROWS
     #[arg(long, value_name = "N")]

@@ -117,6 +117,7 @@ struct Outcome {
 }
 
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
+    options.given.keep_apart(&[&options.out, &options.sheet], &[])?;
     let (out, sheet) =
         (Destination::of(&options.out, Format::Csv)?, Destination::of(&options.sheet, Format::Png)?);
     if options.screen.is_some_and(|limit| !limit.is_finite()) {
