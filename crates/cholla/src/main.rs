@@ -1,7 +1,7 @@
 //! The `cholla` command.
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: node::reader::Allocator = node::reader::Allocator;
 
 fn main() -> std::process::ExitCode {
     cholla::cli::main()

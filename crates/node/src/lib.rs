@@ -23,6 +23,7 @@ mod options;
 mod parts;
 mod prepared;
 mod preparing;
+pub mod reader;
 #[allow(missing_docs, reason = "public only for the command line")]
 pub mod records;
 pub(crate) mod secrets;

@@ -6,7 +6,7 @@ use crate::error::{InFile, Place, Spot, refused};
 use crate::{Error, Result};
 
 /// The longest cell in a column that is used.
-const LONGEST_CELL: usize = 4096;
+pub(crate) const LONGEST_CELL: usize = 4096;
 
 /// What a file says of a column's type.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ impl Cells {
 }
 
 #[cold]
-fn too_long(place: Place, column: usize) -> Error {
+pub(crate) fn too_long(place: Place, column: usize) -> Error {
     let column = column + 1;
     refused(format!(
         "{place}, column {column} is longer than {LONGEST_CELL} bytes; shorten it or drop the column"

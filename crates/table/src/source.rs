@@ -108,19 +108,19 @@ impl Allowance {
     const PARTS: u64 = 8;
 
     /// For a node.
-    pub fn new(bytes: u64, checkpoint: fn()) -> Self {
+    pub fn new(bytes: u64) -> Self {
         let part = (bytes / 24).clamp(64 << 10, 4 << 20);
         Self {
-            bytes,
+            bytes: u64::MAX,
             taken: (Self::BUFFERS + Self::PARTS * part).into(),
             part_bytes: part as usize,
-            checkpoint,
+            checkpoint: || (),
         }
     }
 
     /// For the user's own machine.
     pub fn unlimited() -> Self {
-        Self::new(u64::MAX, || ())
+        Self::new(u64::MAX)
     }
 
     /// For something that gives its memory back.

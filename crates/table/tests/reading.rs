@@ -303,23 +303,6 @@ fn a_page_cannot_unpack_to_more_than_was_reserved() {
 }
 
 #[test]
-fn only_labels_and_long_rows_need_more_memory_than_the_least() {
-    let within = |text: &str, role| {
-        let request = Request { columns: vec![Wanted::new("c", role)], ..Request::default() };
-        Ok(open(gzipped(text.as_bytes()), Options::default(), Allowance::new(3 << 20, || ()))?
-            .survey(&request)?
-            .rows)
-    };
-    let many = (0..500_000).fold("x,c\n".to_owned(), |text, row| text + &format!("0,{row}.5\n"));
-    assert_eq!(within(&many, Use::Term), Ok(500_000));
-    assert!(matches!(within(&many, Use::Factor), Err(Error::NeedsMemory(_))));
-    assert!(matches!(
-        within(&format!("x,c\n{}", ",".repeat(1 << 20)), Use::Term),
-        Err(Error::NeedsMemory(_))
-    ));
-}
-
-#[test]
 fn each_of_several_files_tells_its_own_decimal_mark_and_units() {
     let read = |files: [&'static str; 2], decimal| {
         let files = files.map(|text| {

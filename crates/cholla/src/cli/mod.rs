@@ -111,6 +111,9 @@ enum Command {
     /// Start a temporary cluster, print its URLs and token, and stop it when standard input closes
     #[command(hide = true)]
     Embed(local::embed::Options),
+    /// Read one table for the node that is at the other end of standard input
+    #[command(hide = true, name = node::reader::COMMAND)]
+    ReadTable,
 }
 
 /// Runs the command that this process was given. The status is 0 only for a result, and 2 for bad usage.
@@ -173,6 +176,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
             Ok(output::print(|out| out.write_all(&script))?)
         }
         Command::Scratch => Ok(local::scratch::keep().map_err(cannot("keep a temporary folder"))?),
+        Command::ReadTable => Ok(node::reader::serve().map_err(cannot("read a table for a node"))?),
         Command::Embed(options) => block_on(local::embed::run(options, output)),
     }
 }

@@ -12,14 +12,9 @@ use tokio_util::sync::CancellationToken;
 use super::cache::Origin;
 use super::library::parse;
 use super::{Allotment, Datasets};
+use crate::memory::Grace;
 
-/// A chore that has held its memory for this long gives it up to a waiting run, and starts again. It then has
-/// twice as long, so that it ends however many runs come, and wastes at most twice its own time.
-const FIRST_GRACE: Duration = Duration::from_secs(4);
-/// One that is still in the way after this long is refused for now, so that no run waits longer for it.
-const LONGEST_GRACE: Duration = Duration::from_secs(512);
 const DELETION_GLANCE: Duration = Duration::from_secs(2);
-const GLANCE: Duration = Duration::from_millis(250);
 
 impl Datasets {
     /// Runs a chore on a parsed dataset. `need` has the most bytes that it takes, and what a refusal calls it.
@@ -80,7 +75,7 @@ impl Datasets {
         meanwhile: impl Fn() -> F,
         chore: impl Fn(&geometry::Dataset, &CancellationToken) -> Result<T, api::Error> + Send + Sync + 'static,
     ) -> Result<T, api::Error> {
-        let (owner, chore, mut grace) = (&caller.owner, Arc::new(chore), FIRST_GRACE);
+        let (owner, chore, mut grace) = (&caller.owner, Arc::new(chore), Grace::default());
         let (rows, most_seconds) =
             (self.obtain(dataset, &[]).await?, self.ledger.most_seconds(caller).await?);
         loop {
@@ -107,37 +102,11 @@ impl Datasets {
                 }
                 outcome
             };
-            let is_in_the_way = async {
-                sleep(grace).await;
-                while !self.account.is_in_the_way(owner) {
-                    sleep(GLANCE).await;
-                }
-            };
             tokio::select! {
                 outcome = self.scan_within(&mut allotment, work) => return outcome?,
-                () = is_in_the_way => grace = next_grace(grace, what)?,
+                () = grace.ends(&self.account, owner) => grace = grace.doubled(what)?,
             }
             tracing::info!(owner, what, "giving way to an evaluation");
         }
-    }
-}
-
-fn next_grace(grace: Duration, what: &str) -> Result<Duration, api::Error> {
-    let message = format!(
-        "{what} kept evaluations waiting for over {} s, and had to give way; try again when the cluster is less busy",
-        grace.as_secs()
-    );
-    if grace < LONGEST_GRACE { Ok(grace * 2) } else { Err(api::Error::new(api::Code::Unavailable, message)) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_chore_that_keeps_runs_waiting_is_refused_in_the_end() {
-        let graces = std::iter::successors(Some(FIRST_GRACE), |&grace| next_grace(grace, "a search").ok());
-        assert_eq!(graces.take(20).last(), Some(LONGEST_GRACE));
-        assert!(next_grace(LONGEST_GRACE, "a search").unwrap_err().retryable);
     }
 }

@@ -1,26 +1,25 @@
 //! `/v1/tables`: a node reads a table for a client, and keeps nothing of it.
 
 use std::io::{self, Read};
-use std::sync::Arc;
 use std::time::Duration;
 
-use api::{Code, Error, invalid};
+use api::{Code, Error};
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use ledger::{Arrival, Caller, Ledger};
-use table::Allowance;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::app::App;
 use super::body::{Arriving, PART};
 use super::datasets::{DOWNLOAD_BYTES, UPLOAD_BYTES};
 use super::extract::Bearer;
 use crate::blocking;
-use crate::datasets::{Draft, LARGEST_FILE, Verified};
-use crate::memory::Reservation;
+use crate::datasets::{Draft, LARGEST_FILE, OVERRUN, Verified, overrun};
+use crate::memory::{Grace, Reservation};
+use crate::reader::{self, Ending, Limits};
 
 /// A question or an answer of up to this many bytes is not charged to the quota, so that reading needs no entry in the log.
 const UNCHARGED: u64 = 1 << 20;
@@ -28,6 +27,12 @@ const UNCHARGED: u64 = 1 << 20;
 const AMPLE: u64 = 64 << 20;
 /// How long a large table waits for the memory that evaluations have.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The processor time that any table may take, and what each MiB of it adds.
+const SECONDS: u64 = 600;
+const SECONDS_A_MIB: u64 = 3;
+/// How often the token of a request is checked again while its table is read.
+const TOKEN_GLANCE: Duration = Duration::from_secs(1);
+const WHAT: &str = "reading this table";
 
 /// Find what the columns of a file or of a data frame mean. Both bodies are a line of JSON, and then bytes.
 #[utoipa::path(post, path = "/v1/tables", tag = "datasets",
@@ -42,22 +47,9 @@ pub async fn read_table(app: App, Bearer(caller): Bearer, body: Body) -> Result<
         question = blocking(move || question.append(&part).map(|()| question)).await?;
     }
     let file = question.draft.finish();
-    let mut bytes = (file.content.size() / 4).min(AMPLE).min(app.holding.largest / 4).max(UPLOAD_BYTES);
-    let Spool { draft, arrival, .. } = loop {
-        // What a request may hold is enough for most tables. One with very many labels, or large pages, is a chore.
-        let held = if bytes <= app.holding.largest { bytes } else { UPLOAD_BYTES };
-        let attempt = || async {
-            let chore = if held < bytes { Some(reserve(&app, &caller, bytes).await?) } else { None };
-            answer(&app, &caller, file.clone(), bytes, chore).await
-        };
-        match app.holding.giving_way(held, attempt).await? {
-            Ok(answer) => break answer,
-            Err(needed) => {
-                app.node.account.check_size(needed, "reading this table")?;
-                bytes = (4 * bytes).max(needed + needed / 4).min(app.node.account.capacity);
-                app.holding.keep(0);
-            }
-        }
+    let Spool { draft, arrival, .. } = tokio::select! {
+        answer = answer(&app, &caller, &file) => answer?,
+        revoked = revocation(&app) => return Err(revoked),
     };
     app.holding.keep(DOWNLOAD_BYTES);
     app.ledger.confirm_token().await?;
@@ -80,43 +72,88 @@ pub async fn read_table(app: App, Bearer(caller): Bearer, body: Body) -> Result<
     Ok((headers, Body::from_stream(parts)).into_response())
 }
 
+/// Returns once the request's token has been revoked.
+async fn revocation(app: &App) -> Error {
+    loop {
+        sleep(TOKEN_GLANCE).await;
+        match app.ledger.confirm_token().await.map_err(Error::from) {
+            Err(error) if error.code == Code::Unauthorized => return error,
+            _ => {}
+        }
+    }
+}
+
+/// Tries in little memory first, and in more each time that the reader runs out.
+async fn answer(app: &App, caller: &Caller, question: &Verified) -> Result<Spool, Error> {
+    let (size, account) = (question.content.size(), &app.node.account);
+    let most_seconds = SECONDS + SECONDS_A_MIB * (size >> 20);
+    let quota =
+        app.ledger.most_seconds(caller).await?.filter(|&it| OVERRUN * (it as f64) < most_seconds as f64);
+    let seconds = quota.map_or(most_seconds, |quota| (OVERRUN * quota as f64) as u64);
+    let mut bytes = (size / 4).min(AMPLE).min(app.holding.largest / 4).max(reader::LEAST_BYTES);
+    let mut grace = Grace::default();
+    loop {
+        // What a request may hold is enough for most tables. One with very many labels, or large pages, is a chore.
+        let is_chore = bytes > app.holding.largest;
+        let attempt = || async {
+            let chore = if is_chore { Some(reserve(app, caller, bytes).await?) } else { None };
+            tokio::select! {
+                ended = read(app, caller, question.clone(), Limits { bytes, seconds }, chore) => ended.map(Some),
+                () = grace.ends(account, &caller.owner), if is_chore => Ok(None),
+            }
+        };
+        match app.holding.giving_way(if is_chore { UPLOAD_BYTES } else { bytes }, attempt).await? {
+            Some((Ending::Answered, answer)) => return Ok(answer),
+            Some((Ending::OutOfMemory(least), _)) if least.max(bytes) < account.capacity => {
+                bytes = (4 * least.max(bytes)).min(account.capacity);
+            }
+            Some((Ending::OutOfMemory(least), _)) => {
+                let (needed, capacity) = (least.max(bytes) >> 20, account.capacity >> 20);
+                return Err(too_large(&format!(
+                    "{needed} MiB on one node, which has only {capacity} MiB for work"
+                )));
+            }
+            Some((Ending::OutOfTime, _)) => {
+                let too_slow = || too_large(&format!("{seconds} s, which is the most for one of its size"));
+                return Err(quota.map_or_else(too_slow, |quota| overrun(WHAT, quota)));
+            }
+            None => grace = grace.doubled(WHAT)?,
+        }
+        app.holding.keep(0);
+    }
+}
+
+fn too_large(limit: &str) -> Error {
+    let message = format!("{WHAT} takes over {limit}; save the columns that the model uses as CSV");
+    Error::new(Code::TooLarge, message)
+}
+
 async fn reserve(app: &App, caller: &Caller, bytes: u64) -> Result<Reservation, Error> {
     let busy = |_| {
-        Error::new(Code::Unavailable, "evaluations have the memory that reading this table takes; try again")
+        Error::new(Code::Unavailable, format!("evaluations have the memory that {WHAT} takes; try again"))
     };
-    let reserved = timeout(PATIENCE, app.node.account.reserve(&caller.owner, bytes, "reading this table"));
+    let reserved = timeout(PATIENCE, app.node.account.reserve(&caller.owner, bytes, WHAT));
     let reservation = reserved.await.map_err(busy)??;
     reservation.make_room().await;
     Ok(reservation)
 }
 
-/// Tries within so many `bytes` of memory, and otherwise says how many are needed.
-async fn answer(
+/// One try, in the caller's turn. The memory of a `chore` is held until the reader has ended.
+async fn read(
     app: &App,
     caller: &Caller,
     question: Verified,
-    bytes: u64,
+    limits: Limits,
     chore: Option<Reservation>,
-) -> Result<Result<Spool, u64>, Error> {
+) -> Result<(Ending, Spool), Error> {
     let mut answer = Spool::new(app, caller);
     let work = move || {
-        let (_chore, mut failure) = (chore, None);
-        let send = |piece: Vec<u8>| {
-            answer.append(&piece).map_err(|error| table::Error::Refused(failure.insert(error).to_string()))
-        };
-        let outcome = table::wire::answer(
-            Arc::new(question.clone()),
-            Allowance::new(bytes, geometry::checkpoint),
-            send,
-        );
+        let ending = reader::read(&question.content, limits, |piece| answer.append(piece));
+        drop(chore);
         question.check().map_err(|_| {
             Error::new(Code::Unavailable, "this node's disk has damaged the table; try another")
         })?;
-        match outcome {
-            Ok(()) => Ok(Ok(answer)),
-            Err(table::Error::NeedsMemory(needed)) => Ok(Err(needed)),
-            Err(refusal) => Err(failure.unwrap_or_else(|| invalid(refusal))),
-        }
+        Ok((ending?, answer))
     };
     app.node.datasets.in_turn(&caller.owner, work).await
 }
@@ -155,15 +192,5 @@ impl Spool {
             Error::new(Code::Unavailable, format!("a node has no room for the table ({error}); try another"))
         };
         self.draft.append(bytes).map_err(full)
-    }
-}
-
-impl table::Source for Verified {
-    fn size(&self) -> u64 {
-        self.content.size()
-    }
-
-    fn read_from(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        self.content.chunk(offset, buffer.len().min(PART))?.as_slice().read(buffer)
     }
 }

@@ -8,15 +8,19 @@
 //! | `budget` | how `--memory` is divided |
 //! | `account` | reservations and caches |
 //! | `book` | who is next when memory is short, as a pure state machine |
-//! | `resident` | what the process really has in memory |
+//! | `grace` | how long a chore may keep runs waiting |
+//! | `resident` | what the process and its children really have in memory |
 //! | `sizes` | what reading and preparing a dataset take |
 
 mod account;
 mod book;
 mod budget;
+mod grace;
 mod resident;
 pub mod sizes;
 
 pub(crate) use account::{Account, Cache, Reservation};
 pub use budget::{Budget, Excess};
+pub(crate) use grace::Grace;
+pub(crate) use resident::CountedChild;
 pub use resident::{release, resident_bytes};

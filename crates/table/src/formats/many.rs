@@ -55,8 +55,10 @@ pub fn open(
         known.extend(new.iter().map(|it| alike(&it.name)));
         many.header.extend(new);
         // A day on which a column happened to be whole.
+        let rounded = header.iter().filter(|it| it.storage == Storage::Rounded);
+        let rounded: HashSet<_> = rounded.map(|it| alike(&it.name)).collect();
         for own in many.header.iter_mut().filter(|own| own.storage == Storage::Exact) {
-            if find(&header, &own.name).is_some_and(|place| header[place].storage == Storage::Rounded) {
+            if rounded.contains(&alike(&own.name)) {
                 own.storage = Storage::Rounded;
             }
         }

@@ -1,5 +1,6 @@
 //! The kinds of file. Each gives a header, and then parts of the wanted columns. None says what a cell means.
 
+mod footer;
 pub mod frame;
 mod header;
 pub mod many;
@@ -7,6 +8,7 @@ mod packing;
 mod pages;
 mod parquet;
 mod text;
+mod thrift;
 mod workbook;
 
 use std::io::Read;
@@ -42,7 +44,7 @@ impl Format {
             .map_err(|error| refused(format!("cannot read the file: {error}")))?;
         let other = |kind: &str, advice: &str| Err(refused(format!("the file is {kind}; {advice}")));
         let packing = match &start[..] {
-            [b'P', b'A', b'R', b'1', ..] => return parquet::open(file, allowance),
+            [b'P', b'A', b'R', b'1', ..] => return parquet::open(file),
             [0x1f, 0x8b, ..] => Packing::Gzip,
             [b'B', b'Z', b'h', b'1'..=b'9', ..] => Packing::Bzip2,
             [0xfd, b'7', b'z', b'X', b'Z', ..] => Packing::Xz,

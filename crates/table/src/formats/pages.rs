@@ -1,5 +1,5 @@
-//! A guard on Parquet's pages. Memory is reserved by the sizes in the footer, but the library unpacks each page to the size
-//! that the page's own header states, and does not compare the two. So each header is read here first.
+//! A guard on Parquet's pages. The library makes room for each page by the size that the page's own header states, however
+//! far that is beyond the size of its column in the footer. So each header is read here first.
 
 use std::io::{self, BufReader, Read};
 
@@ -7,10 +7,11 @@ use bytes::Bytes;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{ChunkReader, Length};
 
+use super::thrift::{I32, Thrift};
 use crate::source::Cursor;
 
 /// The number of the field `uncompressed_page_size` in Thrift's `PageHeader`.
-const UNPACKED_SIZE: i64 = 2;
+const UNPACKED_SIZE: i16 = 2;
 
 pub struct Pages {
     pub file: Cursor,
@@ -30,7 +31,7 @@ impl ChunkReader for Pages {
     /// The library calls this for each page's header.
     fn get_read(&self, start: u64) -> Result<Self::T> {
         let chunk = self.chunks[..self.chunks.partition_point(|&(first, _)| first <= start)].last();
-        match (unpacked_size(&mut self.file.get_read(start)?, 0)?, chunk) {
+        match (unpacked_size(self.file.get_read(start)?)?, chunk) {
             (size, Some(&(_, most))) if size <= most => self.file.get_read(start),
             _ => Err(ParquetError::General("a page is larger than its column".into())),
         }
@@ -41,48 +42,15 @@ impl ChunkReader for Pages {
     }
 }
 
-/// Reads a struct in Thrift's compact protocol, of the types that a page's header has.
-fn unpacked_size(bytes: &mut impl Read, depth: usize) -> io::Result<i64> {
-    let (mut field, mut size) = (0_i64, 0);
-    loop {
-        let head = byte(bytes)?;
-        field = match (head >> 4, head & 15) {
-            (_, 0) => return Ok(size),
-            (0, _) => (signed(bytes)? as i16).into(),
-            (step, _) => field + i64::from(step),
-        };
-        match head & 15 {
-            5 if field == UNPACKED_SIZE => size = size.max((signed(bytes)? as i32).into()),
-            _ if field == UNPACKED_SIZE && depth == 0 => return Err(io::ErrorKind::InvalidData.into()),
-            1 | 2 => {}
-            4..=6 => _ = signed(bytes)?,
-            8 => {
-                let length = unsigned(bytes)?;
-                io::copy(&mut bytes.take(length), &mut io::sink())?;
-            }
-            12 if depth < 4 => _ = unpacked_size(bytes, depth + 1)?,
-            _ => return Err(io::ErrorKind::InvalidData.into()),
+fn unpacked_size(header: impl Read) -> io::Result<i64> {
+    let (mut header, mut before, mut size) = (Thrift(header), 0, 0);
+    while let Some((field, kind)) = header.field(before)? {
+        match (field, kind) {
+            (UNPACKED_SIZE, I32) => size = size.max(header.integer()? as i32),
+            (UNPACKED_SIZE, _) => return Err(io::ErrorKind::InvalidData.into()),
+            _ => header.skip(kind)?,
         }
+        before = field;
     }
-}
-
-fn byte(bytes: &mut impl Read) -> io::Result<u8> {
-    let mut byte = [0];
-    bytes.read_exact(&mut byte).map(|()| byte[0])
-}
-
-fn unsigned(bytes: &mut impl Read) -> io::Result<u64> {
-    let mut number = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = byte(bytes)?;
-        number |= u64::from(byte & 127) << shift;
-        if byte < 128 {
-            return Ok(number);
-        }
-    }
-    Err(io::ErrorKind::InvalidData.into())
-}
-
-fn signed(bytes: &mut impl Read) -> io::Result<i64> {
-    unsigned(bytes).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+    Ok(size.into())
 }

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::fmt::{Display, Write};
 use std::io::{BufReader, Read};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Float64Type, Int64Type};
@@ -18,27 +17,26 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
-use parquet::basic::{LogicalType, Type as Physical};
+use parquet::basic::{Encoding, LogicalType, Type as Physical};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::pages::Pages;
-use super::{Format, guarded};
+use super::{Format, footer, guarded};
 use crate::error::{Place, excerpt, refused};
-use crate::part::{Cells, Heading, Part, Sink};
+use crate::part::{Cells, Heading, LONGEST_CELL, Part, Sink, too_long};
 use crate::source::Cursor;
 use crate::{Allowance, Error, Result, Storage};
 
-/// The footer takes up to this many times its length once it is parsed.
-const FOOTER_GROWTH: u64 = 32;
+/// About the most that one column of a batch may become, where each cell can repeat most of the one before.
+const REPEATED_BYTES: u64 = 16 << 20;
+const FEWEST_ROWS: u64 = 32;
 
 pub struct Parquet {
     file: Cursor,
     about: ArrowReaderMetadata,
     /// The fields that hold one value in each row, which are those of the header.
     plain: Vec<usize>,
-    /// What has been taken of the allowance for pages and parts.
-    reserved: AtomicU64,
 }
 
 impl Length for Cursor {
@@ -64,10 +62,16 @@ impl ChunkReader for Cursor {
     }
 }
 
-pub fn open(file: Cursor, allowance: &Allowance) -> Result<(Format, Vec<Heading>)> {
+pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
     let end = file.get_bytes(file.size().saturating_sub(8), 4).map_err(unreadable)?;
-    let footer = end.first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
-    allowance.take(FOOTER_GROWTH * u64::from(footer).min(file.size()))?;
+    let length = end.first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
+    let start =
+        file.size().checked_sub(8 + u64::from(length)).ok_or_else(|| unreadable("it is cut short"))?;
+    if let Some(excess) = footer::excess(BufReader::new(file.at(start))).map_err(unreadable)? {
+        return Err(refused(format!(
+            "the Parquet file has {excess}; drop the columns that the model does not use"
+        )));
+    }
     let about = guarded(unreadable, || {
         let stated = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new()).map_err(unreadable)?;
         let fields = stated.schema().fields().iter().zip(stated.parquet_schema().root_schema().get_fields());
@@ -89,7 +93,7 @@ pub fn open(file: Cursor, allowance: &Allowance) -> Result<(Format, Vec<Heading>
     let heading =
         |field: &Field| Heading { name: field.name().trim().into(), storage: storage(field.data_type()) };
     let (plain, header) = fields.map(|(place, field)| (place, heading(field))).unzip();
-    Ok((Format::Parquet(Parquet { file, about, plain, reserved: 0.into() }), header))
+    Ok((Format::Parquet(Parquet { file, about, plain }), header))
 }
 
 /// Categories are read as their values, and text as views of its pages, so that a long label is not copied for each row.
@@ -118,18 +122,7 @@ impl Parquet {
         let (fields, schema) =
             (Vec::from_iter(places.iter().map(|&place| self.plain[place])), self.about.parquet_schema());
         let mask = ProjectionMask::roots(schema, fields.iter().copied());
-        // Each column has a dictionary and a page in hand, which together may be all of it in a group of rows.
-        let pages = self.about.metadata().row_groups().iter().map(|group| {
-            let wanted = group.columns().iter().enumerate().filter(|(leaf, _)| mask.leaf_included(*leaf));
-            let sizes = wanted.flat_map(|(_, chunk)| [chunk.compressed_size(), chunk.uncompressed_size()]);
-            sizes.map(i64::unsigned_abs).fold(0, u64::saturating_add)
-        });
-        let pages = pages.max().unwrap_or(0);
-        let reserve = |bytes: u64| {
-            allowance.take(bytes.saturating_sub(self.reserved.fetch_max(bytes, Ordering::Relaxed)))
-        };
-        reserve(pages)?;
-        let rows_at_once = 1 + allowance.part_bytes / (16 * (1 + fields.len()));
+        let rows_at_once = self.rows_at_once(&fields, &mask, allowance.part_bytes)?;
         guarded(unreadable, || {
             let chunks = self
                 .about
@@ -151,13 +144,11 @@ impl Parquet {
             for batch in
                 builder.with_projection(mask).with_batch_size(rows_at_once).build().map_err(unreadable)?
             {
-                let (batch, mut columns, mut bytes) = (batch.map_err(unreadable)?, Vec::new(), pages);
+                let (batch, mut columns) = (batch.map_err(unreadable)?, Vec::new());
                 for &field in &fields {
                     let array = batch.column(fields.iter().filter(|&&other| other < field).count());
                     let logical =
                         schema.root_schema().get_fields()[field].get_basic_info().logical_type_ref();
-                    bytes = bytes.saturating_add(8 * text_bytes(array));
-                    reserve(bytes)?;
                     columns.push(cells(array, logical == Some(&LogicalType::Uuid), before, field)?);
                 }
                 sink(Part { before, rows: batch.num_rows(), lines: Vec::new(), file: None, columns })?;
@@ -166,15 +157,31 @@ impl Parquet {
             Ok(())
         })
     }
-}
 
-/// About how long its cells are together.
-fn text_bytes(array: &ArrayRef) -> u64 {
-    let views =
-        array.as_string_view_opt().map(|it| it.views()).or(array.as_binary_view_opt().map(|it| it.views()));
-    // A view begins with its length.
-    let lengths = views.into_iter().flatten().map(|&view| u64::from(view as u32));
-    lengths.sum::<u64>() + 8 * array.len() as u64
+    /// The rows of a batch. Two kinds of column hold a long cell once, and Arrow writes it out for each row of a batch
+    /// before its length can be seen: those of a fixed length, and those that store differences.
+    fn rows_at_once(&self, fields: &[usize], mask: &ProjectionMask, part_bytes: usize) -> Result<usize> {
+        let mut row_bytes = 16;
+        for &field in fields {
+            row_bytes += match *self.about.schema().field(field).data_type() {
+                DataType::FixedSizeBinary(length) if length as usize > LONGEST_CELL => {
+                    return Err(too_long(Place { row: 1, line: None }, field));
+                }
+                DataType::FixedSizeBinary(length) => 16 + length as usize,
+                _ => 16,
+            };
+        }
+        let groups = self.about.metadata().row_groups().iter();
+        let of_differences = groups
+            .flat_map(|group| group.columns().iter().enumerate())
+            .filter(|(leaf, it)| {
+                mask.leaf_included(*leaf) && it.encodings().contains(&Encoding::DELTA_BYTE_ARRAY)
+            })
+            .map(|(_, it)| {
+                (REPEATED_BYTES / it.uncompressed_size().unsigned_abs().max(1)).max(FEWEST_ROWS) as usize
+            });
+        Ok(of_differences.fold(1 + part_bytes / row_bytes, usize::min))
+    }
 }
 
 type Speller<'a> = Box<dyn Fn(usize, &mut String) -> std::fmt::Result + 'a>;
