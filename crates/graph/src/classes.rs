@@ -4,6 +4,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use geometry::stored::Unreadable;
 use itertools::Itertools;
 use ptg::{Form, Graph, Home, Kernel, Outcome, ROUTINE, Read, Stint};
 use tile::Precision;
@@ -272,8 +273,16 @@ impl Kernel for Kernels {
                 let outcome =
                     geometry::stored::reading(|| self.graph.class(stint.tile).run(&self.node, stint));
                 self.graph.schedule.note_task(self.graph.rank(tile));
-                outcome.unwrap_or(Outcome::Finished(Summary::Failed(super::Failure::Damaged), None))
+                let failed = |failure| Some(Outcome::Finished(Summary::Failed(failure), None));
+                match outcome {
+                    Ok(outcome) => Some(outcome),
+                    Err(Unreadable::Damaged) => failed(super::Failure::Damaged),
+                    Err(Unreadable::Unavailable(_)) => failed(super::Failure::Unavailable),
+                    // The rest of the gang goes on, and must not hear that this tile has failed.
+                    Err(Unreadable::Withdrawn) => None,
+                }
             })
+            .flatten()
             .unwrap_or_else(|| std::panic::resume_unwind(Box::new("the attempt was withdrawn"))),
         }
     }

@@ -23,4 +23,6 @@ pub enum Failure {
     /// A tile is not what it was when it was finished, has not taken each of its steps once, or was
     /// made from wrong entries.
     Damaged,
+    /// A task could not get the part of the dataset that it reads. Nothing is wrong with the numbers.
+    Unavailable,
 }

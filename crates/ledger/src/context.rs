@@ -167,7 +167,14 @@ impl Context {
     ) -> Result<A, transport::Error> {
         let to_a_seed = self.seeds.lock().contains(&to);
         let request = encode(&(self.greeting(), message));
-        let reply = self.endpoint.call(to, service as u8, request, timeout).await.inspect_err(|error| {
+        let reply = match service {
+            // Raft would only send the same bytes again, so its messages do not time out while they are flowing.
+            Service::Raft | Service::Snapshots => {
+                self.endpoint.transfer(to, service as u8, request, timeout).await
+            }
+            _ => self.endpoint.call(to, service as u8, request, timeout).await,
+        };
+        let reply = reply.inspect_err(|error| {
             if error.is_refusal() {
                 self.note_refusal(crate::Error::Refused { node: to, why: error.to_string() });
                 if self.stranger.is_due() {

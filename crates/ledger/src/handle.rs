@@ -75,7 +75,7 @@ impl Ledger {
         context.serve(Service::Beats, answer_call);
         context.serve(Service::Calls, answer_call);
         let (router, presence) = (Arc::new(Router::new(context.clone())), Arc::new(Presence::default()));
-        tokio::spawn(presence.clone().keep(context.clone(), router.clone()));
+        transport::spawn_vital(presence.clone().keep(context.clone(), router.clone()));
         let _running = Arc::new(context.stop.clone().drop_guard());
         Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), room: None, _running })
     }
@@ -554,6 +554,12 @@ impl Ledger {
     /// Says which of this node's runs have not begun to compute. Admission may recall those for another analyst.
     pub fn report_preparing(&self, mut runs: impl Iterator<Item = RunId>) {
         self.context.health.lock().preparing = std::array::from_fn(|_| runs.next().unwrap_or(0));
+    }
+
+    /// How long a member of a gang may be silent before another [complains](Self::complain). The leader notices a dead
+    /// one long before that, so this is for a living one that no relay can reach.
+    pub fn link_patience(&self) -> Duration {
+        4 * self.context.config.failure_timeout
     }
 
     /// Says that a member of a run's gang cannot be reached. Repeat it for as long as that lasts.

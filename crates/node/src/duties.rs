@@ -2,10 +2,12 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Duty, Event};
+use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
 use likelihood::{Answer, Verdict};
@@ -14,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
+use transport::spawn_vital;
 
 use super::blocking::StopWhenDropped;
 use super::datasets::{OVERRUN, overrun};
@@ -56,9 +59,9 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
                     break;
                 }
                 event = events.recv() => match event {
-                    Some(Event::Ended { run, output }) => drop(reports.spawn(report(node.clone(), run, *output))),
+                    Some(Event::Ended { run, output }) => drop(reports.spawn(or_refuse(&node, run, report(node.clone(), run, *output)))),
                     Some(Event::Unreachable { run, peer }) => node.ledger.complain(run, peer),
-                    Some(Event::Undeliverable { run, why }) => drop(reports.spawn(unstick(node.clone(), run, why))),
+                    Some(Event::Undeliverable { run, why }) => drop(reports.spawn(or_refuse(&node, run, unstick(node.clone(), run, why)))),
                     None => return,
                 },
                 Some(_) = reports.join_next() => {}
@@ -93,12 +96,9 @@ impl Duties {
         node.ledger.report_preparing(
             assigned.runs.iter().map(|run| run.run).filter(|run| !self.ready.contains_key(run)),
         );
-        self.runs.keep(
-            assigned
-                .runs
-                .iter()
-                .map(|run| (run.run, attend(node.clone(), run.clone(), self.prepared.clone()))),
-        );
+        let attend =
+            |run: &Run| or_refuse(node, run.run, attend(node.clone(), run.clone(), self.prepared.clone()));
+        self.runs.keep(assigned.runs.iter().map(|run| (run.run, attend(run))));
         let repair = |hash| (hash, repair(node.clone(), hash, self.lacking.clone()));
         self.repairs.keep(assigned.fetches.iter().map(|wanted| repair(wanted.hash)));
         self.drivers
@@ -117,9 +117,25 @@ impl<K: Eq + Hash> Tasks<K> {
             let running = before.remove(&key).filter(|task| !task.is_finished());
             self.0
                 .entry(key)
-                .or_insert_with(|| running.unwrap_or_else(|| AbortOnDropHandle::new(tokio::spawn(task))));
+                .or_insert_with(|| running.unwrap_or_else(|| AbortOnDropHandle::new(spawn_vital(task))));
         }
     }
+}
+
+/// Does some `work` for a run, and refuses the run if that panics. Otherwise the run would never get a verdict, or would
+/// take down one node after another.
+fn or_refuse<F: Future<Output = ()>>(
+    node: &Arc<Node>,
+    run: RunId,
+    work: F,
+) -> impl Future<Output = ()> + use<F> {
+    let node = node.clone();
+    AssertUnwindSafe(work).catch_unwind().map(move |ended| {
+        if ended.is_err() {
+            let why = likelihood::Refusal::Bug("a node's work on it panicked; see its log".into());
+            refuse(&node, run, &api::Error::new(api::Code::Internal, why));
+        }
+    })
 }
 
 /// Replaces an attempt that another build stored by this build's first attempt at the same request.
@@ -315,7 +331,7 @@ fn refuse(node: &Node, run: RunId, error: &api::Error) {
 
 fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
     let ledger = node.ledger.clone();
-    tokio::spawn(async move { ledger.report(run, verdict).await });
+    spawn_vital(async move { ledger.report(run, verdict).await });
 }
 
 async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {

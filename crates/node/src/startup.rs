@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
-use transport::Endpoint;
+use transport::{Endpoint, spawn_vital};
 
 use super::anchors::Anchors;
 use super::build::{BUILD, BUILD_MARK};
@@ -112,14 +112,13 @@ pub async fn start(
     config.queue_limit = options.queue_limit.unwrap_or(config.queue_limit);
 
     let ledger = Ledger::start(config, endpoint.clone(), folder).await.map_err(using_data())?;
-    tokio::spawn(seeds.keep_looking_up(ledger.clone()));
+    spawn_vital(seeds.keep_looking_up(ledger.clone()));
     let account = Account::new(budget, threads);
     let pool = likelihood::Pool::new(budget.work, threads, host::ceiling(&budget, capacity));
     account.add_cache(&pool);
     let folder = options.data.join(super::datasets::FOLDER);
     let datasets = Datasets::open(folder, ledger.clone(), endpoint.clone(), account.clone(), threads);
-    // The leader notices a dead peer long before this. It is for a living one that no relay can reach.
-    let link_patience = 4 * failure_timeout;
+    let link_patience = ledger.link_patience();
     let config = executor::Config { threads, receive_budget: budget.receive, link_patience };
     let (executor, events) = Executor::start(config, endpoint.clone());
     let (traces, datasets) = (Traces::start(endpoint.clone()), Arc::new(datasets));
@@ -159,13 +158,13 @@ pub fn work(
     inquiries::answer(node);
     tile_maps::answer(node);
     crew::answer(node);
-    tokio::spawn(node.datasets.clone().keep_sweeping());
-    tokio::spawn(node.datasets.clone().keep_scrubbing(node.dataset_patience / 2));
-    tokio::spawn(node.account.clone().keep_watch(node.ledger.clone()));
-    tokio::spawn(node.datasets.ailments().clone().keep_reporting(node.ledger.clone()));
-    tokio::spawn(host::keep_releasing());
-    tokio::spawn(speed::keep_measuring(node.clone()));
-    tokio::spawn(duties::follow(node.clone(), events))
+    spawn_vital(node.datasets.clone().keep_sweeping());
+    spawn_vital(node.datasets.clone().keep_scrubbing(node.dataset_patience / 2));
+    spawn_vital(node.account.clone().keep_watch(node.ledger.clone()));
+    spawn_vital(node.datasets.ailments().clone().keep_reporting(node.ledger.clone()));
+    spawn_vital(host::keep_releasing());
+    spawn_vital(speed::keep_measuring(node.clone()));
+    spawn_vital(duties::follow(node.clone(), events))
 }
 
 /// Earlier versions left the folder open to all users. Closing it shuts them out of everything inside.

@@ -47,8 +47,8 @@ impl Searches {
         Self { shared, answering: Box::new(answering), partners: Semaphore::new(8), hubs: Semaphore::new(1) }
     }
 
-    /// A proven connection for parcels to `peer`, and its relay. New tries begin only while `is_needed`.
-    pub async fn find(&self, me: u64, peer: Peer, is_needed: impl Fn() -> bool) -> (Stream, SocketAddr) {
+    /// A proven connection that leads `to` there, and its relay. New tries begin only while `is_needed`.
+    pub async fn find(&self, me: u64, to: Route, is_needed: impl Fn() -> bool) -> (Stream, SocketAddr) {
         let (mut tries, mut turn, mut next) = (FuturesUnordered::new(), 0, Instant::now());
         loop {
             tokio::select! {
@@ -58,22 +58,22 @@ impl Searches {
                     if is_needed() {
                         turn += 1;
                         let circle = if turn % HUB_EVERY == 0 { Circle::Hubs } else { Circle::Partners };
-                        tries.push(self.try_one(me, peer, circle));
+                        tries.push(self.try_one(me, to, circle));
                     }
                 }
             }
         }
     }
 
-    async fn try_one(&self, me: u64, peer: Peer, circle: Circle) -> Option<(Stream, SocketAddr)> {
+    async fn try_one(&self, me: u64, to: Route, circle: Circle) -> Option<(Stream, SocketAddr)> {
         let Self { shared, partners, hubs, .. } = self;
         let _turn = if circle == Circle::Hubs { hubs } else { partners }.acquire().await.ok()?;
         let began = Instant::now();
-        let relay = self.pick(peer, circle)?;
-        match dial(shared, me, peer, relay).await {
+        let relay = self.pick(to, circle)?;
+        match dial(shared, me, to, relay).await {
             Ok(stream) => Some((stream, relay)),
             Err(error) => {
-                tracing::debug!(%peer, %relay, %error, "no way through a relay");
+                tracing::debug!(?to, %relay, %error, "no way through a relay");
                 // A relay that is full refuses at once, and must not be asked again as fast.
                 sleep_until(began + STAGGER).await;
                 None
@@ -81,19 +81,19 @@ impl Searches {
         }
     }
 
-    fn pick(&self, peer: Peer, circle: Circle) -> Option<SocketAddr> {
+    fn pick(&self, to: Route, circle: Circle) -> Option<SocketAddr> {
         let address = |route| match (route, circle) {
             (Route::Parcels(Peer { address, .. }), Circle::Partners)
             | (Route::Calls { address, .. }, Circle::Hubs) => Some(address),
             _ => None,
         };
         let mut relays: Vec<_> = (self.answering)().into_iter().filter_map(address).collect();
-        relays.retain(|&relay| relay != peer.address);
+        relays.retain(|&relay| relay != to.address());
         relays.choose(&mut rand::rng()).copied()
     }
 }
 
-async fn dial(shared: &Shared, me: u64, peer: Peer, relay: SocketAddr) -> Result<Stream, Error> {
-    let socket = relay::tunnel(shared, me, relay, peer.address).await?;
-    handshake::open_route(socket, &shared.secret, me, Route::Parcels(peer)).await
+async fn dial(shared: &Shared, me: u64, to: Route, relay: SocketAddr) -> Result<Stream, Error> {
+    let socket = relay::tunnel(shared, me, relay, to.address()).await?;
+    handshake::open_route(socket, &shared.secret, me, to).await
 }

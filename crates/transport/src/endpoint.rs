@@ -18,11 +18,11 @@ use crate::frame::{Frame, Kind};
 use crate::link::Link;
 use crate::route::Route;
 use crate::shared::{Service, Shared};
-use crate::{Counters, Error, Parcel, Peer, Secret, listener, pulse, relay};
+use crate::{Counters, Error, Parcel, Peer, Secret, listener, pulse, relay, spawn_vital};
 
 /// Room for a whole cluster that starts at once.
 const BACKLOG: u32 = 4096;
-/// A fetch goes on while this many bytes come in each span of its patience, for up to this many spans.
+/// A transfer goes on while this many bytes arrive in each span of its patience, for up to this many spans.
 const LEAST_PROGRESS: u64 = 16 << 10;
 const MOST_RENEWALS: usize = 64;
 const MOST_LOSSES: usize = 3;
@@ -76,7 +76,7 @@ impl Endpoint {
             carried: Semaphore::new(relay::MOST_CARRIED),
         });
         let incarnation = Arc::new(Mutex::new(Incarnation::new(&open)));
-        tokio::spawn(run(listener, shared.clone(), incarnation.clone()));
+        spawn_vital(run(listener, shared.clone(), incarnation.clone()));
         let current = incarnation.clone();
         let searches = Arc::new(Searches::new(shared.clone(), move || current.lock().answering()));
         Ok(Self {
@@ -130,10 +130,9 @@ impl Endpoint {
         }
     }
 
-    /// A [call](Self::call) for a long reply. Its `patience` starts again, a bounded number of times, while that
-    /// service's replies keep arriving from there. So a slow link is not taken for a silent one. The request is sent
-    /// again if its connection is lost, as those on a crowded link are.
-    pub async fn fetch(
+    /// A [call](Self::call) with a long request or reply. Its `patience` starts again, a bounded number of times, while
+    /// that service's bytes keep arriving at either end. So a slow link is not taken for a silent one.
+    pub async fn transfer(
         &self,
         address: SocketAddr,
         service: u8,
@@ -141,19 +140,41 @@ impl Endpoint {
         patience: Duration,
     ) -> Result<Bytes, Error> {
         let route = Route::Calls { address, service };
-        let answered = || self.with_link(route, |link| Ok(link.answered()));
-        let send = || self.with_link(route, |link| link.call(request.clone()));
-        let (mut answer, mut losses) = (send()?, 0);
+        let moved = || self.with_link(route, |link| Ok(link.moved()));
+        let mut answer = self.with_link(route, |link| link.call(request))?;
         for _ in 0..MOST_RENEWALS {
-            let before = answered()?;
+            let before = moved()?;
             match tokio::time::timeout(patience, &mut answer).await {
-                Ok(Ok(Err(Error::Lost))) if losses < MOST_LOSSES => (answer, losses) = (send()?, losses + 1),
                 Ok(answer) => return answer.unwrap_or(Err(Error::Lost)),
-                Err(_) if answered()? < before + LEAST_PROGRESS => break,
+                Err(_) if moved()? < before + LEAST_PROGRESS => break,
                 Err(_) => {}
             }
         }
         Err(Error::TimedOut)
+    }
+
+    /// A [transfer](Self::transfer) of something that perhaps only that node has. It goes round a cut link as parcels do.
+    /// The request is sent again if its connection is lost, as those on a crowded link are.
+    pub async fn fetch(
+        &self,
+        address: SocketAddr,
+        service: u8,
+        request: Bytes,
+        patience: Duration,
+    ) -> Result<Bytes, Error> {
+        self.with_link(Route::Calls { address, service }, |link| {
+            link.allow_detours();
+            Ok(())
+        })?;
+        let (mut losses, mut has_redialled) = (0, false);
+        loop {
+            match self.transfer(address, service, request.clone(), patience).await {
+                Err(Error::Lost) if losses < MOST_LOSSES => losses += 1,
+                // One dial runs out of time before the search for a relay has asked a hub.
+                Err(Error::Unreachable(io::ErrorKind::TimedOut)) if !has_redialled => has_redialled = true,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Calls `handler(sender's id, head, body)` for each parcel, on the task that read it, so it must be
@@ -209,7 +230,8 @@ impl Endpoint {
             let link = Arc::new(Link::new(self.shared.clone(), self.searches.clone(), route, *id));
             let (running, life) = (link.clone(), life.child_token());
             let guard = life.clone().drop_guard();
-            self.runtime.spawn(async move { life.run_until_cancelled(running.run()).await });
+            let _within = self.runtime.enter();
+            spawn_vital(async move { life.run_until_cancelled(running.run()).await });
             (link, guard)
         });
         act(link)

@@ -8,8 +8,8 @@
 //! A connection is dialled on first use and closed when long idle. Both ends prove that they know the
 //! cluster's [`Secret`] before a frame is read. Every connection is under TLS, and frames are also checksummed.
 //!
-//! When a peer is silent, parcels for it take a detour through a third node until it answers directly again.
-//! Calls never do: their callers have other nodes to ask.
+//! When a peer is silent, parcels for it and [fetches](Endpoint::fetch) from it take a detour through a third node until it
+//! answers directly again. Other calls never do: their callers have other nodes to ask.
 
 mod detour;
 mod endpoint;
@@ -24,6 +24,7 @@ mod route;
 mod shared;
 mod stream;
 mod tap;
+mod tasks;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -35,6 +36,7 @@ pub use endpoint::Endpoint;
 pub use frame::MAX_BODY;
 pub use handshake::{SHORTEST_SECRET, Secret, ShortSecret};
 pub use tap::Tap;
+pub use tasks::spawn_vital;
 
 /// One incarnation of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use crate::pulse::{Due, Pulse, TICK};
 use crate::route::Route;
 use crate::shared::Shared;
 use crate::stream::{ReadHalf, Stream, WriteHalf};
-use crate::{Error, Peer, Receipt, handshake};
+use crate::{Error, Receipt, handshake};
 
 const REDIAL: Duration = Duration::from_millis(100);
 /// After this much silence a second connection is tried beside the first.
@@ -86,8 +86,10 @@ struct State {
     pulse: Pulse,
     calls: HashMap<u64, oneshot::Sender<Answer>>,
     last_call: u64,
-    /// The bytes of replies so far, including any that is still arriving.
-    answered: u64,
+    /// The bytes that have arrived so far, of replies here and of requests there, including those of unfinished frames.
+    moved: u64,
+    /// Whether a relay is sought while the link is silent.
+    may_detour: bool,
     /// Whether there is a connection, and it has no relay.
     is_direct: bool,
 }
@@ -104,7 +106,12 @@ impl State {
 
 impl Link {
     pub fn new(shared: Arc<Shared>, searches: Arc<Searches>, route: Route, me: u64) -> Self {
-        Self { shared, searches, route, me, state: Mutex::default(), queued: Notify::new() }
+        let state = State { may_detour: matches!(route, Route::Parcels(_)), ..State::default() };
+        Self { shared, searches, route, me, state: state.into(), queued: Notify::new() }
+    }
+
+    pub fn allow_detours(&self) {
+        self.state.lock().may_detour = true;
     }
 
     /// Queues frames with their priorities, and returns how many there was room for.
@@ -132,8 +139,8 @@ impl Link {
         Ok(receiver)
     }
 
-    pub fn answered(&self) -> u64 {
-        self.state.lock().answered
+    pub fn moved(&self) -> u64 {
+        self.state.lock().moved
     }
 
     pub fn silence(&self) -> Duration {
@@ -263,9 +270,8 @@ impl Link {
     }
 
     async fn dial(&self) -> Result<Stream, Error> {
-        let (Route::Calls { address, .. } | Route::Parcels(Peer { address, .. })) = self.route;
-        handshake::open_route(handshake::connect(address).await?, &self.shared.secret, self.me, self.route)
-            .await
+        let socket = handshake::connect(self.route.address()).await?;
+        handshake::open_route(socket, &self.shared.secret, self.me, self.route).await
     }
 
     fn is_silent_for(&self, time: Duration) -> bool {
@@ -274,12 +280,11 @@ impl Link {
 
     /// A connection through a relay, sought while the link has been silent for `patience`.
     async fn detour(&self, patience: Duration) -> Path {
-        let Route::Parcels(peer) = self.route else { return pending().await };
-        while !self.is_silent_for(patience) {
+        while !(self.is_silent_for(patience) && self.state.lock().may_detour) {
             sleep(TICK).await;
         }
-        let (stream, relay) = self.searches.find(self.me, peer, || self.is_silent_for(patience)).await;
-        tracing::info!(%peer, %relay, "a link is silent; found a way round it");
+        let (stream, relay) = self.searches.find(self.me, self.route, || self.is_silent_for(patience)).await;
+        tracing::info!(peer = %self.route.address(), %relay, "a link is silent; found a way round it");
         self.shared.counters.lock().detours += 1;
         Path { stream, is_direct: false }
     }
@@ -357,14 +362,21 @@ impl Link {
         let mut reader = Reader::new(stream, |bytes| {
             let mut state = self.state.lock();
             state.pulse.heard();
-            state.answered += bytes as u64;
+            state.moved += bytes as u64;
         });
+        let mut delivered = 0;
         loop {
             let frame = reader.next().await?;
             self.shared.counters.lock().bytes_received += frame.size() as u64;
             let outcome = match frame.kind {
                 Kind::Beat => {
-                    sent.lock().acknowledge(frame.call);
+                    match self.route {
+                        Route::Parcels(_) => sent.lock().acknowledge(frame.call),
+                        Route::Calls { .. } => {
+                            self.state.lock().moved += frame.call.saturating_sub(delivered);
+                            delivered = frame.call;
+                        }
+                    }
                     continue;
                 }
                 Kind::Reply => Ok(frame.body),

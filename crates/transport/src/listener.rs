@@ -65,8 +65,8 @@ async fn attend(socket: TcpStream, shared: Arc<Shared>, me: u64, evicted: onesho
         return relay::carry(&shared, stream).await.unwrap_or_else(|error| shared.broken(&error));
     }
     let (replies, outgoing) = mpsc::channel(MAX_CALLS);
-    let (unacknowledged, parcels) = Default::default();
-    let connection = Connection { shared, from, lane, replies, unacknowledged, parcels };
+    let (unacknowledged, arrived) = Default::default();
+    let connection = Connection { shared, from, lane, replies, unacknowledged, arrived };
     let (reader, writer) = stream.split();
     if let Err(error) = tokio::try_join!(connection.read(reader), connection.write(writer, outgoing)) {
         connection.shared.broken(&error);
@@ -81,13 +81,18 @@ struct Connection {
     replies: mpsc::Sender<Frame>,
     /// Bytes have come since the last write.
     unacknowledged: AtomicBool,
-    /// How many have come.
-    parcels: AtomicU64,
+    /// What a sign of life reports: how many parcels have come, or how many bytes of calls.
+    arrived: AtomicU64,
 }
 
 impl Connection {
     async fn read(&self, stream: ReadHalf<'_>) -> io::Result<()> {
-        let mut reader = Reader::new(stream, |_| self.unacknowledged.store(true, SeqCst));
+        let mut reader = Reader::new(stream, |bytes| {
+            if self.lane != Lane::Parcels {
+                self.arrived.fetch_add(bytes as u64, SeqCst);
+            }
+            self.unacknowledged.store(true, SeqCst);
+        });
         loop {
             let frame = reader.next().await?;
             self.shared.counters.lock().bytes_received += frame.size() as u64;
@@ -99,7 +104,7 @@ impl Connection {
                     if let Some(handler) = handler {
                         handler(self.from, frame.head, frame.body);
                     }
-                    self.parcels.fetch_add(1, SeqCst);
+                    self.arrived.fetch_add(1, SeqCst);
                     self.unacknowledged.store(true, SeqCst);
                 }
                 _ => return Err(frame::corrupt("a frame came on the wrong lane")),
@@ -137,7 +142,7 @@ impl Connection {
                 _ = ticks.tick() => {}
             }
             if self.unacknowledged.swap(false, SeqCst) && batch.is_empty() {
-                batch.push(Frame { call: self.parcels.load(SeqCst), ..Frame::beat() });
+                batch.push(Frame { call: self.arrived.load(SeqCst), ..Frame::beat() });
             }
             if batch.is_empty() {
                 quiet += TICK;

@@ -10,3 +10,10 @@ pub(crate) enum Route {
     Calls { address: SocketAddr, service: u8 },
     Parcels(Peer),
 }
+
+impl Route {
+    pub fn address(self) -> SocketAddr {
+        let (Self::Calls { address, .. } | Self::Parcels(Peer { address, .. })) = self;
+        address
+    }
+}

@@ -55,10 +55,19 @@ impl Recipe {
     }
 }
 
-/// A record was wanted, and could be neither fetched nor made.
+/// Why a record that was wanted could be neither fetched nor made.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
-#[error("{0}")]
-pub struct Unreadable(pub String);
+pub enum Unreadable {
+    /// A checksum has failed. Only this says anything about a node's memory.
+    #[error("numbers changed in a node's memory while it ordered the dataset; submit again")]
+    Damaged,
+    /// Something that it is made from could not be had, for this reason.
+    #[error("{0}")]
+    Unavailable(String),
+    /// This node has no part in the run any more, so it has nobody to ask.
+    #[error("this node has left the gang")]
+    Withdrawn,
+}
 
 impl Unreadable {
     /// Ends the enclosing [`reading`].
@@ -76,8 +85,7 @@ pub fn reading<T>(work: impl FnOnce() -> T) -> Result<T, Unreadable> {
 /// For what only a flipped bit can make false. It ends the enclosing [`reading`].
 pub fn require(is_sound: bool) {
     if !is_sound {
-        Unreadable("numbers changed in a node's memory while it ordered the dataset; submit again".into())
-            .raise()
+        Unreadable::Damaged.raise()
     }
 }
 

@@ -65,7 +65,7 @@ pub fn start(context: &Arc<Context>, Folder { store, .. }: Folder) -> JoinHandle
     context.serve(Service::Snapshots, network::answer);
     context.serve(Service::Surveys, survey::answer);
     context.serve(Service::Proofs, leader::proofread);
-    tokio::spawn(keep(context.clone(), store))
+    transport::spawn_vital(keep(context.clone(), store))
 }
 
 fn publish(context: &Context, store: &Store) {

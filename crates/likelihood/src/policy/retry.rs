@@ -89,6 +89,9 @@ impl Failed<'_> {
     pub fn stopped(self, failure: Failure) -> Verdict {
         match failure {
             Failure::Damaged => self.damaged(),
+            Failure::Unavailable => {
+                self.attempt.clone().stuck("a part of the dataset could not be fetched".into())
+            }
             Failure::Memory => self.with_more_memory(2.0, Reason::Memory),
             Failure::Squeezed => self.with_more_memory(SQUEEZED_GROWTH, Reason::Squeezed),
             Failure::Pivot { site } if self.is_double() => {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -14,10 +15,9 @@ use geometry::stored::{Answers, Gang, Home, Section, Unreadable, Wanted};
 use itertools::Itertools;
 use ledger::{Ledger, Run, RunId};
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use transport::Endpoint;
 
@@ -28,10 +28,8 @@ use crate::calls::{self, Question, Service};
 
 /// The wait for an answer. A member that is making a record says so more often.
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// A home that no member hears from for this long is given up, though the ledger has not lost it.
-const PATIENCE: Duration = Duration::from_secs(60);
-/// One that was silent is asked through another member for this long.
-const DETOUR: Duration = Duration::from_secs(30);
+/// A home's silence is a count of these, so that a process that was paused does not blame another for the time that it missed.
+const TICK: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_millis(50);
 /// How many members fetch from each what everyone needs.
 const FAN_OUT: usize = 4;
@@ -44,8 +42,6 @@ pub(super) struct Excerpt {
     pub run: RunId,
     pub wanted: Wanted,
     pub offset: usize,
-    /// The member that it is to ask in turn, if the asker cannot reach that.
-    pub from: Option<SocketAddr>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,14 +59,7 @@ pub(super) enum Answer {
 
 impl Question for Excerpt {
     const SERVICE: Service = Service::Excerpt;
-    type Answer = Option<Answer>;
-}
-
-impl Excerpt {
-    /// Nothing if either member is silent.
-    pub async fn ask(&self, endpoint: &Endpoint, member: SocketAddr) -> Option<Answer> {
-        calls::ask(endpoint, member, self, TIMEOUT).await?
-    }
+    type Answer = Answer;
 }
 
 /// Those of the oldest run that uses one stored form.
@@ -85,8 +74,6 @@ pub struct Members {
 
 struct Asking {
     runs: Mutex<Vec<Weak<RunId>>>,
-    /// The homes that were silent, each with the member to ask instead and since when.
-    detours: Mutex<HashMap<SocketAddr, (SocketAddr, Instant)>>,
     at_once: usize,
     endpoint: Endpoint,
     ledger: Ledger,
@@ -98,10 +85,9 @@ impl Members {
         (files, forms): (&Arc<Files>, &Arc<TypedForms>),
         threads: usize,
     ) -> Self {
-        let (runs, detours, parts) = Default::default();
+        let (runs, parts) = Default::default();
         let asking = Asking {
             runs,
-            detours,
             at_once: AT_ONCE.max(threads),
             endpoint: endpoint.clone(),
             ledger: ledger.clone(),
@@ -142,14 +128,23 @@ impl Members {
 impl Gang for Members {
     fn read_part(&self, part: usize, read: &mut dyn FnMut(&dyn Source) -> bool) -> Result<(), Unreadable> {
         let _within = self.runtime.enter();
-        let (me, unreadable) = (self.asking.endpoint.me(), |error: api::Error| Unreadable(error.message));
-        let file = self.asking.with_run(|run| run.dataset.files()[part].clone())?;
+        let (me, unreadable) =
+            (self.asking.endpoint.me(), |error: api::Error| Unreadable::Unavailable(error.message));
+        let listed = || self.asking.with_run(|run| run.dataset.files()[part].clone());
+        let mut file = listed()?;
         let rows = {
             let mut parts = self.parts.lock();
             parts.retain(|_, rows| !rows.is_damaged());
             parts.entry(part).or_insert_with(|| Rows::new(me, &file, self.files.clone()).into()).clone()
         };
-        wait_for(&self.runtime, rows.fetch(&self.forms, &file, (me, &[]))).map_err(unreadable)?;
+        while let Err(error) = wait_for(&self.runtime, rows.fetch(&self.forms, &file, (me, &[]))) {
+            // An outage is waited out: the part's holders may be among the nodes that are away.
+            if self.asking.ledger.is_led() {
+                return Err(unreadable(error));
+            }
+            wait_for(&self.runtime, sleep(TICK));
+            file = listed()?;
+        }
         let blamed = (!read(&*rows)).then(|| rows.blame(api::invalid("its rows are refused")));
         blamed.filter(|error| error.retryable).map(unreadable).map_or(Ok(()), Err)
     }
@@ -163,7 +158,7 @@ impl Gang for Members {
             return Box::new(|| Ok(Vec::new()));
         }
         let asked = AbortOnDropHandle::new(self.runtime.spawn(self.asking.clone().fetch_each(wanted)));
-        Box::new(|| wait_for(&self.runtime, asked).map_err(|why| Unreadable(why.to_string()))?)
+        Box::new(|| wait_for(&self.runtime, asked).map_err(|why| Unreadable::Unavailable(why.to_string()))?)
     }
 }
 
@@ -176,7 +171,7 @@ impl Asking {
         );
         let now = assignments.borrow();
         let run = ids.into_iter().find_map(|id| now.runs.iter().find(|it| it.run == id));
-        run.map(look).ok_or_else(|| Unreadable("this node has left the gang".into()))
+        run.map(look).ok_or(Unreadable::Withdrawn)
     }
 
     /// The run, and the member unless that is this node.
@@ -204,19 +199,20 @@ impl Asking {
 
     /// Nothing if this node has become its home.
     async fn fetch(self: Arc<Self>, wanted: Wanted) -> Result<Option<Section>, Unreadable> {
-        let (mut all, mut heard) = (Vec::new(), Instant::now());
+        let mut all = Vec::new();
         while let (run, Some(member)) = self.whom_to_ask(wanted.home)? {
-            let relay = self.detours.lock().get(&member).filter(|it| it.1.elapsed() < DETOUR).map(|it| it.0);
-            let excerpt =
-                Excerpt { run, wanted: wanted.clone(), offset: all.len(), from: relay.map(|_| member) };
+            let excerpt = Excerpt { run, wanted: wanted.clone(), offset: all.len() };
             let answer = tokio::select! {
-                answer = excerpt.ask(&self.endpoint, relay.unwrap_or(member)) => answer,
-                () = self.moves(wanted.home, (run, Some(member))) => Some(Answer::NotYet),
+                answer = self.keep_asking(member, &excerpt) => answer,
+                never = self.keep_complaining(run, member) => match never {},
+                () = self.moves(wanted.home, (run, Some(member))) => Answer::NotYet,
             };
             match answer {
-                Some(Answer::NotYet) => {}
-                Some(Answer::Failed(why)) => return Err(why),
-                Some(Answer::Piece { bytes, length, hash, rows }) => {
+                Answer::NotYet => {}
+                // This node is about to hear where that member's homes have gone.
+                Answer::Failed(Unreadable::Withdrawn) => sleep(PAUSE).await,
+                Answer::Failed(why) => return Err(why),
+                Answer::Piece { bytes, length, hash, rows } => {
                     all.extend_from_slice(&bytes);
                     let whole = (all.len() >= length).then(|| Section {
                         bytes: std::mem::take(&mut all).into(),
@@ -227,40 +223,42 @@ impl Asking {
                         return Ok(Some(section));
                     }
                 }
-                None if heard.elapsed() > PATIENCE => {
-                    return Err(Unreadable(format!(
-                        "node {member} has a part of the ordered dataset, and does not answer"
-                    )));
-                }
-                None => {
-                    self.take_detour(member, relay)?;
-                    sleep(PAUSE).await;
-                    // In an outage the ledger can give no home to another member, so that time does not count.
-                    if self.ledger.is_led() {
-                        continue;
-                    }
-                }
             }
-            heard = Instant::now();
         }
         Ok(None)
+    }
+
+    /// The transport looks for a way round a cut link meanwhile.
+    async fn keep_asking(&self, member: SocketAddr, excerpt: &Excerpt) -> Answer {
+        loop {
+            match calls::ask(&self.endpoint, member, excerpt, TIMEOUT).await {
+                Some(answer) => return answer,
+                None => sleep(PAUSE).await,
+            }
+        }
+    }
+
+    /// Reports a member that stays silent, as the executor does when it waits for a tile. The leader then takes one of
+    /// the two out of the gang, which ends the wait.
+    async fn keep_complaining(&self, run: RunId, member: SocketAddr) -> Infallible {
+        let mut silence = Duration::ZERO;
+        loop {
+            sleep(TICK).await;
+            // After an outage the member gets the whole patience to come back.
+            silence = if self.ledger.is_led() { silence + TICK } else { Duration::ZERO };
+            if silence > self.ledger.link_patience()
+                && let Ok(Some(peer)) =
+                    self.with_run(|run| run.survivors().into_iter().find(|it| it.address == member))
+            {
+                self.ledger.complain(run, peer);
+            }
+        }
     }
 
     /// Returns once a home is no longer where it `was`.
     async fn moves(&self, home: Home, was: (RunId, Option<SocketAddr>)) {
         let mut assignments = self.ledger.assignments();
         while assignments.changed().await.is_ok() && self.whom_to_ask(home).is_ok_and(|now| now == was) {}
-    }
-
-    /// After a silence, a member is asked through another. If that was the `relay` that was silent, it is asked directly again.
-    fn take_detour(&self, member: SocketAddr, relay: Option<SocketAddr>) -> Result<(), Unreadable> {
-        let others = self.with_run(Run::survivors)?.into_iter().map(|it| it.address);
-        let other =
-            others.filter(|it| ![member, self.endpoint.me().address].contains(it)).choose(&mut rand::rng());
-        let mut detours = self.detours.lock();
-        detours.remove(&member);
-        detours.extend(other.filter(|_| relay.is_none()).map(|other| (member, (other, Instant::now()))));
-        Ok(())
     }
 }
 

@@ -75,17 +75,10 @@ impl Drop for Subscription {
 impl Uses {
     pub fn start(endpoint: &Endpoint) -> Self {
         let uses = Self(watch::Sender::default());
-        let (this, own) = (uses.clone(), endpoint.clone());
+        let this = uses.clone();
         calls::answer(endpoint, move |excerpt: Excerpt| {
-            let (this, endpoint) = (this.clone(), own.clone());
-            async move {
-                match excerpt.from {
-                    Some(home) => Excerpt { from: None, ..excerpt }.ask(&endpoint, home).await,
-                    None => Some(
-                        timeout(HOLD, this.answer(excerpt)).await.ok().flatten().unwrap_or(Answer::NotYet),
-                    ),
-                }
-            }
+            let this = this.clone();
+            async move { timeout(HOLD, this.answer(excerpt)).await.ok().flatten().unwrap_or(Answer::NotYet) }
         });
         uses
     }
@@ -97,7 +90,7 @@ impl Uses {
         Subscription { own, uses: self.clone() }
     }
 
-    async fn answer(&self, Excerpt { run, wanted, offset, .. }: Excerpt) -> Option<Answer> {
+    async fn answer(&self, Excerpt { run, wanted, offset }: Excerpt) -> Option<Answer> {
         let own = self.0.subscribe().wait_for(|uses| uses.contains_key(&run)).await.ok()?[&run].clone();
         // The reader compares the hash of a long one, and begins again if that differs.
         let at_hand = || own.stored.store.at_hand(&wanted).filter(|it| offset > 0 || it.is_sound());
@@ -108,8 +101,9 @@ impl Uses {
                     own.making.lock().entry(wanted.name.clone()).or_insert_with(|| own.make(&wanted)).clone();
                 let made = making.await;
                 own.making.lock().retain(|_, it| it.peek().is_none());
-                let crashed =
-                    |_| Err(Unreadable("a node's work on the dataset panicked; see its log".into()));
+                let crashed = |_| {
+                    Err(Unreadable::Unavailable("a node's work on the dataset panicked; see its log".into()))
+                };
                 match made.unwrap_or_else(crashed) {
                     Ok(()) => at_hand()?,
                     Err(why) => return Some(Answer::Failed(why)),
