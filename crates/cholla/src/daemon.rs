@@ -1,6 +1,5 @@
 //! The process behind `cholla node`: a node, with the HTTP API in front of it, until a signal stops it.
 
-use std::io::{self, Write};
 use std::time::Duration;
 
 use ledger::Hindrance;
@@ -8,7 +7,6 @@ use node::{Error, Options, http};
 use rustix::fs::Mode;
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 /// How long a node tries to leave after SIGTERM. Service managers kill at 30 s or later.
 const TERMINATION_GRACE: Duration = Duration::from_secs(20);
@@ -18,11 +16,7 @@ const DRAINING: Duration = Duration::from_secs(15);
 /// Runs a node on a runtime of its own. SIGINT stops it at once, and SIGTERM after it has left the cluster.
 /// A node that has been told to leave succeeds only if it has, and so its folder can be destroyed.
 pub fn run(options: Options) -> Result<(), Error> {
-    let filter = EnvFilter::try_from_env("CHOLLA_LOG").unwrap_or_else(|_| "info,openraft=off".into());
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log).with_ansi(false);
-    // A log on a full disk must not take the node down.
-    let log = log.log_internal_errors(false);
-    drop(if options.log_json { log.json().try_init() } else { log.try_init() });
+    let _flush_at_the_end = crate::log::start(options.log_json);
     // Datasets and the ledger are for the analysts whom the API admits, not for other users of the machine.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let threads = options.threads.map_or_else(node::cores, usize::from);
@@ -32,20 +26,6 @@ pub fn run(options: Options) -> Result<(), Error> {
     // They end with the process. A thread that still waits for a file would panic if their timers went first.
     std::mem::forget((own, for_clients));
     outcome
-}
-
-/// Standard error, for one entry at a time. An entry may quote a name of an analyst's choice.
-struct Log;
-
-impl Write for Log {
-    fn write(&mut self, entry: &[u8]) -> io::Result<usize> {
-        let line = crate::terminal::printable(String::from_utf8_lossy(entry).trim_end_matches('\n')) + "\n";
-        io::stderr().write_all(line.as_bytes()).map(|()| entry.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {
@@ -70,11 +50,12 @@ async fn live(options: &Options, threads: usize, for_clients: &Handle) -> Result
         _ = terminate.recv() => return Err(Error::NotLeft(Hindrance::OutOfTouch)),
     };
     let work = node::work(&node, events);
-    for_clients.spawn(http::serve(listener, tls, node.clone()));
+    let serving = for_clients.spawn(http::serve(listener, tls, node.clone()));
 
     let hindrance = || *node.ledger.hindrance().borrow();
     let outcome = tokio::select! {
         _ = work => Err(Error::Broken),
+        _ = serving => Err(Error::Broken),
         _ = interrupt.recv() => hindrance().map_or(Ok(()), |why| Err(Error::NotLeft(why))),
         left = node.leave_when_asked() => left,
         () = async {

@@ -2,4 +2,5 @@
 
 pub mod cli;
 mod daemon;
+mod log;
 mod terminal;
