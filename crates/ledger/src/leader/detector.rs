@@ -1,6 +1,6 @@
 //! Which members have gone silent. Pure: the time is passed in.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use record::MemberId;
@@ -22,6 +22,8 @@ pub struct Detector {
     suspects: HashMap<MemberId, Finding>,
     /// When each member's last silence was confirmed, and the one before that.
     silences: HashMap<MemberId, [Option<Instant>; 2]>,
+    /// The members whose heartbeats arrive, but which no voter can call. They count as sick, and as unable to vote.
+    pub uncallable: HashSet<MemberId>,
 }
 
 #[derive(PartialEq)]
@@ -40,12 +42,21 @@ struct Heard {
 
 impl Detector {
     pub fn new(timeout: Duration, now: Instant) -> Self {
-        let (heard, suspects, silences) = Default::default();
-        Self { timeout, began: now, last_mass_silence: None, heard, missed: None, suspects, silences }
+        let (heard, suspects, silences, uncallable) = Default::default();
+        Self {
+            timeout,
+            began: now,
+            last_mass_silence: None,
+            heard,
+            missed: None,
+            suspects,
+            silences,
+            uncallable,
+        }
     }
 
     pub fn hear(&mut self, member: MemberId, can_vote: bool, now: Instant) {
-        self.heard.insert(member, Heard { at: now, can_vote, health: self.health(member) });
+        self.heard.insert(member, Heard { at: now, can_vote, health: self.stated_health(member) });
         self.missed.take_if(|(missed, _)| *missed == member);
         self.acquit(member);
     }
@@ -56,6 +67,11 @@ impl Detector {
     }
 
     pub fn health(&self, member: MemberId) -> Health {
+        let stated = self.stated_health(member);
+        Health { is_sick: stated.is_sick || self.uncallable.contains(&member), ..stated }
+    }
+
+    fn stated_health(&self, member: MemberId) -> Health {
         self.heard.get(&member).map(|heard| heard.health).unwrap_or_default()
     }
 
@@ -123,8 +139,9 @@ impl Detector {
         now - self.heard.get(&member).map_or(self.began, |heard| heard.at)
     }
 
-    pub fn disk_has_failed(&self, member: MemberId) -> bool {
-        self.heard.get(&member).is_some_and(|heard| !heard.can_vote)
+    /// Whether its disk has failed, or the log cannot be sent to it.
+    pub fn cannot_vote(&self, member: MemberId) -> bool {
+        self.heard.get(&member).is_some_and(|heard| !heard.can_vote) || self.uncallable.contains(&member)
     }
 
     /// The members to evict.
@@ -133,6 +150,7 @@ impl Detector {
         self.heard.retain(|_, heard| now - heard.at < longest * 2);
         self.suspects.retain(|id, _| members.contains(id));
         self.silences.retain(|id, _| members.contains(id));
+        self.uncallable.retain(|id| members.contains(id));
         let quiet = members.iter().filter(|&&id| self.silence(id, now) > self.timeout / 2).count();
         if quiet > (members.len() / 3).max(3) {
             self.last_mass_silence = Some(now);

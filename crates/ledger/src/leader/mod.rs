@@ -4,6 +4,7 @@
 //! What it has heard dies with it, so each new office gives every member a full timeout of grace. The exception
 //! is the last leader, whose silence the voters have witnessed.
 
+mod closed_ports;
 mod complaints;
 mod detector;
 pub(crate) mod forgetting;
@@ -157,6 +158,7 @@ impl Office {
             () = self.watch_members() => {}
             () = self.inquire_after(predecessor.zip(last_beat)).then(|()| pending()) => {}
             () = self.keep_probing(predecessor) => {}
+            () = self.keep_calling_members() => {}
             () = self.keep_admitting() => {}
             () = self.keep_voters() => {}
             () = self.keep_copies() => {}
@@ -251,9 +253,13 @@ impl Office {
         let (mut bad_links, mut sick, mut moves) = Default::default();
         loop {
             sleep(self.context.config.tick()).await;
-            let commands =
-                self.verdicts_on_members().into_iter().chain(self.verdicts_on_links(&mut bad_links));
-            let commands = commands
+            let on_members = self.verdicts_on_members();
+            if matches!(on_members[..], [Command::Evict(_)]) && self.makes_way_if_uncallable().await {
+                continue;
+            }
+            let commands = on_members
+                .into_iter()
+                .chain(self.verdicts_on_links(&mut bad_links))
                 .chain(self.verdicts_on_disks(&mut sick))
                 .chain(self.verdicts_on_searches(&mut moves));
             join_all(commands.map(|command| self.propose(command))).await;
@@ -385,12 +391,25 @@ impl Office {
         if now - self.began < self.context.config.beat() && awaits_some {
             return Vec::new();
         }
-        let repairs = appoint_heirs(damaged, &mut nodes);
+        let repairs = if damaged.is_empty() {
+            Vec::new()
+        } else {
+            appoint_heirs(damaged, &mut self.of_any_build(&nodes, now))
+        };
         if !repairs.is_empty() {
             return repairs;
         }
         let cuts = self.complaints.lock().cuts();
         admit(nodes, &absent, queues, &cuts)
+    }
+
+    /// The nodes as possible heirs. Those of a rarer build get no new runs, but they must finish the ones that they have.
+    fn of_any_build(&self, nodes: &[Node], now: Instant) -> Vec<Node> {
+        let detector = self.detector.lock();
+        nodes
+            .iter()
+            .map(|node| Node { answering: detector.is_answering(node.peer.id, now), ..node.clone() })
+            .collect()
     }
 
     /// Fills in what only the leader knows of the nodes. Returns whether some that do not answer may yet do so.

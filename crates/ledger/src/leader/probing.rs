@@ -51,7 +51,7 @@ impl Office {
         }
     }
 
-    fn other_members(&self, is_wanted: impl Fn(&Peer) -> bool) -> BTreeSet<Peer> {
+    pub(super) fn other_members(&self, is_wanted: impl Fn(&Peer) -> bool) -> BTreeSet<Peer> {
         let state = self.voter.record.state();
         let peers = state.members().map(|member| member.peer);
         peers.filter(|peer| peer.address != self.context.address && is_wanted(peer)).collect()

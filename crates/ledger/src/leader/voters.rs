@@ -147,9 +147,14 @@ impl Office {
         let voters = BTreeSet::from_iter(self.voter.record.membership().voter_ids());
         let mut sound = self.sound_among(&voters);
         sound.remove(&self.context.address);
+        self.heir_among(&sound, voters.len())
+    }
+
+    /// The one of the `able` voters with the longest log, if they have a majority of the `seats`.
+    pub(super) fn heir_among(&self, able: &BTreeSet<SocketAddr>, seats: usize) -> Option<SocketAddr> {
         let matched = self.voter.raft.data_metrics().borrow_watched().replication.clone()?;
-        let longest = sound.iter().copied().max_by_key(|voter| matched.get(voter).copied());
-        longest.filter(|_| sound.len() > voters.len() / 2)
+        let longest = able.iter().copied().max_by_key(|voter| matched.get(voter).copied());
+        longest.filter(|_| able.len() > seats / 2)
     }
 
     pub(super) fn sound_among(&self, voters: &BTreeSet<SocketAddr>) -> BTreeSet<SocketAddr> {
@@ -181,7 +186,7 @@ impl Office {
             let (id, address) = (member.peer.id, member.peer.address);
             let standing = if member.leaving {
                 Standing::Leaving
-            } else if detector.disk_has_failed(id) {
+            } else if detector.cannot_vote(id) {
                 Standing::Lost
             } else if detector.is_answering(id, now) && !benched.contains_key(&address) {
                 Standing::Sound

@@ -43,7 +43,7 @@ impl Office {
         }
         let (detector, benched) = (self.detector.lock(), self.benched.lock());
         let could_vote = |it: &&Member| {
-            !it.leaving && !detector.disk_has_failed(it.peer.id) && !benched.contains_key(&it.peer.address)
+            !it.leaving && !detector.cannot_vote(it.peer.id) && !benched.contains_key(&it.peer.address)
         };
         zones_required(state.members().filter(could_vote).map(Member::zone))
     }

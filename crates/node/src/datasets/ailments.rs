@@ -75,7 +75,7 @@ impl Ailments {
         self.0.state.lock().shortages
     }
 
-    /// Notes that a node did not answer a request for a file.
+    /// Notes that a node did not answer a request for a file, or that none came for a file that this one offered.
     pub fn note_silence(&self) {
         self.0.state.lock().silences += 1;
     }

@@ -317,6 +317,10 @@ impl Datasets {
             }
         }
         if !are_enough(&holders) {
+            // No other node has come for the file, perhaps because none can call this one.
+            if self.files.demand(&hash) == 0 {
+                self.ailments().note_silence();
+            }
             let reached = match holders.len() {
                 saved if saved < required => format!("{saved} of the {required} disks"),
                 _ => format!("{} of the {zones} zones", zones_of(&holders)),
