@@ -27,6 +27,8 @@ use crate::{Config, Error, Folder, seat};
 const LONGEST_COMMAND: usize = 1 << 20;
 /// Files that one query asks about.
 const MOST_DIGESTS: usize = 4096;
+/// The longest wait for a leader that may not know a query, before its build is looked up.
+const NEW_QUERY_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Takes the one kind of reply that a request can have.
 macro_rules! expect {
@@ -324,6 +326,48 @@ impl Ledger {
     /// Says that a copy ordered from this node is not to be counted on, so that another node is asked as well.
     pub async fn lacks(&self, hash: Digest) -> Result<(), Error> {
         self.write(Command::Lacks { member: self.me(), hash }).await.map(drop)
+    }
+
+    /// The file that is recorded at this place in one of the caller's uploads.
+    pub async fn part(&self, caller: &Caller, id: UploadId, part: usize) -> Result<Option<Dataset>, Error> {
+        let reply = self.read_or(Query::Part(caller.clone(), id, part), Reply::Datasets(Vec::new())).await;
+        expect!(reply, Datasets).map(|mut files| files.pop())
+    }
+
+    /// Whether some dataset or upload has this file.
+    pub async fn is_kept(&self, hash: Digest) -> Result<bool, Error> {
+        expect!(self.read_or(Query::IsKept(hash), Reply::Flag(false)).await, Flag)
+    }
+
+    /// How many files lack a copy that is still to be expected.
+    pub async fn files_being_copied(&self) -> Result<u64, Error> {
+        expect!(self.read_or(Query::FilesBeingCopied, Reply::Count(0)).await, Count)
+    }
+
+    /// A page of the files that have no copy to spare, and that this node's disk is not known to hold. It is empty at the end.
+    pub async fn sought(&self, after: Option<Digest>) -> Result<Vec<Dataset>, Error> {
+        let query = Query::Sought { disk: self.disk(), after };
+        expect!(self.read_or(query, Reply::Datasets(Vec::new())).await, Datasets)
+    }
+
+    /// For a query that is new in format 18. An earlier leader leaves it unanswered, so this gives `otherwise` if the answer
+    /// is late and the leader runs another build.
+    async fn read_or(&self, query: Query, otherwise: Reply) -> Outcome {
+        let (config, nobody) = (self.config(), Caller { owner: String::new(), role: Role::Analyst });
+        let is_led_by_another_build = |status: Status| {
+            let leader = status.members.iter().find(|member| member.peer.address == status.leader);
+            leader.is_some_and(|leader| leader.profile.build != config.profile.build)
+        };
+        let in_vain = async {
+            sleep(config.tick().min(NEW_QUERY_PATIENCE)).await;
+            while !self.status(&nobody).await.is_ok_and(is_led_by_another_build) {
+                sleep(config.failure_timeout).await;
+            }
+        };
+        tokio::select! {
+            outcome = self.read(query) => outcome,
+            () = Box::pin(in_vain) => Ok(otherwise),
+        }
     }
 
     /// The files that this node's disk is to hold.

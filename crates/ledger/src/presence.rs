@@ -56,6 +56,7 @@ impl Presence {
             let leaving = self.hindrance.borrow().is_some();
             let (hangs, mut health) = (context.disk_hangs(), *context.health.lock());
             health.is_sick |= hangs;
+            health.is_full = context.store.lock().as_ref().is_some_and(|store| store.is_full());
             let beat = Beat {
                 member: Member { peer, disk: context.disk, profile, leaving },
                 version,

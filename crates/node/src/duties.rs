@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use executor::{Duty, Event};
 use futures_util::future::OptionFuture;
-use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
+use ledger::{Assignments, Caller, Digest, FitId, Role, Run, RunId};
 use likelihood::{Answer, Verdict};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -23,9 +23,7 @@ use super::preparing;
 use super::{Node, blocking, driver, maps, records};
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
-const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
-const LACKS_AT_ONCE: usize = 16;
 /// For each loss, one member may do the lost one's part besides its own, and again whatever that one had been sent.
 const PARTS_FOR_A_LOSS: f64 = 2.0;
 /// A gang spends at least this share of its limit before its members add up their times again.
@@ -41,7 +39,6 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
         prepared,
         runs: Tasks(HashMap::new()),
         repairs: Tasks(HashMap::new()),
-        lacking: Arc::new(Semaphore::new(LACKS_AT_ONCE)),
         drivers: Tasks(HashMap::new()),
     };
     let mut reports = JoinSet::new();
@@ -77,8 +74,6 @@ struct Duties {
     prepared: mpsc::Sender<(RunId, Handover)>,
     runs: Tasks<RunId>,
     repairs: Tasks<Digest>,
-    /// Turns at telling the ledger that a copy is still lacking.
-    lacking: Arc<Semaphore>,
     drivers: Tasks<FitId>,
 }
 
@@ -99,7 +94,7 @@ impl Duties {
                 .iter()
                 .map(|run| (run.run, attend(node.clone(), run.clone(), self.prepared.clone()))),
         );
-        let repair = |hash| (hash, repair(node.clone(), hash, self.lacking.clone()));
+        let repair = |hash| (hash, node.datasets.clone().repair(hash, node.dataset_patience / 2));
         self.repairs.keep(assigned.fetches.iter().map(|wanted| repair(wanted.hash)));
         self.drivers
             .keep(assigned.drives.iter().map(|drive| (drive.fit, driver::run(node.clone(), drive.clone()))));
@@ -272,40 +267,6 @@ async fn await_quorum(node: &Node, fit: FitId) -> bool {
         sleep(FETCH_PAUSE).await;
     }
     was_away
-}
-
-/// Makes the copy that the ledger wants here. Stopped when it is no longer wanted. A node that has just started has
-/// one of these for each of its files, so it must be small while it waits.
-async fn repair(node: Arc<Node>, hash: Digest, lacking: Arc<Semaphore>) {
-    let wanted = || -> Option<Dataset> {
-        node.ledger.assignments().borrow().fetches.iter().find(|dataset| dataset.hash == hash).cloned()
-    };
-    let copying = async {
-        while let Some(dataset) = wanted() {
-            if let Err(error) = node.datasets.hold(&dataset).await {
-                tracing::warn!(dataset = dataset.id, %error, "cannot make a copy yet");
-            }
-            sleep(REPAIR_PAUSE).await;
-        }
-    };
-    // By the clock, because a disk or a transfer may hang rather than fail. Once for each incarnation.
-    let owning_up = async {
-        let mut told = None;
-        loop {
-            sleep(node.dataset_patience / 2).await;
-            let me = Some(node.endpoint.me());
-            if told != me
-                && let Ok(_turn) = lacking.acquire().await
-                && Box::pin(node.ledger.lacks(hash)).await.is_ok()
-            {
-                told = me;
-            }
-        }
-    };
-    tokio::select! {
-        () = copying => {}
-        () = owning_up => {}
-    }
 }
 
 fn refuse(node: &Node, run: RunId, error: &api::Error) {

@@ -206,6 +206,12 @@ pub enum Error {
     /// A voter of another release could not read the command, so it was not logged.
     #[error("this needs the new release on every voter; send it again when the cluster's upgrade has ended")]
     UpgradeAwaited,
+    /// Too many voters have only their reserves left, which are kept for deletions.
+    #[error(
+        "the voters' disks are full, so the cluster takes no new work; results can still be read; delete datasets or fits, \
+         or make room on those disks"
+    )]
+    DisksFull,
 }
 
 /// What was not found.
@@ -239,7 +245,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
-            Self::Unfounded | Self::NoBackup(_) => "unavailable",
+            Self::Unfounded | Self::NoBackup(_) | Self::DisksFull => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
                 "unavailable"

@@ -129,6 +129,12 @@ pub enum Hindrance {
          logs, or upload it again or delete it"
     )]
     Copies(DatasetId),
+    /// The same for a part of this unfinished upload.
+    #[error(
+        "a part of upload {0} is not yet sound on two nodes that stay, in two zones if there are two; if that lasts, see \
+         their logs, or erase the upload"
+    )]
+    Parts(UploadId),
 }
 
 /// What a token allows.

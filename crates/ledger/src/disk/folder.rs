@@ -52,6 +52,7 @@ impl Folder {
         &self.dir
     }
 
+    /// If the file cannot be read, this is a stand-in until the next start. The node then declares its files under that.
     pub(crate) fn disk(&self) -> DiskId {
         self.store.as_ref().and_then(|store| store.contents().disk).unwrap_or_else(rand::random)
     }

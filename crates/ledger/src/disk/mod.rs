@@ -8,5 +8,6 @@ pub mod founding;
 mod log;
 pub mod machine;
 mod pulse;
+mod reserve;
 pub mod seals;
 pub mod store;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::checked::CheckedFile;
 use super::pulse::Pulse;
+use super::reserve::Reserve;
 use crate::directory::Directory;
 use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
 
@@ -91,6 +93,7 @@ pub struct Store {
     /// Whether a damaged file lies beside this one, so that the node is not new however blank it looks.
     pub scarred: bool,
     pub pulse: Pulse,
+    is_full: Arc<AtomicBool>,
 }
 
 impl Contents {
@@ -171,10 +174,17 @@ impl Store {
         drop(fs::File::open(dir.join("..")).and_then(|parent| parent.sync_all()));
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
         let is_only_copy = contents.directory.voters.len() == 1;
-        let writer = move || write_all(database, queue, is_only_copy);
+        let (reserve, has_log) = (Reserve::of(&path, pulse.clone())?, contents.last_log_id().is_some());
+        let is_full = reserve.is_short.clone();
+        let writer = move || write_all(database, queue, is_only_copy, (reserve, has_log));
         std::thread::Builder::new().name("ledger-store".into()).spawn(writer)?;
         let scarred = dir.join(DAMAGED).exists();
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse })
+        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse, is_full })
+    }
+
+    /// Whether the disk is full, and the file has begun to use up its [reserve](super::reserve).
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Ordering::Relaxed)
     }
 
     /// Makes the place of a new file, and fails if the folder has one.
@@ -382,7 +392,13 @@ fn read_pages(database: &Database, ids: &[PageId]) -> Result<Option<Vec<Vec<u8>>
     ids.iter().map(|id| Ok(pages.get((id.number, id.checksum))?.map(|page| page.value().to_vec()))).collect()
 }
 
-fn write_all(database: Database, mut queue: mpsc::Receiver<Job>, mut is_only_copy: bool) {
+/// Only a file that has a log gets its reserve.
+fn write_all(
+    database: Database,
+    mut queue: mpsc::Receiver<Job>,
+    mut is_only_copy: bool,
+    (reserve, mut has_log): (Reserve, bool),
+) {
     let (mut jobs, mut open) = (Vec::new(), true);
     while open && queue.blocking_recv_many(&mut jobs, QUEUED_WRITES) > 0 {
         let (mut writes, mut waiting, mut reads) = (Vec::new(), Vec::new(), Vec::new());
@@ -397,6 +413,7 @@ fn write_all(database: Database, mut queue: mpsc::Receiver<Job>, mut is_only_cop
             }
         }
         for write in &writes {
+            has_log |= matches!(write, Write::Append(_) | Write::Snapshot(..));
             if let Write::Directory(directory) = write {
                 is_only_copy = directory.voters.len() == 1;
             }
@@ -415,9 +432,16 @@ fn write_all(database: Database, mut queue: mpsc::Receiver<Job>, mut is_only_cop
             });
             drop(done.send(pages.and_then(|pages| pages.ok_or(io::ErrorKind::NotFound.into()))));
         }
+        if has_log {
+            reserve.top_up();
+        }
     }
     // The lock on the file must be gone before anyone hears that the store is closed.
     drop(database);
+    // Closing may have shortened the file, which frees the blocks beyond its end.
+    if has_log {
+        reserve.top_up();
+    }
 }
 
 /// After a crash, redb takes damage in the last transaction for a torn write, and falls back to the one before. Among several

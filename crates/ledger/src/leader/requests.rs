@@ -74,6 +74,9 @@ impl Office {
         if command.record().is_some_and(|sealed| record::unseal(sealed).is_none()) {
             return Some(Err(Error::BrokenSeal));
         }
+        if command.brings_work() && self.are_disks_full() {
+            return Some(Err(Error::DisksFull));
+        }
         loop {
             match (self.propose_with(ticket, command.clone()).await?, &mut command) {
                 (

@@ -141,7 +141,8 @@ async fn remember(context: &Context, store: &Store) {
         let (mut writes, objector) = (Vec::new(), context.dissent.objector());
         {
             let kept = store.contents();
-            if kept.disk != Some(context.disk) {
+            // A node that could not read its file at the start goes by a stand-in, which must not replace the disk's id.
+            if kept.disk.is_none() {
                 writes.push(Write::Disk(context.disk));
             }
             if kept.objector != objector {

@@ -15,6 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{AtFlags, CWD};
 
 use super::ailments::Ailments;
+use super::disk::check_room;
 use crate::memory::{Account, Reservation};
 
 /// A longer file goes to disk, unless the disk is full.
@@ -119,6 +120,7 @@ impl Draft {
                     fs::create_dir_all(&self.folder).and_then(|()| tempfile::tempfile_in(&self.folder))?,
                 ),
             };
+            check_room(&self.folder, parts.in_memory.len() as u64)?;
             file.write_all_at(&parts.in_memory, parts.on_disk)?;
             parts.on_disk += std::mem::take(&mut parts.in_memory).len() as u64;
             Ok(())

@@ -3,8 +3,10 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::path::PathBuf;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledger::Digest;
 use parking_lot::Mutex;
@@ -14,6 +16,13 @@ use super::content::{Draft, Verified};
 use crate::memory::Account;
 
 const UNFINISHED: &str = "part";
+/// Datasets leave one part in this many of a disk free, so that the ledger can grow.
+const FREE_SHARE: u64 = 20;
+/// They need leave no more than this.
+const MOST_FREE: u64 = 256 << 20;
+/// Checking this much of a file counts as progress.
+const STEP_BYTES: u64 = 4 << 20;
+const PAGE: usize = 4096;
 
 #[derive(Clone)]
 pub struct Disk {
@@ -21,6 +30,18 @@ pub struct Disk {
     folder: PathBuf,
     /// The files whose saving has begun since the last inventory. Held while erasing.
     saves: Arc<Mutex<HashSet<Digest>>>,
+    progress: Arc<AtomicU64>,
+}
+
+/// Fails unless the disk of a `folder` can take so many `bytes` of a dataset.
+pub(super) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
+    // Some file systems do not tell their size.
+    let Some(disk) = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0) else { return Ok(()) };
+    let kept_free = (disk.f_blocks.saturating_mul(disk.f_frsize) / FREE_SHARE).min(MOST_FREE);
+    if disk.f_bavail.saturating_mul(disk.f_frsize) < bytes + kept_free {
+        return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"));
+    }
+    Ok(())
 }
 
 /// A check of one file that is under way.
@@ -48,7 +69,40 @@ impl Disk {
         let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
         let drafts = paths.filter(|path| path.extension().is_some_and(|extension| extension == UNFINISHED));
         drafts.for_each(|draft| drop(fs::remove_file(draft)));
-        Self { ailments: Ailments::default(), folder, saves: Arc::default() }
+        Self { ailments: Ailments::default(), folder, saves: Arc::default(), progress: Arc::default() }
+    }
+
+    /// A count that grows while copies are being checked or fetched for this disk.
+    pub fn progress(&self) -> u64 {
+        self.progress.load(Relaxed)
+    }
+
+    pub fn note_progress(&self) {
+        self.progress.fetch_add(1, Relaxed);
+    }
+
+    /// Reads the start of any one file from the disk itself, to see that the disk lives. False if there is no file.
+    pub fn probe(&self) -> io::Result<bool> {
+        self.ailments.unless_hung(|| {
+            let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
+            let entries = match fs::read_dir(&self.folder) {
+                Err(error) if is_absent(&error) => return Ok(false),
+                entries => entries?,
+            };
+            for entry in entries {
+                let entry = entry?;
+                if !entry.file_type()?.is_file() {
+                    continue;
+                }
+                let mut file = match File::open(entry.path()) {
+                    Err(error) if is_absent(&error) => continue,
+                    file => file?,
+                };
+                uncache(&file, NonZero::new(PAGE as u64));
+                return file.read(&mut [0; PAGE]).map(|_| true);
+            }
+            Ok(false)
+        })
     }
 
     /// For a file that is about to arrive.
@@ -74,10 +128,8 @@ impl Disk {
 
     /// Begins to check a file against its hash.
     pub fn inspect(&self, hash: &Digest) -> io::Result<Inspection> {
-        let file = File::open(self.path(hash))?;
-        // Or we would check the system's cache of the file, and not what the disk holds.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        let file = self.ailments.unless_hung(|| File::open(self.path(hash)))?;
+        uncache(&file, None);
         Ok(Inspection { file, expected: *hash, hasher: blake3::Hasher::new() })
     }
 
@@ -96,7 +148,9 @@ impl Disk {
     pub fn confirm(&self, hash: &Digest) -> io::Result<()> {
         self.saves.lock().insert(*hash);
         let mut inspection = self.inspect(hash)?;
-        inspection.advance(u64::MAX)?;
+        while inspection.advance(STEP_BYTES)? {
+            self.note_progress();
+        }
         // It may have been copied here, or renamed a moment ago, and not be synced yet.
         inspection.file.sync_all()?;
         self.sync_names()
@@ -112,6 +166,7 @@ impl Disk {
         let path = self.path(&file.hash);
         let draft = path.with_extension(format!("{:x}.{UNFINISHED}", rand::random::<u64>()));
         let copy = || {
+            check_room(&self.folder, file.content.size())?;
             let mut out = File::create(&draft)?;
             io::copy(&mut file.reader(), &mut out).map(|_| out)
         };
@@ -159,6 +214,13 @@ impl Disk {
     fn path(&self, hash: &Digest) -> PathBuf {
         self.folder.join(blake3::Hash::from(*hash).to_hex().as_str())
     }
+}
+
+/// Drops the first `bytes` of a file, or all of it, from the system's cache. A reading then shows what the disk holds.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn uncache(file: &File, bytes: Option<NonZero<u64>>) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, 0, bytes, rustix::fs::Advice::DontNeed);
 }
 
 #[cfg(test)]

@@ -75,6 +75,8 @@ struct Slot {
     arriving: Mutex<Option<Content>>,
     /// How many chunks other nodes have asked for.
     asked: AtomicU64,
+    /// How many chunks have come from other nodes.
+    received: AtomicU64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -239,6 +241,15 @@ impl Files {
         saved.inspect_err(|error| tracing::warn!(%error, "cannot save a dataset"))
     }
 
+    /// Whether this node's disk has a file with this name, sound or not.
+    pub async fn has(&self, hash: Digest) -> bool {
+        let disk = self.disk.clone();
+        tokio::select! {
+            has = blocking(move || disk.has(&hash)) => has,
+            () = self.disk.ailments.next_hang() => false,
+        }
+    }
+
     /// Succeeds if the file is on this node's disk, sound and synced.
     pub async fn confirm(&self, hash: Digest) -> io::Result<()> {
         let turn = self.turn_to_sync().await;
@@ -258,6 +269,11 @@ impl Files {
     /// A count that grows while other nodes are fetching a file that is in use here.
     pub fn demand(&self, hash: &Digest) -> u64 {
         self.slots.lock().get(hash).and_then(Weak::upgrade).map_or(0, |slot| slot.asked.load(Relaxed))
+    }
+
+    /// A count that grows while this node is fetching a file.
+    pub fn received(&self, hash: &Digest) -> u64 {
+        self.slots.lock().get(hash).and_then(Weak::upgrade).map_or(0, |slot| slot.received.load(Relaxed))
     }
 
     fn slot(&self, hash: Digest) -> Arc<Slot> {
@@ -316,6 +332,7 @@ impl Files {
             };
             match piece {
                 Piece::Here(piece) if !piece.is_empty() => {
+                    slot.received.fetch_add(1, Relaxed);
                     next.offset += piece.len() as u64;
                     let appended = blocking(move || draft.append(&piece).map(|()| draft)).await;
                     draft =

@@ -6,13 +6,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use api::Code;
 use bytes::Bytes;
-use ledger::{Caller, Dataset, Digest, FEWEST_STAYING, Ledger, Role};
+use ledger::{Dataset, Digest, Ledger};
 use likelihood::Problem;
 use parking_lot::Mutex;
 use tile::Intact;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use transport::{Endpoint, Peer};
 
 use super::Allotment;
@@ -22,6 +21,7 @@ use super::content::{FILES, Verified};
 use super::disk::Disk;
 use super::files::{File, Files, Named};
 use super::parts::{Download, Parts};
+use super::repair::Repairs;
 use super::rows::Rows;
 use super::spread::Sources;
 use super::stored::{Stored, Uses};
@@ -36,8 +36,6 @@ pub const FOLDER: &str = "datasets";
 /// Threads that read or prepare datasets, beyond one for each worker. An analyst may have one more than the workers,
 /// so the system shares the cores about evenly between the analysts, and a long reading holds up only its owner.
 const FURTHER_SCANS: u64 = 16;
-/// Copies that are checked or fetched at once. A restarted node is asked to check all of its own.
-const COPIES_AT_ONCE: usize = 4;
 /// How often work that waits for memory looks whether files have taken it.
 const GLANCE: Duration = Duration::from_secs(1);
 
@@ -57,7 +55,7 @@ pub struct Datasets {
     pub(super) doubted: Mutex<Option<mpsc::Receiver<Digest>>>,
     pub(super) damage_found: AtomicU64,
     parts: Arc<Parts>,
-    copying: Semaphore,
+    pub(super) repairs: Repairs,
     /// Turns at going through a whole dataset.
     scans: Shares,
     /// The same for uploads and downloads. Work that holds memory of the runs' must not queue behind those.
@@ -91,7 +89,7 @@ impl Datasets {
             cache,
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
-            copying: Semaphore::new(COPIES_AT_ONCE),
+            repairs: Repairs::default(),
             transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             account,
@@ -195,52 +193,6 @@ impl Datasets {
             }
         };
         self.scan_within(allotment, load).await?
-    }
-
-    /// Becomes one of a file's holders, or makes sure that it still is one.
-    pub async fn hold(&self, dataset: &Dataset) -> Result<(), api::Error> {
-        let turn = self.copying.acquire().await;
-        // Thousands may wait for their turn, so the large state of a copy is made only now.
-        Box::pin(self.check_or_copy(dataset)).await?;
-        // The ledger commits many of these together.
-        drop(turn);
-        Ok(Box::pin(self.ledger.holds(dataset.hash, dataset.era)).await?)
-    }
-
-    async fn check_or_copy(&self, dataset: &Dataset) -> Result<(), api::Error> {
-        let (hash, me) = (dataset.hash, self.endpoint.me());
-        if let Err(error) = self.files.confirm(hash).await {
-            if dataset.sources.contains(&me) && !dataset.unsound.contains(&me) {
-                self.report_damage(hash, &error).await?;
-            }
-            let sources = Sources { own_disk: false, ..Sources::new(me, &dataset.sources, &[]) };
-            let shortages = self.ailments().shortages();
-            let file = self
-                .files
-                .obtain(hash, dataset.size, &sources)
-                .await
-                .ok_or_else(|| self.files.why_not_fetched(shortages))?;
-            self.files.save(file).await.map_err(|error| api::Error::new(Code::Unavailable, error))?;
-        }
-        Ok(())
-    }
-
-    /// Becomes a holder of each dataset that lacks copies, if this disk has a sound one that the ledger does not count.
-    pub async fn declare_spares(&self) -> Result<(), ledger::Error> {
-        let (reader, mut from) = (Caller { owner: String::new(), role: Role::Operator }, 1);
-        while let page = self.ledger.datasets(&reader, from).await?
-            && let Some(last) = page.last()
-        {
-            from = last.id + 1;
-            for dataset in
-                page.iter().flat_map(Dataset::files).filter(|dataset| dataset.sound_copies() < FEWEST_STAYING)
-            {
-                if self.files.confirm(dataset.hash).await.is_ok() {
-                    self.ledger.holds(dataset.hash, dataset.era).await?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Runs `work`, which goes through a dataset, on another thread and in `owner`'s turn. It is interrupted if

@@ -12,6 +12,7 @@ mod library;
 mod members;
 mod ordering;
 mod parts;
+mod repair;
 mod rows;
 mod scrub;
 mod spread;

@@ -19,6 +19,7 @@ const STEP_BYTES: u64 = 1 << 20;
 const STEP_PAUSE: Duration = Duration::from_micros(62_500);
 /// After a round, the scrub rests this many times as long as the round took.
 const REST_FACTOR: u32 = 20;
+const PROBE_PAUSE: Duration = Duration::from_millis(500);
 
 impl Datasets {
     /// Checks every copy in rounds that are at least `least_rest` apart, and a copy that is in doubt at once.
@@ -41,7 +42,24 @@ impl Datasets {
                 hashes.clear();
             }
         };
-        tokio::join!(rounds, doubts);
+        tokio::join!(rounds, doubts, self.keep_probing(), self.keep_declaring(least_rest));
+    }
+
+    /// Checks every copy at once when the disk dies, hangs or turns up empty. The next round may be days away.
+    async fn keep_probing(&self) {
+        // Whether the disk has files, or nothing if it cannot say.
+        let mut before = Some(false);
+        loop {
+            let disk = self.files.disk().clone();
+            let now = tokio::select! {
+                probed = blocking(move || disk.probe()) => probed.ok(),
+                () = self.ailments().next_hang() => None,
+            };
+            if now == Some(true) || now == before || self.scrub(|_| true, Duration::ZERO).await {
+                before = now;
+            }
+            sleep(PROBE_PAUSE).await;
+        }
     }
 
     /// How many damaged or missing copies this process has found.
@@ -56,19 +74,21 @@ impl Datasets {
         self.ledger.found_unsound(hash).await
     }
 
-    /// Checks the chosen files among those that this node is to hold. What fails here is left to the next round.
-    async fn scrub(&self, is_chosen: impl Fn(&Digest) -> bool, pause: Duration) {
-        let held = self.ledger.held().await.unwrap_or_default();
+    /// Checks the chosen files among those that this node is to hold. False if the ledger could not be told all.
+    async fn scrub(&self, is_chosen: impl Fn(&Digest) -> bool, pause: Duration) -> bool {
+        let Ok(held) = self.ledger.held().await else { return false };
+        let mut has_told_all = true;
         for hash in held.into_iter().filter(is_chosen) {
             let is_ordered = self.ledger.assignments().borrow().fetches.iter().any(|it| it.hash == hash);
-            if !is_ordered
-                && let Err(error) = self.inspect(hash, pause).await
+            if !is_ordered && let Err(error) = self.inspect(hash, pause).await {
                 // It may have been deleted during the round.
-                && self.ledger.condemned(&[hash]).await.is_ok_and(|condemned| condemned.is_empty())
-            {
-                drop(self.report_damage(hash, &error).await);
+                has_told_all &= match self.ledger.condemned(&[hash]).await {
+                    Ok(condemned) => !condemned.is_empty() || self.report_damage(hash, &error).await.is_ok(),
+                    Err(_) => false,
+                };
             }
         }
+        has_told_all
     }
 
     async fn inspect(&self, hash: Digest, pause: Duration) -> io::Result<()> {

@@ -7,7 +7,10 @@ use futures_util::future::OptionFuture;
 use geometry::{Census, Checked, Source, Typing};
 use itertools::Itertools;
 use ledger::placement::zones_required;
-use ledger::{Arrival, COPIES, Caller, Dataset, Digest, DiskId, Doubts, Ledger, Member, Upload, UploadId};
+use ledger::{
+    Arrival, COPIES, Caller, Dataset, Digest, DiskId, Doubts, Ledger, Member, Role, Upload, UploadId,
+};
+use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -116,7 +119,7 @@ impl Incoming {
             match self.arrival.allow(size.min(self.most_charged), ahead).await {
                 Err(refusal @ ledger::Error::OverQuota { used, .. }) => {
                     let (_, required) = self.ledger.upload_targets(Digest::default()).await?;
-                    let own = owned_by(&self.ledger, self.arrival.caller()).await?;
+                    let own = owned_by(&self.ledger, self.arrival.caller(), self.part).await?;
                     let lacking = own.iter().filter(|dataset| dataset.sound_copies() < required);
                     let longest_lacking = lacking.map(|dataset| dataset.size).max().unwrap_or(0);
                     self.excess = Some(Excess { refusal, longest: used, longest_lacking });
@@ -135,9 +138,16 @@ impl Incoming {
     }
 }
 
-/// The files of the caller's datasets, or their parts.
-async fn owned_by(ledger: &Ledger, caller: &Caller) -> Result<Vec<Dataset>, api::Error> {
+/// The files of the caller's datasets, or their parts, and the file that an upload already has as this `part`.
+async fn owned_by(
+    ledger: &Ledger,
+    caller: &Caller,
+    part: Option<(UploadId, usize)>,
+) -> Result<Vec<Dataset>, api::Error> {
     let (mut own, mut from) = (Vec::new(), 1);
+    if let Some((upload, number)) = part {
+        own.extend(ledger.part(caller, upload, number).await?);
+    }
     loop {
         let page = ledger.datasets(caller, from).await?;
         let Some(last) = page.last() else { return Ok(own) };
@@ -219,7 +229,7 @@ impl Datasets {
             Fate::Hashed(hasher) => (hasher.finalize().into(), None),
         };
         if let Some(Excess { refusal, .. }) = excess {
-            let known = owned_by(&self.ledger, caller).await?.into_iter().find(|it| it.hash == hash);
+            let known = owned_by(&self.ledger, caller, part).await?.into_iter().find(|it| it.hash == hash);
             let upload = self.copy_again(known.ok_or(refusal)?, csv).await?;
             return Ok((Upload { arrival: Some(arrival.id()), ..upload }, arrival));
         }
@@ -233,8 +243,11 @@ impl Datasets {
         let era = arrival.begin_copies(hash).await?;
         let typed = OptionFuture::from(typed.map(|typed| self.forms.adopt(hash, typed))).await;
         let targets = match part {
-            Some((upload, number)) => self.ledger.part_targets(caller, upload, number).await?,
-            None => self.ledger.upload_targets(hash).await?,
+            // A part that the cluster has already goes to its holders, or each upload would add a team.
+            Some((upload, number)) if !self.ledger.is_kept(hash).await? => {
+                self.ledger.part_targets(caller, upload, number).await?
+            }
+            _ => self.ledger.upload_targets(hash).await?,
         };
         let holders = arrival.during(hash, self.replicate((hash, size), typed, targets)).await?;
         let upload = Upload {
@@ -261,7 +274,8 @@ impl Datasets {
         Ok(Upload { hash, n, repeats, checks_labels, size, holders, era, ..Upload::default() })
     }
 
-    /// Has the best targets save the file. Another is added for each that fails, and whenever all dawdle.
+    /// Has the best targets save the file. Another is added for each that fails, and whenever all dawdle. If those
+    /// are too few, as when their disks are full, all other members follow.
     async fn replicate(
         &self,
         (hash, size): Named,
@@ -273,9 +287,10 @@ impl Datasets {
         let zones = zones_required(targets.iter().filter(|member| !member.leaving).map(Member::zone));
         let zones_of = |holders: &[Member]| holders.iter().map(Member::zone).unique().count();
         let are_enough = |holders: &[Member]| holders.len() >= required && zones_of(holders) >= zones;
+        let mut offered = Some(Vec::from_iter(targets.iter().map(|member| member.peer)));
         let (mut targets, mut copies) = (targets.into_iter(), JoinSet::new());
-        let mut start_next = |copies: &mut JoinSet<_>| {
-            let (Some(member), endpoint) = (targets.next(), self.endpoint.clone()) else { return };
+        let start = |target: Option<Member>, copies: &mut JoinSet<_>| {
+            let (Some(member), endpoint) = (target, self.endpoint.clone()) else { return };
             let (target, files) = (member.peer.address, self.files.clone());
             copies.spawn(async move {
                 // To ask again is to wait for the same transfer.
@@ -290,7 +305,7 @@ impl Datasets {
                 saved.map(|disk| Member { disk, ..member }).map_err(|reason| format!("{target}: {reason}"))
             });
         };
-        (0..COPIES).for_each(|_| start_next(&mut copies));
+        (0..COPIES).for_each(|_| start(targets.next(), &mut copies));
 
         let started = Instant::now();
         let (mut holders, mut obstacle) = (Vec::<Member>::new(), "too few nodes are alive".to_owned());
@@ -298,7 +313,14 @@ impl Datasets {
             // The ledger has a missing spare copy made later, so it is worth only a short wait.
             let enough = are_enough(&holders);
             if !enough && copies.is_empty() {
-                start_next(&mut copies);
+                if let Some(offered) = offered.take_if(|_| targets.as_slice().is_empty()) {
+                    let nobody = Caller { owner: String::new(), role: Role::Analyst };
+                    let mut others = self.ledger.status(&nobody).await?.members;
+                    others.retain(|member| !member.leaving && !offered.contains(&member.peer));
+                    others.shuffle(&mut rand::rng());
+                    targets = others.into_iter();
+                }
+                start(targets.next(), &mut copies);
             }
             let wait = if enough { patience.min(started.elapsed() + patience / 10) } else { patience };
             let before = self.files.demand(&hash);
@@ -312,7 +334,7 @@ impl Datasets {
                     if let Ok(Some(Ok(Err(reason)))) = setback {
                         obstacle = reason;
                     }
-                    start_next(&mut copies);
+                    start(targets.next(), &mut copies);
                 }
             }
         }

@@ -47,6 +47,13 @@ pub async fn ready(app: App) -> Reply<Ready> {
             "the cluster has no voter to spare yet; this node is to become one",
         ));
     }
+    let awaited = tokio::time::timeout(READY_TIMEOUT, app.node.datasets.files_awaited()).await;
+    let catching_up = |why: &str| Error::new(Code::Unavailable, format!("this node is catching up: {why}"));
+    if let files @ 1.. =
+        awaited.map_err(|_| catching_up("it is telling the cluster which files it has"))??
+    {
+        return Err(catching_up(&format!("copies of {files} files are still being made or checked")));
+    }
     Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))
 }
 

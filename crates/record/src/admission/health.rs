@@ -33,6 +33,9 @@ pub struct Health {
     pub preparing: [RunId; MOST_RUNS_PER_NODE],
     /// Whether its disk hangs, or it has lately had no room for what a run needs, or no way to it.
     pub is_sick: bool,
+    /// Whether its disk is full, and its ledger has begun to use up its reserve.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_full: bool,
     /// The least bytes that any of its searches has been waiting for, and that search's fit: of those that it could
     /// hold, and of those that it never could. They move by different rules, so neither kind may hide the other.
     pub stalled_searches: [Option<(u64, FitId)>; 2],
@@ -48,6 +51,7 @@ impl Default for Health {
             occupied: 0,
             preparing: [0; _],
             is_sick: false,
+            is_full: false,
             stalled_searches: [None; 2],
         }
     }

@@ -111,12 +111,30 @@ pub enum Command {
     Copy(Vec<(Digest, MemberId)>),
     /// From the leader: this upload in parts has not changed for too long, since that index.
     LapseUpload { id: UploadId, touched: u64 },
+    /// From the leader, once all members run format 18 or later. Before this in a log, a member retires whatever parts of
+    /// uploads it holds, the file of a result can be deleted before the result shows, and a disk stays uncounted after a
+    /// copy of it has gone.
+    KeepEveryFile,
 }
 
 impl Command {
     /// Whether a client may be told that what this does is saved.
     pub fn acknowledges(&self) -> bool {
         matches!(self, Self::Client { .. } | Self::Bearer { .. } | Self::Report { .. } | Self::Finish { .. })
+    }
+
+    /// Whether it brings new work, which makes the ledger grow. What ends or deletes work does not.
+    pub fn brings_work(&self) -> bool {
+        use Order::*;
+        match self {
+            Self::Client { order, .. } | Self::Bearer { order, .. } => {
+                matches!(
+                    order,
+                    CreateFit { .. } | CreateSearch { .. } | LendFit { .. } | Submit { .. } | OpenUpload(_)
+                )
+            }
+            _ => false,
+        }
     }
 
     /// The bytes in those of its parts whose length a client decides.
@@ -241,4 +259,5 @@ pub enum Reply {
     Upload(Progress),
     Uploads(Vec<Progress>),
     Peers(Vec<transport::Peer>),
+    Count(u64),
 }

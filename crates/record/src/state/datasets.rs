@@ -14,7 +14,7 @@ use crate::record::*;
 use crate::{Error, Kind};
 
 /// Stalled fetches of one file that are made up for. Or a file with no source would be asked of every member.
-const MOST_STALLED: usize = 16;
+pub(super) const MOST_STALLED: usize = 16;
 /// A member is told of this many of its fetches at a time.
 const FETCHES_SHOWN: usize = 32;
 
@@ -182,7 +182,19 @@ impl State {
         file.holders.iter().filter_map(|disk| self.member(*self.by_disk.get(disk)?))
     }
 
+    /// The sources whose copies have not been found damaged or missing.
+    pub(super) fn sound_sources<'a>(&'a self, file: &'a File) -> impl Iterator<Item = &'a Member> {
+        self.sources(file).filter(|member| !file.unsound.contains(&member.disk))
+    }
+
     pub(super) fn confirm_copy(&mut self, id: MemberId, hash: Digest, era: u64) {
+        // A whole gang may offer its spare copies at once, and only the first few are needed.
+        let is_needless = |file: &File| {
+            !file.fetching.contains(&id) && self.sure_holders(file).filter(|it| !it.leaving).count() >= COPIES
+        };
+        if self.keeps_every_file && self.files.get(&hash).is_some_and(is_needless) {
+            return;
+        }
         let wanted = self.files.get_mut(&hash).filter(|file| file.era == era && file.needs_copies());
         let (Some(file), Some(enrolled)) = (wanted, self.members.get_mut(&id)) else {
             return;
@@ -209,7 +221,7 @@ impl State {
 
     /// Whether each file has sound copies on two members. Those of a cluster of one do so only some time after it has grown.
     pub(super) fn has_copied_every_file(&self) -> bool {
-        self.files.values().all(|file| !file.needs_copies() || self.sure_holders(file).count() > 1)
+        self.kept_files().all(|(_, file)| self.sure_holders(file).count() > 1)
     }
 
     /// The members that have a sound copy.
@@ -217,12 +229,12 @@ impl State {
         // A disk that has come back may be an old one, until it has looked for the file. The copies of an upload are
         // looked for too, but they have just been written.
         let is_in_doubt = |it: &Member| file.has_returned && file.fetching.contains(&it.peer.id);
-        self.sources(file).filter(move |it| !file.unsound.contains(&it.disk) && !is_in_doubt(it))
+        self.sound_sources(file).filter(move |it| !is_in_doubt(it))
     }
 
     pub(super) fn count_copies(&self) -> Copies {
         let mut copies = Copies::default();
-        for file in self.files.values().filter(|file| file.needs_copies()) {
+        for (_, file) in self.kept_files() {
             let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk)).count();
             let sound = self.sources(file).count() - unsound;
             copies.sound += sound as u64;
@@ -274,17 +286,6 @@ impl State {
                 self.order_fetch(id, hash);
             }
         }
-    }
-
-    /// A dataset that a disk holds, and that too few of the members or zones that stay are sure to have.
-    pub(super) fn depends_on(&self, disk: DiskId) -> Option<DatasetId> {
-        let is_scarce = |file: &&File| {
-            let sure = |source: &&Member| !source.leaving && !file.fetching.contains(&source.peer.id);
-            let staying = Vec::from_iter(self.sources(file).filter(sure));
-            staying.len() < FEWEST_STAYING || self.lack_a_second_zone(file, &staying)
-        };
-        let held = self.files.values().filter(|file| file.holders.contains(&disk));
-        held.filter(is_scarce).find_map(|file| self.datasets_with(file).map(|(_, id)| id).min())
     }
 
     /// Passes over a file that has been deleted since the leader looked, and a member that has gone.

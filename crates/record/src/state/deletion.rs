@@ -45,12 +45,14 @@ impl State {
         self.recharge_all(&owner);
     }
 
-    /// A fit that computes on the dataset, or has an unfinished evaluation that predicts at its sites.
+    /// A fit that computes on the dataset, or has an unfinished evaluation that predicts at its sites or has it as
+    /// its result.
     pub(super) fn fit_at_work_on(&self, dataset: DatasetId) -> Option<FitId> {
         let driven = self.members.values().flat_map(|enrolled| &enrolled.drives);
         let mut at_work = self.active.keys().chain(&self.undriven).chain(driven).copied();
         let predicts_at = |fit| self.tasks_of(fit).any(|task| task.sites == Some(dataset));
-        at_work.find(|&fit| self.series(fit).dataset == dataset || predicts_at(fit))
+        let maker = self.unshown_results.iter().find(|(id, _)| *id == dataset).map(|&(_, (fit, _))| fit);
+        at_work.find(|&fit| self.series(fit).dataset == dataset || predicts_at(fit)).or(maker)
     }
 
     pub(super) fn condemn(&mut self, hash: Digest) {

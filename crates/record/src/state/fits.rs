@@ -379,6 +379,8 @@ impl State {
         while series.steps.get(series.index(series.settled)).is_some_and(|step| step.outcome.is_some()) {
             series.settled += 1;
         }
+        let settled = series.settled;
+        self.unshown_results.retain(|&(_, (fit, seq))| fit != place.0 || seq >= settled);
     }
 
     pub(super) fn cancel_evaluation(&mut self, caller: &Caller, place: Place) -> Result<Subject, Error> {

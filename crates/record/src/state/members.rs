@@ -97,7 +97,8 @@ impl State {
     /// Lets a leaving member go if its disk can be destroyed, and otherwise says why not. That is one step, so
     /// nothing can come to depend on the disk in between.
     pub(super) fn retire(&mut self, id: MemberId) -> Option<Hindrance> {
-        let hindrance = self.hindrance(id);
+        let hindrance =
+            self.hindrance_among(id, |it| self.keeps_every_file || !matches!(it, Hindrance::Parts(_)));
         if hindrance.is_none() {
             self.discount_in_arrivals(self.members[&id].member.disk);
             self.depart(id);
@@ -107,6 +108,11 @@ impl State {
 
     /// What still depends on a leaving member. Nothing is known of one that has been evicted.
     pub(super) fn hindrance(&self, id: MemberId) -> Option<Hindrance> {
+        self.hindrance_among(id, |_| true)
+    }
+
+    /// The same, but a file hinders only if it `counts`.
+    fn hindrance_among(&self, id: MemberId, counts: impl Fn(&Hindrance) -> bool) -> Option<Hindrance> {
         let Some(enrolled) = self.members.get(&id).filter(|enrolled| enrolled.member.leaving) else {
             return Some(Hindrance::OutOfTouch);
         };
@@ -115,7 +121,7 @@ impl State {
         }
         let needed = match self.voters.contains(&enrolled.member.peer.address) {
             true => Hindrance::Vote,
-            false => Hindrance::Copies(self.depends_on(enrolled.member.disk)?),
+            false => self.depends_on(enrolled.member.disk).filter(counts)?,
         };
         let staying = self.members().filter(|member| !member.leaving).count();
         Some(if staying < FEWEST_STAYING { Hindrance::TooFewStay(staying) } else { needed })
@@ -141,8 +147,22 @@ impl State {
         }
         self.undriven.append(&mut enrolled.drives);
         self.forget_source(&enrolled);
+        if self.keeps_every_file {
+            self.reseat_disk(enrolled.member.disk);
+        }
         self.end_arrivals_at(id);
         self.changed.push(Topic::Member(id));
+    }
+
+    /// Of two members with copies of one folder, only one counts as having the disk. If that one has gone, the other does,
+    /// and has to look for all the disk's files.
+    pub(super) fn reseat_disk(&mut self, disk: DiskId) {
+        if self.by_disk.contains_key(&disk) {
+            return;
+        }
+        let Some(id) = self.members().find(|it| it.disk == disk).map(|it| it.peer.id) else { return };
+        self.by_disk.insert(disk, id);
+        self.recheck_copies(id);
     }
 
     /// Finds members for the duties that have none.

@@ -13,6 +13,7 @@ mod datasets;
 mod deletion;
 mod fits;
 mod forgetting;
+mod kept;
 mod keys;
 mod load;
 mod loans;
@@ -136,6 +137,14 @@ pub struct State {
     copies_disturbed: Option<u64>,
     #[serde(default)]
     unfinished: BTreeMap<UploadId, parts::Unfinished>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    keeps_every_file: bool,
+    /// The files of results, each with an evaluation whose outcome does not show yet.
+    #[serde(default, skip_serializing_if = "is_default")]
+    unshown_results: BTreeSet<(DatasetId, Place)>,
+    /// How far the ids of uploads are ahead of the log's index.
+    #[serde(default, skip_serializing_if = "is_default")]
+    uploads_skipped: u64,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -213,6 +222,7 @@ impl State {
             Command::OpenAccounts(defaults) => self.open_accounts(defaults),
             Command::Copy(copies) => self.order_copies(&copies),
             Command::LapseUpload { id, touched } => self.lapse_upload(id, touched),
+            Command::KeepEveryFile => self.keep_every_file(),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
         }
         Ok(Reply::Done)
@@ -342,6 +352,10 @@ impl State {
     pub fn take_changes(&mut self) -> Vec<Topic> {
         std::mem::take(&mut self.changed)
     }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 fn require_operator(caller: &Caller) -> Result<(), Error> {

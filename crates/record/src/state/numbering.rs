@@ -1,7 +1,7 @@
 //! Ids that never repeat, even after the record has gone back in time.
 //!
-//! Datasets, fits and tokens are numbered from 1. A restore or a recovery forgets the latest, whose ids clients may still
-//! hold. So it skips ahead, beyond any id that the lost history can have reached.
+//! Datasets, fits and tokens are numbered from 1, and uploads by the log's index. A restore or a recovery forgets the
+//! latest, whose ids clients may still hold. So it skips ahead, beyond any id that the lost history can have reached.
 
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,7 @@ impl State {
         self.last_fit = beyond(self.last_fit + 1, microseconds) - 1;
         self.number_datasets_after(beyond(self.last_dataset() + 1, microseconds) - 1);
         self.tokens.skip_ids(microseconds);
+        self.uploads_skipped = beyond(self.next_upload(), microseconds) - self.index;
     }
 }
 

@@ -75,9 +75,13 @@ impl State {
             charged: 0,
             touched: self.index,
         };
-        let id = self.unfinished.last_key_value().map_or(0, |(id, _)| id + 1).max(self.index);
+        let id = self.next_upload();
         self.unfinished.insert(id, upload);
         Ok(Subject::Upload(id))
+    }
+
+    pub(super) fn next_upload(&self) -> UploadId {
+        self.unfinished.last_key_value().map_or(0, |(id, _)| id + 1).max(self.index + self.uploads_skipped)
     }
 
     /// The same part may come again, which restores its copies.
@@ -105,7 +109,8 @@ impl State {
         let upload = self.unfinished.get_mut(&id).expect("it was found above");
         (upload.parts[part.number], upload.header, upload.touched) =
             (Some(hash), upload.header.or(part.header), self.index);
-        upload.is_unread |= part.header.is_none();
+        // A part that comes again need not be read again.
+        upload.is_unread |= part.header.is_none() && !(known.is_some() && self.keeps_every_file);
         upload.sketch = upload.sketch.iter().copied().merge(part.sketch).dedup().take(SKETCH).collect();
         self.file_entry(hash).within.insert(Whole::Upload(id));
         self.note_copies(&file, holders);

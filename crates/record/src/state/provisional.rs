@@ -35,6 +35,7 @@ impl State {
         let evaluation = upload.result_of.map(place).transpose()?;
         let payer = upload.result_of.filter(|_| upload.is_prepaid);
         let id = self.record_for(caller, upload, evaluation)?;
+        self.unshown_results.extend(evaluation.filter(|_| self.keeps_every_file).map(|place| (id, place)));
         if let Some(bytes) = payer.and_then(|run| self.runs.get_mut(&run)?.task.result_bytes.take()) {
             self.refund(&caller.owner, &dataset_cost(bytes));
         }
@@ -43,6 +44,7 @@ impl State {
 
     /// For an evaluation that has ended, and had these new `sites`. If it is saved, its result stays for good.
     pub(super) fn settle_provisional(&mut self, place: Place, sites: Option<DatasetId>, is_saved: bool) {
+        self.unshown_results.retain(|&(_, of)| is_saved || of != place);
         let mut unwanted = Vec::new();
         self.provisional.retain(|&id, places| match places.remove(&place) {
             true if is_saved && Some(id) != sites => false,

@@ -86,6 +86,17 @@ pub enum Query {
     UploadAsAWhole(Caller, UploadId),
     /// As [`Self::UploadTargets`], for the part with this place in one of the caller's uploads.
     PartTargets(Caller, UploadId, usize),
+    /// The file that is recorded at this place in one of the caller's uploads, if there is one.
+    Part(Caller, UploadId, usize),
+    /// Whether a file is one of those that must be kept.
+    IsKept(Digest),
+    /// How many files lack a copy that is still to be expected.
+    FilesBeingCopied,
+    /// The files that have no copy to spare and that a disk is not known to hold, in ascending order.
+    Sought {
+        disk: DiskId,
+        after: Option<Digest>,
+    },
 }
 
 impl Query {
@@ -134,6 +145,17 @@ impl State {
             Query::PartTargets(caller, id, part) => {
                 let targets = self.part_targets(*id, &self.own_upload(caller, *id)?.parts, *part);
                 Reply::Targets(targets.ok_or(Error::NotFound(Kind::Part))?, self.copies_required())
+            }
+            Query::Part(caller, id, part) => {
+                let hash =
+                    self.own_upload(caller, *id)?.parts.get(*part).ok_or(Error::NotFound(Kind::Part))?;
+                Reply::Datasets(hash.iter().map(|hash| self.show_file(hash)).collect())
+            }
+            Query::IsKept(hash) => Reply::Flag(self.files.get(hash).is_some_and(|file| file.needs_copies())),
+            Query::FilesBeingCopied => Reply::Count(self.files_being_copied()),
+            Query::Sought { disk, after } => {
+                let rest = self.sought_from(*disk).filter(|&&hash| Some(hash) > *after);
+                Reply::Datasets(listed(rest.map(|hash| self.show_file(hash))))
             }
             Query::Dataset(caller, id) => {
                 self.check_dataset(caller, *id)?;

@@ -147,7 +147,7 @@ impl State {
     }
 
     /// Of two members with copies of one folder, only the later counts.
-    fn can_hold(&self, member: &Member, stalled: &BTreeSet<MemberId>) -> bool {
+    pub(super) fn can_hold(&self, member: &Member, stalled: &BTreeSet<MemberId>) -> bool {
         let id = member.peer.id;
         !member.leaving && !stalled.contains(&id) && self.by_disk.get(&member.disk) == Some(&id)
     }

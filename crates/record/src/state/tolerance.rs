@@ -22,12 +22,8 @@ impl State {
         let place = |node: &SocketAddr| members.binary_search_by_key(node, |member| member.peer.address).ok();
 
         let (mut teams, mut unreadable) = (BTreeSet::new(), BTreeSet::new());
-        for file in self
-            .files
-            .values()
-            .filter(|file| file.needs_copies() && self.datasets_with(file).next().is_some())
-        {
-            if self.sources(file).all(|member| file.unsound.contains(&member.disk)) {
+        for (_, file) in self.kept_files() {
+            if self.sound_sources(file).next().is_none() {
                 unreadable.extend(self.datasets_with(file).map(|(_, id)| id));
             } else {
                 let holders = self.sure_holders(file).filter_map(|member| place(&member.peer.address));

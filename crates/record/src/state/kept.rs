@@ -1,0 +1,65 @@
+//! The files that must be kept, and whether they have the copies that they need.
+//!
+//! A file must be kept from the moment that it is acknowledged: as a dataset, as a result, or as a part of a dataset or of
+//! an unfinished upload. Leaving, readiness and the status all judge by [`State::kept_files`].
+
+use super::State;
+use super::datasets::{File, MOST_STALLED};
+use super::parts::Whole;
+use crate::record::*;
+
+impl State {
+    /// In the order of their hashes.
+    pub(super) fn kept_files(&self) -> impl Iterator<Item = (&Digest, &File)> {
+        self.files.iter().filter(|(_, file)| file.needs_copies())
+    }
+
+    /// Whether [`Command::KeepEveryFile`](super::Command::KeepEveryFile) has been applied.
+    pub fn keeps_every_file(&self) -> bool {
+        self.keeps_every_file
+    }
+
+    pub(super) fn keep_every_file(&mut self) {
+        self.keeps_every_file = true;
+        Vec::from_iter(self.members().map(|it| it.disk)).into_iter().for_each(|it| self.reseat_disk(it));
+        self.replenish(None);
+    }
+
+    /// Why a disk cannot be destroyed: it holds a file that too few of the members or zones that stay are sure to have.
+    pub(super) fn depends_on(&self, disk: DiskId) -> Option<Hindrance> {
+        let is_scarce = |file: &&File| {
+            let sure = |source: &&Member| !source.leaving && !file.fetching.contains(&source.peer.id);
+            let staying = Vec::from_iter(self.sources(file).filter(sure));
+            staying.len() < FEWEST_STAYING || self.lack_a_second_zone(file, &staying)
+        };
+        let held = self.kept_files().map(|(_, file)| file).filter(|file| file.holders.contains(&disk));
+        let scarce = Vec::from_iter(held.filter(is_scarce));
+        let dataset = scarce.iter().find_map(|file| self.datasets_with(file).map(|(_, id)| id).min());
+        let upload = scarce.iter().flat_map(|file| &file.within).find_map(|whole| match whole {
+            Whole::Upload(id) => Some(*id),
+            Whole::File(_) => None,
+        });
+        dataset.map(Hindrance::Copies).or(upload.map(Hindrance::Parts))
+    }
+
+    /// How many files lack a copy that is still to be expected. None is expected of a file that no member has, nor from a
+    /// member that has tried in vain.
+    pub(super) fn files_being_copied(&self) -> u64 {
+        let awaits_a_copy = |file: &File| {
+            let able = self.members().filter(|member| self.can_hold(member, &file.stalled));
+            let sure = self.sure_holders(file).filter(|member| self.can_hold(member, &file.stalled));
+            sure.count() < able.take(COPIES).count()
+                && file.stalled.len() < MOST_STALLED
+                && self.sound_sources(file).next().is_some()
+        };
+        self.kept_files().filter(|(_, file)| awaits_a_copy(file)).count() as u64
+    }
+
+    /// The files that have no copy to spare, and that this disk is not known to hold.
+    pub(super) fn sought_from(&self, disk: DiskId) -> impl Iterator<Item = &Digest> {
+        let is_sought = move |file: &File| {
+            !file.holders.contains(&disk) && self.sound_sources(file).count() < FEWEST_STAYING
+        };
+        self.kept_files().filter(move |(_, file)| is_sought(file)).map(|(hash, _)| hash)
+    }
+}
