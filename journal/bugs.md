@@ -72,6 +72,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Lost data
 
+- [Commands destroyed files that they were not told to](bug-commands-destroy-other-files.md)
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)
 - [Former voters brought an old ledger back (open in part)](bug-former-voters.md)
 - [One empty disk founded a second cluster](bug-second-founding.md)
@@ -255,6 +256,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Memory and sharing
 
+- [Small tables aborted a node, or took its memory](bug-tables-take-nodes-down.md)
 - [A node passed its cgroup's limit before it stopped an evaluation](bug-overstated-memory.md)
 - [Work passed `--memory` within a task, and the wrong run was blamed](bug-memory-within-a-task.md)
 - [Deleted datasets filled every voter for good (open in part)](bug-deleted-datasets-stay-in-the-ledger.md)

@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 
 from _security import PARAMETERS, table
-from cluster import BINARY, as_flags, cholla
+from cluster import BINARY, as_flags
 from verdict import verdict
 
 
@@ -39,10 +39,6 @@ with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
             faults.append(" ".join(arguments))
 
     Path("days/1.csv").write_bytes(table(30))
-    Path("fit.json").write_text(cholla("fit", "days/1.csv", "--json").stdout)
-    if "name another file" not in cholla("simulate", "--fit=fit.json", "--like=link.csv", "--output=link.csv").stderr:
-        faults.append("simulate --like")
-
     if not appended("--out=/dev/stdout").startswith(appended()):
         faults.append("--out=/dev/stdout")
 

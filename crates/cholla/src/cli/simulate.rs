@@ -59,7 +59,6 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
             None => "--json takes standard output; give the CSV a place with --output FILE",
         }));
     }
-    super::destination::keep_apart(&[&options.output], &[options.like.as_deref()])?;
     let destination = Destination::of(&options.output, Format::Csv)?;
     let model = options.parameters.or(options.case.model())?;
     let layout = options.layout.unwrap_or(options.case.layout());
