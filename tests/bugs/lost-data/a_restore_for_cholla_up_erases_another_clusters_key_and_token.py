@@ -34,4 +34,4 @@ with tempfile.TemporaryDirectory() as folder:
     lost = [files_lost(tried, backup, "--dir", tried, "--nodes", 3)]
     lost.append(files_lost(mistyped, f"{backup}s", "--dir", mistyped))
 
-verdict(any(lost), f"of a key and a token, a restore erased {lost[0]}, and one that was refused {lost[1]}; right is none")
+verdict(any(lost), f"of a key and a token, a restore erased {lost[0]}, and one that was refused {lost[1]}")
