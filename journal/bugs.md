@@ -72,6 +72,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Lost data
 
+- [Acknowledged files were lost, and full disks stopped the cluster](bug-files-not-kept.md)
 - [Commands destroyed files that they were not told to](bug-commands-destroy-other-files.md)
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)
 - [Former voters brought an old ledger back (open in part)](bug-former-voters.md)
@@ -221,6 +222,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Hangs and losses
 
+- [One half-broken node or link stopped the work](bug-half-broken-nodes.md)
 - [A message that was too long was dropped, and asked for again for ever](bug-long-messages.md)
 - [Sound nodes were evicted, because heartbeats waited for arithmetic](bug-frozen-heartbeats.md)
 - [A sick node was never counted as lost](bug-sick-nodes.md)

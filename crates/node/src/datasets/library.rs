@@ -21,7 +21,7 @@ use super::content::{FILES, Verified};
 use super::disk::Disk;
 use super::files::{File, Files, Named};
 use super::parts::{Download, Parts};
-use super::repair::Repairs;
+use super::repairs::Repairs;
 use super::rows::Rows;
 use super::spread::Sources;
 use super::stored::{Stored, Uses};

@@ -13,6 +13,7 @@ mod members;
 mod ordering;
 mod parts;
 mod repair;
+mod repairs;
 mod rows;
 mod scrub;
 mod spread;

@@ -1,43 +1,19 @@
 //! Making the copies that the ledger orders, and telling it of copies that it does not know.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use api::Code;
 use ledger::{Dataset, Digest};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::Datasets;
 use super::spread::Sources;
 
-/// Copies that are checked or fetched at once. A restarted node is asked to check all of its own.
-const COPIES_AT_ONCE: usize = 4;
-const LACKS_AT_ONCE: usize = 16;
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 const GLANCE: Duration = Duration::from_millis(250);
-
-/// What a node's repairs share.
-pub struct Repairs {
-    copying: Semaphore,
-    /// Turns at telling the ledger that a copy is still lacking.
-    lacking: Semaphore,
-    /// Whether the node has told the ledger what its disk has, since it started.
-    has_declared: watch::Sender<bool>,
-    has_caught_up: AtomicBool,
-}
-
-impl Default for Repairs {
-    fn default() -> Self {
-        Self {
-            copying: Semaphore::new(COPIES_AT_ONCE),
-            lacking: Semaphore::new(LACKS_AT_ONCE),
-            has_declared: watch::Sender::default(),
-            has_caught_up: AtomicBool::default(),
-        }
-    }
-}
 
 impl Datasets {
     /// Makes the copy that the ledger wants here. Stopped when it is no longer wanted.
