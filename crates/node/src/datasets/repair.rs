@@ -1,7 +1,7 @@
 //! Making the copies that the ledger orders, and telling it of copies that it does not know.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use api::Code;
@@ -9,7 +9,7 @@ use ledger::{Dataset, Digest};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::Datasets;
+use super::library::Datasets;
 use super::spread::Sources;
 
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
