@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{AtFlags, CWD};
 
 use super::ailments::Ailments;
-use super::disk::check_room;
+use super::room::check_room;
 use crate::memory::{Account, Reservation};
 
 /// A longer file goes to disk, unless the disk is full.

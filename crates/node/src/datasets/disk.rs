@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,13 +13,10 @@ use parking_lot::Mutex;
 
 use super::ailments::Ailments;
 use super::content::{Draft, Verified};
+use super::room::check_room;
 use crate::memory::Account;
 
 const UNFINISHED: &str = "part";
-/// Datasets leave one part in this many of a disk free, so that the ledger can grow.
-const FREE_SHARE: u64 = 20;
-/// They need leave no more than this.
-const MOST_FREE: u64 = 256 << 20;
 /// Checking this much of a file counts as progress.
 const STEP_BYTES: u64 = 4 << 20;
 const PAGE: usize = 4096;
@@ -31,17 +28,6 @@ pub struct Disk {
     /// The files whose saving has begun since the last inventory. Held while erasing.
     saves: Arc<Mutex<HashSet<Digest>>>,
     progress: Arc<AtomicU64>,
-}
-
-/// Fails unless the disk of a `folder` can take so many `bytes` of a dataset.
-pub(super) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
-    // Some file systems do not tell their size.
-    let Some(disk) = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0) else { return Ok(()) };
-    let kept_free = (disk.f_blocks.saturating_mul(disk.f_frsize) / FREE_SHARE).min(MOST_FREE);
-    if disk.f_bavail.saturating_mul(disk.f_frsize) < bytes + kept_free {
-        return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"));
-    }
-    Ok(())
 }
 
 /// A check of one file that is under way.

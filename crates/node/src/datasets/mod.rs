@@ -14,6 +14,7 @@ mod ordering;
 mod parts;
 mod repair;
 mod repairs;
+mod room;
 mod rows;
 mod scrub;
 mod spread;
