@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
 use table::Allowance;
 
-use super::{Job, Limits, Message, PIECE, allocator, receive, send};
+use super::allocator;
+use super::protocol::{Job, Limits, Message, PIECE, receive, send};
 
 /// The process's stacks and static data, and the node's buffers for talking to it.
 const UNCOUNTED: u64 = 3 << 20;

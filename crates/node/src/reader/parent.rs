@@ -11,7 +11,8 @@ use api::{Code, Error, invalid};
 use bytes::Bytes;
 use rustix::process::Signal;
 
-use super::{COMMAND, Job, Limits, Message, PIECE, allocator, receive, send};
+use super::allocator;
+use super::protocol::{COMMAND, Job, Limits, Message, PIECE, receive, send};
 use crate::datasets::Content;
 use crate::memory::CountedChild;
 
