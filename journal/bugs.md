@@ -249,6 +249,11 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A map that ended without a quorum was failed](bug-map-in-an-outage.md)
 - [A node that doubted its seeds was given work, and never did it](bug-enrolled-in-doubt.md)
 - [An outage is reported as faulty memory](bug-outage-taken-for-damage.md)
+- [A node that nobody can call stops the work](bug-closed-port.md)
+- [A stalled log hangs evaluations](bug-stalled-log.md)
+- [A voter on a slow link never catches up](bug-slow-voter.md)
+- [One cut link stops a large evaluation in a gang of two](bug-cut-in-a-gang-of-two.md)
+- [A loss half way through an upgrade gets no heir](bug-no-heir-amid-an-upgrade.md)
 - [An upgrade priced unfinished work by its rows](bug-priced-anew.md)
 - [A stalled fit did not say what it waited for](bug-silent-fit.md)
 - [Python and R did not say what a fit waits for](bug-clients-hide-a-wait.md)
