@@ -27,6 +27,8 @@ use crate::{Config, Error, Folder, seat};
 const LONGEST_COMMAND: usize = 1 << 20;
 /// Files that one query asks about.
 const MOST_DIGESTS: usize = 4096;
+/// The longest wait for a leader that may not know a query, before its build is looked up.
+const NEW_QUERY_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Takes the one kind of reply that a request can have.
 macro_rules! expect {
@@ -75,7 +77,7 @@ impl Ledger {
         context.serve(Service::Beats, answer_call);
         context.serve(Service::Calls, answer_call);
         let (router, presence) = (Arc::new(Router::new(context.clone())), Arc::new(Presence::default()));
-        tokio::spawn(presence.clone().keep(context.clone(), router.clone()));
+        transport::spawn_vital(presence.clone().keep(context.clone(), router.clone()));
         let _running = Arc::new(context.stop.clone().drop_guard());
         Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), room: None, _running })
     }
@@ -326,6 +328,48 @@ impl Ledger {
         self.write(Command::Lacks { member: self.me(), hash }).await.map(drop)
     }
 
+    /// The file that is recorded at this place in one of the caller's uploads.
+    pub async fn part(&self, caller: &Caller, id: UploadId, part: usize) -> Result<Option<Dataset>, Error> {
+        let reply = self.read_or(Query::Part(caller.clone(), id, part), Reply::Datasets(Vec::new())).await;
+        expect!(reply, Datasets).map(|mut files| files.pop())
+    }
+
+    /// Whether some dataset or upload has this file.
+    pub async fn is_kept(&self, hash: Digest) -> Result<bool, Error> {
+        expect!(self.read_or(Query::IsKept(hash), Reply::Flag(false)).await, Flag)
+    }
+
+    /// How many files lack a copy that is still to be expected.
+    pub async fn files_being_copied(&self) -> Result<u64, Error> {
+        expect!(self.read_or(Query::FilesBeingCopied, Reply::Count(0)).await, Count)
+    }
+
+    /// A page of the files that have no copy to spare, and that this node's disk is not known to hold. It is empty at the end.
+    pub async fn sought(&self, after: Option<Digest>) -> Result<Vec<Dataset>, Error> {
+        let query = Query::Sought { disk: self.disk(), after };
+        expect!(self.read_or(query, Reply::Datasets(Vec::new())).await, Datasets)
+    }
+
+    /// For a query that is new in format 18. An earlier leader leaves it unanswered, so this gives `otherwise` if the answer
+    /// is late and the leader runs another build.
+    async fn read_or(&self, query: Query, otherwise: Reply) -> Outcome {
+        let (config, nobody) = (self.config(), Caller { owner: String::new(), role: Role::Analyst });
+        let is_led_by_another_build = |status: Status| {
+            let leader = status.members.iter().find(|member| member.peer.address == status.leader);
+            leader.is_some_and(|leader| leader.profile.build != config.profile.build)
+        };
+        let in_vain = async {
+            sleep(config.tick().min(NEW_QUERY_PATIENCE)).await;
+            while !self.status(&nobody).await.is_ok_and(is_led_by_another_build) {
+                sleep(config.failure_timeout).await;
+            }
+        };
+        tokio::select! {
+            outcome = self.read(query) => outcome,
+            () = Box::pin(in_vain) => Ok(otherwise),
+        }
+    }
+
     /// The files that this node's disk is to hold.
     pub async fn held(&self) -> Result<Vec<Digest>, Error> {
         let mut all = Vec::new();
@@ -554,6 +598,12 @@ impl Ledger {
     /// Says which of this node's runs have not begun to compute. Admission may recall those for another analyst.
     pub fn report_preparing(&self, mut runs: impl Iterator<Item = RunId>) {
         self.context.health.lock().preparing = std::array::from_fn(|_| runs.next().unwrap_or(0));
+    }
+
+    /// How long a member of a gang may be silent before another [complains](Self::complain). The leader notices a dead
+    /// one long before that, so this is for a living one that no relay can reach.
+    pub fn link_patience(&self) -> Duration {
+        4 * self.context.config.failure_timeout
     }
 
     /// Says that a member of a run's gang cannot be reached. Repeat it for as long as that lasts.

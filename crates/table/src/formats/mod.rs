@@ -1,5 +1,6 @@
 //! The kinds of file. Each gives a header, and then parts of the wanted columns. None says what a cell means.
 
+mod footer;
 pub mod frame;
 mod header;
 pub mod many;
@@ -7,6 +8,7 @@ mod packing;
 mod pages;
 mod parquet;
 mod text;
+mod thrift;
 mod top;
 mod totals;
 mod workbook;
@@ -45,7 +47,7 @@ impl Format {
         let other = |kind: &str, advice: &str| Err(refused(format!("the file is {kind}; {advice}")));
         let mut stand_in = None;
         let packing = match &start[..] {
-            [b'P', b'A', b'R', b'1', ..] => return parquet::open(file, allowance),
+            [b'P', b'A', b'R', b'1', ..] => return parquet::open(file),
             [0x1f, 0x8b, ..] => Packing::Gzip,
             [b'B', b'Z', b'h', b'1'..=b'9', ..] => Packing::Bzip2,
             [0xfd, b'7', b'z', b'X', b'Z', ..] => Packing::Xz,
