@@ -314,6 +314,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One small negative reading lets a code for gaps be fitted](bug-one-small-negative-reading-lets-a-code-for-gaps-be-fitted.md)
 - [Polygons change the size of a GeoTIFF's cells](bug-polygons-change-the-size-of-a-geotiffs-cells.md)
 - [Regions beside a map ignore the number of draws](bug-regions-beside-a-map-ignore-the-number-of-draws.md)
+- [A Parquet file's zone is forgotten](bug-a-parquet-files-zone-is-forgotten.md)
 - [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)

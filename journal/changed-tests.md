@@ -236,3 +236,12 @@ Someone who wrote none of them read these changes. An old form was run only wher
 | `wild_noise.py` | As strict. `missing=none` only keeps the upload from refusing a wild value as a code for a gap. The cases, reference and limits are the same. Forty cases (seed 270731) were all answered, within 0.28 of their bounds |
 | `millions.py` | Another algorithm. On 100,000 sites it is within 1e-15 of `exact/fourier.py` |
 | `multiscale_tampering.rs`, `test_tutorial.py`, `test_network.py`, `test_large_panels.py`, and the other Rust tests | New interfaces or shared helpers, with the same limits and more cases |
+
+## After 555d46dc: the reading of tables
+
+Someone who did not write these two changes read them.
+
+| Test | Verdict |
+|---|---|
+| `columns_that_are_not_wanted_tell_the_decimal_mark_too`, now `only_columns_that_are_wanted_tell_the_decimal_mark` | The old form demanded the bug: that an unused column settles `1,234`. The new one keeps both its checks with that column in use, and adds the refusal without it |
+| `test_files.py`, "a zone only in the data" | As strict: one exact time, through all three doors. The old form read a date at new sites as midnight in UTC, for data in Tokyo. It is now midnight in Tokyo, 15 hours after the data's first time |

@@ -105,7 +105,7 @@ foreseen <- function(header, wanted, ...) {
 # A frame's numbers and labels keep their `native` type.
 as_received <- function(found, native) {
   if (is.null(found$numbers)) return(native)
-  if (found$holds == "moments") return(.POSIXct(found$numbers, zone_as_written(found$offsets)))
+  if (found$holds == "moments") return(.POSIXct(found$numbers, zone_as_written(found)))
   if (is.numeric(native)) return(`is.na<-`(native, which(is.na(found$numbers) & !is.na(native))))
   if (found$holds == "numbers") return(found$numbers)
   labels <- if (found$storage == "text" && !is_unread(native)) native[as.integer(found$rows)] else from_utf8(found$spellings)

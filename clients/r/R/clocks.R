@@ -3,9 +3,11 @@
 # The zone of moments that were written with different offsets. It is another name for UTC.
 SEVERAL_OFFSETS <- "Etc/Universal"
 
-# The zone of moments that the cluster has read, from their least and greatest offset in seconds.
-zone_as_written <- function(offsets) {
-  offsets <- unique(as.integer(unlist(offsets)))
+# The zone of moments that the cluster has `found`: its name, or else their least and greatest offset in seconds.
+zone_as_written <- function(found) {
+  name <- found[["zone"]]
+  if (!is.null(name)) return(if (name %in% OlsonNames()) name else SEVERAL_OFFSETS)
+  offsets <- unique(as.integer(unlist(found$offsets)))
   if (all(offsets == 0)) return("UTC")
   if (length(offsets) > 1) return(SEVERAL_OFFSETS)
   # POSIX counts westwards.
@@ -25,7 +27,8 @@ on_clock_of <- function(zone, moments, found, name) {
   refuse_cell(moments, name, found$storage == "text" & local != moments, advice)
   is_shown <- function(later) !is.na(local) & shown(local + later, zone) == clock
   # When summer time begins or ends, a clock skips some times, or shows them twice.
-  is_doubtful <- zone == SEVERAL_OFFSETS | !is_shown(0) | is_shown(-3600) | is_shown(3600) | length(found$offsets) > 0 & local != moments
+  is_shown_once <- is_shown(0) & !is_shown(-3600) & !is_shown(3600)
+  is_doubtful <- zone == SEVERAL_OFFSETS | !is_shown_once | length(found$offsets) > 0 & local != moments
   reason <- "names no time zone, and the data's clock does not settle it; give every time its offset, as in +01:00"
   refuse_cell(moments, name, is_doubtful & !is.na(moments), reason)
   local

@@ -14,6 +14,7 @@
 
 mod cells;
 mod census;
+mod clock;
 mod codes;
 mod doubts;
 mod error;
@@ -32,6 +33,7 @@ mod uses;
 pub mod wire;
 
 pub use cells::labels::for_spreadsheet;
+pub use clock::Clock;
 pub use error::{Error, Result};
 pub use levels::Levels;
 pub use meaning::{Holds, Labels};

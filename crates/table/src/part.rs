@@ -30,6 +30,8 @@ pub enum Storage {
 pub(crate) struct Heading {
     pub name: String,
     pub storage: Storage,
+    /// See [`Clock::zone`](crate::Clock::zone).
+    pub zone: Option<String>,
 }
 
 /// One column of a part.

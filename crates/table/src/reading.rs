@@ -42,6 +42,7 @@ pub struct Table {
     format: Format,
     names: Vec<String>,
     storages: Vec<Storage>,
+    zones: Vec<Option<String>>,
     pub(crate) options: Options,
     interface: Interface,
     gaps: Gaps,
@@ -90,8 +91,8 @@ impl Table {
         interface: Interface,
         allowance: Allowance,
     ) -> Self {
-        let (mut names, storages): (Vec<String>, _) =
-            header.into_iter().map(|it| (it.name, it.storage)).unzip();
+        let (mut names, storages, zones): (Vec<String>, _, _) =
+            header.into_iter().map(|it| (it.name, it.storage, it.zone)).multiunzip();
         let alike = (0..names.len()).into_group_map_by(|&place| folded(&tidied(&names[place])));
         for name in expected {
             if let Some(&[place]) = alike.get(&folded(&tidied(name))).map(Vec::as_slice)
@@ -100,7 +101,7 @@ impl Table {
                 names[place].clone_from(name);
             }
         }
-        Self { format, names, storages, gaps: Gaps::new(&options), options, interface, allowance }
+        Self { format, names, storages, zones, gaps: Gaps::new(&options), options, interface, allowance }
     }
 
     /// The names of its columns.
@@ -243,10 +244,11 @@ impl Table {
         }
         let geographic = request.sites.as_ref().is_some_and(|sites| sites.geographic);
         let setting = self.setting(request, &censuses);
-        let meaning = |(place, census)| {
+        let meaning = |(place, census): (usize, &Census)| {
             let axis = axes.filter(|_| geographic).and_then(|axes| axes.iter().position(|&it| it == place));
             let degrees = axis.map(|axis| [Degrees::Longitude, Degrees::Latitude][axis]);
-            Column { census, degrees, setting: &setting }.meaning()
+            let zone = self.zones[self.find(&census.wanted.name)?].as_deref();
+            Column { census, degrees, zone, setting: &setting }.meaning()
         };
         let (columns, conversions) = censuses.iter().enumerate().map(meaning).collect::<Result<_>>()?;
         let is_settled = self.gaps.has_origin || self.gaps.others_are_meant || request.of_new_sites;

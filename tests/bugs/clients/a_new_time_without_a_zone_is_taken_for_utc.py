@@ -1,4 +1,4 @@
-"""Where the data's times have an offset, a new time without one is read on that clock, at the shell, in Python and in R."""
+"""Where the data's times have an offset, a new time without one is read on that clock, through every door."""
 
 import cholla
 import numpy as np
@@ -56,7 +56,8 @@ with node() as folder:
                 f"""d <- transform(read.csv("data.csv"), time = as.POSIXct(substr(time, 1, 19), "{ZONE}"))
           when <- as.POSIXct("{WHEN}", "{ZONE}")
           write.csv(cbind(read.csv("places.csv"), time = {written}), "from_r.csv", row.names = FALSE)
-          predict(cholla(value ~ 1, d, covariance = "spacetime", effects = "none", fixed = c(p, time_range = {DAYS})), "from_r.csv")$mean""",
+          fit <- cholla(value ~ 1, d, covariance = "spacetime", effects = "none", fixed = c(p, time_range = {DAYS}))
+          predict(fit, "from_r.csv")$mean""",
             ),
             right,
         )

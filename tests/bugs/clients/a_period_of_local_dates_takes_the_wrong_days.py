@@ -1,4 +1,4 @@
-"""The ends of a period are on the data's clock, so days that are stamped at local midnight give the same means in any zone."""
+"""The ends of a period are on the data's clock, so days from local midnight give the same means in any zone."""
 
 import pandas as pd
 from _maps_common import FLAGS, PARAMETERS, Dense, Findings, measured, node, shell, sites

@@ -27,6 +27,7 @@ with node() as folder:
     table.to_parquet(folder / "data.parquet")
     for file in "data.csv", "data.parquet", "dat*.parquet":
         findings.loglik(f"{file} in Python", in_python(folder / file), right)
-        in_r = f'cholla_likelihood(value ~ I(format(as.Date(time), "%u") > "5"), "{file}", covariance = "spacetime")(c(p, time_range = 0.3))'
+        formula = 'value ~ I(format(as.Date(time), "%u") > "5")'
+        in_r = f'cholla_likelihood({formula}, "{file}", covariance = "spacetime")(c(p, time_range = 0.3))'
         findings.loglik(f"{file} in R", r(folder, in_r), right)
 verdict(findings.is_bug, findings.seen)

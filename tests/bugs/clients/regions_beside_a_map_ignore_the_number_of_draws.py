@@ -23,7 +23,8 @@ with node(threads=4) as folder:
     few, many = (
         predicted(*words, "--out", folder / "map.csv") for words in (["--grid=10", "--draws=3"], ["--grid=510x510"])
     )
+outcome = many.get("error", {}).get("message", "answered")
 verdict(
     not warns(few) or "error" in many,
-    f"3 draws beside a map: {'a' if warns(few) else 'no'} warning; 260,100 cells: {many.get('error', {}).get('message', 'answered')}",
+    f"3 draws beside a map: {'a' if warns(few) else 'no'} warning; 260,100 cells: {outcome}",
 )

@@ -1,4 +1,7 @@
-"""One file through the shell, Python and R. Each gives None for a refusal. `reading` has options such as {"decimal": "comma"}."""
+"""One file through the shell, Python and R. Each gives None for a refusal.
+
+`reading` has options such as {"decimal": "comma"}.
+"""
 
 import cholla
 import cluster

@@ -187,7 +187,7 @@ def _received(found: Any, native: "Column | None", name: str, index: "pd.Index[A
         return native
     numbers: Column = pd.Series(found["numbers"], index, name=name, copy=False)
     if found["holds"] == "moments":
-        return clocks.as_written(pd.Series((found["numbers"] * 1e6).round().astype("datetime64[us]"), index, name=name), found.get("offsets"))
+        return clocks.as_written(pd.Series((found["numbers"] * 1e6).round().astype("datetime64[us]"), index, name=name), found)
     if native is not None and (is_numeric_dtype(native) or not _is_text(native)):
         is_code = numbers.isna().to_numpy() & native.notna().to_numpy()
         return (native.convert_dtypes() if is_integer_dtype(native) else native).mask(is_code) if is_code.any() else native

@@ -1,7 +1,8 @@
-"""The clock of a column of moments. A formula may take their hour or their day, and new times without a zone are read on it."""
+"""The clock of a column of moments. Formulas take hours and days on it, and new times without a zone are on it."""
 
 from datetime import timedelta, timezone, tzinfo
 from typing import Any
+from zoneinfo import available_timezones
 
 import pandas as pd
 
@@ -11,14 +12,16 @@ SEVERAL_OFFSETS = "Etc/Universal"
 """The zone of moments that were written with different offsets. It is another name for UTC, so a saved fit keeps it."""
 
 
-def as_written(moments: "pd.Series[Any]", offsets: list[int] | None) -> "pd.Series[Any]":
-    """Moments that the cluster has read, in the zone that their least and greatest offset tell. Those in UTC get none."""
-    least, most = offsets or (0, 0)
-    if least == most == 0:
+def as_written(moments: "pd.Series[Any]", found: Any) -> "pd.Series[Any]":
+    """Moments in the zone that the cluster has `found` by its name or by their offsets. Those in UTC get none."""
+    least, most = found.get("offsets") or (0, 0)
+    if name := found.get("zone"):
+        zone = name if name in available_timezones() else SEVERAL_OFFSETS
+    elif least == most == 0:
         return moments
-    return moments.dt.tz_localize("UTC").dt.tz_convert(
-        timezone(timedelta(seconds=least)) if least == most else SEVERAL_OFFSETS
-    )
+    else:
+        zone = timezone(timedelta(seconds=least)) if least == most else SEVERAL_OFFSETS
+    return moments.dt.tz_localize("UTC").dt.tz_convert(zone)
 
 
 def check_has_one(column: "pd.Series[Any]") -> None:
@@ -31,7 +34,7 @@ def check_has_one(column: "pd.Series[Any]") -> None:
 
 
 def read_on(zone: tzinfo, moments: "pd.Series[Any]", found: Any) -> "pd.Series[Any]":
-    """Naive moments of new sites, on the clock of the data's `zone` unless the cluster has `found` them to be in UTC."""
+    """Naive moments of new sites, on the clock of the data's `zone` unless the cluster has `found` them in UTC."""
     in_utc = moments.dt.tz_localize("UTC")
     if found.get("zoned"):
         return in_utc
@@ -39,6 +42,7 @@ def read_on(zone: tzinfo, moments: "pd.Series[Any]", found: Any) -> "pd.Series[A
     is_doubtful = local.isna() | (str(zone) == SEVERAL_OFFSETS) | ((local != in_utc) & bool(found.get("offsets")))
     if (is_doubtful & moments.notna()).any():
         raise InvalidInput(
-            f"a time in {moments.name!r} names no time zone, and the data's clock does not settle it; give every time its offset, as in +01:00"
+            f"a time in {moments.name!r} names no time zone, and the data's clock does not settle it; "
+            "give every time its offset, as in +01:00"
         )
     return local

@@ -54,6 +54,12 @@ pub fn open(
         allowance.take(new.iter().map(|it| 512 + 4 * it.name.len() as u64).sum())?;
         known.extend(new.iter().map(|it| alike(&it.name)));
         many.header.extend(new);
+        let zones: HashMap<_, _> = header.iter().map(|it| (alike(&it.name), &it.zone)).collect();
+        for own in many.header.iter_mut().filter(|own| own.zone.is_some()) {
+            if zones.get(&alike(&own.name)) != Some(&&own.zone) {
+                own.zone = None;
+            }
+        }
         // A day on which a column happened to be whole.
         let rounded = header.iter().filter(|it| it.storage == Storage::Rounded);
         let rounded: HashSet<_> = rounded.map(|it| alike(&it.name)).collect();
@@ -129,7 +135,7 @@ impl Many {
 
     /// Where a file with this `header` has the table's column at a `place`.
     fn place_in(&self, header: &[Heading], place: usize) -> Result<usize> {
-        let Heading { name, storage } = &self.header[place];
+        let Heading { name, storage, .. } = &self.header[place];
         let column = self.interface.column(name);
         match find(header, name).map(|found| (found, header[found].storage)) {
             None => Err(refused(format!(

@@ -12,12 +12,13 @@ use arrow_array::{Array, ArrayRef};
 use arrow_cast::cast;
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_schema::{DataType, Field, Schema, TimeUnit};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use itertools::Itertools;
-use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, ProjectionMask};
 use parquet::basic::{Encoding, LogicalType, Type as Physical};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
@@ -76,11 +77,21 @@ pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
     let about = guarded(unreadable, || {
         let stated = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new()).map_err(unreadable)?;
         let fields = stated.schema().fields().iter().zip(stated.parquet_schema().root_schema().get_fields());
-        let fields = fields.map(|(field, stored)| {
+        let written = written_schema(&stated);
+        let fields = fields.enumerate().map(|(place, (field, stored))| {
+            // Parquet has no unit of seconds, and the library forgets the zone of a column whose unit was changed.
+            let written = written.as_ref().and_then(|it| it.fields().get(place));
+            let written_zone = match written.map(|it| simplest(it.data_type())) {
+                Some(DataType::Timestamp(_, zone)) => zone,
+                _ => None,
+            };
             // Nanoseconds would wrap round outside the years 1678 to 2262.
             let is_int96 = stored.is_primitive() && stored.get_physical_type() == Physical::INT96;
             let kind = match simplest(field.data_type()) {
-                DataType::Timestamp(_, zone) if is_int96 => DataType::Timestamp(TimeUnit::Microsecond, zone),
+                DataType::Timestamp(unit, zone) => DataType::Timestamp(
+                    if is_int96 { TimeUnit::Microsecond } else { unit },
+                    written_zone.or(zone),
+                ),
                 kind => kind,
             };
             Field::clone(field).with_data_type(kind)
@@ -90,10 +101,26 @@ pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
     })?;
     let fields =
         about.schema().fields().iter().enumerate().filter(|(_, field)| !field.data_type().is_nested());
-    let heading =
-        |field: &Field| Heading { name: field.name().trim().into(), storage: storage(field.data_type()) };
+    let heading = |field: &Field| Heading {
+        name: field.name().trim().into(),
+        storage: storage(field.data_type()),
+        zone: named_zone(field.data_type()),
+    };
     let (plain, header) = fields.map(|(place, field)| (place, heading(field))).unzip();
     Ok((Format::Parquet(Parquet { file, about, plain }), header))
+}
+
+/// The types that the columns had in the program that wrote them, if it says.
+fn written_schema(about: &ArrowReaderMetadata) -> Option<Schema> {
+    let pairs = about.metadata().file_metadata().key_value_metadata()?;
+    let encoded = pairs.iter().rfind(|pair| pair.key == ARROW_SCHEMA_META_KEY)?.value.as_ref()?;
+    arrow_ipc::convert::try_schema_from_ipc_buffer(&BASE64_STANDARD.decode(encoded).ok()?).ok()
+}
+
+/// Offsets say all that there is to say of UTC and of a zone such as `+01:00`.
+fn named_zone(kind: &DataType) -> Option<String> {
+    let DataType::Timestamp(_, Some(zone)) = kind else { return None };
+    (!zone.starts_with(['+', '-']) && !zone.ends_with("UTC")).then(|| zone.to_string())
 }
 
 /// Categories are read as their values, and text as views of its pages, so that a long label is not copied for each row.

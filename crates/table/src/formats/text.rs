@@ -72,8 +72,11 @@ pub fn open(
         )));
     }
     allowance.take(256 * header.names.len() as u64)?;
-    let headings =
-        header.names.iter().map(|name| Heading { name: name.clone(), storage: Storage::Untyped }).collect();
+    let headings = header
+        .names
+        .iter()
+        .map(|name| Heading { name: name.clone(), storage: Storage::Untyped, zone: None })
+        .collect();
     let top = Top::new(&header, &start, options);
     let units = top.units().unwrap_or_default();
     let marks = top.decimal_marks(!units.is_empty());

@@ -15,7 +15,7 @@ use crate::census::{Census, Content};
 use crate::error::{Sighting, refused};
 use crate::part::{Cell, Part};
 use crate::sites::Degrees;
-use crate::{Dates, Decimal, Error, Interface, Options, Result, Storage, Use};
+use crate::{Clock, Dates, Decimal, Error, Interface, Options, Result, Storage, Use};
 
 /// What the doubles of a column stand for. NaN is always a gap.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -28,10 +28,9 @@ pub enum Holds {
     },
     /// Seconds since 1970, in UTC. One that names no zone is counted as if its clock were UTC's.
     Moments {
-        /// Whether all of them named their zone.
-        zoned: bool,
-        /// The least and the greatest of their offsets from UTC, in seconds, if any has one.
-        offsets: Option<[i32; 2]>,
+        /// Their zone.
+        #[serde(flatten)]
+        clock: Clock,
         /// The most whole days that any stands for: none if all have a time of day.
         #[serde(skip)]
         days: u8,
@@ -99,6 +98,8 @@ pub(crate) struct Setting<'a> {
 pub(crate) struct Column<'a> {
     pub census: &'a Census<'a>,
     pub degrees: Option<Degrees>,
+    /// See [`Clock::zone`].
+    pub zone: Option<&'a str>,
     pub setting: &'a Setting<'a>,
 }
 

@@ -3,7 +3,7 @@
 use super::{Column, Conversion, Holds, Meaning};
 use crate::cells::moments;
 use crate::error::Sighting;
-use crate::{Dates, Error, Interface, Result, Use};
+use crate::{Clock, Dates, Error, Interface, Result, Use};
 
 impl Column<'_> {
     pub(super) fn times(&self) -> Result<Meaning> {
@@ -86,14 +86,12 @@ impl Column<'_> {
             ));
         }
         let conversion = Conversion::Moments { order, has_stated: orders.len() == 1 };
-        Ok((
-            Holds::Moments {
-                zoned: calendar.zoneless.is_none(),
-                offsets: calendar.offsets,
-                days: calendar.days,
-            },
-            conversion,
-        ))
+        let clock = Clock {
+            zoned: calendar.zoneless.is_none(),
+            offsets: calendar.offsets,
+            zone: self.zone.map(String::from),
+        };
+        Ok((Holds::Moments { clock, days: calendar.days }, conversion))
     }
 
     pub(super) fn either_order(&self) -> String {

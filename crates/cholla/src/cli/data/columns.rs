@@ -7,14 +7,14 @@ use covariance::MAX_COVARIATES;
 use geometry::CellProblem;
 use itertools::Itertools;
 use rayon::prelude::*;
-use table::{Holds, Levels, Options, Spelling, Use, Wanted};
+use table::{Clock, Holds, Levels, Options, Spelling, Use, Wanted};
 
 use super::file::Cells;
 use super::rows::Rows;
 
 /// A covariate under one of these names would be read as something else.
 const RESERVED: [&str; 7] = ["x", "y", "z", "lon", "lat", "value", "intercept"];
-const SECONDS_A_DAY: f64 = 86_400.0;
+pub const SECONDS_A_DAY: f64 = 86_400.0;
 
 /// One of the user's columns, and what it becomes.
 #[derive(Clone, PartialEq)]
@@ -34,8 +34,8 @@ enum Kind {
     Number,
     /// Standard deviations, which become variances.
     Squared,
-    /// Dates or moments, which become days. It has the least and the greatest of the data's offsets from UTC.
-    Days([i32; 2]),
+    /// Dates or moments, which become days. Those that name no zone are on this clock, which is the data's.
+    Days(Clock),
     /// Each level becomes a column of zeros and ones, but for the first if that is the reference.
     Factor {
         levels: Levels,
@@ -104,8 +104,8 @@ impl Column {
     pub fn learn(&mut self, cells: &Cells, has_constant: &mut bool) -> Result<(), Error> {
         let Some(levels) = cells.levels_in_use() else {
             match self.wanted.uses[0] {
-                Use::Time if let Holds::Moments { offsets, .. } = cells.holds => {
-                    (self.kind, self.wanted.dated) = (Kind::Days(offsets.unwrap_or_default()), Some(true));
+                Use::Time if let Holds::Moments { clock, .. } = &cells.holds => {
+                    (self.kind, self.wanted.dated) = (Kind::Days(clock.clone()), Some(true));
                 }
                 Use::Time => self.wanted.dated = Some(false),
                 Use::Term => self.wanted.uses = vec![Use::Number],
@@ -142,13 +142,17 @@ impl Column {
             Kind::Number => return Ok(cells.numbers),
             // A negative one stays so, and is refused as a variance.
             Kind::Squared => return each(|it| if it >= 0.0 { it * it } else { it }, cells.numbers),
-            Kind::Days(offsets) => {
-                let ahead = f64::from(self.lacking_offset(&cells.holds, *offsets)?);
-                return Ok(cells
-                    .numbers
-                    .into_iter()
-                    .map(|seconds| (seconds - ahead) / SECONDS_A_DAY)
-                    .collect());
+            Kind::Days(own) => {
+                let Holds::Moments { clock, .. } = &cells.holds else { unreachable!("it must be dated") };
+                let days = |(index, &seconds): (usize, &f64)| match own.settle(clock, seconds) {
+                    Ok(seconds) => Ok(seconds / SECONDS_A_DAY),
+                    Err(doubt) => Err(invalid(format!(
+                        "{}, column `{}`: the time names no time zone, and {doubt}; give every time its offset, as in +01:00",
+                        rows.name(index),
+                        self.source()
+                    ))),
+                };
+                return cells.numbers.iter().enumerate().map(days).collect();
             }
             Kind::Factor { levels, .. } => (levels, &None),
             Kind::Ranked(levels) => {
@@ -178,7 +182,10 @@ impl Column {
                         "is not among the levels of the data ({}), or could be several of them",
                         levels.spellings.join(", ")
                     ),
-false if self.is_open => "is spelt nearly as a level of the data is; write them alike, or say --spelling ignore or --spelling keep".into(),
+                    false if self.is_open => {
+                        let advice = "write them alike, or say --spelling ignore or --spelling keep";
+                        format!("is spelt nearly as a level of the data is; {advice}")
+                    }
                     false => CellProblem::UnknownReplicate.to_string(),
                 };
                 let (row, label) = (rows.name(index), &cells.labels().spellings[code as usize]);
@@ -186,20 +193,6 @@ false if self.is_open => "is spelt nearly as a level of the data is; write them 
             }
         };
         cells.numbers.iter().enumerate().map(number).collect()
-    }
-
-    /// The offset that times lack if they name no zone. They are on the clock of the data, which has these `offsets`.
-    fn lacking_offset(&self, times: &Holds, offsets: [i32; 2]) -> Result<i32, Error> {
-        let doubt = match (times, offsets) {
-            (Holds::Moments { zoned: true, .. }, _) | (_, [0, 0]) => return Ok(0),
-            (Holds::Moments { offsets: Some(_), .. }, _) => "others are in UTC, unlike the data's",
-            (_, [least, most]) if least == most => return Ok(least),
-            _ => "the data's times have several offsets",
-        };
-        Err(invalid(format!(
-            "a time in `{}` names no time zone, and {doubt}; give every time its offset, as in +01:00",
-            self.source()
-        )))
     }
 
     /// The columns that it becomes.

@@ -6,8 +6,9 @@ use api::Error;
 use geometry::{Columns, TIME};
 use table::Holds;
 
-use super::columns::Column;
-use super::{Data, converted};
+use super::columns::{Column, SECONDS_A_DAY};
+use super::file::Cells;
+use super::{Data, Rows, converted};
 use crate::cli::invalid;
 
 impl Data {
@@ -62,14 +63,26 @@ impl Data {
         Ok(all)
     }
 
-    /// A time as the user typed it, in the model's unit, and the whole days that it stands for: none for a number, or with
-    /// a time of day. The model must be in time.
-    pub fn time_of(&self, text: &str) -> Result<(f64, u8), Error> {
+    /// A time as the user typed it, in the model's unit. The model must be in time.
+    pub fn time_of(&self, text: &str) -> Result<f64, Error> {
+        let (time, rows, cells) = self.typed_time(text)?;
+        Ok(converted(&time, cells, &rows)?[0][0])
+    }
+
+    /// The midnight that ends a date or a month. Nothing for a number, or with a time of day.
+    pub fn midnight_after(&self, text: &str) -> Result<Option<f64>, Error> {
+        let (time, rows, mut cells) = self.typed_time(text)?;
+        let Holds::Moments { days: days @ 1.., .. } = cells[0].holds else { return Ok(None) };
+        // The days are added on the clock, since one of them may have 23 or 25 hours.
+        cells[0].numbers[0] += f64::from(days) * SECONDS_A_DAY;
+        Ok(Some(converted(&time, cells, &rows)?[0][0]))
+    }
+
+    fn typed_time(&self, text: &str) -> Result<([Column; 1], Rows, Vec<Cells>), Error> {
         let mut time = [self.time().expect("the model is in time").clone()];
         time[0].wanted.clock = None;
         let (rows, cells) = self.read_cells(&time, &[(time[0].source().into(), text.into())])?;
-        let days = if let Holds::Moments { days, .. } = cells[0].holds { days } else { 0 };
-        Ok((converted(&time, cells, &rows)?[0][0], days))
+        Ok((time, rows, cells))
     }
 
     fn time(&self) -> Option<&Column> {

@@ -50,8 +50,10 @@ impl Period {
         }
         let ends =
             period.split_once(',').ok_or_else(|| invalid("--period must be like 2005-01-01,2005-12-31"))?;
-        let read = |text| data.time_of(text).map_err(|why| invalid(format!("in --period: {why}")));
-        let ((first, _), (last, days)) = (read(ends.0)?, read(ends.1)?);
+        let in_period = |why| invalid(format!("in --period: {why}"));
+        let (first, last) =
+            (data.time_of(ends.0).map_err(in_period)?, data.time_of(ends.1).map_err(in_period)?);
+        let midnight = data.midnight_after(ends.1).map_err(in_period)?;
         let own = distinct(&data.dataset.columns(&[TIME.into()]).map_err(invalid)?[0]);
         let (origin, step, slack) = match (*step, Lattice::through(&own)) {
             (Some(step), _) if step > 0.0 && step.is_finite() => (first, step, ROUNDING),
@@ -65,7 +67,7 @@ impl Period {
         // A last date without a time of day is that whole day.
         let edges = [
             first - ROUNDING * step,
-            if days > 0 { last + f64::from(days) - ROUNDING * step.min(1.0) } else { last + ROUNDING * step },
+            midnight.map_or(last + ROUNDING * step, |midnight| midnight - ROUNDING * step.min(1.0)),
         ];
         let [start, end] = edges.map(|edge| ((edge - origin) / step).round());
         let wrong_count =
