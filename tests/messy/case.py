@@ -14,6 +14,7 @@ HOLDERS = {
     "csv": tables.csv, "parquet": tables.parquet, "frame": frames.frame,
     "points": places.points, "geotiff": places.geotiff, "netcdf": places.netcdf,
 }  # fmt: skip
+DOORS = "shell", "python", "r"
 RASTERS, PLACED = ("geotiff", "netcdf"), ("points", "geotiff", "netcdf")
 
 
@@ -23,7 +24,9 @@ class Part:
     def __init__(self, case, name, holder, sites, system, shape, rows):
         self.case, self.dice, self.name, self.holder = case, case.dice, name, holder
         self.sites, self.system, self.shape = sites, system, shape
-        self.is_data, self.ways, self.has_zone, self.is_in_tokyo = name == "data", {}, False, False
+        self.is_data, self.ways, self.has_zone = name == "data", {}, False
+        # The zone that its moments name, by door. A frame of R has other types than one of pandas.
+        self.zones = dict.fromkeys(DOORS)
         self.columns = [replace(it, cells=it.cells[rows]) for it in case.columns if self.is_data or it.name not in ("zinc", "error")]
 
     @property
@@ -38,7 +41,7 @@ class Part:
     def note(self, words):
         self.case.notes.append(f"{self.name}: {words}")
 
-    def doubt(self, words, doors=("shell", "python", "r")):
+    def doubt(self, words, doors=DOORS):
         """These doors may refuse the case. If they answer, it must still be rightly."""
         self.note(f"in doubt: {words}")
         self.case.may_refuse |= set(doors)
@@ -46,7 +49,7 @@ class Part:
     def zone(self):
         """Draws a time zone, or none."""
         zone = self.dice.pick([None, None, "UTC", "Asia/Tokyo"])
-        self.has_zone = zone is not None
+        self.has_zone, self.zones = zone is not None, dict.fromkeys(DOORS, zone)
         return zone
 
     def storage(self, column):
@@ -83,7 +86,7 @@ class Case:
             if other.has_zone and not part.has_zone and not isinstance(part.ways["python"], Path):
                 part.doubt("a frame's moments have no zone, and the others do", ["python"])
         self.doors = [door for door in self.data.ways if door in self.new.ways and (door != "shell" or self.flags is not None)]
-        self._solve(own)
+        self.sites = own
 
     def _draw_sites(self):
         """Both parts' sites in the model's system, the system of the new ones, and each part's sites in its own."""
@@ -215,19 +218,25 @@ class Case:
 
         return np.all([is_given(column) for column in self.columns], axis=0)
 
-    def _solve(self, sites):
+    def _solve(self, door):
+        """The log-likelihood and the means. New moments that name no zone are on the data's clock."""
+        sites, marks = self.sites, self.marks
+        if self.data.zones[door] == "Asia/Tokyo" and not self.new.zones[door]:
+            cells = marks["time"].cells
+            marks = marks | {"time": replace(marks["time"], cells=cells[:ROWS] + [it and it - truth.TOKYO for it in cells[ROWS:]])}
         complete, is_old = self._complete(), np.arange(ROWS + NEW) < ROWS
         design = np.hstack([np.ones((len(sites), int(self.intercept))), *(term.design() for term in self.terms)])
         values = (np.log if self.takes_log else np.asarray)(as_floats(self.value))
-        self.loglik, means = truth.solve(sites, self.is_geographic, self.point, values, design, self.marks, complete & is_old, complete & ~is_old)
-        self.means = means[ROWS:]
+        loglik, means = truth.solve(sites, self.is_geographic, self.point, values, design, marks, complete & is_old, complete & ~is_old)
+        return loglik, means[ROWS:]
 
     def fault(self, door, answer):
         """What is wrong with a door's answer, if anything."""
         if "crash" in answer:
             return f"crashed: {answer['crash']}"
-        if "loglik" in answer and not abs(answer["loglik"] - self.loglik) < 1e-6 * abs(self.loglik):
-            return f"WRONG log-likelihood: {answer['loglik']} for {self.loglik}"
+        loglik, right = self._solve(door)
+        if "loglik" in answer and not abs(answer["loglik"] - loglik) < 1e-6 * abs(loglik):
+            return f"WRONG log-likelihood: {answer['loglik']} for {loglik}"
         if "refusal" in answer:
             return None if door in self.may_refuse else f"refused: {answer['refusal']}"
         means = np.array(answer["means"], float)
@@ -237,6 +246,6 @@ class Case:
             if gaps.min(axis=1).max() > 1e-5 * np.ptp(self.new.sites[:, 0]):
                 return "WRONG places of the map's cells"
             means = means[gaps.argmin(axis=1)]
-        if means.shape != self.means.shape or not np.allclose(means, self.means, rtol=1e-4, atol=1e-4, equal_nan=True):
-            return f"WRONG means: {means} for {self.means}"
+        if means.shape != right.shape or not np.allclose(means, right, rtol=1e-4, atol=1e-4, equal_nan=True):
+            return f"WRONG means: {means} for {right}"
         return None

@@ -50,9 +50,7 @@ def r_column(part, column):
         is_daily = all(it is None or it.hour == 0 for it in cells)
         kind = dice.pick(["POSIXct", "character"] + ["Date"] * is_daily)
         cells = converted(cells, datetime.datetime.isoformat if kind != "character" else str)
-        part.is_in_tokyo = kind == "POSIXct"
-        if kind == "character" and not part.is_data and part.case.data.is_in_tokyo:
-            part.doubt("a frame's text has no zone, and the data's moments are in Tokyo", ["r"])
+        part.zones["r"] = "Asia/Tokyo" if kind == "POSIXct" else None
     elif column.kind == "number":
         kind = dice.pick(["integer"] * column.is_whole + ["double"])
         cells = converted(cells, float.hex)

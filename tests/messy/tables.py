@@ -35,6 +35,7 @@ def spell(part, column):
     elif column.kind == "moment":
         forms = ["%Y-%m-%d %H:%M:%S", "%Y-%m-%dT%H:%M:%SZ", "%Y-%m-%d %H:%M:%S.%f+00:00"]
         form = dice.pick(forms + ["%Y-%m-%d"] * 3 * all(it is None or it.hour == 0 for it in column.cells))
+        part.zones = dict.fromkeys(part.zones, "UTC" if form in forms[1:] else None)
         gap, write = dice.pick(["", "NA"]), lambda moment: moment.strftime(form)
     else:
         gap = dice.pick(["", "NA", "NaN", "nan", "N/A", "NULL", "None"])

@@ -11,6 +11,7 @@ from scipy.spatial.distance import cdist
 DEGREES, FEET = "EPSG:4326", "+proj=utm +zone=32 +datum=WGS84 +units=us-ft"
 # EPSG:3035 lists its northing first.
 SYSTEMS = [DEGREES, DEGREES, "EPSG:32632", "EPSG:32632", "EPSG:3857", "EPSG:3035", FEET]
+TOKYO = datetime.timedelta(hours=9)
 
 WORDS = [
     ["clay", "sand", "loam"],

@@ -22,9 +22,6 @@ on_clock_of <- function(zone, moments, found, name) {
   shown <- function(moments, zone) format(moments, "%F %T", tz = zone)
   clock <- shown(moments, "UTC")
   local <- as.POSIXct(clock, zone, format = "%F %T") + as.double(moments) %% 1
-  # A frame's text may have been formatted in any zone.
-  advice <- "has no time zone, and the data's is not UTC; convert it with as.POSIXct(), and say its `tz`"
-  refuse_cell(moments, name, found$storage == "text" & local != moments, advice)
   is_shown <- function(later) !is.na(local) & shown(local + later, zone) == clock
   # When summer time begins or ends, a clock skips some times, or shows them twice.
   is_shown_once <- is_shown(0) & !is_shown(-3600) & !is_shown(3600)
