@@ -29,11 +29,13 @@ with node() as folder:
         return cholla.Model(data, covariance="spacetime").predict(PARAMETERS | {"time_range": 1}, new).mean
 
     fit = 'cholla(value ~ 1, "data.parquet", covariance = "spacetime", effects = "none", fixed = c(p, time_range = 1))'
-    for unit in "s", "us":
-        rows.assign(time=rows.when.dt.as_unit(unit)).to_parquet(data)
+    for unit in "s", "us", "ns":
+        rows.assign(time=rows.when.dt.as_unit(unit)).to_parquet(data, use_deprecated_int96_timestamps=unit == "ns")
         findings.means(f"shell, {unit}", shell(*words, new)["prediction"]["mean"], right)
         findings.means(f"Python, {unit}", unless_refused(in_python), right)
         findings.means(f"R, {unit}", r(folder, f'predict({fit}, "new.csv")$mean'), right)
+    found = r(folder, f'predict({fit}, transform(read.csv("new.csv"), time = as.Date(time)))$mean')
+    findings.means("a date in R", found, Dense(rows).predict(scaled(place, short_day[:1]))[0])
     found = shell(*words, folder / "place.csv", "--period=2023-03-26,2023-03-26")["prediction"]["mean"]
     findings.means("a day of 23 hours", found, Dense(rows).predict(scaled(place, short_day))[0].mean())
     is_refused = shell_refuses("skips it", *words, folder / "place.csv", f"--set=time={SKIPPED}")

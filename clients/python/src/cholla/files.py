@@ -107,6 +107,7 @@ def read_parquet(path: str | PathLike[str]) -> pd.DataFrame:
     # To other programs, the named levels of pandas' index are columns like any other.
     if named := [name for name in frame.index.names if name is not None and name not in frame]:
         frame = frame.reset_index(named)
+    _restore_zones(frame, path)
     for place, label in enumerate(frame.columns):
         if str(label) in durations:
             frame.isetitem(place, durations[str(label)].to_numpy())
@@ -130,7 +131,23 @@ def _durations(pieces: list[Any]) -> dict[str, Any]:
 
 def _hidden_units(piece: Any) -> dict[str, Any]:
     """They are only in PyArrow's own copy of the schema."""
-    stored = (pyarrow.parquet.read_metadata(piece).metadata or {}).get(b"ARROW:schema")
-    schema = pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(stored))) if stored else []
+    schema = _written_schema(piece)
     categories = {field.name: field.type.value_type for field in schema if pyarrow.types.is_dictionary(field.type)}
     return {name: kind for name, kind in categories.items() if pyarrow.types.is_duration(kind)}
+
+
+def _restore_zones(frame: pd.DataFrame, path: str | PathLike[str]) -> None:
+    """PyArrow drops the zone of moments that are stored as INT96, which would then pass for local times."""
+    naive = frame.select_dtypes("datetime").columns
+    if naive.empty or os.path.isdir(path):
+        return
+    with get_handle(path, "rb", is_text=False) as opened:
+        zones = {field.name: getattr(field.type, "tz", None) for field in _written_schema(opened.handle)}
+    for name in naive:
+        if zone := zones.get(str(name)):
+            frame[name] = frame[name].dt.tz_localize("UTC").dt.tz_convert(zone)
+
+
+def _written_schema(piece: Any) -> Any:
+    stored = (pyarrow.parquet.read_metadata(piece).metadata or {}).get(b"ARROW:schema")
+    return pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(stored))) if stored else []
