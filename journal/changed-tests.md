@@ -246,3 +246,4 @@ Someone who did not write the first two changes read them.
 | `columns_that_are_not_wanted_tell_the_decimal_mark_too`, now `only_columns_that_are_wanted_tell_the_decimal_mark` | The old form demanded the bug: that an unused column settles `1,234`. The new one keeps both its checks with that column in use, and adds the refusal without it |
 | `test_files.py`, "a zone only in the data" | As strict: one exact time, through all three doors. The old form read a date at new sites as midnight in UTC, for data in Tokyo. It is now midnight in Tokyo, 15 hours after the data's first time |
 | `tests/messy` | Its truth took new times without a zone for UTC, and now takes them on the data's clock. Stricter in one way: R may no longer refuse a frame's text. Only its author has read this change |
+| `r_drops_the_zone_of_a_geopackage` | Its new times were meant in UTC for data in any zone, and now say so. The files of data, the right numbers and the limits are the same. Only its author has read this change |

@@ -182,9 +182,8 @@ in_units_of <- function(learnt, column, name) {
 
 # Any vector of times, as numbers or moments. New sites say whether the data's are `dated`, and in which `zone`.
 as_times <- function(column, name, dated = NULL, zone = NULL) {
-  # A date names no zone.
-  if (inherits(column, "Date") && !is.null(zone)) {
-    return(on_clock_of(zone, .POSIXct(86400 * as.double(column), "UTC"), list(holds = "moments", zoned = FALSE), name))
+  if (!is.null(zone) && (inherits(column, "Date") || identical(zone_of(column), NO_ZONE))) {
+    return(on_clock_of(zone, as.POSIXct(column), list(holds = "moments", zoned = FALSE), name))
   }
   data <- structure(list(column), names = name, row.names = c(NA, -length(column)), class = "data.frame")
   wanted <- stats::setNames(list(list(uses = "time", dated = dated)), name)

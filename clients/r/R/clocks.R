@@ -1,7 +1,8 @@
 # The clock of a column of moments. New times without a zone are read on the data's.
 
-# The zone of moments that were written with different offsets. It is another name for UTC.
+# The zones of moments that were written with different offsets, and with none. Both are other names for UTC.
 SEVERAL_OFFSETS <- "Etc/Universal"
+NO_ZONE <- "Etc/Zulu"
 
 # The zone of moments that the cluster has `found`: its name, or else their least and greatest offset in seconds.
 zone_as_written <- function(found) {

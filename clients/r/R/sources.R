@@ -52,7 +52,7 @@ files_named_by <- function(path) {
   sort(paths[!dir.exists(paths)], method = "radix")
 }
 
-# Moments are in UTC, as in any other file. sf drops a moment's offset and takes the rest for local time, so GDAL writes them out.
+# sf drops a moment's offset and takes the rest for local time, so GDAL writes them out.
 read_points <- function(path) {
   need("sf")
   points <- sf::st_read(path, quiet = TRUE)
@@ -65,7 +65,8 @@ read_points <- function(path) {
     texts <- suppressWarnings(sf::st_read(copy, quiet = TRUE))
     for (name in names(moments)) {
       # GDAL writes `2021/03/04 05:06:07.8+0530`, or no offset.
-      points[[name]] <- as_times(sub("^([^+-]+)$", "\\1Z", texts[[name]]), name, dated = TRUE)
+      points[[name]] <- as_times(texts[[name]], name, dated = TRUE)
+      if (!any(grepl("[+-]", texts[[name]]))) attr(points[[name]], "tzone") <- NO_ZONE
     }
   }
   points

@@ -1,6 +1,7 @@
 """Parquet names its zone, in any unit of time. New times are on that clock, also in a season that the data lacks."""
 
 import cholla
+import geopandas
 import pandas as pd
 from _maps_common import FLAGS, PARAMETERS, Dense, Findings, measured, node, r, shell, sites, unless_refused
 from _read_by_all import shell_refuses
@@ -25,7 +26,7 @@ with node() as folder:
     place.assign(time=SUMMER).to_csv(new, index=False)
     words = "predict", data, *FLAGS, "--intercept", "--covariance=spacetime", "--with=time_range=1", "--at"
 
-    def in_python():
+    def in_python(new=new):
         return cholla.Model(data, covariance="spacetime").predict(PARAMETERS | {"time_range": 1}, new).mean
 
     fit = 'cholla(value ~ 1, "data.parquet", covariance = "spacetime", effects = "none", fixed = c(p, time_range = 1))'
@@ -36,6 +37,10 @@ with node() as folder:
         findings.means(f"R, {unit}", r(folder, f'predict({fit}, "new.csv")$mean'), right)
     found = r(folder, f'predict({fit}, transform(read.csv("new.csv"), time = as.Date(time)))$mean')
     findings.means("a date in R", found, Dense(rows).predict(scaled(place, short_day[:1]))[0])
+    points = geopandas.points_from_xy(place.x, place.y)
+    geopandas.GeoDataFrame({"time": [pd.Timestamp(SUMMER)]}, geometry=points).to_file(folder / "new.fgb")
+    findings.means("points in Python", in_python(folder / "new.fgb"), right)
+    findings.means("points in R", r(folder, f'predict({fit}, "new.fgb")$mean'), right)
     found = shell(*words, folder / "place.csv", "--period=2023-03-26,2023-03-26")["prediction"]["mean"]
     findings.means("a day of 23 hours", found, Dense(rows).predict(scaled(place, short_day))[0].mean())
     is_refused = shell_refuses("skips it", *words, folder / "place.csv", f"--set=time={SKIPPED}")

@@ -20,7 +20,7 @@ data["time"] = pd.Timestamp("2021-03-20") + pd.to_timedelta(hours, "h")
 new, point = data.head(20).drop(columns="value").assign(x=lambda it: it.x + 100), PARAMETERS | {"time_range": 2.0}
 with node() as folder:
     data.to_csv(folder / "data.csv", index=False)
-    new.to_csv(folder / "new.csv", index=False)
+    new.assign(time=new.time.dt.tz_localize("UTC")).to_csv(folder / "new.csv", index=False)
     model = cholla.Model(folder / "data.csv", covariance="spacetime")
     loglik, means = model.loglik(point), model.predict(point, folder / "new.csv").mean
     # The first is the control. All the files hold the same moments.

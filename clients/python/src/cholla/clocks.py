@@ -21,7 +21,8 @@ def as_written(moments: "pd.Series[Any]", found: Any) -> "pd.Series[Any]":
         return moments
     else:
         zone = timezone(timedelta(seconds=least)) if least == most else SEVERAL_OFFSETS
-    return moments.dt.tz_localize("UTC").dt.tz_convert(zone)
+    zoned: pd.Series[Any] = moments.dt.tz_localize("UTC").dt.tz_convert(zone)
+    return zoned
 
 
 def check_has_one(column: "pd.Series[Any]") -> None:
@@ -35,10 +36,10 @@ def check_has_one(column: "pd.Series[Any]") -> None:
 
 def read_on(zone: tzinfo, moments: "pd.Series[Any]", found: Any) -> "pd.Series[Any]":
     """Naive moments of new sites, on the clock of the data's `zone` unless the cluster has `found` them in UTC."""
-    in_utc = moments.dt.tz_localize("UTC")
+    in_utc: pd.Series[Any] = moments.dt.tz_localize("UTC")
     if found.get("zoned"):
         return in_utc
-    local = moments.dt.tz_localize(zone, ambiguous="NaT", nonexistent="NaT")
+    local: pd.Series[Any] = moments.dt.tz_localize(zone, ambiguous="NaT", nonexistent="NaT")
     is_doubtful = local.isna() | (str(zone) == SEVERAL_OFFSETS) | ((local != in_utc) & bool(found.get("offsets")))
     if (is_doubtful & moments.notna()).any():
         raise InvalidInput(
