@@ -247,3 +247,4 @@ Someone who did not write the first two changes read them.
 | `test_files.py`, "a zone only in the data" | As strict: one exact time, through all three doors. The old form read a date at new sites as midnight in UTC, for data in Tokyo. It is now midnight in Tokyo, 15 hours after the data's first time |
 | `tests/messy` | Its truth took new times without a zone for UTC, and now takes them on the data's clock. Stricter in one way: R may no longer refuse a frame's text. Only its author has read this change |
 | `r_drops_the_zone_of_a_geopackage` | Its new times were meant in UTC for data in any zone, and now say so. The files of data, the right numbers and the limits are the same. Only its author has read this change |
+| `r_fits_empty_cells_that_terra_overlooks` | One layer has a true -128 five times among -12 to 12, which is now doubted as 128 already was. The test says `missing = "none"`, so an empty cell that is overlooked is still fitted, and still fails it. Only its author has read this change |
