@@ -1,6 +1,7 @@
 """Messages with nonsense in every field, in the shapes that the Rust source declares."""
 
 import re
+import struct
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -105,3 +106,32 @@ def message(draw: Random, kind: str, file: str) -> Any:
         with suppress(LookupError):
             return value(draw, kind, CRATES / file)
     raise LookupError(kind)
+
+
+def compact(message: Any) -> bytes:
+    """Postcard's encoding. A tuple is a struct, and a variant or an option is a tuple that begins with its number."""
+    match message:
+        case tuple():
+            return b"".join(map(compact, message))
+        case list():
+            return compact((len(message), *message))
+        case str():
+            return compact(len(message)) + message.encode("ascii")
+        case float():
+            return struct.pack("<d", message)
+    return bytes([message]) if message < 128 else bytes([message % 128 + 128]) + compact(message // 128)
+
+
+def spoilt(draw: Random, message: Any) -> Any:
+    """The same, but for one number, word or length."""
+    match message:
+        case list() if not message or draw.random() < 0.3:
+            return draw.choice([[], message[1:], message * 2, [*message, 1]])
+        case list() | tuple():
+            [nth] = draw.choices(range(len(message)), [len(compact(part)) ** 0.5 for part in message])
+            return type(message)([*message[:nth], spoilt(draw, message[nth]), *message[nth + 1 :]])
+        case str():
+            return draw.choice(["", "spacetime", "network", "nested", "nugget"])
+        case float():
+            return value(draw, "f64", CRATES)
+    return draw.choice([0, 1, 2, 17, 32, 2**16, 2**32 - 1, 2**64 - 1])

@@ -6,13 +6,15 @@ import json
 import os
 import random
 import socket
+import struct
 import zlib
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from urllib.parse import quote, urlsplit
 
 import pytest
-from cluster import Refused
+import sound_inputs
+from cluster import Refused, as_flags, cholla
 from samples import POINT
 
 ROUNDS = int(os.environ.get("CHOLLA_FUZZ_ROUNDS", 600))
@@ -49,6 +51,9 @@ def mangle(draw, data):
 
 
 def distort(draw, value):
+    if isinstance(value, list) and draw.random() < 0.9:
+        nth = draw.randrange(len(value))
+        return [*value[:nth], *[distort(draw, value[nth])] * draw.choice([0, 1, 1, 1]), *value[nth + 1 :]]
     if not isinstance(value, dict) or draw.random() < 0.03:
         return draw.choice(draw.choice([NUMBERS, ODDITIES]))
     name = draw.choice(list(value))
@@ -112,6 +117,79 @@ def test_uploads(cluster, draw):
         if dataset := send(cluster, "POST", "/v1/datasets", body, draw.randrange(3)):
             fit = cluster.new_fit(dataset["id"])
             assert_ends_soundly(cluster, fit, cluster.submit(fit, POINT))
+
+
+def test_uploads_of_doubles(cluster, draw):
+    body = b"x,y,value\n" + struct.pack("<72d", *(nth * 0.37 % 1 for nth in range(72)))
+    for _ in range(ROUNDS // 4):
+        columns = draw.choice([3, 3, 3, quote(str(draw.choice(ODDITIES)))])
+        if dataset := send(cluster, "POST", f"/v1/datasets?doubles={columns}", spoil(draw, body), draw.randrange(3)):
+            fit = cluster.new_fit(dataset["id"])
+            assert_ends_soundly(cluster, fit, cluster.submit(fit, POINT))
+            cluster.request("DELETE", f"/v1/fits/{fit}")
+            cluster.request("DELETE", f"/v1/datasets/{dataset['id']}")
+
+
+def spoil(draw, data):
+    """As often as not it keeps the length, which a binary format needs to be read far."""
+    place = draw.randrange(len(data))
+    return draw.choice([mangle(draw, data), data[:place] + draw.randbytes(1) + data[place + 1 :]])
+
+
+@pytest.mark.parametrize("parser", sound_inputs.TABLES)
+def test_tables(cluster, draw, parser):
+    def read(body):
+        connection = http.client.HTTPConnection(urlsplit(draw.choice(cluster.urls)).netloc, timeout=600)
+        connection.request("POST", "/v1/tables", body, {"Authorization": f"Bearer {cluster.token}"})
+        with closing(connection), connection.getresponse() as answer:
+            return answer.status, json.loads(answer.readline()), answer.read()
+
+    bodies = sound_inputs.TABLES[parser]()
+    assert [answer for status, answer, _ in map(read, bodies) if status != 200] == []
+    for _ in range(ROUNDS // 4):
+        question, file = draw.choice(bodies).split(b"\n", 1)
+        if draw.random() < 0.3:
+            question = json.dumps(distort(draw, json.loads(question))).encode()
+        else:
+            file = spoil(draw, file)
+        status, answer, doubles = read(question + b"\n" + file)
+        if status == 200:
+            assert len(doubles) == 8 * (answer["rows"] or 0) * sum(not it["unchanged"] for it in answer["columns"])
+        else:
+            assert answer["error"]["code"] in ("invalid_input", "too_large"), answer
+            assert "crash" not in answer["error"]["message"], (question, file)
+
+
+def test_questions_of_kriging(cluster, draw):
+    fit = cluster.new_fit(cluster.upload(sound_inputs.dataset()[0]))
+    path, questions = f"/v1/fits/{fit}/evaluations", sound_inputs.evaluations()
+    for question in questions:
+        assert cluster.evaluate(fit, **question)["state"] == "saved"
+    for _ in range(ROUNDS // 2):
+        question = distort(draw, draw.choice([*questions, *[questions[0]] * 3]))
+        if answer := send(cluster, "POST", path, json.dumps(question).encode(), draw.randrange(3)):
+            evaluation = cluster.result(fit, answer["seq"])
+            assert evaluation["state"] == "saved" or evaluation["error"]["code"] != "internal", question
+
+
+def test_polygons(cluster, draw, tmp_path):
+    ring = [[0, 0], [1, 0], [1, 1], [0, 1], [0, 0]]
+    feature = {"type": "Feature", "properties": {"name": "a"}, "geometry": {"type": "Polygon", "coordinates": [ring]}}
+    sound = {"type": "FeatureCollection", "features": [feature]}
+    data, polygons = tmp_path / "data.csv", tmp_path / "polygons.geojson"
+    data.write_bytes(CSV)
+
+    def predict(content):
+        polygons.write_bytes(content)
+        flags = [*as_flags(POINT), "--at", data, "--polygons", polygons, "--regions", "name"]
+        return cholla("predict", data, *flags, env={"CHOLLA_SERVER": cluster.urls[0], "CHOLLA_TOKEN": cluster.token})
+
+    assert (ended := predict(json.dumps(sound).encode())).returncode == 0, ended.stderr
+    for _ in range(ROUNDS // 10):
+        shape = feature | {"geometry": {"type": "Polygon", "coordinates": distort(draw, [ring])}}
+        content = json.dumps(draw.choice([distort(draw, sound), sound | {"features": [shape]}])).encode()
+        ended = predict(content := draw.choice([content, content, mangle(draw, content)]))
+        assert ended.returncode in (0, 1) and "panicked" not in ended.stderr, content
 
 
 @pytest.mark.parametrize("filler", [b"0", b",", b"\n", b"0,0,0\n"])

@@ -27,7 +27,8 @@ BEAT, PARCEL, REQUEST, REPLY, DECLINED = range(5)
 PARCELS = 0xFFFF
 # The ledger's services, whose messages begin with the caller's directory, and then the node's own.
 # Service 15 is left out, since its answers are empty.
-LEDGER, NODE = range(6), [*range(8, 15), *range(17, 22)]
+LEDGER, NODE = range(6), [*range(8, 15), *range(17, 22), 23]
+ERRAND = 22
 RAFT, CALL = ("(Lineage, u64, Message)", "ledger/src/seat/network.rs"), ("Call", "ledger/src/wire.rs")
 # What those expect whose messages have names. The others take them only from their own build.
 SHAPES = {
@@ -69,6 +70,10 @@ def members(cluster):
 
 def addresses(cluster):
     return sorted(node["address"] for node in members(cluster))
+
+
+def build_of(cluster):
+    return re.search(rb"build\W+([0-9a-f]{16})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
 
 
 def expand(secret, label, length):
@@ -176,7 +181,7 @@ def test_only_the_proof_for_this_session_and_this_node_is_taken(cluster, draw):
 def test_frames(cluster, draw):
     doors = addresses(cluster)
     for _ in range(ROUNDS):
-        lane = draw.choice([*LEDGER, *NODE, 200, 256, PARCELS - 1, PARCELS])
+        lane = draw.choice([*LEDGER, *NODE, ERRAND, 200, 256, PARCELS - 1, PARCELS])
         with Impostor(cluster, draw.choice(doors), lane) as peer, suppress(ConnectionError, ssl.SSLEOFError):
             lengths = draw.choice([None, None, [draw.choice([0, 9, 4 << 20, 129 << 20, 2**32 - 1]) for _ in "hb"]])
             peer.send(draw.randrange(7), babble(draw), babble(draw), lengths)
@@ -187,7 +192,7 @@ def test_calls(cluster, draw):
     fit = cluster.new_fit(cluster.upload(sites(40)))
     cluster.evaluate(fit, POINT)
     doors = addresses(cluster)
-    build = re.search(rb"build\W+([0-9a-f]{16})", Path(cluster.nodes[0]["log"]).read_bytes())[1]
+    build = build_of(cluster)
 
     def request(service):
         if service not in SHAPES:
@@ -208,6 +213,31 @@ def test_calls(cluster, draw):
                     understood += bool(peer.reply())
         print(f"service {service} understood {understood} of {3 * ROUNDS}")
         assert understood
+
+
+def sound_errand():
+    """A `Help` of node/src/crew.rs. It is too long for babble to come upon."""
+    rows = range(20)
+    places, noise = (0, [(row * 0.37 % 1, row * 0.59 % 1) for row in rows]), (1, [0.1 for _ in rows])
+    marks, extent = (0,) * 7, ((1.0, 0.0), (0.01, 0.0), 0)
+    marked = (places, noise, 0, (1, [row % 2 for row in rows]), 0, (0, ([], 0)), marks, 0, extent)
+    vectors, levels = [(0, 1.0), (1, [row % 5 - 2.0 for row in rows])], ([row % 3 for row in rows], 3)
+    terms = [(list(rows[:16]), 0, (1.0, 1.0)), (list(rows), 16, (1.0, 0.0))]
+    model = ("matern", 0, [(name, float(value)) for name, value in POINT.items()])
+    return "ann", ((marked, vectors, levels), terms, 1, ([0, 1, 3], 1), [model])
+
+
+def test_errands(cluster, draw):
+    def answer(errand):
+        peer.send(REQUEST, body=build + nonsense.compact(errand))
+        return peer.reply().removeprefix(build)[:1]
+
+    build = build_of(cluster)
+    with Impostor(cluster, addresses(cluster)[0], ERRAND) as peer:
+        assert answer(sound_errand()) == b"\1"
+        answers = {answer(nonsense.spoilt(draw, sound_errand())) for _ in range(ROUNDS)}
+        assert answers == {b"", b"\0", b"\1"}, "some are not understood, some declined, and some done"
+        assert answer(sound_errand()) == b"\1"
 
 
 def test_parcels_during_an_evaluation(cluster, draw):

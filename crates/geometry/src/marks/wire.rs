@@ -58,6 +58,11 @@ impl<'de> Deserialize<'de> for MarkedSites {
             Places::Space(points) => Sites::from_points(points),
             Places::Sphere(degrees) => Sites::from_lon_lat(degrees.iter().copied()),
         };
+        let numbers = [noise.as_deref(), times.as_deref()].map(|all| all.map(<[_]>::len));
+        let labels = [&replicates, &groups, &kinds].map(|all| all.as_deref().map(<[_]>::len));
+        if numbers.into_iter().chain(labels).flatten().any(|length| length != sites.len()) {
+            return Err(serde::de::Error::custom("a mark must be given for each site"));
+        }
         let schema = Arc::new(Schema {
             marks,
             centre,

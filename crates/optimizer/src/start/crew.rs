@@ -61,8 +61,17 @@ impl Errand {
         self.wanted.parameters.len()
     }
 
+    /// Whether all its indices lead somewhere.
+    fn is_whole(&self) -> bool {
+        let is_parameter = |&index: &usize| self.models.iter().all(|model| index < model.values().len());
+        self.part > 0 && self.wanted.parameters.iter().all(is_parameter) && self.rows.serve(&self.terms)
+    }
+
     /// Adds it up on so many threads.
     pub fn run(&self, threads: usize, stop: &CancellationToken) -> Option<Subtotals> {
+        if !self.is_whole() {
+            return None;
+        }
         let addends = Addends { rows: &self.rows, terms: &self.terms, part: self.part, wanted: &self.wanted };
         let totals = super::on_threads(threads, || addends.parts(&self.models, stop));
         (!stop.is_cancelled()).then_some(Subtotals(totals))

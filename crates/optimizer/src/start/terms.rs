@@ -117,6 +117,17 @@ impl Rows {
         self.marked.sites().len()
     }
 
+    /// Whether these rows, which another node has sent, have all that the `terms` read.
+    pub fn serve(&self, terms: &[Term]) -> bool {
+        let (rows, Numbering { of_row, count }) = (self.len(), &self.levels);
+        let are_below = |all: &[u32], limit: usize| all.iter().all(|&it| (it as usize) < limit);
+        let is_full = |entries: &Entries| !matches!(entries, Entries::Listed(all) if all.len() != rows);
+        let has_levels = *count <= covariance::MAX_LEVELS && are_below(of_row, *count);
+        let has_vectors = !self.vectors.is_empty() && self.vectors.iter().all(is_full);
+        let is_served = |term: &Term| term.given < term.sites.len() && are_below(&term.sites, rows);
+        has_levels && has_vectors && terms.iter().all(is_served)
+    }
+
     /// Whether they are of a model of logarithms. Those have no excerpts.
     pub fn are_transformed(&self) -> bool {
         self.logs.is_some()
