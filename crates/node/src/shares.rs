@@ -73,6 +73,11 @@ impl Shares {
         granted.try_recv().ok().map(|()| claim)
     }
 
+    /// The most that the oldest claim may hold without being [in the way](Claim::is_in_the_way).
+    pub fn largest_spared(&self) -> u64 {
+        self.0.lock().largest_spared()
+    }
+
     /// How much is held in all.
     pub fn used(&self) -> u64 {
         self.0.lock().used
@@ -98,6 +103,10 @@ impl Shares {
 }
 
 impl Book {
+    fn largest_spared(&self) -> u64 {
+        self.capacity / 3
+    }
+
     /// Grants the request whose turn it is, if any may be granted.
     fn grant_next(&mut self) -> Option<()> {
         let mut queue = Vec::from_iter(self.accounts.values_mut().filter(|it| !it.waiting.is_empty()));
@@ -160,7 +169,7 @@ impl Claim {
     /// the whole: if all gave way, slow analysts could displace each other for ever.
     pub fn is_in_the_way(&self) -> bool {
         let book = self.shares.0.lock();
-        let is_spared = book.granted.first() == Some(&self.ticket) && self.amount <= book.capacity / 3;
+        let is_spared = book.granted.first() == Some(&self.ticket) && self.amount <= book.largest_spared();
         !is_spared && book.accounts.values().any(|account| account.held == 0)
     }
 }

@@ -9,12 +9,10 @@ use crate::codes::Spread;
 use crate::doubts::Doubts;
 use crate::error::{Sighting, Spot};
 use crate::part::{Cell, Part};
-use crate::{Allowance, Dates, Result, Storage, Use, Wanted};
+use crate::{Dates, Storage, Use, Wanted};
 
 /// The spellings of a column that has no use yet are compared only until there are this many.
 const MOST_EVIDENT: usize = 10_000;
-/// The memory that a label takes beside its text: here, and while it is compared with the others.
-const LABEL_BYTES: u64 = 400;
 /// The sizes beyond which a number is no latitude, no longitude, and nothing to compute with.
 pub const LIMITS: [f64; 3] = [90.0, 360.0, 1e100];
 
@@ -92,9 +90,6 @@ pub struct Census<'a> {
 }
 
 impl<'a> Census<'a> {
-    /// About what one takes without its spellings.
-    pub const BYTES: u64 = 16 << 10;
-
     pub fn new(
         wanted: &'a Wanted,
         storage: Storage,
@@ -140,8 +135,8 @@ impl<'a> Census<'a> {
         each_cell(part, (self.column, self.clock), gaps, visit);
     }
 
-    pub fn add(&mut self, part: &Part, gaps: &Gaps, allowance: &Allowance) -> Result<()> {
-        let (known, is_time) = (self.spellings.len(), self.wanted.has(&[Use::Time]));
+    pub fn add(&mut self, part: &Part, gaps: &Gaps) {
+        let is_time = self.wanted.has(&[Use::Time]);
         let may_be_dates = self.wanted.has(&[Use::Time, Use::Term]);
         self.doubts.enter(part.file.as_ref());
         self.latest.clear();
@@ -177,7 +172,6 @@ impl<'a> Census<'a> {
         if self.may_overflow && self.word.is_none() && self.spellings.len() > MOST_EVIDENT {
             (self.has_overflowed, self.spells) = (true, (false, false));
         }
-        allowance.take(self.spellings[known..].keys().map(|text| LABEL_BYTES + 5 * text.len() as u64).sum())
     }
 
     /// Returns its likelier value.

@@ -12,9 +12,6 @@ pub enum Error {
     /// It is damaged or ambiguous. The message says where, and what to do.
     #[error("{0}")]
     Refused(String),
-    /// The [`Allowance`](crate::Allowance) must be at least this many bytes.
-    #[error("reading the table takes at least {} MiB of memory", .0.div_ceil(1 << 20))]
-    NeedsMemory(u64),
 }
 
 pub(crate) fn refused(message: impl Display) -> Error {

@@ -61,7 +61,7 @@ impl Table {
         interface: Interface,
         allowance: Allowance,
     ) -> Result<Self> {
-        let opened = Format::open(Cursor::new(source, 0), expected, &options, interface, &allowance)?;
+        let opened = Format::open(Cursor::new(source, 0), expected, &options, interface)?;
         Ok(Self::new(opened, expected, options, interface, allowance))
     }
 
@@ -74,7 +74,7 @@ impl Table {
         allowance: Allowance,
     ) -> Result<Self> {
         let files = files.into_iter().map(|(name, source)| (name, Cursor::new(source, 0))).collect();
-        let opened = many::open(files, (expected, &options), interface, &allowance)?;
+        let opened = many::open(files, (expected, &options), interface)?;
         Ok(Self::new(opened, expected, options, interface, allowance))
     }
 
@@ -204,7 +204,6 @@ impl Table {
     }
 
     fn survey_once<'a>(&'a self, request: &'a Request, thorough: &[bool], note: Note) -> Result<Reading<'a>> {
-        self.allowance.take(Census::BYTES * request.columns.len() as u64)?;
         let (mut places, mut censuses) = (indexmap::IndexSet::new(), Vec::new());
         for (wanted, &is_thorough) in request.columns.iter().zip(thorough) {
             let mut in_part = |name: &String| self.find(name).map(|place| places.insert_full(place).0);
@@ -213,9 +212,6 @@ impl Table {
             censuses.push(if is_thorough { census.thorough() } else { census });
         }
         let places = Vec::from_iter(places);
-        // A column that is wanted several times becomes numbers as often.
-        let repeats = request.columns.len().saturating_sub(places.len());
-        self.allowance.take((3 * self.allowance.part_bytes * repeats / places.len().max(1)) as u64)?;
         let axis = |nth: usize| {
             let name = request.sites.as_ref()?.names.get(nth)?;
             request.columns.iter().position(|it| it.name == *name && it.has(&[Use::Coordinate]))
@@ -227,7 +223,7 @@ impl Table {
             censuses
                 .par_iter_mut()
                 .with_min_len(part.columns_a_thread())
-                .try_for_each(|census| census.add(&part, &self.gaps, &self.allowance))?;
+                .for_each(|census| census.add(&part, &self.gaps));
             note(&censuses);
             if let Some([x, y]) = axes {
                 let sites = censuses[x].latest.iter().zip(&censuses[y].latest).enumerate();
@@ -287,10 +283,9 @@ impl Table {
         std::thread::scope(|scope| {
             let (sender, parts) = sync_channel(1);
             let worker = scope.spawn(move || parts.into_iter().try_for_each(work));
-            let scanned = self.format.scan(places, &self.allowance, &mut move |part| {
-                (self.allowance.checkpoint)();
-                sender.send(part).map_err(refused)
-            });
+            let scanned = self
+                .format
+                .scan(places, &self.allowance, &mut move |part| sender.send(part).map_err(refused));
             worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(scanned)
         })
     }

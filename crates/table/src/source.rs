@@ -4,11 +4,8 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-
-use crate::{Error, Result};
 
 /// Bytes that can be read any number of times, from any offset.
 pub trait Source: Send + Sync {
@@ -91,58 +88,20 @@ impl Seek for Cursor {
     }
 }
 
-/// The memory that reading one table may take. Whatever grows with the file is counted before it is allocated.
+/// The memory that a table is read in. It sets the size of the parts; holding the reader to it is up to the caller.
 pub struct Allowance {
-    bytes: u64,
-    taken: AtomicU64,
     /// A part ends once it takes about this much memory. On a busy machine, handing one to another thread is slow.
     pub(crate) part_bytes: usize,
-    /// Called often on the caller's thread, which may unwind from it to stop the work.
-    pub(crate) checkpoint: fn(),
 }
 
 impl Allowance {
-    /// The buffers that any table needs: those of the decoders, and the start of its text.
-    const BUFFERS: u64 = 1 << 19;
-    /// Three parts are in hand, in vectors that have grown, and the numbers of one.
-    const PARTS: u64 = 8;
-
     /// For a node.
     pub fn new(bytes: u64) -> Self {
-        let part = (bytes / 24).clamp(64 << 10, 4 << 20);
-        Self {
-            bytes: u64::MAX,
-            taken: (Self::BUFFERS + Self::PARTS * part).into(),
-            part_bytes: part as usize,
-            checkpoint: || (),
-        }
+        Self { part_bytes: (bytes / 24).clamp(64 << 10, 4 << 20) as usize }
     }
 
     /// For the user's own machine.
     pub fn unlimited() -> Self {
         Self::new(u64::MAX)
-    }
-
-    /// For something that gives its memory back.
-    pub(crate) fn rest(&self) -> Self {
-        Self { taken: self.taken.load(Ordering::Relaxed).into(), ..*self }
-    }
-
-    pub(crate) fn left(&self) -> u64 {
-        self.bytes.saturating_sub(self.taken.load(Ordering::Relaxed))
-    }
-
-    /// Counts these bytes until the table is dropped.
-    pub(crate) fn take(&self, bytes: u64) -> Result<()> {
-        if bytes > self.left() {
-            return Err(self.lacks(bytes));
-        }
-        self.taken.fetch_add(bytes, Ordering::Relaxed);
-        Ok(())
-    }
-
-    /// Says that this many more bytes were needed.
-    pub(crate) fn lacks(&self, bytes: u64) -> Error {
-        Error::NeedsMemory(self.taken.load(Ordering::Relaxed).saturating_add(bytes))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each is one line of JSON, and then bytes that R can read and write without any package: a file as it is, or doubles.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -15,9 +15,6 @@ use crate::{
     Allowance, Holds, Interface, Levels, Options, Request, Result, SiteChoice, Sites, Source, Storage, Table,
 };
 
-/// Once JSON is parsed and its labels are indexed, it takes this many times its length, and this much for each item.
-const PARSED: u64 = 6;
-const ITEM_BYTES: u64 = 256;
 /// The most names or codes in any list of a question, since some are compared in pairs.
 const MOST_NAMES: usize = 20_000;
 const MOST_CODES: usize = 100;
@@ -99,7 +96,7 @@ pub fn answer(
     allowance: Allowance,
     mut send: impl FnMut(Vec<u8>) -> Result<()> + Send,
 ) -> Result<()> {
-    let (question, mut rest) = question(body, &allowance)?;
+    let (question, mut rest) = question(body)?;
     let Question { interface, options, expected, frame, files, sites, read, matching } = question;
     let opened = match frame {
         Some(description) => frame::open(description, rest)?,
@@ -108,9 +105,9 @@ pub fn answer(
                 return Err(refused("the lengths in `files` must add up to what follows the question"));
             }
             let files = files.into_iter().map(|(name, bytes)| (name, rest.split_off(bytes))).collect();
-            many::open(files, (&expected, &options), interface, &allowance)?
+            many::open(files, (&expected, &options), interface)?
         }
-        None => Format::open(rest, &expected, &options, interface, &allowance)?,
+        None => Format::open(rest, &expected, &options, interface)?,
     };
     let table = Table::new(opened, &expected, options, interface, allowance);
     let sites = sites.map(|choice| table.sites(&choice)).transpose()?;
@@ -151,12 +148,10 @@ pub fn answer(
     })
 }
 
-fn question(body: Arc<dyn Source>, allowance: &Allowance) -> Result<(Question, Cursor)> {
+fn question(body: Arc<dyn Source>) -> Result<(Question, Cursor)> {
     let mut line = Vec::new();
-    let mut start = BufReader::new(Cursor::new(body.clone(), 0).take(allowance.left() / PARSED + 1));
+    let mut start = BufReader::new(Cursor::new(body.clone(), 0));
     start.read_until(b'\n', &mut line).map_err(refused)?;
-    let items = line.iter().filter(|&&byte| byte == b',').count();
-    allowance.take(PARSED * line.len() as u64 + ITEM_BYTES * items as u64)?;
     let question: Question = serde_json::from_slice(&line).map_err(|error| {
         refused(format!("the table's options cannot be read: {}", excerpt(&error.to_string(), 300)))
     })?;

@@ -9,7 +9,8 @@ import tempfile
 import pyarrow as pa
 import pyarrow.parquet as pq
 from _hard_tables import read_table
-from _security import Analyst
+from _node_and_children import readers
+from _security import Analyst, table
 from cluster import Cluster, metric, wait_until
 from verdict import verdict
 
@@ -36,5 +37,9 @@ with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, flags=["--memor
     if isinstance(answer, dict):
         answer = len(answer["header"])
         wait_until(lambda: metric(cluster, "reserved_bytes") == 0, "an idle node")
+        assert not readers(cluster.nodes[0]["pid"])
+        cluster.request("POST", "/v1/quotas", {"seconds": 3600})
+        ann = Analyst(cluster, "ann")
+        assert ann.evaluate(ann.open_fit(table(4000)), 200, precision="double")["state"] == "saved"
 
 verdict(answer != 50_000, f"asking for the 50000 columns gave {answer!r}")

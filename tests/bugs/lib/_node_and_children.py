@@ -30,13 +30,14 @@ class Watch:
     """Notes the most that the first node of a cluster and its children have had resident together."""
 
     def __init__(self, cluster):
-        self.pid, self.highest = cluster.nodes[0]["pid"], 0
+        self.pid, self.highest, self.of_children = cluster.nodes[0]["pid"], 0, 0
         self.stop = threading.Event()
         self.thread = threading.Thread(target=self.run, daemon=True)
 
     def run(self):
         while not self.stop.wait(0.005):
             of_children = sum(kibibytes(child, "RssAnon") for child in readers(self.pid))
+            self.of_children = max(self.of_children, of_children)
             self.highest = max(self.highest, kibibytes(self.pid, "VmRSS") + of_children)
 
     def peak(self):

@@ -85,6 +85,11 @@ impl Holding {
         Ok(())
     }
 
+    /// Slow work that holds more is never spared, so two of its kind would [displace](Self::giving_way) each other for ever.
+    pub fn largest_for_slow_work(&self) -> u64 {
+        self.shares.largest_spared()
+    }
+
     /// Does slow work of the node's own in `bytes`. Whenever that keeps another analyst waiting, it gives them up, and
     /// begins again in its turn. The oldest claim never has to, so every request ends.
     pub async fn giving_way<T, F: Future<Output = Result<T, Error>>>(

@@ -51,6 +51,7 @@ pub async fn read_table(app: App, Bearer(caller): Bearer, body: Body) -> Result<
         answer = answer(&app, &caller, &file) => answer?,
         revoked = revocation(&app) => return Err(revoked),
     };
+    app.holding.reserve(DOWNLOAD_BYTES).await?;
     app.holding.keep(DOWNLOAD_BYTES);
     app.ledger.confirm_token().await?;
     let answer = draft.finish();
@@ -94,7 +95,10 @@ async fn answer(app: &App, caller: &Caller, question: &Verified) -> Result<Spool
     let mut grace = Grace::default();
     loop {
         // What a request may hold is enough for most tables. One with very many labels, or large pages, is a chore.
-        let is_chore = bytes > app.holding.largest;
+        let is_chore =
+            bytes > app.holding.largest_for_slow_work().max(reader::LEAST_BYTES.min(app.holding.largest));
+        // Requests that held some memory while they waited for more would wait for each other.
+        app.holding.keep(0);
         let attempt = || async {
             let chore = if is_chore { Some(reserve(app, caller, bytes).await?) } else { None };
             tokio::select! {
@@ -102,10 +106,10 @@ async fn answer(app: &App, caller: &Caller, question: &Verified) -> Result<Spool
                 () = grace.ends(account, &caller.owner), if is_chore => Ok(None),
             }
         };
-        match app.holding.giving_way(if is_chore { UPLOAD_BYTES } else { bytes }, attempt).await? {
+        match app.holding.giving_way(if is_chore { 0 } else { bytes }, attempt).await? {
             Some((Ending::Answered, answer)) => return Ok(answer),
             Some((Ending::OutOfMemory(least), _)) if least.max(bytes) < account.capacity => {
-                bytes = (4 * least.max(bytes)).min(account.capacity);
+                bytes = (4 * bytes).max(2 * least).min(account.capacity);
             }
             Some((Ending::OutOfMemory(least), _)) => {
                 let (needed, capacity) = (least.max(bytes) >> 20, account.capacity >> 20);
@@ -119,7 +123,6 @@ async fn answer(app: &App, caller: &Caller, question: &Verified) -> Result<Spool
             }
             None => grace = grace.doubled(WHAT)?,
         }
-        app.holding.keep(0);
     }
 }
 

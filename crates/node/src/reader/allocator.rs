@@ -4,8 +4,12 @@
 //! that only needs more room would be refused.
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::sync::atomic::AtomicI64;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU32};
 
 use mimalloc::MiMalloc;
 
@@ -16,12 +20,20 @@ const SHORT_OF_MEMORY: i32 = 128;
 static LIMIT: AtomicI64 = AtomicI64::new(0);
 static HELD: AtomicI64 = AtomicI64::new(0);
 
+static ALLOCATIONS: AtomicU32 = AtomicU32::new(0);
+/// The kernel's count of the process's pages, and the most bytes that they may have.
+static RESIDENT: OnceLock<(File, u64)> = OnceLock::new();
+/// Libraries in C, such as zstd, pass this allocator by. So the kernel is asked too, once in so many allocations.
+const BETWEEN_LOOKS: u32 = 128;
+
 /// The program's global allocator.
 pub struct Allocator;
 
-/// From now on the process may hold so many more `bytes`.
-pub(super) fn limit(bytes: u64) {
-    LIMIT.store(bytes.clamp(1, i64::MAX as u64) as i64, Relaxed);
+/// From now on the process may allocate so many more bytes of `heap`, and have so many `resident`.
+pub(super) fn limit(heap: u64, resident: u64) -> io::Result<()> {
+    _ = RESIDENT.set((File::open("/proc/self/statm")?, resident));
+    LIMIT.store(heap.clamp(1, i64::MAX as u64) as i64, Relaxed);
+    Ok(())
 }
 
 /// The least that a process needed, if its exit `status` says that it met its limit.
@@ -35,9 +47,25 @@ fn count(bytes: i64) {
     if limit > 0 {
         let held = HELD.fetch_add(bytes, Relaxed).saturating_add(bytes);
         if bytes > 0 && held > limit {
-            std::process::exit(SHORT_OF_MEMORY + held.ilog2() as i32);
+            end_for_lack_of(held as u64);
+        } else if bytes > 0 && ALLOCATIONS.fetch_add(1, Relaxed).is_multiple_of(BETWEEN_LOOKS) {
+            excess_of_pages().map(end_for_lack_of);
         }
     }
+}
+
+/// The bytes that are resident beside the program's code, if they are too many.
+#[cold]
+fn excess_of_pages() -> Option<u64> {
+    let ((counts, most), mut line) = (RESIDENT.get()?, [0; 128]);
+    let length = counts.read_at(&mut line, 0).ok()?;
+    let mut pages = str::from_utf8(&line[..length]).ok()?.split(' ').flat_map(str::parse::<u64>);
+    let (resident, shared) = (pages.nth(1)?, pages.next()?);
+    Some(resident.saturating_sub(shared) * rustix::param::page_size() as u64).filter(|bytes| bytes > most)
+}
+
+fn end_for_lack_of(bytes: u64) -> ! {
+    std::process::exit(SHORT_OF_MEMORY + bytes.ilog2() as i32)
 }
 
 // SAFETY: every call goes to `MiMalloc` unchanged, and counting neither allocates nor unwinds.

@@ -26,7 +26,7 @@ pub fn serve() -> io::Result<()> {
     lower(Resource::Core, 0)?;
     // The allocator rounds sizes up, and keeps pages that are partly in use.
     let heap = bytes.saturating_sub(UNCOUNTED) / 5 * 4;
-    allocator::limit(heap);
+    allocator::limit(heap, bytes)?;
 
     let node = Arc::new(Node { question_bytes, from: socket.try_clone()?.into(), to: socket.into() });
     let pass_on = |bytes: Vec<u8>| {

@@ -33,7 +33,6 @@ pub fn open(
     files: Vec<(String, Cursor)>,
     (expected, options): (&[String], &Options),
     interface: Interface,
-    allowance: &Allowance,
 ) -> Result<(Format, Vec<Heading>)> {
     let mut many = Many {
         files: files.into_iter().map(|(name, file)| (excerpt(&name, 300).into(), file)).collect(),
@@ -47,11 +46,10 @@ pub fn open(
     };
     let mut known = HashSet::new();
     for nth in 0..many.files.len() {
-        let (format, header) = many.open_one(nth, &allowance.rest())?;
+        let (format, header) = many.open_one(nth)?;
         many.stand_in = many.stand_in.or_else(|| format.stand_in().cloned());
         many.spares_the_comma &= format.spares_the_comma();
         let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
-        allowance.take(new.iter().map(|it| 512 + 4 * it.name.len() as u64).sum())?;
         known.extend(new.iter().map(|it| alike(&it.name)));
         many.header.extend(new);
         let zones: HashMap<_, _> = header.iter().map(|it| (alike(&it.name), &it.zone)).collect();
@@ -81,8 +79,7 @@ impl Many {
     pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
         let (mut files, mut rows, mut units) = (Vec::new(), 0, HashMap::new());
         for (nth, (name, _)) in self.files.iter().enumerate() {
-            let allowance = allowance.rest();
-            let (format, header) = self.open_one(nth, &allowance)?;
+            let (format, header) = self.open_one(nth)?;
             let own: Vec<_> = places
                 .iter()
                 .map(|&place| self.place_in(&header, place))
@@ -109,7 +106,7 @@ impl Many {
                 }
             }
             let mut stopped = None;
-            let scanned = format.scan(&own, &allowance, &mut |part| {
+            let scanned = format.scan(&own, allowance, &mut |part| {
                 rows += part.rows;
                 let part = Part { before: file.before + part.before, file: Some(file.clone()), ..part };
                 sink(part).inspect_err(|error| stopped = Some(error.clone()))
@@ -127,9 +124,9 @@ impl Many {
         files[..files.partition_point(|file| file.before < row)].last().cloned()
     }
 
-    fn open_one(&self, nth: usize, allowance: &Allowance) -> Result<(Format, Vec<Heading>)> {
+    fn open_one(&self, nth: usize) -> Result<(Format, Vec<Heading>)> {
         let (name, file) = &self.files[nth];
-        Format::open(file.clone(), &self.expected, &self.options, self.interface, allowance)
+        Format::open(file.clone(), &self.expected, &self.options, self.interface)
             .map_err(|it| named(name, it))
     }
 
@@ -165,5 +162,5 @@ fn alike(name: &str) -> String {
 }
 
 fn named(file: &str, error: Error) -> Error {
-    if let Error::Refused(why) = error { refused(format!("{file}: {why}")) } else { error }
+    refused(format!("{file}: {error}"))
 }

@@ -14,7 +14,7 @@ mod totals;
 mod workbook;
 
 use std::io::Read;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use self::packing::{Packed, Packing};
@@ -37,7 +37,6 @@ impl Format {
         expected: &[String],
         options: &Options,
         interface: Interface,
-        allowance: &Allowance,
     ) -> Result<(Self, Vec<Heading>)> {
         let mut start = Vec::new();
         file.clone()
@@ -52,12 +51,12 @@ impl Format {
             [b'B', b'Z', b'h', b'1'..=b'9', ..] => Packing::Bzip2,
             [0xfd, b'7', b'z', b'X', b'Z', ..] => Packing::Xz,
             [b'P', b'K', 3 | 5, 4 | 6, ..] => {
-                let members = packing::members(&file, allowance)?;
+                let members = packing::members(&file)?;
                 if members.iter().any(|name| name == "xl/workbook.xml") {
-                    let (sheet, stand_in) = workbook::as_text(&file, options, interface, allowance)?;
-                    let packed = Packed::new(Cursor::new(Arc::new(sheet), 0), Packing::Plain, allowance)?;
+                    let (sheet, stand_in) = workbook::as_text(&file, options, interface)?;
+                    let packed = Packed::new(Cursor::new(Arc::new(sheet), 0), Packing::Plain);
                     let options = Options { encoding: None, ..options.clone() };
-                    let (text, header) = text::open(packed, expected, &options, interface, allowance)?;
+                    let (text, header) = text::open(packed, expected, &options, interface)?;
                     return Ok((Self::Text(text::Text { is_sheet: true, stand_in, ..text }), header));
                 } else if members
                     .iter()
@@ -96,8 +95,7 @@ impl Format {
             }
             _ => Packing::Plain,
         };
-        let (text, header) =
-            text::open(Packed::new(file, packing, allowance)?, expected, options, interface, allowance)?;
+        let (text, header) = text::open(Packed::new(file, packing), expected, options, interface)?;
         Ok((Self::Text(text::Text { stand_in, ..text }), header))
     }
 
@@ -158,12 +156,7 @@ fn choose(
     }
 }
 
-/// Calls a library that may panic on a damaged file. Unwinding that is no panic, as from a checkpoint, goes on.
+/// Calls a library that may panic on a damaged file.
 fn guarded<T>(unreadable: impl FnOnce(&'static str) -> Error, work: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|cause| {
-        match cause.is::<String>() || cause.is::<&str>() {
-            true => Err(unreadable("it is damaged")),
-            false => resume_unwind(cause),
-        }
-    })
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(unreadable("it is damaged")))
 }

@@ -7,12 +7,10 @@ use zip::ZipArchive;
 
 use crate::error::{excerpt, refused};
 use crate::source::Cursor;
-use crate::{Allowance, Error, Options, Result};
+use crate::{Error, Options, Result};
 
 /// What the decoder of `xz -9` needs.
 const XZ_BYTES: u64 = 66 << 20;
-/// What that of `bzip2 -9` needs.
-const BZIP2_BYTES: u64 = 4 << 20;
 
 pub enum Packing {
     Plain,
@@ -29,13 +27,8 @@ pub struct Packed {
 }
 
 impl Packed {
-    pub fn new(file: Cursor, packing: Packing, allowance: &Allowance) -> Result<Self> {
-        allowance.take(match packing {
-            Packing::Xz => XZ_BYTES,
-            Packing::Bzip2 => BZIP2_BYTES,
-            _ => 0,
-        })?;
-        Ok(Self { file, packing })
+    pub fn new(file: Cursor, packing: Packing) -> Self {
+        Self { file, packing }
     }
 
     /// The most that it may unpack to. Tables shrink tenfold or so; a file that shrank far more only wastes time.
@@ -69,22 +62,7 @@ fn unreadable(cause: impl Display) -> Error {
 }
 
 /// The names of an archive's members.
-pub fn members(file: &Cursor, allowance: &Allowance) -> Result<Vec<String>> {
-    /// The library holds the whole directory, at about this much for each entry beside its name.
-    const ENTRY_BYTES: u64 = 1 << 10;
-    // The count at the archive's end may lie, so the entries' signatures are counted.
-    let (mut bytes, mut window, mut since) = (0, 0_u64, usize::MAX);
-    for byte in BufReader::with_capacity(64 << 10, file.clone()).bytes() {
-        window = window << 8 | u64::from(byte.map_err(unreadable)?);
-        since = since.saturating_add(1);
-        if window as u32 == u32::from_be_bytes(*b"PK\x01\x02") {
-            (bytes, since) = (bytes + ENTRY_BYTES, 0);
-        } else if let 26 | 28 | 30 = since {
-            // The lengths of its name, its extra fields and its comment.
-            bytes += 4 * u64::from((window as u16).swap_bytes());
-        }
-    }
-    allowance.take(bytes)?;
+pub fn members(file: &Cursor) -> Result<Vec<String>> {
     archive(file)?.file_names().map(|name| Ok(name.map_err(unreadable)?.into_owned())).collect()
 }
 

@@ -21,6 +21,7 @@ use parquet::arrow::arrow_reader::{
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, ProjectionMask};
 use parquet::basic::{Encoding, LogicalType, Type as Physical};
 use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::pages::Pages;
@@ -75,7 +76,12 @@ pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
         )));
     }
     let about = guarded(unreadable, || {
-        let stated = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new()).map_err(unreadable)?;
+        // Given the schema that was measured, the library passes over any further one.
+        let footer = file.get_bytes(start, length as usize);
+        let schema =
+            footer.and_then(|footer| ParquetMetaDataReader::decode_schema(&footer)).map_err(unreadable)?;
+        let stated = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new().with_parquet_schema(schema))
+            .map_err(unreadable)?;
         let fields = stated.schema().fields().iter().zip(stated.parquet_schema().root_schema().get_fields());
         let written = written_schema(&stated);
         let fields = fields.enumerate().map(|(place, (field, stored))| {

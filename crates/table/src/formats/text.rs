@@ -19,8 +19,6 @@ use crate::{Allowance, Error, Interface, Options, Result, Storage};
 /// The header is within this much text.
 const START_BYTES: usize = 128 << 10;
 const LONGEST_ROW: u64 = 16 << 20;
-/// A row is held whole. One of empty cells takes this many times its length.
-const ROW_GROWTH: u64 = 16;
 const MOST_COLUMNS: usize = 16_384;
 /// A last line, which a quote that is never closed swallows.
 const END: &str = "\n\u{3}end";
@@ -44,7 +42,6 @@ pub fn open(
     expected: &[String],
     options: &Options,
     interface: Interface,
-    allowance: &Allowance,
 ) -> Result<(Text, Vec<Heading>)> {
     let label = options.encoding.as_deref().unwrap_or("utf-8");
     let encoding = Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(|| {
@@ -55,7 +52,7 @@ pub fn open(
     })?;
     let mut start = Vec::new();
     packed.unpack(|bytes| {
-        let mut text = Lines::new(bytes, encoding, &packed, allowance).take(START_BYTES as u64);
+        let mut text = Lines::new(bytes, encoding, &packed).take(START_BYTES as u64);
         text.read_to_end(&mut start).map_err(|error| damaged(None, error))
     })?;
     if start.len() == START_BYTES {
@@ -71,7 +68,6 @@ pub fn open(
             "the header has more than {MOST_COLUMNS} columns or {START_BYTES} bytes; drop those that the model does not use"
         )));
     }
-    allowance.take(256 * header.names.len() as u64)?;
     let headings = header
         .names
         .iter()
@@ -99,23 +95,17 @@ struct Lines<'a> {
     /// How many more bytes the file may have, and the row that is being read.
     left: u64,
     left_in_row: u64,
-    allowance: &'a Allowance,
 }
 
 impl<'a> Lines<'a> {
-    fn new(
-        bytes: &'a mut dyn Read,
-        encoding: &'static Encoding,
-        packed: &Packed,
-        allowance: &'a Allowance,
-    ) -> Self {
+    fn new(bytes: &'a mut dyn Read, encoding: &'static Encoding, packed: &Packed) -> Self {
         let mut decoder = DecodeReaderBytesBuilder::new();
         let text = Box::new(decoder.encoding(Some(encoding)).bom_override(true).strip_bom(true).build(bytes));
-        Self { text, after_return: false, left: packed.most_bytes(), left_in_row: u64::MAX, allowance }
+        Self { text, after_return: false, left: packed.most_bytes(), left_in_row: u64::MAX }
     }
 
     fn begin_row(&mut self) {
-        self.left_in_row = (self.allowance.left() / ROW_GROWTH).min(LONGEST_ROW);
+        self.left_in_row = LONGEST_ROW;
     }
 
     fn excess(&self) -> Option<Error> {
@@ -123,9 +113,6 @@ impl<'a> Lines<'a> {
             (0, _) => Some(refused(
                 "the file unpacks to more than 4 GiB, and to over 100 times its size; unpack it",
             )),
-            (_, 0) if self.allowance.left() / ROW_GROWTH < LONGEST_ROW => {
-                Some(self.allowance.lacks(self.allowance.left() + 1))
-            }
             (_, 0) => Some(refused(
                 "a row is longer than 16 MiB; check that the file is CSV and that its quotes are closed",
             )),
@@ -137,7 +124,6 @@ impl<'a> Lines<'a> {
 impl Read for Lines<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         loop {
-            (self.allowance.checkpoint)();
             if let Some(excess) = self.excess() {
                 return Err(io::Error::other(excess));
             }
@@ -168,7 +154,7 @@ impl Text {
 
     pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
         self.packed.unpack(|bytes| {
-            let text = Lines::new(bytes, self.encoding, &self.packed, allowance).chain(END.as_bytes());
+            let text = Lines::new(bytes, self.encoding, &self.packed).chain(END.as_bytes());
             let mut reader = splitter(self.header.separator).from_reader(text);
             let fresh = |before| Part {
                 before,

@@ -6,10 +6,13 @@ use std::io::{self, ErrorKind, Read};
 const DEEPEST: usize = 16;
 
 /// The kinds of value.
+pub const TRUE: u8 = 1;
+pub const FALSE: u8 = 2;
+pub const I8: u8 = 3;
 pub const I32: u8 = 5;
 pub const BINARY: u8 = 8;
 pub const LIST: u8 = 9;
-const STRUCT: u8 = 12;
+pub const STRUCT: u8 = 12;
 
 pub struct Thrift<R>(pub R);
 
@@ -47,8 +50,8 @@ impl<R: Read> Thrift<R> {
 
     fn skip_within(&mut self, kind: u8, depth: usize) -> io::Result<()> {
         match kind {
-            1 | 2 => Ok(()),
-            3 => self.byte().map(drop),
+            TRUE | FALSE => Ok(()),
+            I8 => self.byte().map(drop),
             4..=6 => self.unsigned().map(drop),
             7 => self.pass(8).map(drop),
             BINARY => self.binary().map(drop),

@@ -10,7 +10,7 @@ use super::header::is_datum;
 use super::{choose, guarded, packing};
 use crate::error::{excerpt, refused};
 use crate::source::Cursor;
-use crate::{Allowance, Error, Interface, Options, Result};
+use crate::{Error, Interface, Options, Result};
 
 /// Excel's own limits.
 const MOST_ROWS: u32 = 1 << 20;
@@ -24,20 +24,15 @@ pub const STORED: char = '\u{2060}';
 type Workbook = Xlsx<BufReader<Cursor>>;
 
 /// With any refusal of a [stand-in](super::Format::stand_in).
-pub fn as_text(
-    file: &Cursor,
-    options: &Options,
-    interface: Interface,
-    allowance: &Allowance,
-) -> Result<(Bytes, Option<Error>)> {
-    reserve(file, allowance)?;
+pub fn as_text(file: &Cursor, options: &Options, interface: Interface) -> Result<(Bytes, Option<Error>)> {
+    check_size(file)?;
     guarded(unreadable, || {
         let mut workbook = Workbook::new(BufReader::new(file.clone())).map_err(unreadable)?;
         let sheets = workbook.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
         let mut widths = indexmap::IndexMap::new();
         for name in Vec::from_iter(sheets.map(|sheet| sheet.name.clone())) {
             let (mut width, mut has_data, mut last_datum) = (0, false, None);
-            each_cell(&mut workbook, &name, allowance, |(row, column), cell| {
+            each_cell(&mut workbook, &name, |(row, column), cell| {
                 width = width.max(column + 1);
                 has_data = has_data || is_datum(cell) && last_datum.replace(row) == Some(row);
                 Ok(())
@@ -45,7 +40,7 @@ pub fn as_text(
             if width == 0 && options.table.as_ref() == Some(&name) {
                 return Err(refused(format!("the sheet {} is empty; name another", interface.cell(&name))));
             }
-            has_data = has_data || has_row_of_formulas(&mut workbook, &name, allowance)?;
+            has_data = has_data || has_row_of_formulas(&mut workbook, &name)?;
             widths.extend((width > 0).then_some((name, (width, has_data))));
         }
         // A sheet of notes has no row with two numbers, so it cannot hold sites.
@@ -66,7 +61,7 @@ pub fn as_text(
         }
         let (mut text, mut at, last) = (String::new(), (0, 0), widths[&name].0 - 1);
         let mut is_first = true;
-        each_cell(&mut workbook, &name, allowance, |place, cell| {
+        each_cell(&mut workbook, &name, |place, cell| {
             if place <= at && !std::mem::take(&mut is_first) {
                 return Err(unreadable("its cells are out of order"));
             }
@@ -74,7 +69,6 @@ pub fn as_text(
             if text.len() as u64 + commas > MOST_BYTES {
                 return Err(unreadable("it is too large"));
             }
-            allowance.take(2 * (commas + 2 * cell.len() as u64 + 2))?;
             while at < place {
                 text.push(if at.1 == last { '\n' } else { ',' });
                 at = if at.1 == last { (at.0 + 1, 0) } else { (at.0, at.1 + 1) };
@@ -92,23 +86,14 @@ pub fn as_text(
     })
 }
 
-/// The library holds the shared strings and the styles whole, and of a sheet as much as one cell may be. The sizes that
-/// an archive states may lie, so its members are unpacked and measured.
-fn reserve(file: &Cursor, allowance: &Allowance) -> Result<()> {
+/// The sizes that an archive states may lie, so its members are unpacked and measured.
+fn check_size(file: &Cursor) -> Result<()> {
     let (mut archive, mut total) = (packing::archive(file)?, 0);
     for index in 0..archive.len() {
-        let mut member = archive.by_index(index).map_err(unreadable)?;
-        let growth = if member.name().is_ok_and(|name| name.starts_with("xl/worksheets/")) { 1 } else { 6 };
-        loop {
-            (allowance.checkpoint)();
-            let bytes = io::copy(&mut member.by_ref().take(16 << 20), &mut io::sink()).map_err(unreadable)?;
-            total += bytes;
-            allowance.take(growth * bytes)?;
-            if total > MOST_BYTES {
-                return Err(unreadable("it is too large"));
-            } else if bytes == 0 {
-                break;
-            }
+        let member = archive.by_index(index).map_err(unreadable)?;
+        total += io::copy(&mut member.take(MOST_BYTES + 1 - total), &mut io::sink()).map_err(unreadable)?;
+        if total > MOST_BYTES {
+            return Err(unreadable("it is too large"));
         }
     }
     Ok(())
@@ -118,12 +103,10 @@ fn reserve(file: &Cursor, allowance: &Allowance) -> Result<()> {
 fn each_cell(
     workbook: &mut Workbook,
     sheet: &str,
-    allowance: &Allowance,
     mut visit: impl FnMut((usize, usize), &str) -> Result<()>,
 ) -> Result<()> {
     let mut cells = workbook.worksheet_cells_reader(sheet).map_err(unreadable)?;
     while let Some(cell) = cells.next_cell().map_err(unreadable)? {
-        (allowance.checkpoint)();
         let ((row, column), text) = (cell.get_position(), spelt(cell.get_value()));
         if row >= MOST_ROWS || column >= MOST_COLUMNS {
             return Err(unreadable("a cell is outside the sheet"));
@@ -135,10 +118,9 @@ fn each_cell(
 }
 
 /// Whether two formulas share a row. Those that were never worked out have no values, but their sheet may still be the table.
-fn has_row_of_formulas(workbook: &mut Workbook, sheet: &str, allowance: &Allowance) -> Result<bool> {
+fn has_row_of_formulas(workbook: &mut Workbook, sheet: &str) -> Result<bool> {
     let (mut cells, mut last) = (workbook.worksheet_cells_reader(sheet).map_err(unreadable)?, None);
     while let Some(cell) = cells.next_formula().map_err(unreadable)? {
-        (allowance.checkpoint)();
         let row = cell.get_position().0;
         if !cell.get_value().is_empty() && last.replace(row) == Some(row) {
             return Ok(true);
