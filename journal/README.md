@@ -138,6 +138,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [draws](draws.md) | conditional draws that are right on lines, tracks and clusters, and their checks |
 | [clients](clients.md) | Python and R |
 | [long-files](long-files.md) | a file goes from the disk to the cluster once; and what each interface adds to a feature's time |
+| [fuzzing](fuzzing.md) | libFuzzer for long runs, and seeded mutations in the tests |
 | [reader-process](reader-process.md) | tables are read in a child process, under limits on memory and time |
 | [one-reader](one-reader.md) | what a table means, written once: codes for gaps, dates, labels and separators |
 | [rasters as shown](rasters-as-shown.md) | only the reader decodes, axes have roles, and terms go by their syntax |

@@ -316,6 +316,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Regions beside a map ignore the number of draws](bug-regions-beside-a-map-ignore-the-number-of-draws.md)
 - [A Parquet file's zone is forgotten](bug-a-parquet-files-zone-is-forgotten.md)
 - [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
+- [Four faults of the reader's own process](bug-readers-wait-and-swell.md)
+- [Bad uploads get another analyst's evaluation refused](bug-wide-uploads.md)
+- [A broken errand panics a thread](bug-broken-errands.md)
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)

@@ -12,9 +12,11 @@ five small files that beat the guesses, one that overflowed the stack, and two w
 The child is `/proc/self/exe`, so it is the same program after an upgrade has replaced the file. It has one socket, asks the node for the question's bytes, and sends the answer back.
 So the node still keeps both files, charges them to the quota, and notices a bad disk. `RLIMIT_CPU` bounds its time, and the kernel kills it when the node's thread ends.
 
-**What is not counted.** Stacks, and the contexts of zstd, which is written in C. They get 3 MiB, and a fifth of the rest is left for the allocator's waste.
+**What the allocator does not count.** Stacks, and the contexts of zstd, which is written in C. We guessed 3 MiB for them, and [that was wrong](bug-readers-wait-and-swell.md).
+So the child also asks the kernel what it has resident, once in 128 allocations. A fifth of its memory is left for the allocator's waste.
 A vector counts at its capacity, and at both sizes while it grows, so a table is refused somewhat before it would really fill the node.
 
 **The shell** still reads in its own process. It refuses by the limits on a Parquet schema and on cells, but has no limit on memory, so a contrived workbook can take gigabytes there.
 
-**Left.** The reader still adds up some of its former guesses, against a limit that is never met. Uploads, JSON bodies and regions are still parsed in the node.
+**What stays in the node.** Uploads, `?doubles=` and JSON bodies. Their parsers stream, or have their memory reserved from a scan of the body, and none recurses without a limit.
+Independent testing found [one mistake](bug-wide-uploads.md) there, and [fuzzing](fuzzing.md) none.

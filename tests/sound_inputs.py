@@ -91,7 +91,7 @@ def parquet():
     ]
 
 
-def workbook():
+def workbook_members():
     book = openpyxl.Workbook()
     for row in [["Ozone"], list(COLUMNS), *zip(*COLUMNS.values(), strict=True)]:
         book.active.append(row)
@@ -99,7 +99,17 @@ def workbook():
     with zipfile.ZipFile(file) as archive:
         # The properties have the time of writing.
         members = {name: archive.read(name) for name in archive.namelist() if name != "docProps/core.xml"}
-    return [asked(zipped({name: content for name, content in members.items() if "theme" not in name}))]
+    return {name: content for name, content in members.items() if "theme" not in name}
+
+
+def workbook():
+    return [asked(zipped(workbook_members()))]
+
+
+def unpacked_workbook():
+    """As fuzz/src/main.rs takes it."""
+    members = [name.encode() + b"\0" + content for name, content in workbook_members().items()]
+    return [b"\0".join([asked(b""), *members])]
 
 
 def numbers():
@@ -128,7 +138,7 @@ def evaluations():
         {"predict": {"x": [0.3], "y": [0.3]}, "transform": "log", "parameters": POINT | {"shift": 1}},
         {"noise": "noise", "replicate": "day", "gradient": ["range"]},
         {"effects": "kind", "parameters": POINT | {"effect_variance": 0.5}, "leave_one_out": True},
-        {"screen": 0.05, "leave_one_out": True},
+        {"screen": 4, "leave_one_out": True},
     ]
     return [{"parameters": POINT} | extra for extra in extras]
 
@@ -141,7 +151,8 @@ def request():
 TABLES = {parser.__name__: parser for parser in [text, parquet, workbook, frame]}
 
 if __name__ == "__main__":
-    parser, folder = (TABLES | {"dataset": dataset, "request": request})[sys.argv[1]], Path(sys.argv[2])
+    parsers = TABLES | {"workbook": unpacked_workbook, "dataset": dataset, "request": request}
+    parser, folder = parsers[sys.argv[1]], Path(sys.argv[2])
     folder.mkdir(parents=True, exist_ok=True)
     for nth, content in enumerate(parser()):
         (folder / f"sound-{nth}").write_bytes(content)

@@ -150,6 +150,9 @@ def test_tables(cluster, draw, parser):
         question, file = draw.choice(bodies).split(b"\n", 1)
         if draw.random() < 0.3:
             question = json.dumps(distort(draw, json.loads(question))).encode()
+        elif parser == "workbook":
+            members, name = sound_inputs.workbook_members(), draw.choice(["xl/worksheets/sheet1.xml", "xl/styles.xml"])
+            file = sound_inputs.zipped(members | {name: spoil(draw, members[name])})
         else:
             file = spoil(draw, file)
         status, answer, doubles = read(question + b"\n" + file)

@@ -2,6 +2,7 @@
 
 #![no_main]
 
+use std::io::{Cursor, Write};
 use std::panic::{catch_unwind, set_hook};
 use std::sync::{Arc, LazyLock};
 
@@ -10,7 +11,8 @@ use bytes::Bytes;
 use geometry::{Dataset, MarkedSites, Marks};
 
 static PARSER: LazyLock<fn(&[u8])> = LazyLock::new(|| match std::env::var("CHOLLA_PARSER").as_deref() {
-    Ok("text" | "parquet" | "workbook" | "frame") => table,
+    Ok("text" | "parquet" | "frame") => table,
+    Ok("workbook") => workbook,
     Ok("dataset") => dataset,
     Ok("request") => request,
     other => panic!("CHOLLA_PARSER names no parser: {other:?}"),
@@ -32,11 +34,32 @@ fn table(bytes: &[u8]) {
     assert_eq!(outcome.is_ok(), has_begun, "a refusal must come before the answer: {outcome:?}");
 }
 
+/// The question, and then each member's name and content, with zeros between. Checksums would hide any change to a ZIP.
+fn workbook(bytes: &[u8]) {
+    let (mut pieces, mut archive) =
+        (bytes.split(|&byte| byte == 0), zip::ZipWriter::new(Cursor::new(Vec::new())));
+    let question = pieces.next().unwrap_or_default();
+    let plain = zip::write::SimpleFileOptions::default().compression_method(zip::CompressionMethod::Stored);
+    while let Some((name, content)) = pieces.next().zip(pieces.next()) {
+        if archive.start_file(String::from_utf8_lossy(name), plain).is_err()
+            || archive.write_all(content).is_err()
+        {
+            return;
+        }
+    }
+    table(&[question, archive.finish().expect("it is written to memory").get_ref()].concat());
+}
+
 fn dataset(bytes: &[u8]) {
-    let (checked, read) = (Dataset::check(&bytes), Dataset::from_csv(bytes));
-    let Ok(census) = checked else { return };
-    let dataset = read.expect("an upload that was accepted can be read");
-    assert_eq!(census.rows as usize, dataset.len());
+    let mut screen = table::Screen::default();
+    let checked = Dataset::check_each(&bytes, |[x, y, _], numbers, table| {
+        let cells = numbers.iter().enumerate().map(|(column, it)| it.ok_or_else(|| table.text(column)));
+        screen.add(table.header(), [x, y], cells);
+    });
+    let Ok(checked) = checked else { return };
+    drop(screen.finish(&checked.axes));
+    let dataset = Dataset::from_csv(bytes).expect("an upload that was accepted can be read");
+    assert_eq!(checked.census.rows, dataset.len());
     let column = |name: &str| Some(name.to_owned());
     for marks in [
         Marks { noise: column("noise"), replicate: column("day"), ..Marks::default() },

@@ -12,7 +12,6 @@ import zipfile
 from concurrent.futures import ThreadPoolExecutor
 
 import openpyxl
-
 from _hard_tables import columns, read_table
 from _security import Analyst
 from cluster import Cluster

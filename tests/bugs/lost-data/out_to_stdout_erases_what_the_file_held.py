@@ -1,6 +1,7 @@
 """A result replaces only the file that it was told to: not one behind a descriptor, an input or another result."""
 
 import contextlib
+import os
 import subprocess
 import tempfile
 from pathlib import Path
@@ -39,12 +40,19 @@ with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
             faults.append(" ".join(arguments))
 
     Path("days/1.csv").write_bytes(table(30))
-    if not appended("--out=/dev/stdout").startswith(appended()):
-        faults.append("--out=/dev/stdout")
+    flags = ["--out=/dev/stdout", "--out=/proc/thread-self/fd/1"]
+    faults += [flag for flag in flags if not appended(flag).startswith(appended())]
+
+    Path("latest.csv").symlink_to("today.csv")
+    assert run("predict", "other.csv", "--grid=2", "--out=latest.csv").returncode == 0
+    if not (Path("latest.csv").is_symlink() and Path("today.csv").exists()):
+        faults.append("a link to a file that is still to come")
 
     Path("private.csv").touch(0o600)
+    owner = os.geteuid() or 65534
+    os.chown("private.csv", owner, -1)
     assert run("predict", "other.csv", "--grid=2", "--out=private.csv").returncode == 0
-    if Path("private.csv").stat().st_mode & 0o777 != 0o600:
-        faults.append("the mode of a private file")
+    if Path("private.csv").stat().st_mode & 0o777 != 0o600 or Path("private.csv").stat().st_uid != owner:
+        faults.append("the owner or mode of a private file")
 
 verdict(bool(faults), f"these did harm: {faults}")

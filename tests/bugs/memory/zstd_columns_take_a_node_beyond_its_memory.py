@@ -9,7 +9,6 @@ import struct
 import tempfile
 
 import pyarrow
-
 from _hard_tables import columns, double, group, is_refusal, read_table, varint
 from _node_and_children import Watch
 from _security import Analyst

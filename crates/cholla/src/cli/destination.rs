@@ -3,7 +3,7 @@
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use api::Error;
@@ -126,12 +126,17 @@ impl Destination {
     }
 
     fn draft(&self) -> io::Result<NamedTempFile> {
-        let former = self.path.metadata().map(|about| about.permissions()).ok();
-        let mode = former.clone().unwrap_or(Permissions::from_mode(0o666));
+        let former = self.path.metadata().ok();
+        let mode = former.as_ref().map_or(Permissions::from_mode(0o666), Metadata::permissions);
         let draft =
             tempfile::Builder::new().suffix(".partial").permissions(mode).tempfile_in(parent(&self.path))?;
-        // The umask is only for new files.
-        former.map_or(Ok(()), |mode| draft.as_file().set_permissions(mode)).map(|()| draft)
+        if let Some(former) = former {
+            // Only root may give a file away, and only a group's members may give one to it.
+            _ = (fchown(&draft, None, Some(former.gid())), fchown(&draft, Some(former.uid()), None));
+            // The umask is only for new files.
+            draft.as_file().set_permissions(former.permissions())?;
+        }
+        Ok(draft)
     }
 }
 
@@ -152,20 +157,26 @@ pub fn keep_apart(results: &[&Option<PathBuf>], inputs: &[Option<&Path>]) -> Res
     Ok(())
 }
 
-/// Through a link, it is the file that is replaced.
+/// The path, and then each that it leads to as a link.
+fn links(path: &Path) -> impl Iterator<Item = PathBuf> {
+    /// The system follows no more.
+    const MOST_LINKS: usize = 40;
+    let follow = |link: &PathBuf| Some(parent(link).join(link.read_link().ok()?));
+    std::iter::successors(Some(path.into()), follow).take(MOST_LINKS)
+}
+
+/// Through a link, it is the file that is replaced or made.
 fn resolved(path: &Path) -> PathBuf {
+    let path = &links(path).last().expect("it begins with the path");
     let new = |_| parent(path).canonicalize().map(|folder| folder.join(path.file_name().unwrap_or_default()));
     path.canonicalize().or_else(new).unwrap_or_else(|_| path.into())
 }
 
-/// `/dev/stdout` and its like are links into the folder of this process's descriptors.
+/// `/dev/stdout` and its like are links into a folder of descriptors.
 fn is_stream(path: &Path) -> bool {
-    /// The system follows no more.
-    const MOST_LINKS: usize = 40;
-    let follow = |link: &PathBuf| Some(parent(link).join(link.read_link().ok()?));
-    let is_descriptor = |link: PathBuf| resolved(parent(&link)) == resolved(Path::new("/proc/self/fd"));
+    let has_descriptors = |folder: PathBuf| folder.starts_with("/proc") && folder.ends_with("fd");
     path.metadata().is_ok_and(|about| !about.is_file())
-        || std::iter::successors(Some(path.into()), follow).take(MOST_LINKS).any(is_descriptor)
+        || links(path).any(|link| has_descriptors(resolved(parent(&link))))
 }
 
 /// The header of a table that has the user's columns `before` and `after` a command's `results`. One of the user's that

@@ -1,6 +1,7 @@
 //! Why a file was refused, where, and what to do about it.
 
-use super::table::{MAX_BYTES, MAX_COLUMNS, MAX_FIELD_BYTES, MAX_ROWS};
+use super::records::MAX_COLUMNS;
+use super::table::{MAX_BYTES, MAX_FIELD_BYTES, MAX_HEADER_BYTES, MAX_ROWS};
 
 const HEADERS: &str = "`x,y,value`, `x,y,z,value` or `lon,lat,value`";
 
@@ -79,6 +80,8 @@ pub enum DataError {
     LongRow { row: usize },
     #[error("the header has more than {MAX_COLUMNS} columns; drop those that the model does not use")]
     TooManyColumns,
+    #[error("the header is longer than {} KiB; shorten the names of the columns", MAX_HEADER_BYTES >> 10)]
+    LongHeader,
     #[error("the file has more than {MAX_ROWS} rows; split the region or thin the data")]
     TooManyRows,
     #[error("the file holds more than {} GiB of text; drop the columns that the model does not use", MAX_BYTES >> 30)]

@@ -2,6 +2,7 @@
 
 pub(crate) mod columns;
 mod error;
+mod records;
 mod table;
 pub(crate) mod typed;
 

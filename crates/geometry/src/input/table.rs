@@ -1,19 +1,20 @@
 //! Rows of untrusted CSV, read in bounded memory.
 
 use std::borrow::Cow;
-use std::io::{self, BufRead, Read, Take};
+use std::io::{BufRead, BufReader, Read, Take};
 use std::ops::Range;
 
-use csv::{ByteRecord, Reader, ReaderBuilder};
 use flate2::bufread::MultiGzDecoder;
 
+use super::records::{MAX_COLUMNS, Records};
 use super::{CellProblem, DataError, Domain, Source};
 
 /// The most rows that a dataset may have.
 pub const MAX_ROWS: usize = 100_000_000;
 /// The most text that one file may hold, after decompression.
 pub(super) const MAX_BYTES: u64 = 4 << 30;
-pub(super) const MAX_COLUMNS: usize = 1024;
+/// For the names of a new file together.
+pub(super) const MAX_HEADER_BYTES: usize = 128 << 10;
 pub(super) const MAX_FIELD_BYTES: usize = 4096;
 const MAX_ROW_BYTES: u64 = 1 << 20;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
@@ -21,9 +22,8 @@ const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// A plain or gzipped CSV file, read one row at a time.
 pub struct Table<'a> {
     /// The allowance is renewed for each row, because the parser buffers a row whole.
-    reader: Reader<Take<Box<dyn Read + 'a>>>,
+    record: Records<BufReader<Take<Box<dyn Read + 'a>>>>,
     header: Vec<String>,
-    record: ByteRecord,
     row: usize,
     /// About one row in this many is used.
     thinning: u64,
@@ -33,24 +33,34 @@ pub struct Table<'a> {
 
 impl<'a> Table<'a> {
     /// Reads the header.
-    pub fn open(mut bytes: impl BufRead + 'a) -> Result<Self, DataError> {
+    pub fn open(bytes: impl BufRead + 'a) -> Result<Self, DataError> {
+        let mut table = Self::at_header(bytes)?;
+        let name = |field| String::from_utf8_lossy(field).trim_start_matches('\u{feff}').trim().to_owned();
+        table.header = table.record.cells().map(name).collect();
+        Ok(table)
+    }
+
+    /// Refuses a new file whose header would take more memory, with its copies, than an upload is given.
+    pub fn check_header(bytes: impl BufRead + 'a) -> Result<(), DataError> {
+        let length = Self::at_header(bytes)?.record.joined().len();
+        if length <= MAX_HEADER_BYTES { Ok(()) } else { Err(DataError::LongHeader) }
+    }
+
+    fn at_header(mut bytes: impl BufRead + 'a) -> Result<Self, DataError> {
         // An error will come again when the header is read.
         let text: Box<dyn Read> = if bytes.fill_buf().is_ok_and(|start| start.starts_with(&GZIP_MAGIC)) {
             Box::new(MultiGzDecoder::new(bytes))
         } else {
             Box::new(bytes)
         };
-        let reader = ReaderBuilder::new().has_headers(false).flexible(true).from_reader(text.take(0));
-        let mut table =
-            Self { reader, header: Vec::new(), record: ByteRecord::new(), row: 0, thinning: 1, rest: None };
+        let record = Records::new(BufReader::new(text.take(0)));
+        let mut table = Self { record, header: Vec::new(), row: 0, thinning: 1, rest: None };
         if !table.read()? {
             return Err(DataError::Empty);
         }
         if table.record.len() > MAX_COLUMNS {
             return Err(DataError::TooManyColumns);
         }
-        let name = |field| String::from_utf8_lossy(field).trim_start_matches('\u{feff}').trim().to_owned();
-        table.header = table.record.iter().map(name).collect();
         Ok(table)
     }
 
@@ -103,7 +113,7 @@ impl<'a> Table<'a> {
                 self.row -= 1;
                 return Ok(false);
             };
-            self.reader = Self::open(text)?.reader;
+            self.record = Self::at_header(text)?.record;
         }
         if self.row > MAX_ROWS {
             return Err(DataError::TooManyRows);
@@ -115,7 +125,7 @@ impl<'a> Table<'a> {
     /// A cell of the current row, without the spaces around it.
     pub fn text(&self, column: usize) -> Cow<'_, str> {
         // The strict check is the faster, and nearly always passes.
-        let cell = self.record[column].trim_ascii();
+        let cell = self.record.cell(column).trim_ascii();
         str::from_utf8(cell).map_or_else(|_| String::from_utf8_lossy(cell), Cow::from)
     }
 
@@ -126,12 +136,12 @@ impl<'a> Table<'a> {
 
     /// A cell of the current row, if it is any number at all.
     pub(crate) fn any_number(&self, column: usize) -> Option<f64> {
-        fast_float2::parse(self.record[column].trim_ascii()).ok()
+        fast_float2::parse(self.record.cell(column).trim_ascii()).ok()
     }
 
     pub(crate) fn number(&self, column: usize, domain: Domain) -> Result<f64, DataError> {
         // This gives the same bits as the standard parser below, and needs no check of the encoding.
-        if let Ok(number) = fast_float2::parse::<f64, _>(&self.record[column])
+        if let Ok(number) = fast_float2::parse::<f64, _>(self.record.cell(column))
             && number.is_finite()
             && domain(number).is_none()
         {
@@ -159,25 +169,23 @@ impl<'a> Table<'a> {
     fn read(&mut self) -> Result<bool, DataError> {
         crate::checkpoint();
         let row = self.row;
-        self.reader.get_mut().set_limit(MAX_ROW_BYTES);
-        let more = self
-            .reader
-            .read_byte_record(&mut self.record)
-            .map_err(|error| DataError::Damaged { row, cause: io::Error::from(error).to_string() })?;
+        self.record.text.get_mut().set_limit(MAX_ROW_BYTES);
+        let more =
+            self.record.advance().map_err(|error| DataError::Damaged { row, cause: error.to_string() })?;
         // A spent allowance looks like the end of the file, and must not be taken for it.
-        if self.reader.get_ref().limit() == 0 {
+        if self.record.text.get_ref().limit() == 0 {
             return Err(DataError::LongRow { row });
         }
-        if self.reader.position().byte() > MAX_BYTES {
+        if self.record.position > MAX_BYTES {
             return Err(DataError::TooLarge);
         }
-        let all = self.record.as_slice();
+        let all = self.record.joined();
         if all.len() <= MAX_FIELD_BYTES
             && !all.iter().fold(false, |found, byte| found | matches!(byte, b'\n' | b'\r'))
         {
             return Ok(more);
         }
-        for (field, column) in self.record.iter().zip(1..) {
+        for (field, column) in self.record.cells().zip(1..) {
             if field.iter().any(|byte| matches!(byte, b'\n' | b'\r')) {
                 return Err(DataError::OpenQuote { row, column });
             }

@@ -361,6 +361,7 @@ fn check_rows(
     mut typing: Option<&mut Typing<Bounded>>,
 ) -> Result<(Checked, Doubts), api::Error> {
     let mut screen = is_screened.then(table::Screen::default);
+    geometry::Table::check_header(source.text(0)).map_err(api::invalid)?;
     let checked = geometry::Dataset::check_each(source, |[x, y, _], numbers, table| {
         if let Some(screen) = &mut screen {
             let cells =
