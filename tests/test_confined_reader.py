@@ -41,6 +41,8 @@ def test_tables_are_read_without_privileges_and_after_the_program_is_replaced():
     def rows():
         return {ask("tables", body)["rows"] for bodies in sound_inputs.TABLES.values() for body in bodies()}
 
+    # One of the tables is two files.
+    counts = {len(sound_inputs.ROWS), 2 * len(sound_inputs.ROWS)}
     with tempfile.TemporaryDirectory() as name:
         folder, address = Path(name), free_address()
         folder.chmod(0o755)
@@ -52,9 +54,9 @@ def test_tables_are_read_without_privileges_and_after_the_program_is_replaced():
         with subprocess.Popen(command, cwd=folder, env=os.environ | {"CHOLLA_TOKEN": TOKEN}) as node:
             try:
                 wait_until(is_ready, "the node", 300)
-                assert rows() == {len(sound_inputs.ROWS)}
+                assert rows() == counts
                 (folder / "newer").write_text("another release")
                 (folder / "newer").replace(program)
-                assert rows() == {len(sound_inputs.ROWS)}
+                assert rows() == counts
             finally:
                 node.kill()
