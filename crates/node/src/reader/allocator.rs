@@ -48,8 +48,11 @@ fn count(bytes: i64) {
         let held = HELD.fetch_add(bytes, Relaxed).saturating_add(bytes);
         if bytes > 0 && held > limit {
             end_for_lack_of(held as u64);
-        } else if bytes > 0 && ALLOCATIONS.fetch_add(1, Relaxed).is_multiple_of(BETWEEN_LOOKS) {
-            excess_of_pages().map(end_for_lack_of);
+        } else if bytes > 0
+            && ALLOCATIONS.fetch_add(1, Relaxed).is_multiple_of(BETWEEN_LOOKS)
+            && let Some(resident) = excess_of_pages()
+        {
+            end_for_lack_of(resident);
         }
     }
 }
