@@ -165,14 +165,14 @@ impl Dataset {
         if rows == 0 { Err(DataError::NoRows) } else { Ok(Checked { census, header, axes, distinct }) }
     }
 
-    /// The [centre](Centre::of) of a file's [sample](Self::sample), without holding its rows.
-    pub fn centre(source: &dyn Source, thinning: u64) -> Result<Centre, DataError> {
+    /// The [centre](Centre::of) of all the rows of a file, without holding them.
+    pub fn centre(source: &dyn Source) -> Result<Centre, DataError> {
         const AT_ONCE: usize = 1024;
         if axes_among(&header(source)?)?[0].0 != "lon" {
             return Err(DataError::CentreInPlane);
         }
         let (mut sum, mut places) = (Directions::default(), Vec::new());
-        each_row(source, thinning, |[lon, lat, _], _| {
+        each_row(source, 1, |[lon, lat, _], _| {
             if places.len() == AT_ONCE {
                 sum.add(&Sites::from_lon_lat(places.drain(..)));
             }

@@ -45,11 +45,11 @@ impl Datasets {
     pub async fn centre(
         &self,
         caller: &Caller,
-        (dataset, thinning): (&Dataset, usize),
+        dataset: &Dataset,
     ) -> Result<Result<Centre, DataError>, api::Error> {
         let scan = async {
             let rows = self.obtain(dataset, &[]).await?;
-            let find = move || match geometry::Dataset::centre(&*rows, thinning as u64) {
+            let find = move || match geometry::Dataset::centre(&*rows) {
                 found @ (Ok(_) | Err(DataError::NoCentre | DataError::CentreInPlane)) => Ok(found),
                 Err(error) => Err(rows.blame(api::invalid(error))),
             };

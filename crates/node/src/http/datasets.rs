@@ -219,7 +219,7 @@ pub async fn stream(
 pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>) -> Reply<DatasetCentre> {
     let dataset = app.ledger.dataset(&caller, id).await?;
     let _turn = app.checks.take(&caller, 1).await?;
-    let centre = app.node.datasets.centre(&caller, (&dataset, 1)).await?.map_err(invalid)?;
+    let centre = app.node.datasets.centre(&caller, &dataset).await?.map_err(invalid)?;
     app.ledger.confirm_token().await?;
     Ok(Json(DatasetCentre { centre }))
 }

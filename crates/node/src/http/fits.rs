@@ -129,7 +129,7 @@ async fn resolve_search(
     let asked = optimize.clone();
     let with_centre = || async {
         let centre = match asked.centre {
-            None if is_anisotropic => match app.node.datasets.centre(caller, (&dataset, thinning)).await? {
+            None if is_anisotropic => match app.node.datasets.centre(caller, &dataset).await? {
                 Err(geometry::DataError::CentreInPlane) => None,
                 found => Some(found.map_err(api::invalid)?),
             },
@@ -160,7 +160,11 @@ async fn resolve_search(
     // A sample may lack what the options need, such as a rare level. So only all the rows can refuse them.
     match dataset.n / CHECKED_ROWS {
         sparse @ 2.. if check(sparse).await.is_ok() => with_centre().await,
-        _ => check(thinning).await,
+        _ if thinning == 1 => check(1).await,
+        _ => {
+            check(thinning).await?;
+            with_centre().await
+        }
     }
 }
 
