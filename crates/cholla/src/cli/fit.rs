@@ -94,9 +94,7 @@ impl Options {
         self.columns = self.columns.or(columns);
         self.covariance.covariance = self.covariance.covariance.take().or(api::covariance_of(&model));
         self.covariance.transform = self.covariance.transform.or(api::Transform::of(&model));
-        if !self.mean.any() {
-            self.mean = MeanOptions::of(terms, mean.as_ref());
-        }
+        self.mean = self.mean.or(terms, mean.as_ref());
         Ok(Some(model))
     }
 }

@@ -153,16 +153,14 @@ pub struct MeanOptions {
 }
 
 impl MeanOptions {
-    /// The flags that gave this `mean`.
-    pub fn of(Terms { covariates, factors, .. }: Terms, mean: Option<&Mean>) -> Self {
-        let intercept = mean.is_some_and(|mean| mean.intercept);
-        Self {
-            intercept,
-            no_intercept: !intercept,
-            covariates,
-            factors,
-            reml: mean.is_some_and(|mean| mean.reml),
-        }
+    /// These flags, completed from a saved fit. Its terms, its intercept and its kind of likelihood are each kept unless a flag
+    /// gives that part.
+    pub fn or(&self, saved: Terms, mean: Option<&Mean>) -> Self {
+        let has_terms = !self.covariates.is_empty() || !self.factors.is_empty();
+        let Terms { covariates, factors, .. } = if has_terms { self.terms() } else { saved };
+        let intercept = self.intercept || !self.no_intercept && mean.is_some_and(|mean| mean.intercept);
+        let reml = self.reml || mean.is_some_and(|mean| mean.reml);
+        Self { intercept, no_intercept: !intercept, covariates, factors, reml }
     }
 
     /// Whether any of the flags was given.
