@@ -266,10 +266,16 @@ impl Evaluation {
         let may_improve = self.budget > 0.0 && !was_improved;
         let prediction =
             match self.targets.as_ref().map(|it| Prediction::swept(it, setup, &checked, sums, may_improve)) {
-                Some((_, excess)) if excess > 1.0 => {
-                    return self.failed(spent).unpredictable(&checked, excess);
+                Some(swept) if swept.excess > 1.0 => {
+                    return self.failed(spent).unpredictable(&checked, swept.excess);
                 }
-                predicted => predicted.map(|(prediction, _)| prediction),
+                Some(swept)
+                    if swept.is_blurred
+                        && let Some(again) = self.failed(spent.clone()).with_more_digits() =>
+                {
+                    return again;
+                }
+                swept => swept.map(|it| it.prediction),
             };
         let prediction = match self
             .mapping

@@ -25,7 +25,7 @@ pub use self::jackknife::jackknife;
 pub use self::kriging::Kriging;
 pub use self::loose::Loose;
 pub use self::loose::unresolved;
-pub use self::prediction::{MAX_NEW_SITES, Prediction};
+pub use self::prediction::{MAX_NEW_SITES, Prediction, Swept};
 pub use self::regions::AtSites;
 pub use self::screening::Screening;
 pub use self::shift::ShiftSums;

@@ -14,6 +14,19 @@ use super::loose::allowed_error;
 /// The most new sites that a request may list. More are stored as a dataset.
 pub const MAX_NEW_SITES: usize = 4096;
 
+/// The bound on a variance's rounding is a worst case, thousands of times its true error. So it may be this many times what a map allows.
+const BLURRED: f64 = 300.0;
+
+/// A prediction by sweeps with the whole factor, and how well its variances are known.
+pub struct Swept {
+    /// It has a warning if it is blurred.
+    pub prediction: Prediction,
+    /// The worst ratio of an error to what is allowed.
+    pub excess: f64,
+    /// Whether some variance is small beside the bound on its rounding, so that more digits are worth their cost.
+    pub is_blurred: bool,
+}
+
 /// Kriging at new sites.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Prediction {
@@ -75,7 +88,7 @@ impl Prediction {
         self.variance_error_bound = self.variance_error_bound.max(variance_error);
     }
 
-    /// Those at some `targets` by sweeps, and the worst ratio of an error to what is allowed. If the factor `may_improve`, its part of each
+    /// Those at some `targets` by sweeps. If the factor `may_improve`, its part of each
     /// variance's error is also held to the tolerance of a map, which goes by that variance itself.
     pub fn swept(
         targets: &Targets,
@@ -83,9 +96,9 @@ impl Prediction {
         checked: &Checked,
         sums: &Sums,
         may_improve: bool,
-    ) -> (Self, f64) {
+    ) -> Swept {
         let (unit, sill) = (setup.unit(), setup.covariance.at_squared_distance(0.0));
-        let (mut all, mut excess) = (Self::default(), 0.0_f64);
+        let (mut all, mut excess, mut blurred) = (Self::default(), 0.0_f64, 0);
         for (index, site) in sums.kriged.iter().enumerate() {
             let one = checked.predict(site, &targets.trend(setup, index), targets.sill(setup, index));
             let [mean, mean_error] = [one.mean, one.mean_error].map(|scaled| scaled * unit);
@@ -96,8 +109,15 @@ impl Prediction {
             if may_improve {
                 excess = excess.max(one.of_factor / allowed_error(one.variance, sill));
             }
+            blurred += usize::from(one.variance_error > BLURRED * allowed_error(one.variance, sill));
             all.push(mean, variance, [mean_error, variance_error]);
         }
-        (all, excess)
+        if blurred > 0 {
+            all.warnings.push(format!(
+                "at {blurred} of the sites the variance is so small that rounding may have moved it by over 1%, either \
+                 way; add `variance_error_bound` to be safe, or raise the nugget"
+            ));
+        }
+        Swept { prediction: all, excess, is_blurred: blurred > 0 }
     }
 }

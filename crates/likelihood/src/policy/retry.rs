@@ -198,6 +198,12 @@ impl Failed<'_> {
         self.tightened([AIM / excess, 1.0], Reason::Unpredictable, checked)
     }
 
+    /// Rounding may have spoilt a small variance. Nothing unless a method has more digits for this request.
+    pub fn with_more_digits(self) -> Option<Verdict> {
+        let fallback = self.attempt.last_resort(self.order.rows.len())?;
+        Some(self.fall_back(Reason::Unpredictable, fallback))
+    }
+
     /// The bound on its gradient was `excess` times too wide. There is only one such retry, so it aims well below.
     pub fn with_blunt_gradient(self, checked: &Checked, excess: f64) -> Verdict {
         self.tightened([AIM_FOR_GRADIENT / excess, 1.0], Reason::Gradient, checked)
