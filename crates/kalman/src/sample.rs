@@ -22,11 +22,23 @@ pub struct Sample {
     panel: Arc<Sealed<Panel>>,
 }
 
+/// The rows in an order that does not depend on the file's. A panel numbers its stations as they first appear, and both the
+/// sample's runs and its random probes go by those numbers.
+fn by_site_and_time(marked: &MarkedSites) -> Vec<u32> {
+    let panel = Panel::of(marked);
+    let mut sites = panel.by_site();
+    let point = |places: &Vec<usize>| marked.sites().point(panel.rows[places[0]] as usize);
+    sites.sort_by(|a, b| point(a).partial_cmp(&point(b)).expect("coordinates are finite"));
+    sites.into_iter().flatten().map(|place| panel.rows[place]).collect()
+}
+
 impl Sample {
     /// About so many `rows` of so many `stations`. Those are pairs of neighbours from all over the map, so that they show
     /// short distances and long ones. The rows are in a few runs from all over the period.
     pub fn new(model: &Model, marked: &MarkedSites, stations: usize, rows: usize) -> Self {
         const RUNS: usize = 3;
+        let sorted = by_site_and_time(marked);
+        let marked = &marked.select(&sorted);
         let whole = Panel::of(marked);
         let along_curve = geometry::curve_order(marked.stations_of(&whole).sites());
         let (pairs, mut is_taken) =
@@ -49,6 +61,7 @@ impl Sample {
         let runs = kept.chunks(kept.len().div_ceil(RUNS)).flat_map(|part| part.iter().take(rows / RUNS));
         let rows = Vec::from_iter(runs.copied());
         let marked = marked.select(&rows);
+        let rows = rows.into_iter().map(|row| sorted[row as usize]).collect();
         Self { panel: Arc::new(model.stations_in(Panel::of(&marked), &marked).into()), marked, rows }
     }
 

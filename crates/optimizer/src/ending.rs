@@ -48,6 +48,7 @@ pub struct Ending {
     best: Point,
     converged: bool,
     warnings: Vec<String>,
+    refusal: Option<Error>,
     directions: Option<Directions>,
     /// Each model, and its outcome once that is known.
     stencil: Vec<(Model, Option<Result<Point, Error>>)>,
@@ -119,6 +120,7 @@ impl Ending {
             best,
             converged: false,
             warnings,
+            refusal: None,
             directions,
             stencil,
             ends,
@@ -145,6 +147,10 @@ impl Ending {
         let (space, best) = (&self.space, &self.best);
         (self.converged, self.warnings) = (true, space.bounds_met(limit, &best.value));
         self.warnings.extend(space.vanished_fields(best));
+        self.warnings.extend(space.short_ranges(limit, &best.value.model, scales));
+        if space.axis("shift").is_some_and(|axis| space.bound(limit, axis) == Some(-1.0)) {
+            self.refusal = space.shifts().refusal_of_lower_bound();
+        }
         let directions = Directions::new(space, best, limit);
         self.isotropy = Isotropy::of(space, directions.as_ref());
         self.directions = directions.filter(|_| options.standard_errors);
@@ -192,7 +198,7 @@ impl Ending {
     }
 
     /// Takes the outcome of one of those.
-    pub fn tell(&mut self, errand: Errand, outcome: Result<Value, Error>) {
+    pub fn tell(&mut self, errand: Errand, outcome: Result<Value, Error>, scales: &Scales) {
         let nth = match errand {
             Errand::Stencil(nth) => {
                 return self.stencil[nth].1 = Some(outcome.map(|it| self.space.point(it)));
@@ -202,7 +208,10 @@ impl Ending {
         };
         let test = self.tests[nth].as_mut().expect("only a test has such errands");
         match errand {
-            Errand::Test(_, climb) => test.peaks.tell(climb, outcome),
+            Errand::Test(_, climb) => {
+                test.peaks.tell(climb, outcome);
+                test.peaks.try_again(scales);
+            }
             _ => test.score = Some(outcome.map(|value| test.hypothesis.score(value, &self.space))),
         }
         if nth == 1 && test.wanted(nth).is_empty() {
@@ -243,10 +252,15 @@ impl Ending {
         self.warnings.push(NOT_CONVERGED.into());
     }
 
+    /// Why the peak is no estimate, if it is none.
+    pub fn refusal(&self) -> Option<Error> {
+        self.refusal.clone()
+    }
+
     /// The result, once nothing more is wanted.
     pub fn estimate(&self, options: &Optimize) -> Estimate {
         let (Value { model, loglik, error, coefficients, .. }, mut warnings) =
-            (self.best.value.clone(), self.warnings.clone());
+            (self.space.as_evaluated(&self.best.value), self.warnings.clone());
         let wants_errors = self.converged && options.standard_errors;
         if self.space.polar.is_some() && model.metric().anisotropy.is_some_and(|it| it.ratio < NARROW) {
             warnings.push(format!(

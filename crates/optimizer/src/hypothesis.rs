@@ -32,6 +32,8 @@ const NUISANCE_RADIUS: f64 = 1.5;
 
 const BY_CHANCE: &str = "few pairs of sites show the anisotropy, so the likelihood has peaks of chance; the p-value \
                          allows for them, and is larger than the statistic alone would make it";
+const NEAR_POLE: &str = "the shift is close to where the least value loses its logarithm, which inflates the statistic; \
+                         the p-value allows for that";
 const ABSORBED: &str = "the mean absorbs part of the field, which inflates the statistic; the p-value allows for that, \
                         and a fit by REML would give a sharper one";
 
@@ -169,15 +171,22 @@ impl Hypothesis {
         let plain = tail(statistic);
         let by_score = score.filter(|it| it.error > POORLY_KNOWN);
         let by_score = by_score.map_or(0.0, |it| tail(it.statistic).min(CHANCE_PEAKS * plain));
-        let bias = whole.scale.bias(&peak.value, under, |model| whole.stretch(model));
+        let absorbed = whole.scale.bias(&peak.value, under, |model| whole.stretch(model));
+        let by_pole = peak
+            .value
+            .model
+            .shift()
+            .zip(self.tested.get("shift"))
+            .map_or(0.0, |(estimate, shift)| whole.shifts().allowance(estimate, shift));
+        let (bias, why) = (absorbed + by_pole, if by_pole > absorbed { NEAR_POLE } else { ABSORBED });
         let restricted = tail((statistic - 2.0 * bias).max(0.0));
-        let doubt = Some(if by_score > restricted { (by_score, BY_CHANCE) } else { (restricted, ABSORBED) });
+        let doubt = Some(if by_score > restricted { (by_score, BY_CHANCE) } else { (restricted, why) });
         // Above a statistic of about 1,500, both p-values underflow.
         let doubt = doubt.filter(|doubt| plain < doubt.0.min(NO_EVIDENCE) || doubt.0 == 0.0 && bias > 0.0);
         let test = RatioTest {
             hypothesis: self.tested.clone(),
             parameters: (&self.space.reported(&model)).into(),
-            loglik: under.vouched(),
+            loglik: whole.as_evaluated(under).vouched(),
             statistic,
             degrees_of_freedom: degrees as u64,
             p_value: doubt.map_or(plain, |doubt| doubt.0),

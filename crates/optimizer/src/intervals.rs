@@ -5,7 +5,8 @@
 //! all parameters at once. That follows one ridge, so an end is also sought from each other peak above the floor, and
 //! from wherever the warm start has found another ridge. The furthest counts.
 //!
-//! Where the mean has absorbed much of the field, the floor sinks until the restricted likelihood has fallen as far.
+//! Where the mean has absorbed much of the field, the floor sinks until the restricted likelihood has fallen as far. For the
+//! shift it also sinks by an [allowance](super::shift::Shifts::allowance) for the pole.
 
 use std::sync::Arc;
 
@@ -50,6 +51,8 @@ pub struct End {
     pub floor: f64,
     /// How far that has sunk for the [bias](super::Scale::bias) against this end.
     sunk: f64,
+    /// How far it has sunk besides for the pole of the shift.
+    sunk_for_pole: f64,
     /// Whether the last point has lowered it much. The end is then further on, however short the step to the new floor is.
     is_sinking: bool,
     /// How much lower it is once a shape has driven the nugget on to its bound. A test counts a degree of freedom for that.
@@ -124,6 +127,7 @@ impl End {
             side,
             floor,
             sunk: 0.0,
+            sunk_for_pole: 0.0,
             is_sinking: false,
             for_lost_nugget: 0.0,
             peak: Arc::new(peak.value.clone()),
@@ -258,7 +262,11 @@ impl End {
             (top - self.floor - self.sunk, bias / (2.0 * (top - near.loglik)).max(1.0).sqrt());
         let further = (slope * (slope + (slope * slope + 2.0 * drop).sqrt()) - self.sunk).max(0.0);
         (self.floor, self.sunk) = (self.floor - further, self.sunk + further);
-        self.is_sinking = further > LAST_STEP;
+        let shift = near.model.shift().filter(|_| self.name() == "shift");
+        let allowance = shift.map_or(0.0, |shift| self.space.shifts().allowance(self.estimate, shift));
+        let for_pole = (allowance - self.sunk_for_pole).max(0.0);
+        (self.floor, self.sunk_for_pole) = (self.floor - for_pole, self.sunk_for_pole + for_pole);
+        self.is_sinking = further + for_pole > LAST_STEP;
     }
 
     /// The direction in which the parameter moves fastest towards this end.

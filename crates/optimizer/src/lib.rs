@@ -5,6 +5,7 @@
 //! | `space`       | the coordinates and their bounds, from the `scales` of the data            |
 //! | `components`  | the starts and the bounds that each part of a richer model states          |
 //! | `shift`       | the start, the bounds and the axis of the shift of a model of logarithms   |
+//! | `surplus`     | the part of the Jacobian that the search for that shift leaves out         |
 //! | `start`       | the warm start: a survey of the peaks, on Vecchia's approximation          |
 //! | `panel_start` | the same for a model of panels, on a sample, and then on a draft           |
 //! | `peaks`       | the exact climbs to those that may be the highest                          |
@@ -37,6 +38,7 @@ mod scoring;
 mod shift;
 mod space;
 mod start;
+mod surplus;
 #[cfg(test)]
 mod tests;
 mod tip;
@@ -231,11 +233,17 @@ impl Search {
         } else if levels > MAX_LEVELS {
             return Err(invalid(MeanError::TooManyLevels(levels)));
         }
-        let (design, shifts) = shift::design(dataset, options)?;
+        let (design, shifts) = shift::design(dataset, options, marked.sites().noise().map(|it| &**it))?;
         let mut scales = Scales::of(&marked, &design, unbounded.is_some());
         if options.model()?.has(covariance::Extension::Bivariate) {
             options.model()?.check_noise(&options.marks()).map_err(invalid)?;
             scales = scales.of_pollutants(&marked, &design);
+        }
+        if options.model()?.has(covariance::Extension::Nested)
+            || !options.test.is_empty()
+            || !options.intervals.is_empty()
+        {
+            scales = scales.with_finest_variance(&marked, &design, levels > 0);
         }
         let scales = Scales { levels_a_row: levels as f64 / dataset.len() as f64, shifts, ..scales };
         let space = Space::new(&scales, options)?;
@@ -313,9 +321,10 @@ impl Search {
             return Step::Failed(error.clone());
         }
         while self.asked.is_empty() {
+            self.peaks.try_again(&self.scales);
             let climbs = self.peaks.wanted().into_iter().take(self.budget as usize);
             let mut wanted = Vec::from_iter(climbs.map(|(nth, model)| (Purpose::Climb(nth), model)));
-            let best = self.peaks.highest().best().map(|best| best.value.loglik);
+            let best = self.peaks.highest().best().map(|best| self.space().as_evaluated(&best.value).loglik);
             if wanted.is_empty() && best.is_none() {
                 let error = &self.peaks.first().refusals()[0];
                 let message = format!("every starting point was refused; the first because {error}");
@@ -344,6 +353,7 @@ impl Search {
                         peaks.add(Climb::from(&model, space, TOLERANCE));
                         (self.closer, self.ending, self.resumptions) = (None, None, self.resumptions + 1);
                     }
+                    (_, None) if let Some(error) = ending.refusal() => return Step::Failed(error),
                     (_, None) => {
                         let mut estimate = ending.estimate(options);
                         estimate.warnings.extend(scales.warning().into_iter().chain(self.unbounded.clone()));
@@ -403,11 +413,12 @@ impl Search {
             Ok(_) | Err(Code::NotPositiveDefinite | Code::Inaccurate | Code::TooLarge) => {}
             Err(_) => self.failure = outcome.as_ref().err().cloned(),
         }
-        let outcome = outcome.map(|value| self.space().scale.times(value, 1.0 / query.factor));
+        let space = self.space();
+        let outcome = outcome.map(|value| space.as_searched(space.scale.times(value, 1.0 / query.factor)));
         match (query.purpose, &mut self.ending) {
             (Purpose::Climb(nth), _) => self.peaks.tell(nth, outcome),
             (Purpose::Closer, _) => self.closer.as_mut().expect("it has asked").climb.tell(outcome),
-            (Purpose::Ending(errand), Some(ending)) => ending.tell(errand, outcome),
+            (Purpose::Ending(errand), Some(ending)) => ending.tell(errand, outcome, &self.scales),
             (Purpose::Ending(_), None) => unreachable!("only an ending has errands"),
         }
     }

@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use api::{Code, Error, Optimize};
+use api::{Code, Error, Optimize, Parameters};
 use covariance::{Design, Logs, Model};
 use geometry::{Dataset, MarkedSites};
+use itertools::Itertools;
 use kalman::Sample;
 use kronecker::Draft;
 use queries::Rough;
@@ -118,16 +119,26 @@ impl Search {
         peaks
     }
 
-    /// The first guess, and others in which the field reaches further, changes at once, or outlasts the drift.
+    /// Any start of the user's, the guess without that, and others in which the field reaches further, changes at once, or outlasts the drift.
     fn guesses(&self) -> Vec<Model> {
-        let (guess, scales) = (self.space().guess, &self.scales);
+        let (given, scales) = (self.space().guess, &self.scales);
+        let unaided = Space::new(scales, &Optimize { start: Parameters::default(), ..self.options.clone() });
+        // Only its start may have given the model its effects or its further nuggets, so the values are taken over by name.
+        let guess = unaided
+            .ok()
+            .and_then(|it| given.with_some(Parameters::from(&it.guess).iter()).ok())
+            .unwrap_or(given);
         let (step, long) = (scales.time_step.median, scales.duration / 3.0);
         let with = |share: f64, lag: f64, drift: f64| {
             let values = [("range", share * scales.diameter), ("time_range", lag), ("drift_range", drift)];
             values.into_iter().fold(guess, |model, value| model.with_some([value]).unwrap_or(model))
         };
         let others = [with(0.5, step, long), with(0.02, step, long), with(0.2, long, step)];
-        [guess].into_iter().chain(others.into_iter().filter(|it| it.validate().is_ok())).collect()
+        [given, guess]
+            .into_iter()
+            .dedup()
+            .chain(others.into_iter().filter(|it| it.validate().is_ok()))
+            .collect()
     }
 }
 
@@ -186,6 +197,13 @@ impl Ground<'_> {
             None => self.design.clone(),
         };
         let Rough { loglik, quadratic, gradient } = likelihood((&model, design, &self.space.parameters()))?;
-        Some(Value { model, loglik, quadratic, error: 0.0, gradient, coefficients: None })
+        Some(self.space.as_searched(Value {
+            model,
+            loglik,
+            quadratic,
+            error: 0.0,
+            gradient,
+            coefficients: None,
+        }))
     }
 }

@@ -3,7 +3,10 @@
 use api::Error;
 use covariance::Model;
 
+use super::components;
+use super::scales::Scales;
 use super::scoring::{Climb, Next};
+use super::uncertainty::Directions;
 use super::value::Value;
 
 /// A climb that is still below another after this many evaluations is given up.
@@ -14,15 +17,38 @@ const AS_HIGH: f64 = 0.02;
 #[derive(Clone, Debug)]
 pub struct Peaks {
     climbs: Vec<Climb>,
+    /// Whether it has looked for [second starts](Self::try_again).
+    has_tried_again: bool,
 }
 
 impl Peaks {
     pub fn new(first: Climb) -> Self {
-        Self { climbs: vec![first] }
+        Self { climbs: vec![first], has_tried_again: false }
     }
 
     pub fn add(&mut self, rival: Climb) {
         self.climbs.push(rival);
+    }
+
+    /// Once the climbs have ended, adds one from each [second start](components::Component::second_starts) round the highest.
+    pub fn try_again(&mut self, scales: &Scales) {
+        if self.has_tried_again || !self.wanted().is_empty() {
+            return;
+        }
+        self.has_tried_again = true;
+        let top = self.highest().clone();
+        let (space, Some(peak)) = (&top.space, top.best()) else { return };
+        let limit = if let Next::Peak(limit) = top.next() { limit } else { &peak.x };
+        let directions = Directions::new(space, peak, limit);
+        let error = |name: &str| {
+            let axis = space.axis(name)?;
+            // An axis that is on a bound, or means nothing, is in no direction.
+            Some(directions.as_ref().map(|it| it.error(axis)).filter(|&it| it > 0.0).unwrap_or(f64::INFINITY))
+        };
+        for component in components::of(&peak.value.model) {
+            let starts = component.second_starts(peak.value.model, &error, scales);
+            self.climbs.extend(starts.iter().map(|start| top.anew_from(start)));
+        }
     }
 
     pub fn first(&self) -> &Climb {

@@ -22,6 +22,8 @@ const SITES_A_CHECKPOINT: usize = 1 << 16;
 const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// A second field's variance is sought within this factor of the values' mean square.
 const VARIANCES: f64 = 1e8;
+/// No data show a field whose variance is this share of that of the mean of their noise.
+const UNSEEN: f64 = 1e-3;
 
 #[derive(Clone, Debug)]
 pub struct Scales {
@@ -37,7 +39,9 @@ pub struct Scales {
     /// Of the values, less their mean by ordinary least squares if the model has one.
     pub mean: f64,
     pub mean_square: f64,
-    /// Of two pollutants, that is the first one's, and this is the second one's over it. Otherwise it is 1.
+    /// About the part of that which no smooth field and no effect explains, if it has been [sought](Self::with_finest_variance).
+    pub finest_variance: Option<f64>,
+    /// Of two pollutants, the mean square is the first one's, and this is the second one's over it. Otherwise it is 1.
     pub second_pollutant: f64,
     /// Whether the likelihood is [`unbounded`].
     pub is_unbounded: bool,
@@ -85,6 +89,7 @@ impl Scales {
             spacing: spacing(dataset.sites()),
             mean: if design.mean().intercept { 0.0 } else { sum(1) / sum(0) },
             mean_square: (sum(2) / sum(0)).max(least_square),
+            finest_variance: None,
             second_pollutant: 1.0,
             is_unbounded,
             levels_a_row: 0.0,
@@ -102,9 +107,27 @@ impl Scales {
         Self { mean_square: first, second_pollutant: second / first, ..self }
     }
 
-    /// The least variance of a field that is worth telling from zero.
+    /// The same, with the median square of the differences between neighbouring rows. If the model `has_effects`, the rows of
+    /// each level are taken together.
+    pub fn with_finest_variance(self, dataset: &MarkedSites, design: &Design, has_effects: bool) -> Self {
+        let (values, mut rows) = (&design.vectors()[0], geometry::curve_order(dataset.sites()));
+        match has_effects.then(|| dataset.levels()) {
+            Some(levels) => rows.sort_by_key(|&row| levels.of_row[row as usize]),
+            None => rows.sort_by_key(|&row| dataset.replicate(row as usize)),
+        }
+        let steps =
+            rows.iter().map(|&row| values[row as usize]).tuple_windows().map(|(a, b)| (a - b) * (a - b));
+        let mut squares = steps.filter(|&square| square > 0.0).collect_vec();
+        let middle = squares.len() / 2;
+        let median = (middle > 0).then(|| *squares.select_nth_unstable_by(middle, f64::total_cmp).1);
+        Self { finest_variance: median, ..self }
+    }
+
+    /// The least variance of a field that is worth telling from zero. Large effects or another field may be nearly all of the
+    /// mean square, and the data then show a field that is a tiny share of it.
     pub fn least_variance(&self) -> f64 {
-        self.mean_square / VARIANCES
+        let unseen = self.finest_variance.map_or(f64::INFINITY, |it| UNSEEN * it / self.sites as f64);
+        unseen.min(self.mean_square / VARIANCES)
     }
 
     /// The greatest variance that a second field is given.

@@ -145,6 +145,11 @@ impl Climb {
         Self::new(space, start, tolerance)
     }
 
+    /// Another climb in the same space, and to the same tolerance.
+    pub fn anew_from(&self, other: &Model) -> Self {
+        Self::from(other, self.space.clone(), self.tolerance)
+    }
+
     /// For a climb whose peak needs no gradient.
     pub fn skipping_last_gradient(self) -> Self {
         Self { may_skip_gradient: true, ..self }

@@ -7,10 +7,12 @@
 use std::sync::Arc;
 
 use api::{Error, Mean, Optimize, invalid};
-use covariance::{Design, Logs, MeanError, Model, NoLogarithm, Untransformed};
+use covariance::{Design, Logs, MeanError, Model, NoLogarithm, SHOW_SPREAD, Untransformed};
 use geometry::Dataset;
 use itertools::Itertools;
 use libm::{exp, log};
+
+use super::surplus::{Heights, Surplus};
 
 /// So many evenly spaced quantiles stand for the values.
 const QUANTILES: usize = 49;
@@ -26,16 +28,67 @@ const MOST_GAP: [f64; 2] = [100.0, 3.0];
 const CLEAR_OF_BOUND: f64 = 2.0;
 /// Beyond this share of the gap, two standard errors below the estimate come close to the pole.
 const SYMMETRIC: f64 = 0.45;
+/// The least value's normal density takes back the rest of what its Jacobian gains. This share is from simulation.
+const OF_POLE: f64 = 0.8;
+/// With an [allowance](Shifts::allowance) of up to this much, the chi-squared rule holds well enough.
+const HARMLESS: f64 = 0.3;
+/// The value of a row that is set aside is much nearer to the mean than its noise suggests: the square of that distance is below
+/// this share of the noise.
+const UNLIKE_ITS_NOISE: f64 = 0.1;
 
 /// What the values say of the shift.
 #[derive(Clone, Debug)]
 pub struct Shifts {
+    /// Of the rows that are not set aside.
     lowest: Lowest,
+    /// Of all the rows, each of which needs a logarithm.
+    lowest_of_all: Lowest,
     quantiles: Arc<[f64]>,
     /// The least and the greatest gap.
     gaps: [f64; 2],
     /// The user's shift, or else a guess. The [scales](super::scales::Scales) of the data are those at this shift.
     pub start: f64,
+    /// Nothing if the shift is fixed, or the likelihood is a density of all the rows.
+    pub surplus: Option<Arc<Surplus>>,
+}
+
+/// The rows that the user has set aside, by a known noise that is far larger than their values show.
+struct Aside<'a> {
+    column: &'a str,
+    /// That column, for the rows that the search has read.
+    noise: &'a [f64],
+    /// A row with more noise than this is set aside.
+    most_sound: f64,
+}
+
+impl<'a> Aside<'a> {
+    /// Nothing if there are no such rows. The `residuals` are the logarithms less their mean.
+    fn of(column: &'a str, noise: &'a [f64], residuals: &[f64]) -> Option<Self> {
+        let trust = covariance::trust(residuals, noise, SHOW_SPREAD)?;
+        let is_sound = |&row: &usize| {
+            trust[row] == 1.0 || residuals[row] * residuals[row] > UNLIKE_ITS_NOISE * noise[row]
+        };
+        let most_sound = (0..noise.len()).filter(is_sound).map(|row| noise[row]).fold(0.0, f64::max);
+        let least_aside = noise.iter().copied().filter(|&it| it > most_sound).reduce(f64::min)?;
+        // If these rows are a sample, the file's other rows may fall between the two.
+        Some(Self { column, noise, most_sound: most_sound.max(least_aside / 2.0) })
+    }
+}
+
+/// Gives `visit` each value, and whether its row is set aside. It reads the whole file, since a sample would allow shifts that
+/// leave other rows without a logarithm.
+fn each_value(
+    dataset: &Dataset,
+    aside: Option<&Aside>,
+    mut visit: impl FnMut(f64, bool),
+) -> Result<(), Error> {
+    let outcome = match aside {
+        Some(it) => {
+            dataset.each_noisy_value_of_file(it.column, |value, noise| visit(value, noise > it.most_sound))
+        }
+        None => dataset.each_value_of_file(|value| visit(value, false)),
+    };
+    outcome.map_err(invalid)
 }
 
 /// The low end of the values.
@@ -50,34 +103,44 @@ struct Lowest {
 }
 
 impl Lowest {
-    /// Of the whole file, since a sample would allow shifts that leave other rows without a logarithm.
-    fn of(dataset: &Dataset) -> Result<Self, Error> {
-        let (mut it, mut row) =
-            (Self { least: f64::INFINITY, row: 0, is_tied: false, next: f64::INFINITY }, 0);
-        let visit = |value: f64| {
-            row += 1;
-            it = match value {
-                _ if value < it.least => Self { least: value, row, is_tied: false, next: it.least },
-                _ if value == it.least => Self { is_tied: true, ..it },
-                _ => Self { next: it.next.min(value), ..it },
-            };
-        };
-        dataset.each_value_of_file(visit).map_err(invalid)?;
-        Ok(it)
+    const OF_NO_ROWS: Self = Self { least: f64::INFINITY, row: 0, is_tied: false, next: f64::INFINITY };
+
+    fn with(self, value: f64, row: usize) -> Self {
+        match value {
+            _ if value < self.least => Self { least: value, row, is_tied: false, next: self.least },
+            _ if value == self.least => Self { is_tied: true, ..self },
+            _ => Self { next: self.next.min(value), ..self },
+        }
+    }
+
+    /// The least gap of these rows that leaves a logarithm to `all` the rows, if some of those are lower.
+    fn gap_for(&self, all: &Self) -> Option<f64> {
+        let depth = self.least - all.least;
+        (depth > 0.0).then(|| depth + (LEAST_GAP[0] * depth).max(RESOLVED * all.least.abs()))
     }
 }
 
 impl Shifts {
-    fn of(dataset: &Dataset, options: &Optimize) -> Result<Self, Error> {
-        let (lowest @ Lowest { least, is_tied, next, .. }, values) = (Lowest::of(dataset)?, dataset.values());
+    fn of(dataset: &Dataset, options: &Optimize, aside: Option<&Aside>) -> Result<Self, Error> {
+        let (mut lowest, mut lowest_of_all, mut row) = (Lowest::OF_NO_ROWS, Lowest::OF_NO_ROWS, 0);
+        each_value(dataset, aside, |value, is_aside| {
+            row += 1;
+            lowest_of_all = lowest_of_all.with(value, row);
+            if !is_aside {
+                lowest = lowest.with(value, row);
+            }
+        })?;
+        let Lowest { least, is_tied, next, .. } = lowest;
         if next.is_infinite() {
             return Err(invalid("every value is the same, so there is nothing to fit"));
         }
-        let sorted = values.iter().copied().sorted_unstable_by(f64::total_cmp).collect_vec();
+        let sound = (0..dataset.len()).filter(|&row| aside.is_none_or(|it| it.noise[row] <= it.most_sound));
+        let sorted = sound.map(|row| dataset.values()[row]).sorted_unstable_by(f64::total_cmp).collect_vec();
         let quantiles: Arc<[f64]> =
             (0..QUANTILES).map(|nth| sorted[(2 * nth + 1) * sorted.len() / (2 * QUANTILES)]).collect();
         let excess = sorted.iter().map(|value| (value - least) / sorted.len() as f64).sum::<f64>();
         let least_gap = (LEAST_GAP[usize::from(is_tied)] * (next - least)).max(RESOLVED * least.abs());
+        let least_gap = least_gap.max(lowest.gap_for(&lowest_of_all).unwrap_or(0.0));
         let [most_gap, most_at_start] = MOST_GAP.map(|times| times * excess.max(least_gap));
         // This gap puts the logarithm of the median midway between those of a low and a high quantile.
         let [low, median, high] = [2, QUANTILES / 2, QUANTILES - 3].map(|nth| quantiles[nth] - least);
@@ -85,12 +148,41 @@ impl Shifts {
         let even = if skew > 0.0 { (median * median - low * high) / skew } else { f64::INFINITY };
         let guess = even.max(low / 2.0).min(most_at_start).max(CLEAR_OF_BOUND * least_gap) - least;
         let start = options.fixed.get("shift").or(options.start.get("shift")).unwrap_or(guess);
-        Ok(Self { lowest, quantiles, gaps: [least_gap, most_gap], start })
+        let removed = Mean::model(options.mean.as_ref().filter(|mean| mean.reml)).terms() as f64;
+        let mut surplus = None;
+        if options.fixed.get("shift").is_none() && (removed > 0.0 || aside.is_some()) {
+            let (mut heights, least) = (<[Heights; 2]>::default(), lowest_of_all.least);
+            each_value(dataset, aside, |value, is_aside| heights[usize::from(is_aside)].add(value - least))?;
+            let [sound, aside] = heights;
+            surplus = Some(Arc::new(Surplus { sound, aside, least, removed, first_shift: start }));
+        }
+        Ok(Self { lowest, lowest_of_all, quantiles, gaps: [least_gap, most_gap], start, surplus })
+    }
+
+    /// Why an estimate on the lower bound is refused, if that bound is only there for a row that is set aside.
+    pub fn refusal_of_lower_bound(&self) -> Option<Error> {
+        let Lowest { least, row, .. } = self.lowest_of_all;
+        (self.lowest.gap_for(&self.lowest_of_all) == Some(self.gaps[0])).then(|| {
+            invalid(format!(
+                "row {row}: the value {least:?} is set aside by its noise, but it has no logarithm at the shift that \
+                 the other rows show; drop the row, or give it an ordinary value"
+            ))
+        })
+    }
+
+    /// By how much more than the chi-squared rule allows the log-likelihood may fall from the `estimate` to a larger true `shift`.
+    /// Where the gap is small beside the step to the next value, the estimate has climbed the pole of the least value's Jacobian.
+    /// That value is then a threshold too, which is worth about a second degree of freedom. See `journal/bug-shift-near-its-pole.md`.
+    pub fn allowance(&self, estimate: f64, shift: f64) -> f64 {
+        let Lowest { least, next, is_tied: false, .. } = self.lowest else { return 0.0 };
+        let pole = |shift: f64| log((next + shift) / (least + shift));
+        let allowance = OF_POLE * (pole(estimate) - pole(shift)) + (next - least) / (next + estimate);
+        if shift > estimate && allowance > HARMLESS { allowance } else { 0.0 }
     }
 
     /// Refuses a shift that leaves a value without a logarithm.
     pub fn check(&self, shift: f64) -> Result<(), Error> {
-        let Lowest { least, row, .. } = self.lowest;
+        let Lowest { least, row, .. } = self.lowest_of_all;
         if least + shift > 0.0 { Ok(()) } else { Err(invalid(NoLogarithm { row, least, shift })) }
     }
 
@@ -140,10 +232,26 @@ impl Shifts {
 }
 
 /// The data's vectors where a search starts; and for a model of logarithms, what they say of its shift.
-pub fn design(dataset: &Dataset, options: &Optimize) -> Result<(Design, Option<Shifts>), Error> {
-    let shifts = options.transform.map(|_| Shifts::of(dataset, options)).transpose()?;
-    shifts.iter().try_for_each(|it| it.check(it.start))?;
-    Ok((design_at_start(dataset, options, shifts.as_ref()).map_err(invalid)?, shifts))
+pub fn design(
+    dataset: &Dataset,
+    options: &Optimize,
+    noise: Option<&[f64]>,
+) -> Result<(Design, Option<Shifts>), Error> {
+    let without = |aside: Option<&Aside>| {
+        let shifts = options.transform.map(|_| Shifts::of(dataset, options, aside)).transpose()?;
+        shifts.iter().try_for_each(|it| it.check(it.start))?;
+        Ok::<_, Error>((design_at_start(dataset, options, shifts.as_ref()).map_err(invalid)?, shifts))
+    };
+    // It takes some logarithms to tell which rows are set aside.
+    let (design, shifts) = without(None)?;
+    let known = options.noise.as_deref().zip(noise).filter(|_| shifts.is_some());
+    match known.and_then(|(column, noise)| Aside::of(column, noise, &design.vectors()[0])) {
+        Some(aside) => {
+            drop(design);
+            without(Some(&aside))
+        }
+        None => Ok((design, shifts)),
+    }
 }
 
 /// The first of those, given the second.

@@ -10,6 +10,8 @@
 //!
 //! `libm` gives the same bits on every machine, which the platform's functions do not.
 
+use std::sync::Arc;
+
 use api::{Error, Optimize, invalid};
 use covariance::{Extension, Model, Parameter, Role, Search, Transform};
 use geometry::Anisotropy;
@@ -20,6 +22,7 @@ use super::components::{self, Freedom, LONGEST_RANGE};
 use super::quadratic::{Quadratic, Room};
 use super::scales::Scales;
 use super::shift::Shifts;
+use super::surplus::Surplus;
 use super::value::{Scale, Value};
 
 /// The likelihood is about this much more sensitive to the logarithm of a shape than to the rest.
@@ -44,6 +47,8 @@ const ROUNDEST: f64 = 1.0 - 1e-6;
 const TRADED: (f64, f64) = (2.0, 0.1);
 /// A field has vanished if the information on the logarithm of its variance is less than this.
 const VANISHED: f64 = 0.01;
+/// Rows are as good as uncorrelated below this correlation.
+const UNCORRELATED: f64 = 1e-4;
 /// The step of the differences that take a gradient from parameters to coordinates.
 const DIFFERENCE: f64 = 1e-4;
 /// And the shortest that it gets near isotropy.
@@ -277,6 +282,25 @@ impl Space {
         self.shifts.as_ref().map_or(1.0, |shifts| shifts.stretch(model))
     }
 
+    /// See [`Shifts::surplus`].
+    pub fn surplus(&self) -> Option<&Arc<Surplus>> {
+        self.shifts.as_ref()?.surplus.as_ref()
+    }
+
+    /// What climbs, tests and intervals go by: an evaluation with any [`Surplus`] added.
+    pub fn as_searched(&self, evaluated: Value) -> Value {
+        match self.surplus() {
+            Some(surplus) => surplus.added_to(evaluated),
+            None => evaluated,
+        }
+    }
+
+    /// Such a value with the log-likelihood that an evaluation gives, which is the one to report.
+    pub fn as_evaluated(&self, searched: &Value) -> Value {
+        let surplus = self.surplus().zip(searched.model.shift()).map_or(0.0, |(it, shift)| it.at(shift));
+        Value { loglik: searched.loglik - surplus, ..searched.clone() }
+    }
+
     /// What a free variance is divided by to give its coordinate.
     fn unit_of_variances(&self, model: &Model) -> f64 {
         if self.axes.iter().any(|axis| axis.role == Role::Shift) { self.stretch(model) } else { 1.0 }
@@ -501,6 +525,21 @@ impl Space {
                 .then(|| format!("the {name} is next to zero: {meaning}"))
         };
         ["variance", "variance2"].into_iter().filter_map(warning).collect()
+    }
+
+    /// A warning for each range that is on no bound, but so short that the closest sites are uncorrelated. The likelihood is
+    /// level there, so a climb stops short of the bound. One more step from the `model` would end at `x`.
+    pub fn short_ranges(&self, x: &[f64], model: &Model, scales: &Scales) -> Vec<String> {
+        let warning = |(field, name): (Model, &str)| {
+            self.axis(name).filter(|&axis| self.bound(x, axis).is_none())?;
+            let apart = scales.spacing.least / field.range();
+            (field.family().correlation(field.shape(), apart * apart) < UNCORRELATED).then(|| {
+                format!(
+                    "the {name} is far below the spacing of the sites: in that field they look uncorrelated"
+                )
+            })
+        };
+        model.fields().zip(["range", "range2"]).filter_map(warning).collect()
     }
 
     /// A warning for each bound that `x` is on, which is at this `value` or beside it.

@@ -6,7 +6,7 @@ use tile::{Intact, Sealed};
 
 use crate::input::{
     Columns, DataError, Domain, Source, Table, columns, coordinate, find, header, latitude, longitude,
-    measurement, typed,
+    measurement, typed, variance,
 };
 use crate::marks::{Directions, Distinct};
 use crate::{Centre, MarkedSites, Marks, Metric, Sites};
@@ -89,6 +89,18 @@ impl Dataset {
         }
         self.values().iter().copied().for_each(visit);
         Ok(())
+    }
+
+    /// The same, with each row's known noise from the column of this `name`.
+    pub fn each_noisy_value_of_file(
+        &self,
+        name: &str,
+        mut visit: impl FnMut(f64, f64),
+    ) -> Result<(), DataError> {
+        let header = header(&*self.source)?;
+        let wanted =
+            [(find(&header, "value")?, measurement as Domain), (find(&header, name)?, variance as Domain)];
+        typed::each_row(&*self.source, 1, &wanted, |cells| visit(cells[0], cells[1])).map(drop)
     }
 
     /// Whether it is a [sample](Self::sample) that leaves some rows out.

@@ -23,10 +23,11 @@ use crate::scales::Scales;
 pub const LONGEST_RANGE: f64 = 1e6;
 
 /// In the order of their parameters, in which each amends the guess of those before it.
-const ALL: [&dyn Component; 8] = [
+const ALL: [&dyn Component; 9] = [
     &nested::Nested,
     &anisotropy::Anisotropy,
     &spacetime::Spacetime,
+    &panel::Fields,
     &panel::Network,
     &pollutants::Pollutants,
     &effects::RandomEffects,
@@ -75,6 +76,17 @@ pub trait Component {
 
     /// Further starts round the highest `peak` so far.
     fn ladders(&self, _peak: Model, _space: &dyn Freedom, _scales: &Scales) -> Vec<Ladder> {
+        Vec::new()
+    }
+
+    /// Starts for further exact climbs, if the highest `peak` may be on a plateau. `error` gives the standard error of a
+    /// parameter's coordinate there, which is infinite on a bound, and nothing unless the parameter is free.
+    fn second_starts(
+        &self,
+        _peak: Model,
+        _error: &dyn Fn(&str) -> Option<f64>,
+        _scales: &Scales,
+    ) -> Vec<Model> {
         Vec::new()
     }
 }

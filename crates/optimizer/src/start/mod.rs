@@ -180,6 +180,7 @@ impl Approximation<'_> {
     fn likelihood(&self, blocks: usize, space: &Space) -> Vecchia {
         Vecchia::new(&self.blocks, blocks, self.restricted, space.parameters(), self.stop)
             .with(self.crew.clone())
+            .plus(space.surplus().cloned())
     }
 
     /// How many blocks each of those stands for.

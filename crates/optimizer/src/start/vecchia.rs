@@ -19,6 +19,7 @@ use super::sums::Sums;
 use super::terms::{Rows, Term, scale_for};
 use super::totals::{Addends, NUMBERS_AT_ONCE, Wanted};
 use crate::scoring::{Climb, Next};
+use crate::surplus::Surplus;
 use crate::{Scale, Value};
 
 /// A part has at least so many terms, and there are at most so many parts.
@@ -42,6 +43,7 @@ pub struct Vecchia {
     /// Once this is cancelled, every evaluation fails at once.
     stop: CancellationToken,
     crew: Arc<dyn Crew>,
+    surplus: Option<Arc<Surplus>>,
 }
 
 impl Vecchia {
@@ -61,6 +63,7 @@ impl Vecchia {
             rows,
             wanted: Wanted { parameters, information: true },
             crew: Arc::new(()),
+            surplus: None,
             restricted,
             stop: stop.clone(),
         }
@@ -74,6 +77,11 @@ impl Vecchia {
     /// The same, with the help of other nodes.
     pub fn with(self, crew: Arc<dyn Crew>) -> Self {
         Self { crew, ..self }
+    }
+
+    /// The same, with this added to every value.
+    pub fn plus(self, surplus: Option<Arc<Surplus>>) -> Self {
+        Self { surplus, ..self }
     }
 
     /// The same from other terms of its blocks.
@@ -214,6 +222,7 @@ impl Vecchia {
         let gradient = gradient.divided(|index| model.unit(index) / model.scaled(scale * scale).unit(index));
         let loglik = -0.5 * (self.observations * TAU.ln() + logdet + quadratic) - jacobian.logs.hi;
         let value = Value { model, loglik, quadratic, error: 0.0, gradient, coefficients: None };
+        let value = self.surplus.iter().fold(value, |value, surplus| surplus.added_to(value));
         (loglik.is_finite() && value.gradient.is_finite()).then_some(value).ok_or_else(singular)
     }
 }
