@@ -233,27 +233,34 @@ def test_a_fit_estimates_the_shift_with_its_error_interval_and_test(shell, tmp_p
     fit = shell("fit", data, *flags, "--intervals=shift", "--test=shift=7")
     assert fit["converged"] and fit["transform"] == "log" and fit["degrees_of_freedom"] == 5 and "warnings" not in fit
 
+    def searched(point):
+        """The log-likelihood with the Jacobian of only as many rows as it has contrasts, and its gradient."""
+        dense, share = DenseLogs(data, point, TERMS, reml), reml * len(TERMS) / len(data)
+        gradient = pd.Series(dense.score()[0], list(SHIFTED))
+        gradient["shift"] += share * (1 / (data.value + dense.shift)).sum()
+        return float(dense.loglik() + share * dense.logs.sum()), gradient
+
     def top(start, names):
         """The highest log-likelihood with these parameters free."""
 
         def loss(logs):
-            dense = DenseLogs(data, start | dict(zip(names, np.exp(logs), strict=True)), TERMS, reml)
-            return -float(dense.loglik()), -np.exp(logs) * pd.Series(dense.score()[0], list(SHIFTED))[names].to_numpy()
+            height, gradient = searched(start | dict(zip(names, np.exp(logs), strict=True)))
+            return -height, -np.exp(logs) * gradient[names].to_numpy()
 
         return -optimize.minimize(loss, np.log([start[name] for name in names]), jac=True, tol=0.02).fun
 
     assert fit["loglik"] == pytest.approx(DenseLogs(data, fit["parameters"], TERMS, reml).loglik(), rel=1e-8)
     peak = top(fit["parameters"], free)
-    assert fit["loglik"] == pytest.approx(peak, abs=0.005)
+    assert searched(fit["parameters"])[0] == pytest.approx(peak, abs=0.005)
     assert fit["test"]["statistic"] == pytest.approx(2 * (peak - top(fit["test"]["parameters"], free[:2])), abs=0.02)
     assert fit["test"]["p_value"] == pytest.approx(stats.chi2.sf(fit["test"]["statistic"], 1))
     for side in "lower", "upper":
         held = shell("fit", data, *flags, f"--fix=shift={fit['intervals'][0][side]}")
-        assert peak - held["loglik"] == pytest.approx(1.92, abs=0.03)
+        assert peak - searched(held["parameters"])[0] == pytest.approx(1.92, abs=0.03)
 
     def slopes(name, step):
         moved = fit["parameters"] | {name: fit["parameters"][name] + step}
-        return pd.Series(DenseLogs(data, moved, TERMS, reml).score()[0], list(SHIFTED))[free]
+        return searched(moved)[1][free]
 
     errors = np.linalg.inv([(slopes(name, -1e-4) - slopes(name, 1e-4)) / 2e-4 for name in free]).diagonal() ** 0.5
     assert fit["uncertainty"]["names"] == free
