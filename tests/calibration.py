@@ -1,0 +1,217 @@
+"""Checks what the statistics mean, on data that are drawn from the very model that is then fitted or screened.
+
+    .venv/bin/python tests/calibration.py inference --datasets 100 --seed 1000 [WORD...]
+    .venv/bin/python tests/calibration.py peaks --datasets 300
+    .venv/bin/python tests/calibration.py screening --datasets 100
+
+Each study counts events over its datasets, and prints a line of totals for each of its scenes.
+`test_calibration.py` is the quick form.
+"""
+
+import argparse
+import tempfile
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import dense_models
+import maps
+import numpy as np
+import pandas as pd
+from cluster import Cluster, wait_until
+from dense_effects import correlation
+from regression import open_fit
+
+FIELD = {"variance": 0.25, "range": 0.08, "smoothness": 0.5, "nugget": 0.05}
+LOGS = FIELD | {"shift": 5}
+IN_TIME = FIELD | {"range": 0.2, "time_range": 2, "effect_variance": 0.1}
+NETWORK = IN_TIME | {"static_variance": 0.1, "drift_variance": 0.1, "drift_range": 4}
+
+
+@dataclass
+class Scene:
+    """A model to draw from, and the parameter whose test and interval are counted."""
+
+    truth: dict
+    subject: str
+    options: dict = field(default_factory=dict)
+    sites: int = 250
+    times: int = 1
+    reml: bool = False
+    levels: int = 1
+    """Of a factor in the mean."""
+    noises: tuple = ()
+    """The known noise of the rows in turn. One of over a million only sets its rows aside, and is not drawn."""
+
+
+def skewed(deviation):
+    return LOGS | {"variance": deviation**2 / 1.1, "nugget": deviation**2 / 11}
+
+
+SCENES = {
+    "range": Scene(FIELD, "range"),
+    "range_reml": Scene(FIELD, "range", reml=True, levels=24),
+    "range_noise": Scene(FIELD, "range", noises=(0.01, 0.1, 0.01, 1e12)),
+    "nugget_reml": Scene(FIELD, "nugget", reml=True, levels=24),
+    "nugget_terms": Scene(FIELD, "nugget", levels=24),
+    "ratio": Scene(FIELD | {"range": 0.15, "ratio": 0.4, "angle": 30}, "ratio", {"covariance": "anisotropic"}),
+    "effects": Scene(FIELD | {"effect_variance": 0.2}, "effect_variance", {"effects": "group"}),
+    "effects_reml": Scene(FIELD | {"effect_variance": 0.2}, "effect_variance", {"effects": "group"}, reml=True),
+    "spacetime": Scene(IN_TIME, "time_range", {"covariance": "spacetime"}, 25, 10),
+    "separable": Scene(IN_TIME, "time_range", {"covariance": "separable"}, 30, 15),
+    "network": Scene(NETWORK, "range", {"covariance": "network"}, 30, 15, reml=True),
+    "logs_range": Scene(LOGS, "range", reml=True),
+    "shift": Scene(LOGS, "shift"),
+    "shift_terms": Scene(LOGS, "shift", levels=24),
+    "shift_reml": Scene(LOGS, "shift", reml=True, levels=24),
+    "shift_noise": Scene(LOGS, "shift", noises=(0.001, 0.05, 0.2)),
+    "shift_aside": Scene(LOGS, "shift", noises=(0.001, 0.001, 0.001, 1e12)),
+    "shift_aside_reml": Scene(LOGS, "shift", reml=True, levels=11, noises=(0.001, 0.001, 0.001, 1e12)),
+    "shift_separable_reml": Scene(IN_TIME | {"shift": 5}, "shift", {"covariance": "separable"}, 30, 15, True, 29),
+    "shift_skewed_1": Scene(skewed(1), "shift", sites=100),
+    "shift_skewed_2": Scene(skewed(2), "shift", sites=100),
+    "shift_skewed_4": Scene(skewed(4), "shift", sites=100),
+    "shift_skewed_4_few": Scene(skewed(4), "shift", sites=40),
+}
+
+
+def panel_values(rng, sites, times, truth):
+    """A draw of `separable` or `network`, station by station."""
+    lags = abs(np.subtract.outer(range(times), range(times)))
+    shape = {"variance": 1, "range": truth["range"], "smoothness": truth["smoothness"]}
+    in_space = dense_models.between(sites, sites, shape, correlation=correlation).astype(float)
+    shared = truth["variance"] * np.exp(-lags / truth["time_range"]) + truth.get("static_variance", 0)
+    own = truth.get("drift_variance", 0) * np.exp(-lags / truth.get("drift_range", 1))
+    own += truth["effect_variance"] + truth["nugget"] * np.eye(times)
+    field, rest = (rng.standard_normal((len(sites), times)) @ np.linalg.cholesky(it).T for it in (shared, own))
+    return (np.linalg.cholesky(in_space + 1e-12 * np.eye(len(sites))) @ field + rest).ravel()
+
+
+def drawn(rng, scene):
+    """A table, and the options of its fit."""
+    truth, sites = scene.truth, pd.DataFrame(rng.random((scene.sites, 2)), columns=["x", "y"])
+    table = sites.merge(pd.DataFrame({"time": range(scene.times)}), how="cross")
+    table["group"] = table.index // scene.times if scene.times > 1 else table.index % 20
+    if scene.options.get("covariance") in ("separable", "network"):
+        values = panel_values(rng, sites, scene.times, truth)
+    else:
+        sigma = dense_models.between(table, table, truth, correlation=correlation).astype(float)
+        sigma += truth.get("effect_variance", 0) * np.equal.outer(*[table.group.to_numpy()] * 2)
+        values = np.linalg.cholesky(sigma + truth["nugget"] * np.eye(len(table))) @ rng.standard_normal(len(table))
+    terms = {f"level{nth}": (table.index % scene.levels == nth).astype(int) for nth in range(1, scene.levels)}
+    options = scene.options | {"mean": {"covariates": list(terms), "reml": scene.reml}}
+    if scene.noises:
+        table["noise"], options["noise"] = np.resize(scene.noises, len(table)), "noise"
+        values += np.where(table.noise < 1e6, table.noise, 0) ** 0.5 * rng.standard_normal(len(table))
+    if "shift" in truth:
+        values, options["transform"] = np.exp(3 + values) - truth["shift"], "log"
+    return table.assign(value=values, **terms), options
+
+
+def fitted(cluster, table, **options):
+    fit = cluster.new_fit(cluster.upload(table.to_csv(index=False, float_format="%.17g")), optimize=options)
+
+    def ended():
+        state = cluster.request("GET", f"/v1/fits/{fit}?wait=20")
+        return state["state"] != "running" and state
+
+    state = wait_until(ended, "the fit", 900)
+    assert state["state"] == "done", state
+    cluster.request("DELETE", f"/v1/fits/{fit}")
+    return state
+
+
+def inference(cluster, rng, scene):
+    """A true hypothesis should be rejected, and a 95% interval should miss the truth, in one dataset of twenty."""
+    (table, options), true = drawn(rng, scene), scene.truth[scene.subject]
+    options |= {"fixed": {"smoothness": 0.5}, "test": {scene.subject: true}, "intervals": [scene.subject]}
+    fit = fitted(cluster, table, **options)
+    lower, upper = ((fit.get("intervals") or [{}])[0].get(side) for side in ("lower", "upper"))
+    return {
+        "rejected": "test" in fit and fit["test"]["p_value"] < 0.05,
+        "too_low": upper is not None and upper < true,
+        "too_high": lower is not None and lower > true,
+        "no_upper_end": upper is None,
+        "untested": "test" not in fit,
+    }
+
+
+def peaks(cluster, rng, covariance):
+    """A panel's fit should be as high as any from shuffled rows in other units, or from a start at the truth."""
+    names = NETWORK if covariance == "network" else IN_TIME
+    truth = {name: value * rng.lognormal(0, 0.9) for name, value in names.items()}
+    truth["smoothness"] = float(rng.choice([0.5, 1.5]))
+    sites, times = [(15, 40), (40, 20), (60, 7), (100, 10), (150, 14)][rng.integers(5)]
+    table, options = drawn(rng, Scene(truth, "", {"covariance": covariance}, sites, times))
+    other = table.sample(frac=1, random_state=rng) * pd.Series({"x": 1e3, "y": 1e3, "time": 24, "value": 10, "group": 1})
+    fit, shuffled = fitted(cluster, table, **options), fitted(cluster, other, **options)
+    apart = shuffled["loglik"] + len(table) * np.log(10) - fit["loglik"]
+    short = fitted(cluster, table, start=truth, **options)["loglik"] - fit["loglik"]
+    return {
+        "differs_when_shuffled": abs(apart) > 0.1,
+        "below_a_start_at_the_truth": fit["converged"] and short > 0.1,
+        "above_a_start_at_the_truth": short < -0.1,
+        "unconverged": not fit["converged"],
+    }
+
+
+def screening(cluster, rng, shape):
+    """A screening should flag one sound row in 16,000 and no stretch. It should flag a planted fault, and little else."""
+    truth = NETWORK | {"nugget": 0.02, "range": 0.5, "drift_variance": 0.03, "drift_range": rng.choice([5, 20, 100])}
+    truth = {name: float(value) for name, value in truth.items()}
+    table, _ = drawn(rng, Scene(truth, "", {"covariance": "network"}, *shape))
+    length = rng.integers(1, min(shape[1] // 3, 60) + 1)
+    first = rng.integers(shape[1] - length + 1)
+    is_faulty = (table.index >= first) & (table.index < first + length)
+
+    def flagged(values):
+        fit = open_fit(cluster, table.assign(value=values))
+        evaluation, found = maps.run(cluster, fit, truth, covariance="network", mean={}, screen=4)
+        cluster.request("DELETE", f"/v1/fits/{fit}")
+        return found["flagged"].to_numpy(), "warnings" in evaluation["prediction"]
+
+    (clean, _), (faulty, warns) = flagged(table.value), flagged(table.value + 3 * is_faulty)
+    return {
+        "rows": len(table),
+        "sound_rows_flagged": (clean == 1).sum(),
+        "sound_stretches_flagged": (clean > 1).any(),
+        "faulty_rows": length,
+        "faulty_rows_missed": (faulty[is_faulty] == 0).sum(),
+        "flagged_beside_the_fault": ((faulty > 0) & (clean == 0) & ~is_faulty).sum(),
+        "unsettled": warns,
+    }
+
+
+STUDIES = {
+    "inference": (inference, SCENES),
+    "peaks": (peaks, {name: name for name in ("network", "separable")}),
+    "screening": (screening, {"30x60": (30, 60), "40x365": (40, 365), "100x20": (100, 20)}),
+}
+
+
+def totals(cluster, study, scene, seeds):
+    """The sums of what a study counts in one of its scenes, with a dataset for each seed."""
+    count, scenes = STUDIES[study]
+    sums = Counter()
+    with ThreadPoolExecutor(2) as pool:
+        for found in pool.map(lambda seed: count(cluster, np.random.default_rng(seed), scenes[scene]), seeds):
+            sums.update({event: int(times) for event, times in found.items()})
+    return dict(sums)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("study", choices=STUDIES)
+    parser.add_argument("words", nargs="*", help="only the scenes whose names contain one of these")
+    parser.add_argument("--datasets", type=int, default=100)
+    parser.add_argument("--seed", type=int, default=1000)
+    options = parser.parse_intermixed_args()
+    seeds = range(options.seed, options.seed + options.datasets)
+    for scene in STUDIES[options.study][1]:
+        if any(word in scene for word in options.words or [""]):
+            with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, flags=["--memory", "2GiB"]) as cluster:
+                print(scene, f"of {len(seeds)}:", totals(cluster, options.study, scene, seeds), flush=True)
+
+
+if __name__ == "__main__":
+    main()
