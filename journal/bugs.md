@@ -298,3 +298,13 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
 - [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)
+- [The Jacobian of rows that do not count dragged the shift down](bug-surplus-jacobian.md)
+- [The shift's interval missed the truth in one fit of four](bug-shift-near-its-pole.md)
+- [A network's fit converged below its peak, and went by the order of the rows](bug-panel-plateaus.md)
+- [The order of two million rows decided a fit's centre](bug-centre-of-a-sample.md)
+- [A variance of 0 was tested at 0.28](bug-bounds-by-raw-values.md)
+- [`--reml` beside a saved start dropped the covariates](bug-flags-beside-a-start.md)
+- [A screening flagged sound weeks, and missed a fault beside a second monitor](bug-screening-flags-sound-rows.md)
+- [Rounding beside a close pair shrank a variance](bug-blurred-variances.md)
+- [R's `anova` doubled the p-value for random effects](bug-anova-without-effects.md)
+- [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)

@@ -236,3 +236,9 @@ Someone who wrote none of them read these changes. An old form was run only wher
 | `wild_noise.py` | As strict. `missing=none` only keeps the upload from refusing a wild value as a code for a gap. The cases, reference and limits are the same. Forty cases (seed 270731) were all answered, within 0.28 of their bounds |
 | `millions.py` | Another algorithm. On 100,000 sites it is within 1e-15 of `exact/fourier.py` |
 | `multiscale_tampering.rs`, `test_tutorial.py`, `test_network.py`, `test_large_panels.py`, and the other Rust tests | New interfaces or shared helpers, with the same limits and more cases |
+
+## The shift under REML
+
+| Test | Verdict of a reader who did not change it |
+|---|---|
+| `test_logs.py::test_a_fit_estimates_the_shift_with_its_error_interval_and_test` | The old one was wrong under REML: it demanded the maximum with the Jacobian of `n` rows for a density of `n - p` contrasts, which falls as `-p log(shift)` even for Gaussian values ([the bug](bug-surplus-jacobian.md)). The new one is as strict: the same data and limits, against dense algebra with `(n - p) / n` of the Jacobian. `loglik` is still held to the documented formula to 1e-8. Without REML nothing changed |

@@ -143,7 +143,8 @@ def peaks(cluster, rng, covariance):
     truth["smoothness"] = float(rng.choice([0.5, 1.5]))
     sites, times = [(15, 40), (40, 20), (60, 7), (100, 10), (150, 14)][rng.integers(5)]
     table, options = drawn(rng, Scene(truth, "", {"covariance": covariance}, sites, times))
-    other = table.sample(frac=1, random_state=rng) * pd.Series({"x": 1e3, "y": 1e3, "time": 24, "value": 10, "group": 1})
+    units = pd.Series({"x": 1e3, "y": 1e3, "time": 24, "value": 10, "group": 1})
+    other = table.sample(frac=1, random_state=rng) * units
     fit, shuffled = fitted(cluster, table, **options), fitted(cluster, other, **options)
     apart = shuffled["loglik"] + len(table) * np.log(10) - fit["loglik"]
     short = fitted(cluster, table, start=truth, **options)["loglik"] - fit["loglik"]
@@ -156,7 +157,7 @@ def peaks(cluster, rng, covariance):
 
 
 def screening(cluster, rng, shape):
-    """A screening should flag one sound row in 16,000 and no stretch. It should flag a planted fault, and little else."""
+    """One sound row in 16,000 should be flagged, and no stretch. So should a planted fault, and little beside it."""
     truth = NETWORK | {"nugget": 0.02, "range": 0.5, "drift_variance": 0.03, "drift_range": rng.choice([5, 20, 100])}
     truth = {name: float(value) for name, value in truth.items()}
     table, _ = drawn(rng, Scene(truth, "", {"covariance": "network"}, *shape))

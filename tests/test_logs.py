@@ -252,6 +252,7 @@ def test_a_fit_estimates_the_shift_with_its_error_interval_and_test(shell, tmp_p
     assert fit["loglik"] == pytest.approx(DenseLogs(data, fit["parameters"], TERMS, reml).loglik(), rel=1e-8)
     peak = top(fit["parameters"], free)
     assert searched(fit["parameters"])[0] == pytest.approx(peak, abs=0.005)
+    assert fit["aic"] == pytest.approx(2 * (5 - peak), abs=0.01)
     assert fit["test"]["statistic"] == pytest.approx(2 * (peak - top(fit["test"]["parameters"], free[:2])), abs=0.02)
     assert fit["test"]["p_value"] == pytest.approx(stats.chi2.sf(fit["test"]["statistic"], 1))
     for side in "lower", "upper":

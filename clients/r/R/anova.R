@@ -98,7 +98,7 @@ ratio_tests <- function(fits) {
   }
   each <- function(f) vapply(fits, f, 0)
   table <- data.frame(npar = each(function(fit) fit$df), AIC = each(stats::AIC), BIC = each(stats::BIC))
-  table$logLik <- each(function(fit) fit$loglik)
+  table$logLik <- each(maximum)
   tests <- lapply(seq_along(fits)[-1], function(nth) {
     pair <- fits[nth - 1:0][order(table$npar[nth - 1:0])]
     ratio_test(pair[[1]], pair[[2]])
@@ -113,12 +113,14 @@ ratio_tests <- function(fits) {
 # The cases are those of the cluster's own tests; see journal/hypothesis-tests.md.
 ratio_test <- function(small, large) {
   df <- large$df - small$df
-  statistic <- max(2 * (large$loglik - small$loglik), 0)
+  statistic <- max(2 * (maximum(large) - maximum(small)), 0)
   none <- function(why) list(df = df, statistic = statistic, p = NA_real_, remarks = paste("no p-value, as", why))
   # The values that turn the larger model into the smaller.
-  held <- c(small$fixed, c(ratio = 1, variance2 = 0)[setdiff(c("ratio", "variance2"), names(small$parameters))])
+  absent <- c(ratio = 1, variance2 = 0, effect_variance = 0)
+  held <- c(small$fixed, absent[setdiff(names(absent), names(small$parameters))])
   if (!df || !is_special_case(small, large, held)) return(replace(none("neither is a special case of the other"), "statistic", NA_real_))
   if (!small$converged || !large$converged) return(none("one of the fits has not converged"))
+  if (length(small[["surplus"]]) != length(large[["surplus"]])) return(none("the fits count the Jacobian of different rows; fit both again"))
   if (is.na(statistic)) return(none("one of the fits has no log-likelihood"))
   is_mean_tested <- length(large$coefficients) > length(small$coefficients)
   if (is_mean_tested && is_too_smooth(large, others = stats::model.matrix(small))) return(none(TOO_SMOOTH))
@@ -136,7 +138,7 @@ ratio_test <- function(small, large) {
   is_polar <- all(c("ratio", "angle") %in% free)
   is_isotropy <- isTRUE(tested["ratio"] == 1)
   at_limit <- vapply(names(tested), function(name) identical(tested[[name]], as.double(large$domains[[name]]$upper$value)), NA)
-  edges <- sum(vapply(c("nugget", "variance", "variance2"), is_zero, NA), at_limit) - (is_polar && is_isotropy)
+  edges <- sum(vapply(grep("nugget|variance", names(tested), value = TRUE), is_zero, NA), at_limit) - (is_polar && is_isotropy)
   # With one of ratio and angle held, the hypothesis may be too near isotropy for a single degree of freedom.
   is_half_polar <- is_polar && !is_isotropy && sum(c("ratio", "angle") %in% names(tested)) == 1
   is_planar <- !large$spatial$geographic && ncol(large$spatial$sites) == 2
@@ -151,7 +153,7 @@ ratio_test <- function(small, large) {
   p <- tail(df)
   if (is.character(p)) return(none(p))
   p <- (p + tail(df - (edges > 0))) / 2
-  is_bound <- any(edges > 1, is_half_polar, is_cone, loses_nugget, is_zero("variance"), is_zero("variance2"))
+  is_bound <- any(edges > 1, is_half_polar, is_cone, loses_nugget, is_zero("variance"), is_zero("variance2"), is_zero("static_variance"))
   if (is_mean_tested && any(c("ratio", "angle") %in% names(tested))) {
     p <- min(CHANCE_PEAKS * p, 1)
     is_bound <- TRUE
@@ -179,7 +181,9 @@ own_p_value <- function(fit, tested) {
 }
 
 is_special_case <- function(small, large, held) {
-  marks <- function(fit) fit$spatial$columns[MARKS[names(fit$spatial$marks)]]
+  # A model without effects is a special case of one with any.
+  ignored <- if (!"effect_variance" %in% names(small$parameters)) "effects"
+  marks <- function(fit) as.list(fit$spatial$columns)[MARKS[setdiff(names(fit$spatial$marks), ignored)]]
   # An extension that the smaller model lacks has further parameters, which may be fixed at anything.
   binding <- large$fixed[names(large$fixed) %in% c(names(small$parameters), names(held))]
   mean <- stats::model.matrix(small)

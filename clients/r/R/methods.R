@@ -107,7 +107,7 @@ vcov.cholla <- function(object, which = c("mean", "covariance"), ...) {
 logLik.cholla <- function(object, ...) {
   chkDots(...)
   contrasts <- stats::nobs(object) - object$reml * length(object$coefficients)
-  structure(object$loglik, df = object$df, nobs = contrasts, class = "logLik")
+  structure(maximum(object), df = object$df, nobs = contrasts, class = "logLik")
 }
 
 #' @rdname summary.cholla
@@ -171,7 +171,7 @@ sigma.cholla <- function(object, ...) {
 #' @export
 deviance.cholla <- function(object, ...) {
   chkDots(...)
-  -2 * object$loglik
+  -2 * maximum(object)
 }
 
 #' @rdname summary.cholla
@@ -206,3 +206,6 @@ model.matrix.cholla <- function(object, ...) {
   chkDots(...)
   stats::model.matrix(object$terms, object$spatial$frame, contrasts.arg = object$spatial$contrasts)
 }
+
+# What a fit has maximized. Under a transform, `loglik` also has the Jacobian of rows that the likelihood is no density of.
+maximum <- function(fit) sum(fit$loglik, fit[["surplus"]])

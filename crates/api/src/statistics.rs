@@ -103,6 +103,10 @@ pub struct Inference {
     /// The number of free covariance parameters and coefficients.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub degrees_of_freedom: Option<u64>,
+    /// Under a transform, `loglik` has the Jacobian of every row, even of those that REML uses up or a huge noise sets aside.
+    /// Adding this takes their part out. That sum is what the fit maximizes, and what to compare fits by.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub surplus: Option<f64>,
     /// Akaike's criterion. With REML, it only compares fits that have the same mean.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub aic: Option<f64>,
@@ -115,6 +119,13 @@ pub struct Inference {
     /// The likelihood-ratio test, if one was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub test: Option<RatioTest>,
+}
+
+impl Inference {
+    /// Akaike's criterion, if the fit has this `loglik`.
+    pub fn aic_at(&self, loglik: f64) -> f64 {
+        2.0 * (self.degrees_of_freedom.unwrap_or(0) as f64 - loglik - self.surplus.unwrap_or(0.0))
+    }
 }
 
 /// Up to 4,096 new sites: a column for each coordinate and each covariate, named as in the dataset.

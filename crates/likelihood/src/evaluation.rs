@@ -264,19 +264,22 @@ impl Evaluation {
         // One better factor does what any can. What the probes find after that is rounding.
         let was_improved = self.attempt.retries.iter().any(|retry| retry.reason == Reason::Unpredictable);
         let may_improve = self.budget > 0.0 && !was_improved;
-        let prediction =
-            match self.targets.as_ref().map(|it| Prediction::swept(it, setup, &checked, sums, may_improve)) {
-                Some(swept) if swept.excess > 1.0 => {
-                    return self.failed(spent).unpredictable(&checked, swept.excess);
-                }
-                Some(swept)
-                    if swept.is_blurred
-                        && let Some(again) = self.failed(spent.clone()).with_more_digits() =>
-                {
-                    return again;
-                }
-                swept => swept.map(|it| it.prediction),
-            };
+        let prediction = match self
+            .targets
+            .as_ref()
+            .map(|it| Prediction::swept(it, (setup, self.setting.sites), &checked, sums, may_improve))
+        {
+            Some(swept) if swept.excess > 1.0 => {
+                return self.failed(spent).unpredictable(&checked, swept.excess);
+            }
+            Some(swept)
+                if swept.is_blurred
+                    && let Some(again) = self.failed(spent.clone()).with_more_digits() =>
+            {
+                return again;
+            }
+            swept => swept.map(|it| it.prediction),
+        };
         let prediction = match self
             .mapping
             .as_ref()

@@ -210,8 +210,7 @@ impl Driver<'_> {
         let model = model_of(parameters)?;
         if *withholds_loglik {
             let value = self.plainly(model, "the log-likelihood", warnings).await?;
-            let freedom = inference.degrees_of_freedom.unwrap_or(0) as f64;
-            inference.aic = value.as_ref().map(|it| 2.0 * (freedom - it.loglik));
+            inference.aic = value.as_ref().map(|it| inference.aic_at(it.loglik));
             inference.error_bound = value.as_ref().map(|it| it.error / it.loglik.abs());
             *withholds_loglik = value.is_none();
             *loglik = value.map_or(0.0, |it| it.loglik);

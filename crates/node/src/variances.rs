@@ -137,13 +137,10 @@ fn on_disk(folder: &Path, ask: Ask) -> io::Result<Bytes> {
         }
         Ask::Write { name, offset, bytes } => {
             make_private(folder)?;
-            let file = if offset == 0 {
-                File::create(path(name))
-            } else {
-                File::options().append(true).open(path(name))
-            };
+            // A call may be repeated, so each chunk goes to its own place.
+            let file = File::options().write(true).create(offset == 0).truncate(offset == 0).open(path(name));
             // A full disk has better uses than for a part of a file.
-            file?.write_all(&bytes).inspect_err(|_| _ = fs::remove_file(path(name)))?;
+            file?.write_all_at(&bytes, offset).inspect_err(|_| _ = fs::remove_file(path(name)))?;
             make_room(folder).map(|()| Bytes::new())
         }
     }
@@ -170,6 +167,15 @@ fn make_room(folder: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_chunk_that_comes_twice_is_kept_once() {
+        let (folder, name) = (tempfile::tempdir().unwrap(), [0; 32]);
+        for (offset, text) in [(0, "ab"), (2, "cd"), (2, "cd"), (4, "e")] {
+            on_disk(folder.path(), Ask::Write { name, offset, bytes: text.into() }).unwrap();
+        }
+        assert_eq!(on_disk(folder.path(), Ask::Read { name, offset: 0 }).unwrap(), "abcde");
+    }
 
     #[test]
     fn a_folder_keeps_only_its_most_recent_files_and_leaves_strangers_alone() {

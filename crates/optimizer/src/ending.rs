@@ -259,8 +259,9 @@ impl Ending {
 
     /// The result, once nothing more is wanted.
     pub fn estimate(&self, options: &Optimize) -> Estimate {
-        let (Value { model, loglik, error, coefficients, .. }, mut warnings) =
-            (self.space.as_evaluated(&self.best.value), self.warnings.clone());
+        let (best, mut warnings) = (self.space.as_evaluated(&self.best.value), self.warnings.clone());
+        let (converged, withholds_loglik) = (self.converged, best.vouched().is_none());
+        let Value { model, loglik, error, coefficients, .. } = best;
         let wants_errors = self.converged && options.standard_errors;
         if self.space.polar.is_some() && model.metric().anisotropy.is_some_and(|it| it.ratio < NARROW) {
             warnings.push(format!(
@@ -279,19 +280,20 @@ impl Ending {
         }
         let uncertainty = uncertainty.filter(|some| !some.names.is_empty());
         let freedom = self.space.parameters().len() + Mean::model(options.mean.as_ref()).terms();
-        let inference = Inference {
+        let mut inference = Inference {
             mean: options.mean.clone(),
             coefficients,
             information: uncertainty.as_ref().map(|_| options.information.unwrap_or_default()),
             uncertainty,
             degrees_of_freedom: Some(freedom as u64),
-            aic: Some(2.0 * (freedom as f64 - loglik)),
+            surplus: self.space.surplus_at(&model),
+            aic: None,
             error_bound: Some(error / loglik.abs()).filter(|bound| bound.is_finite()),
             intervals: self.intervals(options, &mut warnings),
             test: self.test(&mut warnings),
         };
+        inference.aic = Some(inference.aic_at(loglik));
         let (covariance, parameters) = (covariance_of(&model), (&self.space.reported(&model)).into());
-        let (converged, withholds_loglik) = (self.converged, self.best.value.vouched().is_none());
         Estimate { covariance, parameters, loglik, withholds_loglik, converged, warnings, inference }
     }
 

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use api::{Error, Mean, Optimize, invalid};
-use covariance::{Design, Logs, MeanError, Model, NoLogarithm, SHOW_SPREAD, Untransformed};
+use covariance::{Design, Logs, Model, NoLogarithm, SHOW_SPREAD, Untransformed};
 use geometry::Dataset;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use libm::{exp, log};
 
 use super::surplus::{Heights, Surplus};
@@ -35,6 +35,8 @@ const HARMLESS: f64 = 0.3;
 /// The value of a row that is set aside is much nearer to the mean than its noise suggests: the square of that distance is below
 /// this share of the noise.
 const UNLIKE_ITS_NOISE: f64 = 0.1;
+/// Known noise is a squared relative error, and one below 100% may be a sensor's true error.
+const LEAST_ASIDE: f64 = 1.0;
 
 /// What the values say of the shift.
 #[derive(Clone, Debug)]
@@ -48,7 +50,7 @@ pub struct Shifts {
     gaps: [f64; 2],
     /// The user's shift, or else a guess. The [scales](super::scales::Scales) of the data are those at this shift.
     pub start: f64,
-    /// Nothing if the shift is fixed, or the likelihood is a density of all the rows.
+    /// Nothing if the likelihood is a density of all the rows.
     pub surplus: Option<Arc<Surplus>>,
 }
 
@@ -62,11 +64,15 @@ struct Aside<'a> {
 }
 
 impl<'a> Aside<'a> {
-    /// Nothing if there are no such rows. The `residuals` are the logarithms less their mean.
-    fn of(column: &'a str, noise: &'a [f64], residuals: &[f64]) -> Option<Self> {
-        let trust = covariance::trust(residuals, noise, SHOW_SPREAD)?;
+    /// Nothing if there are no such rows. It goes by the data alone, so that fits which are compared set the same rows aside.
+    fn of(column: &'a str, noise: &'a [f64], logs: &[f64]) -> Option<Self> {
+        let trust = covariance::trust(logs, noise, SHOW_SPREAD)?;
+        let mean =
+            izip!(logs, &trust).map(|(log, weight)| log * weight).sum::<f64>() / trust.iter().sum::<f64>();
         let is_sound = |&row: &usize| {
-            trust[row] == 1.0 || residuals[row] * residuals[row] > UNLIKE_ITS_NOISE * noise[row]
+            trust[row] == 1.0
+                || noise[row] < LEAST_ASIDE
+                || (logs[row] - mean).powi(2) > UNLIKE_ITS_NOISE * noise[row]
         };
         let most_sound = (0..noise.len()).filter(is_sound).map(|row| noise[row]).fold(0.0, f64::max);
         let least_aside = noise.iter().copied().filter(|&it| it > most_sound).reduce(f64::min)?;
@@ -150,11 +156,11 @@ impl Shifts {
         let start = options.fixed.get("shift").or(options.start.get("shift")).unwrap_or(guess);
         let removed = Mean::model(options.mean.as_ref().filter(|mean| mean.reml)).terms() as f64;
         let mut surplus = None;
-        if options.fixed.get("shift").is_none() && (removed > 0.0 || aside.is_some()) {
+        if removed > 0.0 || aside.is_some() {
             let (mut heights, least) = (<[Heights; 2]>::default(), lowest_of_all.least);
             each_value(dataset, aside, |value, is_aside| heights[usize::from(is_aside)].add(value - least))?;
             let [sound, aside] = heights;
-            surplus = Some(Arc::new(Surplus { sound, aside, least, removed, first_shift: start }));
+            surplus = Some(Arc::new(Surplus { sound, aside, least, removed }));
         }
         Ok(Self { lowest, lowest_of_all, quantiles, gaps: [least_gap, most_gap], start, surplus })
     }
@@ -237,30 +243,20 @@ pub fn design(
     options: &Optimize,
     noise: Option<&[f64]>,
 ) -> Result<(Design, Option<Shifts>), Error> {
-    let without = |aside: Option<&Aside>| {
-        let shifts = options.transform.map(|_| Shifts::of(dataset, options, aside)).transpose()?;
-        shifts.iter().try_for_each(|it| it.check(it.start))?;
-        Ok::<_, Error>((design_at_start(dataset, options, shifts.as_ref()).map_err(invalid)?, shifts))
+    let plain = || {
+        Design::with_noise(dataset, &Mean::model(options.mean.as_ref()), &options.marks()).map_err(invalid)
     };
-    // It takes some logarithms to tell which rows are set aside.
-    let (design, shifts) = without(None)?;
-    let known = options.noise.as_deref().zip(noise).filter(|_| shifts.is_some());
-    match known.and_then(|(column, noise)| Aside::of(column, noise, &design.vectors()[0])) {
-        Some(aside) => {
-            drop(design);
-            without(Some(&aside))
-        }
-        None => Ok((design, shifts)),
+    if options.transform.is_none() {
+        return Ok((plain()?, None));
     }
-}
-
-/// The first of those, given the second.
-fn design_at_start(
-    dataset: &Dataset,
-    options: &Optimize,
-    shifts: Option<&Shifts>,
-) -> Result<Design, MeanError> {
-    let plain = Design::with_noise(dataset, &Mean::model(options.mean.as_ref()), &options.marks())?;
-    let Some(shifts) = shifts else { return Ok(plain) };
-    Ok(Logs::new(Untransformed::new(dataset.values(), plain.into()).into(), shifts.start)?.design(false))
+    let mut aside = None;
+    if let Some((column, noise)) = options.noise.as_deref().zip(noise) {
+        let guess = Shifts::of(dataset, &Optimize::default(), None)?.start;
+        aside =
+            Aside::of(column, noise, &dataset.values().iter().map(|value| log(value + guess)).collect_vec());
+    }
+    let shifts = Shifts::of(dataset, options, aside.as_ref())?;
+    shifts.check(shifts.start)?;
+    let logs = Logs::new(Untransformed::new(dataset.values(), plain()?.into()).into(), shifts.start);
+    Ok((logs.map_err(invalid)?.design(false), Some(shifts)))
 }

@@ -295,10 +295,17 @@ impl Space {
         }
     }
 
-    /// Such a value with the log-likelihood that an evaluation gives, which is the one to report.
+    /// The size of any [`Surplus`] at this model.
+    pub fn surplus_at(&self, model: &Model) -> Option<f64> {
+        Some(self.surplus()?.at(model.shift()?))
+    }
+
+    /// A searched value with the log-likelihood that an evaluation gives, which is the one to report.
     pub fn as_evaluated(&self, searched: &Value) -> Value {
-        let surplus = self.surplus().zip(searched.model.shift()).map_or(0.0, |(it, shift)| it.at(shift));
-        Value { loglik: searched.loglik - surplus, ..searched.clone() }
+        Value {
+            loglik: searched.loglik - self.surplus_at(&searched.model).unwrap_or(0.0),
+            ..searched.clone()
+        }
     }
 
     /// What a free variance is divided by to give its coordinate.

@@ -35,7 +35,7 @@ impl Heights {
     }
 }
 
-/// What a search adds to the log-likelihood of an evaluation. It is zero at the search's first shift.
+/// What a search adds to the log-likelihood of an evaluation.
 #[derive(Debug)]
 pub struct Surplus {
     pub sound: Heights,
@@ -44,15 +44,14 @@ pub struct Surplus {
     pub least: f64,
     /// The mean's terms under REML, and otherwise 0.
     pub removed: f64,
-    pub first_shift: f64,
 }
 
 impl Surplus {
     /// Its size at a shift.
     pub fn at(&self, shift: f64) -> f64 {
-        let (gap, first) = (self.least + shift, self.least + self.first_shift);
-        let growth = |height: f64| log((height + gap) / (height + first));
-        self.aside.sum(growth) + self.removed_share() * self.sound.sum(growth)
+        let gap = self.least + shift;
+        let charge = |height: f64| log(height + gap);
+        self.aside.sum(charge) + self.removed_share() * self.sound.sum(charge)
     }
 
     fn removed_share(&self) -> f64 {

@@ -9,7 +9,7 @@ use problem::request::Request;
 use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
-use super::loose::allowed_error;
+use super::loose::{TOLERANCE, allowed_error};
 
 /// The most new sites that a request may list. More are stored as a dataset.
 pub const MAX_NEW_SITES: usize = 4096;
@@ -92,13 +92,16 @@ impl Prediction {
     /// variance's error is also held to the tolerance of a map, which goes by that variance itself.
     pub fn swept(
         targets: &Targets,
-        setup: &Setup,
+        (setup, sites): (&Setup, usize),
         checked: &Checked,
         sums: &Sums,
         may_improve: bool,
     ) -> Swept {
         let (unit, sill) = (setup.unit(), setup.covariance.at_squared_distance(0.0));
         let (mut all, mut excess, mut blurred) = (Self::default(), 0.0_f64, 0);
+        // A variance is at least the noise times its squared weights. So errors in the matrix move it by no larger a share than
+        // their norm is of the noise.
+        let may_blur = sites as f64 * f64::EPSILON * sill > TOLERANCE * setup.noise.least;
         for (index, site) in sums.kriged.iter().enumerate() {
             let one = checked.predict(site, &targets.trend(setup, index), targets.sill(setup, index));
             let [mean, mean_error] = [one.mean, one.mean_error].map(|scaled| scaled * unit);
@@ -109,7 +112,8 @@ impl Prediction {
             if may_improve {
                 excess = excess.max(one.of_factor / allowed_error(one.variance, sill));
             }
-            blurred += usize::from(one.variance_error > BLURRED * allowed_error(one.variance, sill));
+            blurred +=
+                usize::from(may_blur && one.variance_error > BLURRED * allowed_error(one.variance, sill));
             all.push(mean, variance, [mean_error, variance_error]);
         }
         if blurred > 0 {

@@ -24,6 +24,7 @@ assert held["converged"] and gain(held) < 0.01, "the control, with that range he
 short = held["loglik"] - found["loglik"]
 verdict(
     not found["converged"] or max(gain(found), short) > 0.05,
-    f"converged is {found['converged']} at drift_range {found['parameters']['drift_range']:.4f}; changing only that gains {gain(found):.2f}, "
+    f"converged is {found['converged']} at drift_range {found['parameters']['drift_range']:.4f}; "
+    f"changing only that gains {gain(found):.2f}, "
     f"and a fit with it fixed at 2 is {short:.2f} higher",
 )

@@ -30,6 +30,7 @@ with one_node() as cluster:
 
 verdict(
     restricted[0] > 3,
-    f"the true shift of {SHIFT} is rejected at the 5% level in {restricted[0]} of {DATASETS} datasets by REML (median estimate "
+    f"the true shift of {SHIFT} is rejected at the 5% level in {restricted[0]} of {DATASETS} datasets "
+    "by REML (median estimate "
     f"{restricted[1]:.2f}), and in {plain[0]} by maximum likelihood ({plain[1]:.2f})",
 )

@@ -38,5 +38,5 @@ errors = (aside["parameters"]["shift"] - deleted["parameters"]["shift"]) / (
 )
 verdict(
     abs(errors) > 0.2,
-    f"the true shift is {SHIFT}; rows deleted: {described(deleted)}; rows set aside: {described(aside)}, with no warning",
+    f"the true shift is {SHIFT}; rows deleted: {described(deleted)}; rows set aside: {described(aside)}",
 )

@@ -37,6 +37,7 @@ class Fit:
         intervals: The profile likelihood intervals that were asked for. An end that was not found is NaN.
         test: The likelihood-ratio test, if one was asked for.
         coefficients: Of the mean, by generalized least squares.
+        surplus: What the fit adds to `loglik` before it maximizes it, under a transform. `aic` includes it.
         warnings: What to know before trusting the estimates.
     """
 
@@ -51,6 +52,7 @@ class Fit:
         self.intervals = ends.set_index("name").rename_axis(None).astype(float)
         self.test = RatioTest(**json["test"]) if "test" in json else None
         self.loglik: float = json.get("loglik", float("nan"))
+        self.surplus: float = json.get("surplus", 0.0)
         self.aic: float = json.get("aic", float("nan"))
         self.degrees_of_freedom: int = json["degrees_of_freedom"]
         self.converged: bool = json["converged"]

@@ -57,3 +57,16 @@ test_that("with too many sites, only a mean at one time has a standard error", {
   means <- cholla_regions(found, c("moment", "moment", "period", "period"), limit = 0)
   expect_equal(unname(is.na(means)), rbind(FALSE, c(FALSE, TRUE, TRUE)))
 })
+
+test_that("a fit without effects is compared with one that has them on the edge of their variance", {
+  set.seed(2)
+  faint <- panel
+  faint$value <- drop(rnorm(nrow(panel)) %*% chol(sigma - 1.4 * outer(panel$station, panel$station, "==")))
+  fitted_with <- function(...) cholla(value ~ 0, faint, covariance = "spacetime", fixed = point[2:5], ...)
+  without <- fitted_with(effects = "none")
+  for (effects in c("(site)", "station")) {
+    larger <- fitted_with(effects = effects, test = c(effect_variance = 0))
+    expect_gt(larger$test$statistic, 0.1)
+    expect_equal(anova(without, larger)[2, "Pr(>Chisq)"] / larger$test$p.value, 1, tolerance = 0.02)
+  }
+})

@@ -85,3 +85,12 @@ test_that("the cluster's regions are those of a prediction's draws", {
   expect_equal(found["b", "percentile"], mean(vapply(sites[towns[inside] == "b", paste0("draw", 1:200)], max, 0)))
   expect_error(cholla_predict_regions(by_formula, new, towns), "region's mean")
 })
+
+test_that("fits by REML are compared by what they maximize", {
+  skewed$group <- factor(seq_len(nrow(skewed)) %% 30)
+  fitted_with <- function(...) cholla(value ~ group, skewed, transform = "log", reml = TRUE, cluster = cluster, ...)
+  free <- suppressWarnings(fitted_with(fixed = point[2:3], test = c(shift = 2)))
+  held <- suppressWarnings(fitted_with(fixed = c(point[2:3], shift = 2)))
+  expect_equal(anova(held, free)[2, "Chisq"], unname(free$test$statistic), tolerance = 0.01)
+  expect_equal(AIC(held) - AIC(free) + 2, unname(free$test$statistic), tolerance = 0.01)
+})

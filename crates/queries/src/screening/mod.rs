@@ -53,7 +53,6 @@ pub struct Screening {
     /// The stretches that the last round shifted, each with that change and its sum of `x` before it.
     steps: Vec<(Range<usize>, [f64; 2])>,
     /// Each stretch that has been shifted, even if it was withdrawn, with its true variance over the approximate one.
-    #[serde(default)]
     measured: Vec<(Range<usize>, f64)>,
 }
 

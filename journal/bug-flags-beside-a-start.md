@@ -1,0 +1,13 @@
+# `--reml` beside a saved start dropped the covariates
+
+**Found by.** Independent testing of an analyst's work.
+
+**How it showed.** `cholla fit --start fit.json --reml` fitted a constant mean, and said nothing.
+
+**Cause.** Any flag for the mean replaced the whole saved mean.
+
+**Fix.** The terms, the intercept and REML are each kept unless a flag gives that part.
+
+**Test.** `fits/reml_beside_a_saved_start_drops_the_covariates`.
+
+Cost: no flag turns a saved REML off; give the estimates as `--start NAME=NUMBER` then.

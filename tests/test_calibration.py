@@ -1,0 +1,32 @@
+"""The quick, seeded form of `calibration.py`: intervals cover, true hypotheses stand, and sound rows go unflagged."""
+
+import pytest
+from calibration import totals
+from scipy import stats
+
+pytestmark = pytest.mark.own_job
+
+
+def by_chance(trials, rate):
+    """A right program has more events than this for one set of seeds in 10,000."""
+    return stats.binom.isf(1e-4, trials, rate)
+
+
+@pytest.mark.parametrize("scene", ["range_noise", "effects_reml", "separable", "shift_reml", "shift_aside_reml"])
+def test_a_true_value_is_ruled_out_in_one_dataset_of_twenty(cluster, scene):
+    found = totals(cluster, "inference", scene, range(20))
+    assert max(found["rejected"], found["too_low"] + found["too_high"]) <= by_chance(20, 0.05), found
+    assert found["untested"] == 0 and found["no_upper_end"] < 10, found
+
+
+@pytest.mark.parametrize("covariance", ["network", "separable"])
+def test_a_panels_peak_goes_by_neither_order_nor_units_nor_start(cluster, covariance):
+    found = totals(cluster, "peaks", covariance, range(6))
+    assert found["differs_when_shuffled"] == found["below_a_start_at_the_truth"] == found["unconverged"] == 0, found
+
+
+def test_a_screening_flags_faults_and_few_sound_rows(cluster):
+    found = totals(cluster, "screening", "30x60", range(20))
+    assert found["sound_rows_flagged"] <= by_chance(found["rows"], 2 * stats.norm.sf(4)), found
+    assert found["sound_stretches_flagged"] == found["unsettled"] == 0, found
+    assert found["faulty_rows_missed"] + found["flagged_beside_the_fault"] <= found["faulty_rows"] / 50, found
