@@ -3,7 +3,7 @@
 //! Each has a file, under its name, on the few members that the name picks. Whoever reads it checks its name and its seal.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
