@@ -4,8 +4,6 @@ import pytest
 from calibration import totals
 from scipy import stats
 
-pytestmark = pytest.mark.own_job
-
 
 def by_chance(trials, rate):
     """A right program has more events than this for one set of seeds in 10,000."""
