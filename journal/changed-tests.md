@@ -248,3 +248,9 @@ Someone who did not write the first two changes read them.
 | `tests/messy` | Its truth took new times without a zone for UTC, and now takes them on the data's clock. Stricter in one way: R may no longer refuse a frame's text. Only its author has read this change |
 | `r_drops_the_zone_of_a_geopackage` | Its new times were meant in UTC for data in any zone, and now say so. The files of data, the right numbers and the limits are the same. Only its author has read this change |
 | `r_fits_empty_cells_that_terra_overlooks` | One layer has a true -128 five times among -12 to 12, which is now doubted as 128 already was. The test says `missing = "none"`, so an empty cell that is overlooked is still fitted, and still fails it. Only its author has read this change |
+
+## The shift under REML
+
+| Test | Verdict of a reader who did not change it |
+|---|---|
+| `test_logs.py::test_a_fit_estimates_the_shift_with_its_error_interval_and_test` | The old one was wrong under REML: it demanded the maximum with the Jacobian of `n` rows for a density of `n - p` contrasts, which falls as `-p log(shift)` even for Gaussian values ([the bug](bug-surplus-jacobian.md)). The new one is as strict: the same data and limits, against dense algebra with `(n - p) / n` of the Jacobian. `loglik` is still held to the documented formula to 1e-8. Without REML nothing changed |
