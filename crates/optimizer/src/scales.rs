@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use api::Optimize;
 use covariance::{Design, SHOW_SPREAD};
-use geometry::{Dataset, MarkedSites, Sites};
+use geometry::{MarkedSites, Sites};
 use itertools::Itertools;
 
 use super::shift::Shifts;
@@ -43,6 +43,8 @@ pub struct Scales {
     pub finest_variance: Option<f64>,
     /// Of two pollutants, the mean square is the first one's, and this is the second one's over it. Otherwise it is 1.
     pub second_pollutant: f64,
+    /// The least ratio and the least smoothness are this share of the usual ones.
+    pub share_of_least_shapes: f64,
     /// Whether the likelihood is [`unbounded`].
     pub is_unbounded: bool,
     /// The levels of any random effects, over the rows.
@@ -91,6 +93,7 @@ impl Scales {
             mean_square: (sum(2) / sum(0)).max(least_square),
             finest_variance: None,
             second_pollutant: 1.0,
+            share_of_least_shapes: 1.0,
             is_unbounded,
             levels_a_row: 0.0,
             shifts: None,
@@ -146,21 +149,26 @@ impl Scales {
     }
 }
 
-/// Rows that agree exactly are ever likelier as the nugget shrinks, unless other rows at one site differ.
-pub fn unbounded(dataset: &Dataset, options: &Optimize) -> Option<String> {
+/// Rows that agree exactly are ever likelier as the nugget shrinks, unless others differ at one site, time and replicate.
+pub fn unbounded(marked: &MarkedSites, values: &[f64], options: &Optimize) -> Option<String> {
     if options.noise.is_some() {
         return None;
     }
-    // Sorting hashes is ten times quicker than a table of all the sites.
-    let hash = |site: [f64; 3]| {
-        site.iter().fold(0_u64, |hash, it| (hash.rotate_left(29) ^ it.to_bits()).wrapping_mul(MIXER))
+    let place = |row: usize| {
+        let ([x, y, z], time) = (marked.sites().point(row), marked.times().map_or(0.0, |times| times[row]));
+        [x, y, z, time, marked.replicate(row).into(), marked.kind(row, marked.kinds()) as f64]
+            .map(f64::to_bits)
     };
-    let hashes = dataset.sites().points().map(hash).sorted_unstable();
+    // Sorting hashes is ten times quicker than a table of all the places.
+    let hash = |row: usize| {
+        place(row).iter().fold(0_u64, |hash, it| (hash.rotate_left(29) ^ it).wrapping_mul(MIXER))
+    };
+    let hashes = (0..values.len()).map(hash).sorted_unstable();
     let shared: HashSet<u64> = hashes.tuple_windows().filter_map(|(a, b)| (a == b).then_some(a)).collect();
-    let rows = dataset.sites().points().zip(dataset.values());
     let (mut first, mut candidates) = (HashMap::new(), 0);
-    let all_agree = (rows.filter(|row| shared.contains(&hash(row.0))).inspect(|_| candidates += 1))
-        .all(|(site, value)| *first.entry(site.map(f64::to_bits)).or_insert(value) == value);
+    let all_agree =
+        ((0..values.len()).filter(|&row| shared.contains(&hash(row))).inspect(|_| candidates += 1))
+            .all(|row| *first.entry(place(row)).or_insert(values[row]) == values[row]);
     let repeats = candidates - first.len();
     (all_agree && repeats > 0 && options.fixed.get("nugget").is_none()).then(|| {
         format!(

@@ -1,12 +1,13 @@
 //! Screening for faulty sensors, by rounds of leave-one-out. See `journal/screening.md`.
 //!
-//! A *fault* is a shift of one row, or of a stretch of one sensor's rows. With `x = inv(Sigma) v`, and `u` indicating those rows,
+//! A *fault* is a shift of one row, of a stretch of one sensor's rows, or of all of them. With `x = inv(Sigma) v`, and `u` indicating those rows,
 //! its estimate is `u'x` over the variance of that. A fault makes its neighbours look wrong too. So a round flags only the
 //! strongest of each neighbourhood, and the next one has their shifts taken off the values.
 //!
 //! Leave-one-out gives no stretch's variance, so that is [approximated](stretches). A shift moves `u'x` by exactly the model's
 //! variance, which the next round thus measures. Every round judges the known faults again, and withdraws those that fail.
 
+mod misfits;
 mod series;
 mod stretches;
 
@@ -27,10 +28,6 @@ const MOST_ROUNDS: usize = 32;
 const MOST_FAULTS: usize = 20_000;
 /// There are many more stretches than rows, so their limit is this many times as high.
 const FOR_STRETCHES: f64 = 1.5;
-/// The spread of the stretches of a length is read off the data if those have room for so many.
-const FEWEST_STRETCHES: usize = 30;
-/// The median size of a standard normal.
-const MEDIAN_SIZE: f64 = 0.6745;
 /// A gross fault shows far away, and in the mean. So whatever is this many times weaker waits for the next round.
 const DWARFING: f64 = 10.0;
 /// The shifts are settled once none would change by this share of its limit.
@@ -39,8 +36,6 @@ const SETTLED: f64 = 0.25;
 const WITHDRAWN: f64 = 0.95;
 /// Other shifts of the same round disturb the measurement of a variance. So it is believed to be at least this share of the expected one.
 const LEAST_CORRECTION: f64 = 0.7;
-/// Three standard errors of a variance that is read off a median of squares, times the root of their number.
-const BY_CHANCE: f64 = 7.0;
 /// A round shifts at most so many stretches, since their steps go through the ledger too.
 const MOST_STEPS: usize = 2_000;
 
@@ -74,8 +69,10 @@ struct Evidence<'a> {
     modes: Vec<Vec<Mode>>,
     /// At each place, the entry of `x` and its variance.
     entries: Vec<[f64; 2]>,
-    /// From a length of 1 on: how many times more the sums of the data vary than the model says, as those of real sensors do.
+    /// The [`misfits`] of stretches, from a length of 1 on.
     misfits: Vec<f64>,
+    /// For each sensor that is tested as a whole, the variance of its sum and its misfit.
+    wholes: Vec<Option<[f64; 2]>>,
     /// The variance of each stretch that has a shift, or has just had one.
     of_known: HashMap<Range<usize>, f64>,
     /// For each sensor, what has been [measured](Screening::measured) of its stretches.
@@ -98,6 +95,7 @@ impl<'a> Evidence<'a> {
             modes: stretches::modes(series, model),
             entries: series.rows.iter().map(entry).collect(),
             misfits: Vec::new(),
+            wholes: Vec::new(),
             of_known: HashMap::new(),
             measured: vec![Vec::new(); series.sensors.len()],
         };
@@ -120,7 +118,18 @@ impl<'a> Evidence<'a> {
                 }
             });
         }
-        Self { misfits: misfits(series, squares), of_known, ..evidence }
+        let of_whole = |(sensor, own)| {
+            [evidence.sum(own), stretches::of_whole(series, (sensor, &evidence.modes[sensor]))]
+        };
+        let (sums, mut wholes) = (series.sensors.iter().enumerate().map(of_whole).collect_vec(), Vec::new());
+        for (own, &[_, variance], misfit) in izip!(&series.sensors, &sums, misfits::of_wholes(series, &sums))
+        {
+            wholes.push(misfit.map(|misfit| [variance, misfit]));
+            if let (Some(known), Some(_)) = (of_known.get_mut(own), misfit) {
+                *known = variance;
+            }
+        }
+        Self { misfits: misfits::of_lengths(series, squares), wholes, of_known, ..evidence }
     }
 
     /// Gives `visit` each place of a sensor, with the sum of `x` and its variance for each stretch that begins there.
@@ -157,10 +166,11 @@ impl<'a> Evidence<'a> {
 
     /// The shift of a sensor's stretch with this sum and variance, and the size of shift that is just on the limit.
     fn judge(&self, sensor: usize, places: &Range<usize>, [sum, variance]: [f64; 2], limit: f64) -> [f64; 2] {
-        let (correction, misfit) =
-            (self.correction(sensor, places), self.misfits[places.len().min(self.misfits.len()) - 1]);
+        let whole = self.wholes[sensor].filter(|_| *places == self.series.sensors[sensor]);
+        let misfit = whole.map_or(self.misfits[places.len().min(self.misfits.len()) - 1], |it| it[1]);
+        let (correction, variance) = (self.correction(sensor, places), whole.map_or(variance, |it| it[0]));
         let limit = if places.len() > 1 { FOR_STRETCHES * limit } else { limit };
-        let on_limit = limit * (variance * correction.max(misfit)).sqrt();
+        let on_limit = limit * (variance * correction.max(misfit).max(1.0) * misfit.min(1.0)).sqrt();
         if variance > 0.0 {
             [sum, on_limit].map(|it| it / (variance * correction))
         } else {
@@ -171,37 +181,26 @@ impl<'a> Evidence<'a> {
     /// For each place, the strongest stretch that begins there, if that is over its limit.
     fn suspects(&self, limit: f64) -> Vec<Suspect> {
         let mut suspects = Vec::new();
-        for sensor in 0..self.series.sensors.len() {
+        for (sensor, own) in self.series.sensors.iter().enumerate() {
+            let whole = self.wholes[sensor].map(|[variance, _]| [self.sum(own), variance]);
             self.each_start(sensor, |start, all| {
                 let suspect = |(&sums, length): (_, usize)| {
                     let places = start..start + length;
                     let [shift, on_limit] = self.judge(sensor, &places, sums, limit);
                     Suspect { sensor, places, excess: shift.abs() / on_limit, shift, fault: None }
                 };
-                let over = all.iter().zip(1..=self.misfits.len()).map(suspect).filter(|it| it.excess > 1.0);
+                let whole = whole.iter().filter(|_| start == own.start).zip([own.len()]);
+                let over = all
+                    .iter()
+                    .zip(1..=self.misfits.len())
+                    .chain(whole)
+                    .map(suspect)
+                    .filter(|it| it.excess > 1.0);
                 suspects.extend(over.min_by(|a, b| b.excess.total_cmp(&a.excess)));
             });
         }
         suspects
     }
-}
-
-/// The [misfits](Evidence::misfits), from the `squares` of the standardized sums of each length. Only lengths that have one are tested.
-fn misfits(series: &Series, squares: Vec<Vec<f64>>) -> Vec<f64> {
-    let mut misfits = vec![1.0];
-    for (squares, length) in squares.into_iter().zip(1..).skip(1) {
-        let room = series.sensors.iter().map(|own| own.len() / length).sum::<usize>();
-        let Some(median) = stretches::median(squares) else { break };
-        misfits.push(match length {
-            _ if room >= FEWEST_STRETCHES => {
-                (median / MEDIAN_SIZE.powi(2) - BY_CHANCE / (room as f64).sqrt()).max(1.0)
-            }
-            2 => break,
-            // An offset that the model lacks adds this much, and nothing adds more.
-            _ => 1.0 + (misfits[length - 2] - 1.0) * length as f64 / (length - 1) as f64,
-        });
-    }
-    misfits
 }
 
 impl Screening {

@@ -29,7 +29,7 @@ fn dot(a: &Terms, b: &Terms) -> f64 {
 
 /// One of those series, in units of its noise. Each term has an exponential correlation in time.
 pub struct Mode {
-    /// Its share of the sensor.
+    /// Its share of the sensor, over that sensor's noise.
     weight: f64,
     variances: Terms,
     /// The reciprocal of each range in time.
@@ -53,7 +53,12 @@ pub fn modes(series: &Series, model: &Model) -> Vec<Vec<Mode>> {
         let unit = model.value("scale2").filter(|_| pollutant(nth) == 1).unwrap_or(1.0);
         let noise = median(noises.collect()).expect("a sensor has a row") / (unit * unit);
         let station = panel.stations[station as usize];
-        Sensor { site: station.site, level: station.level, noise: noise.max(1e-9 * model.total_variance()) }
+        Sensor {
+            site: station.site,
+            level: station.level,
+            unit,
+            noise: noise.max(1e-9 * model.total_variance()),
+        }
     };
     let sensors = station_of.iter().enumerate().map(describe).collect_vec();
     let (order, mut all) = (halving_order(&sites), (0..count).map(|_| Vec::new()).collect_vec());
@@ -76,6 +81,8 @@ pub fn modes(series: &Series, model: &Model) -> Vec<Vec<Mode>> {
 struct Sensor {
     site: u32,
     level: u32,
+    /// Of its values, if that of the first pollutant is 1.
+    unit: f64,
     /// That of a typical row, in the units of the first pollutant.
     noise: f64,
 }
@@ -111,6 +118,7 @@ fn modes_of(network: &[usize], (sensors, sites): (&[Sensor], &Sites), model: &Mo
     let of_levels = matrix(&|a, b| f64::from(sensors[a].level == sensors[b].level));
     let (variance, rate) =
         (|name| model.value(name).unwrap_or(0.0), |name| model.value(name).map_or(0.0, f64::recip));
+    let own = &sensors[network[0]];
     let mode = |(_, vector): (f64, Vec<f64>)| {
         let along = |matrix: &[Vec<f64>]| {
             let pairs = iproduct!(0..vector.len(), 0..vector.len());
@@ -125,7 +133,7 @@ fn modes_of(network: &[usize], (sensors, sites): (&[Sensor], &Sites), model: &Mo
             (variances[nth], rates[nth]) =
                 (field.variance() * along(now), later.as_deref().map_or(rate("time_range"), of_step));
         }
-        Mode { weight: vector[0] * vector[0], variances, rates }
+        Mode { weight: (vector[0] / own.unit).powi(2) / own.noise, variances, rates }
     };
     eigenpairs(fields[0].1.clone()).into_iter().map(mode).collect()
 }
@@ -161,6 +169,17 @@ impl Smoother {
         }
     }
 
+    /// The sum of all the entries of the inverse: the squared length of a constant series, once that is whitened.
+    fn total(&self) -> f64 {
+        let mut forecast = [0.0; 4];
+        let of_row = |(precision, gain, decay): &(f64, Terms, Terms)| {
+            let error = 1.0 - forecast.iter().sum::<f64>();
+            forecast = from_fn(|a| decay[a] * forecast[a] + gain[a] * error);
+            precision * error * error
+        };
+        self.filtered.iter().map(of_row).sum()
+    }
+
     /// Adds `weight` times the next row's `line` of the inverse, from its diagonal on.
     fn retreat(&mut self, weight: f64, line: &mut [f64]) {
         let (precision, gain, decay) = self.filtered.pop().expect("a row is left");
@@ -181,6 +200,23 @@ impl Smoother {
     }
 }
 
+fn smoothers(series: &Series, (sensor, modes): (usize, &[Mode])) -> Vec<Smoother> {
+    let lags = series.sensors[sensor]
+        .clone()
+        .skip(1)
+        .map(|place| series.lag_before(place))
+        .chain([None])
+        .collect_vec();
+    modes.iter().map(|mode| Smoother::new(mode, &lags)).collect()
+}
+
+/// The variance for all of a `sensor`'s rows, however many they are. It is 0 if that has no modes.
+pub fn of_whole(series: &Series, (sensor, modes): (usize, &[Mode])) -> f64 {
+    izip!(smoothers(series, (sensor, modes)), modes)
+        .map(|(smoother, mode)| mode.weight * smoother.total())
+        .sum()
+}
+
 /// Gives `visit` each place of a `sensor`, with the variance of each stretch that begins there, from a length of 1 on. `precision`
 /// gives the exact variance of `x` at a place.
 pub fn each_start(
@@ -190,8 +226,7 @@ pub fn each_start(
     mut visit: impl FnMut(usize, &[f64]),
 ) {
     let own = series.sensors[sensor].clone();
-    let lags = own.clone().skip(1).map(|place| series.lag_before(place)).chain([None]).collect_vec();
-    let mut smoothers = modes.iter().map(|mode| Smoother::new(mode, &lags)).collect_vec();
+    let mut smoothers = smoothers(series, (sensor, modes));
     // Each later row's entries are scaled so that its diagonal one is exact.
     let (mut variances, mut scales) = ([0.0; LONGEST], [0.0; LONGEST]);
     for start in own.clone().rev() {

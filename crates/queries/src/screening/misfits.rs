@@ -1,0 +1,54 @@
+//! How many times more the sums over stretches vary in the data than the model says, as those of real sensors do.
+
+use std::collections::HashMap;
+
+use itertools::izip;
+
+use super::series::Series;
+use super::stretches::median;
+
+/// The spread of the stretches of a length is read off the data if those have room for so many.
+const FEWEST_STRETCHES: usize = 30;
+/// A whole sensor is tested if so many have about as many rows, or more.
+const FEWEST_SENSORS: usize = 12;
+/// The median size of a standard normal.
+const MEDIAN_SIZE: f64 = 0.6745;
+/// Three standard errors of a variance that is read off a median of squares, times the root of their number.
+const BY_CHANCE: f64 = 7.0;
+/// Whole sensors are believed to vary by at least this share of what the model says. A mean with a term for each leaves no spread at all.
+const LEAST_OF_WHOLES: f64 = 0.25;
+
+/// From a length of 1 on, given the `squares` of the standardized sums of each length. Only lengths that have one are tested.
+pub fn of_lengths(series: &Series, squares: Vec<Vec<f64>>) -> Vec<f64> {
+    let mut misfits = vec![1.0];
+    for (squares, length) in squares.into_iter().zip(1..).skip(1) {
+        let room = series.sensors.iter().map(|own| own.len() / length).sum::<usize>();
+        let Some(median) = median(squares) else { break };
+        misfits.push(match length {
+            _ if room >= FEWEST_STRETCHES => {
+                (median / MEDIAN_SIZE.powi(2) - BY_CHANCE / (room as f64).sqrt()).max(1.0)
+            }
+            2 => break,
+            // An offset that the model lacks adds this much, and nothing adds more.
+            _ => 1.0 + (misfits[length - 2] - 1.0) * length as f64 / (length - 1) as f64,
+        });
+    }
+    misfits
+}
+
+/// For each sensor that is tested as a whole, given each one's sum and its variance. A sensor that is off in all its rows inflates
+/// the fitted variance of the levels, and would hide behind that. So this may be below 1, as far as the others show beyond chance.
+pub fn of_wholes(series: &Series, sums: &[[f64; 2]]) -> Vec<Option<f64>> {
+    let among = |fewest_rows: &usize| {
+        let peers =
+            izip!(&series.sensors, sums).filter(|(own, sums)| own.len() >= *fewest_rows && sums[1] > 0.0);
+        let squares = Vec::from_iter(peers.map(|(_, [sum, variance])| sum * sum / variance));
+        let count = Some(squares.len()).filter(|&count| count >= FEWEST_SENSORS)?;
+        let shown = median(squares)? / MEDIAN_SIZE.powi(2);
+        Some(shown.max((shown * (1.0 + BY_CHANCE / (count as f64).sqrt())).clamp(LEAST_OF_WHOLES, 1.0)))
+    };
+    let mut known = HashMap::new();
+    let of_sensor =
+        |rows: usize| (rows > 1).then(|| *known.entry(1 << (rows.ilog2() - 1)).or_insert_with_key(among))?;
+    series.sensors.iter().map(|own| own.len()).map(of_sensor).collect()
+}
