@@ -18,6 +18,9 @@ The search among combinations reports it now and then, as in cases 60106902:11 a
 A dense profile there rises from -435.3 on the bound, at 0.00055, to -433.3 at 0.0001 and -432.7 at 0.00001. Pairs are not searched above 320 rows, where the approximation does not see far pairs, or for a `nested` fit.
 The test of isotropy puts all such peaks down to chance.
 
+**Tried in 000bd67b, and taken out.** The bound gave way up to a hundredfold while the likelihood rose, as [that of the smoothness](bug-least-smoothness.md) does. The open case then passed.
+But of 16 such fits, six still had a peak over 0.1 higher, most at another angle. Two no longer converged, and so would lose the test of isotropy, which is what tells a user that the peak is one of chance.
+
 **Tests.** `a_narrow_peak_hides_a_higher_one` and `a_narrow_peak_in_the_angle_is_missed` in `tests/bugs/fits`. `the_bound_on_the_ratio_hides_a_higher_peak` is expected to fail.
 
 Cost: those fits took about 60% longer. More of them now report a tiny ratio, with its warning, since that is where their likelihood is highest.

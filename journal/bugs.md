@@ -182,7 +182,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Newton's method gave up on a ridge that bends](bug-bent-ridge.md)
 - [A ratio on its bound had a tiny standard error, and the angle had none](bug-error-of-a-ratio-on-its-bound.md)
 - [The least range hid the maximum of a nested model in space and time](bug-least-range-in-spacetime.md)
-- [A fit ends on the least smoothness, a little below a higher point (open)](bug-least-smoothness.md)
+- [A fit ended on the least smoothness, below a higher point](bug-least-smoothness.md)
 - [A test of `nugget=0` was withheld (open)](bug-hypothesis-out-of-reach.md)
 
 ### Files and formulas
@@ -333,3 +333,5 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Rounding beside a close pair shrank a variance](bug-blurred-variances.md)
 - [R's `anova` doubled the p-value for random effects](bug-anova-without-effects.md)
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
+- [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
+- [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)

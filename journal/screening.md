@@ -13,7 +13,7 @@ With `x = inv(Sigma) v`, and `u` indicating some rows, their shift is estimated 
 | One evaluation, with each suspect kriged again from its sound neighbours | Not built: it needs each model's covariance between any two rows, and sees no fault that another masks. |
 | **Its shift is taken off its value, and the next attempt has those values** | Chosen. For one row that gives exactly the `x` of the data without it, and the sites do not change. |
 
-A stretch's variance would need a block of the inverse. We read it off the data instead: for each length, from the median over all sensors' stretches. So that test needs room for 30 stretches, and most must be sound.
+A stretch's variance would need a block of the inverse. We read it off the data instead: for each length, from the median over all sensors' stretches. So that test needs room for 30 stretches, and most must be sound. That median [proved too noisy](bug-screening-flags-sound-rows.md), and now only corrects the model's variance.
 
 ## Measured
 
@@ -32,6 +32,5 @@ Two of the three runs had a suspect left after twelve rounds, so the limit is no
 
 - Each round makes the same factor again, and on every node loads all the rows. Kept variances and [a solve alone](next-hour.md) would do.
 - The variances are those of all the rows, so beside a fault they are a little too small.
-- A sensor that is off for all its rows is taken up by its own level under `network`, and is not flagged.
 
 At first a screening showed the log-likelihood of its mended values as the dataset's: -709 for -1,382, with a bound of 4e-10. It now shows none once a row is flagged, and takes no gradient.

@@ -23,6 +23,7 @@ from dense_effects import correlation
 from regression import open_fit
 
 FIELD = {"variance": 0.25, "range": 0.08, "smoothness": 0.5, "nugget": 0.05}
+SECOND_FIELD = {"variance2": 1, "range2": 0.3, "smoothness2": 2.5}
 LOGS = FIELD | {"shift": 5}
 IN_TIME = FIELD | {"range": 0.2, "time_range": 2, "effect_variance": 0.1}
 NETWORK = IN_TIME | {"static_variance": 0.1, "drift_variance": 0.1, "drift_range": 4}
@@ -55,6 +56,10 @@ SCENES = {
     "nugget_reml": Scene(FIELD, "nugget", reml=True, levels=24),
     "nugget_terms": Scene(FIELD, "nugget", levels=24),
     "ratio": Scene(FIELD | {"range": 0.15, "ratio": 0.4, "angle": 30}, "ratio", {"covariance": "anisotropic"}),
+    "nested": Scene(FIELD | SECOND_FIELD, "variance", {"covariance": "nested"}),
+    "replicates": Scene(FIELD, "range", {"replicate": "time"}, 50, 5),
+    "nuggets": Scene(FIELD | {"nugget2": 0.3}, "nugget2", {"nugget_by": "kind"}),
+    "no_effects": Scene(FIELD | {"effect_variance": 0}, "effect_variance", {"effects": "group"}),
     "effects": Scene(FIELD | {"effect_variance": 0.2}, "effect_variance", {"effects": "group"}),
     "effects_reml": Scene(FIELD | {"effect_variance": 0.2}, "effect_variance", {"effects": "group"}, reml=True),
     "spacetime": Scene(IN_TIME, "time_range", {"covariance": "spacetime"}, 25, 10),
@@ -97,7 +102,11 @@ def drawn(rng, scene):
     else:
         sigma = dense_models.between(table, table, truth, correlation=correlation).astype(float)
         sigma += truth.get("effect_variance", 0) * np.equal.outer(*[table.group.to_numpy()] * 2)
-        values = np.linalg.cholesky(sigma + truth["nugget"] * np.eye(len(table))) @ rng.standard_normal(len(table))
+        if "replicate" in scene.options:
+            sigma *= np.equal.outer(*[table.time.to_numpy()] * 2)
+        table["kind"] = 1 + table.index % 2
+        nuggets = np.resize([truth["nugget"], truth.get("nugget2", truth["nugget"])], len(table))
+        values = np.linalg.cholesky(sigma + np.diag(nuggets)) @ rng.standard_normal(len(table))
     terms = {f"level{nth}": (table.index % scene.levels == nth).astype(int) for nth in range(1, scene.levels)}
     options = scene.options | {"mean": {"covariates": list(terms), "reml": scene.reml}}
     if scene.noises:
@@ -124,7 +133,8 @@ def fitted(cluster, table, **options):
 def inference(cluster, rng, scene):
     """A true hypothesis should be rejected, and a 95% interval should miss the truth, in one dataset of twenty."""
     (table, options), true = drawn(rng, scene), scene.truth[scene.subject]
-    options |= {"fixed": {"smoothness": 0.5}, "test": {scene.subject: true}, "intervals": [scene.subject]}
+    fixed = {name: value for name, value in scene.truth.items() if name.startswith("smoothness")}
+    options |= {"fixed": fixed, "test": {scene.subject: true}, "intervals": [scene.subject]}
     fit = fitted(cluster, table, **options)
     lower, upper = ((fit.get("intervals") or [{}])[0].get(side) for side in ("lower", "upper"))
     return {

@@ -68,7 +68,7 @@ const DEFAULT_EVALUATIONS: u32 = 400;
 const MOST_EVALUATIONS: u32 = 1000;
 /// How often a fit goes on from a higher model that a test or an interval has met.
 const MOST_RESUMPTIONS: u32 = 3;
-/// The least ratio and smoothness give way by this factor at a time, until they are below this share of the usual ones.
+/// The least smoothness gives way by this factor at a time, until it is below this share of the usual one.
 const GIVING_WAY: (f64, f64) = (0.1, 0.05);
 /// A climb ends when it predicts less gain in log-likelihood: it is then within 0.06 standard errors of the peak.
 const TOLERANCE: f64 = 0.002;
@@ -375,7 +375,7 @@ impl Search {
         Step::Evaluate(self.asked.iter().map(|query| query.model.scaled(query.factor)).collect())
     }
 
-    /// Lets the highest climb go on, if it has ended where only the least ratio or smoothness holds it back.
+    /// Lets the highest climb go on, if it has ended where only the least smoothness holds it back.
     fn widen(&mut self) {
         let top = self.peaks.highest();
         let (Next::Peak(limit), Some(peak)) = (top.next(), top.best()) else { return };
@@ -384,10 +384,10 @@ impl Search {
             && self.ending.is_none()
             && self.peaks.wanted().is_empty();
         if may_go_on
-            && self.scales.share_of_least_shapes > GIVING_WAY.1
+            && self.scales.share_of_least_smoothness > GIVING_WAY.1
             && top.space.rises_beyond(limit, peak)
         {
-            self.scales.share_of_least_shapes *= GIVING_WAY.0;
+            self.scales.share_of_least_smoothness *= GIVING_WAY.0;
             let mut space = Space::new(&self.scales, &self.options).expect("it was made before");
             space.keeps_order = top.space.keeps_order;
             self.peaks.replace_highest(Climb::from(&peak.value.model, space, TOLERANCE));

@@ -47,7 +47,7 @@ const ROUNDEST: f64 = 1.0 - 1e-6;
 const TRADED: (f64, f64) = (2.0, 0.1);
 /// A field has vanished if the information on the logarithm of its variance is less than this.
 const VANISHED: f64 = 0.01;
-/// A bound gives way if the log-likelihood's slope by the logarithm of its parameter is steeper than this.
+/// The least smoothness gives way if the log-likelihood's slope by its logarithm is steeper than this.
 const WORTH_GOING_ON: f64 = 0.1;
 /// Rows are as good as uncorrelated below this correlation.
 const UNCORRELATED: f64 = 1e-4;
@@ -185,7 +185,7 @@ impl Space {
             all.filter(|(_, (its, _))| fixed.get(its.name).is_none() && !is_idle(its))
         {
             let as_shape = |it: Search| {
-                let share = if may_give_way(its.name) { scales.share_of_least_shapes } else { 1.0 };
+                let share = if is_smoothness(its.name) { scales.share_of_least_smoothness } else { 1.0 };
                 let it = Search { least: (share * it.least).min(value), most: it.most.max(value), ..it };
                 (Role::Shape(it), [it.least, it.most].map(|end| weight(it) * it.transform.forward(end)))
             };
@@ -214,10 +214,7 @@ impl Space {
                 unreachable!("it is the ratio")
             };
             let start = guess.metric().anisotropy.expect("it has both parameters");
-            let most = f64::max(
-                -log(scales.share_of_least_shapes * search.least),
-                -log(start.ratio) * larger_share(start.angle),
-            );
+            let most = f64::max(-log(search.least), -log(start.ratio) * larger_share(start.angle));
             for axis in [ratio, angle] {
                 (space.axes[axis].lower, space.axes[axis].upper) = (-most, most);
             }
@@ -525,16 +522,13 @@ impl Space {
         (-down < ROUNDING).then_some(-1.0).or((up < ROUNDING).then_some(1.0))
     }
 
-    /// Whether `x` is on the least ratio or smoothness, and the slope at the `peak` beside it promises a gain beyond.
+    /// Whether `x` is on the least smoothness, and the slope at the `peak` beside it promises a gain beyond.
     pub fn rises_beyond(&self, x: &[f64], peak: &Point) -> bool {
         let slopes = izip!(&peak.value.gradient.parameters, peak.value.gradient.of_loglik());
         slopes.into_iter().any(|(&index, slope)| {
             let name = self.guess.names().nth(index).expect("it is a parameter");
-            let is_held = match self.polar.filter(|_| name == "ratio") {
-                Some(pair) => pair.iter().any(|&axis| self.bound(x, axis).is_some()),
-                None => self.axis(name).is_some_and(|axis| self.bound(x, axis) == Some(-1.0)),
-            };
-            may_give_way(name) && is_held && -slope * peak.value.model.values()[index] > WORTH_GOING_ON
+            let is_held = self.axis(name).is_some_and(|axis| self.bound(x, axis) == Some(-1.0));
+            is_smoothness(name) && is_held && -slope * peak.value.model.values()[index] > WORTH_GOING_ON
         })
     }
 
@@ -601,9 +595,8 @@ impl Space {
     }
 }
 
-/// Whether the model allows far smaller values of this parameter than a search tries at first.
-fn may_give_way(name: &str) -> bool {
-    ["ratio", "smoothness", "smoothness2"].contains(&name)
+fn is_smoothness(name: &str) -> bool {
+    name.starts_with("smoothness")
 }
 
 /// `x + share * step`.
