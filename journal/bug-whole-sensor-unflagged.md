@@ -2,7 +2,7 @@
 
 **Found by.** The design's own [list of gaps](screening.md), which an independent review took up.
 
-**How it showed.** Under `network`, a sensor whose level was 25 standard deviations out got no flag.
+**How it showed.** Under `network`, a sensor of 100 rows whose level was 25 standard deviations out got no flag.
 
 **Cause.** Stretches had at most 64 rows, and the sensor's own level explains any of those. A fit with that sensor also inflates `effect_variance`, so that among `S` sensors it is never over `sqrt(S)` standard errors out.
 

@@ -24,6 +24,7 @@ from regression import open_fit
 
 FIELD = {"variance": 0.25, "range": 0.08, "smoothness": 0.5, "nugget": 0.05}
 SECOND_FIELD = {"variance2": 1, "range2": 0.3, "smoothness2": 2.5}
+SECOND_POLLUTANT = {"scale2": 1, "correlation": 0.6, "nugget2": 0.1}
 LOGS = FIELD | {"shift": 5}
 IN_TIME = FIELD | {"range": 0.2, "time_range": 2, "effect_variance": 0.1}
 NETWORK = IN_TIME | {"static_variance": 0.1, "drift_variance": 0.1, "drift_range": 4}
@@ -59,6 +60,7 @@ SCENES = {
     "nested": Scene(FIELD | SECOND_FIELD, "variance", {"covariance": "nested"}),
     "replicates": Scene(FIELD, "range", {"replicate": "time"}, 50, 5),
     "nuggets": Scene(FIELD | {"nugget2": 0.3}, "nugget2", {"nugget_by": "kind"}),
+    "bivariate": Scene(FIELD | SECOND_POLLUTANT, "correlation", {"covariance": "bivariate", "nugget_by": "kind"}),
     "no_effects": Scene(FIELD | {"effect_variance": 0}, "effect_variance", {"effects": "group"}),
     "effects": Scene(FIELD | {"effect_variance": 0.2}, "effect_variance", {"effects": "group"}),
     "effects_reml": Scene(FIELD | {"effect_variance": 0.2}, "effect_variance", {"effects": "group"}, reml=True),
@@ -105,6 +107,7 @@ def drawn(rng, scene):
         if "replicate" in scene.options:
             sigma *= np.equal.outer(*[table.time.to_numpy()] * 2)
         table["kind"] = 1 + table.index % 2
+        sigma *= np.where(np.equal.outer(*[table.kind.to_numpy()] * 2), 1, truth.get("correlation", 1))
         nuggets = np.resize([truth["nugget"], truth.get("nugget2", truth["nugget"])], len(table))
         values = np.linalg.cholesky(sigma + np.diag(nuggets)) @ rng.standard_normal(len(table))
     terms = {f"level{nth}": (table.index % scene.levels == nth).astype(int) for nth in range(1, scene.levels)}
