@@ -335,3 +335,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
 - [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
+- [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)

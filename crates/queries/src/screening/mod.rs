@@ -9,6 +9,7 @@
 
 mod misfits;
 mod series;
+mod shifts;
 mod stretches;
 
 use std::collections::HashMap;
@@ -16,10 +17,11 @@ use std::ops::Range;
 
 use covariance::Model;
 use geometry::MarkedSites;
-use itertools::{Itertools, izip};
+use itertools::{Itertools, chain, izip};
 use serde::{Deserialize, Serialize};
 
 use self::series::Series;
+use self::shifts::Shifted;
 use self::stretches::{LONGEST, Mode};
 use super::Prediction;
 
@@ -71,8 +73,10 @@ struct Evidence<'a> {
     entries: Vec<[f64; 2]>,
     /// The [`misfits`] of stretches, from a length of 1 on.
     misfits: Vec<f64>,
-    /// For each sensor that is tested as a whole, the variance of its sum and its misfit.
-    wholes: Vec<Option<[f64; 2]>>,
+    /// At each place, the variance for its sensor's rows up to there, and from there on.
+    ends: Vec<[f64; 2]>,
+    /// The misfit of each sensor as a whole. Without one, only its short stretches are tested.
+    wholes: Vec<Option<f64>>,
     /// The variance of each stretch that has a shift, or has just had one.
     of_known: HashMap<Range<usize>, f64>,
     /// For each sensor, what has been [measured](Screening::measured) of its stretches.
@@ -90,9 +94,11 @@ impl<'a> Evidence<'a> {
             0.0 => [0.0; 2],
             precision => [(model.to_gaussian(values[row]) - left_out.mean[row]) * precision, precision],
         };
+        let modes = stretches::modes(series, model);
         let evidence = Self {
             series,
-            modes: stretches::modes(series, model),
+            ends: (0..modes.len()).flat_map(|it| stretches::of_ends(series, (it, &modes[it]))).collect(),
+            modes,
             entries: series.rows.iter().map(entry).collect(),
             misfits: Vec::new(),
             wholes: Vec::new(),
@@ -104,13 +110,11 @@ impl<'a> Evidence<'a> {
         let (mut squares, mut of_known) = (vec![Vec::new(); LONGEST], HashMap::new());
         for (sensor, own) in series.sensors.iter().enumerate() {
             evidence.each_start(sensor, |start, all| {
-                of_known.extend(
-                    known
-                        .get(&start)
-                        .into_iter()
-                        .flatten()
-                        .map(|&it| (it.clone(), all.get(it.len() - 1).map_or(0.0, |sums| sums[1]))),
-                );
+                for &places in known.get(&start).into_iter().flatten() {
+                    let variance =
+                        evidence.of_long(sensor, places).unwrap_or_else(|| all[places.len() - 1][1]);
+                    of_known.insert(places.clone(), variance);
+                }
                 for (&[sum, variance], squares, length) in izip!(all, &mut squares, 1_usize..).skip(1) {
                     if variance > 0.0 && (start - own.start).is_multiple_of(length.div_ceil(2)) {
                         squares.push(sum * sum / variance);
@@ -118,17 +122,8 @@ impl<'a> Evidence<'a> {
                 }
             });
         }
-        let of_whole = |(sensor, own)| {
-            [evidence.sum(own), stretches::of_whole(series, (sensor, &evidence.modes[sensor]))]
-        };
-        let (sums, mut wholes) = (series.sensors.iter().enumerate().map(of_whole).collect_vec(), Vec::new());
-        for (own, &[_, variance], misfit) in izip!(&series.sensors, &sums, misfits::of_wholes(series, &sums))
-        {
-            wholes.push(misfit.map(|misfit| [variance, misfit]));
-            if let (Some(known), Some(_)) = (of_known.get_mut(own), misfit) {
-                *known = variance;
-            }
-        }
+        let sums = series.sensors.iter().map(|own| [evidence.sum(own), evidence.ends[own.start][1]]);
+        let wholes = misfits::of_wholes(series, &sums.collect_vec());
         Self { misfits: misfits::of_lengths(series, squares), wholes, of_known, ..evidence }
     }
 
@@ -150,6 +145,15 @@ impl<'a> Evidence<'a> {
         );
     }
 
+    /// The variance for a whole sensor, or for over [`LONGEST`] of its first or last rows. Nothing for any other stretch.
+    fn of_long(&self, sensor: usize, places: &Range<usize>) -> Option<f64> {
+        let own = &self.series.sensors[sensor];
+        let is_long = places.len() > LONGEST || places == own && own.len() > 1;
+        is_long.then(|| {
+            if places.end == own.end { self.ends[places.start][1] } else { self.ends[places.end - 1][0] }
+        })
+    }
+
     fn sum(&self, places: &Range<usize>) -> f64 {
         self.entries[places.clone()].iter().map(|entry| entry[0]).sum()
     }
@@ -166,9 +170,14 @@ impl<'a> Evidence<'a> {
 
     /// The shift of a sensor's stretch with this sum and variance, and the size of shift that is just on the limit.
     fn judge(&self, sensor: usize, places: &Range<usize>, [sum, variance]: [f64; 2], limit: f64) -> [f64; 2] {
-        let whole = self.wholes[sensor].filter(|_| *places == self.series.sensors[sensor]);
-        let misfit = whole.map_or(self.misfits[places.len().min(self.misfits.len()) - 1], |it| it[1]);
-        let (correction, variance) = (self.correction(sensor, places), whole.map_or(variance, |it| it[0]));
+        let of_length = self.misfits[places.len().min(self.misfits.len()) - 1];
+        let misfit = match self.wholes[sensor] {
+            Some(of_whole) if *places == self.series.sensors[sensor] => of_whole,
+            Some(of_whole) if places.len() > LONGEST => of_whole.max(of_length),
+            _ => of_length,
+        };
+        let (correction, variance) =
+            (self.correction(sensor, places), self.of_long(sensor, places).unwrap_or(variance));
         let limit = if places.len() > 1 { FOR_STRETCHES * limit } else { limit };
         let on_limit = limit * (variance * correction.max(misfit).max(1.0) * misfit.min(1.0)).sqrt();
         if variance > 0.0 {
@@ -178,29 +187,37 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// For each place, the strongest stretch that begins there, if that is over its limit.
+    /// For each place, the strongest stretch that begins there, and for each sensor the strongest long one; if over its limit.
     fn suspects(&self, limit: f64) -> Vec<Suspect> {
         let mut suspects = Vec::new();
         for (sensor, own) in self.series.sensors.iter().enumerate() {
-            let whole = self.wholes[sensor].map(|[variance, _]| [self.sum(own), variance]);
+            let suspect = |(places, sums): (Range<usize>, [f64; 2])| {
+                let [shift, on_limit] = self.judge(sensor, &places, sums, limit);
+                Suspect { sensor, places, excess: shift.abs() / on_limit, shift, fault: None }
+            };
             self.each_start(sensor, |start, all| {
-                let suspect = |(&sums, length): (_, usize)| {
-                    let places = start..start + length;
-                    let [shift, on_limit] = self.judge(sensor, &places, sums, limit);
-                    Suspect { sensor, places, excess: shift.abs() / on_limit, shift, fault: None }
-                };
-                let whole = whole.iter().filter(|_| start == own.start).zip([own.len()]);
-                let over = all
-                    .iter()
-                    .zip(1..=self.misfits.len())
-                    .chain(whole)
-                    .map(suspect)
-                    .filter(|it| it.excess > 1.0);
-                suspects.extend(over.min_by(|a, b| b.excess.total_cmp(&a.excess)));
+                let stretches = (1..=self.misfits.len()).map(|length| start..start + length);
+                suspects.extend(strongest(stretches.zip(all.iter().copied()).map(suspect)));
             });
+            if self.wholes[sensor].is_some() {
+                let (whole, mut before) = (self.sum(own), 0.0);
+                let cut_at = |place: usize| {
+                    let sides = [(own.start..place, before), (place..own.end, whole - before)];
+                    before += self.entries[place][0];
+                    sides
+                };
+                let with_variance =
+                    |(places, sum)| self.of_long(sensor, &places).map(|it| (places, [sum, it]));
+                suspects
+                    .extend(strongest(own.clone().flat_map(cut_at).filter_map(with_variance).map(suspect)));
+            }
         }
         suspects
     }
+}
+
+fn strongest(suspects: impl Iterator<Item = Suspect>) -> Option<Suspect> {
+    suspects.filter(|it| it.excess > 1.0).min_by(|a, b| b.excess.total_cmp(&a.excess))
 }
 
 impl Screening {
@@ -234,9 +251,13 @@ impl Screening {
         let measured = self.measured_after(&evidence);
         measured.iter().for_each(|it| evidence.measured[series.sensor_at(it.0.start)].push(it.clone()));
         // Known faults compete with new ones for a better shift, since two that are near would each overshoot.
-        let mut suspects = self.revisions(&series, &evidence, limit);
-        suspects.extend(evidence.suspects(limit));
-        let chosen = local_maxima(&series, suspects.into_iter().unique_by(|it| it.places.clone()).collect());
+        let suspects = chain!(
+            self.reversals(&series, &evidence, limit),
+            self.revisions(&series, &evidence, limit),
+            evidence.suspects(limit)
+        );
+        let unsettled = suspects.unique_by(|it| it.places.clone()).filter(|it| it.excess >= SETTLED);
+        let chosen = local_maxima(&series, unsettled.collect());
         let mut next =
             Self { rounds: self.rounds + 1, faults: self.faults.clone(), steps: Vec::new(), measured };
         chosen.iter().for_each(|suspect| next.shift(suspect, &evidence));
@@ -292,19 +313,32 @@ impl Screening {
         }
     }
 
-    /// For each row, the length of the longest fault that it is in. A stretch may take in sound rows at its ends, whose shift a
-    /// later fault gives back. Those are not flagged.
+    /// For each row, the length of the longest fault that it is in, or 0 if it is sound.
     fn flagged(&self, series: &Series) -> Vec<f64> {
-        let mut rows = vec![[0.0_f64; 3]; series.rows.len()];
-        for (places, shift) in &self.faults {
-            for &row in &series.rows[places.clone()] {
-                let [longest, largest, total] = rows[row];
-                rows[row] = [longest.max(places.len() as f64), largest.max(shift.abs()), total + shift];
-            }
-        }
-        let length =
-            |[longest, largest, total]: [f64; 3]| if total.abs() > largest / 2.0 { longest } else { 0.0 };
-        rows.into_iter().map(length).collect()
+        let mut lengths = vec![0.0; series.rows.len()];
+        let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), lengths.len()));
+        shifted.filter(|it| it.1.is_faulty()).for_each(|(&row, it)| lengths[row] = it.longest as f64);
+        lengths
+    }
+
+    /// Each sensor whose faults were put on the wrong [side](shifts::for_other_side) of their steps, even if that is mended already.
+    fn reversals(&self, series: &Series, evidence: &Evidence, limit: f64) -> Vec<Suspect> {
+        let numbers: HashMap<_, _> = self.faults.iter().map(|fault| &fault.0).zip(0_usize..).collect();
+        let of_whole =
+            |places: &Range<usize>| numbers.get(&series.sensors[series.sensor_at(places.start)]).copied();
+        let others = self.faults.iter().enumerate().filter(|(nth, fault)| of_whole(&fault.0) != Some(*nth));
+        let shifted = Shifted::by(others.map(|it| it.1), series.rows.len());
+        let reversal = |(sensor, own): (usize, &Range<usize>)| {
+            evidence.wholes[sensor]?;
+            let [further, on_limit] =
+                evidence.judge(sensor, own, [evidence.sum(own), evidence.of_long(sensor, own)?], limit);
+            let known = of_whole(own).map_or(0.0, |nth| self.faults[nth].1);
+            let shift = shifts::for_other_side(&shifted[own.clone()], [known + further, on_limit])? - known;
+            // It waits for any stronger suspect of its sensor.
+            let excess = (shift.abs() / on_limit).min(SETTLED);
+            Some(Suspect { sensor, places: own.clone(), excess, shift, fault: of_whole(own) })
+        };
+        series.sensors.iter().enumerate().filter_map(reversal).collect()
     }
 
     /// What has been [measured](Self::measured), with what the `evidence` shows of the last steps.

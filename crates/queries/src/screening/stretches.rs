@@ -13,7 +13,7 @@ use itertools::{Itertools, iproduct, izip};
 
 use super::series::Series;
 
-/// The most rows of a stretch.
+/// The most rows of a stretch, unless it has its sensor's first row or last.
 pub const LONGEST: usize = 64;
 /// The sensors of that small network.
 const NEAREST: usize = 8;
@@ -149,7 +149,7 @@ struct Smoother {
 }
 
 impl Smoother {
-    /// Runs the filter. Each row has its lag until the next, unless that is independent of it.
+    /// Runs the filter. Each row but the last has its lag until the next, unless that is independent of it.
     fn new(mode: &Mode, lags: &[Option<f64>]) -> Self {
         let mut doubt: [Terms; 4] = from_fn(|a| from_fn(|b| f64::from(a == b) * mode.variances[a]));
         let advance = |lag: &Option<f64>| {
@@ -163,21 +163,29 @@ impl Smoother {
             (precision, from_fn(|a| decay[a] * shared[a] * precision), decay)
         };
         Self {
-            filtered: lags.iter().map(advance).collect(),
+            filtered: lags.iter().chain([&None]).map(advance).collect(),
             information: Default::default(),
             responses: VecDeque::new(),
         }
     }
 
-    /// The sum of all the entries of the inverse: the squared length of a constant series, once that is whitened.
-    fn total(&self) -> f64 {
-        let mut forecast = [0.0; 4];
-        let of_row = |(precision, gain, decay): &(f64, Terms, Terms)| {
+    /// For each row, the sum of the inverse's entries among the rows up to it: the squared length of their indicator, once whitened.
+    fn leading_sums(mut self) -> Vec<f64> {
+        let (mut forecast, mut sum) = ([0.0; 4], 0.0);
+        let after_row = |(precision, gain, decay): &(f64, Terms, Terms)| {
             let error = 1.0 - forecast.iter().sum::<f64>();
             forecast = from_fn(|a| decay[a] * forecast[a] + gain[a] * error);
-            precision * error * error
+            sum += precision * error * error;
+            (sum, forecast)
         };
-        self.filtered.iter().map(of_row).sum()
+        let (mut sums, forecasts): (Vec<f64>, Vec<Terms>) = self.filtered.iter().map(after_row).unzip();
+        // In the later rows the indicator is zero, so all of its forecast is an error.
+        for (sum, forecast) in izip!(&mut sums, &forecasts).rev() {
+            *sum += dot(forecast, &self.information.map(|row| dot(&row, forecast)));
+            self.responses.clear();
+            self.retreat(0.0, &mut [0.0]);
+        }
+        sums
     }
 
     /// Adds `weight` times the next row's `line` of the inverse, from its diagonal on.
@@ -200,21 +208,24 @@ impl Smoother {
     }
 }
 
-fn smoothers(series: &Series, (sensor, modes): (usize, &[Mode])) -> Vec<Smoother> {
-    let lags = series.sensors[sensor]
-        .clone()
-        .skip(1)
-        .map(|place| series.lag_before(place))
-        .chain([None])
-        .collect_vec();
-    modes.iter().map(|mode| Smoother::new(mode, &lags)).collect()
+/// The lags between a sensor's rows.
+fn lags(series: &Series, sensor: usize) -> Vec<Option<f64>> {
+    series.sensors[sensor].clone().skip(1).map(|place| series.lag_before(place)).collect()
 }
 
-/// The variance for all of a `sensor`'s rows, however many they are. It is 0 if that has no modes.
-pub fn of_whole(series: &Series, (sensor, modes): (usize, &[Mode])) -> f64 {
-    izip!(smoothers(series, (sensor, modes)), modes)
-        .map(|(smoother, mode)| mode.weight * smoother.total())
-        .sum()
+/// For each row of a `sensor`, the variance for all its rows up to that one, and for all from that one on.
+pub fn of_ends(series: &Series, (sensor, modes): (usize, &[Mode])) -> Vec<[f64; 2]> {
+    let forwards = lags(series, sensor);
+    let backwards = forwards.iter().rev().copied().collect_vec();
+    let mut all = vec![[0.0; 2]; forwards.len() + 1];
+    for mode in modes {
+        let [leading, trailing] =
+            [&forwards, &backwards].map(|lags| Smoother::new(mode, lags).leading_sums());
+        for (both, up_to, from) in izip!(&mut all, leading, trailing.into_iter().rev()) {
+            *both = [both[0] + mode.weight * up_to, both[1] + mode.weight * from];
+        }
+    }
+    all
 }
 
 /// Gives `visit` each place of a `sensor`, with the variance of each stretch that begins there, from a length of 1 on. `precision`
@@ -226,7 +237,8 @@ pub fn each_start(
     mut visit: impl FnMut(usize, &[f64]),
 ) {
     let own = series.sensors[sensor].clone();
-    let mut smoothers = smoothers(series, (sensor, modes));
+    let lags = lags(series, sensor);
+    let mut smoothers = modes.iter().map(|mode| Smoother::new(mode, &lags)).collect_vec();
     // Each later row's entries are scaled so that its diagonal one is exact.
     let (mut variances, mut scales) = ([0.0; LONGEST], [0.0; LONGEST]);
     for start in own.clone().rev() {
