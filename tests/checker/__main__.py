@@ -19,6 +19,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=7)
+    parser.add_argument("--threads", type=int, default=1, help="of each node; with one, a blocked thread silences it")
     parser.add_argument("--zones", type=int, default=0, help="name so many; the faults of a whole zone need three")
     parser.add_argument("--faults", type=lambda names: names.split(","), help=f"in order, with commas; default: all of {known}")
     parser.add_argument("--wide-sites", type=int, default=8000, help="size of the cluster-wide evaluations")
@@ -47,7 +48,7 @@ def main():
         faults = options.faults or nemesis.schedule(options.seed, options.nodes, options.minutes, options.zones)
     faults = itertools.chain(["grow"] * options.grow, faults)
     print(f"seed {options.seed}, record in {folder}", flush=True)
-    lab = Lab(options.binary, folder, wiring, options.flags, options.grow, options.zones)
+    lab = Lab(options.binary, folder, wiring, options.flags, options.grow, options.zones, options.threads)
     with lab, ThreadPoolExecutor(1) as pool:
         sites = {"analyst_sites": options.analyst_sites, "stored_sites": options.stored_sites}
         run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites, **sites)

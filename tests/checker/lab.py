@@ -20,9 +20,9 @@ def default_binary():
 
 
 class Lab:
-    def __init__(self, binary, folder, network, flags=(), is_alone=False, zones=0):
+    def __init__(self, binary, folder, network, flags=(), is_alone=False, zones=0, threads=1):
         """If `is_alone`, only the first node is started, as its own seed. Each of the `zones` is a run of neighbours."""
-        self.flags = flags
+        self.flags, self.threads = flags, threads
         self.binary, self.folder, self.network = binary, Path(folder), network
         self.programs, self.other_build = {}, None
         self.urls = [f"http://{address}" for address in network.http]
@@ -55,15 +55,15 @@ class Lab:
     def log(self, node):
         return self.folder / f"node-{node}.log"
 
-    def start(self, node):
+    def start(self, node, stderr=None):
         command = [*self.network.enter(node), self.programs.get(node, self.binary), "node", "--data", self.disks[node].data]
         command += ["--listen", self.network.peers[node], "--http", self.network.http[node]]
         command += ["--zone", self.zones[node]] if self.zones[node] else []
-        command += ["--seeds", ",".join(self.addresses(self.seeds)), "--threads", "1", "--memory", "2GiB"]
+        command += ["--seeds", ",".join(self.addresses(self.seeds)), "--threads", str(self.threads), "--memory", "2GiB"]
         command += self.flags
         environment = os.environ | self.keys
         with self.log(node).open("a") as log:
-            self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+            self.processes[node] = subprocess.Popen(command, stdout=log, stderr=stderr or log, env=environment)
 
     def next_build(self):
         """The program that the first node does not run: its own, or a copy that takes itself for another build."""

@@ -5,7 +5,7 @@ import itertools
 import random
 import time
 
-from . import racks, record, upheavals
+from . import half_broken, racks, record, upheavals
 from .disk import Disk
 from .history import NOTICE_SECONDS, SETTLE_SECONDS
 from .load import HANG_SECONDS
@@ -16,9 +16,9 @@ NEED_NAMESPACES = ["isolate", "deafen", "mute", "split", "split_one_way", "cut_l
 NEED_MOUNTS = ["full_disk", "power_loss", "blackout", "blackout_and_wipe", "blackout_and_replace", "storm"]
 NEED_NAMESPACES += ["cut_links", "cut_leader", "kill_relay", "no_relay"]
 NEED_MOUNTS += ["roll_back", "time_warp_unseen", "no_witness", "late_count"]
-ONE_NODE += upheavals.OF_PROCESSES
+ONE_NODE += upheavals.OF_PROCESSES + half_broken.OF_PROCESSES
 MANY_NODES += upheavals.OF_MEMBERS + racks.OF_SEVERAL
-NEED_NAMESPACES += upheavals.OF_LINKS
+NEED_NAMESPACES += upheavals.OF_LINKS + half_broken.OF_LINKS
 NEED_MOUNTS += upheavals.OF_DISKS
 # Long enough that a fresh evaluation meets each fault alone, with no excuse from the last.
 CALM_SECONDS = SETTLE_SECONDS + 3
@@ -45,7 +45,7 @@ def schedule(seed, nodes=7, minutes=None, zones=0):
     yield from ending[: nodes - 2]
 
 
-class Nemesis(upheavals.Upheavals, racks.Racks):
+class Nemesis(upheavals.Upheavals, racks.Racks, half_broken.HalfBroken):
     def __init__(self, lab, seed, log):
         self.lab, self.log = lab, record.Log(log)
         self.rng = random.Random(seed)

@@ -67,9 +67,12 @@ class Bridged:
     def cut(self, senders, receivers):
         """Silently drops what the senders send to the receivers."""
         sources = ", ".join(self.hosts[node] for node in senders)
-        chain = f"type filter hook input priority 0; ip saddr {{ {sources} }} drop;"
         for node in receivers:
-            self._nft(node, f"table ip cuts {{ chain input {{ {chain} }}; }}")
+            self.drop(node, "input", f"ip saddr {{ {sources} }}")
+
+    def drop(self, node, hook, rule):
+        """Drops the packets that match an nftables rule, at the node's `input` or `output`."""
+        self._nft(node, f"table ip cuts {{ chain {hook} {{ type filter hook {hook} priority 0; {rule} drop; }}; }}")
 
     def heal(self):
         for node in range(len(self.hosts)):

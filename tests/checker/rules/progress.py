@@ -6,6 +6,8 @@ from ..client import is_final, is_over
 from ..history import SETTLE_SECONDS, STALL_SECONDS
 from ..load import HANG_SECONDS, MOST_PROBES
 
+LASTING = ("hung_disk", "full_disk", "crash_loop", "churn", "closed_port", "no_full_packets", "stalled_log", "cut_gangs")
+
 
 def survives_losses(history):
     """However many nodes an evaluation loses, it is not refused for that."""
@@ -56,13 +58,13 @@ def keeps_serving(history):
 def work_goes_on(history):
     """Neither an evaluation nor a fit waits for a node whose disk stays hung or full, or that keeps dying.
 
-    Nor does it wait for an end to the steady replacement of nodes.
+    Nor does it wait for an end to the steady replacement of nodes, or for a node or a link that half works.
     """
     # A fit has stalled only if it shows no change at all.
     unfinished = [(view.place, view.exchange) for view in history.views if not is_final(view.evaluation)]
     unfinished += [((e["fit"], repr(e["answer"])), e) for e in history.acks("follow") if not is_over(e["answer"])]
     for fault in history.faults:
-        if fault.kind in ("hung_disk", "full_disk", "crash_loop", "churn"):
+        if fault.kind in LASTING:
             since, stalled = {}, {}
             for work, exchange in unfinished:
                 if fault.start < exchange["done"] < fault.end and exchange["op"] != "submit":
