@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use ptg::{Form, Graph, Kernel};
+use ptg::{Form, Graph, Kernel, Room};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -64,6 +64,11 @@ pub trait Program: Send + Sync + Sized + 'static {
     /// Whether the run should [take in as little as it can](ptg::Engine::set_frugal). The node waits meanwhile.
     fn is_short_of_memory(&self) -> bool {
         false
+    }
+
+    /// How much memory the node has for [second copies](ptg::Engine::keeps_spares) of finished tiles.
+    fn room_for_spares(&self) -> Room {
+        Room::Ample
     }
 
     /// Is told what the run costs, in case it keeps count.

@@ -102,6 +102,9 @@ impl<P: Program> Run<P> {
     fn mind_memory(&mut self) {
         if self.memory_seen.elapsed() > MEMORY_LOOK {
             self.engine.set_frugal(self.program.is_short_of_memory());
+            if self.engine.keeps_spares() {
+                self.engine.set_room_for_spares(self.program.room_for_spares());
+            }
             self.memory_seen = Instant::now();
         }
     }

@@ -168,6 +168,14 @@ impl Graph for LikelihoodGraph {
         self.class(tile).may_lend(tile)
     }
 
+    fn is_portable(&self, tile: Tile) -> bool {
+        tile.class.is_self_contained()
+    }
+
+    fn has_failed(&self, summary: &Summary) -> bool {
+        matches!(summary, Summary::Failed(_))
+    }
+
     fn priority(&self, tile: Tile, step: u32) -> u64 {
         match step == 0 && self.reads_total[tile.class as usize] {
             // That step only looks at the total, and most such tiles end with it, before the node's counters are read.
@@ -257,6 +265,11 @@ impl Kernels {
     /// Whether the node is above its ceiling, or the attempt has been stopped for want of memory. It is quick.
     pub fn is_short_of_memory(&self) -> bool {
         self.node.memory.is_short()
+    }
+
+    /// How much memory the node has for second copies of finished tiles.
+    pub fn room_for_spares(&self) -> ptg::Room {
+        self.node.memory.room_for_spares()
     }
 }
 

@@ -6,6 +6,7 @@ use std::ptr;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
+use ptg::Room;
 use tile::Original;
 
 use super::failure::Failure;
@@ -173,6 +174,15 @@ impl Allowance {
 
     pub(crate) fn is_short(&self) -> bool {
         self.stopped.get().is_some() || (self.pool.ceiling.resident)() > self.pool.ceiling.bytes
+    }
+
+    /// Spares only save time, so they give way well before the ceiling would stop an attempt.
+    pub(crate) fn room_for_spares(&self) -> Room {
+        match (self.pool.ceiling.resident)() / self.pool.ceiling.bytes.div_ceil(100).max(1) {
+            ..70 => Room::Ample,
+            70..85 => Room::Tight,
+            85.. => Room::Exhausted,
+        }
     }
 
     /// Fails if the node is at its ceiling, and ever after the attempt was first stopped: its other tasks would

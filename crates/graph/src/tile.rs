@@ -138,6 +138,20 @@ impl Class {
         debug_assert!(indices.as_ref().iter().all(|&index| Index::try_from(index).is_ok()));
         Tile { class: self, indices: std::array::from_fn(index), is_second: false }
     }
+
+    /// Whether its tiles take much work, and hold all of it that later tasks need. Those of `Halo` or `Residual`, say, also
+    /// leave something on their node, so an heir must make them itself.
+    pub(super) fn is_self_contained(self) -> bool {
+        use Class::*;
+        let of_the_factor = [Factor, Outline, Weights, Branch, Patch, Band, Coarse, ExtendedFactor, Round];
+        let of_the_check =
+            [Whiten, Back, Check, Probes, Product, Share, SpanProduct, PatchCheck, ExtendedProduct];
+        let parts = [WhitenPart, BackPart, CheckPart, KrigePart, PatchProbes, Package, Distant];
+        let of_rounding = [Form, EntryErrors, Retrace];
+        let of_queries = [Inverse, InverseTrace, PatchTrace, DerivativeForm, Krige, Kriged, MapBatch];
+        let all: [&[Self]; _] = [&of_the_factor, &of_the_check, &parts, &of_rounding, &of_queries];
+        all.iter().any(|classes| classes.contains(&self))
+    }
 }
 
 impl Tile {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -84,6 +84,8 @@ pub struct Context {
     /// When a leader last answered this node's heartbeat.
     pub last_beat: Mutex<Option<Instant>>,
     pub health: Mutex<Health>,
+    /// Whether only short messages pass between this node and the voters.
+    pub is_muffled: AtomicBool,
     pub dissent: Dissent,
     /// When a node last refused to work with this one, and what to tell clients of that.
     refusal: Mutex<Option<(Instant, crate::Error)>>,
@@ -102,6 +104,7 @@ impl Context {
             dir: folder.dir().to_owned(),
             cluster: folder.cluster(),
             has_read_folder: AtomicBool::default(),
+            is_muffled: AtomicBool::default(),
             directory: watch::Sender::default(),
             store: Mutex::default(),
             voter: watch::Sender::default(),
@@ -144,9 +147,10 @@ impl Context {
         theirs.directory.lineage.is_none() || theirs.directory.lineage == self.directory.borrow().lineage
     }
 
-    /// Whether the ledger's file is open, on a disk that has stopped answering.
-    pub fn disk_hangs(&self) -> bool {
-        self.store.lock().as_ref().is_some_and(|store| store.pulse.hangs())
+    /// Whether this node can neither work nor vote: its ledger's disk has stopped answering, or it [is muffled](Self::is_muffled).
+    pub fn is_disabled(&self) -> bool {
+        self.is_muffled.load(Ordering::Relaxed)
+            || self.store.lock().as_ref().is_some_and(|store| store.pulse.hangs())
     }
 
     /// The voters and then the seeds, without this node.

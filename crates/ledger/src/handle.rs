@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::presence::Presence;
 use crate::route::{Router, answer_call};
 use crate::wire::{self, Request, Service};
-use crate::{Config, Error, Folder, seat};
+use crate::{Config, Error, Folder, echo, seat};
 
 /// The longest command. The record is kept in memory, so anything bulky belongs in a file.
 const LONGEST_COMMAND: usize = 1 << 20;
@@ -78,6 +78,9 @@ impl Ledger {
         context.serve(Service::Calls, answer_call);
         let (router, presence) = (Arc::new(Router::new(context.clone())), Arc::new(Presence::default()));
         transport::spawn_vital(presence.clone().keep(context.clone(), router.clone()));
+        transport::spawn_vital(
+            context.stop.clone().run_until_cancelled_owned(echo::keep_testing(context.clone())),
+        );
         let _running = Arc::new(context.stop.clone().drop_guard());
         Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), room: None, _running })
     }
@@ -537,6 +540,12 @@ impl Ledger {
                 return Err(Error::Superseded);
             }
         }
+    }
+
+    /// Says that a run's gang holds all the tiles before this `rank`. If that is further than before, the run is not blamed
+    /// for the deaths so far.
+    pub async fn report_headway(&self, run: RunId, rank: u64) -> Result<(), Error> {
+        self.write(Command::Headway { run, rank }).await.map(drop)
     }
 
     /// Claims its share of the nodes for a fit that this node drives, and whose evaluations will have about this `demand`.

@@ -22,6 +22,7 @@ mod context;
 mod directory;
 mod disk;
 mod dissent;
+mod echo;
 mod handle;
 mod identity;
 mod leader;

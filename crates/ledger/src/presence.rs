@@ -54,13 +54,13 @@ impl Presence {
         while !context.stop.is_cancelled() {
             let (peer, profile) = (context.endpoint.me(), context.config.profile.clone());
             let leaving = self.hindrance.borrow().is_some();
-            let (hangs, mut health) = (context.disk_hangs(), *context.health.lock());
-            health.is_sick |= hangs;
+            let (is_disabled, mut health) = (context.is_disabled(), *context.health.lock());
+            health.is_sick |= is_disabled;
             health.is_full = context.store.lock().as_ref().is_some_and(|store| store.is_full());
             let beat = Beat {
                 member: Member { peer, disk: context.disk, profile, leaving },
                 version,
-                can_vote: context.store.lock().is_some() && !hangs,
+                can_vote: context.store.lock().is_some() && !is_disabled,
                 health,
                 complaints: std::mem::take(&mut *self.complaints.lock()).into_iter().collect(),
             };

@@ -18,6 +18,7 @@ pub enum Service {
     Beats,
     Calls,
     Proofs,
+    Echo,
 }
 
 /// A request for the leader.

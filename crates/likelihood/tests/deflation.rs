@@ -194,6 +194,18 @@ impl Spy for Stopper {
     }
 }
 
+#[test]
+fn an_evaluation_whose_data_can_never_be_fetched_is_refused_as_unavailable() {
+    let Missing { problem, mut attempt, .. } = Missing::new(1_500, far_field(Case::Medium.model()), 1);
+    let refusal = loop {
+        match Trial::on(2).run(&problem, attempt, Stopper(Failure::Unavailable)).unwrap().0 {
+            Verdict::Again(next) => attempt = next,
+            last => break last,
+        }
+    };
+    assert!(matches!(&refusal, Verdict::Refused(why) if why.code() == "unavailable"), "{refusal:?}");
+}
+
 /// A lost node leaves the others less memory, also for the evaluations that begin afterwards.
 #[test]
 fn an_attempt_that_lacked_memory_or_was_stuck_is_followed_by_one_with_its_bits() {

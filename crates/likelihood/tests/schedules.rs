@@ -15,8 +15,8 @@ use covariance::simulate::Case;
 use itertools::Itertools;
 use likelihood::graph::Tile;
 use likelihood::{Answer, Attempt, Kernels, Method, Mode, Problem, Request, Verdict};
-use ptg::sim::{Faults, Measures, Time};
-use ptg::{Graph, Node, Outcome, Stint};
+use ptg::sim::{Faults, Loss, Measures, Time};
+use ptg::{Graph, Handover, Node, Outcome, Stint};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -293,6 +293,35 @@ fn nor_does_work_that_changes_hands() {
         (road(3_000), Box::new(move |tile| multiscale(far_field(Case::Medium.model()), 2, tile))),
     ];
     all_pass(seeds("0..24"), "lent a tile", |seed, draw| survives_loans(seed, draw, &subjects));
+}
+
+/// The oldest of three members gives way to a newcomer so often that none lives as long as a calm run takes.
+#[test]
+fn a_run_that_outlasts_each_of_its_nodes_ends_with_the_same_bits() {
+    const LOSSES: usize = 60;
+    let with_gradient = |request| Request { gradient: vec![0, 1, 2, 3], ..request };
+    let model = Case::Medium.model();
+    let subjects = [
+        (problem(Case::Medium, 900), attempt(model, Mode::Double, 20)),
+        (problem(Case::Medium, 900), attempt(model, Mode::Mixed, 20)),
+        (road(3_000), multiscale(with_gradient(Request::at(model)), 2, 20)),
+        (road(3_000), multiscale(with_gradient(far_field(model)), 2, 20)),
+    ];
+    for (problem, attempt) in subjects {
+        let mut trial = Trial::on(3);
+        (trial.cluster.latency, trial.cluster.bytes_per_second) = (100, 1e12);
+        let (expected, calm, _) = record(&trial, &problem, &attempt).unwrap();
+        let at = |nth: usize| (nth as Time + 1) * calm.elapsed / 4;
+        let loss = |from| {
+            let handover = Handover { from, heirs: vec![from + 3] };
+            Loss { handover, at: at(from), noticed_within: 0, crashed: true }
+        };
+        trial.faults.losses = (0..LOSSES).map(loss).collect();
+        let (answer, harmed, _) = record(&trial, &problem, &attempt).unwrap();
+        assert!(harmed.elapsed < at(LOSSES / 2), "{:?} ended only once the losses had", attempt.method());
+        assert_eq!((answer.checksum, answer.loglik), (expected.checksum, expected.loglik));
+        assert_eq!(answer.gradient, expected.gradient);
+    }
 }
 
 fn all_survive(seeds: Range<u64>, subjects: &[Subject]) {

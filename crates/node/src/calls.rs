@@ -31,18 +31,20 @@ pub enum Service {
     Spent,
     Errand,
     Variances,
+    Frontier,
+    Push,
 }
 
 impl Service {
-    /// Whether its answers are long, and cannot be done without.
+    /// Whether it moves a file that cannot be done without, and so goes round a cut link.
     fn carries_files(self) -> bool {
-        matches!(self, Self::Chunk | Self::Trace | Self::Excerpt | Self::Part)
+        matches!(self, Self::Chunk | Self::Keep | Self::Push | Self::Trace | Self::Excerpt | Self::Part)
     }
 
     /// Whether a node of another build may answer. The types of such a service change only by the rules for stored ones.
     fn spans_builds(self) -> bool {
         use Service::*;
-        matches!(self, Chunk | Keep | Doubt | Part | Typed | Usage | Progress | Trace | Leave)
+        matches!(self, Chunk | Keep | Push | Doubt | Part | Typed | Usage | Progress | Trace | Leave)
     }
 
     fn encode(self, message: &impl Serialize) -> Bytes {

@@ -27,6 +27,7 @@ use super::{Node, blocking, driver, maps, records};
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
+const HEADWAY_PAUSE: Duration = Duration::from_secs(1);
 /// For each loss, one member may do the lost one's part besides its own, and again whatever that one had been sent.
 const PARTS_FOR_A_LOSS: f64 = 2.0;
 /// A gang spends at least this share of its limit before its members add up their times again.
@@ -200,8 +201,22 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
             sleep(STUCK_PAUSE).await;
         }
     };
-    tokio::join!(stop_if_dear, stop_if_stuck);
+    tokio::join!(stop_if_dear, stop_if_stuck, keep_reporting_headway(&node, run.run));
     std::future::pending().await
+}
+
+/// Tells the ledger whenever a run with repeated losses has come further. Work that kills its nodes never passes the tile that does so.
+async fn keep_reporting_headway(node: &Node, id: RunId) {
+    let mut reported = 0;
+    while let Some(run) = assigned(node, id) {
+        if run.handovers.len() > 1
+            && let Some(rank) = node.frontier_of(&run).await.filter(|&rank| rank > reported)
+            && node.ledger.report_headway(id, rank).await.is_ok()
+        {
+            reported = rank;
+        }
+        sleep(HEADWAY_PAUSE).await;
+    }
 }
 
 /// Returns once the `width` members of a run have spent more than its `limit` of seconds, and what its losses may add to that.

@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use ledger::{Hindrance, Member, Run, RunId};
 use likelihood::Forecast;
 use serde::{Deserialize, Serialize};
-use transport::Counters;
+use transport::{Counters, Peer};
 
 use super::calls::{self, Question, Service};
 use super::evaluating::Evaluating;
@@ -69,6 +69,15 @@ impl Question for HowDear {
     type Answer = Option<f64>;
 }
 
+#[derive(Serialize, Deserialize)]
+struct WhichRank(RunId);
+
+impl Question for WhichRank {
+    const SERVICE: Service = Service::Frontier;
+    /// See [`Evaluating::frontier`]. Nothing until the member has started.
+    type Answer = Option<u64>;
+}
+
 /// Addressed to one incarnation.
 #[derive(Serialize, Deserialize)]
 struct Leave(u64);
@@ -90,6 +99,11 @@ pub(super) fn answer(node: &Arc<Node>) {
     calls::answer(&node.endpoint, move |HowDear(run)| {
         let this = this.clone();
         async move { this.executor.inspect(run, |it, _| it.stopwatch.seconds()).await }
+    });
+    let this = node.clone();
+    calls::answer(&node.endpoint, move |WhichRank(run)| {
+        let this = this.clone();
+        async move { this.executor.inspect(run, Evaluating::frontier).await }
     });
     let this = node.clone();
     calls::answer(&node.endpoint, move |Leave(id)| {
@@ -146,6 +160,15 @@ impl Node {
         let ask = |address| calls::ask(&self.endpoint, address, question, USAGE_TIMEOUT);
         let answers: Vec<_> = stream::iter(others).map(ask).buffered(USAGES_AT_ONCE).collect().await;
         answers.into_iter().flatten().flatten().sum()
+    }
+
+    /// The rank before which all of a run's tiles are finished, if every member says how far it is. The first of them asks.
+    pub async fn frontier_of(&self, run: &Run) -> Option<u64> {
+        let (question, survivors) = (&WhichRank(run.run), run.survivors());
+        survivors.first().filter(|first| first.id == self.endpoint.me().id)?;
+        let ask = |peer: Peer| calls::ask(&self.endpoint, peer.address, question, USAGE_TIMEOUT);
+        let answers: Vec<_> = stream::iter(survivors).map(ask).buffered(USAGES_AT_ONCE).collect().await;
+        answers.into_iter().map(Option::flatten).min()?
     }
 
     /// What a run waits for, if every member has long had nothing to do and nothing on its way. The first of them asks.

@@ -72,6 +72,17 @@ pub trait Graph: Sized + 'static {
         false
     }
 
+    /// Whether an heir may take a copy of this tile in place of making it again. Its tasks must leave nothing on their
+    /// node that later tasks cannot do without.
+    fn is_portable(&self, _tile: Self::Tile) -> bool {
+        false
+    }
+
+    /// Whether this summary says that its tile could not be made. An heir then tries for itself.
+    fn has_failed(&self, _summary: &Self::Summary) -> bool {
+        false
+    }
+
     /// Orders a task, its claim to room and its transfers among others that are ready. Smaller goes first.
     fn priority(&self, tile: Self::Tile, step: u32) -> u64;
 

@@ -122,6 +122,11 @@ impl Ownership {
         self.heirs.get(node).is_some_and(Vec::is_empty)
     }
 
+    /// The next member after this one, round the gang.
+    pub(crate) fn after(&self, member: Node) -> Node {
+        (member + 1..self.heirs.len()).chain(0..member).find(|&node| self.is_member(node)).unwrap_or(member)
+    }
+
     /// The nodes that take part.
     pub fn members(&self) -> impl Iterator<Item = Node> {
         (0..self.heirs.len()).filter(|&node| self.is_member(node))

@@ -29,6 +29,16 @@ pub enum Note<T, S, F> {
     Lend(T),
     /// I have found work of my own, and will not make that tile.
     Decline(T),
+    /// After so many handovers, which of the finished tiles that you hold do I own, or keep spares of?
+    List(usize),
+    /// The answer.
+    Listed(usize, Vec<T>),
+    /// I have finished a further tile that you keep a spare of.
+    Keep(T),
+    /// Offer me this finished tile, be it your own or a spare.
+    Fetch(T),
+    /// The answer for a tile that has no data. Without a summary, I no longer hold it.
+    Fetched(T, Option<S>),
 }
 
 /// A request for one copy, for which its reader has reserved room.
@@ -60,6 +70,6 @@ pub enum Action<K: Kernel> {
     Tell(Node, NoteOf<K::Graph>),
     /// Send data to the order's reader, narrowing or slicing it first if it is whole and the order is not.
     Send(OrderOf<K::Graph>, K::Data),
-    /// Send a node a whole tile that it awaits or has lent, with its summary.
+    /// Send a node a whole tile that it awaits, has lent or fetches, with its summary.
     Offer(Node, <K::Graph as Graph>::Tile, <K::Graph as Graph>::Summary, K::Data),
 }

@@ -38,6 +38,8 @@ struct Heard {
     at: Instant,
     can_vote: bool,
     health: Health,
+    /// The outdated version of its assignments that its heartbeats name, and since when they have.
+    stuck_at: Option<(Option<u64>, Instant)>,
 }
 
 impl Detector {
@@ -56,7 +58,8 @@ impl Detector {
     }
 
     pub fn hear(&mut self, member: MemberId, can_vote: bool, now: Instant) {
-        self.heard.insert(member, Heard { at: now, can_vote, health: self.stated_health(member) });
+        let stuck_at = self.heard.get(&member).and_then(|heard| heard.stuck_at);
+        self.heard.insert(member, Heard { at: now, can_vote, health: self.stated_health(member), stuck_at });
         self.missed.take_if(|(missed, _)| *missed == member);
         self.acquit(member);
     }
@@ -66,9 +69,24 @@ impl Detector {
         self.heard.entry(member).and_modify(|heard| heard.health = health);
     }
 
+    /// Notes which version of its assignments a member that was just heard `has`, and which is the `latest`.
+    pub fn note_version(&mut self, member: MemberId, has: Option<u64>, latest: Option<u64>) {
+        self.heard.entry(member).and_modify(|heard| {
+            let before = heard.stuck_at.filter(|&(version, _)| version == has);
+            heard.stuck_at = (has < latest).then(|| before.unwrap_or((has, heard.at)));
+        });
+    }
+
+    /// Whether its heartbeats arrive, though no voter can call it or their answers have long failed to reach it.
+    fn is_deaf(&self, member: MemberId) -> bool {
+        let is_stuck =
+            |heard: &Heard| heard.stuck_at.is_some_and(|(_, since)| heard.at - since > self.timeout * 2);
+        self.uncallable.contains(&member) || self.heard.get(&member).is_some_and(is_stuck)
+    }
+
     pub fn health(&self, member: MemberId) -> Health {
         let stated = self.stated_health(member);
-        Health { is_sick: stated.is_sick || self.uncallable.contains(&member), ..stated }
+        Health { is_sick: stated.is_sick || self.is_deaf(member), ..stated }
     }
 
     fn stated_health(&self, member: MemberId) -> Health {
@@ -141,7 +159,7 @@ impl Detector {
 
     /// Whether its disk has failed, or the log cannot be sent to it.
     pub fn cannot_vote(&self, member: MemberId) -> bool {
-        self.heard.get(&member).is_some_and(|heard| !heard.can_vote) || self.uncallable.contains(&member)
+        self.heard.get(&member).is_some_and(|heard| !heard.can_vote) || self.is_deaf(member)
     }
 
     /// The members to evict.

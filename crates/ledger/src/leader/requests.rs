@@ -155,9 +155,11 @@ impl Office {
 
     fn note(&self, beat: &Beat) {
         let (from, now) = (beat.member.peer, Instant::now());
+        let latest = self.voter.record.state().assignments_version(from.id);
         let mut detector = self.detector.lock();
         detector.hear(from.id, beat.can_vote, now);
         detector.note_health(from.id, beat.health);
+        detector.note_version(from.id, beat.version, latest);
         drop(detector);
         let state = self.voter.record.state();
         for &(run, about) in &beat.complaints {

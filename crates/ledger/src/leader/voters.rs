@@ -129,14 +129,14 @@ impl Office {
     }
 
     /// Hands the lead on while this node's disk hangs, if the sound voters can do without it. They commit all the same,
-    /// but only the leader's disk is asked for pages.
+    /// but only the leader's disk is asked for pages. Likewise while its network drops long packets.
     pub(super) async fn make_way_if_hung(&self) {
         loop {
             sleep(self.context.config.beat()).await;
-            if self.context.disk_hangs()
+            if self.context.is_disabled()
                 && let Some(heir) = self.heir()
             {
-                tracing::warn!(%heir, "handing the lead on, because this node's disk hangs");
+                tracing::warn!(%heir, "handing the lead on, because this node's disk hangs or its network drops long packets");
                 drop(self.voter.raft.trigger().transfer_leader(heir).await);
             }
         }

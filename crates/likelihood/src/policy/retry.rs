@@ -89,9 +89,7 @@ impl Failed<'_> {
     pub fn stopped(self, failure: Failure) -> Verdict {
         match failure {
             Failure::Damaged => self.damaged(),
-            Failure::Unavailable => {
-                self.attempt.clone().stuck("a part of the dataset could not be fetched".into())
-            }
+            Failure::Unavailable => self.attempt.clone().starts_over_or(Refusal::Unfetched),
             Failure::Memory => self.with_more_memory(2.0, Reason::Memory),
             Failure::Squeezed => self.with_more_memory(SQUEEZED_GROWTH, Reason::Squeezed),
             Failure::Pivot { site } if self.is_double() => {
@@ -328,9 +326,13 @@ impl Failed<'_> {
 impl Attempt {
     /// The verdict on a run of it that will never end by itself.
     pub fn stuck(self, why: String) -> Verdict {
+        self.starts_over_or(Refusal::Stuck(why))
+    }
+
+    fn starts_over_or(self, refusal: Refusal) -> Verdict {
         match self.retries.iter().filter(|retry| retry.reason == Reason::Stuck).count() + 1 < STUCK_ATTEMPTS {
             true => Verdict::Again(self.after(Reason::Stuck)),
-            false => Verdict::Refused(Refusal::Stuck(why)),
+            false => Verdict::Refused(refusal),
         }
     }
 

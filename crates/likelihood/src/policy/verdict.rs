@@ -186,6 +186,11 @@ pub enum Refusal {
         "the evaluation was stuck each time that it was started ({0}); check the network, and else please report it"
     )]
     Stuck(String),
+    /// In one attempt after another, a task could not get the part of the dataset that it reads.
+    #[error(
+        "a part of the dataset could not be fetched from the nodes that hold it; check them, and submit again"
+    )]
+    Unfetched,
     /// The one method for so many stations has not reached the tolerance.
     #[error(
         "1e-8 cannot be vouched for in a panel of so many stations at these parameters: either the nugget is next to \
@@ -217,6 +222,7 @@ impl Refusal {
             | Self::TooSmooth => "inaccurate",
             Self::ReceiveBudget { .. } | Self::OutOfMemory => "too_large",
             Self::Damaged | Self::Bug(_) | Self::Stuck(_) => "internal",
+            Self::Unfetched => "unavailable",
         }
     }
 }

@@ -359,6 +359,12 @@ impl Files {
         Some(file)
     }
 
+    /// Some bytes of a file, to be sent to a node that has not asked. They count as [demand](Self::demand).
+    pub async fn chunk(self: Arc<Self>, hash: Digest, offset: u64) -> Option<Bytes> {
+        let piece = self.piece(Chunk { hash, offset, expected: false }).await;
+        if let Piece::Here(bytes) = piece { Some(bytes) } else { None }
+    }
+
     async fn piece(self: Arc<Self>, Chunk { hash, offset, expected }: Chunk) -> Piece {
         let slot = || self.slots.lock().get(&hash).and_then(Weak::upgrade);
         slot().inspect(|slot| _ = slot.asked.fetch_add(1, Relaxed));

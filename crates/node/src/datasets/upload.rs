@@ -17,11 +17,11 @@ use tokio::time::{Instant, timeout};
 use super::Datasets;
 use super::ailments::Ailments;
 use super::content::{Draft, Verified};
-use super::copies::Keep;
+use super::copies::{Keep, order};
 use super::files::Named;
 use super::rows::Rows;
 use super::typed::Bounded;
-use crate::{blocking, calls};
+use crate::blocking;
 
 /// A transfer slower than this, in bytes a second, has stalled.
 const SLOWEST: u64 = 4 << 20;
@@ -293,15 +293,7 @@ impl Datasets {
             let (Some(member), endpoint) = (target, self.endpoint.clone()) else { return };
             let (target, files) = (member.peer.address, self.files.clone());
             copies.spawn(async move {
-                // To ask again is to wait for the same transfer.
-                let saved = loop {
-                    let (before, wait) = (files.demand(&hash), 10 * patience);
-                    match timeout(wait, calls::ask(&endpoint, target, &keep, 2 * wait)).await {
-                        Err(_) if files.demand(&hash) > before => {}
-                        saved => break saved.ok().flatten(),
-                    }
-                };
-                let saved = saved.unwrap_or(Err("no answer".into()));
+                let saved = order((&endpoint, &files), target, keep, 10 * patience).await;
                 saved.map(|disk| Member { disk, ..member }).map_err(|reason| format!("{target}: {reason}"))
             });
         };
@@ -339,10 +331,6 @@ impl Datasets {
             }
         }
         if !are_enough(&holders) {
-            // No other node has come for the file, perhaps because none can call this one.
-            if self.files.demand(&hash) == 0 {
-                self.ailments().note_silence();
-            }
             let reached = match holders.len() {
                 saved if saved < required => format!("{saved} of the {required} disks"),
                 _ => format!("{} of the {zones} zones", zones_of(&holders)),

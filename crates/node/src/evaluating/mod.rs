@@ -11,7 +11,7 @@ use executor::{Malformed, Observation, Place, Program};
 use likelihood::graph::{LikelihoodGraph, Progress, Summary, Tile};
 use likelihood::{Evaluation, Held, Kernels, Refusal, Verdict};
 use parking_lot::Mutex;
-use ptg::{Engine, Form, Graph};
+use ptg::{Engine, Form, Graph, Room};
 use tile::{Cast, Original, Precision};
 
 use self::meter::Meter;
@@ -66,6 +66,11 @@ impl Evaluating {
             now.share = now.share.max(before.share);
         }
         *shown.insert(now)
+    }
+
+    /// The rank of the oldest tile that this node has yet to finish.
+    pub fn frontier(&self, engine: &Engine<Kernels>) -> u64 {
+        engine.frontier().map_or(u64::MAX, |tile| self.graph.rank(tile))
     }
 
     /// What this node knows of the factor. Nothing is recorded for this: it reads the engine's catalog.
@@ -131,6 +136,10 @@ impl Program for Evaluating {
 
     fn is_short_of_memory(&self) -> bool {
         self.kernels.is_short_of_memory()
+    }
+
+    fn room_for_spares(&self) -> Room {
+        self.kernels.room_for_spares()
     }
 
     fn observe(&self, observation: Observation<Tile>) {

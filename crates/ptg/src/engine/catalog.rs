@@ -30,6 +30,10 @@ impl<G: Graph> Catalog<G> {
         self.finished.get(&tile)
     }
 
+    pub fn finished(&self) -> impl Iterator<Item = G::Tile> {
+        self.finished.keys().copied()
+    }
+
     pub fn awaited(&self) -> impl Iterator<Item = G::Tile> {
         self.awaited.keys().copied()
     }

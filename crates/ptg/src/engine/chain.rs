@@ -9,15 +9,17 @@ use crate::{Graph, Kernel, Read, Reads};
 pub(super) struct Lane<G: Graph> {
     tiles: std::iter::Fuse<Box<dyn Iterator<Item = G::Tile> + Send>>,
     pub open: usize,
+    /// The next tile, if it waits to be finished from its spare.
+    pub halted_at: Option<G::Tile>,
 }
 
 impl<G: Graph> Lane<G> {
     pub fn new(tiles: Box<dyn Iterator<Item = G::Tile> + Send>) -> Self {
-        Self { tiles: tiles.fuse(), open: 0 }
+        Self { tiles: tiles.fuse(), open: 0, halted_at: None }
     }
 
     pub fn next(&mut self, most_open: usize) -> Option<G::Tile> {
-        if self.open < most_open { self.tiles.next() } else { None }
+        if self.open < most_open { self.halted_at.take().or_else(|| self.tiles.next()) } else { None }
     }
 }
 

@@ -15,6 +15,7 @@ mod chain;
 mod copies;
 mod loans;
 mod planning;
+mod spares;
 mod store;
 
 use std::cmp::Reverse;
@@ -27,6 +28,8 @@ use self::catalog::Catalog;
 use self::chain::{Chain, Lane};
 use self::copies::Copies;
 use self::loans::Loans;
+pub use self::spares::Room;
+use self::spares::Spares;
 use self::store::Store;
 use crate::protocol::{NoteOf, OrderOf};
 use crate::{
@@ -81,6 +84,7 @@ pub struct Engine<K: Kernel> {
     copies: Copies<K>,
     store: Store<K>,
     loans: Loans<Tile<K>>,
+    spares: Spares<K>,
     /// Stints that workers have.
     running: usize,
     actions: Vec<Action<K>>,
@@ -99,6 +103,7 @@ impl<K: Kernel> Engine<K> {
             ownership: Ownership::new(graph.nodes(), []),
             limits,
             loans: Loans::new(me, graph.nodes(), limits.borrowing_reach),
+            spares: Spares::default(),
             running: 0,
             lanes: Vec::from_iter((me < graph.nodes()).then(|| Lane::new(graph.tiles(me)))),
             graph,
@@ -205,6 +210,17 @@ impl<K: Kernel> Engine<K> {
                 self.trade();
             }
             Note::Decline(_) => {}
+            Note::List(version) => self.list_spares(from, version),
+            Note::Listed(version, tiles) => {
+                self.take_list(from, version, tiles);
+                self.advance();
+            }
+            Note::Keep(tile) => {
+                self.want_spare(from, tile);
+                self.fetch_spares();
+            }
+            Note::Fetch(tile) => self.send_spare(from, tile),
+            Note::Fetched(tile, summary) => self.take_spare(tile, summary.map(|summary| (summary, None))),
         }
     }
 
@@ -222,11 +238,15 @@ impl<K: Kernel> Engine<K> {
     }
 
     /// Takes in a tile that its owner has offered: the news that it is finished, and the copy if there is room.
-    /// A borrower returns a tile in the same way.
+    /// A borrower returns a tile in the same way, and a spare comes so too.
     pub fn accept(&mut self, from: Node, tile: Tile<K>, summary: Summary<K>, data: K::Data) {
         if !self.ownership.is_member(from) {
             return;
-        } else if self.owner(tile) != from {
+        }
+        if self.spares.is_fetching(tile) {
+            self.take_spare(tile, Some((summary.clone(), Some(data.clone()))));
+        }
+        if self.owner(tile) != from {
             return self.take_loaned(from, tile, summary, Some(data));
         }
         let read = (tile, Form::Whole);
@@ -240,7 +260,7 @@ impl<K: Kernel> Engine<K> {
         &self.ownership
     }
 
-    /// Carries on without a node. Its heirs make its tiles again, including any that it had inherited.
+    /// Carries on without a node. Its heirs make its tiles again or fetch their spares, including any that it had inherited.
     ///
     /// A member never gives up a tile, so what it has finished stays true whatever the others have heard. A node that has
     /// yet to hear of a handover asks the wrong owner at worst, and asks again when it has heard.
@@ -262,6 +282,7 @@ impl<K: Kernel> Engine<K> {
         }
         // Room held for a lost tile would never come back, so all planning starts over.
         self.catalog.forget(has_moved);
+        self.seek_spares(handover);
         self.recall_loans();
         self.loans.idle.remove(&handover.from);
         self.loans.ready.clear();
@@ -283,6 +304,7 @@ impl<K: Kernel> Engine<K> {
 
     /// Marks the passing of time. An engine that has got nowhere for a tick asks again, less and less often.
     pub fn tick(&mut self) {
+        self.tick_spares();
         let quiet = self.quiet_ticks;
         self.quiet_ticks += 1;
         if quiet > 0 && self.waits_for_loans() {
@@ -346,7 +368,8 @@ impl<K: Kernel> Engine<K> {
     /// The oldest tile that this node has yet to finish.
     pub fn frontier(&self) -> Option<Tile<K>> {
         let own = self.chains.iter().filter(|(_, chain)| chain.lane.is_some()).map(|(&tile, _)| tile);
-        own.min_by_key(|&tile| self.graph.rank(tile))
+        own.chain(self.lanes.iter().filter_map(|lane| lane.halted_at))
+            .min_by_key(|&tile| self.graph.rank(tile))
     }
 
     /// The oldest thing that this node awaits from another, if it has got nowhere for a whole tick.
@@ -381,7 +404,12 @@ impl<K: Kernel> Engine<K> {
         };
         self.lanes[lane].open -= 1;
         self.open_ranks.remove(&self.graph.rank(tile));
-        if self.graph.is_private(tile) || self.graph.is_local(tile) && self.graph.home(tile).node == self.me {
+        self.publish(tile, summary, data);
+    }
+
+    /// Stores one of this node's own tiles, and tells those who wait for it.
+    fn publish(&mut self, tile: Tile<K>, summary: Summary<K>, data: Option<K::Data>) {
+        if self.is_read_only_here(tile) && !self.saves_for_heirs(tile) {
             self.store.free_after(tile, self.graph.last_reader(tile));
         }
         let until = self.graph.news_waits_until(tile);
@@ -392,7 +420,12 @@ impl<K: Kernel> Engine<K> {
                 None => self.news.entry(until).or_default().push((watcher, tile)),
             }
         }
+        self.offer_spare(tile);
         self.learn(tile, summary);
+    }
+
+    fn is_read_only_here(&self, tile: Tile<K>) -> bool {
+        self.graph.is_private(tile) || self.graph.is_local(tile) && self.graph.home(tile).node == self.me
     }
 
     /// Sends the news that need wait no longer.

@@ -13,11 +13,10 @@ impl<K: Kernel> Engine<K> {
     /// Opens tiles and plans steps, most urgent first, until something has to be waited for.
     pub(super) fn advance(&mut self) {
         for lane in 0..self.lanes.len() {
-            while let Some(tile) = self.lanes[lane].next(self.limits.open_tiles) {
-                self.open(tile, lane);
-            }
+            self.open_next(lane);
         }
-        let frontier = self.open_ranks.first().copied().unwrap_or(u64::MAX);
+        let halted = self.lanes.iter().filter_map(|lane| lane.halted_at).map(|tile| self.graph.rank(tile));
+        let frontier = halted.chain(self.open_ranks.first().copied()).min().unwrap_or(u64::MAX);
         self.copies.expire(frontier);
         self.store.expire(frontier);
         while let Some(Reverse((priority, tile))) = self.to_plan.pop() {
@@ -37,6 +36,7 @@ impl<K: Kernel> Engine<K> {
         {
             self.tell(self.owner(order.tile), Note::Pull(order));
         }
+        self.fetch_spares();
         self.trade();
         self.break_news();
     }
@@ -45,7 +45,26 @@ impl<K: Kernel> Engine<K> {
         !self.is_frugal || (self.running == 0 && self.to_run.is_empty() && !self.copies.is_pulling())
     }
 
+    /// Opens a lane's next tiles, or finishes them from their spares.
+    ///
+    /// A spare waits until the lane's earlier tiles are finished. Those may leave something on the node that its readers count on.
+    fn open_next(&mut self, lane: usize) {
+        while let Some(tile) = self.lanes[lane].next(self.limits.open_tiles) {
+            if !self.expects_spare(tile) || self.chains.contains_key(&tile) {
+                self.open(tile, lane);
+            } else if self.lanes[lane].open == 0
+                && let Some((summary, data)) = self.spares.take(tile)
+            {
+                self.publish(tile, summary, data);
+            } else {
+                self.lanes[lane].halted_at = Some(tile);
+                return;
+            }
+        }
+    }
+
     fn open(&mut self, tile: Tile<K>, lane: usize) {
+        self.forgo_spare(tile);
         self.lanes[lane].open += 1;
         self.open_ranks.insert(self.graph.rank(tile));
         // An heir may have borrowed the tile from the node that was lost.

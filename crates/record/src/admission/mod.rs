@@ -30,7 +30,8 @@ mod shares;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
 use transport::Peer;
@@ -196,6 +197,11 @@ impl Job {
     pub fn want(&self) -> Want {
         Want::of(&self.demand, self.forced)
     }
+
+    /// A lone node takes all its work with it when it dies. So work that has had to start over gets a gang that can be repaired.
+    fn narrowest_that_lasts(&self) -> usize {
+        if self.restarts > 0 && self.demand.work >= SHORTEST_RECALLED { 2 } else { 1 }
+    }
 }
 
 impl Queue {
@@ -242,27 +248,24 @@ pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &C
     let mut held_by = BTreeMap::<OwnerId, usize>::new();
     claims.iter().for_each(|claim| *held_by.entry(claim.queue.owner).or_default() += claim.held);
     claims.retain(|claim| !claim.queue.jobs.is_empty());
-    loop {
-        let has_its_share = |claim: &Claim| held_by[&claim.queue.owner] >= claim.share.of_owner;
-        let turn = |&i: &usize| {
-            (has_its_share(&claims[i]), claims[i].held, claims[i].queue.since.max(claims[i].queue.answered))
-        };
-        let Some(next) = (0..claims.len()).min_by_key(turn) else {
-            decisions.extend(cluster.giving_way.into_iter().map(Decision::Recall));
-            return decisions;
-        };
-        let claim = &mut claims[next];
-        let access = if has_its_share(claim) { Access::BesideOwnRuns } else { Access::Anywhere };
-        let Some(decision) = claim.decide(&mut cluster, &roster, access) else {
-            claims.swap_remove(next);
-            continue;
-        };
-        if let Decision::Start { gang, .. } = &decision {
-            claim.held += gang.len();
-            *held_by.entry(claim.queue.owner).or_default() += gang.len();
+    let mut turns =
+        BinaryHeap::from_iter(claims.iter().map(|claim| claim.turn(&held_by)).zip(0..).map(Reverse));
+    while let Some(Reverse((turn @ (has_its_share, ..), next))) = turns.pop() {
+        let claim: &mut Claim = &mut claims[next];
+        // Otherwise another fit has since used up its owner's share, which moves it back.
+        if turn == claim.turn(&held_by) {
+            let access = if has_its_share { Access::BesideOwnRuns } else { Access::Anywhere };
+            let Some(decision) = claim.decide(&mut cluster, &roster, access) else { continue };
+            if let Decision::Start { gang, .. } = &decision {
+                claim.held += gang.len();
+                *held_by.entry(claim.queue.owner).or_default() += gang.len();
+            }
+            decisions.push(decision);
         }
-        decisions.push(decision);
+        turns.push(Reverse((claim.turn(&held_by), next)));
     }
+    decisions.extend(cluster.giving_way.into_iter().map(Decision::Recall));
+    decisions
 }
 
 /// The share of each fit, among the nodes that answer.
@@ -334,6 +337,12 @@ fn recall(claims: &mut [Claim], nodes: &mut [Node], capacities: &Capacities) -> 
 }
 
 impl Claim {
+    /// The least goes first: whether its owner has their share, how many nodes it has, and when it was last served.
+    fn turn(&self, held_by: &BTreeMap<OwnerId, usize>) -> (bool, usize, RunId) {
+        let Queue { owner, since, answered, .. } = self.queue;
+        (held_by[&owner] >= self.share.of_owner, self.held, since.max(answered))
+    }
+
     /// What becomes of the fit's first waiting evaluation, unless it has to go on waiting.
     fn decide(&mut self, cluster: &mut Cluster, roster: &Roster, access: Access) -> Option<Decision> {
         let job @ Job { place, attempts, demand, forced, .. } = self.queue.jobs.pop_front()?;
@@ -347,7 +356,7 @@ impl Claim {
         let (share, useful) = (self.share.of_fit, job.want().useful);
         let due = share.saturating_sub(self.held);
         // What is due is cut into equal lanes: one for each waiting evaluation, if they are then wide enough.
-        let lane = ample.min(share).min(useful).max(roomy);
+        let lane = ample.min(share).min(useful).max(roomy).max(job.narrowest_that_lasts());
         let even = due / (self.queue.jobs.len() + 1).min(due / lane).max(1);
         let width = forced.unwrap_or(even.min(useful).max(lane));
         let width = width.min(cluster.nodes.len()).clamp(narrowest, widest);

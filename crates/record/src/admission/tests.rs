@@ -98,6 +98,13 @@ fn a_gang_keeps_off_a_node_that_is_sick_or_that_it_has_lost_unless_it_needs_its_
 }
 
 #[test]
+fn long_work_that_a_death_has_made_start_over_gets_a_gang_that_can_be_repaired() {
+    let mut queues = Vec::from_iter((0..6).map(|fit| sized(fit, if fit == 1 { 0 } else { 20 }, 8, 24)));
+    queues[..2].iter_mut().for_each(|queue| queue.jobs[0].restarts = 1);
+    assert_eq!(widths(nodes(3), queues), [2, 1, 1, 1, 1, 1]);
+}
+
+#[test]
 fn twelve_fits_have_nodes_to_themselves_and_the_quickest_get_the_spare_ones() {
     let seconds = |fit| [9, 9, 3, 9, 9, 7, 9, 9, 7, 5, 9, 16][fit as usize];
     let twelve = || (0..12).map(|fit| sized(fit, seconds(fit), 8, 24)).collect();
@@ -125,6 +132,14 @@ fn nodes_are_divided_between_analysts_before_fits() {
     let gangs = gangs(nodes(16), (0..40).map(|fit| sized(fit, 5, 16, 16)).chain([modest]).collect());
     assert_eq!(gangs[&99].len(), 8);
     assert!(gangs.range(..99).flat_map(|(_, gang)| gang).all(|node| !gangs[&99].contains(node)));
+}
+
+/// The leader does nothing else meanwhile. If each turn took a look at every fit, this would take minutes.
+#[test]
+fn a_long_queue_of_fits_is_gone_through_once() {
+    let (queues, began) = ((0..200_000).map(|fit| queue(fit, 1, 1, 1)).collect(), Instant::now());
+    assert_eq!(starts(nodes(3), queues).len(), 36);
+    assert!(began.elapsed() < Duration::from_secs(30));
 }
 
 #[test]

@@ -115,6 +115,8 @@ pub enum Command {
     /// uploads it holds, the file of a result can be deleted before the result shows, and a disk stays uncounted after a
     /// copy of it has gone.
     KeepEveryFile,
+    /// From a member of a run that keeps losing nodes: its gang holds all the tiles before this rank.
+    Headway { run: RunId, rank: u64 },
 }
 
 impl Command {

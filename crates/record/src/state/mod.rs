@@ -207,6 +207,7 @@ impl State {
             Command::Admit(decisions) => decisions.into_iter().for_each(|decision| self.admit(decision)),
             Command::Evict(members) => self.evict(&members),
             Command::Exclude { run, member } => self.exclude(run, member),
+            Command::Headway { run, rank } => self.note_headway(run, rank),
             Command::Lose(member) => self.lose_from_runs(member),
             Command::RepairAnyLosses => self.repairs_any_losses = true,
             Command::Pardon => self.pardon(false),

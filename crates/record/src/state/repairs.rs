@@ -9,13 +9,13 @@ use ptg::{Handover, Home, Ownership};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::runs::Underway;
+use super::runs::{Headway, Underway};
 use crate::admission::{Damaged, MOST_RESTARTS, Tenant, footprint};
 use crate::record::*;
 
 /// Times that an attempt starts again because of cuts, before it is refused.
 const MOST_SPLITS: u8 = 8;
-/// A run starts again once the same tiles have outlived this many owners. They may be what kills them.
+/// A run starts again once the same tiles have outlived this many owners, and it has made no headway meanwhile. They may be what kills them.
 const MOST_OWNERS: usize = 8;
 /// So many of those deaths weigh as much as one restart.
 const OWNERS_A_RESTART: usize = 2;
@@ -36,13 +36,15 @@ impl Loss {
 }
 
 impl Underway {
-    /// The most owners that any of a member's tiles has had, the member included.
+    /// The most owners that any of a member's tiles has had since the run's last headway, the member included.
     fn most_owners(&self, id: MemberId) -> usize {
         let ownership = Ownership::new(self.width(), &self.handovers[..]);
         let gone = self.handovers.iter().map(|it| it.from).filter(|&node| node < self.width());
         let homes = gone.flat_map(|node| (0..STRANDS_FOLLOWED).map(move |strand| Home { node, strand }));
         let inherited = homes.filter(|&home| self.gang[ownership.owner(home)].id == id);
-        inherited.map(|home| ownership.owners(home).count()).max().unwrap_or(1)
+        let absolved = &self.handovers[..self.headway.map_or(0, |it| it.handovers)];
+        let counts = |owner: &usize| absolved.iter().all(|it| it.from != *owner);
+        inherited.map(|home| ownership.owners(home).filter(counts).count()).max().unwrap_or(1)
     }
 }
 
@@ -209,6 +211,15 @@ impl State {
         let Underway { place, shows_pardoned, .. } = *underway;
         self.step_mut(place).pardoned_restarts += u32::from(shows_pardoned);
         self.requeue(run);
+    }
+
+    pub(super) fn note_headway(&mut self, run: RunId, rank: u64) {
+        let is_further = |it: &&mut Underway| it.headway.is_none_or(|before| rank > before.rank);
+        if let Some(underway) = self.runs.get_mut(&run).filter(is_further) {
+            // The first report shows only where the run stands.
+            let handovers = underway.headway.map_or(0, |_| underway.handovers.len());
+            underway.headway = Some(Headway { rank, handovers });
+        }
     }
 
     pub(super) fn pardon(&mut self, is_open: bool) {

@@ -71,6 +71,17 @@ pub struct Underway {
     /// Its pardoned losses show in its evaluation's report. Those in older logs do not.
     #[serde(default)]
     pub shows_pardoned: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub headway: Option<Headway>,
+}
+
+/// The furthest that a run with losses is known to have come. The deaths before that did not stop it, so it is not blamed for them.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Headway {
+    /// All tiles before this rank were finished.
+    pub rank: u64,
+    /// How many handovers it had had by then.
+    pub handovers: usize,
 }
 
 impl Underway {
@@ -173,6 +184,7 @@ impl State {
             pardoned: false,
             shares,
             shows_pardoned: false,
+            headway: None,
         };
         self.runs.insert(run, underway);
         for &id in gang {

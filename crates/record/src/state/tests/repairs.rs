@@ -141,6 +141,21 @@ fn a_task_that_kills_each_of_its_owners_is_refused_after_sixteen_at_most() {
 }
 
 #[test]
+fn a_run_is_blamed_only_for_the_deaths_since_it_last_came_further() {
+    let mut state = State::sample(3);
+    state.send(1).unwrap();
+    let run = state.place(0, &[1, 2, 3]);
+    let outlives = |rank: &u64| {
+        state.take(Command::Headway { run, rank: *rank.min(&40) }).unwrap();
+        state.repair(run);
+        state.take(Command::Join(member(state.first_heir(run) + 10))).unwrap();
+        state.run_of((1, 0)) == Some(run)
+    };
+    let deaths = (1..100).take_while(outlives).count();
+    assert!((40..48).contains(&deaths), "it started over after {deaths} deaths");
+}
+
+#[test]
 fn cuts_restart_a_run_that_cannot_be_repaired_only_so_often() {
     let mut state = State::sample(3);
     state.send(1).unwrap();

@@ -1,0 +1,35 @@
+# Under steady replacement of nodes an evaluation never ends
+
+**How it showed.** Three nodes were replaced in turn. An evaluation of 4 s stayed near half way through some twenty replacements, and was then refused as if it had killed them.
+The checker's `work_goes_on` had broken in four runs on three nodes. The independent testing of the journal's suspicions made the small case.
+
+**Cause.** There were three.
+
+- A finished tile had no second copy, so each heir made a whole share again, and the next loss came before it had.
+- The record counted the owners that a tile had outlived, whether or not the run was getting anywhere.
+- Under load a gang has one node. Its death starts the work over, on another gang of one.
+
+**Fix.**
+
+- Once a run has lost half as many members as it began with, each keeps spares of the tiles of the member before it (`ptg/src/engine/spares.rs`). An heir asks every member what it holds, and fetches that.
+- The gang's first member tells the ledger whenever the oldest unfinished tile of the whole gang has moved on. Only later deaths count against the run. Work that kills its nodes cannot pass the tile that does so, and is still refused.
+- Work of a second or more that a death has made start over gets two nodes at least.
+
+| Option | Verdict |
+|---|---|
+| Checkpoints on disk | A replaced node takes its disk with it, so they would have to cross the network too, and be stored, charged and erased |
+| Spares from the start | Every calm run would move its whole factor, and hold it twice |
+| Spares from the second loss | A wide gang that loses one rack would pay the same, though it is about to end |
+| **Spares once half the gang has turned over** | Chosen. Only a run that lasts for a good part of a node's life pays |
+
+Only the last was built. No message about a spare has to arrive, since any tile can still be made again. So spares need no reservation: a node stops fetching them at 70% of its ceiling, and drops them at 85%.
+
+Not every tile can be taken over. `Halo` and `Residual`, say, leave something on their node that later tasks read, so classes are listed one by one (`Class::is_self_contained`). For the same reason a spare is finished only after the heir's earlier tiles.
+Private tiles, which their node frees early, were left out at first. In the simulator a sparse factor then never ended, since each heir spent its life on the parts of sweeps that were long finished. They are now kept too.
+
+**What is left.** An heir still prepares the dataset, and makes the unlisted tiles and a large panel's regions. The Kalman filter is one tile. A gang of unlike CPUs cannot be repaired, and one that was asked to have one node has nobody to keep spares.
+
+**Test.** `hangs/steady_replacement_of_nodes_gets_a_sound_evaluation_refused`. In the simulator, `a_run_that_outlasts_each_of_its_nodes_ends_with_the_same_bits`, and all the schedules with many losses, which now use spares.
+In `record`, `a_run_is_blamed_only_for_the_deaths_since_it_last_came_further` and `long_work_that_a_death_has_made_start_over_gets_a_gang_that_can_be_repaired`.
+
+Cost: nothing in a calm run. One with repeated losses logs up to one entry a second, the command `Headway` of format 18.
