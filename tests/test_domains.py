@@ -9,6 +9,7 @@ from test_parts import split, upload
 MIB = 1 << 20
 SITES, NODES = 200_000, 16
 MODEL = {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 1.0}
+WIDEST = {"nodes": NODES, "gradient": ["variance", "range", "nugget"]}
 
 
 def strip(sites):
@@ -43,8 +44,13 @@ def test_a_whole_fit_on_sixteen_nodes_stays_within_a_small_memory_and_moves_few_
         assert fit["converged"]
         for evaluation in cluster.request("GET", f"/v1/fits/{fit['id']}/evaluations")["evaluations"]:
             report = evaluation["report"]
-            assert (report["nodes"], report["attempts"], report["method"]) == (NODES, 1, "multiscale")
+            assert (report["attempts"], report["method"]) == (1, "multiscale")
             assert sum(report["bytes_moved"].values()) < 8_000 * SITES
+            # Admission leaves out a node that a busy machine gives far less of a core than the median's.
+            assert report["nodes"] > NODES / 2
+        widest = cluster.evaluate(cluster.new_fit(cluster.upload(data.read_bytes())), evaluation["parameters"], **WIDEST)["report"]
+        assert (widest["nodes"], widest["attempts"], widest["method"]) == (NODES, 1, "multiscale")
+        assert sum(widest["bytes_moved"].values()) < 8_000 * SITES
         assert sites_held(cluster)[NODES // 2] < 0.8 * SITES, sites_held(cluster)
         peaks = sorted(member["peak_rss_bytes"] for member in members(cluster).values())
         assert peaks[-1] < 1024 * MIB and peaks[NODES // 2] < 600 * MIB, peaks

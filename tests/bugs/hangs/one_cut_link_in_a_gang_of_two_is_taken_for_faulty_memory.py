@@ -18,12 +18,12 @@ def reasons(evaluation):
 
 
 with cutter() as evaluate:
-    control, quick = evaluate(3, has_begun, 300)
+    control, quick = evaluate(3, has_begun, 90)
     assert control["state"] == "saved" and not reasons(control), control
     time.sleep(10)
-    ended, seconds = evaluate(2, has_begun, 300)
+    ended, seconds = evaluate(2, has_begun, 90)
 
-is_bug = ended["state"] != "saved" or bool(reasons(ended)) or seconds > 300
+is_bug = ended["state"] != "saved" or bool(reasons(ended)) or seconds > max(90, 4 * quick)
 verdict(
     is_bug,
     f"a gang of two was {ended['state']} after {seconds} s, with {reasons(ended)}; a gang of three after {quick} s",
