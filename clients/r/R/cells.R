@@ -12,6 +12,7 @@ uses_in <- function(expression, use) {
   callee <- sub("^base::", "", deparse1(expression[[1]]))
   if (callee == "function") return(stats::setNames(rep("operand", length(all.vars(expression))), all.vars(expression)))
   arguments <- unname(as.list(expression))[if (callee %in% c("$", "@")) 2 else -1]
+  if (identical(c(callee, use), c("cbind", "number"))) return(unlist(lapply(arguments, uses_in, use)))
   is_plain <- length(arguments) == 1 || !callee %in% c("factor", "ordered")
   is_whole_term <- use %in% c("term", "replicate", "factor")
   inner <- if (!callee %in% MAKES_LABELS) "operand" else if (!is_plain) "levels" else if (is_whole_term) "factor" else "text"

@@ -24,7 +24,9 @@ read_image <- function(path, layers = NULL) {
     invalid(path, " is rotated or has no coordinates; warp it so that its rows run from west to east")
   }
   if (length(layers)) raster <- raster[[chosen_layers(names(raster), names(raster), layers)]]
-  if (has_mask(about) || has_signed_bytes(about)) {
+  if (any(startsWith(about, "Driver: AAIGrid"))) {
+    raster <- stats::setNames(terra::rast(raster, vals = ascii_cells(path, terra::ncell(raster))), names(raster))
+  } else if (has_mask(about) || has_signed_bytes(about)) {
     cells <- reading(terra::values(raster, mat = FALSE))
     if (has_signed_bytes(about)) {
       stored <- (round(as_stored(raster, cells)) + 128) %% 256 - 128
@@ -43,6 +45,46 @@ read_image <- function(path, layers = NULL) {
   # If a file names no coordinate system and its coordinates are small, terra guesses that they are degrees.
   if (!any(startsWith(about, "Coordinate System is"))) terra::crs(raster) <- ""
   raster
+}
+
+# The cells of an Esri ASCII grid. GDAL would round them to single precision, and take any word for 0.
+ascii_cells <- function(path, count) {
+  words <- chartr(",", ".", tolower(scan(path, "", quote = "", na.strings = character(), quiet = TRUE)))
+  keys <- grep("^(ncols|nrows|[xy]ll\\w+|cellsize|d[xy]|nodata_value)$", words)
+  numbers <- suppressWarnings(as.double(words))
+  others <- setdiff(words[-keys][is.na(numbers[-keys])], c("na", "n/a", "nan", "-nan", "null", "none"))
+  cells <- numbers[-c(keys, keys + 1)]
+  if (length(others) || length(cells) != count) {
+    invalid(path, " needs a number or its NODATA_value in each cell, and has ", c(others, length(cells))[1])
+  }
+  mark <- numbers[match("nodata_value", words) + 1]
+  # The end of single precision is written with any number of digits.
+  replace(cells, which(cells == mark | abs(cells) > 1e38 & abs(mark) > 1e38), NA)
+}
+
+# The variables that CF's attributes call the longitudes and latitudes of the cells along some `axes`, if it has both.
+marked_degrees <- function(file, axes) {
+  find <- function(standard, unit) {
+    is_marked <- function(it) {
+      is_named <- identical(ncdf4::ncatt_get(file, it, "standard_name")$value, standard)
+      it$ndims && all(vapply(it$dim, `[[`, "", "name") %in% axes) && (is_named || grepl(unit, tolower(it$units)))
+    }
+    Find(is_marked, file$var)$name
+  }
+  pair <- c(find("longitude", "^degrees?_?e(ast)?$"), find("latitude", "^degrees?_?n(orth)?$"))
+  if (length(pair) == 2) pair
+}
+
+# Notes which layers those are. One that varies along only one axis is added, with a number for each cell.
+with_degrees <- function(raster, file, x, y) {
+  pair <- marked_degrees(file, c(x$name, y$name))
+  for (variable in Filter(function(it) it$ndims == 1, file$var[pair])) {
+    line <- as.double(ncdf4::ncvar_get(file, variable))
+    is_along_x <- variable$dim[[1]]$name == x$name
+    cells <- if (is_along_x) rep(line[order(x$vals)], y$len) else rep(line[order(-y$vals)], each = x$len)
+    raster <- c(raster, terra::rast(raster, nlyrs = 1, names = variable$name, vals = cells))
+  }
+  `attr<-`(raster, "degrees", if (length(pair)) list(pair))
 }
 
 is_under_mask <- function(raster, path, about) {
@@ -89,6 +131,7 @@ read_netcdf <- function(path, layers = NULL, limits = NULL) {
   crs <- netcdf_system(path, file, variables, x, y)
   raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = nrow(sheets), crs = c(crs))
   raster <- stats::setNames(terra::setValues(raster, do.call(cbind, lapply(parts, `[[`, "cells"))), sheets$name)
+  raster <- with_degrees(raster, file, x, y)
   attr(raster, "lost_system") <- attr(crs, "lost")
   attr(raster, "undecided") <- unlist(lapply(parts, `[[`, "doubts"))
   `attr<-`(raster, "axis_metres", attr(crs, "metres"))

@@ -69,13 +69,13 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   # many terms. See journal/bug-absorbed-field.md.
   split <- split_effects(formula, effects)
   marks <- choose_marks(covariance, time, replicate, noise, split$mark, nugget_by)
-  given <- stack_pollutants(split$formula, data, covariance, marks, missing = missing, reading = reading, cluster = cluster)
-  model <- new_model(given$formula, given$data, coords, geographic, reml, crs, given$marks, centre, cluster, reading_options(missing, reading))
+  covariance <- covariance_for(split$formula, covariance)
+  model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
   model$effects <- split$reserved
   model <- with_transform(model, transform)
   if (is.null(cluster)) cluster <- default_cluster()
   # Whether the sites have effects is for the cluster to decide.
-  covariance <- with_effects(describe_covariance(cluster, given$covariance, transform, length(model[["nugget_levels"]])), TRUE)
+  covariance <- with_effects(describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]])), TRUE)
   optimize <- list(
     covariance = covariance$name, mean = model[["mean"]],
     name = iconv(enc2utf8(deparse1(stats::formula(model$terms))), "UTF-8", "UTF-8", sub = "byte"),

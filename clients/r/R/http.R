@@ -58,7 +58,7 @@ request <- function(cluster, method, path, body = NULL) {
   }
 }
 
-# A body of raw vectors and of the files at some paths, one after another, which is read as it is sent.
+# A body of raw vectors, of functions that give such, and of the files at some paths, one after another, which is read as it is sent.
 streamed <- function(pieces) {
   nth <- 1
   connection <- NULL
@@ -69,7 +69,8 @@ streamed <- function(pieces) {
   }
   read <- function(most) {
     while (nth <= length(pieces)) {
-      if (is.null(connection)) connection <<- if (is.raw(pieces[[nth]])) rawConnection(pieces[[nth]]) else file(pieces[[nth]], "rb")
+      piece <- pieces[[nth]]
+      if (is.null(connection)) connection <<- if (is.character(piece)) file(piece, "rb") else rawConnection(if (is.raw(piece)) piece else piece())
       if (length(bytes <- readBin(connection, "raw", most))) return(bytes)
       turn_to(nth + 1)
     }
@@ -78,7 +79,7 @@ streamed <- function(pieces) {
   list2env(list(size = sum(vapply(pieces, size_of, 0)), read = read, rewind = function() turn_to(1)))
 }
 
-size_of <- function(body) if (is.environment(body)) body$size else if (is.character(body)) file.size(body) else length(body)
+size_of <- function(body) if (is.environment(body)) body$size else if (is.character(body)) file.size(body) else length(if (is.function(body)) body() else body)
 
 is_ready <- function(cluster) {
   is.null(exchange(cluster, "GET", "/v1/ready", NULL, NULL, FIRST_ANSWER_SECONDS)$refusal)
@@ -86,14 +87,18 @@ is_ready <- function(cluster) {
 
 # A dataset's file. It comes in pieces, so a node that fails costs only one of them.
 download <- function(cluster, dataset) {
-  pieces <- list()
-  repeat {
-    path <- sprintf("/v1/datasets/%s/content?from=%.0f&bytes=%.0f", dataset, length(pieces) * PIECE_BYTES, PIECE_BYTES)
-    piece <- request(cluster, "GET", path)
-    pieces <- c(pieces, list(piece))
-    if (length(piece) < PIECE_BYTES) return(do.call(c, pieces))
-  }
+  # In HTTP/1.0, which a proxy may speak, an answer that is cut short looks whole. So its length is compared.
+  listed <- request(cluster, "GET", paste0("/v1/datasets?limit=1&from=", dataset))$datasets
+  if (!length(listed) || listed[[1]]$id != dataset) refuse("not_found", paste("there is no dataset", dataset))
+  size <- listed[[1]]$bytes
+  do.call(c, lapply(seq(0, size - 1, PIECE_BYTES), function(from) {
+    piece <- request(cluster, "GET", sprintf("/v1/datasets/%s/content?from=%.0f&bytes=%.0f", dataset, from, PIECE_BYTES))
+    if (length(piece) != min(PIECE_BYTES, size - from)) cut_short()
+    piece
+  }))
 }
+
+cut_short <- function() refuse("unavailable", "the answer was cut short on its way; try again")
 
 # Asks once, because the user who has just pressed Ctrl-C should not wait out an outage.
 cancel <- function(cluster, path) {
@@ -136,14 +141,14 @@ exchange <- function(cluster, method, path, headers, body, seconds) {
     return(refusal("unavailable", "no answer from ", server, " (", cause, "); check that the cluster is up"))
   }
   # A proxy may drop the type.
-  is_binary <- path == "/v1/tables" || identical(response$type, "application/octet-stream")
+  is_binary <- path == "/v1/tables" || grepl("/content", path, fixed = TRUE) || identical(response$type, "application/octet-stream")
   if (response$status_code == 200 && is_binary) return(list(json = response$content))
   json <- tryCatch(from_json(rawToChar(response$content)), error = function(error) NULL)
   if (is.list(json) && response$status_code < 300) return(list(json = json))
   if (is.list(json) && is.list(json[["error"]]) && is.logical(json$error$retryable)) {
     return(list(refusal = json$error))
   }
-  code <- if (response$status_code >= 500) "unavailable" else "invalid_input"
+  code <- if (response$status_code >= 500 || response$status_code %in% c(408, 429)) "unavailable" else "invalid_input"
   refusal(code, "the answer of ", server, " (status ", response$status_code, ") is not Cholla's; check the URL")
 }
 

@@ -30,12 +30,12 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   # `reml` is off, as in `cholla()`, which says why and when to turn it on (journal/bug-absorbed-field.md).
   split <- split_effects(formula, effects)
   marks <- choose_marks(covariance, time, replicate, noise, split$mark, nugget_by)
-  given <- stack_pollutants(split$formula, data, covariance, marks, missing = missing, reading = reading, cluster = cluster)
-  model <- new_model(given$formula, given$data, coords, geographic, reml, crs, given$marks, centre, cluster, reading_options(missing, reading))
+  covariance <- covariance_for(split$formula, covariance)
+  model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
   model$effects <- split$reserved
   model <- with_transform(model, transform)
   if (is.null(cluster)) cluster <- default_cluster()
-  covariance <- describe_covariance(cluster, given$covariance, transform, length(model[["nugget_levels"]]))
+  covariance <- describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]))
   series <- lend_series(cluster, model)
   # `strict` tells why a point has no likelihood. Off, since an error would end an optimizer's run; turn it on
   # to debug. Nothing was measured. See journal/clients.md. `gradient` saves finite differences. Off, since it

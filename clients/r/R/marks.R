@@ -33,6 +33,16 @@ joined_labels <- function(expression) {
   if (all(lengths(sides) > 0)) unlist(sides)
 }
 
+# `time = ~ date + hour` lists two of the `columns`, as other marks do. Their sum would count the hours as days.
+with_clock <- function(marks, columns) {
+  time <- marks[["time"]][[2]]
+  parts <- all.vars(time)
+  if (length(parts) < 2 || !all(all.names(time) %in% c(parts, "+")) || sum(parts %in% columns) < 2) return(marks)
+  if (!all(vapply(as.list(time), is.name, NA))) invalid("`time` takes a date and a time of day; put any arithmetic in I()")
+  marks$time <- stats::reformulate(sprintf("`%s,%s`", parts[1], parts[2]), env = baseenv())
+  marks
+}
+
 # One label from several columns. Numbers keep all their digits, and moments are in UTC, whose clock never goes back.
 joint_label <- function(...) {
   as_text <- function(column) {

@@ -6,14 +6,17 @@ SAME_HEIGHT <- 0.01
 UPLOAD_CELLS <- 3e6
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
-new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL) {
+new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL, constants = NULL) {
   use_reader(cluster, reading)
+  if (is.character(coords) && is.null(names(coords))) coords <- stats::reformulate(sprintf("`%s`", coords), env = baseenv())
   formula <- stats::as.formula(formula)
-  uses_of <- function(data) c(uses_of_terms(formula, data, "term"), uses_of_marks(marks))
+  uses_of <- function(data) c(uses_of_terms(formula, data, "term"), uses_of_marks(with_clock(marks, names(data))))
   source <- as_source(data, c(names_sought(c(formula, coords, marks)), if (is.character(coords)) coords), function(header) {
     sites <- if (is.null(coords)) usual_coords(names(header), formula, marks, TRUE) else if (is.call(coords)) coords else declared_coords(coords)
     foreseen(header, c(wanted_of_data(uses_of_terms(sites, header, "coordinate")), wanted_of_data(uses_of(header))))
   })
+  source$frame[intersect(names(constants), names(source$frame))] <- NULL
+  marks <- with_clock(marks, names(source$frame))
   located <- locate(source, coords, geographic, crs, formula, marks)
   uses <- uses_of(located$data)
   check_layers(source, names(uses))
@@ -21,6 +24,13 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   if (source$is_file) located$data <- with_dates_as_labels(located$data, uses)
   located$data <- with_spelt_integers(read_data(located$data, uses), located$data, formula)
   sites <- located$sites
+  stacked <- if (has_pollutants(formula)) stack_pollutants(formula, located$data, marks)
+  if (length(stacked)) {
+    formula <- stacked$formula
+    marks <- stacked$marks
+    located$data <- stacked$data
+    sites <- `rownames<-`(sites[stacked$rows, , drop = FALSE], rownames(stacked$data))
+  }
   marked <- read_marks(marks, located$data)
   replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
   dated <- has_dates(marked)
@@ -31,11 +41,11 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   for (name in names(Filter(function(it) inherits(it, "integer64"), frame))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
   if (!nrow(frame)) invalid("no row is complete")
-  for (name in names(frame)) refuse_infinite(frame[[name]], name, attr(frame, "na.action"))
+  for (name in names(frame)) refuse_infinite(frame[[name]], name, attr(frame, "na.action"), stacked$rows)
   response <- unname(stats::model.response(frame))
   if (!is.numeric(response) || NCOL(response) != 1) invalid("the formula needs one numeric response")
   terms <- attr(frame, "terms")
-  design <- refusing(stats::model.matrix(terms, frame))
+  design <- refusing(design_of(terms, frame, stacked$pair))
   model <- list(
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"),
     coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin,
@@ -51,6 +61,8 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     model$nugget_levels <- kinds[sort(unique(numbers))]
     frame[["(marks)"]][, MARKS[["nugget_by"]]] <- match(numbers, sort(unique(numbers)))
   }
+  model$pair <- stacked$pair
+  model$stacked <- stacked$rows
   model$is_east_first <- located$is_east_first
   model$learnt <- learn_columns(columns, uses_at_new_sites(model))
   model$site_units <- learn_columns(Filter(function(it) inherits(it, c("units", "difftime")), as.list(located$data)), uses_of_terms(located$coords, located$data, "number"))
@@ -75,21 +87,26 @@ names_sought <- function(formulas) {
 }
 
 # The user's numbers for some of the rows that are left, once those that were `dropped` have gone.
-own_rows <- function(rows, dropped) rows + findInterval(rows - 1, sort(dropped) - seq_along(dropped))
+# Two pollutants were `stacked` from the user's rows before that.
+own_rows <- function(rows, dropped, stacked) {
+  rows <- rows + findInterval(rows - 1, sort(dropped) - seq_along(dropped))
+  if (is.null(stacked)) rows else stacked[rows]
+}
 
-refuse_infinite <- function(variable, name, dropped) {
+refuse_infinite <- function(variable, name, dropped, stacked) {
   for (place in if (is.numeric(variable)) utils::head(which(is.infinite(variable)), 1)) {
-    row <- own_rows((place - 1) %% NROW(variable) + 1, dropped)
+    row <- own_rows((place - 1) %% NROW(variable) + 1, dropped, stacked)
     invalid(sprintf("row %.0f: `%s` is infinite, as the logarithm of 0 is; correct or remove such rows", row, name))
   }
 }
 
-# The cluster counts only the rows that were kept. Its refusal of a repeated site gets the user's own.
+# The cluster counts only the rows that were kept. Its refusal of a row gets the user's own.
 naming_own_rows <- function(model, result) {
-  withCallingHandlers(result, cholla_not_positive_definite = function(error) {
+  withCallingHandlers(result, cholla_error = function(error) {
     message <- conditionMessage(error)
-    found <- gregexpr("(?<=data row )[0-9]+", message, perl = TRUE)
-    regmatches(message, found) <- list(sprintf("%.0f", own_rows(as.double(regmatches(message, found)[[1]]), as.vector(model$na.action))))
+    found <- gregexpr("(?<=data row )[0-9]+|(?<=row )[0-9]+(?=: the value )", message, perl = TRUE)
+    if (found[[1]][1] < 0) return()
+    regmatches(message, found) <- list(sprintf("%.0f", own_rows(as.double(regmatches(message, found)[[1]]), as.vector(model$na.action), model[["stacked"]])))
     refuse(error$code, message)
   })
 }
@@ -142,7 +159,10 @@ constants_of <- function(formulas, columns) {
   constants
 }
 
-with_constants <- function(formula, constants) `environment<-`(formula, list2env(as.list(constants), parent = environment(formula)))
+with_constants <- function(formula, constants) {
+  environment(formula) <- list2env(as.list(constants), parent = environment(formula))
+  formula
+}
 
 are_equal <- function(one, other) {
   plain <- function(column) if (is.factor(column)) as.character(column) else as.vector(unclass(column))

@@ -48,7 +48,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   if (interval == "none" && !missing(level)) warning("`level` has no effect without `interval`", call. = FALSE)
   tail_quantiles(level)
   if (is.null(cluster)) cluster <- recall(object$cluster)
-  if (!is.null(data)) object$spatial <- with_other_data(object, data, cluster)
+  if (!is.null(data)) object <- with_other_data(object, data, cluster)
   model <- object$spatial
   response <- transformed_response(model$terms)
   if (!is.null(limit)) check_scale(response, scale, "a limit in the value's units would give a wrong chance")
@@ -78,21 +78,31 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   `attr<-`(prediction, "error_bound", attr(found, "error_bound"))
 }
 
-# The fit's model of other `data`, in which its parameters must mean the same.
+# The fit with a model of other `data`, in which its parameters must mean the same.
 with_other_data <- function(fit, data, cluster) {
   old <- fit$spatial
+  use_reader(cluster, old[["reading"]])
   if (!is.null(old[["marks"]][["pollutant"]])) invalid("for two pollutants, give the new `data` to cholla(), with the parameters as `fixed`")
   is_geometry <- identical(old[["origin"]], "geometry")
+  as_fitted <- function(formula) with_constants(formula, old[["constants"]])
   model <- new_model(
-    stats::formula(old$terms), data, if (!is_geometry) old$coords, old$geographic, fit$reml, if (!is_geometry && !identical(old[["crs"]], "EPSG:4326")) old[["crs"]],
-    old[["marks"]], old[["centre"]], cluster, old[["reading"]]
+    as_fitted(stats::formula(old$terms)), data, if (!is_geometry) as_fitted(old$coords), old$geographic, fit$reml, if (!is_geometry && !identical(old[["crs"]], "EPSG:4326")) old[["crs"]],
+    lapply(old[["marks"]], as_fitted), old[["centre"]], cluster, old[["reading"]], old[["constants"]]
   )
-  meaning <- function(it) list(colnames(it$sites), it[["metres"]], it[["site_units"]], it[["dated"]], it[["nugget_levels"]], is.null(it[["crs"]]))
+  meaning <- function(it) list(colnames(it$sites), it[["metres"]], it[["site_units"]], it[["dated"]], is.null(it[["crs"]]))
   if (!identical(meaning(model), meaning(old)) || !identical(model[["crs"]], old[["crs"]]) && as_crs(model$crs) != as_crs(old$crs)) {
-    invalid("`data` must have the coordinate system, the units, the kind of times and the levels of `nugget_by` that the fit's had")
+    invalid("`data` must have the coordinate system, the units and the kind of times that the fit's had")
   }
   for (name in c("effects", "is_east_first")) model[[name]] <- old[[name]]
-  with_transform(model, old[["transform"]])
+  if (length(old[["nugget_levels"]])) {
+    # These rows may lack some levels, so each is sent as the number of its nugget in the fit.
+    places <- match_labels(model$nugget_levels, old$nugget_levels)
+    if (anyNA(places)) invalid("`data` may have only the levels of `nugget_by` that the fit's had, not ", model$nugget_levels[is.na(places)][1])
+    model$columns[[MARKS[["nugget_by"]]]] <- places[model$columns[[MARKS[["nugget_by"]]]]]
+    model$nugget_levels <- old$nugget_levels
+  }
+  fit$spatial <- with_transform(model, old[["transform"]])
+  fit
 }
 
 # A data frame loses its attributes when columns are chosen, as they are by subset().
@@ -147,13 +157,13 @@ new_sites <- function(model, source) {
   if (is.null(model[["learnt"]])) check_earlier_terms(terms, data, learnt)
   frame <- refusing(frame_of_new_sites(terms, data, model[["inputs"]], model$xlevels))
   refusing(stats::.checkMFClasses(attr(terms, "dataClasses"), frame))
-  design <- stats::model.matrix(terms, frame, contrasts.arg = model$contrasts)
+  design <- design_of(terms, frame, model[["pair"]], model$contrasts)
   marks <- read_marks(at_new_sites(model[["marks"]]), data, model[["dated"]])
   if (isTRUE(model[["dated"]] != has_dates(marks))) {
     kind <- if (model$dated) "dates" else "numbers"
     invalid("the data's times are ", kind, ", so the new sites need ", kind, " too")
   }
-  marked <- mark_matrix(marks, model$replicates, model[["groups"]], model$xlevels[["pollutant"]])
+  marked <- mark_matrix(marks, model$replicates, model[["groups"]], union(model[["pair"]]$labels, model$xlevels[["pollutant"]]))
   list(sites = sites, marks = marks[names(marks) != "effects"], columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
 }
 

@@ -13,6 +13,8 @@ use_reader <- function(cluster, options, caller = parent.frame()) {
 # The user's answers to what a table leaves open.
 reading_options <- function(missing, reading) {
   if (is.character(missing)) missing <- unlist(strsplit(missing, ",", fixed = TRUE))
+  # as.character() would write the session's decimal mark.
+  if (is.numeric(missing)) missing <- sprintf("%.15g", as.double(missing))
   c(as.list(reading), if (length(missing)) list(missing = I(as.character(missing))))
 }
 
@@ -29,6 +31,7 @@ ask_reader <- function(question, contents = list()) {
   answer <- jsonlite::parse_json(`Encoding<-`(line, "UTF-8"))
   changed <- which(!vapply(answer$columns, `[[`, NA, "unchanged"))
   numbers <- readBin(connection, "double", length(changed) * as.double(sum(answer$rows)), endian = "little")
+  if (length(numbers) != length(changed) * as.double(sum(answer$rows))) cut_short()
   dim(numbers) <- c(length(changed), sum(answer$rows))
   for (nth in seq_along(changed)) {
     column <- numbers[nth, ]
@@ -57,7 +60,7 @@ read_table <- function(paths, expected, foresee, is_several = FALSE) {
   file <- list2env(list(paths = normalizePath(paths), names = if (is_several) as_utf8(paths)))
   file$expected <- I(as_utf8(expected))
   file$seen <- state_of(file)
-  starts <- lapply(file$paths, start_of)
+  starts <- lapply(file$paths, function(path) if (file.size(path) <= START_BYTES) path else function() start_of(path))
   header <- tryCatch(ask_file(file, list(), starts), cholla_invalid_input = function(...) ask_file(file, list()))
   names <- from_utf8(header$header)
   for (name in if (length(header$undecoded)) setdiff(expected, names)) {

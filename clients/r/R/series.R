@@ -35,6 +35,7 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
   evaluations <- vector("list", length(requests))
   tries <- integer(length(requests))
   paths <- character(length(requests))
+  points <- vector("list", length(requests))
   waiting <- seq_along(requests)
   flying <- integer()
   # Work that nobody waits for would hold up this series' later evaluations.
@@ -48,7 +49,9 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
   while (length(waiting) || length(flying)) {
     for (index in utils::head(waiting, window - length(flying))) {
       if (isTRUE(attr(series, "learns")) && any(endsWith(paths[flying], "/0"))) break
-      path <- sprintf("%s/%.0f", series, request(cluster, "POST", series, requests[[index]])$seq)
+      submitted <- request(cluster, "POST", series, requests[[index]])
+      points[[index]] <- submitted$parameters
+      path <- sprintf("%s/%.0f", series, submitted$seq)
       # The seq of an evaluation that a restore has lost is given out again.
       if (path %in% paths) refuse("unavailable", WENT_BACK)
       paths[index] <- path
@@ -58,6 +61,8 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
     }
     index <- flying[1]
     evaluation <- request(cluster, "GET", paste0(paths[index], "?wait=1"))
+    # Another process may have been given that seq.
+    if (!identical(evaluation$parameters, points[[index]])) refuse("unavailable", WENT_BACK)
     if (evaluation$state %in% c("saved", "failed")) {
       flying <- flying[-1]
       evaluations[[index]] <- evaluation

@@ -45,13 +45,6 @@ read_file <- function(path, layers = NULL, limits = NULL, expected = character()
   )
 }
 
-# The files in and below a folder, or those that match a glob, in order.
-files_named_by <- function(path) {
-  paths <- if (dir.exists(path)) file.path(path, grep("(^|/)_", list.files(path, recursive = TRUE), value = TRUE, invert = TRUE)) else Sys.glob(path)
-  if (all(dir.exists(paths))) invalid("there is no file ", path)
-  sort(paths[!dir.exists(paths)], method = "radix")
-}
-
 # Moments are in UTC, as in any other file. sf drops a moment's offset and takes the rest for local time, so GDAL writes them out.
 read_points <- function(path) {
   need("sf")
@@ -240,7 +233,7 @@ refuse_other_unit <- function(metres, own) {
 # The layers that have the longitudes and latitudes of a raster that has no system.
 degrees_beside <- function(source) {
   if (!inherits(source$given, "SpatRaster") || !is.null(source[["crs"]])) return(NULL)
-  pair <- Find(function(pair) all(pair %in% names(source$frame)), list(c("lon", "lat"), c("longitude", "latitude")))
+  pair <- Find(function(pair) all(pair %in% names(source$frame)), c(list(c("lon", "lat"), c("longitude", "latitude")), attr(source$given, "degrees")))
   if (length(pair)) as.matrix(source$frame[pair])
 }
 

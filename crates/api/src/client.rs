@@ -195,18 +195,22 @@ impl Client {
 
     /// A dataset's file. It is fetched in pieces, so a node that fails costs only one of them.
     pub async fn content(&mut self, id: &str) -> Result<Vec<u8>, Error> {
-        let (mut file, bytes) = (Vec::new(), |status, body: &[u8]| match status {
-            200 => Ok(body.to_vec()),
-            _ => decode(status, body),
-        });
-        loop {
+        // In HTTP/1.0, which a proxy may speak, an answer that is cut short looks whole. So its length is compared.
+        let listed = self.datasets().await?.datasets.into_iter().find(|it| it.id == id);
+        let gone =
+            || Error::new(Code::NotFound, format!("there is no dataset {id}; it may have been deleted"));
+        let (size, mut file) = (listed.ok_or_else(gone)?.bytes as usize, Vec::new());
+        while file.len() < size {
+            let length = PIECE.min(size - file.len());
+            let bytes = |status, body: &[u8]| match status {
+                200 if body.len() == length => Ok(body.to_vec()),
+                200 => Err(Error::new(Code::Unavailable, "the file was cut short on its way; try again")),
+                _ => decode(status, body),
+            };
             let path = format!("/v1/datasets/{id}/content?from={}&bytes={PIECE}", file.len());
-            let piece = self.insist(Request::new(Method::GET, &path, Bytes::new()), bytes).await?;
-            file.extend_from_slice(&piece);
-            if piece.len() < PIECE {
-                return Ok(file);
-            }
+            file.extend(self.insist(Request::new(Method::GET, &path, Bytes::new()), bytes).await?);
         }
+        Ok(file)
     }
 
     /// Deletes a dataset.
@@ -451,8 +455,10 @@ fn parse_url(server: &str) -> Result<Url, Error> {
 }
 
 fn decode<T: DeserializeOwned>(status: u16, body: &[u8]) -> Result<T, Error> {
-    let foreign = |_| {
-        let code = if status >= 500 { Code::Unavailable } else { Code::InvalidInput };
+    let foreign = |error: serde_json::Error| {
+        // A proxy may be busy, or may have cut the answer short.
+        let may_pass = matches!(status, 408 | 429 | 500..) || status < 300 && error.is_eof();
+        let code = if may_pass { Code::Unavailable } else { Code::InvalidInput };
         Error::new(code, format!("the answer (status {status}) is not Cholla's; check the server's URL"))
     };
     if (200..300).contains(&status) {

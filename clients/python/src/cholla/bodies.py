@@ -1,5 +1,6 @@
 """Long bodies of requests. They are made as they are sent, so a long file is never in memory."""
 
+import copy
 import os
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -19,17 +20,24 @@ class OnDisk:
 
     def __init__(self, path: str) -> None:
         self._path, self._seen = os.path.abspath(path), os.stat(path)
+        self._length = self._seen.st_size
 
     def __len__(self) -> int:
-        return self._seen.st_size
+        return self._length
+
+    def start(self, length: int) -> "OnDisk":
+        """At most so many of its first bytes."""
+        start = copy.copy(self)
+        start._length = min(length, len(self))
+        return start
 
     def __iter__(self) -> Iterator[bytes]:
         try:
             with open(self._path, "rb", buffering=0) as file:
                 left = len(self)
                 while left:
-                    piece, now = file.read(WRITE_BYTES), os.fstat(file.fileno())
-                    if not piece or (now.st_size, now.st_mtime_ns) != (len(self), self._seen.st_mtime_ns):
+                    piece, now = file.read(min(left, WRITE_BYTES)), os.fstat(file.fileno())
+                    if not piece or (now.st_size, now.st_mtime_ns) != (self._seen.st_size, self._seen.st_mtime_ns):
                         raise InvalidInput(f"{self._path} has changed since it was first read; begin again")
                     left -= len(piece)
                     yield piece

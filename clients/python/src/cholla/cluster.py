@@ -217,10 +217,15 @@ class Cluster:
 
     def download(self, dataset: str) -> bytes:
         """A dataset's file. It comes in pieces, so a node that fails costs only one of them."""
+        # In HTTP/1.0, which a proxy may speak, an answer that is cut short looks whole. So its length is compared.
+        sizes = {it["id"]: it["bytes"] for it in self.request("GET", f"/v1/datasets?from={dataset}&limit=1")["datasets"]}
+        if (size := sizes.get(str(dataset))) is None:
+            raise errors.NotFound(f"there is no dataset {dataset}; it may have been deleted")
         pieces: list[bytes] = []
-        while not pieces or len(pieces[-1]) == PIECE_BYTES:
-            query = f"from={len(pieces) * PIECE_BYTES}&bytes={PIECE_BYTES}"
-            pieces.append(self.request("GET", f"/v1/datasets/{dataset}/content?{query}"))
+        for start in range(0, size, PIECE_BYTES):
+            pieces.append(self.request("GET", f"/v1/datasets/{dataset}/content?from={start}&bytes={PIECE_BYTES}"))
+            if len(pieces[-1]) != min(PIECE_BYTES, size - start):
+                raise errors.Unavailable("the file was cut short on its way; try again")
         return b"".join(pieces)
 
     def request(self, method: str, path: str, body: Any = None) -> Any:
@@ -294,7 +299,7 @@ class Cluster:
         except urllib3.exceptions.HTTPError as cause:
             raise errors.Unavailable(f"no answer from {server} ({cause}); check that the cluster is up") from None
         # A proxy may drop the type.
-        is_binary = path == "/v1/tables" or response.headers.get("Content-Type") == "application/octet-stream"
+        is_binary = path == "/v1/tables" or "/content" in path or response.headers.get("Content-Type") == "application/octet-stream"
         if response.status == 200 and is_binary:
             return response.data
         try:
@@ -303,7 +308,7 @@ class Cluster:
                 return answer
             error = errors.from_json(answer["error"])
         except (ValueError, KeyError, TypeError):
-            kind = errors.Unavailable if response.status >= 500 else errors.InvalidInput
+            kind = errors.Unavailable if response.status >= 500 or response.status in (408, 429) else errors.InvalidInput
             error = kind(f"the answer of {server} (status {response.status}) is not Cholla's; check the URL")
         raise error
 

@@ -22,6 +22,8 @@ class Parameters(tuple[float, ...]):
     """
 
     _fields: tuple[str, ...]
+    # Of a fit with `nugget_by`: the labels that its nuggets belong to.
+    _levels: tuple[object, ...] = ()
 
     def __new__(cls, *values: float, **named: float) -> Self:
         given = dict(**dict(zip(MATERN[: len(values)], values, strict=True)), **named)
@@ -45,7 +47,9 @@ class Parameters(tuple[float, ...]):
         return dict(zip(self._fields, self, strict=True))
 
     def _replace(self, **changed: float) -> Self:
-        return type(self)(**self._asdict() | changed)
+        other = type(self)(**self._asdict() | changed)
+        other._levels = self._levels
+        return other
 
 
 Point: TypeAlias = Parameters | Mapping[str, float] | ArrayLike

@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from . import cells, longitudes
+from . import cells, longitudes, pollutants
 from .bodies import Parts
 from .cells import Use
 from .errors import InvalidInput
@@ -137,10 +137,14 @@ def _with_sites(source: Source, uses: dict[str, set[Use]], axes: Axes) -> tuple[
 
 
 def prepare(
-    source: Source, terms: Columns | Formula, marks: Marks, drop_missing: bool, **axes: Any
-) -> tuple[Data, NDArray[np.bool_]]:
-    """The data, and which rows it kept. `axes` are the names, `geographic` and `crs` that the user gave."""
+    source: Source, terms: Columns | Formula, marks: Marks, drop_missing: bool, pair: Sequence[str], **axes: Any
+) -> tuple[Data, NDArray[np.intp], int]:
+    """The data, the row that each value is from, and how many were dropped. `pair` names any two pollutants.
+    `axes` are the names, `geographic` and `crs` that the user gave."""
     uses = _by_column([*terms.uses(), *marks.uses()])
+    if pair:
+        # Each is read as a column of its own, since a code for gaps stands apart only from its own pollutant's numbers.
+        uses = {name: {Use.NUMBER} for name in pair} | {name: it for name, it in uses.items() if name not in ("value", pollutants.COLUMN)}
     if source.sites is None:
         # A table's sites are known by their names alone, so its file is sent only once.
         found = Axes.find(source, **axes, others=pd.DataFrame(columns=list(uses)))
@@ -151,10 +155,17 @@ def prepare(
         own = replace(source, frame=source.sites.assign(z=source.heights), refusals={})
         _, sites = _with_sites(own if found.origin == "geometry" else source, {}, found)
     # A raster's empty cells are no mistake.
-    complete = complete_rows([frame, sites], "are dropped" if drop_missing or source.raster else None)
-    frame, sites = frame[complete], sites[complete]
+    fate, total = "are dropped" if drop_missing or source.raster else None, len(frame)
+    if pair:
+        rows = pollutants.measured(frame, pair)
+        rows = rows[complete_rows([frame.iloc[rows, 2:], sites.iloc[rows]], fate)]
+        frame, places = pollutants.stacked(frame.iloc[rows], pair)
+        sites = sites.iloc[rows := rows[places]]
+    else:
+        complete = complete_rows([frame, sites], fate)
+        frame, sites, rows = frame[complete], sites[complete], np.flatnonzero(complete)
     data = Data(frame, sites, found, terms, marks)
     # Not in `Data`, for a fit that was saved with such a term must still be loaded.
     if isinstance(terms, Formula):
         terms.check_arithmetic(data.frame)
-    return data, complete
+    return data, rows, total - int(np.count_nonzero(np.bincount(rows)))

@@ -1,5 +1,6 @@
 """Reads files of rasters and of points. Nothing else applies a nodata, a mask, a scale or a valid range."""
 
+import re
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from os import PathLike
@@ -28,6 +29,8 @@ NETCDF = (".nc", ".nc4", ".cdf")
 ENDINGS = (*POINTS, *NETCDF, ".tif", ".tiff", ".asc", ".img", ".jp2", ".vrt")
 # GDAL would take some of these for lists of cells.
 TABLES = (".csv", ".tsv", ".txt", ".gz", ".parquet", ".xlsx")
+GRID_HEADER = re.compile(r"^\s*(ncols|nrows|[xy]ll\w+|cellsize|d[xy]|nodata_value)\s+(\S+)", re.MULTILINE)
+GRID_GAPS = {"na", "n/a", "null", "none"}
 SAY_LIMITS = 'say which with `cholla.read(path, limits="stored")` or `limits="true"`'
 
 Limits: TypeAlias = Literal["stored", "true"] | None
@@ -101,9 +104,11 @@ def _image(path: str | PathLike[str], layers: Sequence[str] | None, select: Mapp
             raise InvalidInput(f"{path} is NetCDF; give it a name that ends in .nc")
         if file.transform.is_identity or not file.transform.is_rectilinear or not file.transform.a:
             raise InvalidInput(f"{path} is rotated or has no coordinates; warp it so that its rows run west to east")
+        written = _ascii_cells(path, file.shape) if file.driver == "AAIGrid" and Path(path).is_file() else None
         titles, marks, scales, offsets = file.descriptions, file.nodatavals, file.scales, file.offsets
     # rioxarray would unpack the cells in single precision.
-    with rioxarray.open_rasterio(path, masked=True, band_as_variable=True) as bands:
+    with rioxarray.open_rasterio(path, masked=True, band_as_variable=True) as lazy:
+        bands = lazy if written is None else lazy.copy(data=dict.fromkeys(lazy, written))
         names = [title or name for title, name in zip(titles, bands, strict=True)]
         if len(set(names) - set(bands.coords)) < len(names):
             names = list(bands)
@@ -116,6 +121,17 @@ def _image(path: str | PathLike[str], layers: Sequence[str] | None, select: Mapp
         raster[name].encoding["grid_mapping"] = "spatial_ref"
     raster.attrs = without_marks(raster.attrs)
     return raster
+
+
+def _ascii_cells(path: str | PathLike[str], shape: tuple[int, int]) -> NDArray[np.float64]:
+    """The cells of an Esri ASCII grid. GDAL would round them to single precision, and take any word for 0."""
+    text = Path(path).read_text("latin-1").lower().replace(",", ".")
+    words = [dict(GRID_HEADER.findall(text)).get("nodata_value", "nan"), *GRID_HEADER.sub("", text).split()]
+    try:
+        numbers = np.array([np.nan if word in GRID_GAPS else float(word) for word in words])
+        return np.where(_holds(numbers, numbers[:1]), np.nan, numbers)[1:].reshape(shape)
+    except ValueError as error:
+        raise InvalidInput(f"{path} needs a number or its NODATA_value in each cell: {error}") from None
 
 
 def _netcdf(

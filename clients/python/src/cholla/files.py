@@ -1,7 +1,6 @@
-"""Files of tables. PyArrow reads Parquet, for its folders, geometries and types of pandas. The cluster reads all others."""
+"""Files of tables. PyArrow reads single Parquet files and GeoParquet, for their types and geometries. The cluster reads all others."""
 
 import base64
-import glob
 import os
 from functools import partial
 from itertools import pairwise
@@ -11,6 +10,7 @@ from typing import Any
 import pandas as pd
 import pyarrow  # type: ignore[import-untyped]
 import pyarrow.csv  # type: ignore[import-untyped]
+import pyarrow.dataset  # type: ignore[import-untyped]
 import pyarrow.parquet  # type: ignore[import-untyped]
 from pandas.io.common import get_handle  # type: ignore[import-not-found]
 
@@ -24,20 +24,6 @@ VERIFIED = {"page_checksum_verification": True}
 MOST_HELD = 16 << 20
 # About what a number takes in a dataset.
 CELL_BYTES = 10
-
-
-def named_by(path: str | PathLike[str]) -> list[str]:
-    """The files in and below a folder, or those that match a glob, in order. None for any other path."""
-    text = os.path.expanduser(path)
-    if os.path.isdir(text):
-        found = [os.path.join(text, it) for it in glob.glob("**", root_dir=text, recursive=True) if "/_" not in f"/{it}"]
-    elif os.path.exists(text) or "://" in text or glob.escape(text) == text:
-        return []
-    else:
-        found = glob.glob(text, recursive=True)
-    if paths := sorted(it for it in found if not os.path.isdir(it)):
-        return paths
-    raise InvalidInput(f"cannot read {text}: it has no files")
 
 
 def contents_of(paths: list[str]) -> list[bytes | OnDisk]:
@@ -91,12 +77,8 @@ def write_csv(table: pd.DataFrame, path: str | PathLike[str]) -> None:
 def read_parquet(path: str | PathLike[str]) -> pd.DataFrame:
     """Whole numbers keep every digit, even beside a gap, unless it holds a geometry."""
     try:
-        if os.path.isdir(path):
-            table = pyarrow.parquet.read_table(path, **VERIFIED)
-            durations = _durations(pyarrow.parquet.ParquetDataset(path).files)
-        else:
-            with get_handle(path, "rb", is_text=False) as opened:
-                table, durations = pyarrow.parquet.ParquetFile(opened.handle, **VERIFIED).read(), _durations([opened.handle])
+        with get_handle(path, "rb", is_text=False) as opened:
+            table, durations = pyarrow.parquet.ParquetFile(opened.handle, **VERIFIED).read(), _hidden_units(opened.handle)
         is_plain = b"geo" not in (table.schema.metadata or {})
         plain = table.to_pandas(integer_object_nulls=True) if is_plain else None
     except (pyarrow.ArrowException, OSError) as error:
@@ -109,27 +91,36 @@ def read_parquet(path: str | PathLike[str]) -> pd.DataFrame:
         frame = frame.reset_index(named)
     for place, label in enumerate(frame.columns):
         if str(label) in durations:
-            frame.isetitem(place, durations[str(label)].to_numpy())
+            frame.isetitem(place, table[str(label)].cast(durations[str(label)]).to_numpy())
     return frame
 
 
-def _durations(pieces: list[Any]) -> dict[str, Any]:
-    """The columns that any piece has as categories of durations. PyArrow reads those as bare counts, each in its piece's unit."""
-    units = [_hidden_units(piece) for piece in pieces]
-    columns = {}
-    for name in {name for it in units for name in it}:
-        parts = []
-        for piece, hidden in zip(pieces, units, strict=True):
-            part = pyarrow.parquet.ParquetFile(piece).read([name])
-            if name not in hidden and name in part.column_names and part[name].null_count == len(part):
-                part = pyarrow.table({name: pyarrow.nulls(len(part))})
-            parts.append(pyarrow.table({name: part[name].cast(hidden[name])}) if name in hidden else part)
-        columns[name] = pyarrow.concat_tables(parts, promote_options="permissive")[name]
-    return columns
+def has_geometry(path: str) -> bool:
+    try:
+        return b"geo" in (pyarrow.parquet.read_metadata(path).metadata or {})
+    except (pyarrow.ArrowException, OSError, UnicodeError):
+        # The cluster says what is wrong with it.
+        return False
+
+
+def joined_points(paths: list[str]) -> pd.DataFrame:
+    """GeoParquet files as one table. Each is read by its own types."""
+    pieces = [read_parquet(path) for path in paths]
+    numbers = [set(piece.select_dtypes("number")) for piece in pieces]
+    for path, piece, own in zip(paths, pieces, numbers, strict=True):
+        if getattr(piece, "crs", None) != getattr(pieces[0], "crs", None):
+            raise InvalidInput(f"{path} has another coordinate system than {paths[0]}; reproject one of them")
+        if other := (own ^ numbers[0]) & set(piece.dropna(axis=1, how="all")) & set(pieces[0].dropna(axis=1, how="all")):
+            raise InvalidInput(f"{path}: its column {other.pop()!r} has another type than in another file; write all the files alike")
+    frame: pd.DataFrame = pd.concat(pieces, ignore_index=True)
+    # A partitioned table has further columns in the names of its folders.
+    whole = pyarrow.dataset.dataset(paths, partitioning="hive")
+    parted = [name for name in whole.schema.names if name not in frame and f"/{name}=" in paths[0]]
+    return frame.assign(**whole.to_table(parted, use_threads=False).to_pydict())
 
 
 def _hidden_units(piece: Any) -> dict[str, Any]:
-    """They are only in PyArrow's own copy of the schema."""
+    """Of categories of durations, which PyArrow reads as bare counts. They are only in its own copy of the schema."""
     stored = (pyarrow.parquet.read_metadata(piece).metadata or {}).get(b"ARROW:schema")
     schema = pyarrow.ipc.read_schema(pyarrow.py_buffer(base64.b64decode(stored))) if stored else []
     categories = {field.name: field.type.value_type for field in schema if pyarrow.types.is_dictionary(field.type)}

@@ -4,6 +4,7 @@ xarray carries a layer's nodata, scale and valid range through arithmetic, so no
 They can therefore have a layer refused, and never change a number. Only `decoding` applies them, to a file.
 """
 
+import re
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
@@ -67,6 +68,17 @@ def with_usual_axes(raster: Any) -> Any:
             if x in told and y in told and not set(names) & {*raster.coords, *getattr(raster, "data_vars", ())}:
                 return raster.rename({told[x]: names[0], told[y]: names[1]})
     return raster
+
+
+def marked_degrees(raster: Any) -> dict[str, Any]:
+    """The variables beside its axes that CF's attributes call its longitudes and latitudes, as `lon` and `lat`."""
+    found = {}
+    for name, standard, unit in ("lon", "longitude", "degrees?_?e(ast)?"), ("lat", "latitude", "degrees?_?n(orth)?"):
+        for own, it in raster.variables.items():
+            is_marked = it.attrs.get("standard_name") == standard or re.fullmatch(unit, str(it.attrs.get("units")).lower())
+            if is_marked and it.ndim and own not in raster.dims:
+                found[name] = it
+    return found if len(found) == 2 else {}
 
 
 def stated(about: Mapping[str, Any], *keys: str) -> NDArray[np.float64]:

@@ -106,8 +106,8 @@ class Model:
         cluster: By default the one in $CHOLLA_SERVER, or else one started on this machine.
     """
 
-    # The user's whole table and the rows that were kept of it. It is neither saved nor pickled.
-    _table: tuple[Source, NDArray[np.bool_]] | None = None
+    # The user's whole table and the row of it that each value is from. It is neither saved nor pickled.
+    _table: tuple[Source, NDArray[np.intp]] | None = None
     # Whether the rows' index is the user's own.
     _is_indexed = False
 
@@ -147,27 +147,27 @@ class Model:
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
         axes = coordinates.values() if isinstance(coordinates, Mapping) else () if coordinates is None else coordinates
         expected = [*listed, *axes, *str(time or "time").split(","), replicate, noise, effects, nugget_by]
-        options, pollutant = options_of(missing, reading), None
+        options, pollutant, pair = options_of(missing, reading), None, value if isinstance(value, list) else []
         if isinstance(value, list):
             if nugget_by is not None:
                 raise errors.InvalidInput("each of two pollutants has its own nugget; drop `nugget_by`")
-            source = pollutants.read(data, Reader(cluster, options), expected, value, listed)
+            source = sources.read(data, Reader(cluster, options), [*pair, *expected])
             value = pollutants.formula(listed, intercept)
-            pollutant, covariance, covariates, listed, intercept = pollutants.COLUMN, f"{covariance},bivariate", (), [], True
+            pollutant, covariance, covariates, intercept = pollutants.COLUMN, f"{covariance},bivariate", (), True
         elif "bivariate" in covariance:
             raise errors.InvalidInput("give the two pollutants as a list in `value`, and drop `bivariate`")
         else:
             source = sources.read(data, Reader(cluster, options), [*names_in("value" if value is None else value), *expected])
         if isinstance(value, str) and "~" in value and value not in source.frame:
             value, effects = split(value, effects)
-        terms = choose_terms(source, value, covariates, intercept)
+        terms = choose_terms(pollutants.header(source, pair, listed) if pair else source, value, covariates, intercept)
         has_time = any(name in covariance for name in IN_TIME)
         if time is not None and not has_time:
             raise errors.InvalidInput(f"only a covariance of {IN_TIME} reads times; add one, or drop `time`")
         marks = Marks((time or "time") if has_time else None, replicate, noise, source.is_file)
         marks = replace(marks, effects=None if effects in RESERVED else effects, nugget_by=nugget_by, pollutant=pollutant)
         with naming_rows(source.is_counted):
-            prepared, kept = prepare(source, terms, marks, drop_missing, names=coordinates, geographic=geographic, crs=crs)
+            prepared, kept, dropped = prepare(source, terms, marks, drop_missing, pair, names=coordinates, geographic=geographic, crs=crs)
         source.print_ranges(prepared.frame.columns)
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
         self._is_indexed = isinstance(data, pd.DataFrame)
@@ -175,7 +175,7 @@ class Model:
         further = {"transform": transform, "nuggets": len(marks.nugget_levels(prepared.frame))}
         besides = f"?{query}" if (query := urlencode({name: it for name, it in further.items() if it})) else ""
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}{besides}")
-        value, dropped = terms.response[0] if value is None else value, len(kept) - len(prepared.frame)
+        value, listed = terms.response[0] if value is None else value, [] if pair else listed
         centre = None if centre is None else [float(degrees) for degrees in centre]
         spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects, transform, options)
         self._set_up(prepared, spec, cluster)
@@ -219,8 +219,8 @@ class Model:
         """The cluster counts only the rows that were kept. Its refusal gets the user's own."""
         if "error" not in json:
             return json
-        rows = np.flatnonzero(self._table[1]) + 1 if self._table else range(1, self.n + 1)
-        message = re.sub(r"(?<=data row )\d+", lambda it: str(rows[int(it[0]) - 1]), json["error"]["message"])
+        rows = self._table[1] + 1 if self._table else range(1, self.n + 1)
+        message = re.sub(r"(?<=data row )\d+|(?<=row )\d+(?=: the value )", lambda it: str(rows[int(it[0]) - 1]), json["error"]["message"])
         raise errors.from_json(json["error"] | {"message": message})
 
     @property
@@ -330,7 +330,7 @@ class Model:
         request = self._request(parameters, self.precision) | {"gradient": gradient}
         [json] = self._with_data(lambda it: it.series.run([request], 1, progress))
         self._raise_if_failed(json)
-        names = list(self.covariance.parameters(parameters)._fields)
+        names = list(self._parameters(parameters)._fields)
         return Evaluation(
             parameters=Parameters(**json["parameters"]),
             **{name: json[name] for name in ("loglik", "logdet", "quadratic", "error_bound")},
@@ -380,7 +380,7 @@ class Model:
 
     def _batch(self, points: Any) -> list[Any]:
         rows = (row for _, row in points.iterrows()) if isinstance(points, pd.DataFrame) else points
-        return [self.covariance.parameters(point) for point in rows]
+        return [self._parameters(point) for point in rows]
 
     def _side_by_side(self, batch: list[Any], more: dict[str, Any], progress: bool | None) -> list[tuple[int, Any]]:
         """The evaluation of each point that has a likelihood, with its place in the batch."""
@@ -639,13 +639,17 @@ class Model:
                     raise errors.InvalidInput("give the groups as a list with a label for each row, or as a DataArray")
                 layers.check_layout(groups, self._table[0].raster, self._table[0].is_transposed)
             labels = cells_at(groups, self._data.sites, self._data.axes.has_roles) if is_raster else groups
+            if self._data.marks.pollutant and not is_raster:
+                if self._table is None:
+                    raise errors.InvalidInput("a saved model of two pollutants cannot match labels with its rows; make the model again")
+                return pollutants.by_value(labels, self._data.sites.index, self._table[1], self._is_indexed, self.dropped)
             return by_row(labels, self._data.sites.index, self._is_indexed, self.dropped)
         if self._table is None:
             if groups not in self._data.frame:
                 raise errors.InvalidInput(f"a saved model lacks the column {groups!r}; give a label for each row")
             return self._data.frame[groups]
         source, kept = self._table
-        return cells.of_data(source, [(groups, {cells.Use.FACTOR})])[0][kept]
+        return cells.of_data(source, [(groups, {cells.Use.FACTOR})])[0].iloc[kept]
 
     def grid(self, size: int | tuple[int, int] = 100, bounds: Sequence[float] | None = None) -> pd.DataFrame:
         """A regular grid in the first two coordinates, over the data or over (x0, x1, y0, y1).
@@ -675,8 +679,22 @@ class Model:
             style,
         )
 
+    def _parameters(self, point: Point) -> Parameters:
+        """A fit's nuggets follow their labels, which these rows may have fewer of."""
+        levels = point._levels if isinstance(point, Parameters) and self._data.marks.nugget_by is not None else ()
+        if isinstance(point, Parameters) and levels and (own := self.nugget_levels) != list(levels):
+            values = point._asdict()
+            names = ["nugget", *(f"nugget{nth + 1}" for nth in range(1, max(len(levels), len(own))))]
+            nuggets = [values.pop(name) for name in names[: len(levels)]]
+            for name, level, place in zip(names, own, Reader(self.cluster, self._spec.reading or {}).places(own, levels), strict=False):
+                if place < 0:
+                    raise errors.InvalidInput(f"the fit has no nugget for {level!r}, only for {list(levels)}; drop those rows, or fit again")
+                values[name] = nuggets[place]
+            point = values
+        return self.covariance.parameters(point)
+
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
-        point = {"covariance": self.covariance.name, "parameters": self.covariance.parameters(parameters)._asdict()}
+        point = {"covariance": self.covariance.name, "parameters": self._parameters(parameters)._asdict()}
         point |= self._marks
         return {**point, "precision": precision, "method": self.method, "product": self.product, **self._mean}
 

@@ -3,13 +3,12 @@
 import json
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import islice
 from numbers import Real
 from typing import Any, TypeAlias
 
 import numpy as np
 
-from .bodies import WRITE_BYTES, Body, OnDisk
+from .bodies import Body, OnDisk
 from .cluster import Cluster, default_cluster
 from .errors import InvalidInput, Unavailable
 
@@ -54,13 +53,18 @@ class Reader:
 
     def header(self, file: File) -> tuple[list[str], str | None]:
         """A file's names, and what to say of a name that is not among them."""
-        pieces = (islice(Body([it]), START_BYTES // WRITE_BYTES) for it in file.contents)
-        starts = replace(file, contents=list(map(b"".join, pieces)))
+        starts = replace(file, contents=[it.start(START_BYTES) if isinstance(it, OnDisk) else it[:START_BYTES] for it in file.contents])
         try:
             answer = self.ask(starts.question, *starts.contents)
         except InvalidInput:
             answer = self.ask(file.question, *file.contents)
         return answer["header"], answer["undecoded"]
+
+    def spellings(self, header: Iterable[Any], expected: list[str]) -> dict[str, str]:
+        """The `expected` name of each column that a file's header has in another case."""
+        own = [name for name in header if isinstance(name, str)]
+        found = self.ask({"frame": {"columns": [{"name": as_text(name)} for name in own]}, "expected": expected})["header"]
+        return {name: spelt for name, spelt in zip(own, found, strict=True) if spelt != as_text(name)}
 
     def sites(
         self, header: Iterable[Any], geographic: bool | None = None, **roles: Iterable[Any]

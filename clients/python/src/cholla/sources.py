@@ -13,9 +13,9 @@ from typing import Any, TypeAlias
 import pandas as pd
 from pandas.api.types import infer_dtype
 
-from . import decoding, extras, files, systems
+from . import decoding, extras, files, systems, walk
 from .errors import InvalidInput
-from .layers import axes_of, refusal, with_usual_axes
+from .layers import axes_of, marked_degrees, refusal, with_usual_axes
 from .reader import File, Reader, as_text
 from .table import require
 
@@ -120,11 +120,12 @@ def _held(data: Any) -> Source:
 
 def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) -> Source:
     ending = ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower()
-    is_whole = ending in decoding.ENDINGS or ending in PARQUET and Path(path).is_dir()
-    several = [] if is_whole else files.named_by(path)
+    several = [] if ending in decoding.ENDINGS else walk.named_by(path)
+    names = [as_text(name) for name in expected if name is not None]
     match ending:
-        case _ if ending in PARQUET and not several:
-            frame = files.read_parquet(path)
+        case _ if ending in PARQUET and (not several or files.has_geometry(several[0])):
+            frame = files.joined_points(several) if several else files.read_parquet(path)
+            frame = frame.rename(columns=reader.spellings(frame.columns, names))
             # True and false are the same two words in every kind of file.
             words = {name: it.map(str, na_action="ignore") for name, it in frame.items() if infer_dtype(it) == "boolean"}
             for name, column in words.items():
@@ -133,7 +134,7 @@ def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) ->
         case _ if ending in decoding.ENDINGS:
             return _held(decoding.opened(path))
     contents = files.contents_of(several or [expanduser(path)])
-    file = File(contents, [as_text(name) for name in expected if name is not None], list(map(as_text, several)))
+    file = File(contents, names, list(map(as_text, several)))
     header, undecoded = reader.header(file)
     return Source(pd.DataFrame(columns=header), file=file, undecoded=undecoded)
 
@@ -187,7 +188,9 @@ def _cells(raster: Any) -> Source:
     if further_axes := set(layers.dims) - {x, y}:
         raise InvalidInput(f"the raster also varies along {further_axes.pop()!r}; choose one layer, with `.sel` or `.isel`")
     # Each cell's longitude and latitude, beside axes in another system, are columns like any other.
-    layers = layers.reset_coords([name for name in DEGREES if name in layers.coords and layers[name].ndim == 2])
+    layers = layers.reset_coords([name for name in DEGREES if name in layers.coords and name not in (x, y) and layers[name].ndim])
+    marked = {} if x in DEGREES else marked_degrees(layers)
+    layers = layers.assign({name: it for name, it in marked.items() if name not in layers.variables})
     refusals = {name: reason for name, layer in layers.items() if (reason := refusal(layer, raster.attrs))} | refusals
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
     source = _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))

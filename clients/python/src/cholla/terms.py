@@ -85,6 +85,7 @@ class Formula:
             raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: {error}") from None
         self._left, self._right = sides
         self._left_tokens = list(itertools.takewhile(lambda it: not _has_tilde(it), tokenize(text)))
+        self._right_tokens = [it.token for it in tokenize(text)][len(self._left_tokens) :]
         for name in left + right:
             if name not in columns and name not in TRANSFORMS and not hasattr(builtins, name):
                 raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: there is no {name!r}")
@@ -114,6 +115,8 @@ class Formula:
         # Formulaic takes the left side for terms too, of which `a - b` leaves `a`.
         if not of_new_sites and sum(it.kind.value != "context" for it in self._left_tokens) > 1:
             raise InvalidInput("arithmetic on the left of a formula needs `I()` around it, as in 'I(observed - forecast) ~ 1'")
+        if not of_new_sites:
+            _refuse_bare_arithmetic(self._right_tokens, {it.expr.replace(" ", "") for it in self._spec.factor_contrasts})
         for side in [self._right] if of_new_sites else [self._left, self._right]:
             if expressions := {it.expr: None for term in side for it in term.factors if it.eval_method.value == "python"}:
                 columns = dict(_widened(frame, side).reset_index(drop=True).items())
@@ -153,6 +156,17 @@ def _uses(side: Any) -> Iterator[tuple[str, Use]]:
             tree = _parsed(factor.expr)
             # `Q("a name")` by itself is a term like any other.
             yield from _names(tree, Use.TERM if _callee(tree) == "Q" else Use.OPERAND)
+
+
+def _refuse_bare_arithmetic(tokens: list[str], factors: set[str]) -> None:
+    """Between terms, a power crosses those of a sum, and `/` nests within a factor. Anywhere else they read as arithmetic."""
+    opened, operand = list[int](), list[str]()
+    for place, token in enumerate(tokens):
+        is_power = token.startswith(("^", "**")) and "." not in operand and ("+" not in operand or any(it[0].isdigit() for it in operand))
+        if is_power or (token == "/" and not any(it.replace(" ", "") in factors or it.startswith("C(") for it in operand)):
+            raise InvalidInput(f"between terms, `{token}` is no arithmetic; put that in `I()`, as in 'I(height ** 2)' or 'I(1 / height)'")
+        opened += [place] * (token == "(")
+        operand = tokens[opened.pop() : place] if token == ")" else [token]
 
 
 def _has_tilde(token: Any) -> bool:

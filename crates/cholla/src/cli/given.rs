@@ -73,15 +73,18 @@ impl GivenOptions {
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
         }
-        let SavedFit { model, columns, terms, mean } = SavedFit::read(path)?;
+        let SavedFit { model, columns, terms, mut mean } = SavedFit::read(path)?;
+        let terms = Terms { is_of_a_fit: true, ..terms };
         let covariates = Mean::model(mean.as_ref()).covariates;
         let data = Data::read(&self.data, &self.columns.or(columns), &terms, &model)?;
-        if data.covariates() != covariates {
+        if !data.has_terms_like(&covariates) {
             let found = data.covariates();
             return Err(invalid(format!(
                 "the fit has the covariates {covariates:?}, but this data gives {found:?}"
             )));
         }
+        // The coefficients are estimated again, so a factor needs them only for the levels that these rows have.
+        mean.iter_mut().for_each(|mean| mean.covariates = data.covariates());
         check_shift(&data, model.shift())?;
         Ok(Given { data, model, mean })
     }

@@ -179,6 +179,7 @@ impl MeanOptions {
             covariates: self.covariates.clone(),
             factors: self.factors.clone(),
             every_level: self.no_intercept,
+            is_of_a_fit: false,
         }
     }
 

@@ -2,6 +2,8 @@
 //!
 //! Only one is open at a time, so memory does not grow with their number.
 
+mod partitions;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -10,13 +12,17 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::Format;
 use crate::cells::labels::{folded, tidied};
-use crate::error::{InFile, excerpt, refused};
-use crate::part::{Heading, Part, Sink};
+use crate::error::{InFile, Place, excerpt, refused};
+use crate::part::{Cells, Heading, Part, Sink};
 use crate::source::Cursor;
 use crate::{Allowance, Error, Interface, Options, Result, Storage};
 
+/// No file system has a longer path. The limit bounds the columns that the names of folders can add.
+const LONGEST_PATH: usize = 16 << 10;
+
 pub struct Many {
-    files: Vec<(Arc<str>, Cursor)>,
+    /// Each with its path.
+    files: Vec<(String, Cursor)>,
     expected: Vec<String>,
     options: Options,
     interface: Interface,
@@ -35,8 +41,11 @@ pub fn open(
     interface: Interface,
     allowance: &Allowance,
 ) -> Result<(Format, Vec<Heading>)> {
+    if files.iter().any(|(path, _)| path.len() > LONGEST_PATH) {
+        return Err(refused(format!("a file's name may have {LONGEST_PATH} bytes; shorten it")));
+    }
     let mut many = Many {
-        files: files.into_iter().map(|(name, file)| (excerpt(&name, 300).into(), file)).collect(),
+        files,
         expected: expected.to_vec(),
         options: options.clone(),
         interface,
@@ -47,7 +56,7 @@ pub fn open(
     };
     let mut known = HashSet::new();
     for nth in 0..many.files.len() {
-        let (format, header) = many.open_one(nth, &allowance.rest())?;
+        let (format, header, _) = many.open_one(nth, &allowance.rest())?;
         many.marks = [0, 1].map(|mark| many.marks[mark].max(format.marks()[mark]));
         many.spares_the_comma &= format.spares_the_comma();
         let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
@@ -72,9 +81,10 @@ pub fn open(
 impl Many {
     pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
         let (mut files, mut rows, mut units) = (Vec::new(), 0, HashMap::new());
-        for (nth, (name, _)) in self.files.iter().enumerate() {
+        for (nth, (path, _)) in self.files.iter().enumerate() {
+            let name = &shown(path);
             let allowance = allowance.rest();
-            let (format, header) = self.open_one(nth, &allowance)?;
+            let (format, header, constants) = self.open_one(nth, &allowance)?;
             let [points, commas] = format.marks();
             let shows = [
                 points > 0 && commas == 0 || !format.spares_the_comma() && commas < 2,
@@ -91,7 +101,7 @@ impl Many {
                 let Some(unit) = text.units.get(own).map(tidied).filter(|unit| !unit.is_empty()) else {
                     continue;
                 };
-                let (first, other) = units.entry(place).or_insert_with(|| (unit.clone(), name));
+                let (first, other) = units.entry(place).or_insert_with(|| (unit.clone(), name.clone()));
                 if first.nfkc().ne(unit.nfkc()) {
                     let column = self.interface.column(&self.header[place].name);
                     let [unit, first] = [&unit, &*first].map(|unit| self.interface.cell(unit));
@@ -101,7 +111,17 @@ impl Many {
                 }
             }
             let mut stopped = None;
-            let scanned = format.scan(&own, &allowance, &mut |part| {
+            let width = header.len() - constants.len();
+            let stored = Vec::from_iter(own.iter().copied().filter(|&place| place < width));
+            let scanned = format.scan(&stored, &allowance, &mut |mut part| {
+                let room = allowance.rest();
+                for (column, &place) in own.iter().enumerate().filter(|(_, place)| **place >= width) {
+                    let (cell, mut cells) = (&constants[place - width], Cells::text());
+                    room.take((4 * part.rows * (cell.len() + 4)) as u64)?;
+                    let first = Place { row: part.before + 1, line: None };
+                    (0..part.rows).try_for_each(|_| cells.push(cell, first, place).map(drop))?;
+                    part.columns.insert(column, cells);
+                }
                 rows += part.rows;
                 let part = Part { before: file.before + part.before, file: Some(file.clone()), ..part };
                 sink(part).inspect_err(|error| stopped = Some(error.clone()))
@@ -119,10 +139,19 @@ impl Many {
         files[..files.partition_point(|file| file.before < row)].last().cloned()
     }
 
-    fn open_one(&self, nth: usize, allowance: &Allowance) -> Result<(Format, Vec<Heading>)> {
-        let (name, file) = &self.files[nth];
-        Format::open(file.clone(), &self.expected, &self.options, self.interface, allowance)
-            .map_err(|it| named(name, it))
+    /// The header ends with any columns that the file has only in its path. Their cells come last.
+    fn open_one(&self, nth: usize, allowance: &Allowance) -> Result<(Format, Vec<Heading>, Vec<String>)> {
+        let ((path, file), mut constants) = (&self.files[nth], Vec::new());
+        let (format, mut header) =
+            Format::open(file.clone(), &self.expected, &self.options, self.interface, allowance)
+                .map_err(|it| named(&shown(path), it))?;
+        for (name, cell) in partitions::on_path(path).filter(|_| matches!(format, Format::Parquet(_))) {
+            if header.iter().all(|it| !it.name.eq_ignore_ascii_case(&name)) {
+                header.push(Heading { name, storage: Storage::Untyped });
+                constants.push(cell);
+            }
+        }
+        Ok((format, header, constants))
     }
 
     /// Where a file with this `header` has the table's column at a `place`.
@@ -154,6 +183,10 @@ fn find(header: &[Heading], name: &str) -> Option<usize> {
 
 fn alike(name: &str) -> String {
     folded(&tidied(name))
+}
+
+fn shown(path: &str) -> Arc<str> {
+    excerpt(path, 300).into()
 }
 
 fn named(file: &str, error: Error) -> Error {

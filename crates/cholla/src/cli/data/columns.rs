@@ -22,7 +22,7 @@ pub struct Column {
     /// What is asked of the user's file.
     pub wanted: Wanted,
     /// Its name for the cluster.
-    name: String,
+    pub name: String,
     kind: Kind,
     /// Whether new sites may have labels that the data lacks.
     is_open: bool,
@@ -101,7 +101,12 @@ impl Column {
 
     /// Takes its kind, and any levels, from the data's complete rows. In a mean that has no constant term so far, each
     /// level of a factor gets a coefficient.
-    pub fn learn(&mut self, cells: &Cells, has_constant: &mut bool) -> Result<(), Error> {
+    pub fn learn(
+        &mut self,
+        cells: &Cells,
+        has_constant: &mut bool,
+        terms: &super::Terms,
+    ) -> Result<(), Error> {
         let is_dated = matches!(cells.holds, Holds::Moments { .. });
         let Some(levels) = cells.levels_in_use() else {
             match self.wanted.uses[0] {
@@ -124,7 +129,7 @@ impl Column {
         }
         let [least, most] = [1, MAX_COVARIATES].map(|count| count + usize::from(*has_constant));
         let (name, count) = (self.source().to_owned(), levels.spellings.len());
-        if !(least..=most).contains(&count) {
+        if count > most || count < least && !terms.is_of_a_fit {
             return Err(invalid(format!(
                 "a factor needs {least} to {most} levels, and `{name}` has {count}; drop it"
             )));

@@ -1,7 +1,9 @@
 //! The user's file, and the flags that say how to read it. The crate `table` has the rules.
 
+mod walk;
+
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use api::{Error, invalid};
@@ -9,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use table::{Allowance, Dates, Decimal, Holds, Interface, Levels, Request, Source, Spelling, Storage, Table};
 
+use self::walk::{Closed, files_named_by};
 use super::outgoing::{MOST_HELD, Outgoing, Unchanged};
 use crate::cli::cannot;
 use crate::cli::output::{count, note};
@@ -87,7 +90,7 @@ impl File {
             }
             Some(paths) => {
                 note(format_args!("Reading {}", count(paths.len() as u64, "file")));
-                let files = paths.iter().map(|path| Ok((path.display().to_string(), open(path)?)));
+                let files = paths.iter().map(|path| Ok((path.display().to_string(), one_of_many(path)?)));
                 let files = files.collect::<Result<_, Error>>()?;
                 (None, Table::open_many(files, expected, options, Interface::Shell, Allowance::unlimited()))
             }
@@ -144,29 +147,10 @@ fn open(path: &Path) -> Result<Arc<dyn Source>, Error> {
     open().map_err(cannot(format!("read {}", path.display())))
 }
 
-/// The files in and below a folder, or those that match a glob, in the order of their paths. Nothing for any other path.
-/// Hidden files are passed over, and in a folder so are marks such as `_SUCCESS`.
-fn files_named_by(path: &Path) -> Result<Option<Vec<PathBuf>>, Error> {
-    let text = path.to_string_lossy();
-    let pattern = match path.exists() {
-        true if path.is_dir() => format!("{}/**/*", glob::Pattern::escape(&text)),
-        false if text.contains(['*', '?', '[']) => text.to_string(),
-        _ => return Ok(None),
-    };
-    let options = glob::MatchOptions { require_literal_leading_dot: true, ..glob::MatchOptions::new() };
-    let found = glob::glob_with(&pattern, options).map_err(|error| invalid(format!("in {text}: {error}")))?;
-    let mut paths: Vec<PathBuf> = found.collect::<Result<_, _>>().map_err(invalid)?;
-    let is_mark = |found: &Path| {
-        found
-            .strip_prefix(path)
-            .is_ok_and(|rest| rest.iter().any(|name| name.as_encoded_bytes().starts_with(b"_")))
-    };
-    paths.retain(|found| !found.is_dir() && !is_mark(found));
-    paths.sort_by(|a, b| a.as_os_str().cmp(b.as_os_str()));
-    if paths.is_empty() {
-        Err(invalid(format!("cannot read {text}: it has no files")))
-    } else {
-        Ok(Some(paths))
+fn one_of_many(path: &Path) -> Result<Arc<dyn Source>, Error> {
+    match path.metadata() {
+        Ok(about) if about.is_file() => Ok(Arc::new(Closed { path: path.into(), about })),
+        _ => open(path),
     }
 }
 

@@ -109,6 +109,9 @@ pub struct Terms {
     /// Whether the first factor has a coefficient for each level, as it must in a mean with no constant term.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub every_level: bool,
+    /// Whether a saved fit has them. Later rows may then have only one level of a factor.
+    #[serde(skip)]
+    pub is_of_a_fit: bool,
 }
 
 /// Measurements that are ready for the cluster.
@@ -160,7 +163,7 @@ impl Data {
         columns
             .iter_mut()
             .zip(&cells)
-            .try_for_each(|(column, cells)| column.learn(cells, &mut has_constant))?;
+            .try_for_each(|(column, cells)| column.learn(cells, &mut has_constant, terms))?;
         name_apart(&mut columns);
         rows.report.iter().for_each(note);
         for (column, level) in
@@ -250,6 +253,11 @@ impl Data {
             .flat_map(Column::names)
             .chain(self.pollutants.iter().flat_map(Pollutants::terms))
             .collect()
+    }
+
+    /// Whether each term is a number here just if it was one in a fit that had these `covariates`.
+    pub fn has_terms_like(&self, covariates: &[String]) -> bool {
+        self.terms.iter().all(|term| term.is_factor() != covariates.contains(&term.name))
     }
 
     /// The user's names for the two pollutants, if `--value` has two.

@@ -17,7 +17,7 @@ impl Data {
     /// New sites, from a file with the same coordinates and covariates. It need not have those that are `given`, by
     /// one row for all sites.
     pub fn new_sites(&self, path: &Path, given: &Columns) -> Result<(Columns, Rows), Error> {
-        let is_open = |column: &&Column| !is_among(column, given);
+        let is_open = |column: &&Column| column.names().is_empty() || !is_among(column, given);
         let mut columns = Vec::from_iter(self.needed().filter(is_open).cloned());
         let wanted = columns.iter().chain(self.optional()).map(|column| &column.wanted);
         let expected = wanted.flat_map(|it| [Some(it.name.clone()), it.clock.clone()]).flatten();
@@ -84,11 +84,13 @@ impl Data {
     }
 
     fn needed(&self) -> impl Iterator<Item = &Column> {
-        self.axes.iter().chain(&self.beside).chain(&self.terms)
+        self.axes.iter().chain(&self.beside).chain(&self.terms).filter(|it| !it.names().is_empty())
     }
 
     fn optional(&self) -> impl Iterator<Item = &Column> {
-        self.effects.iter().chain(self.pollutants.as_ref().map(|it| &it.column))
+        // A factor with one level has no coefficient, but new sites must not ask for another level.
+        let lone = self.terms.iter().filter(|it| it.names().is_empty());
+        self.effects.iter().chain(self.pollutants.as_ref().map(|it| &it.column)).chain(lone)
     }
 
     /// With the cells that are `given` for all sites, and the terms of a second pollutant.
