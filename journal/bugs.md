@@ -72,6 +72,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Lost data
 
+- [Acknowledged files were lost, and full disks stopped the cluster](bug-files-not-kept.md)
+- [Commands destroyed files that they were not told to](bug-commands-destroy-other-files.md)
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)
 - [Former voters brought an old ledger back (open in part)](bug-former-voters.md)
 - [One empty disk founded a second cluster](bug-second-founding.md)
@@ -220,6 +222,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Hangs and losses
 
+- [One half-broken node or link stopped the work](bug-half-broken-nodes.md)
 - [A message that was too long was dropped, and asked for again for ever](bug-long-messages.md)
 - [Sound nodes were evicted, because heartbeats waited for arithmetic](bug-frozen-heartbeats.md)
 - [A sick node was never counted as lost](bug-sick-nodes.md)
@@ -249,12 +252,18 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A map that ended without a quorum was failed](bug-map-in-an-outage.md)
 - [A node that doubted its seeds was given work, and never did it](bug-enrolled-in-doubt.md)
 - [An outage is reported as faulty memory](bug-outage-taken-for-damage.md)
+- [A node that nobody can call stops the work](bug-closed-port.md)
+- [A stalled log hangs evaluations](bug-stalled-log.md)
+- [A voter on a slow link never catches up](bug-slow-voter.md)
+- [One cut link stops a large evaluation in a gang of two](bug-cut-in-a-gang-of-two.md)
+- [A loss half way through an upgrade gets no heir](bug-no-heir-amid-an-upgrade.md)
 - [An upgrade priced unfinished work by its rows](bug-priced-anew.md)
 - [A stalled fit did not say what it waited for](bug-silent-fit.md)
 - [Python and R did not say what a fit waits for](bug-clients-hide-a-wait.md)
 
 ### Memory and sharing
 
+- [Small tables aborted a node, or took its memory](bug-tables-take-nodes-down.md)
 - [A node passed its cgroup's limit before it stopped an evaluation](bug-overstated-memory.md)
 - [Work passed `--memory` within a task, and the wrong run was blamed](bug-memory-within-a-task.md)
 - [Deleted datasets filled every voter for good (open in part)](bug-deleted-datasets-stay-in-the-ledger.md)

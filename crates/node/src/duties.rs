@@ -2,18 +2,21 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Duty, Event};
+use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
-use ledger::{Assignments, Caller, Dataset, Digest, FitId, Role, Run, RunId};
+use ledger::{Assignments, Caller, Digest, FitId, Role, Run, RunId};
 use likelihood::{Answer, Verdict};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
+use transport::spawn_vital;
 
 use super::blocking::StopWhenDropped;
 use super::datasets::{OVERRUN, overrun};
@@ -23,9 +26,7 @@ use super::preparing;
 use super::{Node, blocking, driver, maps, records};
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
-const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
-const LACKS_AT_ONCE: usize = 16;
 /// For each loss, one member may do the lost one's part besides its own, and again whatever that one had been sent.
 const PARTS_FOR_A_LOSS: f64 = 2.0;
 /// A gang spends at least this share of its limit before its members add up their times again.
@@ -41,7 +42,6 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
         prepared,
         runs: Tasks(HashMap::new()),
         repairs: Tasks(HashMap::new()),
-        lacking: Arc::new(Semaphore::new(LACKS_AT_ONCE)),
         drivers: Tasks(HashMap::new()),
     };
     let mut reports = JoinSet::new();
@@ -56,9 +56,9 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
                     break;
                 }
                 event = events.recv() => match event {
-                    Some(Event::Ended { run, output }) => drop(reports.spawn(report(node.clone(), run, *output))),
+                    Some(Event::Ended { run, output }) => drop(reports.spawn(or_refuse(&node, run, report(node.clone(), run, *output)))),
                     Some(Event::Unreachable { run, peer }) => node.ledger.complain(run, peer),
-                    Some(Event::Undeliverable { run, why }) => drop(reports.spawn(unstick(node.clone(), run, why))),
+                    Some(Event::Undeliverable { run, why }) => drop(reports.spawn(or_refuse(&node, run, unstick(node.clone(), run, why)))),
                     None => return,
                 },
                 Some(_) = reports.join_next() => {}
@@ -77,8 +77,6 @@ struct Duties {
     prepared: mpsc::Sender<(RunId, Handover)>,
     runs: Tasks<RunId>,
     repairs: Tasks<Digest>,
-    /// Turns at telling the ledger that a copy is still lacking.
-    lacking: Arc<Semaphore>,
     drivers: Tasks<FitId>,
 }
 
@@ -93,13 +91,10 @@ impl Duties {
         node.ledger.report_preparing(
             assigned.runs.iter().map(|run| run.run).filter(|run| !self.ready.contains_key(run)),
         );
-        self.runs.keep(
-            assigned
-                .runs
-                .iter()
-                .map(|run| (run.run, attend(node.clone(), run.clone(), self.prepared.clone()))),
-        );
-        let repair = |hash| (hash, repair(node.clone(), hash, self.lacking.clone()));
+        let attend =
+            |run: &Run| or_refuse(node, run.run, attend(node.clone(), run.clone(), self.prepared.clone()));
+        self.runs.keep(assigned.runs.iter().map(|run| (run.run, attend(run))));
+        let repair = |hash| (hash, node.datasets.clone().repair(hash, node.dataset_patience / 2));
         self.repairs.keep(assigned.fetches.iter().map(|wanted| repair(wanted.hash)));
         self.drivers
             .keep(assigned.drives.iter().map(|drive| (drive.fit, driver::run(node.clone(), drive.clone()))));
@@ -117,9 +112,25 @@ impl<K: Eq + Hash> Tasks<K> {
             let running = before.remove(&key).filter(|task| !task.is_finished());
             self.0
                 .entry(key)
-                .or_insert_with(|| running.unwrap_or_else(|| AbortOnDropHandle::new(tokio::spawn(task))));
+                .or_insert_with(|| running.unwrap_or_else(|| AbortOnDropHandle::new(spawn_vital(task))));
         }
     }
+}
+
+/// Does some `work` for a run, and refuses the run if that panics. Otherwise the run would never get a verdict, or would
+/// take down one node after another.
+fn or_refuse<F: Future<Output = ()>>(
+    node: &Arc<Node>,
+    run: RunId,
+    work: F,
+) -> impl Future<Output = ()> + use<F> {
+    let node = node.clone();
+    AssertUnwindSafe(work).catch_unwind().map(move |ended| {
+        if ended.is_err() {
+            let why = likelihood::Refusal::Bug("a node's work on it panicked; see its log".into());
+            refuse(&node, run, &api::Error::new(api::Code::Internal, why));
+        }
+    })
 }
 
 /// Replaces an attempt that another build stored by this build's first attempt at the same request.
@@ -274,40 +285,6 @@ async fn await_quorum(node: &Node, fit: FitId) -> bool {
     was_away
 }
 
-/// Makes the copy that the ledger wants here. Stopped when it is no longer wanted. A node that has just started has
-/// one of these for each of its files, so it must be small while it waits.
-async fn repair(node: Arc<Node>, hash: Digest, lacking: Arc<Semaphore>) {
-    let wanted = || -> Option<Dataset> {
-        node.ledger.assignments().borrow().fetches.iter().find(|dataset| dataset.hash == hash).cloned()
-    };
-    let copying = async {
-        while let Some(dataset) = wanted() {
-            if let Err(error) = node.datasets.hold(&dataset).await {
-                tracing::warn!(dataset = dataset.id, %error, "cannot make a copy yet");
-            }
-            sleep(REPAIR_PAUSE).await;
-        }
-    };
-    // By the clock, because a disk or a transfer may hang rather than fail. Once for each incarnation.
-    let owning_up = async {
-        let mut told = None;
-        loop {
-            sleep(node.dataset_patience / 2).await;
-            let me = Some(node.endpoint.me());
-            if told != me
-                && let Ok(_turn) = lacking.acquire().await
-                && Box::pin(node.ledger.lacks(hash)).await.is_ok()
-            {
-                told = me;
-            }
-        }
-    };
-    tokio::select! {
-        () = copying => {}
-        () = owning_up => {}
-    }
-}
-
 fn refuse(node: &Node, run: RunId, error: &api::Error) {
     tracing::warn!(run, %error, "refusing a run");
     hand_in(node, run, records::refusal(error));
@@ -315,7 +292,7 @@ fn refuse(node: &Node, run: RunId, error: &api::Error) {
 
 fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
     let ledger = node.ledger.clone();
-    tokio::spawn(async move { ledger.report(run, verdict).await });
+    spawn_vital(async move { ledger.report(run, verdict).await });
 }
 
 async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use table::{Allowance, Dates, Decimal, Holds, Interface, Levels, Request, Source, Spelling, Storage, Table};
 
-use self::walk::{Closed, files_named_by};
+use self::walk::Closed;
+pub use self::walk::files_named_by;
 use super::outgoing::{MOST_HELD, Outgoing, Unchanged};
 use crate::cli::cannot;
 use crate::cli::output::{count, note};
