@@ -85,7 +85,8 @@ impl GivenOptions {
         let SavedFit { model, columns, terms, mut mean } = SavedFit::read(path)?;
         let terms = Terms { is_of_a_fit: true, ..terms };
         let covariates = Mean::model(mean.as_ref()).covariates;
-        let data = Data::read(&self.data, &self.columns.or(columns), &terms, &model)?;
+        let data = Data::read(&self.data, &self.columns.or(columns.clone()), &terms, &model)?;
+        data.check_times(columns.dated)?;
         if !data.has_terms_like(&covariates) {
             let found = data.covariates();
             return Err(invalid(format!(
