@@ -315,6 +315,32 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Polygons change the size of a GeoTIFF's cells](bug-polygons-change-the-size-of-a-geotiffs-cells.md)
 - [Regions beside a map ignore the number of draws](bug-regions-beside-a-map-ignore-the-number-of-draws.md)
 - [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
+- [A file name in Latin-1 crashes the shell](bug-a-file-name-in-latin1-crashes-the-shell.md)
+- [A linked folder is read twice](bug-a-linked-folder-is-read-twice.md)
+- [A partitioned number becomes a factor](bug-a-partitioned-number-becomes-a-factor.md)
+- [A result that is cut short is taken for whole](bug-a-result-that-is-cut-short-is-taken-for-whole.md)
+- [A saved fit cannot map rows that lack a kind of sensor](bug-a-saved-fit-cannot-map-rows-that-lack-a-kind-of-sensor.md)
+- [A value without a logarithm is blamed on a sound row](bug-a-value-without-a-logarithm-is-blamed-on-a-sound-row.md)
+- [An ASCII grid is read in single precision](bug-an-ascii-grid-is-read-in-single-precision.md)
+- [Cell numbers beside other names for degrees give a flat map](bug-cell-numbers-beside-other-names-for-degrees-give-a-flat-map.md)
+- [Gaps of an ASCII grid are fitted as zero](bug-gaps-of-an-ascii-grid-are-fitted-as-zero.md)
+- [One pollutant hides the gap codes of the other](bug-one-pollutant-hides-the-gap-codes-of-the-other.md)
+- [Python drops a square that lacks its I()](bug-python-drops-a-square-that-lacks-its-i.md)
+- [Python gives a fit's nuggets to other kinds of sensor](bug-python-gives-a-fits-nuggets-to-other-kinds-of-sensor.md)
+- [Python minds the case of a Parquet header](bug-python-minds-the-case-of-a-parquet-header.md)
+- [Python passes over a folder that it may not read](bug-python-passes-over-a-folder-that-it-may-not-read.md)
+- [Python reads a Parquet folder by its first file](bug-python-reads-a-parquet-folder-by-its-first-file.md)
+- [R adds hours to dates as days](bug-r-adds-hours-to-dates-as-days.md)
+- [R drops the z of a file of two pollutants](bug-r-drops-the-z-of-a-file-of-two-pollutants.md)
+- [R fails on coordinates given by name](bug-r-fails-on-coordinates-given-by-name.md)
+- [R forgets a constant when it maps new data](bug-r-forgets-a-constant-when-it-maps-new-data.md)
+- [R leaves out a coefficient of the second pollutant](bug-r-leaves-out-a-coefficient-of-the-second-pollutant.md)
+- [R loses files of a glob with two stars](bug-r-loses-files-of-a-glob-with-two-stars.md)
+- [The shell opens all files of a folder at once](bug-the-shell-opens-all-files-of-a-folder-at-once.md)
+- [Two pollutants scramble the groups of a validation](bug-two-pollutants-scramble-the-groups-of-a-validation.md)
+- [A client holds a whole folder of daily files](bug-a-client-holds-a-whole-folder-of-daily-files.md)
+- [R updates another formula than the user's](bug-r-updates-another-formula-than-the-users.md)
+- [R cannot simulate two pollutants](bug-r-cannot-simulate-two-pollutants.md)
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)

@@ -54,12 +54,13 @@ simulate.cholla <- function(object, nsim = 1, seed = NULL, ...) {
   }
   file <- tempfile(fileext = ".csv")
   on.exit(unlink(file), add = TRUE)
-  rows <- do.call(paste, c(unname(lapply(object$spatial$columns, exact)), sep = ","))
-  writeLines(c(header_of(object$spatial), rows), file, useBytes = TRUE)
+  model <- unstacked(object$spatial)
+  rows <- do.call(paste, c(unname(lapply(model$columns, exact)), sep = ","))
+  writeLines(c(header_of(model), rows), file, useBytes = TRUE)
   flags <- c(
     like = file, missing = "none", dates = "none", draws = sprintf("%.0f", nsim), seed = sample.int(.Machine$integer.max, 1), covariance = object$covariance,
     with = paste0(names(object$parameters), "=", exact(object$parameters), collapse = ","),
-    vapply(mark_fields(object$spatial), paste, "", collapse = ",")
+    value = model$values, vapply(mark_fields(model), paste, "", collapse = ",")
   )
   draws <- with_output(c("simulate", paste0("--", chartr("_", "-", names(flags)), "=", flags)), utils::read.csv)
   draws <- as.data.frame(to_value(object, to_gaussian(object, as.matrix(draws)) + linear_mean(object)))

@@ -36,10 +36,18 @@ split_terms <- function(side) {
   list(fixed = fixed, random = c(left$random, right$random))
 }
 
-# `update()` makes its formula from the fit's terms, which lack the random one. So the saved call has that as `effects`.
+# `step()` makes its formula from the fit's terms, which lack the random one. So the saved call has that as `effects`.
 with_effects_apart <- function(called, split) {
   if (split$had_term) called[c("formula", "effects")] <- list(split$formula, split$mark)
   called
+}
+
+# The fit with that term back in its `formula`, where a change of the formula can keep, replace or drop it.
+with_random_term <- function(fit) {
+  if (!isTRUE(fit[["had_random_term"]])) return(fit)
+  fit$formula[[3]] <- bquote(.(fit$formula[[3]]) + (1 | .(fit$call$effects[[2]])))
+  fit$call$effects <- NULL
+  fit
 }
 
 # A covariance from `describe_covariance()`, with the parameter `effect_variance` if that `is_wanted`.

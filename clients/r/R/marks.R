@@ -90,11 +90,11 @@ mark_matrix <- function(columns, labels, groups = NULL, pollutants = levels(colu
       return(match(column, union(groups, column[!is.na(column)])))
     }
     if (role == "nugget_by") return(match(as_labels(column), nugget_levels(column)))
-    if (role == "pollutant") return(match(as.character(column), pollutants))
-    if (role == "replicate") {
+    if (role %in% c("replicate", "pollutant")) {
+      if (role == "pollutant") labels <- pollutants
       places <- match(if (is.character(labels)) as.character(column) else as_labels(column), labels)
       unknown <- !is.na(column) & is.na(places)
-      if (any(unknown)) invalid("the data has no replicate ", column[unknown][1])
+      if (any(unknown)) invalid("the data has no ", role, " ", column[unknown][1])
       return(places)
     }
     if (inherits(column, "POSIXt")) return(as.double(column) / 86400)

@@ -204,5 +204,21 @@ model.frame.cholla <- function(formula, ...) {
 #' @export
 model.matrix.cholla <- function(object, ...) {
   chkDots(...)
-  stats::model.matrix(object$terms, object$spatial$frame, contrasts.arg = object$spatial$contrasts)
+  design_of(object$terms, object$spatial$frame, object$spatial[["pair"]], object$spatial$contrasts)
+}
+
+#' @importFrom stats terms
+#' @export
+terms.cholla <- function(x, ...) if (is.null(x$spatial[["pair"]])) x$terms else stats::terms(x$spatial$pair$formula)
+
+#' @importFrom stats update
+#' @export
+update.cholla <- function(object, formula., ...) {
+  called <- match.call()
+  if (!missing(formula.)) {
+    object$formula <- users_formula(object$spatial)
+    if (!"effects" %in% names(called)) object <- with_random_term(object)
+  }
+  called$object <- object
+  eval(`[[<-`(called, 1, quote(stats::update.default)), parent.frame())
 }

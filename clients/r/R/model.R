@@ -37,6 +37,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   zone <- zone_of(marked[["time"]])
   groups <- unique(stats::na.omit(as_labels(marked[["effects"]])))
   kinds <- nugget_levels(marked[["nugget_by"]])
+  shown <- at_new_sites(marked[names(marked) != "effects"])
   marked <- mark_matrix(marked, replicates, groups)
   frame <- refusing(do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE)))
   for (name in names(Filter(function(it) inherits(it, "integer64"), frame))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
@@ -62,6 +63,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     model$nugget_levels <- kinds[sort(unique(numbers))]
     frame[["(marks)"]][, MARKS[["nugget_by"]]] <- match(numbers, sort(unique(numbers)))
   }
+  model$shown_marks <- lapply(shown, function(mark) unname(mark[setdiff(seq_along(mark), model$na.action)]))
   model$pair <- stacked$pair
   model$stacked <- stacked$rows
   model$is_east_first <- located$is_east_first
@@ -94,6 +96,9 @@ own_rows <- function(rows, dropped, stacked) {
   if (is.null(stacked)) rows else stacked[rows]
 }
 
+# The user's row that each value is from.
+users_rows <- function(model) own_rows(seq_along(model$columns$value), as.vector(model[["na.action"]]), model[["stacked"]])
+
 refuse_infinite <- function(variable, name, dropped, stacked) {
   for (place in if (is.numeric(variable)) utils::head(which(is.infinite(variable)), 1)) {
     row <- own_rows((place - 1) %% NROW(variable) + 1, dropped, stacked)
@@ -107,7 +112,7 @@ naming_own_rows <- function(model, result) {
     message <- conditionMessage(error)
     found <- gregexpr("(?<=data row )[0-9]+|(?<=row )[0-9]+(?=: the value )", message, perl = TRUE)
     if (found[[1]][1] < 0) return()
-    regmatches(message, found) <- list(sprintf("%.0f", own_rows(as.double(regmatches(message, found)[[1]]), as.vector(model$na.action), model[["stacked"]])))
+    regmatches(message, found) <- list(sprintf("%.0f", users_rows(model)[as.double(regmatches(message, found)[[1]])]))
     refuse(error$code, message)
   })
 }

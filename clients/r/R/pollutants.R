@@ -22,9 +22,39 @@ stack_pollutants <- function(formula, data, marks) {
   long$pollutant <- factor(rep(labels, lengths(rows)), labels)
   marks$pollutant <- stats::reformulate("pollutant", env = baseenv())
   own <- stats::delete.response(stats::terms(formula))
+  pair <- list(labels = labels, terms = own, formula = formula, rows = nrow(data))
   formula[[2]] <- quote(value)
   for (term in further_terms(own)) formula[[3]] <- call("+", formula[[3]], str2lang(term))
-  list(formula = formula, data = long, marks = marks, rows = unlist(rows), pair = list(labels = labels, terms = own))
+  list(formula = formula, data = long, marks = marks, rows = unlist(rows), pair = pair)
+}
+
+# A label for each value, from one for each of the user's rows, or for each of those that were fitted.
+by_value <- function(labels, model) {
+  if (is.null(labels) || is.null(model[["marks"]][["pollutant"]]) || sum(dim(labels) > 1) > 1) return(labels)
+  rows <- users_rows(model)
+  if (length(labels) == pair_of(model)$rows) return(labels[rows])
+  if (length(labels) != length(unique(rows))) invalid("`groups` must have a label for each of the data's ", model$pair$rows, " rows")
+  labels[match(rows, sort(unique(rows)))]
+}
+
+# Nothing for a model of one pollutant.
+pair_of <- function(model) {
+  if (is.null(model[["pair"]]) && !is.null(model[["marks"]][["pollutant"]])) {
+    invalid("an earlier version saved this fit of two pollutants without its formula and the order of its rows; fit it again")
+  }
+  model[["pair"]]
+}
+
+# As the user wrote it, but for any random term.
+users_formula <- function(model) if (is.null(pair_of(model))) stats::formula(model$terms) else model$pair$formula
+
+# The model as the program's files have it, with a column for each pollutant. Its `values` lists those.
+unstacked <- function(model) {
+  if (is.null(model[["marks"]][["pollutant"]])) return(c(model, values = "value"))
+  of <- function(nth) replace(model$columns$value, model$columns[[MARKS[["pollutant"]]]] != nth, NA)
+  model$columns[c("value", "(value)2")] <- lapply(1:2, of)
+  model$marks$pollutant <- NULL
+  c(model, values = "value,(value)2")
 }
 
 further_terms <- function(terms) c(if (attr(terms, "intercept")) "pollutant", sprintf("%s:pollutant", labels(terms)))

@@ -82,12 +82,12 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
 with_other_data <- function(fit, data, cluster) {
   old <- fit$spatial
   use_reader(cluster, old[["reading"]])
-  if (!is.null(old[["marks"]][["pollutant"]])) invalid("for two pollutants, give the new `data` to cholla(), with the parameters as `fixed`")
+  marks <- old[["marks"]][names(old[["marks"]]) != "pollutant"]
   is_geometry <- identical(old[["origin"]], "geometry")
   as_fitted <- function(formula) with_constants(formula, old[["constants"]])
   model <- new_model(
-    as_fitted(stats::formula(old$terms)), data, if (!is_geometry) as_fitted(old$coords), old$geographic, fit$reml, if (!is_geometry && !identical(old[["crs"]], "EPSG:4326")) old[["crs"]],
-    lapply(old[["marks"]], as_fitted), old[["centre"]], cluster, old[["reading"]], old[["constants"]]
+    as_fitted(users_formula(old)), data, if (!is_geometry) as_fitted(old$coords), old$geographic, fit$reml, if (!is_geometry && !identical(old[["crs"]], "EPSG:4326")) old[["crs"]],
+    lapply(marks, as_fitted), old[["centre"]], cluster, old[["reading"]], old[["constants"]]
   )
   meaning <- function(it) list(colnames(it$sites), it[["metres"]], it[["site_units"]], it[["dated"]], is.null(it[["crs"]]))
   if (!identical(meaning(model), meaning(old)) || !identical(model[["crs"]], old[["crs"]]) && as_crs(model$crs) != as_crs(old$crs)) {
@@ -116,7 +116,7 @@ with_other_data <- function(fit, data, cluster) {
 with_marks <- function(table, marks) if (length(marks)) data.frame(table, marks, check.names = FALSE) else table
 
 fitted_sites <- function(model) {
-  list(sites = model$sites, columns = model$columns[names(model$columns) != "value"], offset = offset_of(model$frame))
+  list(sites = model$sites, marks = model[["shown_marks"]], columns = model$columns[names(model$columns) != "value"], offset = offset_of(model$frame))
 }
 
 new_source <- function(model, newdata) {
@@ -275,8 +275,8 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   }
   point <- list(covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = fit$spatial[["mean"]])
   series <- open_series(cluster, upload(cluster, data, loan), loan)
-  evaluation <- run_series(cluster, series, list(c(mark_fields(fit$spatial), point, options, places)), 1, progress)[[1]]
-  found <- stop_if_failed(evaluation)$prediction
+  asked <- c(mark_fields(fit$spatial), point, options, places)
+  found <- naming_own_rows(data, stop_if_failed(run_series(cluster, series, list(asked), 1, progress)[[1]]))$prediction
   for (message in found[["warnings"]]) warning(warningCondition(message, class = "cholla_warning"))
   rows <- if (is.null(found[["file"]])) {
     data.frame(found[names(found) %in% c("mean", "variance", "lower", "upper", LOG_COLUMNS)])

@@ -13,7 +13,7 @@ APART <- 1e-9
 #'
 #' @param fit A fit from [cholla()].
 #' @param folds How many random folds; 10 by default if `groups` or `blocks` is given. They follow [set.seed()].
-#' @param groups A label for each row that was fitted. Rows with one label stay in one fold.
+#' @param groups A label for each row that was fitted; with two pollutants, for each row of the data. Rows with one label stay in one fold.
 #' @param blocks The side of the cubes that stay in one fold, in the units of the coordinates.
 #' @param level The probability of the intervals that are scored.
 #' @param cluster By default the fit's own, if this session still has it.
@@ -40,7 +40,7 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
                             progress = interactive(), screen = FALSE) {
   tail_quantiles(level)
   model <- fit$spatial
-  fold <- deal_folds(model$sites, folds, groups, blocks)
+  fold <- deal_folds(model$sites, folds, by_value(groups, model), blocks)
   if (is.null(cluster)) cluster <- recall(fit$cluster)
   screening <- if (!isFALSE(screen)) list(screen = if (isTRUE(screen)) 4 else screen)
   if (!is.null(fold) && length(screening)) invalid("`screen` leaves out each row alone, and so takes no folds")
@@ -131,7 +131,7 @@ hold_out <- function(fit, fold, cluster, progress) {
   known <- if ("noise" %in% names(fit$spatial[["marks"]])) columns[[MARKS[["noise"]]]]
   found <- data.frame(mean = numeric(length(fold)), variance = row_nuggets(fit) + if (is.null(known)) 0 else known)
   for (held in split(seq_along(fold), fold)) {
-    rest <- list(columns = lapply(columns, `[`, -held))
+    rest <- list(columns = lapply(columns, `[`, -held), stacked = users_rows(fit$spatial)[-held])
     narrow <- narrowed(fit, held)
     found[held, ] <- found[held, ] + gaussian_part(run_kriging(narrow$fit, rest, lapply(columns, `[`, held), options, cluster, progress))
     found$variance[narrow$unknown] <- Inf

@@ -26,7 +26,7 @@ cholla_regions(prediction, regions, weights = 1, limit = NULL, scale = NULL)
 
 \item{folds}{How many random folds; 10 by default if \code{groups} or \code{blocks} is given. They follow \code{\link[=set.seed]{set.seed()}}.}
 
-\item{groups}{A label for each row that was fitted. Rows with one label stay in one fold.}
+\item{groups}{A label for each row that was fitted; with two pollutants, for each row of the data. Rows with one label stay in one fold.}
 
 \item{blocks}{The side of the cubes that stay in one fold, in the units of the coordinates.}
 

@@ -1,8 +1,10 @@
 """The API's errors, one class for each kind that a caller may treat differently."""
 
 import inspect
+import re
 import warnings
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -104,3 +106,14 @@ def from_json(error: Mapping[str, Any]) -> ChollaError:
     raised = _BY_CODE.get(error["code"], ChollaError)(error["message"])
     raised.code, raised.retryable = error["code"], error["retryable"]
     return raised
+
+
+@contextmanager
+def renumbering(rows: Any) -> Iterator[None]:
+    """The cluster counts only the rows that it was sent. Its refusals get their places among all `rows`, given from 0."""
+    try:
+        yield
+    except (InvalidInput, NotPositiveDefinite) as error:
+        number = r"(?<=data row )\d+|(?<=row )\d+(?=: the value )"
+        error.args = (re.sub(number, lambda it: str(rows[int(it[0]) - 1] + 1), str(error)),)
+        raise

@@ -210,18 +210,22 @@ class Model:
 
     def _with_data(self, work: Callable[[Placement], Found]) -> Found:
         """Uploads the data again if the cluster has lost it, as one does that is restored from an earlier backup."""
-        with suppress(errors.NotFound):
+        with errors.renumbering(self._rows):
+            with suppress(errors.NotFound):
+                return work(self._placement)
+            self._placement = self._ticket.place(self.cluster, self._data.csv())
             return work(self._placement)
-        self._placement = self._ticket.place(self.cluster, self._data.csv())
-        return work(self._placement)
 
     def _raise_if_failed(self, json: Any) -> Any:
-        """The cluster counts only the rows that were kept. Its refusal gets the user's own."""
         if "error" not in json:
             return json
-        rows = self._table[1] + 1 if self._table else range(1, self.n + 1)
-        message = re.sub(r"(?<=data row )\d+|(?<=row )\d+(?=: the value )", lambda it: str(rows[int(it[0]) - 1]), json["error"]["message"])
-        raise errors.from_json(json["error"] | {"message": message})
+        with errors.renumbering(self._rows):
+            raise errors.from_json(json["error"])
+
+    @property
+    def _rows(self) -> NDArray[np.intp] | range:
+        """The user's row that each value is from."""
+        return self._table[1] if self._table else range(self.n)
 
     @property
     def cluster(self) -> Cluster:

@@ -9,7 +9,7 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from . import lognormal
-from .errors import DataWarning, InvalidInput, PredictionWarning, TooLarge, warn
+from .errors import DataWarning, InvalidInput, PredictionWarning, TooLarge, renumbering, warn
 from .files import as_csv
 from .kriging import krige
 from .placement import Placement
@@ -122,7 +122,7 @@ def hold_out(
         request = request | ({"new_replicates": True} if "replicate" in request else {})
         for fold in range(folds.max() + 1):
             narrowed, unknown = _narrowed(request, table, folds == fold)
-            with cluster.loan() as loan:
+            with cluster.loan() as loan, renumbering(np.flatnonzero(folds != fold)):
                 rest = Placement(cluster, cluster.upload(as_csv(table[folds != fold]), loan, missing="none"))
                 rows[folds == fold] = krige(rest, narrowed, table[folds == fold], progress).gaussian()
             rows[unknown, 1] = np.inf
