@@ -33,14 +33,16 @@ by_value <- function(labels, model) {
   if (is.null(labels) || is.null(model[["marks"]][["pollutant"]]) || sum(dim(labels) > 1) > 1) return(labels)
   rows <- users_rows(model)
   if (length(labels) == pair_of(model)$rows) return(labels[rows])
-  if (length(labels) != length(unique(rows))) invalid("`groups` must have a label for each of the data's ", model$pair$rows, " rows")
+  if (length(labels) != length(unique(rows))) {
+    invalid("`groups` must have a label for each of the data's ", model$pair$rows, " rows")
+  }
   labels[match(rows, sort(unique(rows)))]
 }
 
 # Nothing for a model of one pollutant.
 pair_of <- function(model) {
   if (is.null(model[["pair"]]) && !is.null(model[["marks"]][["pollutant"]])) {
-    invalid("an earlier version saved this fit of two pollutants without its formula and the order of its rows; fit it again")
+    invalid("an earlier version saved this fit of two pollutants without its formula and its rows; fit it again")
   }
   model[["pair"]]
 }

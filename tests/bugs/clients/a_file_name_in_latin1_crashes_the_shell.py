@@ -23,5 +23,5 @@ answer = json.loads(done.stdout or "{}")
 is_right = agrees(answer.get("loglik", 0), right)
 verdict(
     not is_right,
-    f"status {done.returncode}, panicked: {'panicked' in done.stderr}, log-likelihood {answer.get('loglik')}, right {right}",
+    f"status {done.returncode}, log-likelihood {answer.get('loglik')}, right {right}",
 )

@@ -16,7 +16,7 @@ from _small_panels import POINT, given, kriged, panel
 from verdict import verdict
 
 NUGGETS = {"cheap": 100.0, "mid": 25.0, "reference": 1.0}
-point = POINT | dict(zip(["nugget", "nugget2", "nugget3"], NUGGETS.values()))
+point = POINT | dict(zip(["nugget", "nugget2", "nugget3"], NUGGETS.values(), strict=True))
 rows, cells = panel(30, range(8)), pd.DataFrame({"x": [60.0, 150, 240], "y": [80.0, 200, 120], "t": 7.0})
 rows["kind"] = np.array(list(NUGGETS))[rows["station"] % 3]
 whole = rows[rows["t"] >= 5]
@@ -37,7 +37,8 @@ with node() as folder:
             unless_refused(lambda: cholla.Model(table, **options).predict(fit.parameters, cells).mean),
             r(
                 folder,
-                f"""fit <- cholla(value ~ 1, read.csv("rows.csv"), covariance = "separable", time = ~t, nugget_by = ~kind, fixed = c({fixed}))
+                f"""fit <- cholla(value ~ 1, read.csv("rows.csv"), covariance = "separable", time = ~t,
+                nugget_by = ~kind, fixed = c({fixed}))
               predict(fit, read.csv("cells.csv"), data = read.csv("{name}.csv"))$mean""",
             ),
             kriged(table, cells, table["kind"].map(NUGGETS)),

@@ -26,7 +26,8 @@ with node() as folder:
             in_shell, in_python = (int(re.search(r"row (\d+)", text)[1]) for text in (said, str(refusal)))
         in_r = r(
             folder,
-            """said <- tryCatch(cholla(value ~ 1, "rows.csv", transform = "log", fixed = c(shift = 0)), error = conditionMessage)
+            """said <- tryCatch(cholla(value ~ 1, "rows.csv", transform = "log", fixed = c(shift = 0)),
+            error = conditionMessage)
           regmatches(said, regexpr("(?<=row )[0-9]+", said, perl = TRUE))""",
         )
         return {"the shell": in_shell, "Python": in_python, "R": int(in_r[0])}

@@ -40,9 +40,10 @@ with node() as folder:
         }
         file = f"{east}{'_of_x' * are_lines}.nc"
         xarray.Dataset({"height": (("y", "x"), lon * 0)}, axes).to_netcdf(folder / file)
-        in_python = lambda: np.sort(
-            cholla.Model(folder / "data.csv").predict(PARAMETERS | {"range": 15}, folder / file).mean
-        )
+
+        def in_python():
+            return np.sort(cholla.Model(folder / "data.csv").predict(PARAMETERS | {"range": 15}, folder / file).mean)
+
         findings.means(f"{file} in Python", unless_refused(in_python), right)
         findings.means(
             f"{file} in R",

@@ -24,7 +24,10 @@ with node() as folder:
         shell("predict", folder / "data.csv", *flags)["prediction"]["mean"],
         cholla.Model(table, "value ~ (1|station)"),
     )
-    means = lambda file: unless_refused(lambda: model.predict(PARAMETERS | {"effect_variance": 9}, folder / file).mean)
+
+    def means(file):
+        return unless_refused(lambda: model.predict(PARAMETERS | {"effect_variance": 9}, folder / file).mean)
+
     assert np.allclose(means("new.csv"), right, atol=1e-4) and right[2] - right[0] > 4
     findings.means("new sites with `Station`", means("new.parquet"), right)
     for door, found in logliks(folder, "data.parquet").items():

@@ -24,7 +24,9 @@ with node() as folder:
             piece.to_parquet(folder / name / f"{nth}.parquet", index=False)
         return name
 
-    in_python = lambda name: cholla.Model(folder / name).loglik(PARAMETERS)
+    def in_python(name):
+        return cholla.Model(folder / name).loglik(PARAMETERS)
+
     assert_logliks(logliks(folder, written("doubles.parquet", table[:30], table[30:])), right)
     assert agrees(in_python(written("one_zone.parquet", points[:30], points[30:])), right)
     zones = written("two_zones.parquet", points[:30], points[30:].to_crs("EPSG:25833"))

@@ -21,7 +21,8 @@ with node() as folder:
         return r(
             folder,
             f"""d <- transform(read.csv("data.csv"), date = as.Date(date))
-          cholla_likelihood(value ~ 1, d, coords = ~ x + y, covariance = "spacetime", time = {time})(c(p, time_range = 0.5))""",
+          cholla_likelihood(value ~ 1, d, coords = ~ x + y, covariance = "spacetime",
+            time = {time})(c(p, time_range = 0.5))""",
         )
 
     assert agrees(loglik('c("date", "hour")'), right)

@@ -11,10 +11,13 @@ from verdict import verdict
 table = survey(60)
 with node() as folder:
     table.to_csv(folder / "data.csv", index=False)
-    loglik = lambda coords: r(
-        folder,
-        f'tryCatch(cholla_likelihood(value ~ 1, read.csv("data.csv"), {coords})(p), simpleError = function(...) NaN)',
-    )
+
+    def loglik(coords):
+        return r(
+            folder,
+            f'tryCatch(cholla_likelihood(value ~ 1, read.csv("data.csv"), {coords})(p), simpleError = function(...) NaN)',
+        )
+
     assert agrees(loglik('c(east = "x", north = "y")'), Dense(table).loglik)
     found = loglik('c("x", "y")')
 is_bug = found is None or not agrees(found, Dense(table).loglik)

@@ -11,7 +11,12 @@ from verdict import verdict
 
 table, new = survey(60).assign(h=np.random.default_rng(2).uniform(0, 5, 60)), sites(3, 2).assign(h=[1, 2, 5])
 table["value"] += 2 * np.minimum(table.h, 2)
-design = lambda rows: np.vander(np.minimum(rows.h, 2), 2)
+
+
+def design(rows):
+    return np.vander(np.minimum(rows.h, 2), 2)
+
+
 right, findings = Dense(table, design=design(table)).predict(new, design(new))[0], Findings(is_sound=True)
 with node() as folder:
     table.to_csv(folder / "data.csv", index=False)

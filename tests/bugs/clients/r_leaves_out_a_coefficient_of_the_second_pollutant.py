@@ -22,7 +22,8 @@ with node() as folder:
     def in_r(terms):
         return r(
             folder,
-            f"""logLik(cholla(cbind(pm, co) ~ 0 + {terms}, "rows.csv", covariance = "separable", time = ~t, fixed = c({fixed})))""",
+            f"""logLik(cholla(cbind(pm, co) ~ 0 + {terms}, "rows.csv", covariance = "separable", time = ~t,
+              fixed = c({fixed})))""",
         )
 
     words = ["--value=pm,co", "--covariance=separable", "--time=t", "--no-intercept", "--covariates=altitude,type"]

@@ -20,7 +20,10 @@ with node() as folder:
     (folder / "hours").mkdir()
     for hour, row in enumerate(rows):
         (folder / "hours" / f"{hour:04}.csv").write_text(f"{header}\n{row}\n")
-    in_shell = lambda: (shell("loglik", folder / "hours", *FLAGS, "--intercept", "--replicate=day") or {}).get("loglik")
+
+    def in_shell():
+        return (shell("loglik", folder / "hours", *FLAGS, "--intercept", "--replicate=day") or {}).get("loglik")
+
     right = in_shell()
     resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
     assert agrees(cholla.Model(folder / "hours", replicate="day").loglik(PARAMETERS), right)

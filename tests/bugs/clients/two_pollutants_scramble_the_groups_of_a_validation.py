@@ -32,7 +32,8 @@ with node() as folder:
             f"""d <- read.csv("rows.csv"); set.seed(1)
           fit <- cholla(cbind(pm, co) ~ 1, d, covariance = "separable", time = ~t, fixed = c({fixed}))
           found <- cholla_validate(fit, 5, groups = d$station)$rows
-          c(max(tapply(found$fold, found$x, function(it) length(unique(it)))), with(subset(found, value < 200), sqrt(mean((value - mean)^2))))""",
+          c(max(tapply(found$fold, found$x, function(it) length(unique(it)))),
+            with(subset(found, value < 200), sqrt(mean((value - mean)^2))))""",
         )
 
     controls = {"Python": in_python(in_order), "R": in_r(in_order)}

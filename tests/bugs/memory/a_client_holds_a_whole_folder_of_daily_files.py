@@ -13,7 +13,9 @@ from verdict import needs, verdict
 
 needs("R")
 DAYS, ROWS = 1000, 100
-PEAK = "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+PEAK = """import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"""
 day = sites(ROWS, 1).assign(value=lambda it: it.x % 7, **{f"note{nth}": "0.123456789012345" for nth in range(165)})
 header, rows = day.to_csv(index=False).split("\n", 1)
 with node() as folder:

@@ -75,8 +75,8 @@ def marked_degrees(raster: Any) -> dict[str, Any]:
     found = {}
     for name, standard, unit in ("lon", "longitude", "degrees?_?e(ast)?"), ("lat", "latitude", "degrees?_?n(orth)?"):
         for own, it in raster.variables.items():
-            is_marked = it.attrs.get("standard_name") == standard or re.fullmatch(unit, str(it.attrs.get("units")).lower())
-            if is_marked and it.ndim and own not in raster.dims:
+            has_unit = re.fullmatch(unit, str(it.attrs.get("units")).lower())
+            if (has_unit or it.attrs.get("standard_name") == standard) and it.ndim and own not in raster.dims:
                 found[name] = it
     return found if len(found) == 2 else {}
 

@@ -53,7 +53,8 @@ class Reader:
 
     def header(self, file: File) -> tuple[list[str], str | None]:
         """A file's names, and what to say of a name that is not among them."""
-        starts = replace(file, contents=[it.start(START_BYTES) if isinstance(it, OnDisk) else it[:START_BYTES] for it in file.contents])
+        contents = [it.start(START_BYTES) if isinstance(it, OnDisk) else it[:START_BYTES] for it in file.contents]
+        starts = replace(file, contents=contents)
         try:
             answer = self.ask(starts.question, *starts.contents)
         except InvalidInput:
@@ -63,7 +64,8 @@ class Reader:
     def spellings(self, header: Iterable[Any], expected: list[str]) -> dict[str, str]:
         """The `expected` name of each column that a file's header has in another case."""
         own = [name for name in header if isinstance(name, str)]
-        found = self.ask({"frame": {"columns": [{"name": as_text(name)} for name in own]}, "expected": expected})["header"]
+        frame = {"columns": [{"name": as_text(name)} for name in own]}
+        found = self.ask({"frame": frame, "expected": expected})["header"]
         return {name: spelt for name, spelt in zip(own, found, strict=True) if spelt != as_text(name)}
 
     def sites(
