@@ -12,6 +12,7 @@ COPIED_BYTES_A_SECOND <- 5e4
 CHECKED_BYTES_A_SECOND <- 1e6
 PAUSE_SECONDS <- 0.2
 PIECE_BYTES <- 4 * 2^20
+CUT_SHORT <- list(refusal = list(code = "unavailable", retryable = TRUE, message = "the answer was cut short on its way from the cluster; try again"))
 
 refuse <- function(code, message) {
   stop(errorCondition(message, code = code, class = c(paste0("cholla_", code), "cholla_error")))
@@ -25,7 +26,8 @@ stop_if_failed <- function(json) {
 }
 
 # Repeats a request from node to node under one idempotency key. A raw body is CSV, `streamed()` ones go as they are, and any other becomes JSON.
-request <- function(cluster, method, path, body = NULL) {
+# The answer is given to `decode`, which returns NULL if that was cut short.
+request <- function(cluster, method, path, body = NULL, decode = identity) {
   headers <- c(
     "Content-Type" = if (is.raw(body) || is.environment(body)) "text/csv" else "application/json",
     "Idempotency-Key" = new_key()
@@ -40,7 +42,10 @@ request <- function(cluster, method, path, body = NULL) {
     for (server in seq_along(cluster$urls)) {
       start <- Sys.time()
       answer <- exchange(cluster, method, path, headers, body, seconds)
-      if (is.null(answer$refusal)) return(answer$json)
+      if (is.null(answer$refusal)) {
+        if (!is.null(decoded <- decode(answer$json))) return(decoded)
+        answer <- CUT_SHORT
+      }
       if (!answer$refusal$retryable) refuse(answer$refusal$code, answer$refusal$message)
       # No try counts for more than its limit: this process may have been suspended meanwhile.
       took <- min(as.numeric(Sys.time() - start, units = "secs"), limit)
@@ -92,13 +97,10 @@ download <- function(cluster, dataset) {
   if (!length(listed) || listed[[1]]$id != dataset) refuse("not_found", paste("there is no dataset", dataset))
   size <- listed[[1]]$bytes
   do.call(c, lapply(seq(0, size - 1, PIECE_BYTES), function(from) {
-    piece <- request(cluster, "GET", sprintf("/v1/datasets/%s/content?from=%.0f&bytes=%.0f", dataset, from, PIECE_BYTES))
-    if (length(piece) != min(PIECE_BYTES, size - from)) cut_short()
-    piece
+    whole <- function(piece) if (length(piece) == min(PIECE_BYTES, size - from)) piece
+    request(cluster, "GET", sprintf("/v1/datasets/%s/content?from=%.0f&bytes=%.0f", dataset, from, PIECE_BYTES), decode = whole)
   }))
 }
-
-cut_short <- function() refuse("unavailable", "the answer was cut short on its way; try again")
 
 # Asks once, because the user who has just pressed Ctrl-C should not wait out an outage.
 cancel <- function(cluster, path) {
@@ -148,6 +150,7 @@ exchange <- function(cluster, method, path, headers, body, seconds) {
   if (is.list(json) && is.list(json[["error"]]) && is.logical(json$error$retryable)) {
     return(list(refusal = json$error))
   }
+  if (response$status_code < 300 && all(utils::head(response$content, 1) == charToRaw("{"))) return(CUT_SHORT)
   code <- if (response$status_code >= 500 || response$status_code %in% c(408, 429)) "unavailable" else "invalid_input"
   refusal(code, "the answer of ", server, " (status ", response$status_code, ") is not Cholla's; check the URL")
 }

@@ -4,6 +4,8 @@ RESERVED <- c("lon", "lat", "x", "y", "z", "value", "intercept")
 SAME_HEIGHT <- 0.01
 # A dataset is uploaded in parts of about this many numbers.
 UPLOAD_CELLS <- 3e6
+# An upload is given up once its missing parts have been sent so many times without growing fewer.
+IDLE_ROUNDS <- 10
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
 new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL, constants = NULL) {
@@ -343,6 +345,11 @@ upload <- function(cluster, model, loan = NULL) {
   if (parts < 2) return(send(paste0(on_loan("/v1/datasets?missing=none", loan), "&"), 1)$id)
   path <- paste0("/v1/uploads/", request(cluster, "POST", on_loan("/v1/uploads", loan), list(parts = parts))$id)
   on.exit(exchange(cluster, "DELETE", path, NULL, NULL, seconds = 1))
-  while (length(missing <- request(cluster, "GET", path)$missing)) for (k in missing) send(paste0(path, "/parts/", k, "?"), k)
+  counts <- integer()
+  while (length(missing <- request(cluster, "GET", path)$missing)) {
+    counts <- c(counts, length(missing))
+    if (length(counts) - which.min(counts) == IDLE_ROUNDS) refuse("unavailable", "the cluster keeps losing parts of the upload; check its nodes, and try again")
+    for (k in missing) send(paste0(path, "/parts/", k, "?"), k)
+  }
   request(cluster, "POST", paste0(path, "/finish?missing=none"), raw())$id
 }

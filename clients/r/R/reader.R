@@ -24,14 +24,19 @@ ask_reader <- function(question, contents = list()) {
   reader <- session[["reader"]]
   cluster <- if (is.null(reader$cluster)) default_cluster() else reader$cluster
   line <- to_json(c(list(interface = "r", options = if (length(reader$options)) reader$options), question))
-  body <- request(cluster, "POST", "/v1/tables", streamed(c(list(charToRaw(paste0(line, "\n"))), contents)))
+  request(cluster, "POST", "/v1/tables", streamed(c(list(charToRaw(paste0(line, "\n"))), contents)), decoded_table)
+}
+
+# Nothing if it was cut short.
+decoded_table <- function(body) {
+  if (!length(end <- grepRaw("\n", body, fixed = TRUE))) return(NULL)
   connection <- rawConnection(body)
   on.exit(close(connection))
-  line <- rawToChar(readBin(connection, "raw", grepRaw("\n", body, fixed = TRUE)))
+  line <- rawToChar(readBin(connection, "raw", end))
   answer <- jsonlite::parse_json(`Encoding<-`(line, "UTF-8"))
   changed <- which(!vapply(answer$columns, `[[`, NA, "unchanged"))
   numbers <- readBin(connection, "double", length(changed) * as.double(sum(answer$rows)), endian = "little")
-  if (length(numbers) != length(changed) * as.double(sum(answer$rows))) cut_short()
+  if (length(numbers) != length(changed) * as.double(sum(answer$rows))) return(NULL)
   dim(numbers) <- c(length(changed), sum(answer$rows))
   for (nth in seq_along(changed)) {
     column <- numbers[nth, ]

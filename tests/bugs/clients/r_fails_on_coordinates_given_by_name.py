@@ -15,7 +15,7 @@ with node() as folder:
     def loglik(coords):
         return r(
             folder,
-            f'tryCatch(cholla_likelihood(value ~ 1, read.csv("data.csv"), {coords})(p), simpleError = function(...) NaN)',
+            f'tryCatch(cholla_likelihood(value ~ 1, read.csv("data.csv"), {coords})(p), error = function(...) NaN)',
         )
 
     assert agrees(loglik('c(east = "x", north = "y")'), Dense(table).loglik)

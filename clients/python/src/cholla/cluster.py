@@ -12,7 +12,7 @@ import subprocess
 import threading
 import time
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, Self
@@ -30,6 +30,8 @@ ANSWER_SECONDS = 15
 # A first try gets less if there is another node to ask, since this one may have gone silent.
 FIRST_ANSWER_SECONDS = 5
 PIECE_BYTES = 4 << 20
+# An upload is given up once its missing parts have been sent so many times without growing fewer.
+IDLE_ROUNDS = 10
 # A node that is ready, but has not answered, is at work on the request. Later tries then get this many times as long.
 STRETCH = 4
 LONGEST_ANSWER_SECONDS = 960
@@ -191,7 +193,11 @@ class Cluster:
                 self.request("POST", f"{path}/parts/{k}", parts[k - 1]())
 
         try:
+            fewest, idle = len(parts) + 1, 0
             while missing_parts := self.request("GET", path)["missing"]:
+                fewest, idle = (len(missing_parts), 0) if len(missing_parts) < fewest else (fewest, idle + 1)
+                if idle == IDLE_ROUNDS:
+                    raise errors.Unavailable("the cluster keeps losing parts of the upload; check its nodes, and try again")
                 start = time.monotonic()
                 send(missing_parts.pop(0))
                 is_quick = time.monotonic() - start < QUICK_SECONDS
@@ -221,17 +227,22 @@ class Cluster:
         sizes = {it["id"]: it["bytes"] for it in self.request("GET", f"/v1/datasets?from={dataset}&limit=1")["datasets"]}
         if (size := sizes.get(str(dataset))) is None:
             raise errors.NotFound(f"there is no dataset {dataset}; it may have been deleted")
-        pieces: list[bytes] = []
-        for start in range(0, size, PIECE_BYTES):
-            pieces.append(self.request("GET", f"/v1/datasets/{dataset}/content?from={start}&bytes={PIECE_BYTES}"))
-            if len(pieces[-1]) != min(PIECE_BYTES, size - start):
-                raise errors.Unavailable("the file was cut short on its way; try again")
-        return b"".join(pieces)
 
-    def request(self, method: str, path: str, body: Any = None) -> Any:
+        def piece(start: int) -> bytes:
+            def whole(found: bytes) -> bytes:
+                if len(found) != min(PIECE_BYTES, size - start):
+                    raise errors.cut_short()
+                return found
+
+            return bytes(self.request("GET", f"/v1/datasets/{dataset}/content?from={start}&bytes={PIECE_BYTES}", decode=whole))
+
+        return b"".join(map(piece, range(0, size, PIECE_BYTES)))
+
+    def request(self, method: str, path: str, body: Any = None, *, decode: Callable[[Any], Any] = lambda it: it) -> Any:
         """Any request of the HTTP API. Bytes are sent as CSV, and other bodies as JSON.
 
         It is repeated from node to node under one idempotency key, so it takes effect once.
+        It is also repeated if `decode`, which is applied to the answer, raises an error that is `retryable`.
         """
         headers = {
             "Authorization": f"Bearer {self._token}",
@@ -251,7 +262,7 @@ class Cluster:
             seconds = FIRST_ANSWER_SECONDS if tries == 0 and len(self.urls) > 1 else limit
             start = time.monotonic()
             try:
-                answer = self._exchange(self.urls[server], method, path, headers, body, seconds)
+                answer = decode(self._exchange(self.urls[server], method, path, headers, body, seconds))
                 self._current = server
                 return answer
             except errors.ChollaError as error:
@@ -308,6 +319,8 @@ class Cluster:
                 return answer
             error = errors.from_json(answer["error"])
         except (ValueError, KeyError, TypeError):
+            if response.status < 300 and response.data[:1] in (b"", b"{"):
+                raise errors.cut_short() from None
             kind = errors.Unavailable if response.status >= 500 or response.status in (408, 429) else errors.InvalidInput
             error = kind(f"the answer of {server} (status {response.status}) is not Cholla's; check the URL")
         raise error

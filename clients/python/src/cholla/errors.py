@@ -102,6 +102,10 @@ def warn(message: str, category: type[Warning]) -> None:
 _BY_CODE = {kind.code: kind for kind in ChollaError.__subclasses__()}
 
 
+def cut_short() -> Unavailable:
+    return Unavailable("the answer was cut short on its way from the cluster; try again")
+
+
 def from_json(error: Mapping[str, Any]) -> ChollaError:
     raised = _BY_CODE.get(error["code"], ChollaError)(error["message"])
     raised.code, raised.retryable = error["code"], error["retryable"]

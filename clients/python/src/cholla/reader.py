@@ -10,7 +10,7 @@ import numpy as np
 
 from .bodies import Body, OnDisk
 from .cluster import Cluster, default_cluster
-from .errors import InvalidInput, Unavailable
+from .errors import InvalidInput, cut_short
 
 Codes: TypeAlias = str | float | Sequence[str | float] | None
 """Cells that are gaps, or "none"."""
@@ -42,14 +42,8 @@ class Reader:
     def ask(self, question: Mapping[str, Any], *contents: Any) -> Any:
         """The answer of `POST /v1/tables`, in which each column that has changed gets its `numbers`."""
         line = json.dumps({"interface": "python", "options": dict(self.options), **question}).encode()
-        body = (self.cluster or default_cluster()).request("POST", "/v1/tables", Body([line + b"\n", *contents]))
-        answer = json.loads(body[: (start := body.index(b"\n") + 1)])
-        changed = [column for column in answer["columns"] if not column["unchanged"]]
-        if len(body) - start != 8 * len(changed) * (answer["rows"] or 0):
-            raise Unavailable("the table was cut short on its way back from the cluster; try again")
-        for place, column in enumerate(changed):
-            column["numbers"] = np.frombuffer(body, "<f8", offset=start)[place :: len(changed)].copy()
-        return answer
+        body = Body([line + b"\n", *contents])
+        return (self.cluster or default_cluster()).request("POST", "/v1/tables", body, decode=_decoded)
 
     def header(self, file: File) -> tuple[list[str], str | None]:
         """A file's names, and what to say of a name that is not among them."""
@@ -103,3 +97,15 @@ def as_text(cell: Any) -> str:
 def _levels(labels: Sequence[Any]) -> dict[str, Any]:
     are_numbers = all(isinstance(label, Real) and not isinstance(label, bool) for label in labels)
     return {"spellings": list(map(as_text, labels)), "are_numbers": are_numbers}
+
+
+def _decoded(body: bytes) -> Any:
+    if not (start := body.find(b"\n") + 1):
+        raise cut_short()
+    answer = json.loads(body[:start])
+    changed = [column for column in answer["columns"] if not column["unchanged"]]
+    if len(body) - start != 8 * len(changed) * (answer["rows"] or 0):
+        raise cut_short()
+    for place, column in enumerate(changed):
+        column["numbers"] = np.frombuffer(body, "<f8", offset=start)[place :: len(changed)].copy()
+    return answer
