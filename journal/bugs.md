@@ -343,6 +343,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [R updates another formula than the user's](bug-r-updates-another-formula-than-the-users.md)
 - [R cannot simulate two pollutants](bug-r-cannot-simulate-two-pollutants.md)
 - [A proxy's passing faults ended a client's work](bug-proxies-faults-are-not-retried.md)
+- [The regressor left out a covariate with a large offset](bug-scikit-learn-and-large-offsets.md)
+- [Empty cells that had lost their mark were fitted (open in part)](bug-unmarked-codes.md)
+- [A false name or type was believed against the numbers (open in part)](bug-false-names-and-types.md)
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)

@@ -192,9 +192,9 @@ decoded_cells <- function(stored, file, variable, limits) {
   packing <- stated_packing(about)
   is_packed <- any(packing != c(1, 0))
   range <- stated_limits(about, if (is_packed) described_by_gdal(file, variable))
-  outside <- function(otherwise) outside_range(stored, range, packing, is_float, unsigned, otherwise)
-  beyond <- outside(c(limits, "stored")[1])
-  is_open <- is_packed & is.null(limits) & !setequal(beyond, outside("true"))
+  outside <- outside_by_unit(stored, range, packing, is_float, unsigned)
+  beyond <- outside[[c(limits, "stored")[1]]]
+  is_open <- is_packed & is.null(limits) & !setequal(beyond, outside$true)
   stored[beyond] <- NA
   # CF gives these no meaning. But rioxarray keeps the marks of an image's bands there, true or stale.
   strays <- c(whole, about[intersect(c("scales", "offsets"), names(about))])
@@ -209,6 +209,18 @@ decoded_cells <- function(stored, file, variable, limits) {
     )
   }
   list(cells = stored * packing[1] + packing[2], doubt = doubt)
+}
+
+# A layer has at most so many different flags beyond its valid range, such as for water and for cloud.
+MOST_FLAGS <- 16
+
+# `outside_range` for each unit. If most cells are beyond the limits as stored ones, and none as true ones, then the
+# limits' type may mislead.
+outside_by_unit <- function(stored, range, ...) {
+  beyond <- outside_range(stored, range, ..., "stored")
+  are_flags <- 2 * length(beyond) <= sum(!is.na(stored)) || length(unique(stored[beyond])) <= MOST_FLAGS
+  is_typed <- are_flags || length(outside_range(stored, lapply(range, replace, "is_alike", FALSE), ..., "true"))
+  list(stored = beyond, true = if (is_typed) outside_range(stored, range, ..., "true"))
 }
 
 # The places of the cells beyond the valid range. A limit of the stored type is in stored units, as CF demands, and a

@@ -218,6 +218,7 @@ locate_new_sites <- function(model, source) {
   }
   require_roles(colnames(model$sites), east_and_north(model))
   sites <- project(source, model)
+  if (origin != "geometry" && !isTRUE(model[["is_east_first"]])) refuse_mirrored(model$sites, sites)
   if (ncol(model$sites) == 3) cbind(sites, third_coordinate(model, source, origin == "geometry" || "z" %in% missing)) else sites
 }
 

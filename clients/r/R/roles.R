@@ -30,3 +30,16 @@ require_roles <- function(names, known) {
     'fit with coords = c(east = "...", north = "..."), or keep to tables for the new sites and the map'
   )
 }
+
+# Refuses `new` sites that are further from the `data` than that is wide, and would meet it if its axes were swapped.
+refuse_mirrored <- function(data, new) {
+  box_of <- function(sites) suppressWarnings(apply(sites[, 1:2, drop = FALSE], 2, range, na.rm = TRUE))
+  own <- box_of(data)
+  other <- box_of(new)
+  gap <- function(axes) max(own[1, axes] - other[2, ], other[1, ] - own[2, axes])
+  if (!isTRUE(gap(1:2) > max(diff(own)) && gap(2:1) <= 0)) return()
+  invalid(
+    "the new sites are far from the data, but among it if `", colnames(data)[1], "` points north and `",
+    colnames(data)[2], '` east; fit with coords = c(east = "...", north = "...")'
+  )
+}

@@ -11,6 +11,8 @@ use crate::strays::{Ends, Stray};
 const BINS: usize = 256;
 /// Numbers within this share of a code are its close neighbours.
 const CLOSE: f64 = 0.02;
+/// The code of images of bytes. It is too common a number to be doubted as the usual codes are.
+const LAST_BYTE: f64 = 255.0;
 
 /// The usual codes, by bin.
 static CODES: LazyLock<Vec<Vec<f64>>> = LazyLock::new(|| {
@@ -73,6 +75,8 @@ pub struct Spread {
     counts: Vec<u32>,
     /// Of those among them that are [close](CLOSE) to a code in their bin.
     close: Vec<u32>,
+    /// Of those that are as close below [`LAST_BYTE`].
+    below_last_byte: u64,
     ends: Ends,
     /// How often each code came, and where it first did.
     codes: BTreeMap<u64, (u64, Sighting)>,
@@ -83,6 +87,7 @@ impl Default for Spread {
         Self {
             counts: vec![0; 2 * BINS],
             close: vec![0; 2 * BINS],
+            below_last_byte: 0,
             ends: Ends::default(),
             codes: BTreeMap::new(),
         }
@@ -101,6 +106,7 @@ impl Spread {
             }
         }
         self.counts[bin] += 1;
+        self.below_last_byte += u64::from(((1.0 - CLOSE) * LAST_BYTE..LAST_BYTE).contains(&number));
         self.ends.add(number, sighting);
     }
 
@@ -139,6 +145,7 @@ impl Spread {
         let ends = self.ends.lowest().into_iter().chain(self.ends.highest()).filter(move |it| {
             let is_like_a_code = it.number < -100.0 || is_near_a_limit(it.number);
             is_measured && it.count > 2 && self.is_alone(it)
+                || (is_measured || is_term) && self.ends_bytes(it, is_measured)
                 || (is_measured || is_term) && is_like_a_code && self.dwarfs_all(it)
         });
         negatives.chain(ends).map(|it| Apart { seen: &it.seen, count: it.count, is_usual: false })
@@ -151,6 +158,14 @@ impl Spread {
             0 => count > near_zero || count > 1 && (has_fractions || number < -1.0),
             others => count > 1 + 2 * others && (count > near_zero || has_fractions && count > 5 * others),
         }
+    }
+
+    /// Whether whole numbers end in a spike at 255. In a covariate, no other may have half of that.
+    fn ends_bytes(&self, end: &Stray, is_measured: bool) -> bool {
+        let is_spike = end.number == LAST_BYTE && end.count > 4 + 2 * self.below_last_byte;
+        let is_highest = self.ends.highest().is_some_and(|it| it.number == LAST_BYTE);
+        let is_far = || total(&self.counts[bin(128.0)..BINS]) == end.count;
+        is_spike && is_highest && !self.ends.has_fractions && (is_measured || is_far())
     }
 
     /// Whether no other number of its sign has over a third of its size, or so.

@@ -69,7 +69,7 @@ class Data:
 
     def new_sites(self, source: Source) -> NewSites:
         """Reads them as the data was read."""
-        sites = self.axes.locate(source)
+        sites = self.axes.locate(source, self.sites)
         if sites.empty:
             raise InvalidInput("give at least one site to predict at")
         # New sites may lack the labels of the effects, or have ones that the data lacks.

@@ -30,6 +30,8 @@ ENDINGS = (*POINTS, *NETCDF, ".tif", ".tiff", ".asc", ".img", ".jp2", ".vrt")
 # GDAL would take some of these for lists of cells.
 TABLES = (".csv", ".tsv", ".txt", ".gz", ".parquet", ".xlsx")
 GRID_HEADER = re.compile(r"^\s*(ncols|nrows|[xy]ll\w+|cellsize|d[xy]|nodata_value)\s+(\S+)", re.MULTILINE)
+# A layer has at most so many different flags beyond its valid range, such as for water and for cloud.
+MOST_FLAGS = 16
 GRID_GAPS = {"na", "n/a", "null", "none"}
 SAY_LIMITS = 'say which with `cholla.read(path, limits="stored")` or `limits="true"`'
 
@@ -201,9 +203,14 @@ def _decoded(
         is_empty |= _holds(stored, marks)
     (scale, offset), doubt = _packing(about), None
     cells = np.asarray(stored.astype(float) * scale + offset)
-    is_invalid = _outside(stored, cells, about, kind, limits or "stored") & ~is_empty
-    is_open = (scale, offset) != (1, 0) and not limits
-    if is_open and (is_invalid != _outside(stored, cells, about, kind, "true") & ~is_empty).any():
+    if_stored, if_true = (_outside(stored, cells, about, kind, unit) & ~is_empty for unit in ("stored", "true"))
+    if 2 * if_stored.sum() > (~is_empty).sum() and len(np.unique(stored[if_stored])) > MOST_FLAGS:
+        # Those are no flags. If they are all within the limits as true ones, then the limits' type may mislead.
+        as_floats = {key: stated(about, key) for key in about if key.startswith("valid_")}
+        if not (beyond := _outside(stored, cells, {**about, **as_floats}, kind, "true") & ~is_empty).any():
+            if_true = beyond
+    is_invalid = if_true if limits == "true" else if_stored
+    if (scale, offset) != (1, 0) and not limits and (if_stored != if_true).any():
         doubt = f"is packed, and its valid range may be in stored or in true units; {SAY_LIMITS}"
     cells[is_empty | is_invalid] = np.nan
     # CF gives these no meaning. But rioxarray keeps the marks of an image's bands there, true or stale.

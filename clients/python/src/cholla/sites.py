@@ -117,8 +117,8 @@ class Axes:
         names = tuple(source.sites.columns)
         return source if names[0] not in DEGREES or set(names) == set(self.names[:2]) else replace(source, crs=WGS84)
 
-    def locate(self, source: Source) -> pd.DataFrame:
-        """The sites of new data, in the model's coordinate system."""
+    def locate(self, source: Source, data: pd.DataFrame) -> pd.DataFrame:
+        """New sites, in the coordinate system of the `data`'s."""
         if source.sites is None:
             return columns_of(source, self.names)
         if degrees := self.placing_degrees(source):
@@ -136,6 +136,11 @@ class Axes:
         if not can_project:
             _refuse_other_unit(source.metres or _unit_of(source.crs), math.inf if self.geographic else self.metres or _unit_of(self.crs))
             self._refuse_other_place(source)
+        if self.origin != "geometry" and not self.is_east_first and _are_mirrored(data, flat):
+            raise InvalidInput(
+                f"the new sites are far from the data, but among it if {names[0]!r} points north and {names[1]!r} east; "
+                "make the model with coordinates={'east': ..., 'north': ...}"
+            )
         return flat if len(names) == 2 else pd.concat([flat, self._third(source, names[2])], axis=1)
 
     def placing_degrees(self, source: Source) -> Sequence[str] | None:
@@ -175,6 +180,13 @@ class Axes:
         projection = extras.geographic("pyproj").Transformer.from_crs(crs, self.crs, always_xy=True)
         projected = projection.transform(*sites.to_numpy(float).T)
         return pd.DataFrame(dict(zip(sites.columns, projected, strict=True)), sites.index)
+
+
+def _are_mirrored(data: pd.DataFrame, new: pd.DataFrame) -> bool:
+    """Whether the new sites are further from the data than that is wide, and would meet it if its axes were swapped."""
+    (least, most), (start, end) = (it.iloc[:, :2].agg(["min", "max"]).to_numpy(float) for it in (data, new))
+    gap, if_swapped = (np.maximum(least[::step] - end, start - most[::step]).max() for step in (1, -1))
+    return bool(gap > (most - least).max() and if_swapped <= 0)
 
 
 def _degrees_beside(source: Source) -> Sequence[str] | None:

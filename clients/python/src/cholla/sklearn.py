@@ -18,8 +18,8 @@ from .records import Precision
 from .reader import Reader
 from .table import floats
 
-# A covariate is left out if the earlier ones explain all but this share of it.
-COLLINEAR = 1e-6
+# A covariate is left out if the earlier ones explain all but the first share of its variation, or the second of its size.
+COLLINEAR, ROUNDING = 1e-6, 1e-14
 # From so many sites, all double costs far more than the fit did.
 LARGE = 6000
 # In place of a shared cluster, in a pickle. It is a parameter, so a clone has it too.
@@ -126,7 +126,8 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
             rest = column = table[:, place]
             for _ in range(2):
                 rest = rest - basis @ (basis.T @ rest)
-            if np.linalg.norm(rest) > COLLINEAR * np.linalg.norm(column):
+            variation = np.linalg.norm(column - self.intercept * column.mean())
+            if np.linalg.norm(rest) > max(COLLINEAR * variation, ROUNDING * np.linalg.norm(column)):
                 basis = np.column_stack([basis, rest / np.linalg.norm(rest)])
                 kept.append(place)
         if left_out := [place for place in candidates if place not in kept]:

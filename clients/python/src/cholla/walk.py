@@ -37,7 +37,7 @@ def named_by(given: str | PathLike[str]) -> list[str]:
             yield from visit(path, rest)
         hidden = (".", "_") if is_folder else () if part.startswith(".") else (".",)
         for name in sorted(os.listdir(path or "."), key=os.fsencode):
-            if fnmatchcase(name, part) and not name.startswith(hidden):
+            if fnmatchcase(name, part.replace("[^", "[!")) and not name.startswith(hidden):
                 if part == "**":
                     yield from visit(os.path.join(path, name), parts)
                 yield from visit(os.path.join(path, name), rest)

@@ -155,7 +155,7 @@ impl Many {
                 .map_err(|it| named(&shown(path), it))?;
         for (name, cell) in partitions::on_path(path).filter(|_| matches!(format, Format::Parquet(_))) {
             if header.iter().all(|it| !it.name.eq_ignore_ascii_case(&name)) {
-                header.push(Heading { name, storage: Storage::Untyped });
+                header.push(Heading { name, storage: Storage::Untyped, zone: None });
                 constants.push(cell);
             }
         }

@@ -7,6 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use api::{Error, invalid};
+use itertools::Itertools;
 use table::Source;
 
 use crate::cli::cannot;
@@ -59,7 +60,9 @@ impl Walk {
                 _ => self.visit(&path.join(part), rest),
             };
         }
-        let pattern = glob::Pattern::new(&text).map_err(|error| invalid(format!("in {text}: {error}")))?;
+        // As in a shell, stars within a name are one, and `[^a]` is `[!a]`.
+        let plain = String::from_iter(text.replace("[^", "[!").chars().dedup_by(|a, b| [*a, *b] == ['*'; 2]));
+        let pattern = glob::Pattern::new(&plain).map_err(|error| invalid(format!("in {text}: {error}")))?;
         let names = fs::read_dir(&real).and_then(|all| all.map(|it| Ok(it?.file_name())).collect());
         let mut names: Vec<_> = names.map_err(unreadable())?;
         names.sort();
