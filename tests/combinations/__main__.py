@@ -15,6 +15,7 @@ from pathlib import Path
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 
+import archives
 from cluster import BINARY, Cluster
 
 from . import case
@@ -30,7 +31,14 @@ def run_batch(seed, indices, library, deadline, keep):
     with tempfile.TemporaryDirectory() as scratch, Cluster(2, scratch) as cluster:
         folder = Path(keep or scratch).resolve()
         doors = {"shell": Shell(cluster, folder), "python": Python(cluster, folder), "r": R(cluster, folder, library)}
-        return [case.run(seed, index, doors) for index in indices if time.time() < deadline]
+
+        def run(index):
+            outcome = case.run(seed, index, doors)
+            outcome.faults += archives.faults(seed, index, cluster, library, keep)
+            outcome.counts.append("archives")
+            return outcome
+
+        return [run(index) for index in indices if time.time() < deadline]
 
 
 def search(options, library):

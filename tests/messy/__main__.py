@@ -16,6 +16,7 @@ from pathlib import Path
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 
+import archives
 from cluster import BINARY, Cluster
 
 from .case import Case
@@ -23,6 +24,7 @@ from .doors import Doors
 
 # Each batch has a new cluster, so that its datasets and fits stay within the quotas.
 LONGEST_BATCH = 100
+ARCHIVE_EVERY = 10
 
 
 def run_batch(options, library, indices):
@@ -35,6 +37,9 @@ def run_batch(options, library, indices):
             case = Case(options.seed, index, folder)
             answers = {door: getattr(doors, door)(case) for door in case.doors}
             faults = [f"{door} {fault}" for door, answer in answers.items() if (fault := case.fault(door, answer))]
+            if index % ARCHIVE_EVERY == 0:
+                faults += archives.faults(options.seed, index, cluster, library, folder)
+                counts["archives"] += 1
             counts.update(f"{door} {'answered' if 'means' in answer else 'refused'}" for door, answer in answers.items())
             counts.update(["cases"] + ["wrong"] * bool(faults) + ["with a wrong number"] * any("WRONG" in fault for fault in faults))
             if faults:

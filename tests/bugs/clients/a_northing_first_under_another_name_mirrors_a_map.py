@@ -19,6 +19,7 @@ with node() as folder:
         findings.means(f"{north}, {east}", advised(lambda: means([north, east]), "'east': ...", declared), right)
     table.to_csv(folder / "data.csv", index=False)
     findings.means("x, y in R", r(folder, """cells <- terra::rast(terra::ext(500e3, 550e3, 5500e3, 5540e3), nrows = 4, ncols = 5, crs = "EPSG:31467")
-      means <- function(...) terra::values(predict(cholla(value ~ 1, "data.csv", ..., crs = "EPSG:31467", fixed = p), cells))[, "mean"]
-      advised(means(), "east = ", means(coords = c(east = "y", north = "x")))"""), right)
+      means <- function(...) predict(cholla(value ~ 1, "data.csv", ..., crs = "EPSG:31467", fixed = p), cells)
+      map <- advised(means(), "east = ", means(coords = c(east = "y", north = "x")))
+      terra::values(map)[, 1]"""), right)
 verdict(findings.is_bug, findings.seen)
