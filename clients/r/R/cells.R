@@ -183,6 +183,9 @@ in_units_of <- function(learnt, column, name) {
 
 # Any vector of times, as numbers or moments. New sites say whether the data's are `dated`, and in which `zone`.
 as_times <- function(column, name, dated = NULL, zone = NULL) {
+  if (!is.null(zone) && (inherits(column, "Date") || identical(zone_of(column), NO_ZONE))) {
+    return(on_clock_of(zone, as.POSIXct(column), list(holds = "moments", zoned = FALSE), name))
+  }
   data <- structure(list(column), names = name, row.names = c(NA, -length(column)), class = "data.frame")
   wanted <- stats::setNames(list(list(uses = "time", dated = dated)), name)
   read_columns(data, wanted, of_new_sites = !is.null(dated), finish = function(...) on_clock_of(zone, ...))[[1]]

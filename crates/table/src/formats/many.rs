@@ -39,7 +39,6 @@ pub fn open(
     files: Vec<(String, Cursor)>,
     (expected, options): (&[String], &Options),
     interface: Interface,
-    allowance: &Allowance,
 ) -> Result<(Format, Vec<Heading>)> {
     if files.iter().any(|(path, _)| path.len() > LONGEST_PATH) {
         return Err(refused(format!("a file's name may have {LONGEST_PATH} bytes; shorten it")));
@@ -56,11 +55,10 @@ pub fn open(
     };
     let mut known = HashSet::new();
     for nth in 0..many.files.len() {
-        let (format, header, _) = many.open_one(nth, &allowance.rest())?;
+        let (format, header, _) = many.open_one(nth)?;
         many.stand_in = many.stand_in.or_else(|| format.stand_in().cloned());
         many.spares_the_comma &= format.spares_the_comma();
         let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
-        allowance.take(new.iter().map(|it| 512 + 4 * it.name.len() as u64).sum())?;
         known.extend(new.iter().map(|it| alike(&it.name)));
         many.header.extend(new);
         let zones: HashMap<_, _> = header.iter().map(|it| (alike(&it.name), &it.zone)).collect();
@@ -91,8 +89,7 @@ impl Many {
         let (mut files, mut rows, mut units) = (Vec::new(), 0, HashMap::new());
         for (nth, (path, _)) in self.files.iter().enumerate() {
             let name = &shown(path);
-            let allowance = allowance.rest();
-            let (format, header, constants) = self.open_one(nth, &allowance)?;
+            let (format, header, constants) = self.open_one(nth)?;
             let own: Vec<_> = places
                 .iter()
                 .map(|&place| self.place_in(&header, place))
@@ -121,11 +118,9 @@ impl Many {
             let mut stopped = None;
             let width = header.len() - constants.len();
             let stored = Vec::from_iter(own.iter().copied().filter(|&place| place < width));
-            let scanned = format.scan(&stored, &allowance, &mut |mut part| {
-                let room = allowance.rest();
+            let scanned = format.scan(&stored, allowance, &mut |mut part| {
                 for (column, &place) in own.iter().enumerate().filter(|(_, place)| **place >= width) {
                     let (cell, mut cells) = (&constants[place - width], Cells::text());
-                    room.take((4 * part.rows * (cell.len() + 4)) as u64)?;
                     let first = Place { row: part.before + 1, line: None };
                     (0..part.rows).try_for_each(|_| cells.push(cell, first, place).map(drop))?;
                     part.columns.insert(column, cells);
@@ -148,11 +143,10 @@ impl Many {
     }
 
     /// The header ends with any columns that the file has only in its path. Their cells come last.
-    fn open_one(&self, nth: usize, allowance: &Allowance) -> Result<(Format, Vec<Heading>, Vec<String>)> {
+    fn open_one(&self, nth: usize) -> Result<(Format, Vec<Heading>, Vec<String>)> {
         let ((path, file), mut constants) = (&self.files[nth], Vec::new());
-        let (format, mut header) =
-            Format::open(file.clone(), &self.expected, &self.options, self.interface, allowance)
-                .map_err(|it| named(&shown(path), it))?;
+        let (format, mut header) = Format::open(file.clone(), &self.expected, &self.options, self.interface)
+            .map_err(|it| named(&shown(path), it))?;
         for (name, cell) in partitions::on_path(path).filter(|_| matches!(format, Format::Parquet(_))) {
             if header.iter().all(|it| !it.name.eq_ignore_ascii_case(&name)) {
                 header.push(Heading { name, storage: Storage::Untyped, zone: None });
@@ -198,5 +192,5 @@ fn shown(path: &str) -> Arc<str> {
 }
 
 fn named(file: &str, error: Error) -> Error {
-    if let Error::Refused(why) = error { refused(format!("{file}: {why}")) } else { error }
+    refused(format!("{file}: {error}"))
 }
