@@ -82,7 +82,10 @@ def test_each_path_stands_for_its_files(client, questions, cluster, connection, 
     else:
         ask, where = (at_the_shell, cluster) if client == "shell" else (in_python, connection)
         found = {path: ask(it, where) for path, it in questions.items()}
+    wrong = {}
     for path, it in questions.items():
-        if isinstance(it.right, str) and it.right in str(found[path]):
-            found[path] = it.right
-    assert found == {path: pytest.approx(it.right, rel=2e-8) for path, it in questions.items()}
+        try:
+            it.check(found[path])
+        except AssertionError:
+            wrong[path] = found[path]
+    assert not wrong, str(wrong)

@@ -132,6 +132,7 @@ read_netcdf <- function(path, layers = NULL, limits = NULL) {
   raster <- terra::rast(terra::ext(extent), ncols = x$len, nrows = y$len, nlyrs = nrow(sheets), crs = c(crs))
   raster <- stats::setNames(terra::setValues(raster, do.call(cbind, lapply(parts, `[[`, "cells"))), sheets$name)
   raster <- with_degrees(raster, file, x, y)
+  attr(raster, "axes") <- list(x = sort(c(x$vals)), y = -sort(-c(y$vals)), grid = grid_of(raster))
   attr(raster, "lost_system") <- attr(crs, "lost")
   attr(raster, "undecided") <- unlist(lapply(parts, `[[`, "doubts"))
   `attr<-`(raster, "axis_metres", attr(crs, "metres"))

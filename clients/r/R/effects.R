@@ -46,6 +46,7 @@ with_effects_apart <- function(called, split) {
 with_random_term <- function(fit) {
   if (!isTRUE(fit[["had_random_term"]])) return(fit)
   fit$formula[[3]] <- bquote(.(fit$formula[[3]]) + (1 | .(fit$call$effects[[2]])))
+  fit$call$formula <- fit$formula
   fit$call$effects <- NULL
   fit
 }

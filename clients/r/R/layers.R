@@ -16,6 +16,8 @@ reading <- function(result) {
   tryCatch(result, error = function(error) invalid("the raster cannot be read: ", conditionMessage(error)))
 }
 
+grid_of <- function(raster) c(as.vector(terra::ext(raster)), dim(raster)[1:2])
+
 raster_source <- function(raster) {
   crs <- if (nzchar(terra::crs(raster))) terra::crs(raster)
   # terra keeps the unit that a file gave the axes, whether or not they have been converted since.
@@ -27,6 +29,9 @@ raster_source <- function(raster) {
     )
   }
   sites <- terra::xyFromCell(raster, seq_len(terra::ncell(raster)))
+  # terra spaces the cells evenly, which a file's axes in single precision are not quite.
+  axes <- attr(raster, "axes")
+  if (identical(axes$grid, grid_of(raster))) sites[] <- as.matrix(expand.grid(axes[c("x", "y")]))
   if (!terra::hasValues(raster)) return(list(frame = as.data.frame(sites)[0], sites = sites, crs = crs))
   list(frame = reading(terra::values(raster, dataframe = TRUE)), sites = sites, crs = crs)
 }

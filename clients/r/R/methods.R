@@ -215,10 +215,8 @@ terms.cholla <- function(x, ...) if (is.null(x$spatial[["pair"]])) x$terms else 
 #' @export
 update.cholla <- function(object, formula., ...) {
   called <- match.call()
-  if (!missing(formula.)) {
-    object$formula <- users_formula(object$spatial)
-    if (!"effects" %in% names(called)) object <- with_random_term(object)
-  }
+  object$formula <- if (missing(formula.)) object$call$formula else users_formula(object$spatial)
+  if (!"effects" %in% names(called)) object <- with_random_term(object)
   called$object <- object
   eval(`[[<-`(called, 1, quote(stats::update.default)), parent.frame())
 }

@@ -8,7 +8,8 @@ UPLOAD_CELLS <- 3e6
 IDLE_ROUNDS <- 10
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
-new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL, constants = NULL) {
+# If these are later rows for a fit, then `fitted` is its model.
+new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL, fitted = NULL) {
   use_reader(cluster, reading)
   if (is.character(coords) && is.null(names(coords))) coords <- stats::reformulate(sprintf("`%s`", coords), env = baseenv())
   formula <- stats::as.formula(formula)
@@ -17,7 +18,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     sites <- if (is.null(coords)) usual_coords(names(header), formula, marks, TRUE) else if (is.call(coords)) coords else declared_coords(coords)
     foreseen(header, c(wanted_of_data(uses_of_terms(sites, header, "coordinate")), wanted_of_data(uses_of(header))))
   })
-  source$frame[intersect(names(constants), names(source$frame))] <- NULL
+  source$frame[intersect(names(fitted[["constants"]]), names(source$frame))] <- NULL
   marks <- with_clock(marks, names(source$frame))
   located <- locate(source, coords, geographic, crs, formula, marks)
   uses <- uses_of(located$data)
@@ -49,6 +50,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   response <- unname(stats::model.response(frame))
   if (!is.numeric(response) || NCOL(response) != 1) invalid("the formula needs one numeric response")
   terms <- attr(frame, "terms")
+  for (name in if (is.null(fitted)) lone_factors(frame)) invalid("a factor needs 2 or more levels, and `", name, "` has 1; drop it")
   design <- refusing(design_of(terms, frame, stacked$pair))
   model <- list(
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"), zone = zone,
@@ -314,6 +316,17 @@ screened <- function(sites, geographic) {
   uses <- stats::setNames(rep("coordinate", ncol(sites)), names)
   replace(sites, is.na(read_data(columns, uses, sites = list(names = I(as_utf8(names)), geographic = geographic))), NA)
 }
+
+# R's own refuses a factor with one level, which a fit's later rows may have. Such a factor has no contrasts.
+model_matrix <- function(terms, frame, contrasts) {
+  lone <- lone_factors(frame)
+  if (!length(lone)) return(stats::model.matrix(terms, frame, contrasts.arg = contrasts))
+  for (name in lone) frame[[name]] <- structure(as.factor(frame[[name]]), contrasts = matrix(0, 1, 0))
+  others <- contrasts[setdiff(names(contrasts), lone)]
+  suppressWarnings(stats::model.matrix(terms, frame, contrasts.arg = if (length(others)) others))
+}
+
+lone_factors <- function(frame) names(Filter(function(it) (is.factor(it) || is.character(it)) && nlevels(as.factor(it)) == 1, frame))
 
 offset_of <- function(frame) {
   offset <- stats::model.offset(frame)

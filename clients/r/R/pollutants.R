@@ -64,8 +64,8 @@ further_terms <- function(terms) c(if (attr(terms, "intercept")) "pollutant", sp
 # The columns of the mean. The second of a `pair` of pollutants gets each of the first one's again.
 # R's own coding of those interactions would depend on the order of the terms.
 design_of <- function(terms, frame, pair, contrasts = NULL) {
-  if (is.null(pair)) return(stats::model.matrix(terms, frame, contrasts.arg = contrasts))
-  first <- stats::model.matrix(pair$terms, frame, contrasts.arg = contrasts)
+  if (is.null(pair)) return(model_matrix(terms, frame, contrasts))
+  first <- model_matrix(pair$terms, frame, contrasts)
   if (!ncol(first)) return(first)
   second <- first * (frame$pollutant == pair$labels[2])
   colnames(second) <- sub("^\\(Intercept\\):", "", paste0(colnames(first), ":pollutant", pair$labels[2]))

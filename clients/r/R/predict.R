@@ -87,7 +87,7 @@ with_other_data <- function(fit, data, cluster) {
   as_fitted <- function(formula) with_constants(formula, old[["constants"]])
   model <- new_model(
     as_fitted(users_formula(old)), data, if (!is_geometry) as_fitted(old$coords), old$geographic, fit$reml, if (!is_geometry && !identical(old[["crs"]], "EPSG:4326")) old[["crs"]],
-    lapply(marks, as_fitted), old[["centre"]], cluster, old[["reading"]], old[["constants"]]
+    lapply(marks, as_fitted), old[["centre"]], cluster, old[["reading"]], old
   )
   meaning <- function(it) list(colnames(it$sites), it[["metres"]], it[["site_units"]], it[["dated"]], is.null(it[["crs"]]))
   if (!identical(meaning(model), meaning(old)) || !identical(model[["crs"]], old[["crs"]]) && as_crs(model$crs) != as_crs(old$crs)) {

@@ -38,7 +38,7 @@ own_names <- function(data) setdiff(names(data), c("", names(data)[duplicated(na
 read_file <- function(path, layers = NULL, limits = NULL, expected = character(), foresee) {
   if (!utils::file_test("-f", path)) return(read_table(files_named_by(path), expected, foresee, is_several = TRUE))
   switch(ending(path),
-    gpkg = , shp = , geojson = , fgb = read_points(path),
+    gpkg = , shp = , geojson = , fgb = respelt(read_points(path), setdiff(expected, c("x", "y", "z", "lon", "lat"))),
     tif = , tiff = , asc = , img = , jp2 = , vrt = read_image(path, layers),
     nc = , nc4 = , cdf = read_netcdf(path, layers, limits),
     read_table(path, expected, foresee)
@@ -48,12 +48,13 @@ read_file <- function(path, layers = NULL, limits = NULL, expected = character()
 # sf drops a moment's offset and takes the rest for local time, so GDAL writes them out.
 read_points <- function(path) {
   need("sf")
-  points <- sf::st_read(path, quiet = TRUE)
+  layer <- layer_of_points(path)
+  points <- sf::st_read(path, layer, quiet = TRUE)
   moments <- which(vapply(points, inherits, NA, "POSIXt"))
   if (length(moments)) {
     copy <- tempfile(fileext = ".gpkg")
     on.exit(unlink(copy))
-    options <- c("-fieldTypeToString", "DateTime", "-nlt", "NONE", "-unsetFid", "-lco", "FID=cholla_row", sf::st_layers(path)$name[1])
+    options <- c("-fieldTypeToString", "DateTime", "-nlt", "NONE", "-unsetFid", "-lco", "FID=cholla_row", layer)
     sf::gdal_utils("vectortranslate", path.expand(path), copy, options)
     texts <- suppressWarnings(sf::st_read(copy, quiet = TRUE))
     for (name in names(moments)) {
@@ -63,6 +64,24 @@ read_points <- function(path) {
     }
   }
   points
+}
+
+# A file's only layer, or else the one that the option `table` names. GDAL would take the first.
+layer_of_points <- function(path) {
+  layers <- sf::st_layers(path)
+  names <- layers$name[!is.na(vapply(layers$geomtype, `[`, "", 1))]
+  chosen <- intersect(session[["reader"]]$options[["table"]], names)
+  if (length(names) > 1 && !length(chosen)) invalid(path, " has the layers ", toString(names), '; choose one with reading = list(table = "...")')
+  c(chosen, names, layers$name)[1]
+}
+
+# A file's columns that are `expected` under names in another case get those names.
+respelt <- function(data, expected) {
+  if (!length(names(data)) || all(expected %in% names(data))) return(data)
+  own <- as_utf8(names(data))
+  found <- unlist(ask_reader(list(frame = list(columns = lapply(own, function(name) list(name = name))), expected = I(as_utf8(expected))))$header)
+  if (any(found != own)) names(data)[found != own] <- from_utf8(found[found != own])
+  data
 }
 
 # A file's dates are labels where they are a term by themselves, as in a CSV file.

@@ -5,8 +5,9 @@ that there is no such column.
 A right program fits the trend.
 """
 
+import cholla
 import numpy as np
-from _maps_common import Dense, Findings, node, survey
+from _maps_common import PARAMETERS, Dense, Findings, node, survey
 from _read_by_all import assert_logliks, logliks
 from verdict import verdict
 
@@ -18,4 +19,6 @@ with node() as folder:
     table.to_parquet(folder / "parts.parquet", partition_cols=["year"], index=False)
     for door, found in logliks(folder, "parts.parquet", "year").items():
         findings.loglik(door, found, right)
+    folds = cholla.Model(folder / "parts.parquet").validate(PARAMETERS, groups="year").rows["fold"]
+    findings.note(list(folds.value_counts()) != [12] * 5, f"{folds.nunique()} folds of years")
 verdict(findings.is_bug, findings.seen)

@@ -30,5 +30,6 @@ with node():
     assert agrees(loglik("height + I(height ** 2)"), right(1, 2))
     check("height + height ^ 2", "height + I(height ** 2)", 1, 2)
     check("height ** 2", "I(height ** 2)", 2)
+    check("height * height", "I(height * height)", 2)
     check("1 / height", "I(1 / height)", -1)
 verdict(findings.is_bug, findings.seen)

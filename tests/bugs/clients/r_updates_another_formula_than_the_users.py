@@ -23,6 +23,7 @@ with node() as folder:
     rows.assign(x=rows["x"] + 9 * rows["t"]).to_csv(folder / "rows.csv", index=False)
     for before, change, after in CHANGES:
         rest = '"rows.csv", fixed = c(range = 200, smoothness = 0.5), standard_errors = FALSE'
-        updated = f"tryCatch(update(cholla({before}, {rest}), {change})$loglik, error = function(...) NaN)"
+        fit = f"update(cholla({before}, {rest}), level = 0.9)"
+        updated = f"tryCatch(update({fit}, {change})$loglik, error = function(...) NaN)"
         findings.loglik(change, *r(folder, f"c({updated}, cholla({after}, {rest})$loglik)"))
 verdict(findings.is_bug, findings.seen)

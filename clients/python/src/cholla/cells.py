@@ -116,7 +116,7 @@ def matched(column: Column, data: Column, uses: Set[Use], reader: Reader, *, is_
     if not is_factor and infer_dtype(column) == infer_dtype(data) == "string":
         return column
     label, where = column[places < 0].tolist()[0], f"at index {column.index[places < 0][0]}"
-    if Use.REPLICATE in uses:
+    if Use.REPLICATE in uses and data.name != "pollutant":
         raise InvalidInput(f"{where}: the data has no replicate {label!r} in {data.name!r}")
     raise InvalidInput(f"{where}: {label!r} is not among the levels of {data.name!r} in the data, {list(levels)[:101]}")
 
@@ -188,6 +188,9 @@ def _received(found: Any, native: "Column | None", name: str, index: "pd.Index[A
     numbers: Column = pd.Series(found["numbers"], index, name=name, copy=False)
     if found["holds"] == "moments":
         return clocks.as_written(pd.Series((found["numbers"] * 1e6).round().astype("datetime64[us]"), index, name=name), found)
+    if found.get("storage") == "seconds":
+        seconds = numbers if found["holds"] == "numbers" else numbers.map(dict(enumerate(map(float, found["spellings"]))))
+        return pd.to_timedelta(seconds, unit="s")
     if native is not None and (is_numeric_dtype(native) or not _is_text(native)):
         is_code = numbers.isna().to_numpy() & native.notna().to_numpy()
         return (native.convert_dtypes() if is_integer_dtype(native) else native).mask(is_code) if is_code.any() else native

@@ -71,13 +71,14 @@ def opened(
     select: Mapping[str, Any] | None = None,
     group: str | None = None,
     limits: Limits = None,
+    table: str | None = None,
 ) -> Any:
     """As `read`, but a layer that can be read in two ways is only noted as such, since it may not be used."""
     ending = Path(path).suffix.lower()
     if ending in POINTS:
         if layers or select or group:
             raise InvalidInput("`layers`, `select` and `group` are for rasters; use `geopandas.read_file`")
-        return extras.geographic("geopandas").read_file(path)
+        return _points(path, table)
     if ending in TABLES:
         raise InvalidInput(f"`cholla.read` is for rasters and points; give {path} to `Model` itself")
     extras.geographic("rioxarray")
@@ -87,6 +88,15 @@ def opened(
         if not Path(path).exists():
             raise
         raise InvalidInput(f"{path} cannot be read as a raster: {error}") from None
+
+
+def _points(path: str | PathLike[str], table: str | None) -> Any:
+    """A file's only layer, or else the one that `table` names. GDAL would take the first."""
+    geopandas = extras.geographic("geopandas")
+    names = geopandas.list_layers(path).dropna()["name"].tolist()
+    if len(names) > 1 and table not in names:
+        raise InvalidInput(f"{path} has the layers {names}; give its path, and choose one with reading={{'table': ...}}")
+    return geopandas.read_file(path, layer=table if table in names else next(iter(names), None))
 
 
 def _chosen(raster: Any, layers: Sequence[str] | None, select: Mapping[str, Any] | None) -> Any:

@@ -43,8 +43,7 @@ class Fit:
     def __init__(self, model: "Model", json: Any, cluster: str | None) -> None:
         self.model, self._json, self._cluster = model, json, cluster
         self.id: str = json["id"]
-        self.parameters = model.covariance.parameters(json["parameters"])
-        self.parameters._levels = () if model._data.marks.nugget_by is None else tuple(model.nugget_levels)
+        self.parameters = model._labelled(model.covariance.parameters(json["parameters"]))
         self.uncertainty = Estimates.from_json(json.get("uncertainty"))
         self.coefficients = Estimates.from_json(json.get("coefficients"), model.coefficient_names)
         self.information: str | None = json.get("information")

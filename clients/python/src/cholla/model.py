@@ -336,7 +336,7 @@ class Model:
         self._raise_if_failed(json)
         names = list(self._parameters(parameters)._fields)
         return Evaluation(
-            parameters=Parameters(**json["parameters"]),
+            parameters=self._labelled(Parameters(**json["parameters"])),
             **{name: json[name] for name in ("loglik", "logdet", "quadratic", "error_bound")},
             coefficients=Estimates.from_json(json.get("coefficients"), self.coefficient_names),
             report=json["report"],
@@ -682,6 +682,10 @@ class Model:
             ax,
             style,
         )
+
+    def _labelled(self, parameters: Parameters) -> Parameters:
+        parameters._levels = () if self._data.marks.nugget_by is None else tuple(self.nugget_levels)
+        return parameters
 
     def _parameters(self, point: Point) -> Parameters:
         """A fit's nuggets follow their labels, which these rows may have fewer of."""

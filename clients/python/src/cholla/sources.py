@@ -115,7 +115,10 @@ def _held(data: Any) -> Source:
     to_pandas = getattr(data, "to_pandas", None)
     if extras.belongs_to(data, "pyarrow") and callable(to_pandas):
         return Source(to_pandas(integer_object_nulls=True))
-    return Source(pd.DataFrame(to_pandas() if callable(to_pandas) else data))
+    try:
+        return Source(pd.DataFrame(to_pandas() if callable(to_pandas) else data))
+    except (TypeError, ValueError) as error:
+        raise InvalidInput(f"a {type(data).__name__} is no table ({error}); give a frame, or a path, and `.collect()` a lazy one") from None
 
 
 def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) -> Source:
@@ -125,18 +128,25 @@ def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) ->
     match ending:
         case _ if ending in PARQUET and (not several or files.has_geometry(several[0])):
             frame = files.joined_points(several) if several else files.read_parquet(path)
-            frame = frame.rename(columns=reader.spellings(frame.columns, names))
+            frame = _respelt(frame, reader, names)
             # True and false are the same two words in every kind of file.
             words = {name: it.map(str, na_action="ignore") for name, it in frame.items() if infer_dtype(it) == "boolean"}
             for name, column in words.items():
                 frame[name] = column
             return replace(_held(frame), raw=frozenset(map(str, words)))
         case _ if ending in decoding.ENDINGS:
-            return _held(decoding.opened(path))
+            data = decoding.opened(path, table=reader.options.get("table"))
+            return _held(_respelt(data, reader, names) if ending in decoding.POINTS else data)
     contents = files.contents_of(several or [expanduser(path)])
     file = File(contents, names, list(map(as_text, several)))
     header, undecoded = reader.header(file)
     return Source(pd.DataFrame(columns=header), file=file, undecoded=undecoded)
+
+
+def _respelt(frame: pd.DataFrame, reader: Reader, expected: list[str]) -> pd.DataFrame:
+    """With the `expected` names for those in another case. Beside points, an `X` is not the `x` of their geometry."""
+    own = ("x", "y", "z", "lon", "lat") if _is_spatial(frame) else ()
+    return frame.rename(columns=reader.spellings(frame.columns, [name for name in expected if name not in own]))
 
 
 def _starts_as_parquet(path: str | PathLike[str]) -> bool:

@@ -163,7 +163,8 @@ def _refuse_bare_arithmetic(tokens: list[str], factors: set[str]) -> None:
     opened, operand = list[int](), list[str]()
     for place, token in enumerate(tokens):
         is_power = token.startswith(("^", "**")) and "." not in operand and ("+" not in operand or any(it[0].isdigit() for it in operand))
-        if is_power or (token == "/" and not any(it.replace(" ", "") in factors or it.startswith("C(") for it in operand)):
+        is_square = token in ("*", ":") and tokens[place + 1 : place + 2] == operand
+        if is_power or is_square or (token == "/" and not any(it.replace(" ", "") in factors or it.startswith("C(") for it in operand)):
             raise InvalidInput(f"between terms, `{token}` is no arithmetic; put that in `I()`, as in 'I(height ** 2)' or 'I(1 / height)'")
         opened += [place] * (token == "(")
         operand = tokens[opened.pop() : place] if token == ")" else [token]

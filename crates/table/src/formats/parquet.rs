@@ -94,6 +94,13 @@ pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
             // Nanoseconds would wrap round outside the years 1678 to 2262.
             let is_int96 = stored.is_primitive() && stored.get_physical_type() == Physical::INT96;
             let kind = match simplest(field.data_type()) {
+                // It also takes categories of durations for bare counts.
+                DataType::Int64
+                    if let Some(kind @ DataType::Duration(_)) =
+                        written.map(|it| simplest(it.data_type())) =>
+                {
+                    kind
+                }
                 DataType::Timestamp(unit, zone) => DataType::Timestamp(
                     if is_int96 { TimeUnit::Microsecond } else { unit },
                     written_zone.or(zone),
