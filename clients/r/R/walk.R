@@ -35,10 +35,12 @@ visit <- function(walk, path, parts) {
 
 # R lists a folder that it may not read as empty, so the right to do so is checked first.
 matching_entries <- function(folder, pattern, skips_marks) {
-  rights <- if (grepl("[*?[]", pattern, useBytes = TRUE)) 5 else 1
+  is_wild <- grepl("[*?[]", pattern, useBytes = TRUE)
+  rights <- if (is_wild) 5 else 1
   if (file.access(folder, rights) != 0) invalid("cannot read ", folder, ": permission denied")
   literal <- gsub("([][*?\\\\])", "\\\\\\1", sub("/+$", "", folder, useBytes = TRUE), useBytes = TRUE)
   Encoding(literal) <- "unknown"
   entries <- Sys.glob(paste0(literal, "/", pattern))
+  if (is_wild) entries <- entries[!grepl("/[.][.]?$", entries, useBytes = TRUE)]
   by_bytes(entries[!(skips_marks & grepl("/_[^/]*$", entries, useBytes = TRUE))])
 }

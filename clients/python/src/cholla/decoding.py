@@ -95,7 +95,7 @@ def _points(path: str | PathLike[str], table: str | None) -> Any:
     geopandas = extras.geographic("geopandas")
     names = geopandas.list_layers(path).dropna()["name"].tolist()
     if len(names) > 1 and table not in names:
-        raise InvalidInput(f"{path} has the layers {names}; give its path, and choose one with reading={{'table': ...}}")
+        raise InvalidInput(f"{path} has the layers {names}; choose one with its path and reading={{'table': ...}}")
     return geopandas.read_file(path, layer=table if table in names else next(iter(names), None))
 
 
