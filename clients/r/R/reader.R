@@ -13,6 +13,8 @@ use_reader <- function(cluster, options, caller = parent.frame()) {
 # The user's answers to what a table leaves open.
 reading_options <- function(missing, reading) {
   if (is.character(missing)) missing <- unlist(strsplit(missing, ",", fixed = TRUE))
+  # as.character() would write the session's decimal mark.
+  if (is.numeric(missing)) missing <- sprintf("%.15g", as.double(missing))
   c(as.list(reading), if (length(missing)) list(missing = I(as.character(missing))))
 }
 
@@ -22,13 +24,19 @@ ask_reader <- function(question, contents = list()) {
   reader <- session[["reader"]]
   cluster <- if (is.null(reader$cluster)) default_cluster() else reader$cluster
   line <- to_json(c(list(interface = "r", options = if (length(reader$options)) reader$options), question))
-  body <- request(cluster, "POST", "/v1/tables", streamed(c(list(charToRaw(paste0(line, "\n"))), contents)))
+  request(cluster, "POST", "/v1/tables", streamed(c(list(charToRaw(paste0(line, "\n"))), contents)), decoded_table)
+}
+
+# Nothing if it was cut short.
+decoded_table <- function(body) {
+  if (!length(end <- grepRaw("\n", body, fixed = TRUE))) return(NULL)
   connection <- rawConnection(body)
   on.exit(close(connection))
-  line <- rawToChar(readBin(connection, "raw", grepRaw("\n", body, fixed = TRUE)))
+  line <- rawToChar(readBin(connection, "raw", end))
   answer <- jsonlite::parse_json(`Encoding<-`(line, "UTF-8"))
   changed <- which(!vapply(answer$columns, `[[`, NA, "unchanged"))
   numbers <- readBin(connection, "double", length(changed) * as.double(sum(answer$rows)), endian = "little")
+  if (length(numbers) != length(changed) * as.double(sum(answer$rows))) return(NULL)
   dim(numbers) <- c(length(changed), sum(answer$rows))
   for (nth in seq_along(changed)) {
     column <- numbers[nth, ]
@@ -57,7 +65,7 @@ read_table <- function(paths, expected, foresee, is_several = FALSE) {
   file <- list2env(list(paths = normalizePath(paths), names = if (is_several) as_utf8(paths)))
   file$expected <- I(as_utf8(expected))
   file$seen <- state_of(file)
-  starts <- lapply(file$paths, start_of)
+  starts <- lapply(file$paths, function(path) if (file.size(path) <= START_BYTES) path else function() start_of(path))
   header <- tryCatch(ask_file(file, list(), starts), cholla_invalid_input = function(...) ask_file(file, list()))
   names <- from_utf8(header$header)
   for (name in if (length(header$undecoded)) setdiff(expected, names)) {
