@@ -13,6 +13,8 @@ mod members;
 mod ordering;
 mod parts;
 mod repair;
+mod repairs;
+mod room;
 mod rows;
 mod scrub;
 mod spread;
