@@ -32,7 +32,8 @@ def slow_down(nodes):
         run(f"tc class add dev lo parent 1: classid 1:{number} htb rate {RATE} quantum 3000")
         run(f"tc qdisc add dev lo parent 1:{number} bfifo limit 100kb")
         run(
-            f"tc filter add dev lo parent 1: protocol ip u32 match ip sport {address.split(':')[1]} 0xffff flowid 1:{number}"
+            f"tc filter add dev lo parent 1: protocol ip u32 "
+            f"match ip sport {address.split(':')[1]} 0xffff flowid 1:{number}"
         )
 
 

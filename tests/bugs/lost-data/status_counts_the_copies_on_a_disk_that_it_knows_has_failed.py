@@ -92,5 +92,6 @@ with ThreadPoolExecutor() as both:
 assert control == 0, f"{control} datasets were lost although the node died with its disk"
 verdict(
     lost > 0,
-    f"{PATIENCE} s after a failed disk had lost its vote the status allowed any 2 nodes; losing 2 took {lost} of {DATASETS} datasets",
+    f"{PATIENCE} s after a failed disk had lost its vote the status allowed any 2 nodes; "
+    f"losing 2 took {lost} of {DATASETS} datasets",
 )

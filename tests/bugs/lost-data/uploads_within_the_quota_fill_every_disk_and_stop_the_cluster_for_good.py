@@ -24,7 +24,7 @@ if sys.argv[1:] != ["inside"]:
 
 
 def refusals(nodes, nearly_full):
-    """What is still refused, once an analyst has uploaded 36 MB or been turned down, and some evaluations have followed."""
+    """What is still refused, once an analyst has uploaded 36 MB or been turned down, and evaluations have followed."""
     nodes.found()
     token = nodes.request("POST", "/v1/tokens", {"name": "ann"})["token"]
     fit, unwanted = nodes.new_fit(nodes.upload(sites(100))), nodes.upload(sites(15_000))
