@@ -81,6 +81,8 @@ pub struct Context {
     pub held_up: Mutex<Option<crate::Error>>,
     /// Rung when Raft calls on a node that is not yet running it.
     pub summons: Notify,
+    /// Set whenever a leader sends this node a part of the log, or one of Raft's heartbeats.
+    pub is_sent_the_log: AtomicBool,
     /// When a leader last answered this node's heartbeat.
     pub last_beat: Mutex<Option<Instant>>,
     pub health: Mutex<Health>,
@@ -108,6 +110,7 @@ impl Context {
             office: watch::Sender::default(),
             held_up: Mutex::default(),
             summons: Notify::new(),
+            is_sent_the_log: AtomicBool::default(),
             last_beat: Mutex::default(),
             health: Mutex::default(),
             dissent: Dissent::default(),

@@ -27,8 +27,10 @@ use crate::{Config, Error, Folder, seat};
 const LONGEST_COMMAND: usize = 1 << 20;
 /// Files that one query asks about.
 const MOST_DIGESTS: usize = 4096;
-/// The longest wait for a leader that may not know a query, before its build is looked up.
+/// The longest wait for a leader that may not know a query, before it is asked for its format.
 const NEW_QUERY_PATIENCE: Duration = Duration::from_millis(250);
+/// On a full disk, a backup may take one part in this many of a voter's memory.
+const BACKUP_SHARE: u64 = 4;
 
 /// Takes the one kind of reply that a request can have.
 macro_rules! expect {
@@ -351,16 +353,17 @@ impl Ledger {
     }
 
     /// For a query that is new in format 18. An earlier leader leaves it unanswered, so this gives `otherwise` if the answer
-    /// is late and the leader runs another build.
+    /// is late and the leader says that it cannot read that format. To refuse instead would stop an upgrade, since no
+    /// upgraded node would become ready.
     async fn read_or(&self, query: Query, otherwise: Reply) -> Outcome {
         let (config, nobody) = (self.config(), Caller { owner: String::new(), role: Role::Analyst });
-        let is_led_by_another_build = |status: Status| {
-            let leader = status.members.iter().find(|member| member.peer.address == status.leader);
-            leader.is_some_and(|leader| leader.profile.build != config.profile.build)
+        let leader_knows_the_format = || async {
+            let leader = self.status(&nobody).await.ok()?.leader;
+            self.context.call(leader, Service::Proofs, &Command::KeepEveryFile, config.beat()).await.ok()
         };
         let in_vain = async {
             sleep(config.tick().min(NEW_QUERY_PATIENCE)).await;
-            while !self.status(&nobody).await.is_ok_and(is_led_by_another_build) {
+            while leader_knows_the_format().await != Some(false) {
                 sleep(config.failure_timeout).await;
             }
         };
@@ -666,7 +669,8 @@ impl Ledger {
             sleep(self.context.config.tick()).await;
         }
         let directory = self.context.directory.borrow().clone();
-        let copied = voter.back_up(&self.context.dir, directory).await;
+        let copied =
+            voter.back_up(&self.context.dir, directory, self.config().profile.memory / BACKUP_SHARE).await;
         copied.map_err(|error| Error::NoBackup(error.to_string()))
     }
 

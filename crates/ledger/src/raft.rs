@@ -43,6 +43,11 @@ impl fmt::Display for Proposal {
     }
 }
 
+/// How many entries before its snapshot a voter keeps, for followers that are a little behind.
+pub fn entries_kept(config: &Config) -> u64 {
+    config.snapshot_every / 8
+}
+
 /// Raft's settings. A silent leader is replaced in about three quarters of the failure timeout.
 pub fn settings(config: &Config) -> openraft::Config {
     let timeout = (config.failure_timeout.as_millis() as u64).max(100);
@@ -61,7 +66,7 @@ pub fn settings(config: &Config) -> openraft::Config {
         allow_log_reversion: Some(true),
         broadcast_submitted_on_append: Some(true),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(config.snapshot_every),
-        max_in_snapshot_log_to_keep: config.snapshot_every / 8,
+        max_in_snapshot_log_to_keep: entries_kept(config),
         install_snapshot_timeout: 15 * timeout,
         backoff: Some(format!("10ms 20ms ...{}ms", (timeout / 20).max(40))),
         ..Default::default()

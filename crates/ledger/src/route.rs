@@ -100,10 +100,18 @@ impl Router {
             Request::Read { hold, .. } => *hold + config.beat() * 2,
             Request::Write { .. } => config.beat() * 3,
         };
+        // A leader of format 17 cannot read a heartbeat that tells of a full disk. So only the first try tells of it.
+        let mut first = None;
+        if let Request::Beat(beat) = &mut request
+            && beat.health.is_full
+        {
+            first = Some(Request::Beat(beat.clone()));
+            beat.health.is_full = false;
+        }
         let tries = async {
             loop {
                 let mut proven = self.proven.subscribe();
-                match self.try_once(&request, each_try).await {
+                match self.try_once(first.take().as_ref().unwrap_or(&request), each_try).await {
                     Some(Err(Error::Unavailable)) | None => {}
                     Some(outcome) => return outcome,
                 }

@@ -135,6 +135,9 @@ pub enum Hindrance {
          their logs, or erase the upload"
     )]
     Parts(UploadId),
+    /// It holds a dataset that was deleted after a backup began.
+    #[error("a backup that is under way needs one of its files")]
+    Backup,
 }
 
 /// What a token allows.

@@ -1,5 +1,5 @@
-"""While another program keeps every disk full to the last block, results can be read and things deleted, also after
-a restart.
+"""While another program keeps every disk full to the last block, results can be read, backed up and deleted, also
+after a restart.
 
 New work is taken until the ledger has to grow. It is then refused with a message that names the full disks, and
 taken again once they have room.
@@ -40,7 +40,7 @@ def first_refusal():
     return "nothing"
 
 
-with Nodes(3, seeds=3) as nodes, contextlib.ExitStack() as stack:
+with Nodes(5, seeds=3) as nodes, contextlib.ExitStack() as stack:
     for node in ALL:
         nodes.data(node).mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "tmpfs", nodes.data(node)], check=True)
@@ -58,11 +58,19 @@ with Nodes(3, seeds=3) as nodes, contextlib.ExitStack() as stack:
     nodes.restart(*ALL)
     assert nodes.state(fit, seconds=30) == "saved"
     assert patiently(lambda: nodes.request("GET", f"/v1/datasets/{unwanted}/content").encode(), 30) == sites(15_000)
+    if (backup := nodes.command("backup", nodes.directory / "backup")).returncode:
+        verdict(True, f"on full disks, a backup is refused: {backup.stderr}")
     for path in f"/v1/datasets/{unwanted}", f"/v1/fits/{fit}":
         assert isinstance(answer := patiently(partial(nodes.request, "DELETE", path), 30), dict), answer
 
     for node in ALL:
         (nodes.data(node) / "other").unlink()
     again = patiently(lambda: nodes.evaluate(nodes.new_fit(nodes.upload(sites(100))), POINT)["state"], 30)
+
+    nodes.kill(*ALL)
+    nodes.seed_addresses = nodes.addresses[3:]
+    nodes.give(nodes.restore(nodes.directory / "backup", 3, 4))
+    nodes.restart(3, 4)
+    assert nodes.state(fit, node=3, seconds=30) == "saved"
 
 verdict(again != "saved", f"once the disks have room again, an evaluation is: {again}")

@@ -4,6 +4,8 @@ worker.
 Some 9,000 entries after the deletion, the voters' own files have no trace of it.
 """
 
+import contextlib
+
 from _storage_nodes import Nodes, patiently
 from cluster import wait_until
 from verdict import verdict
@@ -35,6 +37,14 @@ with Nodes(4, seeds=3) as nodes:
     nodes.request("DELETE", f"/v1/fits/{fit}")
     # The control.
     wait_until(voters_forget, "the voters' files to lose the fit", 300)
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: not traces(2), "the former voter's file to lose the fit", 30)
     left = traces(2)
+    # It can still become a voter.
+    nodes.kill(2)
+    nodes.restart(2)
+    nodes.kill(3)
+    wait_until(lambda: patiently(lambda: nodes.ids()[2] in nodes.status()["voters"], 30) is True, "the vote to return")
+    assert nodes.request("GET", f"/v1/datasets/{dataset}/content", node=2) == TABLE
 
 verdict(bool(left), f"the voters' files have lost the deleted fit; it is still in {left}")

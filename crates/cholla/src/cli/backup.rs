@@ -52,15 +52,31 @@ pub async fn backup(options: BackupOptions, output: Output) -> Result<(), Failur
     let folder = std::path::absolute(&options.folder).map_err(writing())?;
     require_empty(&folder)?;
     let parent = folder.parent().unwrap_or(&folder);
-    let draft = private_draft(parent).map_err(writing())?;
+    // A folder that exists may be a mount point or a link, which a renamed draft could not replace.
+    let exists = folder.is_dir();
+    let draft = private_draft(if exists { &folder } else { parent }).map_err(writing())?;
     let hold = rand::random();
     let downloaded = interrupts.guard(download(&mut client, draft.path(), hold)).await;
     // A hold that is not released lapses.
     drop(tokio::time::timeout(RELEASE_PATIENCE, client.release_hold(hold)).await);
     let inventory = downloaded?;
     sync(draft.path()).map_err(writing())?;
-    fs::rename(draft.path(), &folder).and_then(|()| sync(parent)).map_err(writing())?;
+    let placed = match exists {
+        true => move_contents(draft.path(), &folder),
+        false => fs::rename(draft.path(), &folder).and_then(|()| sync(parent)),
+    };
+    placed.map_err(writing())?;
     report(output, &inventory, |held| format!("Backed up {held} to {}", options.folder.display()))
+}
+
+/// The ledger's file goes last, so a folder that has it is a whole backup.
+fn move_contents(draft: &Path, folder: &Path) -> io::Result<()> {
+    for name in [FOLDER, LEDGER_FILE].into_iter().filter(|name| draft.join(name).exists()) {
+        local::withhold(&draft.join(name), local::OTHERS)?;
+        fs::rename(draft.join(name), folder.join(name))?;
+        sync(folder)?;
+    }
+    Ok(())
 }
 
 async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Inventory, Error> {
@@ -111,7 +127,8 @@ pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> 
 }
 
 fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Inventory> {
-    cluster.begin_in(data, |draft, id| {
+    let mut added = Vec::new();
+    let unpacked = cluster.begin_in(data, |draft, id| {
         io::copy(
             &mut fs::File::open(backup.join(LEDGER_FILE))?,
             &mut fs::File::create(draft.join(LEDGER_FILE))?,
@@ -122,10 +139,16 @@ fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Invent
             let file = from
                 .read(hash)
                 .ok_or_else(|| io::Error::other(format!("dataset {id} is missing or damaged")))?;
+            added.extend(Some(*hash).filter(|hash| !to.has(hash)));
             to.save(&file)?;
         }
         ledger::restore_backup(draft, id, &cluster.voters).map(|()| inventory)
-    })
+    });
+    if unpacked.is_err() && !added.is_empty() && !data.join(LEDGER_FILE).exists() {
+        Disk::open(data.join(FOLDER)).erase(&added);
+        drop(fs::remove_dir(data.join(FOLDER)));
+    }
+    unpacked
 }
 
 fn require_empty(folder: &Path) -> Result<(), Error> {

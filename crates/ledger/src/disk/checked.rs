@@ -29,7 +29,11 @@ pub struct CheckedFile {
 impl CheckedFile {
     pub fn open(path: &Path, pulse: Pulse) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Self { file: FileBackend::new(file), hashes: Mutex::default(), pulse })
+        Ok(Self::new(file, pulse))
+    }
+
+    pub fn new(file: File, pulse: Pulse) -> Self {
+        Self { file: FileBackend::new(file), hashes: Mutex::default(), pulse }
     }
 
     /// Visits each block that these bytes touch, with what is remembered of it, and its hash if they cover it.

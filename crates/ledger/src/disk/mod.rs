@@ -3,11 +3,12 @@
 
 pub mod archive;
 mod checked;
+pub mod draft;
 pub mod folder;
 pub mod founding;
 mod log;
 pub mod machine;
 mod pulse;
-mod reserve;
+pub mod reserve;
 pub mod seals;
 pub mod store;

@@ -35,13 +35,15 @@ impl Reserve {
             let wanted = metadata.len() + RESERVE;
             if metadata.blocks() * BLOCK < wanted { allocate(&self.file, wanted) } else { Ok(()) }
         });
-        let is_full =
-            |it: io::Error| matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-        let is_short = topped_up.is_err_and(is_full);
+        let is_short = topped_up.is_err_and(|error| is_lack_of_room(&error));
         if !self.is_short.swap(is_short, Relaxed) && is_short {
             tracing::error!("the disk is full, and the ledger is using up its reserve");
         }
     }
+}
+
+pub fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 #[cfg(target_os = "linux")]

@@ -267,14 +267,15 @@ fn closed() -> io::Error {
     io::Error::other("the ledger's file is closed")
 }
 
+pub(super) fn database_in(file: CheckedFile) -> Result<Database, redb::Error> {
+    // A bit that flipped in a cached page would be written out under a fresh checksum.
+    Ok(Database::builder().set_cache_size(0).set_check_integrity_on_open(true).create_with_backend(file)?)
+}
+
 /// Damage comes back as `InvalidData`, and a file in use as `ResourceBusy`.
 fn load(path: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
     let attempt = || -> Result<_, redb::Error> {
-        let database = Database::builder()
-            // A bit that flipped in a cached page would be written out under a fresh checksum.
-            .set_cache_size(0)
-            .set_check_integrity_on_open(true)
-            .create_with_backend(CheckedFile::open(path, pulse.clone())?)?;
+        let database = database_in(CheckedFile::open(path, pulse.clone())?)?;
         upgrade(&database)?;
         let contents = read(&database)?;
         Ok((database, contents))
@@ -446,7 +447,7 @@ fn write_all(
 
 /// After a crash, redb takes damage in the last transaction for a torn write, and falls back to the one before. Among several
 /// voters that is an old disk, which the gate outvotes. A sole voter commits once more, so that both have all that it said was saved.
-fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool) -> Result<(), redb::Error> {
+pub(super) fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool) -> Result<(), redb::Error> {
     if writes.is_empty() {
         return Ok(());
     }

@@ -11,15 +11,15 @@ use tokio::task::spawn_blocking;
 
 use crate::directory::{Directory, Lineage};
 use crate::disk::archive;
+use crate::disk::draft::Draft;
 use crate::disk::founding::{offline, replay, restart_history, skip_lost_ids};
-use crate::disk::store::{FILE, Store, Write};
+use crate::disk::reserve::is_lack_of_room;
+use crate::disk::store::{FILE, Write};
 use crate::identity::ClusterId;
 use crate::voter::Voter;
 
 /// The name of the ledger's file, in a data folder and in a backup.
 pub const LEDGER_FILE: &str = FILE;
-/// The folder, inside a voter's, in which a copy is put together.
-const DRAFT: &str = "backup.part";
 const PAGES_AT_ONCE: usize = 64;
 
 /// What a backup holds.
@@ -33,24 +33,46 @@ pub struct Inventory {
 
 impl Voter {
     /// Copies the record as it is now, with its pages, into a file that has no name and ends with the handle.
-    pub async fn back_up(&self, dir: &Path, directory: Directory) -> io::Result<fs::File> {
+    ///
+    /// The file is in `dir`. If that disk is full, it is in memory, unless that may take over `most_memory` bytes.
+    pub async fn back_up(&self, dir: &Path, directory: Directory, most_memory: u64) -> io::Result<fs::File> {
         let _alone = self.backing_up.lock().await;
-        drop(tokio::fs::remove_dir_all(dir.join(DRAFT)).await);
-        let draft = tempfile::Builder::new().prefix(DRAFT).rand_bytes(0).tempdir_in(dir)?;
-        let (applied, path) = (self.record.copy(), draft.path().to_owned());
-        let copy = spawn_blocking(move || Store::open(&path)).await??;
+        let on_disk = async { self.copy_into(tempfile::tempfile_in(dir)?, directory.clone()).await };
+        match on_disk.await {
+            Err(error) if is_lack_of_room(&error) => {
+                if fs::metadata(dir.join(FILE))?.len() > most_memory {
+                    return Err(io::Error::other(
+                        "its disk is full, and the ledger is too large to copy in memory",
+                    ));
+                }
+                self.copy_into(file_in_memory()?, directory).await
+            }
+            copied => copied,
+        }
+    }
+
+    async fn copy_into(&self, file: fs::File, directory: Directory) -> io::Result<fs::File> {
+        let (applied, mut copy) = (self.record.copy(), Draft::new(&file).await?);
         for ids in applied.state.manifest().pages.chunks(PAGES_AT_ONCE) {
-            copy.write(archive::pack(archive::read(&self.store, ids).await?).await?).await?;
+            copy = copy.with(archive::pack(archive::read(&self.store, ids).await?).await?).await?;
         }
         let state = applied.state.clone();
         let (meta, snapshot) = spawn_blocking(move || applied.into_snapshot()).await?;
         self.check_seals(state.records().collect()).await?;
         let mut writes = Vec::from_iter(meta.last_log_id.map(Write::Purge));
         writes.extend([Write::Snapshot(meta, snapshot), Write::Directory(directory)]);
-        copy.write(writes).await?;
-        copy.close().await;
-        fs::File::open(draft.path().join(FILE))
+        copy.with(writes).await?.close().await.map(|()| file)
     }
+}
+
+#[cfg(target_os = "linux")]
+fn file_in_memory() -> io::Result<fs::File> {
+    Ok(rustix::fs::memfd_create("backup", rustix::fs::MemfdFlags::CLOEXEC)?.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn file_in_memory() -> io::Result<fs::File> {
+    Err(io::ErrorKind::StorageFull.into())
 }
 
 /// Reads the ledger's file in `dir` through, checking every page, and says what it holds. Blocks.

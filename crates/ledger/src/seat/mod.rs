@@ -7,6 +7,7 @@ mod backup;
 mod compaction;
 mod network;
 mod outdated;
+mod retirement;
 mod succession;
 
 use std::io;
@@ -90,6 +91,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
         let mut rest = context.config.failure_timeout;
         if let Some(store) = opened {
             publish(&context, &store);
+            let mut is_left_behind = false;
             tokio::select! {
                 biased;
                 () = context.stop.cancelled() => {}
@@ -99,6 +101,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 () = remember(&context, &store) => {}
                 () = keep_calling(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
+                () = retirement::until_left_behind(&context, &store) => is_left_behind = true,
             }
             let is_astray =
                 context.voter.borrow().as_ref().is_some_and(|it| it.is_astray.load(Ordering::Relaxed));
@@ -109,6 +112,11 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 );
                 if Store::supersede(&context.dir).is_ok() {
                     rest = Duration::ZERO;
+                }
+            } else if is_left_behind {
+                match retirement::erase_log(&context, &store).await {
+                    Ok(()) => rest = Duration::ZERO,
+                    Err(error) => tracing::warn!(%error, "cannot erase this former voter's log yet"),
                 }
             }
         }

@@ -193,6 +193,9 @@ pub async fn answer(
     context: Arc<Context>,
     (lineage, as_of, message): (Lineage, u64, Message),
 ) -> Option<Bytes> {
+    if !matches!(message, Message::PreVote(_) | Message::Vote(_)) {
+        context.is_sent_the_log.store(true, Ordering::Relaxed);
+    }
     let voter = seated(&context).await.filter(|voter| voter.lineage == lineage)?;
     if as_of < context.directory.borrow().as_of {
         return None;

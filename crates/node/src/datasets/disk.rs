@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -53,8 +53,7 @@ impl Disk {
     /// Clears away writes that a crash cut short. It cannot fail: a node with a bad disk still computes.
     pub fn open(folder: PathBuf) -> Self {
         let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
-        let drafts = paths.filter(|path| path.extension().is_some_and(|extension| extension == UNFINISHED));
-        drafts.for_each(|draft| drop(fs::remove_file(draft)));
+        paths.filter(|path| is_draft(path)).for_each(|draft| drop(fs::remove_file(draft)));
         Self { ailments: Ailments::default(), folder, saves: Arc::default(), progress: Arc::default() }
     }
 
@@ -200,6 +199,12 @@ impl Disk {
     fn path(&self, hash: &Digest) -> PathBuf {
         self.folder.join(blake3::Hash::from(*hash).to_hex().as_str())
     }
+}
+
+/// Other programs' unfinished downloads end alike, but their names do not begin with a hash.
+fn is_draft(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == UNFINISHED)
+        && path.file_prefix().is_some_and(|name| blake3::Hash::from_hex(name.as_encoded_bytes()).is_ok())
 }
 
 /// Drops the first `bytes` of a file, or all of it, from the system's cache. A reading then shows what the disk holds.

@@ -60,10 +60,11 @@ pub async fn upload(
     Query(form): Query<Form>,
     body: Body,
 ) -> Reply<Dataset> {
+    let loan = loan.id()?;
     let (is_screened, incoming) = (codes.are_screened()?, app.node.datasets.receive(&caller, key.clone()));
     let (upload, _, _arrival) =
         take_in(&app, incoming, (body, form), is_screened).await.map_err(|it| it.error)?;
-    let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
+    let dataset = app.ledger.record_dataset(&caller, key, Upload { loan, ..upload }).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
 

@@ -38,7 +38,7 @@ pub async fn open_fit(
     Document(NewFit { dataset, mut optimize }): Document<NewFit>,
 ) -> Reply<Fit> {
     let dataset = dataset.parse().map_err(|_| not_found("dataset"))?;
-    match (loan.id(), &optimize) {
+    match (loan.id()?, &optimize) {
         (Some(loan), None) => {
             return show(&app.ledger.lend_fit(&caller, key, dataset, loan).await?).map(Json);
         }

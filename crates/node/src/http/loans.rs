@@ -17,8 +17,13 @@ pub struct Loan {
 }
 
 impl Loan {
-    pub fn id(&self) -> Option<LoanId> {
-        self.loan.as_deref().map(id_of)
+    pub fn id(&self) -> Result<Option<LoanId>, api::Error> {
+        match self.loan.as_deref() {
+            Some("") => {
+                Err(api::invalid("a loan without a name could never be ended; name it, or drop `loan`"))
+            }
+            name => Ok(name.map(id_of)),
+        }
     }
 }
 

@@ -27,7 +27,7 @@ pub async fn open_upload(
             "`parts` must be from 1 to {MOST_PARTS}; join small files into larger parts"
         )));
     }
-    let new = ledger::NewUpload { parts, most_rows: geometry::MAX_ROWS, loan: loan.id() };
+    let new = ledger::NewUpload { parts, most_rows: geometry::MAX_ROWS, loan: loan.id()? };
     Ok(Json(show(app.ledger.open_upload(&caller, key, new).await?)))
 }
 

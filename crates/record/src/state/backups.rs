@@ -55,6 +55,11 @@ impl State {
         }
     }
 
+    /// A deleted file gets no new copies, so each disk that has one stays until the backup ends.
+    pub(super) fn is_needed_by_a_backup(&self, disk: DiskId) -> bool {
+        self.holds.values().flat_map(|hold| hold.spared.values()).any(|disks| disks.contains(&disk))
+    }
+
     pub(super) fn spared_files(&self) -> BTreeSet<Digest> {
         self.spared_datasets().flat_map(|id| self.with_parts(self.dataset(id).hash)).collect()
     }

@@ -111,9 +111,10 @@ pub enum Command {
     Copy(Vec<(Digest, MemberId)>),
     /// From the leader: this upload in parts has not changed for too long, since that index.
     LapseUpload { id: UploadId, touched: u64 },
-    /// From the leader, once all members run format 18 or later. Before this in a log, a member retires whatever parts of
-    /// uploads it holds, the file of a result can be deleted before the result shows, and a disk stays uncounted after a
-    /// copy of it has gone.
+    /// From the leader, once all members run format 18 or later. Before this in a log, the rules of format 17 hold:
+    /// parts of uploads and files that a backup needs keep no member from retiring, the file of a result can be deleted
+    /// before the result shows, no dataset passes from one loan to another, and a disk stays uncounted after a copy of it
+    /// has gone.
     KeepEveryFile,
 }
 

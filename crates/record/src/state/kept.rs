@@ -25,7 +25,8 @@ impl State {
         self.replenish(None);
     }
 
-    /// Why a disk cannot be destroyed: it holds a file that too few of the members or zones that stay are sure to have.
+    /// Why a disk cannot be destroyed: it holds a file that too few of the members or zones that stay are sure to have, or
+    /// a deleted one that a running backup is to copy.
     pub(super) fn depends_on(&self, disk: DiskId) -> Option<Hindrance> {
         let is_scarce = |file: &&File| {
             let sure = |source: &&Member| !source.leaving && !file.fetching.contains(&source.peer.id);
@@ -39,7 +40,8 @@ impl State {
             Whole::Upload(id) => Some(*id),
             Whole::File(_) => None,
         });
-        dataset.map(Hindrance::Copies).or(upload.map(Hindrance::Parts))
+        let backup = self.is_needed_by_a_backup(disk).then_some(Hindrance::Backup);
+        dataset.map(Hindrance::Copies).or(upload.map(Hindrance::Parts)).or(backup)
     }
 
     /// How many files lack a copy that is still to be expected. None is expected of a file that no member has, nor from a

@@ -51,13 +51,21 @@ impl State {
         for id in Vec::from_iter(lent.map(|(&id, _)| id)) {
             if self.lent.get_mut(&id).is_some_and(|loans| loans.remove(&loan) && loans.is_empty()) {
                 self.lent.remove(&id);
-                // Its owner may have seen it in a listing, and put it to use.
-                if self.fit_at_work_on(id).is_none() && self.fits.values().all(|series| series.dataset != id)
-                {
-                    self.remove_dataset(id);
-                }
+                self.release_dataset(id);
             }
         }
         Ok(Subject::Nothing)
+    }
+
+    /// Deletes a dataset whose purpose is served, unless its owner has seen it in a listing and put it to use. If only fits
+    /// on loan use it, it goes with their loans.
+    pub(super) fn release_dataset(&mut self, id: DatasetId) {
+        let at_work = self.fit_at_work_on(id).map(|fit| self.series(fit));
+        let users = self.fits.values().filter(|series| series.dataset == id).map(|series| series.loan);
+        match users.chain(at_work.map(|series| series.loan)).collect::<Option<BTreeSet<_>>>() {
+            Some(loans) if loans.is_empty() => self.remove_dataset(id),
+            Some(loans) if self.keeps_every_file => self.lent.entry(id).or_default().extend(loans),
+            _ => {}
+        }
     }
 }

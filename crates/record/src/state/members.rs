@@ -98,7 +98,7 @@ impl State {
     /// nothing can come to depend on the disk in between.
     pub(super) fn retire(&mut self, id: MemberId) -> Option<Hindrance> {
         let hindrance =
-            self.hindrance_among(id, |it| self.keeps_every_file || !matches!(it, Hindrance::Parts(_)));
+            self.hindrance_among(id, |it| self.keeps_every_file || matches!(it, Hindrance::Copies(_)));
         if hindrance.is_none() {
             self.discount_in_arrivals(self.members[&id].member.disk);
             self.depart(id);

@@ -55,8 +55,9 @@ impl State {
             _ => true,
         });
         for id in unwanted {
-            // Its owner may have seen it in a listing, and put it to use.
-            if self.fit_at_work_on(id).is_none() {
+            if self.keeps_every_file {
+                self.release_dataset(id);
+            } else if self.fit_at_work_on(id).is_none() {
                 self.remove_dataset(id);
             }
         }

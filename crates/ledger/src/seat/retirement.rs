@@ -1,0 +1,61 @@
+//! Erasing a former voter's log, which would otherwise keep deleted fits for ever.
+//!
+//! The log goes once the other voters have committed far more than it has. All that this node ever acknowledged is then on
+//! their disks. What it has promised or witnessed stays, and so does its disk's id.
+
+use std::fs::{self, File};
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::context::Context;
+use crate::disk::draft::Draft;
+use crate::disk::store::{FILE, Store, Write};
+use crate::raft;
+
+const DRAFT: &str = "ledger.part";
+
+/// Returns when the cluster has no more use for this node's log.
+pub async fn until_left_behind(context: &Context, store: &Store) {
+    loop {
+        sleep(context.config.failure_timeout).await;
+        // A node that is being made a voter again lags too.
+        let is_sent_the_log = context.is_sent_the_log.swap(false, Relaxed);
+        if !is_sent_the_log && context.is_led() && is_left_behind(context, store) {
+            return;
+        }
+    }
+}
+
+fn is_left_behind(context: &Context, store: &Store) -> bool {
+    let (last, directory) = (store.contents().last_log_id(), &context.directory);
+    let directory = directory.borrow();
+    last.is_some_and(|last| last.index + raft::entries_kept(&context.config) < directory.witnessed)
+        && !directory.voters.contains(&context.address)
+}
+
+/// Replaces the file of a closed `store` by one without the log, unless the log has been brought up to date meanwhile.
+pub async fn erase_log(context: &Context, store: &Store) -> io::Result<()> {
+    if !is_left_behind(context, store) {
+        return Ok(());
+    }
+    let directory = context.directory.borrow().clone();
+    let kept = {
+        let contents = store.contents();
+        let mut kept = vec![Write::Directory(directory), Write::Objector(contents.objector)];
+        kept.extend(contents.disk.map(Write::Disk));
+        kept.extend(contents.vote.map(Write::Vote));
+        kept.extend(contents.fences.iter().map(|(&voter, &raising)| Write::Fence(voter, raising)));
+        kept
+    };
+    let (dir, draft) = (context.dir.clone(), context.dir.join(DRAFT));
+    let file =
+        tokio::fs::File::options().read(true).write(true).create(true).truncate(true).open(&draft).await?;
+    Draft::new(&file.into_std().await).await?.with(kept).await?.close().await?;
+    spawn_blocking(move || fs::rename(draft, dir.join(FILE)).and_then(|()| File::open(dir)?.sync_all()))
+        .await??;
+    tracing::info!("erased the log that this node kept as a voter");
+    Ok(())
+}
