@@ -341,9 +341,9 @@ impl Ledger {
         expect!(self.read_or(Query::IsKept(hash), Reply::Flag(false)).await, Flag)
     }
 
-    /// How many files lack a copy that is still to be expected.
-    pub async fn files_being_copied(&self) -> Result<u64, Error> {
-        expect!(self.read_or(Query::FilesBeingCopied, Reply::Count(0)).await, Count)
+    /// How many files lack a copy that is still to be expected, on the members that were `heard_within` this time.
+    pub async fn files_being_copied(&self, heard_within: Duration) -> Result<u64, Error> {
+        expect!(self.read_or(Query::FilesBeingCopied { heard_within }, Reply::Count(0)).await, Count)
     }
 
     /// A page of the files that have no copy to spare, and that this node's disk is not known to hold. It is empty at the end.

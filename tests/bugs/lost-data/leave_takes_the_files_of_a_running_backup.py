@@ -2,14 +2,13 @@
 
 import time
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 
 from _storage_nodes import Nodes, patiently
 from cluster import wait_until
 from samples import sites
 from verdict import verdict
 
-COUNT = 12
+COUNT = 18
 
 
 def dataset_away_from_the_voters():
@@ -23,20 +22,22 @@ def dataset_away_from_the_voters():
     raise AssertionError("every dataset is on a voter")
 
 
-with ThreadPoolExecutor(3) as pool, Nodes(COUNT, seeds=3) as nodes:
+with Nodes(COUNT, seeds=3) as nodes:
     nodes.found()
     nodes.restart(*range(3, COUNT))
-    nodes.await_voters(5)
+    wait_until(lambda: (it := nodes.status()["can_lose"])["nodes"] == 2 and not it["voters_are_moving"], "five voters")
     dataset, table, holders = dataset_away_from_the_voters()
     bearer = {"Authorization": f"Bearer {nodes.token}"}
     urllib.request.urlopen(urllib.request.Request(f"{nodes.urls[0]}/v1/backup/ledger?hold=7", headers=bearer)).read()
     nodes.request("DELETE", f"/v1/datasets/{dataset}")
-    leaving = [pool.submit(nodes.command, "leave", nodes.addresses[node]) for node in holders]
+    ids = nodes.ids()
+    for node in holders:
+        nodes.request("POST", f"/v1/nodes/{ids[node]}/leave", b"")
     for node in holders:
         wait_until(lambda node=node: nodes.has_exited(node) or "a backup" in nodes.log(node).read_text(), "a reason")
     time.sleep(1)
     fetched = patiently(lambda: nodes.request("GET", f"/v1/backup/datasets/{dataset}?hold=7").encode(), 5)
     nodes.request("DELETE", "/v1/backup/holds/7")
-    assert [it.result().returncode for it in leaving] == [0] * 3, [it.result().stderr for it in leaving]
+    assert [nodes.processes[node].wait(60) for node in holders] == [0] * 3
 
 verdict(fetched != table, f"while its holders leave, the backup gets {'the dataset' if fetched == table else fetched}")

@@ -37,7 +37,7 @@ with Nodes(4, seeds=3) as nodes:
     nodes.request("DELETE", f"/v1/fits/{fit}")
     # The control.
     wait_until(voters_forget, "the voters' files to lose the fit", 300)
-    with contextlib.suppress(AssertionError):
+    with contextlib.suppress(TimeoutError):
         wait_until(lambda: not traces(2), "the former voter's file to lose the fit", 30)
     left = traces(2)
     # It can still become a voter.

@@ -14,6 +14,7 @@ use redb::{BackendError, StorageBackend};
 use twox_hash::XxHash3_64;
 
 use super::pulse::Pulse;
+use super::reserve::may_shorten;
 
 /// Every page is a whole number of these. Only the header is not, and it is read once.
 const BLOCK: usize = 4096;
@@ -22,6 +23,8 @@ const UNKNOWN: u64 = 0;
 #[derive(Debug)]
 pub struct CheckedFile {
     file: FileBackend,
+    /// The same file, for asking about its disk.
+    handle: File,
     hashes: Mutex<Vec<u64>>,
     pulse: Pulse,
 }
@@ -29,11 +32,11 @@ pub struct CheckedFile {
 impl CheckedFile {
     pub fn open(path: &Path, pulse: Pulse) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Self::new(file, pulse))
+        Self::new(file, pulse)
     }
 
-    pub fn new(file: File, pulse: Pulse) -> Self {
-        Self { file: FileBackend::new(file), hashes: Mutex::default(), pulse }
+    pub fn new(file: File, pulse: Pulse) -> io::Result<Self> {
+        Ok(Self { handle: file.try_clone()?, file: FileBackend::new(file), hashes: Mutex::default(), pulse })
     }
 
     /// Visits each block that these bytes touch, with what is remembered of it, and its hash if they cover it.
@@ -70,7 +73,11 @@ impl StorageBackend for CheckedFile {
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
         self.hashes.lock().truncate(len as usize / BLOCK);
-        self.pulse.during(|| self.file.set_len(len))
+        self.pulse.during(|| match len > self.file.len()? || may_shorten(&self.handle) {
+            true => self.file.set_len(len),
+            // redb takes a tail for free pages, since a crash can leave one too.
+            false => Ok(()),
+        })
     }
 
     fn len(&self) -> Result<u64, BackendError> {

@@ -15,7 +15,7 @@ pub struct Draft(Database);
 impl Draft {
     /// Begins in an empty `file`.
     pub async fn new(file: &File) -> io::Result<Self> {
-        let file = CheckedFile::new(file.try_clone()?, Pulse::default());
+        let file = CheckedFile::new(file.try_clone()?, Pulse::default())?;
         spawn_blocking(|| database_in(file).map(Self).map_err(io_error)).await?
     }
 

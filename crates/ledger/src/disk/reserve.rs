@@ -12,7 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::pulse::Pulse;
 
-const RESERVE: u64 = 16 << 20;
+const LEAST: u64 = 16 << 20;
+/// redb grows a file by doubling it, but by no more than this. It may then write anywhere in the new half.
+const LONGEST_GROWTH: u64 = 4 << 30;
 /// The unit in which the system counts a file's blocks.
 const BLOCK: u64 = 512;
 
@@ -28,22 +30,47 @@ impl Reserve {
         Ok(Self { file: File::options().write(true).open(path)?, pulse, is_short: Arc::default() })
     }
 
-    /// Makes the reserve whole after the file has grown or shrunk. Blocks.
-    pub fn top_up(&self) {
-        let topped_up = self.pulse.during(|| {
-            let metadata = self.file.metadata()?;
-            let wanted = metadata.len() + RESERVE;
-            if metadata.blocks() * BLOCK < wanted { allocate(&self.file, wanted) } else { Ok(()) }
+    /// Makes the reserve whole after the file has grown or shrunk. For a file that `has_no_log`, it only looks whether it
+    /// could. Blocks.
+    pub fn top_up(&self, has_no_log: bool) {
+        let is_short = self.pulse.during(|| match has_no_log {
+            true => free_bytes(&self.file) < LEAST,
+            false => self.make_whole().is_err_and(|error| is_lack_of_room(&error)),
         });
-        let is_short = topped_up.is_err_and(|error| is_lack_of_room(&error));
         if !self.is_short.swap(is_short, Relaxed) && is_short {
-            tracing::error!("the disk is full, and the ledger is using up its reserve");
+            tracing::error!("the disk is too full for the ledger's reserve");
+        }
+    }
+
+    fn make_whole(&self) -> io::Result<()> {
+        let metadata = self.file.metadata()?;
+        let (length, held) = (metadata.len(), metadata.blocks() * BLOCK);
+        let wanted = length + length.clamp(LEAST, LONGEST_GROWTH);
+        if held >= wanted {
+            Ok(())
+        } else if free_bytes(&self.file) >= wanted - held {
+            allocate(&self.file, wanted)
+        } else {
+            // A request that fails may still take all that is free.
+            drop(allocate(&self.file, length + LEAST));
+            Err(io::ErrorKind::StorageFull.into())
         }
     }
 }
 
+/// Whether a file can be shortened. That frees its reserve, which on a full disk another program would take at once.
+pub fn may_shorten(file: &File) -> bool {
+    free_bytes(file) >= LEAST
+}
+
 pub fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// On the file's disk. Some file systems do not tell their size.
+fn free_bytes(file: &File) -> u64 {
+    let disk = rustix::fs::fstatvfs(file).ok().filter(|disk| disk.f_blocks > 0);
+    disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 #[cfg(target_os = "linux")]

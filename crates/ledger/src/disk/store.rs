@@ -182,7 +182,7 @@ impl Store {
         Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse, is_full })
     }
 
-    /// Whether the disk is full, and the file has begun to use up its [reserve](super::reserve).
+    /// Whether the disk is too full for the file's [reserve](super::reserve).
     pub fn is_full(&self) -> bool {
         self.is_full.load(Ordering::Relaxed)
     }
@@ -433,16 +433,12 @@ fn write_all(
             });
             drop(done.send(pages.and_then(|pages| pages.ok_or(io::ErrorKind::NotFound.into()))));
         }
-        if has_log {
-            reserve.top_up();
-        }
+        reserve.top_up(!has_log);
     }
     // The lock on the file must be gone before anyone hears that the store is closed.
     drop(database);
     // Closing may have shortened the file, which frees the blocks beyond its end.
-    if has_log {
-        reserve.top_up();
-    }
+    reserve.top_up(!has_log);
 }
 
 /// After a crash, redb takes damage in the last transaction for a torn write, and falls back to the one before. Among several

@@ -101,6 +101,10 @@ impl Detector {
         self.heard.get(&member).is_some_and(|heard| heard.at > since)
     }
 
+    pub fn has_heard_within(&self, member: MemberId, time: Duration, now: Instant) -> bool {
+        self.heard.get(&member).is_some_and(|heard| now - heard.at < time)
+    }
+
     /// Notes that a probe which was sent `at` that time has had no answer.
     pub fn suspect(&mut self, member: MemberId, at: Instant) {
         if !self.has_heard_since(member, at) {

@@ -77,6 +77,7 @@ impl Office {
         if command.brings_work() && self.are_disks_full() {
             return Some(Err(Error::DisksFull));
         }
+        Box::pin(self.adopt_new_rules()).await;
         loop {
             match (self.propose_with(ticket, command.clone()).await?, &mut command) {
                 (
@@ -117,6 +118,11 @@ impl Office {
         let look = || {
             let state = self.voter.record.state();
             token.iter().try_for_each(|token| state.check_token(token))?;
+            if let Query::FilesBeingCopied { heard_within } = *query {
+                let (detector, now) = (self.detector.lock(), std::time::Instant::now());
+                let is_heard = |id| detector.has_heard_within(id, heard_within, now);
+                return Ok(Reply::Count(state.files_being_copied(is_heard)));
+            }
             state.answer(query, self.context.address)
         };
         let first = look();

@@ -31,14 +31,20 @@ impl Office {
             && state.members().all(|member| member.profile.build == self.context.config.profile.build)
     }
 
+    /// Puts this format's rules in force, if they are not yet and can be.
+    pub(super) async fn adopt_new_rules(&self) {
+        let are_in_force = self.voter.record.state().keeps_every_file();
+        if !are_in_force && self.is_upgrade_over() {
+            self.propose(Command::KeepEveryFile).await;
+        }
+    }
+
     pub(super) async fn keep_tidy(&self) {
         let config = &self.context.config;
         let (mut noticed, mut renewals, mut changes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         loop {
             sleep(config.tick()).await;
-            if !self.voter.record.state().keeps_every_file() && self.is_upgrade_over() {
-                self.propose(Command::KeepEveryFile).await;
-            }
+            self.adopt_new_rules().await;
             if self.voter.record.state().unshelved_bytes() >= config.shelve_bytes {
                 self.propose(Command::Shelve).await;
             }

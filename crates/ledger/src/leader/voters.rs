@@ -69,6 +69,27 @@ pub fn choose(
     able.into_iter().chain(lost).take(3).collect()
 }
 
+/// Has `choose` pass over as many of the nodes with `full` disks as costs no seat. Those that vote are passed over last.
+fn avoiding(
+    mut full: Vec<SocketAddr>,
+    present: &BTreeSet<SocketAddr>,
+    nodes: &BTreeMap<SocketAddr, Standing>,
+    choose: impl Fn(&BTreeMap<SocketAddr, Standing>) -> BTreeSet<SocketAddr>,
+) -> BTreeSet<SocketAddr> {
+    let among_all = choose(nodes);
+    full.retain(|node| nodes.get(node) == Some(&Standing::Sound));
+    if full.is_empty() {
+        return among_all;
+    }
+    full.sort_by_key(|node| present.contains(node));
+    full.truncate(
+        nodes.values().filter(|&&it| it == Standing::Sound).count().saturating_sub(among_all.len()),
+    );
+    let mut others = nodes.clone();
+    others.extend(full.into_iter().map(|node| (node, Standing::Leaving)));
+    Some(choose(&others)).filter(|chosen| chosen.len() == among_all.len()).unwrap_or(among_all)
+}
+
 impl Office {
     pub(super) async fn keep_voters(&self) {
         let config = &self.context.config;
@@ -172,7 +193,11 @@ impl Office {
         present: &BTreeSet<SocketAddr>,
         nodes: &BTreeMap<SocketAddr, Standing>,
     ) -> BTreeSet<SocketAddr> {
-        choose(present, nodes, &Vec::from_iter(self.voter.record.state().members()), self.context.address)
+        let state = self.voter.record.state();
+        let members = Vec::from_iter(state.members());
+        let is_full = |member: &&&Member| self.detector.lock().health(member.peer.id).is_full;
+        let full = members.iter().filter(is_full).map(|member| member.peer.address).collect();
+        avoiding(full, present, nodes, |nodes| choose(present, nodes, &members, self.context.address))
     }
 
     fn standings(&self, voters: &BTreeSet<SocketAddr>) -> BTreeMap<SocketAddr, Standing> {
@@ -241,6 +266,7 @@ impl Office {
         for &newcomer in newcomers {
             let taught = timeout(self.context.config.failure_timeout * 3, self.teach(newcomer)).await;
             if taught.is_err() {
+                tracing::warn!(%newcomer, "a node does not take the log; if it runs an earlier release, upgrade it");
                 self.benched.lock().insert(newcomer, Instant::now());
             }
             are_ready &= taught == Ok(Some(()));

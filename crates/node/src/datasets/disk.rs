@@ -28,6 +28,7 @@ pub struct Disk {
     /// The files whose saving has begun since the last inventory. Held while erasing.
     saves: Arc<Mutex<HashSet<Digest>>>,
     progress: Arc<AtomicU64>,
+    leaves_room: bool,
 }
 
 /// A check of one file that is under way.
@@ -54,7 +55,18 @@ impl Disk {
     pub fn open(folder: PathBuf) -> Self {
         let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
         paths.filter(|path| is_draft(path)).for_each(|draft| drop(fs::remove_file(draft)));
-        Self { ailments: Ailments::default(), folder, saves: Arc::default(), progress: Arc::default() }
+        Self {
+            ailments: Ailments::default(),
+            folder,
+            saves: Arc::default(),
+            progress: Arc::default(),
+            leaves_room: false,
+        }
+    }
+
+    /// For a running node's folder, whose files [leave room](super::room) for its ledger.
+    pub(super) fn leaving_room(self) -> Self {
+        Self { leaves_room: true, ..self }
     }
 
     /// A count that grows while copies are being checked or fetched for this disk.
@@ -151,7 +163,9 @@ impl Disk {
         let path = self.path(&file.hash);
         let draft = path.with_extension(format!("{:x}.{UNFINISHED}", rand::random::<u64>()));
         let copy = || {
-            check_room(&self.folder, file.content.size())?;
+            if self.leaves_room {
+                check_room(&self.folder, file.content.size())?;
+            }
             let mut out = File::create(&draft)?;
             io::copy(&mut file.reader(), &mut out).map(|_| out)
         };

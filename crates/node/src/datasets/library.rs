@@ -71,7 +71,8 @@ impl Datasets {
         account: Arc<Account>,
         threads: usize,
     ) -> Self {
-        let (files, doubted) = Files::start(endpoint.clone(), Disk::open(folder), account.clone());
+        let (files, doubted) =
+            Files::start(endpoint.clone(), Disk::open(folder).leaving_room(), account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.disk());
         let cache = Arc::new(Cache::new(account.budget.work / 4));

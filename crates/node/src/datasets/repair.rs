@@ -131,7 +131,8 @@ impl Datasets {
             return Ok(0);
         }
         drop(self.repairs.has_declared.subscribe().wait_for(|&has| has).await);
-        let files = self.ledger.files_being_copied().await?;
+        // This node may replace a member that has only just stopped, at another address.
+        let files = self.ledger.files_being_copied(self.repairs.started.elapsed()).await?;
         self.repairs.has_caught_up.fetch_or(files == 0, Relaxed);
         Ok(files)
     }

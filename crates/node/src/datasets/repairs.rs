@@ -1,6 +1,7 @@
 //! The state of a node's repairs.
 
 use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
 use tokio::sync::{Semaphore, watch};
 
@@ -16,6 +17,7 @@ pub struct Repairs {
     /// Whether the node has told the ledger what its disk has, since it started.
     pub has_declared: watch::Sender<bool>,
     pub has_caught_up: AtomicBool,
+    pub started: Instant,
 }
 
 impl Default for Repairs {
@@ -25,6 +27,7 @@ impl Default for Repairs {
             lacking: Semaphore::new(LACKS_AT_ONCE),
             has_declared: watch::Sender::default(),
             has_caught_up: AtomicBool::default(),
+            started: Instant::now(),
         }
     }
 }

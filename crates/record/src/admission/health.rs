@@ -33,7 +33,7 @@ pub struct Health {
     pub preparing: [RunId; MOST_RUNS_PER_NODE],
     /// Whether its disk hangs, or it has lately had no room for what a run needs, or no way to it.
     pub is_sick: bool,
-    /// Whether its disk is full, and its ledger has begun to use up its reserve.
+    /// Whether its disk is too full for the reserve of a ledger.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_full: bool,
     /// The least bytes that any of its searches has been waiting for, and that search's fit: of those that it could

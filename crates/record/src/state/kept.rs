@@ -45,12 +45,12 @@ impl State {
     }
 
     /// How many files lack a copy that is still to be expected. None is expected of a file that no member has, nor from a
-    /// member that has tried in vain.
-    pub(super) fn files_being_copied(&self) -> u64 {
+    /// member that has tried in vain. A copy counts only if its member `is_heard`, since a dead one is not evicted at once.
+    pub fn files_being_copied(&self, is_heard: impl Fn(MemberId) -> bool) -> u64 {
         let awaits_a_copy = |file: &File| {
             let able = self.members().filter(|member| self.can_hold(member, &file.stalled));
             let sure = self.sure_holders(file).filter(|member| self.can_hold(member, &file.stalled));
-            sure.count() < able.take(COPIES).count()
+            sure.filter(|member| is_heard(member.peer.id)).count() < able.take(COPIES).count()
                 && file.stalled.len() < MOST_STALLED
                 && self.sound_sources(file).next().is_some()
         };

@@ -91,7 +91,10 @@ pub enum Query {
     /// Whether a file is one of those that must be kept.
     IsKept(Digest),
     /// How many files lack a copy that is still to be expected.
-    FilesBeingCopied,
+    FilesBeingCopied {
+        /// The leader counts only the copies of members that it has heard from within this time.
+        heard_within: std::time::Duration,
+    },
     /// The files that have no copy to spare and that a disk is not known to hold, in ascending order.
     Sought {
         disk: DiskId,
@@ -152,7 +155,7 @@ impl State {
                 Reply::Datasets(hash.iter().map(|hash| self.show_file(hash)).collect())
             }
             Query::IsKept(hash) => Reply::Flag(self.files.get(hash).is_some_and(|file| file.needs_copies())),
-            Query::FilesBeingCopied => Reply::Count(self.files_being_copied()),
+            Query::FilesBeingCopied { .. } => Reply::Count(self.files_being_copied(|_| true)),
             Query::Sought { disk, after } => {
                 let rest = self.sought_from(*disk).filter(|&&hash| Some(hash) > *after);
                 Reply::Datasets(listed(rest.map(|hash| self.show_file(hash))))
