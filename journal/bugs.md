@@ -72,7 +72,15 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Lost data
 
-- [Acknowledged files were lost, and full disks stopped the cluster](bug-files-not-kept.md)
+- [Nodes left with the only copies of acknowledged files](bug-files-not-kept.md)
+- [A node was ready before the copies were made](bug-ready-before-its-copies.md)
+- [The ledger trusted the ids of disks](bug-disks-ids-trusted.md)
+- [Full disks stopped the cluster for good](bug-all-disks-full.md)
+- [An upload's id was given out again](bug-uploads-id-again.md)
+- [Copies went to every node, or missed those with room](bug-copies-misplaced.md)
+- [A former voter kept deleted fits](bug-former-voters-log.md)
+- [Temporary datasets went too soon, or never](bug-temporary-datasets.md)
+- [Backup and restore mishandled their folders](bug-backups-folders.md)
 - [Commands destroyed files that they were not told to](bug-commands-destroy-other-files.md)
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)
 - [Former voters brought an old ledger back (open in part)](bug-former-voters.md)

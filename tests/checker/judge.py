@@ -72,6 +72,7 @@ def coverage(history):
         **_coverage_of("networks", [view for view in saved if view.evaluation["report"]["method"] == "kalman"]),
         **_coverage_of("large_panels", [view for view in saved if view.evaluation["report"]["method"] == "kronecker"]),
         "parts": len(history.writes_of("part")),
+        "uploads_open_across_a_fault": _uploads_open_across_a_fault(history),
         "racks_lost": sum(fault.kind == "rack" for fault in history.faults),
         "quotas_filled": len(history.acks("count_rationed")),
         "downloads": len(history.acks("download")),
@@ -82,6 +83,12 @@ def coverage(history):
         "datasets": len(history.files),
         "optimized_fits": sum(map(history.is_optimized, history.fits)),
     }
+
+
+def _uploads_open_across_a_fault(history):
+    first_part = {ack["upload"]: ack["done"] for ack in reversed(history.acks("part"))}
+    ends = {ack["ends"]: ack["sent"] for ack in history.acks("upload") if "ends" in ack}
+    return sum(any(first_part[it] < fault.start < end for fault in history.faults) for it, end in ends.items())
 
 
 def _coverage_of(name, views):

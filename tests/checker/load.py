@@ -83,6 +83,7 @@ class Run:
         jobs += [(eraser.erase, "eraser"), (historian, "historian"), (newcomer, "newcomer")]
         panel = piecemeal.upload(setup, "panel.csv", piecemeal.split(workload.panel(inverted, self.seed), 3))
         jobs += [(piecemeal.share_parts, "piecemeal"), (network_client, "network", panel)]
+        jobs += [(piecemeal.linger, "lingering")]
         jobs += [(rationed.fill_quota, "rationed", *rationed.enrol(setup))]
         probed = range(min(len(self.urls), MOST_PROBES))
         jobs += [(probe, f"probe-{node}", node, setup.open_fit(shared[0])) for node in probed]

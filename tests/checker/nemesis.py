@@ -5,7 +5,7 @@ import itertools
 import random
 import time
 
-from . import racks, record, upheavals
+from . import bad_disks, racks, record, upheavals
 from .disk import Disk
 from .history import NOTICE_SECONDS, SETTLE_SECONDS
 from .load import HANG_SECONDS
@@ -19,7 +19,8 @@ NEED_MOUNTS += ["roll_back", "time_warp_unseen", "no_witness", "late_count"]
 ONE_NODE += upheavals.OF_PROCESSES
 MANY_NODES += upheavals.OF_MEMBERS + racks.OF_SEVERAL
 NEED_NAMESPACES += upheavals.OF_LINKS
-NEED_MOUNTS += upheavals.OF_DISKS
+NEED_MOUNTS += upheavals.OF_DISKS + bad_disks.OF_DISKS
+MANY_NODES += bad_disks.OF_PROCESSES
 # Long enough that a fresh evaluation meets each fault alone, with no excuse from the last.
 CALM_SECONDS = SETTLE_SECONDS + 3
 
@@ -45,7 +46,7 @@ def schedule(seed, nodes=7, minutes=None, zones=0):
     yield from ending[: nodes - 2]
 
 
-class Nemesis(upheavals.Upheavals, racks.Racks):
+class Nemesis(bad_disks.BadDisks, upheavals.Upheavals, racks.Racks):
     def __init__(self, lab, seed, log):
         self.lab, self.log = lab, record.Log(log)
         self.rng = random.Random(seed)

@@ -1,4 +1,4 @@
-"""A client that sends its datasets in parts, which they share, and then deletes all but one of them."""
+"""Clients that send their datasets in parts. One shares parts between them, and one keeps its uploads open."""
 
 import contextlib
 import gzip
@@ -10,6 +10,7 @@ from .client import Denied, needed
 
 # With this much more in each of so many rows, a part is over 1 MiB, and so nodes keep its numbers beside its text.
 PADDING, PADDED_ROWS = b",".join([b"n" * 3000] * 2), 200
+MOST_OPEN = 12
 
 
 def split(csv, count):
@@ -19,16 +20,43 @@ def split(csv, count):
 
 def upload(client, name, parts, encode=lambda part: part):
     """Each part goes through another node, in no order. None is sent again once acknowledged, so none may be lost."""
+    return _upload_all_but(0, client, name, parts, encode)()
+
+
+def _upload_all_but(count, client, name, parts, encode=bytes):
+    """Holds so many parts back. Returns a function that sends those, and gives the dataset."""
     header = parts[0].splitlines(keepends=True)[0]
     (client.run.folder / "datasets" / name).write_bytes(header + b"".join(part[len(header) :] for part in parts))
     sent = [encode(part) for part in parts]
-    begun = _begin(client, sent, client.rng.sample(range(len(sent)), len(sent)))
-    client.hop()
-    query = client.rng.choice(["", "?missing=none"])
-    dataset = needed(client.write("upload", f"/v1/uploads/{begun}/finish{query}", b"", file=name))["id"]
-    client.run.contents[dataset] = hashlib.sha256(b"".join(sent)).hexdigest()
-    client.run.datasets.append(dataset)
-    return dataset
+    places = client.rng.sample(range(len(sent)), len(sent))
+    begun = _begin(client, sent, places[count:])
+
+    def finish():
+        _send(client, begun, sent, places[:count])
+        client.hop()
+        query = client.rng.choice(["", "?missing=none"])
+        dataset = needed(client.write("upload", f"/v1/uploads/{begun}/finish{query}", b"", file=name, ends=begun))["id"]
+        client.run.contents[dataset] = hashlib.sha256(b"".join(sent)).hexdigest()
+        client.run.datasets.append(dataset)
+        return dataset
+
+    return finish
+
+
+def linger(client):
+    """Each upload stays open for a minute or so, and the first until the end. So every fault meets several."""
+    unfinished = []
+    for turn in itertools.count():
+        with contextlib.suppress(Denied):
+            parts = split(workload.csv(200, client.rng.random()), 4)
+            unfinished.append(_upload_all_but(turn % 2, client, f"{client.name}-{turn}.csv", parts))
+            if len(unfinished) > MOST_OPEN:
+                client.download(unfinished.pop(client.rng.randrange(1, MOST_OPEN))())
+        if client.run.stopping.wait(5):
+            break
+    for finish in unfinished:
+        with contextlib.suppress(Denied):
+            finish()
 
 
 def share_parts(client):
@@ -63,10 +91,14 @@ def _one_life(client, name, is_padded):
 
 def _begin(client, parts, places):
     begun = needed(client.write("begin_upload", "/v1/uploads", {"parts": len(parts)}))["id"]
+    _send(client, begun, parts, places)
+    return begun
+
+
+def _send(client, begun, parts, places):
     for place in places:
         client.hop()
         needed(client.write("part", f"/v1/uploads/{begun}/parts/{place + 1}", parts[place], upload=begun))
-    return begun
 
 
 def _padded(part):

@@ -42,6 +42,12 @@ def test_promises_hold_while_every_zone_is_destroyed_in_turn(tmp_path):
     assert covered["racks_lost"] == 3 and covered["saved"], covered
 
 
+def test_promises_hold_while_disks_fail_and_are_replaced(tmp_path):
+    faults = "read_only_start", "fill_all_disks", "dead_disk", "replace_by_readiness"
+    covered = check(tmp_path, *faults, more=["--wide-sites", "600"])
+    assert covered["uploads_open_across_a_fault"] and covered["saved"], covered
+
+
 def test_the_reference_for_a_strip_agrees_with_the_dense_one(tmp_path):
     for name in workload.STRIP_FILE, "dense.csv":
         (tmp_path / name).write_bytes(workload.strip(2500, seed=1))

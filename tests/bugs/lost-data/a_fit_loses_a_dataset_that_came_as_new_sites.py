@@ -1,11 +1,14 @@
 """Many new sites are stored as a dataset until their evaluation ends. If a fit has been opened on it, it must stay."""
 
+import numpy as np
+import pandas as pd
 from _storage_nodes import Nodes
-from samples import POINT, sites
+from samples import POINT
 from verdict import verdict
 
-COUNT = 20_000
-PLACES = {"x": [nth / COUNT for nth in range(COUNT)], "y": [0.5] * COUNT}
+COVARIATES, rng = [f"c{nth}" for nth in range(20)], np.random.default_rng(1)
+PLACES = {name: rng.random(4096).tolist() for name in ["x", "y", *COVARIATES]}
+TABLE = pd.DataFrame(rng.random((4000, 23)), columns=[*PLACES, "value"]).to_csv(index=False)
 
 
 def listed():
@@ -17,7 +20,7 @@ def outlasts_its_evaluation(is_put_to_use):
     # These keep the prediction from ending before it is cancelled.
     for _ in range(40):
         nodes.submit(fit, POINT, precision="double", method="cholesky")
-    seq = nodes.submit(fit, POINT, predict=PLACES)
+    seq = nodes.submit(fit, POINT, predict=PLACES, mean={"covariates": COVARIATES})
     (new_sites,) = listed() - before
     if is_put_to_use:
         nodes.new_fit(new_sites)
@@ -28,7 +31,7 @@ def outlasts_its_evaluation(is_put_to_use):
 
 with Nodes(3, seeds=3) as nodes:
     nodes.found()
-    data = nodes.upload(sites(4000))
+    data = nodes.upload(TABLE)
     assert not outlasts_its_evaluation(is_put_to_use=False)
     stays = outlasts_its_evaluation(is_put_to_use=True)
 

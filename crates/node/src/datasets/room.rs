@@ -6,7 +6,7 @@ use std::path::Path;
 /// Datasets leave one part in this many of a disk free, so that the ledger can grow.
 const FREE_SHARE: u64 = 20;
 /// They need leave no more than this.
-const MOST_FREE: u64 = 32 << 20;
+const MOST_FREE: u64 = 16 << 20;
 
 /// Fails unless the disk of a `folder` can take so many `bytes` of a dataset.
 pub(super) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
@@ -14,7 +14,9 @@ pub(super) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
     let Some(disk) = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0) else { return Ok(()) };
     let kept_free = (disk.f_blocks.saturating_mul(disk.f_frsize) / FREE_SHARE).min(MOST_FREE);
     if disk.f_bavail.saturating_mul(disk.f_frsize) < bytes + kept_free {
-        return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"));
+        let why =
+            format!("the disk is full; datasets leave {} MiB for the ledger", kept_free.div_ceil(1 << 20));
+        return Err(io::Error::new(io::ErrorKind::StorageFull, why));
     }
     Ok(())
 }

@@ -1,0 +1,9 @@
+# A node was ready before the copies were made
+
+**How it showed.** Found by independent testing of the journal's suspicions. Disks were replaced in turn, each when the last node was ready, and up to 40 of 40 datasets were lost. After the first fix, independent testing of the operator's tools lost 21 of 60, with successors at new addresses.
+
+**Cause.** Readiness asked only about the vote. And a dead member's copies count until it is evicted, unless a successor takes its address.
+
+**Fix.** A starting node waits until no file lacks a copy that can still be expected, and counts only members that were heard from since its start. That costs up to a second at each start. A leader of format 17 cannot answer the question. To refuse would stop an upgrade that goes by readiness, so the node is then ready as before.
+
+**Test.** `disks_replaced_in_turn_as_each_node_is_ready_lose_saved_files` and `machines_replaced_in_turn_at_new_addresses_lose_datasets`, in `tests/bugs`.
