@@ -232,6 +232,20 @@ impl Ledger {
     pub async fn condemned(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
         // A folder that has not been read may hold a longer log than a recovery kept, and that log's files.
         let or_unknown = self.context.has_read_folder.load(Ordering::Acquire);
+        self.condemned_among(among, or_unknown).await
+    }
+
+    /// The same, without the files of which the record knows nothing.
+    pub async fn known_as_deleted(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
+        self.condemned_among(among, false).await
+    }
+
+    /// How often the cluster has been recovered.
+    pub fn recoveries(&self) -> u32 {
+        self.context.directory.borrow().lineage.map_or(0, |lineage| lineage.recoveries())
+    }
+
+    async fn condemned_among(&self, among: &[Digest], or_unknown: bool) -> Result<Vec<Digest>, Error> {
         let mut condemned = Vec::new();
         for some in among.chunks(MOST_DIGESTS) {
             let query = Query::Condemned { among: some.to_vec(), or_unknown };
@@ -342,8 +356,13 @@ impl Ledger {
     }
 
     /// How many files lack a copy that is still to be expected, on the members that were `heard_within` this time.
-    pub async fn files_being_copied(&self, heard_within: Duration) -> Result<u64, Error> {
-        expect!(self.read_or(Query::FilesBeingCopied { heard_within }, Reply::Count(0)).await, Count)
+    /// A file also counts if it has a single copy, and the `refuser` has failed to make another.
+    pub async fn files_being_copied(
+        &self,
+        heard_within: Duration,
+        refuser: Option<MemberId>,
+    ) -> Result<u64, Error> {
+        expect!(self.read_or(Query::FilesBeingCopied { heard_within, refuser }, Reply::Count(0)).await, Count)
     }
 
     /// A page of the files that have no copy to spare, and that this node's disk is not known to hold. It is empty at the end.

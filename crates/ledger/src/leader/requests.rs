@@ -118,10 +118,10 @@ impl Office {
         let look = || {
             let state = self.voter.record.state();
             token.iter().try_for_each(|token| state.check_token(token))?;
-            if let Query::FilesBeingCopied { heard_within } = *query {
+            if let Query::FilesBeingCopied { heard_within, refuser } = *query {
                 let (detector, now) = (self.detector.lock(), std::time::Instant::now());
                 let is_heard = |id| detector.has_heard_within(id, heard_within, now);
-                return Ok(Reply::Count(state.files_being_copied(is_heard)));
+                return Ok(Reply::Count(state.files_being_copied(is_heard, refuser)));
             }
             state.answer(query, self.context.address)
         };

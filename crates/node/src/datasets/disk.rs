@@ -69,6 +69,10 @@ impl Disk {
         Self { leaves_room: true, ..self }
     }
 
+    pub(super) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// A count that grows while copies are being checked or fetched for this disk.
     pub fn progress(&self) -> u64 {
         self.progress.load(Relaxed)

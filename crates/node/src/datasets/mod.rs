@@ -19,6 +19,7 @@ mod rows;
 mod scrub;
 mod spread;
 mod stored;
+mod superseded;
 mod sweep;
 mod typed;
 mod upload;

@@ -1,11 +1,13 @@
 //! Erasing the files that the ledger does not name, such as those of deleted datasets.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledger::Digest;
 use tokio::time::sleep;
 
-use super::Datasets;
+use super::{Datasets, superseded};
 use crate::blocking;
 
 const RETRY: Duration = Duration::from_millis(500);
@@ -41,6 +43,7 @@ impl Datasets {
         let (mut held, disk) = blocking(move || (disk.inventory(), disk)).await;
         held.extend(self.cache.hashes().into_iter().chain(self.forms.hashes()));
         let Ok(condemned) = self.ledger.condemned(&held).await else { return false };
+        let Ok(condemned) = self.after_any_recovery(condemned).await else { return false };
         let (cache, forms) = (self.cache.clone(), self.forms.clone());
         blocking(move || {
             cache.forget(&condemned);
@@ -48,5 +51,22 @@ impl Datasets {
             disk.erase(&condemned)
         })
         .await
+    }
+
+    /// The `condemned` files that may be erased, once those that a recovery has forgotten are [set aside](superseded).
+    async fn after_any_recovery(&self, condemned: Vec<Digest>) -> Result<Vec<Digest>, ledger::Error> {
+        let (disk, recoveries) = (self.files.disk().clone(), self.ledger.recoveries());
+        let due = blocking(move || superseded::is_due(disk.folder(), recoveries).then_some(disk));
+        let Some(disk) = due.await else { return Ok(condemned) };
+        let deleted = self.ledger.known_as_deleted(&condemned).await?;
+        let known = HashSet::<&Digest>::from_iter(&deleted);
+        let forgotten = Vec::from_iter(condemned.iter().copied().filter(|hash| !known.contains(hash)));
+        match blocking(move || superseded::set_aside(disk.folder(), &forgotten, recoveries)).await {
+            Ok(()) => Ok(condemned),
+            Err(error) => {
+                tracing::warn!(%error, "cannot set aside the files that the recovery does not name");
+                Ok(deleted)
+            }
+        }
     }
 }

@@ -52,7 +52,9 @@ pub async fn ready(app: App) -> Reply<Ready> {
     if let files @ 1.. =
         awaited.map_err(|_| catching_up("it is telling the cluster which files it has"))??
     {
-        return Err(catching_up(&format!("copies of {files} files are still being made or checked")));
+        return Err(catching_up(&format!(
+            "copies of {files} files are still being made or checked; if that lasts, its disk may be full"
+        )));
     }
     Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))
 }

@@ -46,7 +46,9 @@ impl State {
 
     /// How many files lack a copy that is still to be expected. None is expected of a file that no member has, nor from a
     /// member that has tried in vain. A copy counts only if its member `is_heard`, since a dead one is not evicted at once.
-    pub fn files_being_copied(&self, is_heard: impl Fn(MemberId) -> bool) -> u64 {
+    ///
+    /// But the `refuser` is not excused from a file that has a single copy.
+    pub fn files_being_copied(&self, is_heard: impl Fn(MemberId) -> bool, refuser: Option<MemberId>) -> u64 {
         let awaits_a_copy = |file: &File| {
             let able = self.members().filter(|member| self.can_hold(member, &file.stalled));
             let sure = self.sure_holders(file).filter(|member| self.can_hold(member, &file.stalled));
@@ -54,7 +56,11 @@ impl State {
                 && file.stalled.len() < MOST_STALLED
                 && self.sound_sources(file).next().is_some()
         };
-        self.kept_files().filter(|(_, file)| awaits_a_copy(file)).count() as u64
+        let is_left_alone = |file: &File| {
+            let others = self.sound_sources(file).filter(|member| Some(member.peer.id) != refuser);
+            refuser.is_some_and(|it| file.stalled.contains(&it)) && others.count() == 1
+        };
+        self.kept_files().filter(|(_, file)| awaits_a_copy(file) || is_left_alone(file)).count() as u64
     }
 
     /// The files that have no copy to spare, and that this disk is not known to hold.

@@ -94,6 +94,8 @@ pub enum Query {
     FilesBeingCopied {
         /// The leader counts only the copies of members that it has heard from within this time.
         heard_within: std::time::Duration,
+        /// A file also counts if it has a single copy, and this member has failed to make another.
+        refuser: Option<MemberId>,
     },
     /// The files that have no copy to spare and that a disk is not known to hold, in ascending order.
     Sought {
@@ -155,7 +157,9 @@ impl State {
                 Reply::Datasets(hash.iter().map(|hash| self.show_file(hash)).collect())
             }
             Query::IsKept(hash) => Reply::Flag(self.files.get(hash).is_some_and(|file| file.needs_copies())),
-            Query::FilesBeingCopied { .. } => Reply::Count(self.files_being_copied(|_| true)),
+            Query::FilesBeingCopied { refuser, .. } => {
+                Reply::Count(self.files_being_copied(|_| true, *refuser))
+            }
             Query::Sought { disk, after } => {
                 let rest = self.sought_from(*disk).filter(|&&hash| Some(hash) > *after);
                 Reply::Datasets(listed(rest.map(|hash| self.show_file(hash))))
