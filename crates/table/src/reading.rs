@@ -42,6 +42,7 @@ pub struct Table {
     format: Format,
     names: Vec<String>,
     storages: Vec<Storage>,
+    zones: Vec<Option<String>>,
     pub(crate) options: Options,
     interface: Interface,
     gaps: Gaps,
@@ -60,7 +61,7 @@ impl Table {
         interface: Interface,
         allowance: Allowance,
     ) -> Result<Self> {
-        let opened = Format::open(Cursor::new(source, 0), expected, &options, interface, &allowance)?;
+        let opened = Format::open(Cursor::new(source, 0), expected, &options, interface)?;
         Ok(Self::new(opened, expected, options, interface, allowance))
     }
 
@@ -73,7 +74,7 @@ impl Table {
         allowance: Allowance,
     ) -> Result<Self> {
         let files = files.into_iter().map(|(name, source)| (name, Cursor::new(source, 0))).collect();
-        let opened = many::open(files, (expected, &options), interface, &allowance)?;
+        let opened = many::open(files, (expected, &options), interface)?;
         Ok(Self::new(opened, expected, options, interface, allowance))
     }
 
@@ -90,8 +91,8 @@ impl Table {
         interface: Interface,
         allowance: Allowance,
     ) -> Self {
-        let (mut names, storages): (Vec<String>, _) =
-            header.into_iter().map(|it| (it.name, it.storage)).unzip();
+        let (mut names, storages, zones): (Vec<String>, _, _) =
+            header.into_iter().map(|it| (it.name, it.storage, it.zone)).multiunzip();
         let alike = (0..names.len()).into_group_map_by(|&place| folded(&tidied(&names[place])));
         for name in expected {
             if let Some(&[place]) = alike.get(&folded(&tidied(name))).map(Vec::as_slice)
@@ -100,12 +101,18 @@ impl Table {
                 names[place].clone_from(name);
             }
         }
-        Self { format, names, storages, gaps: Gaps::new(&options), options, interface, allowance }
+        Self { format, names, storages, zones, gaps: Gaps::new(&options), options, interface, allowance }
     }
 
     /// The names of its columns.
     pub fn header(&self) -> &[String] {
         &self.names
+    }
+
+    /// The row below the header, for a message, if that is passed over as a row of units.
+    pub fn units(&self) -> Option<String> {
+        let Format::Text(text) = &self.format else { return None };
+        (!text.units.is_empty()).then(|| listed(&Vec::from_iter(text.units.iter().map(tidied))))
     }
 
     /// What the user has said of it.
@@ -181,6 +188,14 @@ impl Table {
 
     /// `note` sees the censuses after each part.
     fn survey_and<'a>(&'a self, request: &'a Request, note: Note) -> Result<Reading<'a>> {
+        if let Some(refusal) = self.format.stand_in().filter(|_| !request.of_new_sites) {
+            return Err(refusal.clone());
+        } else if let Some(unused) = request.columns.iter().find(|it| it.uses.is_empty()) {
+            return Err(refused(format!(
+                "the column {} needs at least one use",
+                self.interface.column(&unused.name)
+            )));
+        }
         let reading = self.survey_once(request, &vec![false; request.columns.len()], note)?;
         let lacks_spellings =
             |(census, holds): (&Census, &Holds)| census.has_overflowed && matches!(holds, Holds::Labels(_));
@@ -189,7 +204,6 @@ impl Table {
     }
 
     fn survey_once<'a>(&'a self, request: &'a Request, thorough: &[bool], note: Note) -> Result<Reading<'a>> {
-        self.allowance.take(Census::BYTES * request.columns.len() as u64)?;
         let (mut places, mut censuses) = (indexmap::IndexSet::new(), Vec::new());
         for (wanted, &is_thorough) in request.columns.iter().zip(thorough) {
             let mut in_part = |name: &String| self.find(name).map(|place| places.insert_full(place).0);
@@ -198,9 +212,6 @@ impl Table {
             censuses.push(if is_thorough { census.thorough() } else { census });
         }
         let places = Vec::from_iter(places);
-        // A column that is wanted several times becomes numbers as often.
-        let repeats = request.columns.len().saturating_sub(places.len());
-        self.allowance.take((3 * self.allowance.part_bytes * repeats / places.len().max(1)) as u64)?;
         let axis = |nth: usize| {
             let name = request.sites.as_ref()?.names.get(nth)?;
             request.columns.iter().position(|it| it.name == *name && it.has(&[Use::Coordinate]))
@@ -212,7 +223,7 @@ impl Table {
             censuses
                 .par_iter_mut()
                 .with_min_len(part.columns_a_thread())
-                .try_for_each(|census| census.add(&part, &self.gaps, &self.allowance))?;
+                .for_each(|census| census.add(&part, &self.gaps));
             note(&censuses);
             if let Some([x, y]) = axes {
                 let sites = censuses[x].latest.iter().zip(&censuses[y].latest).enumerate();
@@ -229,10 +240,11 @@ impl Table {
         }
         let geographic = request.sites.as_ref().is_some_and(|sites| sites.geographic);
         let setting = self.setting(request, &censuses);
-        let meaning = |(place, census)| {
+        let meaning = |(place, census): (usize, &Census)| {
             let axis = axes.filter(|_| geographic).and_then(|axes| axes.iter().position(|&it| it == place));
             let degrees = axis.map(|axis| [Degrees::Longitude, Degrees::Latitude][axis]);
-            Column { census, degrees, setting: &setting }.meaning()
+            let zone = self.zones[self.find(&census.wanted.name)?].as_deref();
+            Column { census, degrees, zone, setting: &setting }.meaning()
         };
         let (columns, conversions) = censuses.iter().enumerate().map(meaning).collect::<Result<_>>()?;
         let is_settled = self.gaps.has_origin || self.gaps.others_are_meant || request.of_new_sites;
@@ -245,10 +257,11 @@ impl Table {
     fn setting(&self, request: &Request, censuses: &[Census]) -> Setting<'_> {
         let needs = |mark: usize| {
             let needing = censuses.iter().filter(|it| {
-                let are_numbers = it.word.is_none() && !it.wanted.has(Use::LABELS);
+                let are_numbers =
+                    it.word.is_none() && !it.wanted.has(Use::LABELS) && it.wanted.uses != [Use::Evident];
                 are_numbers && it.tallies[mark].misfit.is_none() && it.tallies[1 - mark].misfit.is_some()
             });
-            needing.unique_by(|it| &it.wanted.name).count().max(self.format.marks()[mark])
+            needing.unique_by(|it| &it.wanted.name).count()
         };
         Setting {
             options: &self.options,
@@ -270,10 +283,9 @@ impl Table {
         std::thread::scope(|scope| {
             let (sender, parts) = sync_channel(1);
             let worker = scope.spawn(move || parts.into_iter().try_for_each(work));
-            let scanned = self.format.scan(places, &self.allowance, &mut move |part| {
-                (self.allowance.checkpoint)();
-                sender.send(part).map_err(refused)
-            });
+            let scanned = self
+                .format
+                .scan(places, &self.allowance, &mut move |part| sender.send(part).map_err(refused));
             worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(scanned)
         })
     }

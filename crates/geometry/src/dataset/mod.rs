@@ -6,7 +6,7 @@ use tile::{Intact, Sealed};
 
 use crate::input::{
     Columns, DataError, Domain, Source, Table, columns, coordinate, find, header, latitude, longitude,
-    measurement, typed,
+    measurement, typed, variance,
 };
 use crate::marks::{Directions, Distinct};
 use crate::{Centre, MarkedSites, Marks, Metric, Sites};
@@ -91,6 +91,18 @@ impl Dataset {
         Ok(())
     }
 
+    /// The same, with each row's known noise from the column of this `name`.
+    pub fn each_noisy_value_of_file(
+        &self,
+        name: &str,
+        mut visit: impl FnMut(f64, f64),
+    ) -> Result<(), DataError> {
+        let header = header(&*self.source)?;
+        let wanted =
+            [(find(&header, "value")?, measurement as Domain), (find(&header, name)?, variance as Domain)];
+        typed::each_row(&*self.source, 1, &wanted, |cells| visit(cells[0], cells[1])).map(drop)
+    }
+
     /// Whether it is a [sample](Self::sample) that leaves some rows out.
     pub fn is_sample(&self) -> bool {
         self.thinning > 1
@@ -165,14 +177,14 @@ impl Dataset {
         if rows == 0 { Err(DataError::NoRows) } else { Ok(Checked { census, header, axes, distinct }) }
     }
 
-    /// The [centre](Centre::of) of a file's [sample](Self::sample), without holding its rows.
-    pub fn centre(source: &dyn Source, thinning: u64) -> Result<Centre, DataError> {
+    /// The [centre](Centre::of) of all the rows of a file, without holding them.
+    pub fn centre(source: &dyn Source) -> Result<Centre, DataError> {
         const AT_ONCE: usize = 1024;
         if axes_among(&header(source)?)?[0].0 != "lon" {
             return Err(DataError::CentreInPlane);
         }
         let (mut sum, mut places) = (Directions::default(), Vec::new());
-        each_row(source, thinning, |[lon, lat, _], _| {
+        each_row(source, 1, |[lon, lat, _], _| {
             if places.len() == AT_ONCE {
                 sum.add(&Sites::from_lon_lat(places.drain(..)));
             }

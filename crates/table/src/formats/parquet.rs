@@ -6,19 +6,22 @@ use std::io::{BufReader, Read};
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
+use arrow_array::timezone::Tz;
 use arrow_array::types::{Float64Type, Int64Type};
 use arrow_array::{Array, ArrayRef};
 use arrow_cast::cast;
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_schema::{DataType, Field, Schema, TimeUnit};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use itertools::Itertools;
-use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, ProjectionMask};
 use parquet::basic::{Encoding, LogicalType, Type as Physical};
 use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::pages::Pages;
@@ -73,15 +76,29 @@ pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
         )));
     }
     let about = guarded(unreadable, || {
-        let stated = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new()).map_err(unreadable)?;
+        // Given the schema that was measured, the library passes over any further one.
+        let footer = file.get_bytes(start, length as usize);
+        let schema =
+            footer.and_then(|footer| ParquetMetaDataReader::decode_schema(&footer)).map_err(unreadable)?;
+        let stated = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new().with_parquet_schema(schema))
+            .map_err(unreadable)?;
         let fields = stated.schema().fields().iter().zip(stated.parquet_schema().root_schema().get_fields());
-        let fields = fields.map(|(field, stored)| {
+        let written = written_schema(&stated);
+        let fields = fields.enumerate().map(|(place, (field, stored))| {
+            // Parquet has no unit of seconds, and the library forgets the zone of a column whose unit was changed.
+            let written = written.as_ref().and_then(|it| it.fields().get(place));
+            let written_zone = match written.map(|it| simplest(it.data_type())) {
+                Some(DataType::Timestamp(_, zone)) => zone,
+                _ => None,
+            };
             // Nanoseconds would wrap round outside the years 1678 to 2262.
             let is_int96 = stored.is_primitive() && stored.get_physical_type() == Physical::INT96;
-            let kind = if is_int96 {
-                DataType::Timestamp(TimeUnit::Microsecond, None)
-            } else {
-                simplest(field.data_type())
+            let kind = match simplest(field.data_type()) {
+                DataType::Timestamp(unit, zone) => DataType::Timestamp(
+                    if is_int96 { TimeUnit::Microsecond } else { unit },
+                    written_zone.or(zone),
+                ),
+                kind => kind,
             };
             Field::clone(field).with_data_type(kind)
         });
@@ -90,10 +107,26 @@ pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
     })?;
     let fields =
         about.schema().fields().iter().enumerate().filter(|(_, field)| !field.data_type().is_nested());
-    let heading =
-        |field: &Field| Heading { name: field.name().trim().into(), storage: storage(field.data_type()) };
+    let heading = |field: &Field| Heading {
+        name: field.name().trim().into(),
+        storage: storage(field.data_type()),
+        zone: named_zone(field.data_type()),
+    };
     let (plain, header) = fields.map(|(place, field)| (place, heading(field))).unzip();
     Ok((Format::Parquet(Parquet { file, about, plain }), header))
+}
+
+/// The types that the columns had in the program that wrote them, if it says.
+fn written_schema(about: &ArrowReaderMetadata) -> Option<Schema> {
+    let pairs = about.metadata().file_metadata().key_value_metadata()?;
+    let encoded = pairs.iter().rfind(|pair| pair.key == ARROW_SCHEMA_META_KEY)?.value.as_ref()?;
+    arrow_ipc::convert::try_schema_from_ipc_buffer(&BASE64_STANDARD.decode(encoded).ok()?).ok()
+}
+
+/// Offsets say all that there is to say of UTC and of a zone such as `+01:00`.
+fn named_zone(kind: &DataType) -> Option<String> {
+    let DataType::Timestamp(_, Some(zone)) = kind else { return None };
+    (!zone.starts_with(['+', '-']) && !zone.ends_with("UTC")).then(|| zone.to_string())
 }
 
 /// Categories are read as their values, and text as views of its pages, so that a long label is not copied for each row.
@@ -214,19 +247,17 @@ fn cells(array: &ArrayRef, is_uuid: bool, before: usize, column: usize) -> Resul
                 text.write_str(exact.trim_end_matches('0').trim_end_matches('.'))
             })
         }
-        DataType::Timestamp(unit, _) => {
+        DataType::Timestamp(unit, zone) => {
+            let zone = zone.as_deref().map(str::parse::<Tz>).transpose().map_err(unreadable)?;
             let (counts, decimals) = (counts()?, decimals(unit));
             Box::new(move |row, text| {
                 let (count, second) = (counts.value(row), 10_i64.pow(decimals));
                 let whole =
                     chrono::DateTime::from_timestamp(count.div_euclid(second), 0).ok_or(std::fmt::Error)?;
-                write!(
-                    text,
-                    "{}.{:02$} +00:00",
-                    whole.naive_utc(),
-                    count.rem_euclid(second),
-                    decimals as usize
-                )
+                let local = zone.map(|zone| whole.with_timezone(&zone).fixed_offset());
+                let clock = local.map_or(whole.naive_utc(), |it| it.naive_local());
+                write!(text, "{clock}.{:01$}", count.rem_euclid(second), decimals as usize)?;
+                local.map_or(Ok(()), |it| write!(text, " {}", it.offset()))
             })
         }
         _ => {
@@ -235,6 +266,7 @@ fn cells(array: &ArrayRef, is_uuid: bool, before: usize, column: usize) -> Resul
         }
     };
     let (mut cells, mut text) = (Cells::text(), String::new());
+    let are_numbers = matches!(storage(array.data_type()), Storage::Exact | Storage::Seconds);
     for row in 0..array.len() {
         let place = Place { row: before + row + 1, line: None };
         text.clear();
@@ -243,6 +275,9 @@ fn cells(array: &ArrayRef, is_uuid: bool, before: usize, column: usize) -> Resul
                 .map_err(|_| unreadable(format!("{place}, column {} is out of range", column + 1)))?;
         }
         cells.push(&text, place, column)?;
+        if are_numbers && array.is_valid(row) {
+            cells.mark_as_stored();
+        }
     }
     Ok(cells)
 }

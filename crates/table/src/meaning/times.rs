@@ -3,7 +3,7 @@
 use super::{Column, Conversion, Holds, Meaning};
 use crate::cells::moments;
 use crate::error::Sighting;
-use crate::{Dates, Error, Interface, Result, Use};
+use crate::{Clock, Dates, Error, Interface, Result, Use};
 
 impl Column<'_> {
     pub(super) fn times(&self) -> Result<Meaning> {
@@ -74,8 +74,24 @@ impl Column<'_> {
             );
             return Err(self.refusal(zoneless, reason));
         }
+        if let (Some(cell), Some([least, most]), Some([shortest, longest])) =
+            (&calendar.shifted, calendar.offsets, calendar.spans)
+            && least < most
+            && shortest == longest
+            && shortest > 0
+        {
+            return Err(self.refusal(
+                cell,
+                "may be a span of time, and not a time with an offset; write only its start",
+            ));
+        }
         let conversion = Conversion::Moments { order, has_stated: orders.len() == 1 };
-        Ok((Holds::Moments { zoned: calendar.zoneless.is_none() }, conversion))
+        let clock = Clock {
+            zoned: calendar.zoneless.is_none(),
+            offsets: calendar.offsets,
+            zone: self.zone.map(String::from),
+        };
+        Ok((Holds::Moments { clock, days: calendar.days }, conversion))
     }
 
     pub(super) fn either_order(&self) -> String {
