@@ -254,3 +254,11 @@ Someone who did not write the first two changes read them.
 | Test | Verdict of a reader who did not change it |
 |---|---|
 | `test_logs.py::test_a_fit_estimates_the_shift_with_its_error_interval_and_test` | The old one was wrong under REML: it demanded the maximum with the Jacobian of `n` rows for a density of `n - p` contrasts, which falls as `-p log(shift)` even for Gaussian values ([the bug](bug-surplus-jacobian.md)). The new one is as strict: the same data and limits, against dense algebra with `(n - p) / n` of the Jacobian. `loglik` is still held to the documented formula to 1e-8. Without REML nothing changed |
+
+## With the reader's own process
+
+| Test | Change | Independent check |
+|---|---|---|
+| `one_analysts_table_keeps_all_others_from_memory` | It also runs on a node so small that the table must give way. Revocation moved to `a_tables_reader_ends_with_its_request_and_its_node` | Found weaker twice: it waited 200 s for 40, and then it passed on 555d46dc. With the pause that the check asked for, 555d46dc fails it |
+| `reading_wide_parquet_files_outlives_its_request` | It demands the header within a quota of processor time | As strict |
+| `only_labels_and_long_rows_need_more_memory_than_the_least` | It tested the guesses, which are gone. `a_long_table_of_numbers_needs_no_memory_for_work` measures the process | A check asked for that replacement, and has not seen it |

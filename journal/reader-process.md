@@ -16,6 +16,15 @@ So the node still keeps both files, charges them to the quota, and notices a bad
 So the child also asks the kernel what it has resident, once in 128 allocations. A fifth of its memory is left for the allocator's waste.
 A vector counts at its capacity, and at both sizes while it grows, so a table is refused somewhat before it would really fill the node.
 
+**Cost.** `bench/reading.py --interfaces python --tables labels`, from a CSV file to a dataset, on 32 idle cores of an AMD EPYC. The two programs took turns.
+
+| Rows | 555d46dc | 0e25f92d |
+|---|---|---|
+| 1,000 | 0.08, 0.07, 0.07 s | 0.10, 0.11, 0.10 s |
+| 10,000,000 | 9.8, 8.8, 8.8 s | 14.2, 16.3, 15.0 s |
+
+The later commit also has new rules for rows and cells. Their part of the cost was not measured by itself.
+
 **The shell** still reads in its own process. It refuses by the limits on a Parquet schema and on cells, but has no limit on memory, so a contrived workbook can take gigabytes there.
 
 **What stays in the node.** Uploads, `?doubles=` and JSON bodies. Their parsers stream, or have their memory reserved from a scan of the body, and none recurses without a limit.

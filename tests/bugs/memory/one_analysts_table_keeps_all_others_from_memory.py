@@ -28,6 +28,8 @@ def beside_the_table(memory):
 
         with begin_request(eve, "POST", "/v1/tables", table_body(b"".join(files), **several(*files))):
             wait_until(lambda: metric(cluster, "reserved_bytes") > 64 << 20, "the table's reservation", 200)
+            # Its reservation may still be growing.
+            time.sleep(5)
             state = ann.evaluate(fit, patience)["state"]
         wait_until(lambda: metric(cluster, "reserved_bytes") == 0, "an idle node")
     return state
