@@ -23,3 +23,5 @@ libFuzzer, without a sanitizer and with checks for overflow, shortly before 74aa
 None panicked, aborted, took over 2 GiB or ran for a minute. That is weak evidence about memory: the inputs were a few kilobytes long, and the [faults](bug-readers-wait-and-swell.md) that reading the code found need hundreds.
 
 The seeded mutations found [broken errands](bug-broken-errands.md). On a program without its fix, they also find [the short GeoJSON position](bug-a-short-geojson-position-crashes-the-shell.md).
+
+On fresh seeds, they ran for over ten minutes each on `?doubles=`, on questions of kriging with regions, on polygons and on errands, and found nothing more. The machine was busy, so that came to only 2,250, 4,500, 2,400 and 75,000 inputs.
