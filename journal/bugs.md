@@ -72,7 +72,16 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Lost data
 
-- [Acknowledged files were lost, and full disks stopped the cluster](bug-files-not-kept.md)
+- [Nodes left with the only copies of acknowledged files](bug-files-not-kept.md)
+- [A node was ready before the copies were made](bug-ready-before-its-copies.md)
+- [The ledger trusted the ids of disks](bug-disks-ids-trusted.md)
+- [Full disks stopped the cluster for good](bug-all-disks-full.md)
+- [An upload's id was given out again](bug-uploads-id-again.md)
+- [Copies went to every node, or missed those with room](bug-copies-misplaced.md)
+- [A former voter kept deleted fits](bug-former-voters-log.md)
+- [Temporary datasets went too soon, or never](bug-temporary-datasets.md)
+- [Backup and restore mishandled their folders](bug-backups-folders.md)
+- [A recovery erased files that had survived](bug-recovery-erases-files.md)
 - [Commands destroyed files that they were not told to](bug-commands-destroy-other-files.md)
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)
 - [Former voters brought an old ledger back (open in part)](bug-former-voters.md)
@@ -222,7 +231,12 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 ### Hangs and losses
 
-- [One half-broken node or link stopped the work](bug-half-broken-nodes.md)
+- [Under steady replacement of nodes an evaluation never ended](bug-steady-replacement.md)
+- [A node that got no full packets hung its evaluations](bug-wrong-mtu.md)
+- [A file could not be saved from a node that its holders could not call](bug-copies-without-a-way.md)
+- [A part that could not be fetched was called a fault in Cholla](bug-unfetched-part.md)
+- [A long queue of fits made the leader leave office](bug-long-queue-of-fits.md)
+- [A test demanded all sixteen nodes of a busy machine](bug-fifteen-of-sixteen.md)
 - [A message that was too long was dropped, and asked for again for ever](bug-long-messages.md)
 - [Sound nodes were evicted, because heartbeats waited for arithmetic](bug-frozen-heartbeats.md)
 - [A sick node was never counted as lost](bug-sick-nodes.md)

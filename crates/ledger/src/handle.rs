@@ -21,14 +21,16 @@ use crate::context::Context;
 use crate::presence::Presence;
 use crate::route::{Router, answer_call};
 use crate::wire::{self, Request, Service};
-use crate::{Config, Error, Folder, seat};
+use crate::{Config, Error, Folder, echo, seat};
 
 /// The longest command. The record is kept in memory, so anything bulky belongs in a file.
 const LONGEST_COMMAND: usize = 1 << 20;
 /// Files that one query asks about.
 const MOST_DIGESTS: usize = 4096;
-/// The longest wait for a leader that may not know a query, before its build is looked up.
+/// The longest wait for a leader that may not know a query, before it is asked for its format.
 const NEW_QUERY_PATIENCE: Duration = Duration::from_millis(250);
+/// On a full disk, a backup may take one part in this many of a voter's memory.
+const BACKUP_SHARE: u64 = 4;
 
 /// Takes the one kind of reply that a request can have.
 macro_rules! expect {
@@ -78,6 +80,9 @@ impl Ledger {
         context.serve(Service::Calls, answer_call);
         let (router, presence) = (Arc::new(Router::new(context.clone())), Arc::new(Presence::default()));
         transport::spawn_vital(presence.clone().keep(context.clone(), router.clone()));
+        transport::spawn_vital(
+            context.stop.clone().run_until_cancelled_owned(echo::keep_testing(context.clone())),
+        );
         let _running = Arc::new(context.stop.clone().drop_guard());
         Ok(Self { context, router, presence, seat: Arc::new(Mutex::new(Some(seat))), room: None, _running })
     }
@@ -230,6 +235,20 @@ impl Ledger {
     pub async fn condemned(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
         // A folder that has not been read may hold a longer log than a recovery kept, and that log's files.
         let or_unknown = self.context.has_read_folder.load(Ordering::Acquire);
+        self.condemned_among(among, or_unknown).await
+    }
+
+    /// The same, without the files of which the record knows nothing.
+    pub async fn known_as_deleted(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
+        self.condemned_among(among, false).await
+    }
+
+    /// How often the cluster has been recovered.
+    pub fn recoveries(&self) -> u32 {
+        self.context.directory.borrow().lineage.map_or(0, |lineage| lineage.recoveries())
+    }
+
+    async fn condemned_among(&self, among: &[Digest], or_unknown: bool) -> Result<Vec<Digest>, Error> {
         let mut condemned = Vec::new();
         for some in among.chunks(MOST_DIGESTS) {
             let query = Query::Condemned { among: some.to_vec(), or_unknown };
@@ -339,9 +358,14 @@ impl Ledger {
         expect!(self.read_or(Query::IsKept(hash), Reply::Flag(false)).await, Flag)
     }
 
-    /// How many files lack a copy that is still to be expected.
-    pub async fn files_being_copied(&self) -> Result<u64, Error> {
-        expect!(self.read_or(Query::FilesBeingCopied, Reply::Count(0)).await, Count)
+    /// How many files lack a copy that is still to be expected, on the members that were `heard_within` this time.
+    /// A file also counts if it has a single copy, and the `refuser` has failed to make another.
+    pub async fn files_being_copied(
+        &self,
+        heard_within: Duration,
+        refuser: Option<MemberId>,
+    ) -> Result<u64, Error> {
+        expect!(self.read_or(Query::FilesBeingCopied { heard_within, refuser }, Reply::Count(0)).await, Count)
     }
 
     /// A page of the files that have no copy to spare, and that this node's disk is not known to hold. It is empty at the end.
@@ -351,16 +375,17 @@ impl Ledger {
     }
 
     /// For a query that is new in format 18. An earlier leader leaves it unanswered, so this gives `otherwise` if the answer
-    /// is late and the leader runs another build.
+    /// is late and the leader says that it cannot read that format. To refuse instead would stop an upgrade, since no
+    /// upgraded node would become ready.
     async fn read_or(&self, query: Query, otherwise: Reply) -> Outcome {
         let (config, nobody) = (self.config(), Caller { owner: String::new(), role: Role::Analyst });
-        let is_led_by_another_build = |status: Status| {
-            let leader = status.members.iter().find(|member| member.peer.address == status.leader);
-            leader.is_some_and(|leader| leader.profile.build != config.profile.build)
+        let leader_knows_the_format = || async {
+            let leader = self.status(&nobody).await.ok()?.leader;
+            self.context.call(leader, Service::Proofs, &Command::KeepEveryFile, config.beat()).await.ok()
         };
         let in_vain = async {
             sleep(config.tick().min(NEW_QUERY_PATIENCE)).await;
-            while !self.status(&nobody).await.is_ok_and(is_led_by_another_build) {
+            while leader_knows_the_format().await != Some(false) {
                 sleep(config.failure_timeout).await;
             }
         };
@@ -539,6 +564,12 @@ impl Ledger {
         }
     }
 
+    /// Says that a run's gang holds all the tiles before this `rank`. If that is further than before, the run is not blamed
+    /// for the deaths so far.
+    pub async fn report_headway(&self, run: RunId, rank: u64) -> Result<(), Error> {
+        self.write(Command::Headway { run, rank }).await.map(drop)
+    }
+
     /// Claims its share of the nodes for a fit that this node drives, and whose evaluations will have about this `demand`.
     /// Returns those of them that are idle, beginning with the one that would order its dataset. The claim lasts for a second.
     pub async fn claim(&self, fit: FitId, demand: Demand) -> Result<Vec<Peer>, Error> {
@@ -666,7 +697,8 @@ impl Ledger {
             sleep(self.context.config.tick()).await;
         }
         let directory = self.context.directory.borrow().clone();
-        let copied = voter.back_up(&self.context.dir, directory).await;
+        let copied =
+            voter.back_up(&self.context.dir, directory, self.config().profile.memory / BACKUP_SHARE).await;
         copied.map_err(|error| Error::NoBackup(error.to_string()))
     }
 
