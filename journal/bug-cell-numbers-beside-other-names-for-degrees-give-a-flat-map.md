@@ -6,6 +6,6 @@
 
 **Cause.** Layers of degrees were sought under two pairs of names, and else the axes were used.
 
-**Fix.** CF's `units` and `standard_name` mark them too, also where each varies along one axis.
+**Fix.** CF's `units` and `standard_name` mark them too, also where each varies along one axis. Where none is found, axes that only count the cells are refused.
 
 **Test.** `tests/bugs/clients/cell_numbers_beside_other_names_for_degrees_give_a_flat_map.py`.

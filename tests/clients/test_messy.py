@@ -14,3 +14,8 @@ def test_rare_cases_that_a_long_run_found(run, r_library):
     """A NetCDF file's false origin in km, and Arrow's integers beside pandas' own."""
     log = run(sys.executable, "-m", "messy", "--seed=610405422", "--case", "199", "751", cwd=Path(__file__).parents[1])
     assert "0 of 2 cases were wrong" in log
+
+
+def test_later_rows_may_have_one_level_of_a_factor_that_stands_for_the_intercept(run, r_library):
+    log = run(sys.executable, "-m", "messy", "--seed=206226499", "--case", "110", cwd=Path(__file__).parents[1])
+    assert "0 of 1 cases were wrong" in log

@@ -24,7 +24,7 @@ read_image <- function(path, layers = NULL) {
     invalid(path, " is rotated or has no coordinates; warp it so that its rows run from west to east")
   }
   if (length(layers)) raster <- raster[[chosen_layers(names(raster), names(raster), layers)]]
-  if (any(startsWith(about, "Driver: AAIGrid"))) {
+  if (any(grepl("^Driver: (AAI|GRASSASCII)Grid", about))) {
     raster <- stats::setNames(terra::rast(raster, vals = ascii_cells(path, terra::ncell(raster))), names(raster))
   } else if (has_mask(about) || has_signed_bytes(about)) {
     cells <- reading(terra::values(raster, mat = FALSE))
@@ -47,19 +47,21 @@ read_image <- function(path, layers = NULL) {
   raster
 }
 
-# The cells of an Esri ASCII grid. GDAL would round them to single precision, and take any word for 0.
+# The cells of an ASCII grid. GDAL would round them to single precision, and take any word for 0.
 ascii_cells <- function(path, count) {
   words <- chartr(",", ".", tolower(scan(path, "", quote = "", na.strings = character(), quiet = TRUE)))
-  keys <- grep("^(ncols|nrows|[xy]ll\\w+|cellsize|d[xy]|nodata_value)$", words)
+  words <- unlist(strsplit(sub(":", ": ", words, fixed = TRUE), " ", fixed = TRUE))
+  keys <- grep("^(ncols|nrows|[xy]ll\\w+|cellsize|d[xy]|nodata_value|\\w+:)$", words)
   numbers <- suppressWarnings(as.double(words))
-  others <- setdiff(words[-keys][is.na(numbers[-keys])], c("na", "n/a", "nan", "-nan", "null", "none"))
   cells <- numbers[-c(keys, keys + 1)]
+  others <- setdiff(words[-c(keys, keys + 1)][is.na(cells)], c("na", "n/a", "nan", "-nan", "null", "none", "*"))
   if (length(others) || length(cells) != count) {
     invalid(path, " needs a number or its NODATA_value in each cell, and has ", c(others, length(cells))[1])
   }
-  mark <- numbers[match("nodata_value", words) + 1]
+  mark <- numbers[which(words %in% c("nodata_value", "null:"))[1] + 1]
+  scale <- prod(numbers[which(words == "multiplier:") + 1])
   # The end of single precision is written with any number of digits.
-  replace(cells, which(cells == mark | abs(cells) > 1e38 & abs(mark) > 1e38), NA)
+  replace(cells, which(cells == mark | abs(cells) > 1e38 & abs(mark) > 1e38), NA) * scale
 }
 
 # The variables that CF's attributes call the longitudes and latitudes of the cells along some `axes`, if it has both.
@@ -67,7 +69,8 @@ marked_degrees <- function(file, axes) {
   find <- function(standard, unit) {
     is_marked <- function(it) {
       is_named <- identical(ncdf4::ncatt_get(file, it, "standard_name")$value, standard)
-      it$ndims && all(vapply(it$dim, `[[`, "", "name") %in% axes) && (is_named || grepl(unit, tolower(it$units)))
+      is_flat <- all(vapply(it$dim, function(dim) dim$name %in% axes || dim$len == 1, NA))
+      prod(it$varsize) > 1 && is_flat && (is_named || grepl(unit, tolower(it$units)))
     }
     Find(is_marked, file$var)$name
   }

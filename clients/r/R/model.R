@@ -237,6 +237,7 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
   is_coordinate <- function(name) origin != "geometry" || is.numeric(data[[name]]) && are_alike(data[[name]], sites[, name])
   added <- Filter(is_coordinate, intersect(colnames(sites), names(data)))
   geographic <- ask_sites(NULL, geographic, names = colnames(sites))$geographic
+  if (geographic && origin == "geometry" && !is.null(degrees_beside(source))) refuse_counts(source)
   sites <- screened(sites, geographic)
   if (geographic && is.null(crs)) crs <- "EPSG:4326"
   list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin, metres = if (is.null(crs)) metres,
@@ -317,13 +318,18 @@ screened <- function(sites, geographic) {
   replace(sites, is.na(read_data(columns, uses, sites = list(names = I(as_utf8(names)), geographic = geographic))), NA)
 }
 
-# R's own refuses a factor with one level, which a fit's later rows may have. Such a factor has no contrasts.
+# R's own refuses a factor with one level, which a fit's later rows may have. So it gets a second, whose columns are dropped.
 model_matrix <- function(terms, frame, contrasts) {
   lone <- lone_factors(frame)
   if (!length(lone)) return(stats::model.matrix(terms, frame, contrasts.arg = contrasts))
-  for (name in lone) frame[[name]] <- structure(as.factor(frame[[name]]), contrasts = matrix(0, 1, 0))
-  others <- contrasts[setdiff(names(contrasts), lone)]
-  suppressWarnings(stats::model.matrix(terms, frame, contrasts.arg = if (length(others)) others))
+  second <- "(a level without rows)"
+  for (name in lone) {
+    frame[[name]] <- factor(frame[[name]], c(levels(as.factor(frame[[name]])), second))
+    contrasts <- replace(as.list(contrasts), name, "contr.treatment")
+  }
+  design <- stats::model.matrix(terms, frame, contrasts.arg = contrasts)
+  kept <- !grepl(second, colnames(design), fixed = TRUE)
+  structure(design[, kept, drop = FALSE], assign = attr(design, "assign")[kept], contrasts = attr(design, "contrasts"))
 }
 
 lone_factors <- function(frame) names(Filter(function(it) (is.factor(it) || is.character(it)) && nlevels(as.factor(it)) == 1, frame))

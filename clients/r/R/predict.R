@@ -207,6 +207,7 @@ locate_new_sites <- function(model, source) {
   origin <- if (all(colnames(model$sites) %in% names)) c(model[["origin"]], "table")[1] else "instead"
   # Axes that have no system may merely count the cells.
   if (model$geographic && origin != "instead" && !is.null(degrees <- degrees_beside(source))) return(`colnames<-`(degrees, colnames(model$sites)))
+  if (model$geographic && origin != "instead") refuse_counts(source)
   can_project <- !is.null(model[["crs"]]) && !is.null(source[["crs"]])
   is_geometry <- !is.null(source[["sites"]]) && switch(origin,
     geometry = TRUE, table = can_project || any(names[1:2] %in% missing), instead = can_project && length(missing) > 0

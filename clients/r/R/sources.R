@@ -257,6 +257,15 @@ degrees_beside <- function(source) {
   if (length(pair)) as.matrix(source$frame[pair])
 }
 
+# Axes that have no system, and both run 0, 1, 2 or 1, 2, 3, are no degrees.
+refuse_counts <- function(source) {
+  if (!inherits(source$given, "SpatRaster") || !is.null(source[["crs"]])) return()
+  counts <- function(axis) min(axis) %in% 0:1 && all(diff(sort(unique(axis))) == 1)
+  if (all(apply(source$sites, 2, counts))) {
+    invalid("the raster's axes only count its cells, and the model is in degrees; give its cells as a table with their `lon` and `lat`, or set terra::crs() if the axes are degrees")
+  }
+}
+
 # A cell's longitude and latitude may put it this far from where its axes do, for want of a datum or of digits.
 SAME_CELL_METRES <- 1000
 

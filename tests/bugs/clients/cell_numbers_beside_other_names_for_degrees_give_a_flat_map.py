@@ -10,7 +10,7 @@ import cholla
 import numpy as np
 import pandas as pd
 import xarray
-from _maps_common import PARAMETERS, Dense, Findings, measured, node, r, unless_refused
+from _maps_common import PARAMETERS, Dense, Findings, advised, measured, node, r, unless_refused
 from verdict import verdict
 
 
@@ -60,4 +60,10 @@ with node() as folder:
     findings = Findings(is_sound=True)
     for names in ("Longitude", "Latitude"), ("XLONG", "XLAT"), ("lon", "lat", True):
         check(findings, *names)
+    with xarray.open_dataset(folder / "XLONG.nc") as grid:
+        grid.drop_vars(["XLONG", "XLAT"]).drop_encoding().to_netcdf(folder / "bare.nc")
+    model, words = cholla.Model(folder / "data.csv"), "only count its cells"
+    findings.refusal("bare axes", advised(lambda: model.predict(PARAMETERS, folder / "bare.nc"), words, lambda: None))
+    code = f'advised(nrow(predict(cholla(value ~ 1, "data.csv", fixed = p), "bare.nc")), "{words}", NULL)'
+    findings.refusal("bare axes in R", r(folder, code))
 verdict(findings.is_bug, findings.seen)

@@ -12,18 +12,19 @@ from _maps_common import PARAMETERS, Dense, Findings, measured, node, r, unless_
 from verdict import verdict
 
 HEADER = "ncols 8\nnrows 6\nxllcorner 500000\nyllcorner 5500000\ncellsize 5000\nNODATA_value -9999"
+GRASS = "north: 5530000\nsouth: 5500000\neast: 540000\nwest: 500000\nrows:6\ncols:8\ntype: int"
 x, y = np.meshgrid(502500 + 5000 * np.arange(8), 5527500 - 5000 * np.arange(6))
 table, findings = measured(pd.DataFrame({"x": x.ravel(), "y": y.ravel()})), Findings(is_sound=True)
 table["value"] = (10 * table.value).round().astype(int)
 is_empty = table.index.isin([19, 33])
 right = Dense(table[~is_empty]).loglik
 with node() as folder:
-    for gap in "-9999", "nan", "NA":
+    for gap in "-9999", "nan", "NA", "*":
         np.savetxt(
             folder / "value.asc",
             np.where(is_empty, gap, table.value.astype(str)).reshape(6, 8),
             "%s",
-            header=HEADER,
+            header=GRASS if gap == "*" else HEADER,
             comments="",
         )
         findings.loglik(

@@ -35,4 +35,10 @@ with node() as folder:
     )
     for door, found in logliks(folder, written("singles.parquet", table[:30].astype("float32"), table[30:])).items():
         findings.loglik(f"single precision first, in {door}", found, right)
+    dated = table.assign(at=pd.date_range("2024-01-01", periods=60, freq="5h", tz="Asia/Tokyo"))
+    sources = folder / written("dated.parquet", dated[:30], dated[30:]), dated
+    models = [cholla.Model(it, "value ~ I(at.dt.hour)") for it in sources]
+    findings.means("a formula on moments", *(it.predict(PARAMETERS, dated[:3]).mean for it in models))
+    cases = written("cases.parquet", points[:30], points[30:].rename(columns={"value": "Value"}))
+    findings.loglik("points with `value` and `Value`", in_python(cases), right)
 verdict(findings.is_bug, findings.seen)

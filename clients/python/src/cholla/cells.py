@@ -157,6 +157,8 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
             elif is_integer_dtype(parts[0]):
                 uses = uses - LABELS or uses
             sent |= {part.name: _sent(part, not uses - LABELS, part.name in source.raw) for part in parts if part.name not in sent}
+        elif Use.OPERAND in uses and str(name).casefold() in source.timestamps:
+            uses = {Use.TIME}
         asked[place] = dict(zip(("name", "clock"), map(as_text, names), strict=False), uses=[use.value for use in uses], dated=it.get("dated"))
     question: dict[str, Any] = {"read": {"columns": list(asked.values()), **request}}
     if source.file and asked:

@@ -29,10 +29,10 @@ NETCDF = (".nc", ".nc4", ".cdf")
 ENDINGS = (*POINTS, *NETCDF, ".tif", ".tiff", ".asc", ".img", ".jp2", ".vrt")
 # GDAL would take some of these for lists of cells.
 TABLES = (".csv", ".tsv", ".txt", ".gz", ".parquet", ".xlsx")
-GRID_HEADER = re.compile(r"^\s*(ncols|nrows|[xy]ll\w+|cellsize|d[xy]|nodata_value)\s+(\S+)", re.MULTILINE)
+GRID_HEADER = re.compile(r"^\s*(ncols|nrows|[xy]ll\w+|cellsize|d[xy]|nodata_value|\w+:)\s*(\S+)", re.MULTILINE)
 # A layer has at most so many different flags beyond its valid range, such as for water and for cloud.
 MOST_FLAGS = 16
-GRID_GAPS = {"na", "n/a", "null", "none"}
+GRID_GAPS = {"na", "n/a", "null", "none", "*"}
 SAY_LIMITS = 'say which with `cholla.read(path, limits="stored")` or `limits="true"`'
 
 Limits: TypeAlias = Literal["stored", "true"] | None
@@ -116,7 +116,8 @@ def _image(path: str | PathLike[str], layers: Sequence[str] | None, select: Mapp
             raise InvalidInput(f"{path} is NetCDF; give it a name that ends in .nc")
         if file.transform.is_identity or not file.transform.is_rectilinear or not file.transform.a:
             raise InvalidInput(f"{path} is rotated or has no coordinates; warp it so that its rows run west to east")
-        written = _ascii_cells(path, file.shape) if file.driver == "AAIGrid" and Path(path).is_file() else None
+        is_text = file.driver in ("AAIGrid", "GRASSASCIIGrid") and Path(path).is_file()
+        written = _ascii_cells(path, file.shape) if is_text else None
         titles, marks, scales, offsets = file.descriptions, file.nodatavals, file.scales, file.offsets
     # rioxarray would unpack the cells in single precision.
     with rioxarray.open_rasterio(path, masked=True, band_as_variable=True) as lazy:
@@ -136,12 +137,14 @@ def _image(path: str | PathLike[str], layers: Sequence[str] | None, select: Mapp
 
 
 def _ascii_cells(path: str | PathLike[str], shape: tuple[int, int]) -> NDArray[np.float64]:
-    """The cells of an Esri ASCII grid. GDAL would round them to single precision, and take any word for 0."""
+    """The cells of an ASCII grid. GDAL would round them to single precision, and take any word for 0."""
     text = Path(path).read_text("latin-1").lower().replace(",", ".")
-    words = [dict(GRID_HEADER.findall(text)).get("nodata_value", "nan"), *GRID_HEADER.sub("", text).split()]
+    header = dict(GRID_HEADER.findall(text))
+    words = [header.get("nodata_value") or header.get("null:", "nan"), *GRID_HEADER.sub("", text).split()]
     try:
         numbers = np.array([np.nan if word in GRID_GAPS else float(word) for word in words])
-        return np.where(_holds(numbers, numbers[:1]), np.nan, numbers)[1:].reshape(shape)
+        scale = float(header.get("multiplier:", 1))
+        return np.where(_holds(numbers, numbers[:1]), np.nan, numbers)[1:].reshape(shape) * scale
     except ValueError as error:
         raise InvalidInput(f"{path} needs a number or its NODATA_value in each cell: {error}") from None
 

@@ -104,16 +104,23 @@ def has_geometry(path: str) -> bool:
         return False
 
 
-def joined_points(paths: list[str]) -> pd.DataFrame:
-    """GeoParquet files as one table. Each is read by its own types."""
-    pieces = [read_parquet(path) for path in paths]
+def timestamps_of(path: str) -> frozenset[str]:
+    """The names of a Parquet file's columns of moments, in folded case. None for any other file."""
+    try:
+        return frozenset(it.name.casefold() for it in pyarrow.parquet.read_schema(path) if pyarrow.types.is_timestamp(it.type))
+    except (pyarrow.ArrowException, OSError, UnicodeError):
+        return frozenset()
+
+
+def joined_points(paths: list[str], pieces: list[pd.DataFrame]) -> pd.DataFrame:
+    """The `pieces` of GeoParquet at these paths as one table, of the columns that all have."""
     numbers = [set(piece.select_dtypes("number")) for piece in pieces]
     for path, piece, own in zip(paths, pieces, numbers, strict=True):
         if getattr(piece, "crs", None) != getattr(pieces[0], "crs", None):
             raise InvalidInput(f"{path} has another coordinate system than {paths[0]}; reproject one of them")
         if other := (own ^ numbers[0]) & set(piece.dropna(axis=1, how="all")) & set(pieces[0].dropna(axis=1, how="all")):
             raise InvalidInput(f"{path}: its column {other.pop()!r} has another type than in another file; write all the files alike")
-    frame: pd.DataFrame = pd.concat(pieces, ignore_index=True)
+    frame: pd.DataFrame = pd.concat(pieces, join="inner", ignore_index=True)
     # A partitioned table has further columns in the names of its folders.
     whole = pyarrow.dataset.dataset(paths, partitioning="hive")
     parted = [name for name in whole.schema.names if name not in frame and f"/{name}=" in paths[0]]

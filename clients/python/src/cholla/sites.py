@@ -82,6 +82,8 @@ class Axes:
                 raise InvalidInput(f"{system.name!r} is not in degrees; reproject the data to {WGS84}")
             geographic, crs = system.is_geographic, system.to_wkt()
         geographic = source.reader.are_degrees(names, geographic)
+        if geographic and origin == "geometry" and _degrees_beside(source):
+            _refuse_counts(source)
         return cls(tuple(names), geographic, crs or (WGS84 if geographic else None), origin, None if crs or geographic else metres, is_east_first)
 
     @property
@@ -123,6 +125,8 @@ class Axes:
             return columns_of(source, self.names)
         if degrees := self.placing_degrees(source):
             return columns_of(source, degrees).set_axis(list(self.names), axis=1)
+        if self.geographic and self.origin != "instead":
+            _refuse_counts(source)
         names = list(self.names)
         has_columns = all(name in source.frame and name not in source.added for name in names[:2])
         can_project = self.crs is not None and source.crs is not None
@@ -180,6 +184,17 @@ class Axes:
         projection = extras.geographic("pyproj").Transformer.from_crs(crs, self.crs, always_xy=True)
         projected = projection.transform(*sites.to_numpy(float).T)
         return pd.DataFrame(dict(zip(sites.columns, projected, strict=True)), sites.index)
+
+
+def _refuse_counts(source: Source) -> None:
+    """Axes `x` and `y` that have no system, and both run 0, 1, 2 or 1, 2, 3, are no degrees."""
+    if not source.raster or source.crs is not None or source.sites is None or source.sites.columns[0] in DEGREES:
+        return
+    if all(axis.min() in (0, 1) and (np.diff(np.sort(axis)) == 1).all() for axis in source.raster):
+        raise InvalidInput(
+            "the raster's axes only count its cells, and the model is in degrees; give its cells as a table with "
+            "their `lon` and `lat`, or use `.rio.write_crs` if the axes are degrees"
+        )
 
 
 def _are_mirrored(data: pd.DataFrame, new: pd.DataFrame) -> bool:

@@ -36,6 +36,7 @@ class Source:
         raster: A raster's two axes, with its rows running along the first.
         raw: The columns that hold a file's cells as text, whatever they mean.
         file: The file, if the cluster is to read it. The frame then has only its header.
+        timestamps: Its columns that are stored as moments, in folded case. A formula computes with them as such.
         undecoded: What to say of a name that is not in that header, if the header is in another encoding.
         added: The columns that only repeat the `sites` or the `heights`.
         heights: The points' Z, if any has one.
@@ -59,6 +60,7 @@ class Source:
     refusals: Mapping[str, str] = field(default_factory=dict)
     file: File | None = None
     undecoded: str | None = None
+    timestamps: frozenset[str] = frozenset()
     reader: Reader = field(default_factory=Reader)
 
     def columns(self, names: Iterable[str]) -> pd.DataFrame:
@@ -127,8 +129,8 @@ def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) ->
     names = [as_text(name) for name in expected if name is not None]
     match ending:
         case _ if ending in PARQUET and (not several or files.has_geometry(several[0])):
-            frame = files.joined_points(several) if several else files.read_parquet(path)
-            frame = _respelt(frame, reader, names)
+            pieces = [_respelt(files.read_parquet(it), reader, names) for it in several or [str(path)]]
+            frame = files.joined_points(several, pieces) if several else pieces[0]
             # True and false are the same two words in every kind of file.
             words = {name: it.map(str, na_action="ignore") for name, it in frame.items() if infer_dtype(it) == "boolean"}
             for name, column in words.items():
@@ -140,7 +142,8 @@ def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) ->
     contents = files.contents_of(several or [expanduser(path)])
     file = File(contents, names, list(map(as_text, several)))
     header, undecoded = reader.header(file)
-    return Source(pd.DataFrame(columns=header), file=file, undecoded=undecoded)
+    timestamps = files.timestamps_of(several[0]) if several else frozenset()
+    return Source(pd.DataFrame(columns=header), file=file, undecoded=undecoded, timestamps=timestamps)
 
 
 def _respelt(frame: pd.DataFrame, reader: Reader, expected: list[str]) -> pd.DataFrame:
