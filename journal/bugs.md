@@ -81,6 +81,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A former voter kept deleted fits](bug-former-voters-log.md)
 - [Temporary datasets went too soon, or never](bug-temporary-datasets.md)
 - [Backup and restore mishandled their folders](bug-backups-folders.md)
+- [A snapshot that changed in memory could spread to other voters](bug-unchecked-snapshot.md)
 - [A recovery erased files that had survived](bug-recovery-erases-files.md)
 - [Commands destroyed files that they were not told to](bug-commands-destroy-other-files.md)
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)

@@ -29,5 +29,4 @@ into its next transaction, under a fresh checksum. It now has no cache, so each 
 That is 2 ms more for each. We did not time the seals and the cache apart. Twelve analysts need about seven a second.
 The seals take 16 bytes a record, where an answer had 26. A reload takes a voter away for one failure timeout. In the tests, with every copy in memory changed, the right answer came back with no restart, on one node and on three.
 
-**Left.** A bit that flips before the first checksum looks like a computed one. The encoded snapshot that a voter holds in memory for followers has no check of its own: a follower that is sent a
-broken record in it gives an error for that record while it leads.
+**Left.** A bit that flips before the first checksum looks like a computed one. The encoded snapshot that a voter holds in memory for followers [has since got a check](bug-unchecked-snapshot.md).

@@ -199,7 +199,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(self.store.contents().snapshot.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+        Ok(self.store.sound_snapshot()?.map(|(meta, snapshot)| Snapshot { meta, snapshot }))
     }
 }
 
@@ -218,5 +218,26 @@ impl RaftSnapshotBuilder<Types> for Builder {
         seals::check(self.copy.state.records())?;
         self.store.write(archive::with_snapshot(&self.store, meta.clone(), snapshot.clone())?).await?;
         Ok(Snapshot { meta, snapshot })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_snapshot_that_has_changed_in_memory_is_not_handed_on() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path()).unwrap();
+        let mut machine = Machine::restore(store.clone()).unwrap();
+        let built = machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
+        assert_eq!(machine.get_current_snapshot().await.unwrap().unwrap().snapshot, built.snapshot);
+        let mut flipped = built.snapshot.to_vec();
+        flipped[built.snapshot.len() / 2] ^= 1;
+        store.contents().snapshot = Some((built.meta, flipped.into()));
+        assert!(machine.get_current_snapshot().await.is_err());
+        store.close().await;
+        let mut machine = Machine::restore(Store::open(dir.path()).unwrap()).unwrap();
+        assert_eq!(machine.get_current_snapshot().await.unwrap().unwrap().snapshot, built.snapshot);
     }
 }

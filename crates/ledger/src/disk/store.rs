@@ -20,6 +20,7 @@ use record::stored::{FORMAT, decode, encode, format8};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
+use twox_hash::XxHash3_64;
 
 use super::checked::CheckedFile;
 use super::pulse::Pulse;
@@ -55,6 +56,8 @@ pub struct Contents {
     pub purged: Option<LogId>,
     pub log: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
+    /// Of the snapshot's bytes, when they were read or written.
+    pub snapshot_checksum: u64,
     /// With their lengths in the file.
     pub pages: BTreeMap<PageId, usize>,
     /// The last index that Raft knows to be committed. It goes into the directory with the next entries, for no sync of its own.
@@ -128,6 +131,11 @@ impl Contents {
         self.vote.is_some_and(|vote| vote.committed)
     }
 
+    fn keep_snapshot(&mut self, meta: SnapshotMeta, bytes: Bytes) {
+        self.snapshot_checksum = XxHash3_64::oneshot(&bytes);
+        self.snapshot = Some((meta, bytes));
+    }
+
     /// Mirrors a write. Returns false if it is overtaken: by a later snapshot, or a later fence.
     fn take_in(&mut self, write: Write) -> bool {
         match write {
@@ -150,7 +158,7 @@ impl Contents {
                 if self.snapshot.as_ref().is_some_and(|(kept, _)| kept.last_log_id > meta.last_log_id) {
                     return false;
                 }
-                self.snapshot = Some((meta, bytes));
+                self.keep_snapshot(meta, bytes);
             }
         }
         true
@@ -211,6 +219,19 @@ impl Store {
 
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock()
+    }
+
+    /// Fails if the snapshot has changed in memory, so that the voter gives up its seat and reads its disk again.
+    pub fn sound_snapshot(&self) -> io::Result<Option<(SnapshotMeta, Bytes)>> {
+        let (snapshot, checksum) = {
+            let contents = self.contents();
+            (contents.snapshot.clone(), contents.snapshot_checksum)
+        };
+        if snapshot.as_ref().is_some_and(|(_, bytes)| XxHash3_64::oneshot(bytes) != checksum) {
+            tracing::error!("the ledger's snapshot has changed in this node's memory; test its hardware");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot has changed in memory"));
+        }
+        Ok(snapshot)
     }
 
     /// Queues writes, which take effect together. They can be read at once; `done` hears when they are synced.
@@ -365,7 +386,7 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "purged" => contents.purged = Some(parse(value.value())?),
             "snapshot_meta" => {
                 let snapshot = values.get("snapshot")?.ok_or(redb::Error::Corrupted("no snapshot".into()))?;
-                contents.snapshot = Some((parse(value.value())?, Bytes::copy_from_slice(snapshot.value())));
+                contents.keep_snapshot(parse(value.value())?, Bytes::copy_from_slice(snapshot.value()));
             }
             _ => {}
         }

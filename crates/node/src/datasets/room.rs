@@ -6,7 +6,7 @@ use std::path::Path;
 /// Datasets leave one part in this many of a disk free, so that the ledger can grow.
 const FREE_SHARE: u64 = 20;
 /// They need leave no more than this.
-const MOST_FREE: u64 = 16 << 20;
+const MOST_FREE: u64 = 8 << 20;
 
 /// Fails unless the disk of a `folder` can take so many `bytes` of a dataset.
 pub(super) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
