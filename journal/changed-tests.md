@@ -131,7 +131,7 @@ Each is back. Those but the last were run on the program of 1ddaf8cd, which met 
 | 36 cases of rasters, now rows of `test_rasters.py`, and those that use `advised` | A sound raster in memory may be refused, if the advice gives the answer. So may, by its path, NetCDF that was saved from an image's bands | [A documented cost](rasters-as-shown.md). The old 36 were run unchanged: 20 pass, 15 meet a refusal, and one gets a wrong number, as it did before. Of the 15, 12 used to pass |
 | a band taken from its dataset (that one), `r_fits_empty_cells_after_a_step_in_terra`, a column called `north` that holds the x | They were expected failures. They now pass, though **the answers are as wrong as before** | [No design can prevent them](../docs/promises.md#what-no-design-can-prevent) |
 | `messy/` | If labels differ only in case or spacing, any refusal passes | Those are now refused |
-| the record's tests of `condemned` | Nearly all ask as a node that erases unknown files too, so a deletion that is forgotten early passes | Only `no_repair_or_late_copy_*` still asks as a node that cannot read its ledger |
+| the record's tests of `condemned` | Nearly all ask as a node that erases unknown files too, so a deletion that is forgotten early passes | Only `no_repair_or_late_copy_*` still asked as a node that cannot read its ledger. Four more do so again |
 
 Tests that had shown a needless loss only through `nodes_lost` no longer show it. *losses_are_real* still does, and P32 now names that rule.
 Among the promises, P52 and P53 give up tokens across a restore, as intended. The manual had dropped "with any disk at all" while P47 still said so. Both now name the exceptions.

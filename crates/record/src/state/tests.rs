@@ -240,7 +240,7 @@ fn an_upload_repeated_after_its_deletion_is_refused_and_erased() {
     assert_eq!(upload(&mut state, "old").unwrap(), upload(&mut state, "old").unwrap());
     state.order(Order::DeleteDataset(1)).unwrap();
     assert_eq!(upload(&mut state, "old"), Err(Error::UploadDeleted));
-    assert_eq!(state.condemned(&[HASH], true), [HASH]);
+    assert_eq!(state.condemned(&[HASH], false), [HASH]);
     assert!(matches!(upload(&mut state, "new"), Ok(Reply::Dataset(Dataset { id: 2, .. }))));
     assert_eq!(upload(&mut state, "old"), Err(Error::UploadDeleted));
     assert!(state.condemned(&[HASH], true).is_empty());
@@ -894,7 +894,7 @@ fn an_upload_is_abandoned_only_if_it_was_neither_recorded_nor_begun_again() {
     state.take(first).unwrap();
     assert!(state.condemned(&[HASH], true).is_empty());
     state.take(second).unwrap();
-    assert_eq!(state.condemned(&[HASH], true), [HASH]);
+    assert_eq!(state.condemned(&[HASH], false), [HASH]);
     let third = announce(&mut state);
     assert_eq!(state.order(upload_in(1)), Err(Error::TooFewCopies));
     state.order(upload_in(2)).unwrap();
@@ -922,7 +922,7 @@ fn uploads_under_way_share_the_quota_and_leave_nothing_when_they_fail() {
     state.take(Command::EndArrival(1)).unwrap();
     assert!(state.condemned(&[[2; 32]], true).is_empty(), "the other upload of that file goes on");
     state.take(Command::Evict(vec![2])).unwrap();
-    assert_eq!((state.condemned(&[[2; 32]], true).len(), storage(&state)), (1, 9));
+    assert_eq!((state.condemned(&[[2; 32]], false).len(), storage(&state)), (1, 9));
 }
 
 #[test]
@@ -994,7 +994,7 @@ fn a_backup_keeps_the_files_of_its_moment_and_no_others() {
     assert_eq!(state.condemned(&all, true), [[3; 32]]);
     assert_eq!(state.show_held(7, 2).unwrap().sources.len(), 2);
     state.take(Command::ReleaseHold(7)).unwrap();
-    assert_eq!(state.condemned(&all, true), all);
+    assert_eq!(state.condemned(&all, false), all);
 }
 
 #[test]
