@@ -228,6 +228,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A part that could not be fetched was called a fault in Cholla](bug-unfetched-part.md)
 - [A long queue of fits made the leader leave office](bug-long-queue-of-fits.md)
 - [A test demanded all sixteen nodes of a busy machine](bug-fifteen-of-sixteen.md)
+- [A former voter on a slow link never got its vote back](bug-slow-newcomer.md)
 - [A message that was too long was dropped, and asked for again for ever](bug-long-messages.md)
 - [Sound nodes were evicted, because heartbeats waited for arithmetic](bug-frozen-heartbeats.md)
 - [A sick node was never counted as lost](bug-sick-nodes.md)

@@ -140,17 +140,22 @@ impl Endpoint {
         patience: Duration,
     ) -> Result<Bytes, Error> {
         let route = Route::Calls { address, service };
-        let moved = || self.with_link(route, |link| Ok(link.moved()));
         let mut answer = self.with_link(route, |link| link.call(request))?;
         for _ in 0..MOST_RENEWALS {
-            let before = moved()?;
+            let before = self.moved(address, service);
             match tokio::time::timeout(patience, &mut answer).await {
                 Ok(answer) => return answer.unwrap_or(Err(Error::Lost)),
-                Err(_) if moved()? < before + LEAST_PROGRESS => break,
+                Err(_) if self.moved(address, service) < before + LEAST_PROGRESS => break,
                 Err(_) => {}
             }
         }
         Err(Error::TimedOut)
+    }
+
+    /// A count that grows with the bytes of a service's calls to `address` that arrive at either end.
+    pub fn moved(&self, address: SocketAddr, service: u8) -> u64 {
+        let incarnation = self.incarnation.lock();
+        incarnation.links.get(&Route::Calls { address, service }).map_or(0, |(link, _)| link.moved())
     }
 
     /// A [transfer](Self::transfer) of something that perhaps only that node has. It goes round a cut link as parcels do.

@@ -7,9 +7,8 @@ another voter can be lost.
 import contextlib
 import random
 import time
-from pathlib import Path
 
-from _firewalled_nodes import Wired
+from _firewalled_nodes import Wired, megabytes_sent_to
 from _storage_nodes import patiently
 from cluster import wait_until
 from samples import POINT, sites
@@ -28,11 +27,6 @@ def predict(nodes, fit, leader, pause):
     with contextlib.suppress(TimeoutError):
         return wait_until(lambda: nodes.status(leader)["can_lose"]["nodes"] == 1, "the voter", 60)
     return False
-
-
-def megabytes_sent_to(node):
-    (line,) = (line for line in Path("/proc/net/dev").read_text().splitlines() if f"port{node}:" in line)
-    return int(line.split(":")[1].split()[8]) / 1e6
 
 
 with Wired(4) as nodes:

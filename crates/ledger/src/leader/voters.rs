@@ -12,12 +12,16 @@ use record::{Member, MemberId, Zone};
 use tokio::time::{sleep, timeout};
 
 use super::Office;
+use crate::wire::Service;
 
 /// Failure timeouts for which a lost voter that no node can replace keeps its seat. While it does, a short
 /// pause or cut costs no change of voters, but a restart of another voter would have to wait for it.
 const SEAT_KEPT_FOR: u32 = 3;
 /// Failure timeouts for which a node that could not catch up is passed over.
 const BENCHED_FOR: u32 = 8;
+/// A newcomer is taught for up to this many spells of three failure timeouts, while so many bytes reach it in each.
+const MOST_SPELLS: usize = 64;
+const LEAST_IN_A_SPELL: u64 = 256 << 10;
 /// A voter that leaves with no successor keeps its seat until no other node has begun to leave for this long. The whole
 /// cluster may be stopping, and should then have all its voters at its next start. Three such waits fit in the 20 s of a SIGTERM.
 const LULL: Duration = Duration::from_secs(4);
@@ -74,7 +78,7 @@ impl Office {
         let config = &self.context.config;
         let mut lost: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let mut leaving: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
-        let mut stayed = 0;
+        let (mut stayed, mut has_failed) = (0, false);
         loop {
             sleep(config.tick()).await;
             self.benched.lock().retain(|_, since| since.elapsed() < config.failure_timeout * BENCHED_FOR);
@@ -112,11 +116,15 @@ impl Office {
             } else if wanted.len() < present.len() && leaving.values().any(|since| since.elapsed() < LULL) {
                 continue;
             }
+            // Another node may learn faster. But if that one is slow too, so may all be.
+            let is_spare = |(node, standing)| standing == &Standing::Sound && !wanted.contains(node);
+            let is_patient = has_failed || !nodes.iter().any(is_spare);
             // When a rack fails its nodes are missed one by one, so one of these may have died already.
             let ready = tokio::select! {
-                taught = self.teach_all(wanted.difference(present)) => taught,
+                taught = self.teach_all(wanted.difference(present), is_patient) => taught,
                 () = self.until_one_goes(&wanted) => false,
             };
+            has_failed = !ready;
             // Teaching takes a while, and a newcomer may have begun to leave meanwhile.
             if ready
                 && self.would_answer(&wanted).await
@@ -236,16 +244,32 @@ impl Office {
     }
 
     /// Whether all of them have caught up. One that takes too long is benched.
-    async fn teach_all(&self, newcomers: impl Iterator<Item = &SocketAddr>) -> bool {
+    async fn teach_all(&self, newcomers: impl Iterator<Item = &SocketAddr>, is_patient: bool) -> bool {
         let mut are_ready = true;
         for &newcomer in newcomers {
-            let taught = timeout(self.context.config.failure_timeout * 3, self.teach(newcomer)).await;
-            if taught.is_err() {
-                self.benched.lock().insert(newcomer, Instant::now());
-            }
-            are_ready &= taught == Ok(Some(()));
+            are_ready &= tokio::select! {
+                taught = self.teach(newcomer) => taught.is_some(),
+                () = self.until_too_slow(newcomer, is_patient) => {
+                    self.benched.lock().insert(newcomer, Instant::now());
+                    false
+                }
+            };
         }
         are_ready
+    }
+
+    /// Returns after one spell of teaching. If it `is_patient`, that is the first in which little has reached the newcomer.
+    async fn until_too_slow(&self, newcomer: SocketAddr, is_patient: bool) {
+        let moved = |service| self.context.endpoint.moved(newcomer, service as u8);
+        let sent = || moved(Service::Raft) + moved(Service::Snapshots);
+        for _ in 0..if is_patient { MOST_SPELLS } else { 1 } {
+            let before = sent();
+            sleep(self.context.config.failure_timeout * 3).await;
+            let is_lost = self.standings(&BTreeSet::new()).get(&newcomer) == Some(&Standing::Lost);
+            if is_lost || sent() < before + LEAST_IN_A_SPELL {
+                return;
+            }
+        }
     }
 
     /// Sends a node the log, until it has all that was there at the start.
