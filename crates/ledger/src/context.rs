@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -81,9 +81,13 @@ pub struct Context {
     pub held_up: Mutex<Option<crate::Error>>,
     /// Rung when Raft calls on a node that is not yet running it.
     pub summons: Notify,
+    /// Set whenever a leader sends this node a part of the log, or one of Raft's heartbeats.
+    pub is_sent_the_log: AtomicBool,
     /// When a leader last answered this node's heartbeat.
     pub last_beat: Mutex<Option<Instant>>,
     pub health: Mutex<Health>,
+    /// Whether only short messages pass between this node and the voters.
+    pub is_muffled: AtomicBool,
     pub dissent: Dissent,
     /// When a node last refused to work with this one, and what to tell clients of that.
     refusal: Mutex<Option<(Instant, crate::Error)>>,
@@ -102,12 +106,14 @@ impl Context {
             dir: folder.dir().to_owned(),
             cluster: folder.cluster(),
             has_read_folder: AtomicBool::default(),
+            is_muffled: AtomicBool::default(),
             directory: watch::Sender::default(),
             store: Mutex::default(),
             voter: watch::Sender::default(),
             office: watch::Sender::default(),
             held_up: Mutex::default(),
             summons: Notify::new(),
+            is_sent_the_log: AtomicBool::default(),
             last_beat: Mutex::default(),
             health: Mutex::default(),
             dissent: Dissent::default(),
@@ -144,9 +150,10 @@ impl Context {
         theirs.directory.lineage.is_none() || theirs.directory.lineage == self.directory.borrow().lineage
     }
 
-    /// Whether the ledger's file is open, on a disk that has stopped answering.
-    pub fn disk_hangs(&self) -> bool {
-        self.store.lock().as_ref().is_some_and(|store| store.pulse.hangs())
+    /// Whether this node can neither work nor vote: its ledger's disk has stopped answering, or it [is muffled](Self::is_muffled).
+    pub fn is_disabled(&self) -> bool {
+        self.is_muffled.load(Ordering::Relaxed)
+            || self.store.lock().as_ref().is_some_and(|store| store.pulse.hangs())
     }
 
     /// The voters and then the seeds, without this node.

@@ -1,5 +1,6 @@
 """Reads files of rasters and of points. Nothing else applies a nodata, a mask, a scale or a valid range."""
 
+import re
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from os import PathLike
@@ -28,6 +29,10 @@ NETCDF = (".nc", ".nc4", ".cdf")
 ENDINGS = (*POINTS, *NETCDF, ".tif", ".tiff", ".asc", ".img", ".jp2", ".vrt")
 # GDAL would take some of these for lists of cells.
 TABLES = (".csv", ".tsv", ".txt", ".gz", ".parquet", ".xlsx")
+GRID_HEADER = re.compile(r"^\s*(ncols|nrows|[xy]ll\w+|cellsize|d[xy]|nodata_value|\w+:)\s*(\S+)", re.MULTILINE)
+# A layer has at most so many different flags beyond its valid range, such as for water and for cloud.
+MOST_FLAGS = 16
+GRID_GAPS = {"na", "n/a", "null", "none", "*"}
 SAY_LIMITS = 'say which with `cholla.read(path, limits="stored")` or `limits="true"`'
 
 Limits: TypeAlias = Literal["stored", "true"] | None
@@ -66,13 +71,14 @@ def opened(
     select: Mapping[str, Any] | None = None,
     group: str | None = None,
     limits: Limits = None,
+    table: str | None = None,
 ) -> Any:
     """As `read`, but a layer that can be read in two ways is only noted as such, since it may not be used."""
     ending = Path(path).suffix.lower()
     if ending in POINTS:
         if layers or select or group:
             raise InvalidInput("`layers`, `select` and `group` are for rasters; use `geopandas.read_file`")
-        return extras.geographic("geopandas").read_file(path)
+        return _points(path, table)
     if ending in TABLES:
         raise InvalidInput(f"`cholla.read` is for rasters and points; give {path} to `Model` itself")
     extras.geographic("rioxarray")
@@ -82,6 +88,15 @@ def opened(
         if not Path(path).exists():
             raise
         raise InvalidInput(f"{path} cannot be read as a raster: {error}") from None
+
+
+def _points(path: str | PathLike[str], table: str | None) -> Any:
+    """A file's only layer, or else the one that `table` names. GDAL would take the first."""
+    geopandas = extras.geographic("geopandas")
+    names = geopandas.list_layers(path).dropna()["name"].tolist()
+    if len(names) > 1 and table not in names:
+        raise InvalidInput(f"{path} has the layers {names}; choose one with its path and reading={{'table': ...}}")
+    return geopandas.read_file(path, layer=table if table in names else next(iter(names), None))
 
 
 def _chosen(raster: Any, layers: Sequence[str] | None, select: Mapping[str, Any] | None) -> Any:
@@ -101,9 +116,12 @@ def _image(path: str | PathLike[str], layers: Sequence[str] | None, select: Mapp
             raise InvalidInput(f"{path} is NetCDF; give it a name that ends in .nc")
         if file.transform.is_identity or not file.transform.is_rectilinear or not file.transform.a:
             raise InvalidInput(f"{path} is rotated or has no coordinates; warp it so that its rows run west to east")
+        is_text = file.driver in ("AAIGrid", "GRASSASCIIGrid") and Path(path).is_file()
+        written = _ascii_cells(path, file.shape) if is_text else None
         titles, marks, scales, offsets = file.descriptions, file.nodatavals, file.scales, file.offsets
     # rioxarray would unpack the cells in single precision.
-    with rioxarray.open_rasterio(path, masked=True, band_as_variable=True) as bands:
+    with rioxarray.open_rasterio(path, masked=True, band_as_variable=True) as lazy:
+        bands = lazy if written is None else lazy.copy(data=dict.fromkeys(lazy, written))
         names = [title or name for title, name in zip(titles, bands, strict=True)]
         if len(set(names) - set(bands.coords)) < len(names):
             names = list(bands)
@@ -116,6 +134,19 @@ def _image(path: str | PathLike[str], layers: Sequence[str] | None, select: Mapp
         raster[name].encoding["grid_mapping"] = "spatial_ref"
     raster.attrs = without_marks(raster.attrs)
     return raster
+
+
+def _ascii_cells(path: str | PathLike[str], shape: tuple[int, int]) -> NDArray[np.float64]:
+    """The cells of an ASCII grid. GDAL would round them to single precision, and take any word for 0."""
+    text = Path(path).read_text("latin-1").lower().replace(",", ".")
+    header = dict(GRID_HEADER.findall(text))
+    words = [header.get("nodata_value") or header.get("null:", "nan"), *GRID_HEADER.sub("", text).split()]
+    try:
+        numbers = np.array([np.nan if word in GRID_GAPS else float(word) for word in words])
+        scale = float(header.get("multiplier:", 1))
+        return np.where(_holds(numbers, numbers[:1]), np.nan, numbers)[1:].reshape(shape) * scale
+    except ValueError as error:
+        raise InvalidInput(f"{path} needs a number or its NODATA_value in each cell: {error}") from None
 
 
 def _netcdf(
@@ -185,9 +216,14 @@ def _decoded(
         is_empty |= _holds(stored, marks)
     (scale, offset), doubt = _packing(about), None
     cells = np.asarray(stored.astype(float) * scale + offset)
-    is_invalid = _outside(stored, cells, about, kind, limits or "stored") & ~is_empty
-    is_open = (scale, offset) != (1, 0) and not limits
-    if is_open and (is_invalid != _outside(stored, cells, about, kind, "true") & ~is_empty).any():
+    if_stored, if_true = (_outside(stored, cells, about, kind, unit) & ~is_empty for unit in ("stored", "true"))
+    if 2 * if_stored.sum() > (~is_empty).sum() and len(np.unique(stored[if_stored])) > MOST_FLAGS:
+        # Those are no flags. If they are all within the limits as true ones, then the limits' type may mislead.
+        as_floats = {key: stated(about, key) for key in about if key.startswith("valid_")}
+        if not (beyond := _outside(stored, cells, {**about, **as_floats}, kind, "true") & ~is_empty).any():
+            if_true = beyond
+    is_invalid = if_true if limits == "true" else if_stored
+    if (scale, offset) != (1, 0) and not limits and (if_stored != if_true).any():
         doubt = f"is packed, and its valid range may be in stored or in true units; {SAY_LIMITS}"
     cells[is_empty | is_invalid] = np.nan
     # CF gives these no meaning. But rioxarray keeps the marks of an image's bands there, true or stale.

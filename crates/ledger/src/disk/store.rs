@@ -20,6 +20,7 @@ use record::stored::{FORMAT, decode, encode, format8};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
+use twox_hash::XxHash3_64;
 
 use super::checked::CheckedFile;
 use super::pulse::Pulse;
@@ -55,6 +56,8 @@ pub struct Contents {
     pub purged: Option<LogId>,
     pub log: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
+    /// Of the snapshot's bytes, when they were read or written.
+    pub snapshot_checksum: u64,
     /// With their lengths in the file.
     pub pages: BTreeMap<PageId, usize>,
     /// The last index that Raft knows to be committed. It goes into the directory with the next entries, for no sync of its own.
@@ -128,6 +131,11 @@ impl Contents {
         self.vote.is_some_and(|vote| vote.committed)
     }
 
+    fn keep_snapshot(&mut self, meta: SnapshotMeta, bytes: Bytes) {
+        self.snapshot_checksum = XxHash3_64::oneshot(&bytes);
+        self.snapshot = Some((meta, bytes));
+    }
+
     /// Mirrors a write. Returns false if it is overtaken: by a later snapshot, or a later fence.
     fn take_in(&mut self, write: Write) -> bool {
         match write {
@@ -150,7 +158,7 @@ impl Contents {
                 if self.snapshot.as_ref().is_some_and(|(kept, _)| kept.last_log_id > meta.last_log_id) {
                     return false;
                 }
-                self.snapshot = Some((meta, bytes));
+                self.keep_snapshot(meta, bytes);
             }
         }
         true
@@ -182,7 +190,7 @@ impl Store {
         Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse, is_full })
     }
 
-    /// Whether the disk is full, and the file has begun to use up its [reserve](super::reserve).
+    /// Whether the disk is too full for the file's [reserve](super::reserve).
     pub fn is_full(&self) -> bool {
         self.is_full.load(Ordering::Relaxed)
     }
@@ -211,6 +219,19 @@ impl Store {
 
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock()
+    }
+
+    /// Fails if the snapshot has changed in memory, so that the voter gives up its seat and reads its disk again.
+    pub fn sound_snapshot(&self) -> io::Result<Option<(SnapshotMeta, Bytes)>> {
+        let (snapshot, checksum) = {
+            let contents = self.contents();
+            (contents.snapshot.clone(), contents.snapshot_checksum)
+        };
+        if snapshot.as_ref().is_some_and(|(_, bytes)| XxHash3_64::oneshot(bytes) != checksum) {
+            tracing::error!("the ledger's snapshot has changed in this node's memory; test its hardware");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot has changed in memory"));
+        }
+        Ok(snapshot)
     }
 
     /// Queues writes, which take effect together. They can be read at once; `done` hears when they are synced.
@@ -267,14 +288,15 @@ fn closed() -> io::Error {
     io::Error::other("the ledger's file is closed")
 }
 
+pub(super) fn database_in(file: CheckedFile) -> Result<Database, redb::Error> {
+    // A bit that flipped in a cached page would be written out under a fresh checksum.
+    Ok(Database::builder().set_cache_size(0).set_check_integrity_on_open(true).create_with_backend(file)?)
+}
+
 /// Damage comes back as `InvalidData`, and a file in use as `ResourceBusy`.
 fn load(path: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
     let attempt = || -> Result<_, redb::Error> {
-        let database = Database::builder()
-            // A bit that flipped in a cached page would be written out under a fresh checksum.
-            .set_cache_size(0)
-            .set_check_integrity_on_open(true)
-            .create_with_backend(CheckedFile::open(path, pulse.clone())?)?;
+        let database = database_in(CheckedFile::open(path, pulse.clone())?)?;
         upgrade(&database)?;
         let contents = read(&database)?;
         Ok((database, contents))
@@ -364,7 +386,7 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "purged" => contents.purged = Some(parse(value.value())?),
             "snapshot_meta" => {
                 let snapshot = values.get("snapshot")?.ok_or(redb::Error::Corrupted("no snapshot".into()))?;
-                contents.snapshot = Some((parse(value.value())?, Bytes::copy_from_slice(snapshot.value())));
+                contents.keep_snapshot(parse(value.value())?, Bytes::copy_from_slice(snapshot.value()));
             }
             _ => {}
         }
@@ -432,21 +454,17 @@ fn write_all(
             });
             drop(done.send(pages.and_then(|pages| pages.ok_or(io::ErrorKind::NotFound.into()))));
         }
-        if has_log {
-            reserve.top_up();
-        }
+        reserve.top_up(!has_log);
     }
     // The lock on the file must be gone before anyone hears that the store is closed.
     drop(database);
     // Closing may have shortened the file, which frees the blocks beyond its end.
-    if has_log {
-        reserve.top_up();
-    }
+    reserve.top_up(!has_log);
 }
 
 /// After a crash, redb takes damage in the last transaction for a torn write, and falls back to the one before. Among several
 /// voters that is an old disk, which the gate outvotes. A sole voter commits once more, so that both have all that it said was saved.
-fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool) -> Result<(), redb::Error> {
+pub(super) fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool) -> Result<(), redb::Error> {
     if writes.is_empty() {
         return Ok(());
     }

@@ -2,6 +2,8 @@
 //!
 //! Only one is open at a time, so memory does not grow with their number.
 
+mod partitions;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -10,13 +12,17 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::Format;
 use crate::cells::labels::{folded, tidied};
-use crate::error::{InFile, excerpt, refused};
-use crate::part::{Heading, Part, Sink};
+use crate::error::{InFile, Place, excerpt, refused};
+use crate::part::{Cells, Heading, Part, Sink};
 use crate::source::Cursor;
 use crate::{Allowance, Error, Interface, Options, Result, Storage};
 
+/// No file system has a longer path. The limit bounds the columns that the names of folders can add.
+const LONGEST_PATH: usize = 16 << 10;
+
 pub struct Many {
-    files: Vec<(Arc<str>, Cursor)>,
+    /// Each with its path.
+    files: Vec<(String, Cursor)>,
     expected: Vec<String>,
     options: Options,
     interface: Interface,
@@ -34,8 +40,11 @@ pub fn open(
     (expected, options): (&[String], &Options),
     interface: Interface,
 ) -> Result<(Format, Vec<Heading>)> {
+    if files.iter().any(|(path, _)| path.len() > LONGEST_PATH) {
+        return Err(refused(format!("a file's name may have {LONGEST_PATH} bytes; shorten it")));
+    }
     let mut many = Many {
-        files: files.into_iter().map(|(name, file)| (excerpt(&name, 300).into(), file)).collect(),
+        files,
         expected: expected.to_vec(),
         options: options.clone(),
         interface,
@@ -46,7 +55,7 @@ pub fn open(
     };
     let mut known = HashSet::new();
     for nth in 0..many.files.len() {
-        let (format, header) = many.open_one(nth)?;
+        let (format, header, _) = many.open_one(nth)?;
         many.stand_in = many.stand_in.or_else(|| format.stand_in().cloned());
         many.spares_the_comma &= format.spares_the_comma();
         let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
@@ -78,8 +87,9 @@ pub fn open(
 impl Many {
     pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
         let (mut files, mut rows, mut units) = (Vec::new(), 0, HashMap::new());
-        for (nth, (name, _)) in self.files.iter().enumerate() {
-            let (format, header) = self.open_one(nth)?;
+        for (nth, (path, _)) in self.files.iter().enumerate() {
+            let name = &shown(path);
+            let (format, header, constants) = self.open_one(nth)?;
             let own: Vec<_> = places
                 .iter()
                 .map(|&place| self.place_in(&header, place))
@@ -96,7 +106,7 @@ impl Many {
                 let Some(unit) = text.units.get(own).map(tidied).filter(|unit| !unit.is_empty()) else {
                     continue;
                 };
-                let (first, other) = units.entry(place).or_insert_with(|| (unit.clone(), name));
+                let (first, other) = units.entry(place).or_insert_with(|| (unit.clone(), name.clone()));
                 if first.nfkc().ne(unit.nfkc()) {
                     let column = self.interface.column(&self.header[place].name);
                     let [unit, first] = [&unit, &*first].map(|unit| self.interface.cell(unit));
@@ -106,7 +116,15 @@ impl Many {
                 }
             }
             let mut stopped = None;
-            let scanned = format.scan(&own, allowance, &mut |part| {
+            let width = header.len() - constants.len();
+            let stored = Vec::from_iter(own.iter().copied().filter(|&place| place < width));
+            let scanned = format.scan(&stored, allowance, &mut |mut part| {
+                for (column, &place) in own.iter().enumerate().filter(|(_, place)| **place >= width) {
+                    let (cell, mut cells) = (&constants[place - width], Cells::text());
+                    let first = Place { row: part.before + 1, line: None };
+                    (0..part.rows).try_for_each(|_| cells.push(cell, first, place).map(drop))?;
+                    part.columns.insert(column, cells);
+                }
                 rows += part.rows;
                 let part = Part { before: file.before + part.before, file: Some(file.clone()), ..part };
                 sink(part).inspect_err(|error| stopped = Some(error.clone()))
@@ -124,10 +142,18 @@ impl Many {
         files[..files.partition_point(|file| file.before < row)].last().cloned()
     }
 
-    fn open_one(&self, nth: usize) -> Result<(Format, Vec<Heading>)> {
-        let (name, file) = &self.files[nth];
-        Format::open(file.clone(), &self.expected, &self.options, self.interface)
-            .map_err(|it| named(name, it))
+    /// The header ends with any columns that the file has only in its path. Their cells come last.
+    fn open_one(&self, nth: usize) -> Result<(Format, Vec<Heading>, Vec<String>)> {
+        let ((path, file), mut constants) = (&self.files[nth], Vec::new());
+        let (format, mut header) = Format::open(file.clone(), &self.expected, &self.options, self.interface)
+            .map_err(|it| named(&shown(path), it))?;
+        for (name, cell) in partitions::on_path(path).filter(|_| matches!(format, Format::Parquet(_))) {
+            if header.iter().all(|it| !it.name.eq_ignore_ascii_case(&name)) {
+                header.push(Heading { name, storage: Storage::Untyped, zone: None });
+                constants.push(cell);
+            }
+        }
+        Ok((format, header, constants))
     }
 
     /// Where a file with this `header` has the table's column at a `place`.
@@ -159,6 +185,10 @@ fn find(header: &[Heading], name: &str) -> Option<usize> {
 
 fn alike(name: &str) -> String {
     folded(&tidied(name))
+}
+
+fn shown(path: &str) -> Arc<str> {
+    excerpt(path, 300).into()
 }
 
 fn named(file: &str, error: Error) -> Error {
