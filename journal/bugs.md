@@ -366,6 +366,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A file of points was not read as a table is](bug-files-of-points.md)
 - [R evened out axes of single precision](bug-r-evens-out-axes.md)
 - [R's forked workers took each other's answers after a recovery](bug-forked-r-workers.md)
+- [A fold blamed a repeated site on other rows](bug-rows-of-a-fold.md)
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)

@@ -173,12 +173,17 @@ impl Rows {
     }
 
     /// Words the cluster's refusal of a repeated site with the rows of the user's file.
-    pub fn relocate(&self, mut error: Error) -> Error {
+    pub fn relocate(&self, error: Error) -> Error {
+        Self::renumber(error, |place| self.number(place))
+    }
+
+    /// The same refusal, with the `number` of each row's place from 0.
+    pub fn renumber(mut error: Error, number: impl Fn(usize) -> usize) -> Error {
         const BEFORE: &str = "data row ";
         let renumbered = |piece: &str| {
             let rest = piece.trim_start_matches(|it: char| it.is_ascii_digit());
             match piece[..piece.len() - rest.len()].parse::<usize>() {
-                Ok(row @ 1..) => format!("{}{rest}", self.number(row - 1)),
+                Ok(row @ 1..) => format!("{}{rest}", number(row - 1)),
                 _ => piece.into(),
             }
         };

@@ -17,7 +17,7 @@ use serde::Serialize;
 
 use self::folds::Folds;
 use self::scores::{Held, Scores};
-use super::data::Data;
+use super::data::{Data, Rows};
 use super::destination::{Destination, Format, csv_header};
 use super::given::{Given, GivenOptions};
 use super::output::{self, Failure, Output, count, figure};
@@ -221,8 +221,10 @@ async fn hold_out(
             let column = |column: &Vec<f64>| rows.iter().map(|&row| column[row]).collect();
             Columns(table.0.iter().map(|(name, numbers)| (name.clone(), column(numbers))).collect())
         };
-        let in_fold =
-            |error: Error| Error { message: format!("in fold {}: {}", fold + 1, error.message), ..error };
+        let in_fold = |error: Error| {
+            let error = Rows::renumber(error, |place| kept[place] + 1);
+            Error { message: format!("in fold {}: {}", fold + 1, error.message), ..error }
+        };
         let mut mean = whole.clone();
         let unknown = mean.as_mut().map_or(Vec::new(), |mean| folds.narrow(fold, mean, table));
         *predictor.mean() = mean;
