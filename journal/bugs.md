@@ -81,6 +81,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A former voter kept deleted fits](bug-former-voters-log.md)
 - [Temporary datasets went too soon, or never](bug-temporary-datasets.md)
 - [Backup and restore mishandled their folders](bug-backups-folders.md)
+- [A snapshot that changed in memory could spread to other voters](bug-unchecked-snapshot.md)
 - [A recovery erased files that had survived](bug-recovery-erases-files.md)
 - [Commands destroyed files that they were not told to](bug-commands-destroy-other-files.md)
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)
@@ -237,6 +238,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A part that could not be fetched was called a fault in Cholla](bug-unfetched-part.md)
 - [A long queue of fits made the leader leave office](bug-long-queue-of-fits.md)
 - [A test demanded all sixteen nodes of a busy machine](bug-fifteen-of-sixteen.md)
+- [A former voter on a slow link never got its vote back](bug-slow-newcomer.md)
 - [A message that was too long was dropped, and asked for again for ever](bug-long-messages.md)
 - [Sound nodes were evicted, because heartbeats waited for arithmetic](bug-frozen-heartbeats.md)
 - [A sick node was never counted as lost](bug-sick-nodes.md)

@@ -131,7 +131,7 @@ Each is back. Those but the last were run on the program of 1ddaf8cd, which met 
 | 36 cases of rasters, now rows of `test_rasters.py`, and those that use `advised` | A sound raster in memory may be refused, if the advice gives the answer. So may, by its path, NetCDF that was saved from an image's bands | [A documented cost](rasters-as-shown.md). The old 36 were run unchanged: 20 pass, 15 meet a refusal, and one gets a wrong number, as it did before. Of the 15, 12 used to pass |
 | a band taken from its dataset (that one), `r_fits_empty_cells_after_a_step_in_terra`, a column called `north` that holds the x | They were expected failures. They now pass, though **the answers are as wrong as before** | [No design can prevent them](../docs/promises.md#what-no-design-can-prevent) |
 | `messy/` | If labels differ only in case or spacing, any refusal passes | Those are now refused |
-| the record's tests of `condemned` | Nearly all ask as a node that erases unknown files too, so a deletion that is forgotten early passes | Only `no_repair_or_late_copy_*` still asks as a node that cannot read its ledger |
+| the record's tests of `condemned` | Nearly all ask as a node that erases unknown files too, so a deletion that is forgotten early passes | Only `no_repair_or_late_copy_*` still asked as a node that cannot read its ledger. Four more do so again |
 
 Tests that had shown a needless loss only through `nodes_lost` no longer show it. *losses_are_real* still does, and P32 now names that rule.
 Among the promises, P52 and P53 give up tokens across a restore, as intended. The manual had dropped "with any disk at all" while P47 still said so. Both now name the exceptions.
@@ -254,3 +254,11 @@ Someone who did not write the first two changes read them.
 | Test | Verdict of a reader who did not change it |
 |---|---|
 | `test_logs.py::test_a_fit_estimates_the_shift_with_its_error_interval_and_test` | The old one was wrong under REML: it demanded the maximum with the Jacobian of `n` rows for a density of `n - p` contrasts, which falls as `-p log(shift)` even for Gaussian values ([the bug](bug-surplus-jacobian.md)). The new one is as strict: the same data and limits, against dense algebra with `(n - p) / n` of the Jacobian. `loglik` is still held to the documented formula to 1e-8. Without REML nothing changed |
+
+## With the reader's own process
+
+| Test | Change | Independent check |
+|---|---|---|
+| `one_analysts_table_keeps_all_others_from_memory` | It also runs on a node so small that the table must give way. Revocation moved to `a_tables_reader_ends_with_its_request_and_its_node` | Found weaker twice: it waited 200 s for 40, and then it passed on 555d46dc. With the pause that the check asked for, 555d46dc fails it |
+| `reading_wide_parquet_files_outlives_its_request` | It demands the header within a quota of processor time | As strict |
+| `only_labels_and_long_rows_need_more_memory_than_the_least` | It tested the guesses, which are gone. `a_long_table_of_numbers_needs_no_memory_for_work` measures the process | A check asked for that replacement, and has not seen it |
