@@ -60,6 +60,8 @@ def r_column(part, column):
             kind = "double" if max(map(int, column.labels)) < 2**53 else "character"
         if kind == "character":
             kind = dice.pick(["character", "character", "latin1", "factor", "ordered"])
+            if kind == "ordered" and "relevel" in part.case.formula("r"):
+                kind = "factor"
             more = {"levels": dice.shuffled([*column.labels, "unused"])}
     return {"name": column.name, "kind": kind, "cells": cells, **more}
 

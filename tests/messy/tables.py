@@ -18,6 +18,8 @@ NOTES = ["", "ok", '6" pipe', "wet, cold", "two\nlines", 'said "no"\r\ntwice', "
 def give(part, path):
     part.ways = {"shell": path, "python": path, "r": {"path": str(path), "by": part.dice.pick(["path", "path", "cholla_read"])}}
     part.note(f"{path.name}, in R by {part.ways['r']['by']}")
+    if part.ways["r"]["by"] == "cholla_read" and f"{part.name}: in doubt: a very long cell" in part.case.notes:
+        part.doubt("without a model, every column is used", ["r"])
     numerals = [column.labels for column in part.columns if column.labels in truth.NUMERALS and "3b" not in column.labels]
     if part.ways["r"]["by"] == "cholla_read" and not part.is_data and any(len(set(map(float, it))) < 3 for it in numerals):
         part.doubt("without a model, a few such labels pass for numbers", ["r"])
