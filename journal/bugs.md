@@ -315,6 +315,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Polygons change the size of a GeoTIFF's cells](bug-polygons-change-the-size-of-a-geotiffs-cells.md)
 - [Regions beside a map ignore the number of draws](bug-regions-beside-a-map-ignore-the-number-of-draws.md)
 - [A Parquet file's zone is forgotten](bug-a-parquet-files-zone-is-forgotten.md)
+- [A local time gets the effect of another hour](bug-a-local-time-gets-the-effect-of-another-hour.md)
+- [A new site passes for units or for an empty row](bug-a-new-site-passes-for-units-or-an-empty-row.md)
+- [Doubtful rows, numbers and tables are fitted](bug-doubtful-rows-numbers-and-tables-are-fitted.md)
 - [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
 - [Four faults of the reader's own process](bug-readers-wait-and-swell.md)
 - [Bad uploads get another analyst's evaluation refused](bug-wide-uploads.md)

@@ -157,11 +157,16 @@ of_new_sites <- function(column, found, name, uses, learnt) {
   }
   if (is.logical(learnt) && is.numeric(column) && all(column %in% c(0, 1, NA))) column <- column == 1
   if (!is_factor && !has_text) return(like(in_units_of(learnt, column, name), learnt))
-  places <- match_labels(column, learnt)
+  if (has_text && all(c("time", "operand") %in% uses)) check_same_clock(column, learnt, name)
+  places <- match_labels(column, learnt, may_be_new = !is_factor && "text" %in% uses)
   is_unknown <- is.na(places) & !is.na(column)
   if (!any(is_unknown)) return(learnt[places])
   # An expression may well make something of a new label, unless it could be taking a factor's codes.
-  if (!is_factor && !is.numeric(column) && !(is.factor(learnt) && "operand" %in% uses)) return(as.character(column))
+  if (!is_factor && !is.numeric(column) && !(is.factor(learnt) && "operand" %in% uses)) {
+    if (!has_text) return(if (inherits(learnt, "POSIXt")) in_units_of(learnt, column, name) else as.character(column))
+    text <- if (inherits(column, "POSIXt") && "time" %in% uses) with_offsets(column) else as.character(column)
+    return(ifelse(is.na(places), text, as.character(learnt)[places]))
+  }
   if ("replicate" %in% uses) refuse_cell(column, name, is_unknown, "is unknown, for the data has no replicate of that name")
   refuse_cell(column, name, is_unknown, "is a new level, not among those of the data (", toString(utils::head(learnt, 101)), ")")
 }
@@ -188,6 +193,20 @@ as_times <- function(column, name, dated = NULL, zone = NULL) {
   data <- structure(list(column), names = name, row.names = c(NA, -length(column)), class = "data.frame")
   wanted <- stats::setNames(list(list(uses = "time", dated = dated)), name)
   read_columns(data, wanted, of_new_sites = !is.null(dated), finish = function(...) on_clock_of(zone, ...))[[1]]
+}
+
+# A formula gets the text of a file's times, so it would take other hours and days from the same moments on another clock.
+check_same_clock <- function(column, learnt, name) {
+  offsets <- function(cells) {
+    text <- if (inherits(cells, "POSIXt")) with_offsets(cells) else as.character(cells)
+    data <- stats::setNames(data.frame(unique(text)), name)
+    unlist(ask_columns(data, list(as_asked(name, "time", NULL)), of_new_sites = TRUE)[[1]]$offsets)
+  }
+  own <- offsets(learnt)
+  new <- if (length(own)) offsets(column)
+  if (any(new < own[1] | new > own[2])) {
+    invalid("the times in `", name, "` have another offset than the data's, which would change the formula's terms; write them alike")
+  }
 }
 
 # R writes the integer 100000 as such, and the double as 1e+05.

@@ -17,6 +17,11 @@ zone_as_written <- function(found) {
 
 zone_of <- function(column) if (inherits(column, "POSIXt")) c(attr(column, "tzone"), "")[1]
 
+# Moments as text that the cluster reads alike, to the microsecond.
+with_offsets <- function(moments) {
+  format(as.POSIXct(moments) + 5e-7, paste0("%F %H:%M:%OS6", if (zone_of(moments) != NO_ZONE) "%z"))
+}
+
 # Moments of new sites. If the cluster has `found` any without a zone, they are on the clock of the data's `zone`.
 on_clock_of <- function(zone, moments, found, name) {
   if (is.null(zone) || !identical(found$holds, "moments") || found$zoned) return(moments)

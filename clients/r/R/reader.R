@@ -73,6 +73,7 @@ read_table <- function(paths, expected, foresee, is_several = FALSE) {
   ask <- function(read) ask_file(file, list(read = read))
   answer <- tryCatch(ask(read), cholla_invalid_input = function(...) ask(nothing))
   if (length(answer$columns)) file$ready <- stats::setNames(answer$columns, keys_of(read))
+  if (length(answer$passed_over)) message(answer$passed_over)
   as_frame(answer$rows)
 }
 
@@ -149,14 +150,19 @@ ask_sites <- function(header, geographic = NULL, ...) {
   list(names = from_utf8(found$names), geographic = found$geographic)
 }
 
-# The labels' places among the levels.
-match_labels <- function(labels, levels) {
+# The labels' places among the levels. If labels `may_be_new`, one that is nearly a level is refused.
+match_labels <- function(labels, levels, may_be_new = FALSE) {
   described <- function(cells) {
-    if (inherits(cells, "POSIXt")) cells <- format(as.POSIXct(cells) + 5e-7, "%F %H:%M:%OS6", tz = "UTC")
+    if (inherits(cells, "POSIXt")) cells <- with_offsets(cells)
     list(spellings = I(if (is.numeric(cells)) exact(cells) else as_utf8(cells)), are_numbers = is.numeric(cells))
   }
   different <- unique(labels[!is.na(labels)])
   question <- list(frame = list(rows = 0), match = list(labels = described(different), levels = described(levels)))
-  places <- as.integer(unlist(ask_reader(question)$places)) + 1L
+  answer <- ask_reader(question)
+  if (may_be_new && length(answer$near_miss)) {
+    advice <- 'write them alike, or say reading = list(spelling = "ignore") or "keep"'
+    invalid('"', answer$near_miss, '" is spelt nearly as a level of the data is; ', advice)
+  }
+  places <- as.integer(unlist(answer$places)) + 1L
   replace(places, places == 0, NA)[match(labels, different)]
 }

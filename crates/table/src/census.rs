@@ -20,8 +20,9 @@ pub const LIMITS: [f64; 3] = [90.0, 360.0, 1e100];
 #[derive(Default)]
 pub struct Tally {
     pub spread: Spread,
-    /// The first number that needs the other mark.
+    /// The first number that needs the other mark, and how many do.
     pub misfit: Option<Sighting>,
+    pub misfits: usize,
     /// The first beyond each of the [`LIMITS`].
     pub beyond: [Option<Sighting>; 3],
 }
@@ -77,8 +78,9 @@ pub struct Census<'a> {
     pub has_long_serial: bool,
     /// By decimal mark.
     pub tallies: [Tally; 2],
-    /// The first number that the marks read differently.
+    /// The first number that the marks read differently, and how many they do.
     pub ambiguous: Option<Sighting>,
+    pub ambiguities: usize,
     pub doubts: Doubts,
     /// The first cell that is neither a number nor a gap among numbers.
     pub word: Option<Sighting>,
@@ -117,6 +119,7 @@ impl<'a> Census<'a> {
             has_long_serial: false,
             tallies: Default::default(),
             ambiguous: None,
+            ambiguities: 0,
             doubts: Doubts::default(),
             word: None,
             calendar: Calendar::default(),
@@ -181,6 +184,7 @@ impl<'a> Census<'a> {
         self.first_number.get_or_insert_with(sighting);
         for (tally, reading) in self.tallies.iter_mut().zip(readings) {
             let Some(number) = reading else {
+                tally.misfits += 1;
                 tally.misfit.get_or_insert_with(sighting);
                 continue;
             };
@@ -194,6 +198,7 @@ impl<'a> Census<'a> {
         let number = readings[0].or(readings[1]).unwrap_or(f64::NAN);
         let is_integer = match (readings, cell) {
             ([Some(one), Some(other)], _) if one != other => {
+                self.ambiguities += 1;
                 self.ambiguous.get_or_insert_with(sighting);
                 false
             }

@@ -90,6 +90,16 @@ impl Levels {
         new.iter().enumerate().map(place).collect()
     }
 
+    /// Those of the `labels` without `places` that differ from a level only as `Urban` does from `urban`, in order.
+    /// They may not pass for new levels, unless the user has said how spellings count.
+    pub fn near_misses(&self, labels: &Self, places: &[Option<usize>], options: &Options) -> Vec<usize> {
+        if options.spelling.is_some() || !places.contains(&None) {
+            return Vec::new();
+        }
+        let alike = self.places(labels, &Options { spelling: Some(Spelling::Ignore), ..options.clone() });
+        places.iter().zip(alike).positions(|(place, alike)| place.is_none() && alike.is_some()).collect()
+    }
+
     /// What each is worth, if they are all numbers that doubles tell apart.
     pub fn values(&self) -> Option<Vec<f64>> {
         let value = |label: &String| label.parse().ok().filter(|number: &f64| number.abs() < INEXACT);

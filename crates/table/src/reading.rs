@@ -1,7 +1,7 @@
 //! The two passes over a table.
 
-use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
+use std::sync::{Arc, OnceLock};
 
 use itertools::{Itertools, izip};
 use rayon::prelude::*;
@@ -11,7 +11,7 @@ use crate::cells::gaps::{Gaps, ORIGIN};
 use crate::cells::labels::{folded, tidied};
 use crate::census::Census;
 use crate::error::{Place, Spot, listed, refused};
-use crate::formats::{Format, many};
+use crate::formats::{Format, Skipped, many};
 use crate::meaning::{Column, Conversion, Setting, changed};
 use crate::part::{Heading, Part};
 use crate::sites::{Degrees, Origin};
@@ -46,6 +46,7 @@ pub struct Table {
     pub(crate) options: Options,
     interface: Interface,
     gaps: Gaps,
+    skipped: OnceLock<Skipped>,
     allowance: Allowance,
 }
 
@@ -101,7 +102,17 @@ impl Table {
                 names[place].clone_from(name);
             }
         }
-        Self { format, names, storages, zones, gaps: Gaps::new(&options), options, interface, allowance }
+        Self {
+            format,
+            names,
+            storages,
+            zones,
+            skipped: OnceLock::new(),
+            gaps: Gaps::new(&options),
+            options,
+            interface,
+            allowance,
+        }
     }
 
     /// The names of its columns.
@@ -109,10 +120,9 @@ impl Table {
         &self.names
     }
 
-    /// The row below the header, for a message, if that is passed over as a row of units.
-    pub fn units(&self) -> Option<String> {
-        let Format::Text(text) = &self.format else { return None };
-        (!text.units.is_empty()).then(|| listed(&Vec::from_iter(text.units.iter().map(tidied))))
+    /// What to tell the user of any lines below the header that are no rows. Nothing until it has been read.
+    pub fn passed_over(&self) -> Option<String> {
+        self.skipped.get()?.note()
     }
 
     /// What the user has said of it.
@@ -218,7 +228,7 @@ impl Table {
         };
         let axes = axis(0).zip(axis(1)).map(<[usize; 2]>::from);
         let (mut rows, mut origin) = (0, Origin::default());
-        self.scan(&places, |part| {
+        let skipped = self.scan(&places, |part| {
             rows += part.rows;
             censuses
                 .par_iter_mut()
@@ -235,7 +245,10 @@ impl Table {
                 Err(refused(format!("the table has more than {MOST_ROWS} rows")))
             }
         })?;
-        if rows == 0 && !self.is_frame() {
+        let skipped = self.skipped.get_or_init(|| skipped);
+        if let Some(refusal) = skipped.refusal_of_new_sites().filter(|_| request.of_new_sites) {
+            return Err(refusal);
+        } else if rows == 0 && !self.is_frame() {
             return Err(refused("the file has a header but no rows; add one row for each measurement"));
         }
         let geographic = request.sites.as_ref().is_some_and(|sites| sites.geographic);
@@ -279,7 +292,7 @@ impl Table {
     }
 
     /// This thread unpacks the file and splits it into parts, while another works on the part before.
-    fn scan(&self, places: &[usize], work: impl FnMut(Part) -> Result<()> + Send) -> Result<()> {
+    fn scan(&self, places: &[usize], work: impl FnMut(Part) -> Result<()> + Send) -> Result<Skipped> {
         std::thread::scope(|scope| {
             let (sender, parts) = sync_channel(1);
             let worker = scope.spawn(move || parts.into_iter().try_for_each(work));

@@ -54,7 +54,10 @@ struct Answer<'a> {
     sites: Option<Sites>,
     /// From 0, with -1 for a label that has none.
     places: Option<Vec<i64>>,
+    /// The first label that [nearly has](Levels::near_misses) a place.
+    near_miss: Option<String>,
     rows: Option<usize>,
+    passed_over: Option<String>,
     columns: Vec<Described<'a>>,
 }
 
@@ -111,7 +114,10 @@ pub fn answer(
     };
     let table = Table::new(opened, &expected, options, interface, allowance);
     let sites = sites.map(|choice| table.sites(&choice)).transpose()?;
-    let places = matching.map(|it| it.levels.places(&it.labels, &table.options));
+    let places = matching.as_ref().map(|it| it.levels.places(&it.labels, &table.options));
+    let near_miss = matching.as_ref().zip(places.as_ref()).and_then(|(it, places)| {
+        Some(it.labels.spellings[*it.levels.near_misses(&it.labels, places, &table.options).first()?].clone())
+    });
     let reading = read.as_ref().map(|request| table.survey(request)).transpose()?;
     let mut columns = Vec::new();
     for (wanted, holds) in
@@ -132,7 +138,9 @@ pub fn answer(
         sites,
         places: places
             .map(|places| places.into_iter().map(|place| place.map_or(-1, |it| it as i64)).collect()),
+        near_miss,
         rows: reading.as_ref().map(|reading| reading.rows),
+        passed_over: table.passed_over(),
         columns,
     };
     let mut line = serde_json::to_vec(&answer).map_err(refused)?;

@@ -1,5 +1,6 @@
 """Columns as the types of pandas. The cluster decides what their cells mean, by the rules of docs/data.md."""
 
+import sys
 from collections.abc import Mapping, Sequence, Set
 from decimal import Decimal
 from enum import Enum
@@ -108,7 +109,7 @@ def matched(column: Column, data: Column, uses: Set[Use], reader: Reader, *, is_
     if not is_factor and not (_is_text(data) or isinstance(data.dtype, pd.CategoricalDtype)):
         return _like(column, data)
     levels, (codes, labels) = data.drop_duplicates(), pd.factorize(column)
-    places = np.array(reader.places(labels.tolist(), levels.tolist()), int)[codes]
+    places = np.array(reader.places(labels.tolist(), levels.tolist(), may_be_new=is_open), int)[codes]
     if (places >= 0).all():
         return levels.iloc[places].set_axis(column.index)
     if is_open:
@@ -160,7 +161,11 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
         asked[place] = dict(zip(("name", "clock"), map(as_text, names), strict=False), uses=[use.value for use in uses], dated=it.get("dated"))
     question: dict[str, Any] = {"read": {"columns": list(asked.values()), **request}}
     if source.file and asked:
-        answers = source.reader.ask(question | source.file.question, *source.file.contents)["columns"]
+        answer = source.reader.ask(question | source.file.question, *source.file.contents)
+        answers = answer["columns"]
+        # A file may be asked several times, but only once for its sites.
+        if answer.get("passed_over") and any(Use.COORDINATE in it["uses"] for it in wanted):
+            print(answer["passed_over"], file=sys.stderr)
     else:
         question["frame"] = {"rows": len(source.frame), "columns": [described for described, _ in sent.values()]}
         answers = source.reader.ask(question, *(doubles for _, doubles in sent.values()))["columns"] if asked else []

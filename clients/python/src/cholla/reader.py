@@ -75,9 +75,13 @@ class Reader:
         """Refuses names that contradict what the user has said, or that have the latitude first."""
         return self.sites([], geographic, names=names)[1]
 
-    def places(self, labels: Sequence[Any], levels: Sequence[Any]) -> list[int]:
-        """The place of each label among the levels, or -1."""
-        return list(self.ask({"frame": {}, "match": {"labels": _levels(labels), "levels": _levels(levels)}})["places"])
+    def places(self, labels: Sequence[Any], levels: Sequence[Any], *, may_be_new: bool = False) -> list[int]:
+        """The place of each label among the levels, or -1. If labels `may_be_new`, one that is nearly a level is refused."""
+        answer = self.ask({"frame": {}, "match": {"labels": _levels(labels), "levels": _levels(levels)}})
+        if may_be_new and (label := answer.get("near_miss")):
+            advice = 'write them alike, or say reading={"spelling": "ignore"} or "keep"'
+            raise InvalidInput(f"{label!r} is spelt nearly as a level of the data is; {advice}")
+        return list(answer["places"])
 
 
 def options_of(missing: Codes, reading: Mapping[str, str] | None) -> dict[str, Any]:

@@ -10,7 +10,7 @@ pub type Readings = [Option<f64>; 2];
 /// The most bytes in a number that has a decimal comma, or marks between its thousands.
 const LONGEST: usize = 96;
 /// Between thousands, whichever the decimal mark is.
-const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
+const SPACERS: [char; 8] = [' ', '\u{a0}', '\u{2007}', '\u{2009}', '\u{2bc}', '\u{202f}', '\'', '\u{2019}'];
 
 pub fn readings(text: &str) -> Readings {
     let mark = text.bytes().position(|byte| matches!(byte, b'.' | b','));
@@ -75,7 +75,11 @@ const UNITS: [&str; 16] =
 pub fn amount(text: &str) -> Option<Amount> {
     let rest = text.trim_start_matches(|it| "<>=~\u{2264}\u{2265}$\u{20ac}\u{a3} ".contains(it));
     let (has_prefix, rest) = (rest.len() < text.len(), rest.trim_start_matches(['+', '-', '\u{2212}']));
-    let suffix = rest.trim_start_matches(|it: char| it.is_ascii_digit() || ".,".contains(it));
+    let is_figure = |it: char| it.is_ascii_digit() || ".,".contains(it);
+    let mut suffix = rest.trim_start_matches(is_figure);
+    while let Some(group) = suffix.strip_prefix(SPACERS).filter(|it| it.get(..3).is_some_and(are_digits)) {
+        suffix = group.trim_start_matches(is_figure);
+    }
     let (figures, unit) = (&rest[..rest.len() - suffix.len()], suffix.trim_start());
     if !figures.contains(|it: char| it.is_ascii_digit()) {
         return None;

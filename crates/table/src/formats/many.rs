@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use itertools::Itertools;
 use unicode_normalization::UnicodeNormalization;
 
-use super::Format;
+use super::{Format, Skipped};
 use crate::cells::labels::{folded, tidied};
 use crate::error::{InFile, excerpt, refused};
 use crate::part::{Heading, Part, Sink};
@@ -44,6 +44,8 @@ pub fn open(
         spares_the_comma: true,
         scanned: Mutex::default(),
     };
+    // The first file whose table has no name, and the first whose table has one.
+    let mut kinds = [None; 2];
     let mut known = HashSet::new();
     for nth in 0..many.files.len() {
         let (format, header) = many.open_one(nth)?;
@@ -58,6 +60,7 @@ pub fn open(
                 own.zone = None;
             }
         }
+        kinds[usize::from(format.has_a_name())].get_or_insert(nth);
         // A day on which a column happened to be whole.
         let rounded = header.iter().filter(|it| it.storage == Storage::Rounded);
         let rounded: HashSet<_> = rounded.map(|it| alike(&it.name)).collect();
@@ -66,6 +69,13 @@ pub fn open(
                 own.storage = Storage::Rounded;
             }
         }
+    }
+    if let (Some(table), [Some(nameless), Some(_)]) = (&options.table, kinds) {
+        many.stand_in.get_or_insert(refused(format!(
+            "{}: it has no table {}, as another file has; write all the files alike, or leave it out",
+            excerpt(&many.files[nameless].0, 300),
+            interface.cell(table)
+        )));
     }
     let header = many.header.clone();
     if many.files.is_empty() {
@@ -76,7 +86,8 @@ pub fn open(
 }
 
 impl Many {
-    pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
+    pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<Skipped> {
+        let mut skipped = Skipped::default();
         let (mut files, mut rows, mut units) = (Vec::new(), 0, HashMap::new());
         for (nth, (name, _)) in self.files.iter().enumerate() {
             let (format, header) = self.open_one(nth)?;
@@ -111,11 +122,11 @@ impl Many {
                 let part = Part { before: file.before + part.before, file: Some(file.clone()), ..part };
                 sink(part).inspect_err(|error| stopped = Some(error.clone()))
             });
-            scanned.map_err(|error| stopped.unwrap_or_else(|| named(name, error)))?;
+            skipped.extend(name, scanned.map_err(|error| stopped.unwrap_or_else(|| named(name, error)))?);
             files.push(file);
         }
         *self.scanned.lock().unwrap_or_else(PoisonError::into_inner) = files;
-        Ok(())
+        Ok(skipped)
     }
 
     /// The file of a row of the table, which counts from 1. Nothing until it has been scanned.

@@ -7,6 +7,8 @@ pub mod many;
 mod packing;
 mod pages;
 mod parquet;
+mod rows;
+mod skipped;
 mod text;
 mod thrift;
 mod top;
@@ -18,6 +20,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use self::packing::{Packed, Packing};
+pub use self::skipped::Skipped;
 use crate::error::{listed, refused};
 use crate::part::{Heading, Sink};
 use crate::source::Cursor;
@@ -100,11 +103,11 @@ impl Format {
     }
 
     /// Gives `sink` the columns at these different `places` of the header, in that order.
-    pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
+    pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<Skipped> {
         match self {
             Self::Text(text) => text.scan(places, allowance, sink),
-            Self::Parquet(parquet) => parquet.scan(places, allowance, sink),
-            Self::Frame(frame) => frame.scan(places, allowance.part_bytes, sink),
+            Self::Parquet(parquet) => parquet.scan(places, allowance, sink).map(|()| Skipped::default()),
+            Self::Frame(frame) => frame.scan(places, allowance.part_bytes, sink).map(|()| Skipped::default()),
             Self::Many(many) => many.scan(places, allowance, sink),
         }
     }
@@ -123,6 +126,11 @@ impl Format {
             Self::Many(many) => many.stand_in.as_ref(),
             Self::Parquet(_) | Self::Frame(_) => None,
         }
+    }
+
+    /// Whether it is a sheet or a member of an archive, which have names.
+    pub fn has_a_name(&self) -> bool {
+        matches!(self, Self::Text(text) if text.is_sheet || text.packed.is_a_member())
     }
 
     pub fn spares_the_comma(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io::{BufReader, Read};
 
+use itertools::Itertools;
 use zip::ZipArchive;
 
 use crate::error::{excerpt, refused};
@@ -29,6 +30,10 @@ pub struct Packed {
 impl Packed {
     pub fn new(file: Cursor, packing: Packing) -> Self {
         Self { file, packing }
+    }
+
+    pub fn is_a_member(&self) -> bool {
+        matches!(self.packing, Packing::Zip(_))
     }
 
     /// The most that it may unpack to. Tables shrink tenfold or so; a file that shrank far more only wastes time.
@@ -63,7 +68,16 @@ fn unreadable(cause: impl Display) -> Error {
 
 /// The names of an archive's members.
 pub fn members(file: &Cursor) -> Result<Vec<String>> {
-    archive(file)?.file_names().map(|name| Ok(name.map_err(unreadable)?.into_owned())).collect()
+    let archive = archive(file)?;
+    // The library keeps one member of each name, so the entries of the directory are counted by their signatures.
+    let directory =
+        BufReader::new(file.at(archive.central_directory_start())).bytes().map_while(|it| it.ok());
+    if directory.tuple_windows().filter(|it: &(u8, u8, u8, u8)| *it == (b'P', b'K', 1, 2)).count()
+        > archive.len()
+    {
+        return Err(refused("the ZIP archive has two files of one name; pack them under different names"));
+    }
+    archive.file_names().map(|name| Ok(name.map_err(unreadable)?.into_owned())).collect()
 }
 
 /// Those members that may be the table. Notes beside files that are named as tables are not, unless the user says so.

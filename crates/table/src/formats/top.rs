@@ -85,3 +85,14 @@ impl<'a> Top<'a> {
 fn is_ratio(unit: &str) -> bool {
     ["1", "0.001"].contains(&unit) || unit.starts_with("1e-") || unit.starts_with("1E-")
 }
+
+/// Whether a row of units plainly is one, since it has that of a coordinate. `Depot,tbd,tbd` has not.
+pub fn names_a_length(units: &StringRecord, header: &Header) -> bool {
+    const SHORT: [&str; 7] = ["m", "km", "cm", "ft", "mi", "dd", "\u{43c}"];
+    const STEMS: [&str; 9] = ["met", "kilomet", "feet", "foot", "mile", "deg", "grad", "wgs", "utm"];
+    let cells = units.iter().zip(&header.are_known).filter(|it| *it.1).map(|it| trimmed(it.0).to_lowercase());
+    cells.filter(|cell| !cell.starts_with(|it: char| it.is_ascii_digit())).any(|cell| {
+        let is_unit = |word: &str| SHORT.contains(&word) || STEMS.iter().any(|stem| word.starts_with(stem));
+        cell.contains('\u{b0}') || cell.split(|it: char| !it.is_alphabetic()).any(is_unit)
+    })
+}

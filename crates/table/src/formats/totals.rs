@@ -1,5 +1,6 @@
 //! Rows that sum up the others, as spreadsheets have them. Only a word in one of their cells tells them from measurements.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use csv::StringRecord;
@@ -7,7 +8,7 @@ use csv::StringRecord;
 use crate::cells::labels::trimmed;
 use crate::error::Place;
 
-const TOTALS: [&str; 16] = [
+const TOTALS: &[&str] = &[
     "total",
     "totals",
     "subtotal",
@@ -24,6 +25,19 @@ const TOTALS: [&str; 16] = [
     "moyenne",
     "totale",
     "totaal",
+    "totalt",
+    "totaux",
+    "gesamtsumme",
+    "zwischensumme",
+    "durchschnitt",
+    "promedio",
+    "gemiddelde",
+    "итого",
+    "всего",
+    "合計",
+    "合计",
+    "总计",
+    "平均",
 ];
 /// These may as well be names, so they count only at the start of the last rows.
 const STATISTICS: [&str; 9] = ["min", "max", "minimum", "maximum", "count", "std", "stdev", "overall", "all"];
@@ -34,6 +48,8 @@ const FEW: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Mark {
+    /// One of the [`TOTALS`] among other words, as in `Total 2023`. It counts only at the start of a few last rows.
+    Mention,
     Statistic,
     Total,
 }
@@ -47,17 +63,19 @@ struct Marked {
     open_their_rows: bool,
 }
 
-/// The marked cells of a table, by column.
+/// The marked cells of a table, by column and by whether they are mere mentions.
 #[derive(Default)]
-pub struct Totals(BTreeMap<usize, Marked>);
+pub struct Totals(BTreeMap<(usize, bool), Marked>);
 
 impl Totals {
     pub fn add(&mut self, row: &StringRecord, place: Place) {
         let filled = row.iter().map(trimmed).enumerate().filter(|(_, cell)| !cell.is_empty());
         for (nth, (column, cell)) in filled.enumerate() {
-            let Some(mark) = mark(cell).filter(|&mark| nth == 0 || mark == Mark::Total) else { continue };
+            let Some(mark) = mark(cell, nth == 0).filter(|&mark| nth == 0 || mark == Mark::Total) else {
+                continue;
+            };
             let fresh = Marked { first: place, count: 0, strongest: mark, open_their_rows: true };
-            let marked = self.0.entry(column).or_insert(fresh);
+            let marked = self.0.entry((column, mark == Mark::Mention)).or_insert(fresh);
             marked.count += 1;
             marked.strongest = marked.strongest.max(mark);
             marked.open_their_rows &= nth == 0;
@@ -67,6 +85,9 @@ impl Totals {
     /// The first that may be a total, in a table of so many `rows`.
     pub fn first(&self, rows: usize) -> Option<Place> {
         let is_doubtful = |it: &&Marked| {
+            if it.strongest == Mark::Mention {
+                return it.count <= 2 && it.first.row + 2 > rows && rows > FEW;
+            }
             let are_last = it.first.row + it.count > rows && 2 * it.count < rows;
             let are_rare = it.strongest == Mark::Total && 4 * it.count <= rows;
             (are_last || are_rare) && (it.open_their_rows || it.count <= FEW)
@@ -75,24 +96,28 @@ impl Totals {
     }
 }
 
-fn mark(cell: &str) -> Option<Mark> {
+fn mark(cell: &str, opens_its_row: bool) -> Option<Mark> {
     if !cell.starts_with(|it: char| it.is_alphabetic() || it == '*') {
         return None;
     } else if cell.ends_with(" Total") && !cell.contains(',') {
         // Excel names the subtotal of each group so.
         return Some(Mark::Total);
     }
-    let mut found = None;
-    let words = cell.split([' ', ':', ',', '-', '.', '*', '/']).filter(|word| !word.is_empty());
+    let (mut found, mut has_others) = (None, false);
+    let words = cell.split([' ', ':', ',', '-', '.', '*', '/', '_']).filter(|word| !word.is_empty());
     for word in words.take_while(|word| *word != "of" && !word.starts_with('(')) {
+        let word = if word.is_ascii() { Cow::from(word) } else { word.to_lowercase().into() };
         let is_among = |words: &[&str]| words.iter().any(|it| word.eq_ignore_ascii_case(it));
-        if is_among(&TOTALS) {
+        if is_among(TOTALS) {
             found = Some(Mark::Total);
         } else if is_among(&STATISTICS) {
             found = found.or(Some(Mark::Statistic));
         } else if !is_among(&FILLERS) {
-            return None;
+            has_others = true;
+            if !opens_its_row {
+                return None;
+            }
         }
     }
-    found
+    if has_others { (found == Some(Mark::Total)).then_some(Mark::Mention) } else { found }
 }

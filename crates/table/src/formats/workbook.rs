@@ -20,6 +20,8 @@ const MOST_BYTES: u64 = 4 << 30;
 
 /// Begins each cell of the text that the sheet has as a number. It is invisible, so it is trimmed off with the spaces.
 pub const STORED: char = '\u{2060}';
+/// Stands for a formula whose value was never worked out.
+pub const UNWORKED: &str = "\u{3}formula";
 
 type Workbook = Xlsx<BufReader<Cursor>>;
 
@@ -34,13 +36,13 @@ pub fn as_text(file: &Cursor, options: &Options, interface: Interface) -> Result
             let (mut width, mut has_data, mut last_datum) = (0, false, None);
             each_cell(&mut workbook, &name, |(row, column), cell| {
                 width = width.max(column + 1);
-                has_data = has_data || is_datum(cell) && last_datum.replace(row) == Some(row);
+                has_data =
+                    has_data || (is_datum(cell) || cell == UNWORKED) && last_datum.replace(row) == Some(row);
                 Ok(())
             })?;
             if width == 0 && options.table.as_ref() == Some(&name) {
                 return Err(refused(format!("the sheet {} is empty; name another", interface.cell(&name))));
             }
-            has_data = has_data || has_row_of_formulas(&mut workbook, &name)?;
             widths.extend((width > 0).then_some((name, (width, has_data))));
         }
         // A sheet of notes has no row with two numbers, so it cannot hold sites.
@@ -106,8 +108,10 @@ fn each_cell(
     mut visit: impl FnMut((usize, usize), &str) -> Result<()>,
 ) -> Result<()> {
     let mut cells = workbook.worksheet_cells_reader(sheet).map_err(unreadable)?;
-    while let Some(cell) = cells.next_cell().map_err(unreadable)? {
-        let ((row, column), text) = (cell.get_position(), spelt(cell.get_value()));
+    while let Some(cell) = cells.next_cell_with_formula_metadata().map_err(unreadable)? {
+        let is_unworked = cell.formula.is_some() && cell.value == DataRef::Empty;
+        let ((row, column), text) =
+            (cell.pos, if is_unworked { UNWORKED.into() } else { spelt(&cell.value) });
         if row >= MOST_ROWS || column >= MOST_COLUMNS {
             return Err(unreadable("a cell is outside the sheet"));
         } else if !text.is_empty() {
@@ -115,18 +119,6 @@ fn each_cell(
         }
     }
     Ok(())
-}
-
-/// Whether two formulas share a row. Those that were never worked out have no values, but their sheet may still be the table.
-fn has_row_of_formulas(workbook: &mut Workbook, sheet: &str) -> Result<bool> {
-    let (mut cells, mut last) = (workbook.worksheet_cells_reader(sheet).map_err(unreadable)?, None);
-    while let Some(cell) = cells.next_formula().map_err(unreadable)? {
-        let row = cell.get_position().0;
-        if !cell.get_value().is_empty() && last.replace(row) == Some(row) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 fn spelt(cell: &DataRef) -> String {

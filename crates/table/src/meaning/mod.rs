@@ -212,6 +212,7 @@ impl Column<'_> {
 
     fn mark(&self) -> Result<Decimal> {
         let mark = self.mark_of_all_files()?;
+        self.refuse_to_overrule(mark)?;
         match self.census.doubts.against(mark).filter(|_| self.setting.options.decimal != Some(mark)) {
             None => Ok(mark),
             Some(cell) => {
@@ -220,6 +221,31 @@ impl Column<'_> {
                 Err(self.refusal(cell, format!("may have a decimal mark, or one between thousands, as far as its own file tells; {advice}")))
             }
         }
+    }
+
+    /// A few cells that need this `mark`, such as a stray `12.5`, may not change what the user has said of many like `1.234`.
+    fn refuse_to_overrule(&self, mark: Decimal) -> Result<()> {
+        let (setting, census, stated) = (self.setting, self.census, 1 - mark as usize);
+        // New sites inherit the option, and it may have been said of them alone if this is plain CSV.
+        let may_be_of_another = setting.of_new_sites
+            || mark == Decimal::Point && !setting.spares_the_comma && setting.marks[stated] == 0;
+        let tally = &census.tallies[stated];
+        if let (Some(stray), Some(cell)) = (&tally.misfit, &census.ambiguous)
+            && setting.options.decimal.is_some_and(|it| it != mark)
+            && census.ambiguities > tally.misfits
+            && self.degrees.is_none()
+            && !may_be_of_another
+        {
+            let option = self.option("decimal", ["point", "comma"][stated]);
+            let other = format!("{} in {}", setting.interface.cell(&cell.text), cell.place);
+            return Err(self.refusal(
+                stray,
+                format!(
+                    "is not a number under {option}, so {other} is in doubt; correct the cell or the option"
+                ),
+            ));
+        }
+        Ok(())
     }
 
     /// The column's own cells tell its decimal mark. If they do not, the user does, or else the other wanted columns.

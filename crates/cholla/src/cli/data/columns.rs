@@ -7,7 +7,7 @@ use covariance::MAX_COVARIATES;
 use geometry::CellProblem;
 use itertools::Itertools;
 use rayon::prelude::*;
-use table::{Clock, Holds, Levels, Options, Spelling, Use, Wanted};
+use table::{Clock, Holds, Levels, Use, Wanted};
 
 use super::file::Cells;
 use super::rows::Rows;
@@ -161,19 +161,10 @@ impl Column {
             Kind::Replicate { levels, values } => (levels, values),
         };
         let places = levels.places(cells.labels(), rows.options());
-        // Unless the user has said how spellings count, `Urban` beside the data's `urban` is no new level.
-        let loosely = Options {
-            spelling: rows.options().spelling.or(Some(Spelling::Ignore)),
-            ..rows.options().clone()
-        };
-        let alike = if self.is_open && places.contains(&None) {
-            levels.places(cells.labels(), &loosely)
-        } else {
-            Vec::new()
-        };
+        let near_misses = levels.near_misses(cells.labels(), &places, rows.options());
         let number = |(index, &code): (usize, &f64)| match places[code as usize] {
             Some(place) => Ok(values.as_ref().map_or(place as f64, |values| values[place])),
-            None if self.is_open && alike[code as usize].is_none() => {
+            None if self.is_open && near_misses.binary_search(&(code as usize)).is_err() => {
                 Ok(levels.spellings.len() as f64 + code)
             }
             None => {

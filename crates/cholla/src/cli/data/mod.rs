@@ -144,7 +144,6 @@ impl Data {
     pub fn read(path: &Path, options: &ColumnOptions, terms: &Terms, model: &Model) -> Result<Self, Error> {
         let file = File::open(path, &options.expected(terms), &options.reading)?;
         let (sites, mut columns) = options.sites_and_value(&file)?;
-        file.table.units().iter().for_each(|units| note(format_args!("Passed over a row of units: {units}")));
         let (axes, has_time) = (columns.len() - 1, model.has_time());
         let [time, replicate, noise] = options.further(&file, has_time)?;
         let (has_replicate, has_noise) = (replicate.is_some(), noise.is_some());

@@ -21,10 +21,6 @@ impl Data {
         let wanted = columns.iter().chain(self.optional()).map(|column| &column.wanted);
         let expected = wanted.flat_map(|it| [Some(it.name.clone()), it.clock.clone()]).flatten();
         let file = File::open(path, &Vec::from_iter(expected), &self.columns.reading)?;
-        file.table
-            .units()
-            .iter()
-            .for_each(|units| note(format_args!("In the new sites: Passed over a row of units: {units}")));
         let optional = self.optional().filter(is_open);
         columns.extend(optional.filter(|it| file.table.header().contains(&it.wanted.name)).cloned());
         let request = Request { of_new_sites: true, ..request(&columns, &self.sites) };

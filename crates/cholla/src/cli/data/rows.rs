@@ -10,6 +10,7 @@ use table::{Options, Request, Use, Wanted};
 
 use super::columns::Column;
 use super::file::{Cells, File};
+use crate::cli::output::note;
 
 /// The rows of a file that have every column.
 #[derive(Clone)]
@@ -43,6 +44,9 @@ impl Rows {
         either: Option<[usize; 2]>,
     ) -> Result<(Self, Vec<Cells>), Error> {
         let mut all = file.read(request)?;
+        if let Some(lines) = file.table.passed_over() {
+            note(format_args!("{}{lines}", if request.of_new_sites { "In the new sites: " } else { "" }));
+        }
         let mut gaps = Vec::from_iter(
             all.iter().map(|it| Vec::from_iter(it.numbers.iter().positions(|it| it.is_nan()))),
         );

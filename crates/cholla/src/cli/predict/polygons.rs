@@ -99,7 +99,8 @@ fn pieces(feature: Feature, property: Option<&str>) -> Result<Vec<Piece>, String
     let name = match property.map(|key| (key, feature.property(key))) {
         None => String::new(),
         Some((_, Some(JsonValue::String(name)))) => name.clone(),
-        Some((_, Some(JsonValue::Number(number)))) => number.to_string(),
+        // JSON has one kind of number, so 1.0 is 1.
+        Some((_, Some(JsonValue::Number(number)))) => number.to_string().trim_end_matches(".0").into(),
         Some((key, _)) => {
             let others = feature.properties_iter().map(|(key, _)| key).join(", ");
             return Err(format!("has no name in `{key}`; its properties are: {others}"));
