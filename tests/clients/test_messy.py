@@ -14,3 +14,8 @@ def test_rare_cases_that_a_long_run_found(run, r_library):
     """A NetCDF file's false origin in km, and Arrow's integers beside pandas' own."""
     log = run(sys.executable, "-m", "messy", "--seed=610405422", "--case", "199", "751", cwd=Path(__file__).parents[1])
     assert "0 of 2 cases were wrong" in log
+
+
+def test_no_export_of_a_network_or_a_spreadsheet_is_misread(run, r_library):
+    log = run(sys.executable, "-m", "messy", "--exports", "--seed=1", "--cases=120", cwd=Path(__file__).parents[1])
+    assert "0 of 120 cases were wrong" in log

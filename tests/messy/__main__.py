@@ -20,6 +20,7 @@ from cluster import BINARY, Cluster
 
 from .case import Case
 from .doors import Doors
+from .exports import Export
 
 # Each batch has a new cluster, so that its datasets and fits stay within the quotas.
 LONGEST_BATCH = 100
@@ -32,7 +33,7 @@ def run_batch(options, library, indices):
         for index in indices:
             folder = Path(options.keep or scratch, str(index)).resolve()
             folder.mkdir(parents=True, exist_ok=True)
-            case = Case(options.seed, index, folder)
+            case = (Export if options.exports else Case)(options.seed, index, folder)
             answers = {door: getattr(doors, door)(case) for door in case.doors}
             faults = [f"{door} {fault}" for door, answer in answers.items() if (fault := case.fault(door, answer))]
             counts.update(f"{door} {'answered' if 'means' in answer else 'refused'}" for door, answer in answers.items())
@@ -47,6 +48,7 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="by default a fresh one")
     parser.add_argument("--cases", type=int, default=200, help="run so many cases")
     parser.add_argument("--case", type=int, nargs="+", help="or replay these")
+    parser.add_argument("--exports", action="store_true", help="draw workbooks, local times, periods and rows that are no sites")
     parser.add_argument("--jobs", type=int, default=min(4, len(os.sched_getaffinity(0))), help="cases side by side")
     parser.add_argument("--clients", type=Path, default=Path(__file__).parents[2] / "clients", help="the folder with both packages")
     parser.add_argument("--keep", type=Path, help="a folder for the cases' files")

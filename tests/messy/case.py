@@ -69,6 +69,8 @@ class Part:
 
 
 class Case:
+    reading, period = {}, None
+
     def __init__(self, seed, index, folder):
         self.dice = dice = Dice(seed, index)
         self.folder, self.notes, self.may_refuse = folder, [], set()

@@ -15,7 +15,7 @@ def _options(case):
     options = {role: column.name for role, column in case.marks.items()} | ({"covariance": "spacetime"} if "time" in case.marks else {})
     if case.data.holder in ("csv", "parquet", "frame") and case.system and (not case.is_geographic or case.axes == ["E", "N"]):
         options["crs"] = case.system
-    return options
+    return options | ({"reading": case.reading} if case.reading else {})
 
 
 class Doors:
@@ -42,14 +42,15 @@ class Doors:
         flags += [f"--{role}={column.name}" for role, column in case.marks.items()]
         flags += ["--covariance=spacetime", f"--with=time_range={case.point['time_range']}"] if "time" in case.marks else []
         flags += ["--lon-lat" if case.is_geographic else "--coordinates", ",".join(case.axes)] if case.names_axes else []
-        answer = {}
-        for command in ["loglik"], ["predict", "--at", case.new.ways["shell"]]:
+        flags += [f"--{name}={choice}" for name, choice in case.reading.items()]
+        answer, commands = {}, {"loglik": ["loglik"], "means": ["predict", "--at", case.new.ways["shell"]]}
+        for name, command in (commands | ({"period": ["predict", *case.period]} if case.period else {})).items():
             done = run_program(*command, *flags, env=self.environment)
             printed = json.loads(done.stdout or '{"error": {}}')
             if "error" in printed:
                 is_clear = printed["error"].get("code") == "invalid_input"
                 return answer | ({"refusal": printed["error"]["message"]} if is_clear else {"crash": done.stdout + done.stderr})
-            answer |= {"loglik": printed["loglik"]} if command == ["loglik"] else {"means": printed["prediction"]["mean"]}
+            answer[name] = printed["loglik"] if name == "loglik" else printed["prediction"]["mean"]
         return answer
 
     def python(self, case):

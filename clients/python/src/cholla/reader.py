@@ -76,7 +76,7 @@ class Reader:
         return self.sites([], geographic, names=names)[1]
 
     def places(self, labels: Sequence[Any], levels: Sequence[Any], *, may_be_new: bool = False) -> list[int]:
-        """The place of each label among the levels, or -1. If labels `may_be_new`, one that is nearly a level is refused."""
+        """The place of each label among the levels, or -1. If labels `may_be_new`, a near miss is refused."""
         answer = self.ask({"frame": {}, "match": {"labels": _levels(labels), "levels": _levels(levels)}})
         if may_be_new and (label := answer.get("near_miss")):
             advice = 'write them alike, or say reading={"spelling": "ignore"} or "keep"'
