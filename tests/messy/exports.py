@@ -36,10 +36,18 @@ class Export:
         start, self.step = dice.pick([("2023-03-25 21:00", "1h"), ("2023-07-13", "6h"), ("2023-01-13", "24h")])
         self.times = pd.date_range(start, periods=9, freq=self.step, tz=self.clock)
         self.measured = self.times[: dice.pick([4, 7])]
+        offsets = {it.utcoffset() for it in self.measured}
+        self.is_clock_in_doubt = self.data.holder != "parquet" and len(offsets) > 1
+        if self.clock and self.data.holder != "parquet" and len(offsets) == 1:
+            # Text tells an offset, and no zone.
+            self.clock = timezone(offsets.pop())
+            self.times, self.measured = self.times.tz_convert(self.clock), self.measured.tz_convert(self.clock)
         self.rows = self._draw_rows()
         self.notes.append(f"every {self.step} from {self.times[0]}")
         self._write(self.data, self.rows[:ROWS])
         self._write(self.new, self.rows[ROWS:].drop(columns="zinc"))
+        if "decimal" in self.reading and self.data.holder in ("csv", "zip") and self.rows["height"].max() < 1000:
+            self.data.doubt("it has decimal points, and the option says commas")
         self._draw_period()
         self.notes.append(f"reading {self.reading}, {self.period[0]}")
 
@@ -60,7 +68,7 @@ class Export:
         return rows
 
     def _doubt_the_clock(self, doors):
-        if self.data.holder != "parquet" and len({it.utcoffset() for it in self.measured}) > 1:
+        if self.is_clock_in_doubt:
             self.new.doubt("it names no zone, and the data has several offsets", doors)
 
     def _write(self, part, rows):

@@ -74,7 +74,7 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], **request: Any
     return columns
 
 
-def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]]) -> list[Column]:
+def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]], axes: Sequence[str]) -> list[Column]:
     """Columns of new sites, with numbers where the `data` has numbers. Their labels are still to be `matched`."""
 
     def wanted(name: str, use: Set[Use]) -> dict[str, Any]:
@@ -84,8 +84,11 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
             return {"name": name, "uses": {Use.REPLICATE if is_bool_dtype(data[name]) else Use.NUMBER}}
         return {"name": name, "uses": use & {Use.REPLICATE} or {Use.FACTOR}, "is_operand": use == {Use.OPERAND}}
 
-    columns = []
-    for (name, use), (column, found) in zip(uses.items(), _read(source, [wanted(*it) for it in uses.items()], {"of_new_sites": True}), strict=True):
+    columns, asked = [], [wanted(*it) for it in uses.items()]
+    if asked and source.file:
+        # The coordinates may tell the file's decimal mark.
+        asked += [{"name": name, "uses": {Use.COORDINATE}, "is_again": True} for name in axes if name in source.frame]
+    for (name, use), (column, found) in zip(uses.items(), _read(source, asked, {"of_new_sites": True}), strict=False):
         wants_numbers = is_numeric_dtype(data[name]) and bool(use - LABELS)
         if _is_text(column) and found.get("spelt_as") and (wants_numbers or (is_numeric_dtype(data[name]) and found["spelt_as"] == "integers")):
             column = _values(column, found)
@@ -163,8 +166,8 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
     if source.file and asked:
         answer = source.reader.ask(question | source.file.question, *source.file.contents)
         answers = answer["columns"]
-        # A file may be asked several times, but only once for its sites.
-        if answer.get("passed_over") and any(Use.COORDINATE in it["uses"] for it in wanted):
+        # A file may be asked several times, and this is said once.
+        if answer.get("passed_over") and any(Use.COORDINATE in it["uses"] and "is_again" not in it for it in wanted):
             print(answer["passed_over"], file=sys.stderr)
     else:
         question["frame"] = {"rows": len(source.frame), "columns": [described for described, _ in sent.values()]}

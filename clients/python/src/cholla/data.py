@@ -81,7 +81,7 @@ class Data:
         # Any other `x` or `y` of the data may be in any system, so the new geometry cannot stand in for it.
         table = replace(source, frame=source.frame.drop(columns=list(source.added & set(EUCLIDEAN))))
         given = {name: use for name, use in uses.items() if name not in own}
-        read, frame = dict(zip(given, cells.of_new_sites(table, self.frame, given), strict=True)), sites[[]].copy()
+        read, frame = dict(zip(given, cells.of_new_sites(table, self.frame, given, self.axes.names), strict=True)), sites[[]].copy()
         for name in uses:
             column = sites[name] if name in own else read[name]
             if name in own and name == sites.columns[0] and self.axes.geographic:

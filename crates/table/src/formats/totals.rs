@@ -86,7 +86,7 @@ impl Totals {
     pub fn first(&self, rows: usize) -> Option<Place> {
         let is_doubtful = |it: &&Marked| {
             if it.strongest == Mark::Mention {
-                return it.count <= 2 && it.first.row + 2 > rows && rows > FEW;
+                return it.count <= 2 && it.first.row + 2 > rows && 2 * it.count < rows;
             }
             let are_last = it.first.row + it.count > rows && 2 * it.count < rows;
             let are_rare = it.strongest == Mark::Total && 4 * it.count <= rows;
