@@ -323,6 +323,17 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A local time gets the effect of another hour](bug-a-local-time-gets-the-effect-of-another-hour.md)
 - [A new site passes for units or for an empty row](bug-a-new-site-passes-for-units-or-an-empty-row.md)
 - [Doubtful rows, numbers and tables are fitted](bug-doubtful-rows-numbers-and-tables-are-fitted.md)
+- [A new site without coordinates still vanishes](bug-a-new-site-without-coordinates-still-vanishes.md)
+- [A period of local days gains a day when summer time ends](bug-a-period-of-local-days-gains-a-day-when-summer-time-ends.md)
+- [A word in an unused column gets a sound table refused](bug-a-word-in-an-unused-column-gets-a-sound-table-refused.md)
+- [A decimal comma multiplies a frame's numbers beside text](bug-decimal-comma-multiplies-a-frames-numbers-beside-text.md)
+- [Newer projected systems are refused](bug-newer-projected-systems-are-refused.md)
+- [One gap among ids lets a commented row be fitted](bug-one-gap-among-ids-lets-a-commented-row-be-fitted.md)
+- [Python forgets the zone of moments that are objects](bug-python-forgets-the-zone-of-moments-that-are-objects.md)
+- [Subtotals, and totals of two words, are fitted](bug-subtotals-and-totals-of-two-words-are-fitted.md)
+- [Thin spaces make a covariate a factor](bug-thin-spaces-make-a-covariate-a-factor.md)
+- [Three codes beside one negative reading are fitted](bug-three-codes-beside-one-negative-reading-are-fitted.md)
+- [Uneven spans of time are read as offsets](bug-uneven-spans-of-time-are-read-as-offsets.md)
 - [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
 - [A file name in Latin-1 crashes the shell](bug-a-file-name-in-latin1-crashes-the-shell.md)
 - [A linked folder is read twice](bug-a-linked-folder-is-read-twice.md)

@@ -9,6 +9,7 @@ use crate::codes::Spread;
 use crate::doubts::Doubts;
 use crate::error::{Sighting, Spot};
 use crate::part::{Cell, Part};
+use crate::spans::Spans;
 use crate::{Dates, Storage, Use, Wanted};
 
 /// The spellings of a column that has no use yet are compared only until there are this many.
@@ -42,8 +43,7 @@ pub struct Calendar {
     pub zoneless: Option<Sighting>,
     /// The least and the greatest offset from UTC, in seconds.
     pub offsets: Option<[i32; 2]>,
-    /// The shortest and the longest span, if cells such as `08:00-09:00` give a start and an end.
-    pub spans: Option<[i32; 2]>,
+    pub spans: Option<Spans>,
     /// The most [whole days](moments::Moment::days) that a cell stands for.
     pub days: u8,
     /// How many numbers have the [digits of a date](moments::of_digits).
@@ -292,8 +292,8 @@ impl Calendar {
         self.days = self.days.max(moment.days);
         if let Some(offset) = moment.offset {
             widen(&mut self.offsets, offset);
-            widen(&mut self.spans, -offset - moment.time_of_day());
         }
+        Spans::add(&mut self.spans, moment, text);
         match moment.offset {
             None => _ = self.zoneless.get_or_insert_with(sighting),
             Some(0) => {}

@@ -156,6 +156,7 @@ impl Spread {
         let (near_zero, has_fractions) = (u64::from(self.counts[0]), self.ends.has_fractions);
         match self.ends.below_zero - count {
             0 => count > near_zero || count > 1 && (has_fractions || number < -1.0),
+            others if near_zero == 0 => count > others,
             others => count > 1 + 2 * others && (count > near_zero || has_fractions && count > 5 * others),
         }
     }

@@ -27,6 +27,7 @@ mod reading;
 mod screen;
 mod sites;
 mod source;
+mod spans;
 mod spellings;
 mod strays;
 mod uses;

@@ -1,5 +1,6 @@
 """Columns as the types of pandas. The cluster decides what their cells mean, by the rules of docs/data.md."""
 
+import re
 import sys
 from collections.abc import Mapping, Sequence, Set
 from decimal import Decimal
@@ -51,6 +52,7 @@ class Use(Enum):
     """It is not known yet."""
 
 
+NUMBERS = {Use.NUMBER, Use.NOISE, Use.COORDINATE, Use.TIME}
 LABELS = {Use.FACTOR, Use.NAMED_LEVELS, Use.REPLICATE}
 
 
@@ -148,7 +150,7 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
         name, uses = it["name"], it["uses"]
         # The date and the time of day may be two columns.
         names = str(name).split(",", 1) if Use.TIME in uses and name not in source.frame else [name]
-        parts = [_plain(column) for _, column in source.columns(names).items()]
+        parts = [_plain(column, bool(uses & NUMBERS)) for _, column in source.columns(names).items()]
         natives.append(None if source.file or len(parts) > 1 else parts[0])
         if not source.file:
             is_computed_with = it.get("is_operand", uses == {Use.OPERAND}) and not source.is_file
@@ -216,7 +218,7 @@ def _values(labels: Column, found: Any) -> Column:
     return values.astype("boolean") if found["spelt_as"] == "truths" else _integers(values) if found["spelt_as"] == "integers" else values
 
 
-def _plain(column: Column) -> Column:
+def _plain(column: Column, wants_numbers: bool = False) -> Column:
     """Python's objects as numbers if they all are numbers, and as text if any is text."""
     # pandas' own kinds of floats have both a gap and a NaN.
     if is_float_dtype(column) and not isinstance(column.dtype, np.dtype):
@@ -236,16 +238,23 @@ def _plain(column: Column) -> Column:
         case "boolean":
             return column.astype("boolean")
         case "date" | "datetime":
-            return pd.to_datetime(column, utc=any(getattr(cell, "tzinfo", None) for cell in cells))
+            return clocks.of_objects(column)
     if not all(isinstance(cell, Real | Decimal) for cell in cells):
         is_text = any(isinstance(cell, str | bytes | UUID) for cell in cells)
-        return column.map(as_text, na_action="ignore") if is_text else column
+        return column.map(_without_mark if wants_numbers else as_text, na_action="ignore") if is_text else column
     if all(abs(cell) < (2**53 if isinstance(cell, float) else 2**63) and cell == int(cell) for cell in cells):
         return _integers(column)
     # Decimals with more digits than a double has can only be labels.
     numbers = column.where(column.notna(), np.nan).astype(float)
     are_merged = numbers.nunique() < cells.nunique() and abs(numbers).max() >= 2**53
     return column.map(str, na_action="ignore") if are_merged else numbers
+
+
+def _without_mark(cell: Any) -> str:
+    """A cell as text. The number 1.125 becomes `1125e-3`, which means the same under either decimal mark."""
+    if isinstance(cell, float | np.floating | Decimal) and (parts := re.fullmatch(r"(-?\d+)\.(\d+)", str(cell))):
+        return f"{parts[1]}{parts[2]}e-{len(parts[2])}"
+    return as_text(cell)
 
 
 def _is_text(column: Column) -> bool:

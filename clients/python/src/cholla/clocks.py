@@ -25,6 +25,17 @@ def as_written(moments: "pd.Series[Any]", found: Any) -> "pd.Series[Any]":
     return zoned
 
 
+def of_objects(column: "pd.Series[Any]") -> "pd.Series[Any]":
+    """Python's dates or moments as a column of pandas, in their own zone."""
+    zones = {str(zone): zone for zone in (getattr(cell, "tzinfo", None) for cell in column.dropna())}
+    if not any(zones.values()):
+        return pd.to_datetime(column)
+    if "None" in zones and set(zones) != {"None", "UTC"}:
+        raise InvalidInput(f"a time in {column.name!r} names no time zone, and others do; give each its zone")
+    zone, *others = filter(None, zones.values())
+    return pd.to_datetime(column, utc=True).dt.tz_convert(SEVERAL_OFFSETS if others else zone)
+
+
 def check_has_one(column: "pd.Series[Any]") -> None:
     """Refuses a column of a formula whose local hours and days no one zone gives."""
     if str(getattr(column.dtype, "tz", None)) == SEVERAL_OFFSETS:

@@ -128,15 +128,15 @@ def _hidden_units(piece: Any) -> dict[str, Any]:
 
 
 def _restore_zones(frame: pd.DataFrame, path: str | PathLike[str]) -> None:
-    """PyArrow drops the zone of moments that are stored as INT96, which would then pass for local times."""
-    naive = frame.select_dtypes("datetime").columns
-    if naive.empty:
+    """PyArrow drops the zone of moments that are stored as INT96 or as categories."""
+    moments = frame.select_dtypes(["datetime", "datetimetz"]).columns
+    if moments.empty:
         return
     with get_handle(path, "rb", is_text=False) as opened:
-        zones = {field.name: getattr(field.type, "tz", None) for field in _written_schema(opened.handle)}
-    for name in naive:
-        if zone := zones.get(str(name)):
-            frame[name] = frame[name].dt.tz_localize("UTC").dt.tz_convert(zone)
+        kinds = {it.name: getattr(it.type, "value_type", it.type) for it in _written_schema(opened.handle)}
+    for name in moments:
+        if zone := getattr(kinds.get(str(name)), "tz", None):
+            frame[name] = pd.to_datetime(frame[name], utc=True).dt.tz_convert(zone)
 
 
 def _written_schema(piece: Any) -> Any:

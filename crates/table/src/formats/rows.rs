@@ -43,10 +43,10 @@ pub struct Rows<'a> {
 struct Openings {
     /// The first that has the mark of a comment before a digit.
     numbered: Option<Place>,
-    /// Whether any of the others is a number or a date, whether any begins with a digit, and whether any does not.
+    /// Whether any of the others is a number or a date, how many begin with a digit, and how many do not.
     has_datum: bool,
-    has_digit: bool,
-    has_other: bool,
+    digits: usize,
+    others: usize,
 }
 
 impl Openings {
@@ -54,14 +54,14 @@ impl Openings {
         match cell.as_bytes() {
             [b'#' | b'%' | b';' | b'!', b'0'..=b'9', ..] => _ = self.numbered.get_or_insert(place),
             [b'0'..=b'9', ..] | [b'-', b'0'..=b'9', ..] => {
-                (self.has_digit, self.has_datum) = (true, self.has_datum || is_datum(cell));
+                (self.digits, self.has_datum) = (self.digits + 1, self.has_datum || is_datum(cell));
             }
-            _ => self.has_other = true,
+            _ => self.others += 1,
         }
     }
 
     fn doubtful(&self) -> Option<Place> {
-        self.numbered.filter(|_| self.has_datum || self.has_digit && !self.has_other)
+        self.numbered.filter(|_| self.has_datum || self.digits > 4 * self.others)
     }
 }
 

@@ -61,7 +61,8 @@ impl<'a> Top<'a> {
             (0, _) => {
                 words(&numeric) > 0
                     && data(&numeric).into_iter().all(is_ratio)
-                    && (known.is_empty() || words(&others) == 0)
+                    && (known.is_empty()
+                        || words(&others) == 0 && known.iter().all(|&it| trimmed(&first[it]).is_empty()))
             }
         };
         are_units.then_some(first)

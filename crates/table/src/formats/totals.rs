@@ -13,30 +13,33 @@ const TOTALS: &[&str] = &[
     "totals",
     "subtotal",
     "sum",
-    "mean",
-    "average",
-    "avg",
-    "median",
     "summe",
     "gesamt",
     "insgesamt",
     "gesamtergebnis",
-    "mittelwert",
-    "moyenne",
     "totale",
     "totaal",
     "totalt",
     "totaux",
     "gesamtsumme",
     "zwischensumme",
-    "durchschnitt",
-    "promedio",
-    "gemiddelde",
     "итого",
     "всего",
     "合計",
     "合计",
     "总计",
+];
+/// These may as well be grades, as `average` is beside `good`.
+const MEANS: &[&str] = &[
+    "mean",
+    "average",
+    "avg",
+    "median",
+    "mittelwert",
+    "moyenne",
+    "durchschnitt",
+    "promedio",
+    "gemiddelde",
     "平均",
 ];
 /// These may as well be names, so they count only at the start of the last rows.
@@ -48,9 +51,10 @@ const FEW: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Mark {
-    /// One of the [`TOTALS`] among other words, as in `Total 2023`. It counts only at the start of a few last rows.
+    /// A total or a mean among other words, as in `Total 2023`. It counts only at the start of a few last rows.
     Mention,
     Statistic,
+    Mean,
     Total,
 }
 
@@ -61,6 +65,8 @@ struct Marked {
     strongest: Mark,
     /// Whether each is the first filled cell of its row.
     open_their_rows: bool,
+    /// The first few different cells from there on. A column of names has many, and one of categories has not.
+    different: Vec<String>,
 }
 
 /// The marked cells of a table, by column and by whether they are mere mentions.
@@ -69,12 +75,23 @@ pub struct Totals(BTreeMap<(usize, bool), Marked>);
 
 impl Totals {
     pub fn add(&mut self, row: &StringRecord, place: Place) {
+        for (&(column, _), Marked { different, .. }) in &mut self.0 {
+            if different.len() <= FEW && !different.iter().any(|it| *it == row[column]) {
+                different.push(row[column].into());
+            }
+        }
         let filled = row.iter().map(trimmed).enumerate().filter(|(_, cell)| !cell.is_empty());
         for (nth, (column, cell)) in filled.enumerate() {
-            let Some(mark) = mark(cell, nth == 0).filter(|&mark| nth == 0 || mark == Mark::Total) else {
+            let Some(mark) = mark(cell, nth == 0).filter(|&mark| nth == 0 || mark >= Mark::Mean) else {
                 continue;
             };
-            let fresh = Marked { first: place, count: 0, strongest: mark, open_their_rows: true };
+            let fresh = Marked {
+                first: place,
+                count: 0,
+                strongest: mark,
+                open_their_rows: true,
+                different: Vec::new(),
+            };
             let marked = self.0.entry((column, mark == Mark::Mention)).or_insert(fresh);
             marked.count += 1;
             marked.strongest = marked.strongest.max(mark);
@@ -89,8 +106,10 @@ impl Totals {
                 return it.count <= 2 && it.first.row + 2 > rows && 2 * it.count < rows;
             }
             let are_last = it.first.row + it.count > rows && 2 * it.count < rows;
-            let are_rare = it.strongest == Mark::Total && 4 * it.count <= rows;
-            (are_last || are_rare) && (it.open_their_rows || it.count <= FEW)
+            let are_rare = it.strongest >= Mark::Mean && 4 * it.count <= rows;
+            let is_no_category =
+                it.different.len() > FEW || it.count <= FEW && (are_last || it.strongest == Mark::Total);
+            (are_last || are_rare) && (it.open_their_rows || is_no_category)
         };
         self.0.values().filter(is_doubtful).map(|it| it.first).min()
     }
@@ -110,6 +129,8 @@ fn mark(cell: &str, opens_its_row: bool) -> Option<Mark> {
         let is_among = |words: &[&str]| words.iter().any(|it| word.eq_ignore_ascii_case(it));
         if is_among(TOTALS) {
             found = Some(Mark::Total);
+        } else if is_among(MEANS) {
+            found = found.max(Some(Mark::Mean));
         } else if is_among(&STATISTICS) {
             found = found.or(Some(Mark::Statistic));
         } else if !is_among(&FILLERS) {
@@ -119,5 +140,5 @@ fn mark(cell: &str, opens_its_row: bool) -> Option<Mark> {
             }
         }
     }
-    if has_others { (found == Some(Mark::Total)).then_some(Mark::Mention) } else { found }
+    if has_others { (found >= Some(Mark::Mean)).then_some(Mark::Mention) } else { found }
 }

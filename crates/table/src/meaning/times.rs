@@ -74,11 +74,8 @@ impl Column<'_> {
             );
             return Err(self.refusal(zoneless, reason));
         }
-        if let (Some(cell), Some([least, most]), Some([shortest, longest])) =
-            (&calendar.shifted, calendar.offsets, calendar.spans)
-            && least < most
-            && shortest == longest
-            && shortest > 0
+        if let Some(cell) = &calendar.shifted
+            && calendar.spans.as_ref().is_some_and(|it| it.are_likely())
         {
             return Err(self.refusal(
                 cell,

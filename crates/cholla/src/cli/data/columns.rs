@@ -191,6 +191,11 @@ impl Column {
         cells.numbers.iter().enumerate().map(number).collect()
     }
 
+    /// That of the data's times, if they are dates.
+    pub fn clock(&self) -> Option<&Clock> {
+        if let Kind::Days(clock) = &self.kind { Some(clock) } else { None }
+    }
+
     /// The columns that it becomes.
     pub fn names(&self) -> Vec<String> {
         let Kind::Factor { levels, has_reference } = &self.kind else { return vec![self.name.clone()] };

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use api::Error;
 use geometry::{Columns, TIME};
-use table::Holds;
+use table::{Clock, Holds};
 
 use super::columns::{Column, SECONDS_A_DAY};
 use super::file::Cells;
@@ -78,6 +78,17 @@ impl Data {
         Ok(Some(converted(&time, cells, &rows)?[0][0]))
     }
 
+    /// What the data's clock shows at a time, in days. Nothing unless it has a zone by name.
+    pub fn shown_at(&self, time: f64) -> Option<f64> {
+        Some(self.time()?.clock()?.shown(in_seconds(time))? / SECONDS_A_DAY)
+    }
+
+    /// The reverse. Nothing if the clock skips that, or shows it twice.
+    pub fn time_showing(&self, shown: f64) -> Option<f64> {
+        let zoneless = Clock { zoned: false, offsets: None, zone: None };
+        Some(self.time()?.clock()?.settle(&zoneless, in_seconds(shown)).ok()? / SECONDS_A_DAY)
+    }
+
     fn typed_time(&self, text: &str) -> Result<([Column; 1], Rows, Vec<Cells>), Error> {
         let mut time = [self.time().expect("the model is in time").clone()];
         time[0].wanted.clock = None;
@@ -96,4 +107,9 @@ impl Data {
             })
         })
     }
+}
+
+/// To the millisecond, so that rounding cannot move a time across a change of the clock.
+fn in_seconds(days: f64) -> f64 {
+    (days * SECONDS_A_DAY * 1e3).round() / 1e3
 }

@@ -12,6 +12,7 @@ use super::Column;
 use super::lattice::Lattice;
 use super::places::Places;
 use crate::cli::invalid;
+use crate::cli::output::note;
 
 const GDAL_METADATA: Tag = Tag::Unknown(42112);
 /// EPSG's code for the system which `lon,lat` are taken to be in.
@@ -26,7 +27,10 @@ pub fn system(text: &str) -> Result<u16, &'static str> {
         Some("+proj=geocent") => Err("that system is centred in the Earth; name a projected one"),
         Some(_) => Ok(code),
         None => {
-            Err("no system with that code is known; check it, or drop this and name the system in your GIS")
+            note(format_args!(
+                "warning: EPSG:{code} is unknown or new, and is taken to be a projected system"
+            ));
+            Ok(code)
         }
     }
 }

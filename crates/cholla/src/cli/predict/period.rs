@@ -55,43 +55,23 @@ impl Period {
             (data.time_of(ends.0).map_err(in_period)?, data.time_of(ends.1).map_err(in_period)?);
         let midnight = data.midnight_after(ends.1).map_err(in_period)?;
         let own = distinct(&data.dataset.columns(&[TIME.into()]).map_err(invalid)?[0]);
-        let (origin, step, slack) = match (*step, Lattice::through(&own)) {
-            (Some(step), _) if step > 0.0 && step.is_finite() => (first, step, ROUNDING),
-            (Some(_), _) => return Err(invalid("--step must be above 0")),
-            (None, Some(it)) if own.iter().all(|&time| it.is_near(time, ROUNDING)) => {
-                (it.first, it.step, ROUNDING)
+        let shown = own.iter().map(|&time| data.shown_at(time)).collect::<Option<Vec<_>>>();
+        let times = match shown.filter(|shown| follows_the_clock(&own, shown, *step)) {
+            None => times_within((first, last, midnight), *step, &own)?,
+            Some(shown) => {
+                let at = |time| data.shown_at(time).unwrap_or(time);
+                let back = |it: f64| {
+                    match shown.binary_search_by(|other| other.total_cmp(&it)) {
+                    Ok(measured) => Ok(own[measured]),
+                    Err(_) => data.time_showing(it).ok_or_else(|| {
+                        invalid("the data's clock skips or repeats a time of --period; list the times in the file for --at")
+                    }),
+                }
+                };
+                let local = times_within((at(first), at(last), midnight.map(at)), *step, &shown)?;
+                local.into_iter().map(back).collect::<Result<_, _>>()?
             }
-            (None, Some(it)) => (it.first, it.step, SLACK),
-            (None, None) => return Err(invalid("the data's times are not evenly spaced; give --step")),
         };
-        // A last date without a time of day is that whole day.
-        let edges = [
-            first - ROUNDING * step,
-            midnight.map_or(last + ROUNDING * step, |midnight| midnight - ROUNDING * step.min(1.0)),
-        ];
-        let [start, end] = edges.map(|edge| ((edge - origin) / step).round());
-        let wrong_count =
-            || invalid(format!("--period must hold from 1 to {MAX_ROWS} times, a step of {step} apart"));
-        if !(0.0..=MAX_ROWS as f64).contains(&(end - start)) {
-            return Err(wrong_count());
-        }
-        let mut times = Vec::new();
-        for time in (0..=(end - start) as usize).map(|nth| origin + (start + nth as f64) * step) {
-            let is_near = |other: &f64| (other - time).abs() <= slack * step;
-            let measured =
-                own.get(own.partition_point(|&it| it < time - slack * step)).filter(|it| is_near(it));
-            if measured.is_none() && slack > ROUNDING && edges.iter().any(is_near) {
-                let remedy = "move that end by half a step, or give --step";
-                return Err(invalid(format!(
-                    "the data's times are only nearly even, and one that it lacks is at an end of --period; {remedy}"
-                )));
-            }
-            times
-                .extend(Some(*measured.unwrap_or(&time)).filter(|time| (edges[0]..=edges[1]).contains(time)));
-        }
-        if times.is_empty() {
-            return Err(wrong_count());
-        }
         note(format_args!("The period has {}", count(times.len() as u64, "time")));
         Ok(Some(Self { times: data.at_times(&times)? }))
     }
@@ -120,4 +100,64 @@ impl Period {
         };
         Ok(Columns(places.0.iter().map(spread).collect()))
     }
+}
+
+/// Whether steps are counted on the data's clock, on which its `own` times are `shown` so. Local days may have 23 or 25 hours.
+fn follows_the_clock(own: &[f64], shown: &[f64], step: Option<f64>) -> bool {
+    let even = |times: &[f64]| {
+        Lattice::through(times).filter(|it| times.iter().all(|&time| it.is_near(time, ROUNDING)))
+    };
+    let is_in_days = |step: f64| step > 0.5 && (step - step.round()).abs() <= ROUNDING;
+    shown.is_sorted_by(|a, b| a < b)
+        && match (even(shown), even(own)) {
+            (None, Some(it)) if is_in_days(it.step) => false,
+            (Some(it), other) if other.is_none_or(|other| other.count > it.count + 1) => {
+                step.is_none_or(is_in_days)
+            }
+            (local, _) => step.or(local.map(|it| it.step)).is_some_and(is_in_days),
+        }
+}
+
+/// The times from the `first` to the `last`, or to the `midnight` after that. Any that the data has are its `own`.
+fn times_within(
+    (first, last, midnight): (f64, f64, Option<f64>),
+    step: Option<f64>,
+    own: &[f64],
+) -> Result<Vec<f64>, Error> {
+    let (origin, step, slack) = match (step, Lattice::through(&own)) {
+        (Some(step), _) if step > 0.0 && step.is_finite() => (first, step, ROUNDING),
+        (Some(_), _) => return Err(invalid("--step must be above 0")),
+        (None, Some(it)) if own.iter().all(|&time| it.is_near(time, ROUNDING)) => {
+            (it.first, it.step, ROUNDING)
+        }
+        (None, Some(it)) => (it.first, it.step, SLACK),
+        (None, None) => return Err(invalid("the data's times are not evenly spaced; give --step")),
+    };
+    // A last date without a time of day is that whole day.
+    let edges = [
+        first - ROUNDING * step,
+        midnight.map_or(last + ROUNDING * step, |midnight| midnight - ROUNDING * step.min(1.0)),
+    ];
+    let [start, end] = edges.map(|edge| ((edge - origin) / step).round());
+    let wrong_count =
+        || invalid(format!("--period must hold from 1 to {MAX_ROWS} times, a step of {step} apart"));
+    if !(0.0..=MAX_ROWS as f64).contains(&(end - start)) {
+        return Err(wrong_count());
+    }
+    let mut times = Vec::new();
+    for time in (0..=(end - start) as usize).map(|nth| origin + (start + nth as f64) * step) {
+        let is_near = |other: &f64| (other - time).abs() <= slack * step;
+        let measured = own.get(own.partition_point(|&it| it < time - slack * step)).filter(|it| is_near(it));
+        if measured.is_none() && slack > ROUNDING && edges.iter().any(is_near) {
+            let remedy = "move that end by half a step, or give --step";
+            return Err(invalid(format!(
+                "the data's times are only nearly even, and one that it lacks is at an end of --period; {remedy}"
+            )));
+        }
+        times.extend(Some(*measured.unwrap_or(&time)).filter(|time| (edges[0]..=edges[1]).contains(time)));
+    }
+    if times.is_empty() {
+        return Err(wrong_count());
+    }
+    Ok(times)
 }
