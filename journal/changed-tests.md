@@ -239,15 +239,15 @@ Someone who wrote none of them read these changes. An old form was run only wher
 
 ## After 555d46dc: the reading of tables
 
-Someone who did not write the first two changes read them.
+Each change was read by someone who did not write it.
 
 | Test | Verdict |
 |---|---|
 | `columns_that_are_not_wanted_tell_the_decimal_mark_too`, now `only_columns_that_are_wanted_tell_the_decimal_mark` | The old form demanded the bug: that an unused column settles `1,234`. The new one keeps both its checks with that column in use, and adds the refusal without it |
 | `test_files.py`, "a zone only in the data" | As strict: one exact time, through all three doors. The old form read a date at new sites as midnight in UTC, for data in Tokyo. It is now midnight in Tokyo, 15 hours after the data's first time |
-| `tests/messy` | Its truth took new times without a zone for UTC, and now takes them on the data's clock. Stricter in one way: R may no longer refuse a frame's text. Only its author has read this change |
-| `r_drops_the_zone_of_a_geopackage` | Its new times were meant in UTC for data in any zone, and now say so. The files of data, the right numbers and the limits are the same. Only its author has read this change |
-| `r_fits_empty_cells_that_terra_overlooks` | One layer has a true -128 five times among -12 to 12, which is now doubted as 128 already was. The test says `missing = "none"`, so an empty cell that is overlooked is still fitted, and still fails it. Only its author has read this change |
+| `tests/messy` | Its truth took new times without a zone for UTC, and now takes them on the data's clock. Stricter in one way: R may no longer refuse a frame's text |
+| `r_drops_the_zone_of_a_geopackage` | Its new times were meant in UTC for data in any zone, and now say so. The files of data, the right numbers and the limits are the same |
+| `r_fits_empty_cells_that_terra_overlooks` | One layer has a true -128 five times among -12 to 12, which is now doubted as 128 already was. It said `missing = "none"` for all its rasters, which was weaker, and now says so for that layer alone |
 
 ## The shift under REML
 

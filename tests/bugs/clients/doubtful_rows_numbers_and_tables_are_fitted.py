@@ -54,6 +54,13 @@ with scene():
         for rows in ROWS[:15], ROWS[15:]:
             archive.writestr("data.csv", text(rows))
     must_refuse("two files of one name", "twice.zip")
+    with zipfile.ZipFile("two.zip", "w") as archive:
+        for name in "data.csv", "licenses.csv":
+            archive.writestr(name, text(ROWS))
+    must_refuse("several tables", "two.zip")
+    Path("percent.csv").write_text(text([["m", "m", 0.01], *ROWS]))
+    if not agrees(loglik("percent.csv") or 0, right):
+        missed.append("percent.csv")
     Path("data.parquet.gz").write_bytes(gzip.compress(TABLE.to_parquet()))
     must_refuse("unpack it", "data.parquet.gz")
     TABLE.assign(value=["=A2*2", *TABLE["value"][1:]]).to_excel("unworked.xlsx", index=False)

@@ -68,7 +68,7 @@ with node() as folder:
     xarray.Dataset({"v": (("day", "y", "x"), cells[[0] * 400].astype("f4"), layers["least"][1])}, axes).to_netcdf(folder / "days.nc")
     code = f"""fitted_cells <- function(data) {{
           name <- as.name(names(if (is.character(data)) terra::rast(data) else data)[1])
-          values <- model.frame(cholla(reformulate("1", name), data, fixed = p, missing = "none"))[[1]]
+          values <- model.frame(cholla(reformulate("1", name), data, fixed = p, missing = if (name == "sound") "none"))[[1]]
           c(length(values), sum(values), sum(values * seq_along(values)))
         }}
         opened <- 0

@@ -94,7 +94,7 @@ pub fn tables_among(mut members: Vec<String>, options: &Options) -> Vec<String> 
             "pdf" | "md" | "html" => true,
             "txt" => is_only_that || stem.contains("readme"),
             "" | "rtf" | "rst" | "doc" | "docx" => stem.contains("readme") || stem.contains("licen"),
-            _ => is_only_that,
+            _ => stem == "readme",
         }
     };
     if !members.iter().all(is_note) {

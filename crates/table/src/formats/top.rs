@@ -84,7 +84,7 @@ impl<'a> Top<'a> {
 
 /// The CF conventions write the unit of a ratio as `1`, `1e-3` or `0.001`.
 fn is_ratio(unit: &str) -> bool {
-    ["1", "0.001"].contains(&unit) || unit.starts_with("1e-") || unit.starts_with("1E-")
+    ["1", "0.01", "0.001"].contains(&unit) || unit.starts_with("1e-") || unit.starts_with("1E-")
 }
 
 /// Whether a row of units plainly is one, since it has that of a coordinate. `Depot,tbd,tbd` has not.
