@@ -25,7 +25,8 @@ impl State {
         self.replenish(None);
     }
 
-    /// Why a disk cannot be destroyed: it holds a file that too few of the members or zones that stay are sure to have.
+    /// Why a disk cannot be destroyed: it holds a file that too few of the members or zones that stay are sure to have, or
+    /// a deleted one that a running backup is to copy.
     pub(super) fn depends_on(&self, disk: DiskId) -> Option<Hindrance> {
         let is_scarce = |file: &&File| {
             let sure = |source: &&Member| !source.leaving && !file.fetching.contains(&source.peer.id);
@@ -39,20 +40,27 @@ impl State {
             Whole::Upload(id) => Some(*id),
             Whole::File(_) => None,
         });
-        dataset.map(Hindrance::Copies).or(upload.map(Hindrance::Parts))
+        let backup = self.is_needed_by_a_backup(disk).then_some(Hindrance::Backup);
+        dataset.map(Hindrance::Copies).or(upload.map(Hindrance::Parts)).or(backup)
     }
 
     /// How many files lack a copy that is still to be expected. None is expected of a file that no member has, nor from a
-    /// member that has tried in vain.
-    pub(super) fn files_being_copied(&self) -> u64 {
+    /// member that has tried in vain. A copy counts only if its member `is_heard`, since a dead one is not evicted at once.
+    ///
+    /// But the `refuser` is not excused from a file that has a single copy.
+    pub fn files_being_copied(&self, is_heard: impl Fn(MemberId) -> bool, refuser: Option<MemberId>) -> u64 {
         let awaits_a_copy = |file: &File| {
             let able = self.members().filter(|member| self.can_hold(member, &file.stalled));
             let sure = self.sure_holders(file).filter(|member| self.can_hold(member, &file.stalled));
-            sure.count() < able.take(COPIES).count()
+            sure.filter(|member| is_heard(member.peer.id)).count() < able.take(COPIES).count()
                 && file.stalled.len() < MOST_STALLED
                 && self.sound_sources(file).next().is_some()
         };
-        self.kept_files().filter(|(_, file)| awaits_a_copy(file)).count() as u64
+        let is_left_alone = |file: &File| {
+            let others = self.sound_sources(file).filter(|member| Some(member.peer.id) != refuser);
+            refuser.is_some_and(|it| file.stalled.contains(&it)) && others.count() == 1
+        };
+        self.kept_files().filter(|(_, file)| awaits_a_copy(file) || is_left_alone(file)).count() as u64
     }
 
     /// The files that have no copy to spare, and that this disk is not known to hold.
