@@ -143,7 +143,11 @@ impl Spread {
             .negatives()
             .filter(move |it| (is_measured || is_term && it.number == -1.0) && self.is_no_tail(it));
         let ends = self.ends.lowest().into_iter().chain(self.ends.highest()).filter(move |it| {
-            let is_like_a_code = it.number < -100.0 || is_near_a_limit(it.number);
+            // One wild value may be a faulty reading that its known noise sets aside.
+            let is_like_a_code = match it.count {
+                1 => it.number > -2e5 && is_near_a_limit(-it.number),
+                _ => it.number < -100.0 || is_near_a_limit(it.number),
+            };
             is_measured && it.count > 2 && self.is_alone(it)
                 || (is_measured || is_term) && self.ends_bytes(it, is_measured)
                 || (is_measured || is_term) && is_like_a_code && self.dwarfs_all(it)
