@@ -1,5 +1,7 @@
 """Columns as the types of pandas. The cluster decides what their cells mean, by the rules of docs/data.md."""
 
+import re
+import sys
 from collections.abc import Mapping, Sequence, Set
 from decimal import Decimal
 from enum import Enum
@@ -50,6 +52,7 @@ class Use(Enum):
     """It is not known yet."""
 
 
+NUMBERS = {Use.NUMBER, Use.NOISE, Use.COORDINATE, Use.TIME}
 LABELS = {Use.FACTOR, Use.NAMED_LEVELS, Use.REPLICATE}
 
 
@@ -73,7 +76,7 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], **request: Any
     return columns
 
 
-def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]]) -> list[Column]:
+def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]], axes: Sequence[str]) -> list[Column]:
     """Columns of new sites, with numbers where the `data` has numbers. Their labels are still to be `matched`."""
 
     def wanted(name: str, use: Set[Use]) -> dict[str, Any]:
@@ -83,8 +86,11 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
             return {"name": name, "uses": {Use.REPLICATE if is_bool_dtype(data[name]) else Use.NUMBER}}
         return {"name": name, "uses": use & {Use.REPLICATE} or {Use.FACTOR}, "is_operand": use == {Use.OPERAND}}
 
-    columns = []
-    for (name, use), (column, found) in zip(uses.items(), _read(source, [wanted(*it) for it in uses.items()], {"of_new_sites": True}), strict=True):
+    columns, asked = [], [wanted(*it) for it in uses.items()]
+    if asked and source.file:
+        # The coordinates may tell the file's decimal mark.
+        asked += [{"name": name, "uses": {Use.COORDINATE}, "is_again": True} for name in axes if name in source.frame]
+    for (name, use), (column, found) in zip(uses.items(), _read(source, asked, {"of_new_sites": True}), strict=False):
         wants_numbers = is_numeric_dtype(data[name]) and bool(use - LABELS)
         if _is_text(column) and found.get("spelt_as") and (wants_numbers or (is_numeric_dtype(data[name]) and found["spelt_as"] == "integers")):
             column = _values(column, found)
@@ -108,7 +114,7 @@ def matched(column: Column, data: Column, uses: Set[Use], reader: Reader, *, is_
     if not is_factor and not (_is_text(data) or isinstance(data.dtype, pd.CategoricalDtype)):
         return _like(column, data)
     levels, (codes, labels) = data.drop_duplicates(), pd.factorize(column)
-    places = np.array(reader.places(labels.tolist(), levels.tolist()), int)[codes]
+    places = np.array(reader.places(labels.tolist(), levels.tolist(), may_be_new=is_open), int)[codes]
     if (places >= 0).all():
         return levels.iloc[places].set_axis(column.index)
     if is_open:
@@ -144,7 +150,7 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
         name, uses = it["name"], it["uses"]
         # The date and the time of day may be two columns.
         names = str(name).split(",", 1) if Use.TIME in uses and name not in source.frame else [name]
-        parts = [_plain(column) for _, column in source.columns(names).items()]
+        parts = [_plain(column, bool(uses & NUMBERS)) for _, column in source.columns(names).items()]
         natives.append(None if source.file or len(parts) > 1 else parts[0])
         if not source.file:
             is_computed_with = it.get("is_operand", uses == {Use.OPERAND}) and not source.is_file
@@ -162,7 +168,11 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
         asked[place] = dict(zip(("name", "clock"), map(as_text, names), strict=False), uses=[use.value for use in uses], dated=it.get("dated"))
     question: dict[str, Any] = {"read": {"columns": list(asked.values()), **request}}
     if source.file and asked:
-        answers = source.reader.ask(question | source.file.question, *source.file.contents)["columns"]
+        answer = source.reader.ask(question | source.file.question, *source.file.contents)
+        answers = answer["columns"]
+        # A file may be asked several times, and this is said once.
+        if answer.get("passed_over") and any(Use.COORDINATE in it["uses"] and "is_again" not in it for it in wanted):
+            print(answer["passed_over"], file=sys.stderr)
     else:
         question["frame"] = {"rows": len(source.frame), "columns": [described for described, _ in sent.values()]}
         answers = source.reader.ask(question, *(doubles for _, doubles in sent.values()))["columns"] if asked else []
@@ -210,7 +220,7 @@ def _values(labels: Column, found: Any) -> Column:
     return values.astype("boolean") if found["spelt_as"] == "truths" else _integers(values) if found["spelt_as"] == "integers" else values
 
 
-def _plain(column: Column) -> Column:
+def _plain(column: Column, wants_numbers: bool = False) -> Column:
     """Python's objects as numbers if they all are numbers, and as text if any is text."""
     # pandas' own kinds of floats have both a gap and a NaN.
     if is_float_dtype(column) and not isinstance(column.dtype, np.dtype):
@@ -230,16 +240,23 @@ def _plain(column: Column) -> Column:
         case "boolean":
             return column.astype("boolean")
         case "date" | "datetime":
-            return pd.to_datetime(column, utc=any(getattr(cell, "tzinfo", None) for cell in cells))
+            return clocks.of_objects(column)
     if not all(isinstance(cell, Real | Decimal) for cell in cells):
         is_text = any(isinstance(cell, str | bytes | UUID) for cell in cells)
-        return column.map(as_text, na_action="ignore") if is_text else column
+        return column.map(_without_mark if wants_numbers else as_text, na_action="ignore") if is_text else column
     if all(abs(cell) < (2**53 if isinstance(cell, float) else 2**63) and cell == int(cell) for cell in cells):
         return _integers(column)
     # Decimals with more digits than a double has can only be labels.
     numbers = column.where(column.notna(), np.nan).astype(float)
     are_merged = numbers.nunique() < cells.nunique() and abs(numbers).max() >= 2**53
     return column.map(str, na_action="ignore") if are_merged else numbers
+
+
+def _without_mark(cell: Any) -> str:
+    """A cell as text. The number 1.125 becomes `1125e-3`, which means the same under either decimal mark."""
+    if isinstance(cell, float | np.floating | Decimal) and (parts := re.fullmatch(r"(-?\d+)\.(\d+)", str(cell))):
+        return f"{parts[1]}{parts[2]}e-{len(parts[2])}"
+    return as_text(cell)
 
 
 def _is_text(column: Column) -> bool:
