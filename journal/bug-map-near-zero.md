@@ -8,4 +8,13 @@
 
 **Test.** `tests/bugs/numbers/a_map_is_refused_for_a_loglik_near_zero.py`.
 
-Cost: a saved map may lack those two fields, where it was refused before. The earlier attempts are still made, so on many sites such a map can still be slow, or `too_large`.
+Cost: a saved map may lack those two fields, where it was refused before.
+
+## On many sites
+
+Independent testing of the journal's suspicions showed that 25,000 sites were still `too_large` on a node of 1 GiB, since only the whole factor in all double could do without the log-likelihood.
+
+Now any attempt at a request with `map_only` may, and its retries aim at the tolerance of an ordinary log-likelihood, 0.02 a site. Without `map_only`, a prediction from more sites than double-double takes
+tries for the log-likelihood as before. Where it would give way to another method, it makes one more attempt without that number. So it can lack a `loglik` that the whole factor would have given on a large cluster.
+
+The test is `tests/bugs/memory/a_large_map_near_a_loglik_of_zero_is_too_large.py`.

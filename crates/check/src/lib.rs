@@ -699,6 +699,11 @@ impl Checked {
         self.loglik.is_finite() && self.error() <= TOLERANCE * self.loglik.abs()
     }
 
+    /// The size of the log-likelihood, or the least ordinary one for so many `sites`.
+    pub fn size_but_for_zero(&self, sites: usize) -> f64 {
+        self.loglik.abs().max(NEAR_ZERO * sites as f64)
+    }
+
     /// Whether it would pass if the log-likelihood had an ordinary size for so many `sites`.
     pub fn passes_but_for_zero(&self, sites: usize) -> bool {
         self.loglik.is_finite() && self.error() < TOLERANCE * NEAR_ZERO * sites as f64

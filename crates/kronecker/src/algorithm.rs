@@ -39,6 +39,19 @@ pub struct ByModes;
 
 /// Whether a request on a panel goes to this method, and not to the filter; or why neither can answer it.
 pub fn takes(request: &Request, problem: &Problem) -> Result<bool, String> {
+    if problem.panel(&request.model).stations.len() <= MAX_STATIONS {
+        return Ok(request.method == Some(Method::Kronecker) && is_able(request, problem));
+    }
+    obstacle(request, problem).map_or(Ok(true), Err)
+}
+
+/// Whether this method can answer a request on a panel.
+pub fn is_able(request: &Request, problem: &Problem) -> bool {
+    problem.panel(&request.model).stations.len() >= MOMENTS && obstacle(request, problem).is_none()
+}
+
+/// Why it cannot, in words for a panel that has too many stations for the filter.
+fn obstacle(request: &Request, problem: &Problem) -> Option<String> {
     let (panel, marked) = (problem.panel(&request.model), problem.dataset().marked());
     let (stations, predicts) = (panel.stations.len(), request.targets(1) > 0);
     let is_beyond = predicts
@@ -46,20 +59,16 @@ pub fn takes(request: &Request, problem: &Problem) -> Result<bool, String> {
             || request.regions.is_some()
             || request.places == Places::SitesLeftOut
             || request.marks.effects.is_some());
-    let irregularity = || Irregularity::of(&marked, &panel, request.model.kinds());
-    if stations <= MAX_STATIONS {
-        let is_named = request.method == Some(Method::Kronecker);
-        return Ok(is_named && stations >= MOMENTS && !is_beyond && irregularity().is_none());
-    } else if let Some(why) = irregularity() {
-        return Err(TooManyStations(stations, why).to_string());
-    } else if is_beyond {
-        return Err(format!(
+    if let Some(why) = Irregularity::of(&marked, &panel, request.model.kinds()) {
+        return Some(TooManyStations(stations, why).to_string());
+    }
+    is_beyond.then(|| {
+        format!(
             "the data have {stations} stations, and with more than {MAX_STATIONS} there are no draws, no errors of means \
              over regions or periods, no leaving out of whole sites, and no predictions with a column of `effects`; ask \
              for plain predictions or for folds, or give the fit the stations in and around one region at a time"
-        ));
-    }
-    Ok(true)
+        )
+    })
 }
 
 /// How many regions so many `stations` are cut into. Small ones reach far beyond themselves, but share out the work.

@@ -259,6 +259,8 @@ impl Search<'_> {
         };
         // The trace of the inverse over the block, in all modes.
         let (mut trace, mut of_block, mut of_targets) = (0.0, Vec::new(), Vec::new());
+        // Its diagonal, if rows are left out.
+        let mut precisions = vec![0.0; if self.purpose == Purpose::Map(None) { own } else { 0 }];
         for (value, modes) in typical {
             let (mut factor, mut solved, weight) =
                 (of_mode(correlations, order, value), signs.clone(), modes / PANEL as f64);
@@ -267,6 +269,9 @@ impl Search<'_> {
             if self.is_all_round() {
                 solved.solve_transposed(factor.whole());
                 trace += weight * solved.strip_squares().iter().sum::<f64>();
+            }
+            if !precisions.is_empty() {
+                tile::rows::add(&mut precisions, modes, &last_of_inverse(factor.whole(), own));
             }
             solved.solve(factor.whole());
             of_block.push((value, solved, weight));
@@ -278,6 +283,8 @@ impl Search<'_> {
                     .map(|it| (value, standardized(it, factor.whole(), value), [weight, 2.0 * weight])),
             );
         }
+        // Each row's error counts against its own precision, and a lone station's is far below that of one in a town.
+        let trace = precisions.into_iter().reduce(f64::min).map_or(trace, |least| least * own as f64);
         let gaps = if self.is_for_map() { 1.0 } else { self.gaps(self.block) as f64 };
         let factors = if self.is_all_round() {
             [gaps / trace, 2.0 * gaps * own as f64 / (trace * trace)]
@@ -359,6 +366,15 @@ fn standardized(mut targets: Dense, factor: &Cast, value: f64) -> Dense {
     let scales = (0..targets.rows()).map(|row| (value / left(row).max(LEAST_VARIANCE)).sqrt()).collect_vec();
     targets.solve(factor);
     Dense::from_fn(targets.rows(), targets.cols(), |r, c| scales[r] * targets.get(r, c))
+}
+
+/// The last `count` entries on the diagonal of a matrix's inverse, from its Cholesky `factor`.
+fn last_of_inverse(factor: &Cast, count: usize) -> Vec<f64> {
+    let first = factor.cols() - count;
+    let corner = Dense::from_fn(count, count, |r, c| factor.get(first + r, first + c));
+    let mut inverse = Dense::from_fn(count, count, |r, c| f64::from(r == c));
+    inverse.solve_transposed(Original::verbatim(corner).whole());
+    (0..count).map(|r| (0..count).map(|c| inverse.get(r, c).powi(2)).sum()).collect()
 }
 
 fn leaves(cells: &Cells, cell: usize) -> Vec<Piece> {

@@ -9,7 +9,7 @@ use geometry::Sites;
 use graph::totals::Judge;
 use graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use method::{Factor, Gang, Ingredients, Predicts};
-use problem::request::{Places, Product, Request};
+use problem::request::{Method, Places, Product, Request};
 use problem::setup::Setup;
 use problem::{Problem, Targets};
 use queries::map::Mapping;
@@ -36,6 +36,8 @@ pub struct Evaluation {
     /// If predictions are by regressions, and not by sweeps.
     mapping: Option<Arc<Mapping>>,
     trusted: Arc<Trusted>,
+    /// See [`Failed::may_go_by_modes`].
+    may_go_by_modes: bool,
 }
 
 impl Evaluation {
@@ -75,15 +77,20 @@ impl Evaluation {
             &job,
             Ingredients { problem, setup: setup.clone(), budget, gang, targets: targets.clone() },
         );
+        let may_go_by_modes = attempt.method == Method::Kalman
+            && attempt.retries.iter().all(|retry| retry.method != Method::Kronecker)
+            && kronecker::is_able(&attempt.request, problem);
         let is_last =
             algorithm.runs_in_all_double() && budget == 0.0 && attempt.last_resort(job.sites).is_none();
-        let spares_loglik = is_last && attempt.request.targets(1) > 0 && attempt.request.gradient.is_empty();
+        let spares_loglik = (is_last || attempt.request.map_only) && attempt.has_use_without_loglik();
         // Means and variances at new sites can be asked for a few at a time, and so in double-double.
         let has_no_other_way = attempt.request.draws.count > 0 || attempt.request.places.are_left_out();
         // The simulation's jitter passes for a part of the noise. If there is less noise, large weights magnify the rest.
         let hides_jitter = setup.noise.least >= JITTER * setup.covariance.at_squared_distance(0.0);
-        let may_be_rough =
-            spares_loglik && has_no_other_way && (attempt.request.draws.count == 0 || hides_jitter);
+        let may_be_rough = is_last
+            && spares_loglik
+            && has_no_other_way
+            && (attempt.request.draws.count == 0 || hides_jitter);
         let setting = Setting {
             spares_loglik,
             may_be_rough,
@@ -117,7 +124,18 @@ impl Evaluation {
         let kriging = targets.clone().filter(|_| algorithm.predicts() == Predicts::BySweeps).map(|targets| {
             Kriging { setup: setup.clone(), order: factor.order().clone(), tiling: factor.tiling(), targets }
         });
-        Ok(Self { attempt, setup, budget, factor, setting, targets, kriging, mapping, trusted })
+        Ok(Self {
+            attempt,
+            setup,
+            budget,
+            factor,
+            setting,
+            targets,
+            kriging,
+            mapping,
+            trusted,
+            may_go_by_modes,
+        })
     }
 
     /// The verdict, if it is known without running the graph. It is the same on every node.
@@ -164,6 +182,12 @@ impl Evaluation {
     fn has_answers(&self) -> bool {
         let request = &self.attempt.request;
         self.attempt.answers_itself() && (request.targets(1) > 0 || !request.gradient.is_empty())
+    }
+
+    /// What the check knows beside the graph's sums.
+    #[cfg(feature = "testing")]
+    pub fn setting(&self) -> &Setting {
+        &self.setting
     }
 
     /// Of the matrix that is factored by tiles.
@@ -372,6 +396,7 @@ impl Evaluation {
             budget: self.budget,
             probes: self.setup.probes,
             order: self.factor.order(),
+            may_go_by_modes: self.may_go_by_modes,
             spent,
         }
     }

@@ -338,6 +338,7 @@ pub fn first_attempt(
         Request {
             model,
             marks,
+            map_only: request.map_only,
             forgoes_effects: request.effects == Some(api::Effects::None),
             precision,
             method,

@@ -103,6 +103,8 @@ pub struct Request {
     pub restricted: bool,
     /// New sites to predict at: up to `MAX_NEW_SITES`.
     pub predict: Option<Arc<Columns>>,
+    /// Whether a prediction is wanted without the log-likelihood.
+    pub map_only: bool,
     /// Whether to predict elsewhere instead.
     pub places: Places,
     /// What to draw at the new sites.
@@ -125,6 +127,7 @@ impl Request {
             model,
             marks: Marks::default(),
             forgoes_effects: false,
+            map_only: false,
             precision,
             method: None,
             product: None,

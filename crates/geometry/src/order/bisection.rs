@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
+use tile::PANEL;
 
 use crate::paged::CHUNK;
 use crate::sites::{Bounds, Sites, Stack};
@@ -13,6 +14,8 @@ const SMALLEST_ON_PATH: usize = 1_024;
 const LARGEST_PIECE: usize = 65_536;
 /// Where a path will leave a box is foreseen by this many rounds of cuts.
 const FORESIGHT: u32 = 4;
+/// A cut has made a strip if one half is this many times as long as it is wide.
+const STRIP: f64 = 4.0;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Site {
@@ -27,7 +30,26 @@ impl Site {
 }
 
 /// Where the path through a cell comes from, and where it goes to.
-pub(crate) type Ends = [Option<[f64; 3]>; 2];
+type Ends = [Option<[f64; 3]>; 2];
+
+/// What the cuts above a cell have settled for it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Course {
+    ends: Ends,
+    /// The axis to sort along in place of the longest. See [`turns`].
+    turn: Option<usize>,
+}
+
+/// For each of the `halves` of a cell that was sorted along `axis`, the axis to sort it along in place of the longest.
+///
+/// One remote site keeps a box long however often it is cut. Parallel cuts would then shave ever thinner strips off the other
+/// sites, and each site of the last would need predictors of its own. So once one half is a strip, the other is cut across it.
+fn turns(axis: usize, halves: [Bounds; 2]) -> [Option<usize>; 2] {
+    [[0, 1], [1, 0]].map(|[own, other]| {
+        let (along, [own, other]) = (longest_axis(&halves[other]), [own, other].map(|it| halves[it].sides()));
+        (other[along] > STRIP * other[axis] && 2.0 * own[along] > other[along]).then_some(along)
+    })
+}
 
 /// Which of a cell's sites come first.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,9 +64,10 @@ pub(crate) enum Direction {
 }
 
 impl Direction {
-    /// Along the longest side, from the end that is nearer to where the path comes from, and further from where it goes to.
-    fn of_path(bounds: &Bounds, ends: Ends) -> (usize, bool) {
-        let axis = longest_axis(bounds);
+    /// As a rule along the longest side, from the end that is nearer to where the path comes from, and further from where it
+    /// goes to.
+    fn of_path(bounds: &Bounds, Course { ends, turn }: Course) -> (usize, bool) {
+        let axis = turn.unwrap_or(longest_axis(bounds));
         let [start, end] = ends.map(|point| point.unwrap_or(bounds.centre())[axis]);
         (axis, start > end)
     }
@@ -85,20 +108,24 @@ impl Direction {
         [a.min(b), a.max(b)]
     }
 
-    /// The ends of the paths through the two `halves` of a cell, if the second is not to wait for the first.
-    pub fn foreseen(&self, [from, to]: Ends, [first, second]: [Bounds; 2]) -> [Ends; 2] {
-        let Self::Along { axis, .. } = *self else { return [[None; 2]; 2] };
+    /// The courses of the two `halves` of a cell, if the second is not to wait for the first.
+    pub fn foreseen(&self, course: Course, halves @ [first, second]: [Bounds; 2]) -> [Course; 2] {
+        let Self::Along { axis, .. } = *self else { return Default::default() };
+        let ([from, to], turns) = (course.ends, turns(axis, halves));
         let middle = exit(&first, [from, Some(second.centre())], FORESIGHT);
         let mut aim = middle;
         aim[axis] = second.centre()[axis];
-        [[from, Some(aim)], [Some(middle), to]]
+        [
+            Course { ends: [from, Some(aim)], turn: turns[0] },
+            Course { ends: [Some(middle), to], turn: turns[1] },
+        ]
     }
 }
 
 /// About where a path would leave a box that was evenly filled.
 fn exit(bounds: &Bounds, ends @ [from, to]: Ends, rounds: u32) -> [f64; 3] {
     let Some(rounds) = rounds.checked_sub(1) else { return bounds.centre() };
-    let (axis, is_reversed) = Direction::of_path(bounds, ends);
+    let (axis, is_reversed) = Direction::of_path(bounds, Course { ends, turn: None });
     let [first, second] = [!is_reversed, is_reversed].map(|is_low| {
         let mut corners = bounds.corners();
         corners[usize::from(is_low)][axis] = bounds.centre()[axis];
@@ -134,8 +161,8 @@ impl Bisection {
         }
     }
 
-    pub fn direction(&self, bounds: &Bounds, ends: Ends) -> Direction {
-        let (axis, is_reversed) = Direction::of_path(bounds, ends);
+    pub fn direction(&self, bounds: &Bounds, course: Course) -> Direction {
+        let (axis, is_reversed) = Direction::of_path(bounds, course);
         let up = self
             .stack
             .map(Direction::Up)
@@ -143,39 +170,57 @@ impl Bisection {
         up.unwrap_or(Direction::Along { axis, is_reversed })
     }
 
-    pub fn sort(&self, cell: &mut [Site], ends: Ends) {
+    pub fn sort(&self, cell: &mut [Site], course: Course) {
         let (bounds, mut small) = (bounds_of(cell), Vec::new());
-        self.follow((cell, bounds), ends, &mut small);
-        crate::in_parallel(small.into_iter(), |cell| bisect(cell, &|sites| self.first_half(sites)));
+        self.follow((cell, bounds), course, &mut small);
+        crate::in_parallel(small.into_iter(), |(cell, axis)| self.sort_small(cell, axis));
+    }
+
+    /// With no regard for the path, and first along this `axis`.
+    fn sort_small(&self, cell: &mut [Site], axis: usize) {
+        if cell.len() <= PANEL {
+            return bisect(cell, &|sites| self.first_half(sites));
+        }
+        let halves = self.halves(cell, Direction::Along { axis, is_reversed: false });
+        for (turn, (half, bounds)) in turns(axis, [halves[0].1, halves[1].1]).into_iter().zip(halves) {
+            self.sort_small(half, turn.unwrap_or(longest_axis(&bounds)));
+        }
+    }
+
+    #[inline(always)]
+    fn halves<'a>(&self, cell: &'a mut [Site], direction: Direction) -> [(&'a mut [Site], Bounds); 2] {
+        if cell.len() > SMALLEST_ON_PATH / 4 {
+            crate::checkpoint();
+        }
+        let cut = self.first_half(cell.len());
+        cell.select_nth_unstable_by(cut, |a, b| direction.compare(a, b));
+        <[_; 2]>::from(cell.split_at_mut(cut)).map(|half| {
+            let bounds = bounds_of(half);
+            (half, bounds)
+        })
     }
 
     /// Returns where the path has got to. The `small` parts that are left do not depend on it, and are only listed.
     fn follow<'a>(
         &self,
         (cell, bounds): (&'a mut [Site], Bounds),
-        ends @ [from, to]: Ends,
-        small: &mut Vec<&'a mut [Site]>,
+        course: Course,
+        small: &mut Vec<(&'a mut [Site], usize)>,
     ) -> [f64; 3] {
-        let (direction, sites) = (self.direction(&bounds, ends), cell.len());
-        let is_one_replicate = matches!(direction, Direction::Along { .. });
-        if sites <= SMALLEST_ON_PATH && is_one_replicate {
-            small.push(cell);
+        let (direction, sites) = (self.direction(&bounds, course), cell.len());
+        if let (Direction::Along { axis, .. }, ..=SMALLEST_ON_PATH) = (direction, sites) {
+            small.push((cell, axis));
             return bounds.centre();
         }
-        crate::checkpoint();
-        let cut = self.first_half(sites);
-        cell.select_nth_unstable_by(cut, |a, b| direction.compare(a, b));
-        let [first, second] = <[_; 2]>::from(cell.split_at_mut(cut)).map(|half| {
-            let bounds = bounds_of(half);
-            (half, bounds)
-        });
-        if sites <= self.piece && is_one_replicate {
-            let middle = self.follow(first, [from, Some(second.1.centre())], small);
-            return self.follow(second, [Some(middle), to], small);
+        let [first, second] = self.halves(cell, direction);
+        let ([from, to], courses) = (course.ends, direction.foreseen(course, [first.1, second.1]));
+        if sites <= self.piece && matches!(direction, Direction::Along { .. }) {
+            let middle =
+                self.follow(first, Course { ends: [from, Some(second.1.centre())], ..courses[0] }, small);
+            return self.follow(second, Course { ends: [Some(middle), to], ..courses[1] }, small);
         }
-        let ends = direction.foreseen(ends, [first.1, second.1]);
-        self.follow(first, ends[0], small);
-        self.follow(second, ends[1], small)
+        self.follow(first, courses[0], small);
+        self.follow(second, courses[1], small)
     }
 }
 
@@ -218,4 +263,24 @@ fn compare(a: &Site, b: &Site, axis: usize) -> Ordering {
 pub(super) fn cut(sites: usize, tile: usize) -> usize {
     let unit = [tile, tile::STRIP, tile::PANEL].into_iter().find(|&unit| unit < sites).unwrap_or(1);
     sites.div_ceil(unit) / 2 * unit
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Hierarchy;
+
+    #[test]
+    fn a_remote_site_leaves_no_strips_among_the_others() {
+        const SIDE: u32 = 256;
+        let spread = |nth: u32| [0.754_877_7, 0.569_840_3, 0.0].map(|by| (f64::from(nth) * by).fract());
+        for remote in [[30.0, 0.5, 0.0], [0.5, -3.0, 0.0]] {
+            let sites =
+                Sites::from_points((0..SIDE * SIDE).map(|nth| if nth == 0 { remote } else { spread(nth) }));
+            for cell in Hierarchy::order(&sites, 4).chunks(PANEL) {
+                let others = cell.iter().filter(|&&site| site > 0).map(|&site| spread(site));
+                assert!(Bounds::of(others).diagonal() < 32.0 / f64::from(SIDE), "{cell:?}");
+            }
+        }
+    }
 }

@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 
 use tile::PANEL;
 
-use super::{Bisection, Disc, Parts, Site, grains_of, sixteenths};
+use super::{Bisection, Course, Disc, Parts, Site, grains_of, sixteenths};
 use crate::sites::squared_distance;
 use crate::{Paged, Sites};
 
@@ -72,7 +72,8 @@ impl Hierarchy {
     /// Its [`rows`](Self::rows) alone.
     pub fn order(sites: &Sites, levels: usize) -> Vec<u32> {
         let mut order = Site::all(sites);
-        Bisection::new(sites.len(), Self::sites_in_cell(levels), sites.stack()).sort(&mut order, [None; 2]);
+        Bisection::new(sites.len(), Self::sites_in_cell(levels), sites.stack())
+            .sort(&mut order, Course::default());
         order.iter().map(|site| site.index).collect()
     }
 
@@ -83,14 +84,15 @@ impl Hierarchy {
         let ordered = sites.select(&filled);
         let points = Vec::from_iter((0..rows.len()).map(|site| ordered.charted(site)));
         let finest = Parts::of(&points, 0, sites.stack());
-        let of_level = |(level, parts): (usize, Parts)| {
-            let (mut neighbours, mut grains) = (parts.neighbours(), Self::grains(&points, level));
+        let chosen = finest.search(|tree| tree.chosen_by_finest(0, &ordered));
+        let of_level = |(level, (parts, mut neighbours)): (usize, (Parts, Vec<_>))| {
+            let mut grains = Self::grains(&points, level);
             neighbours.resize(filled.len() / Self::sites_in_cell(level), Box::default());
             let firsts = points.iter().step_by(Self::sites_in_cell(level + 1));
             grains.iter_mut().zip(firsts).for_each(|(grain, &first)| *grain /= sites.magnification(first));
             Arc::new(Cells::of(neighbours.into(), parts.discs().map(Paged::from), grains))
         };
-        let parts = itertools::iterate(finest, |below| below.above(sites.stack()));
+        let parts = finest.levels(chosen, sites.stack());
         Self { rows, levels: (0..levels).zip(parts).map(of_level).collect(), sites: ordered }
     }
 

@@ -15,11 +15,11 @@ mod parts;
 mod rotations;
 mod tile_levels;
 
-pub(crate) use bisection::{Bisection, Direction, Ends, Site};
+pub(crate) use bisection::{Bisection, Course, Direction, Site};
 use bisection::{bisect, cut};
 pub use halving::{Half, halving_order};
 pub use hierarchy::{Cells, Hierarchy, Level, SIBLINGS};
-pub(crate) use neighbours::{Tree, add_neighbour};
+pub(crate) use neighbours::{Tree, add_neighbour, inherit, pairs, pairs_above};
 pub(crate) use parts::{Disc, Parts, grains_of, sixteenths};
 pub use rotations::{Preferred, Rotations};
 pub use tile_levels::TileLevels;

@@ -1,17 +1,25 @@
 //! Which cells border on which.
+//!
+//! Boxes find most of them. But a cell that straddles a gap has a wide box, which says nothing of where its sites lie. So
+//! each site also chooses the cells that are nearest to it, and the parents of neighbours are neighbours.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use super::Parts;
-use crate::sites::{Bounds, squared_distance};
+use itertools::Itertools;
+use tile::PANEL;
+
+use super::{Parts, SIBLINGS};
+use crate::sites::{Bounds, Sites, squared_distance};
 
 /// The nearest cells are neighbours whichever way they lie.
 const NEAREST: usize = 8;
 /// Of this many, so is the nearest in each direction: a cell at the edge of a city must see the next city.
 const SEARCHED: usize = 96;
+/// Each site chooses this many cells beside its own.
+const NEAREST_TO_A_SITE: usize = 3;
 /// What the distance between centres counts for, beside the gap between boxes, which is often zero.
 const CENTRES: f64 = 0.25;
 /// So many consecutive cells share one search for the cells around them.
@@ -59,13 +67,68 @@ impl<'a> Tree<'a> {
         for (seen, &cell) in seen.into_iter().flatten().zip(owners) {
             let list = &mut lists[(cell - owners[0]) as usize];
             list.reserve(seen.len() + NEAREST / 2);
-            for (piece, nth) in seen.into_iter().map(|other| self.locate(0, other as usize)) {
-                if piece.owners[nth] != cell {
-                    add_neighbour(list, piece.owners[nth]);
-                }
+            for other in seen.into_iter().map(|leaf| self.owner(leaf as usize)).filter(|&other| other != cell)
+            {
+                add_neighbour(list, other);
             }
         }
         lists
+    }
+
+    /// The same at the finest level, where those that its `sites` choose follow. Any padding repeats the last site.
+    pub fn chosen_by_finest(&self, piece: usize, sites: &Sites) -> Vec<Vec<u32>> {
+        let (mut lists, first) = (self.chosen_by(piece), self.piece(piece).owners[0]);
+        crate::in_parallel(lists.chunks_mut(GROUP).enumerate(), |(group, lists)| {
+            crate::checkpoint();
+            for (list, cell) in lists.iter_mut().zip(first + (group * GROUP) as u32..) {
+                for point in points_of(cell, sites) {
+                    let mut nearest = [(f64::INFINITY, usize::MAX); NEAREST_TO_A_SITE];
+                    self.approach((point, cell, sites), [self.top() - 1, 0], &mut nearest);
+                    for (_, leaf) in nearest.into_iter().filter(|it| it.0.is_finite()) {
+                        add_neighbour(list, self.owner(leaf));
+                    }
+                }
+            }
+        });
+        lists
+    }
+
+    /// Updates the boxes whose sites are `nearest` to a point of another `cell`, each after its squared distance, with those under
+    /// two [halves](Self::halves). Of two that are as near, the earlier wins, however the tree is cut into pieces.
+    fn approach(
+        &self,
+        from @ (point, cell, sites): ([f64; 3], u32, &Sites),
+        [tier, above]: [usize; 2],
+        nearest: &mut [(f64, usize); NEAREST_TO_A_SITE],
+    ) {
+        let mut halves = [(f64::INFINITY, usize::MAX); 2];
+        for (key, (half, bounds)) in halves.iter_mut().zip(self.halves(tier, above)) {
+            *key = (bounds.squared_distance_to(point), half);
+        }
+        if halves[1] < halves[0] {
+            halves.reverse();
+        }
+        for (to_box, half) in halves {
+            if (to_box, half) >= nearest[NEAREST_TO_A_SITE - 1] {
+                return;
+            } else if tier > 0 {
+                self.approach(from, [tier - 1, half], nearest);
+            } else if self.owner(half) != cell {
+                let squares = points_of(self.owner(half), sites).map(|other| squared_distance(point, other));
+                let mut key = (squares.fold(f64::INFINITY, f64::min).max(to_box), half);
+                for kept in nearest.iter_mut() {
+                    if key < *kept {
+                        std::mem::swap(kept, &mut key);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The cell that has a box of the lowest tier.
+    fn owner(&self, leaf: usize) -> u32 {
+        let (piece, nth) = self.locate(0, leaf);
+        piece.owners[nth]
     }
 
     #[inline]
@@ -119,6 +182,28 @@ pub(crate) fn add_neighbour(list: &mut Vec<u32>, cell: u32) {
     if !list.contains(&cell) {
         list.push(cell);
     }
+}
+
+/// Each cell from the `first` on, with each one in its list.
+pub(crate) fn pairs(first: u32, lists: &[Vec<u32>]) -> impl Iterator<Item = [u32; 2]> {
+    lists.iter().zip(first..).flat_map(|(list, cell)| list.iter().map(move |&other| [cell, other]))
+}
+
+/// The parents of those [`pairs`], where they differ, in order and once each.
+pub(crate) fn pairs_above(first: u32, lists: &[Vec<u32>]) -> Vec<[u32; 2]> {
+    let parents = pairs(first, lists).map(|pair| pair.map(|cell| cell / SIBLINGS as u32));
+    parents.filter(|[a, b]| a != b).sorted_unstable().dedup().collect()
+}
+
+/// Adds what their children chose to the `lists` of the cells from the `first` on.
+pub(crate) fn inherit(first: u32, lists: &mut [Vec<u32>], pairs_from_below: &[[u32; 2]]) {
+    for &[cell, other] in pairs_from_below {
+        add_neighbour(&mut lists[(cell - first) as usize], other);
+    }
+}
+
+fn points_of(cell: u32, sites: &Sites) -> impl Iterator<Item = [f64; 3]> {
+    (cell as usize * PANEL..sites.len()).take(PANEL).map(|site| sites.charted(site))
 }
 
 /// Most cells find their neighbours among those around their group. Only the others search the whole tree.
@@ -217,6 +302,29 @@ fn by_distance<'a>(own: &'a Bounds, tree: &'a Tree) -> impl Iterator<Item = usiz
 mod tests {
     use super::*;
     use crate::{Hierarchy, Sites};
+
+    #[test]
+    fn the_cells_of_a_site_and_of_its_nearest_are_neighbours_at_every_level_however_wide_they_are() {
+        let spread = |nth: u32| [0.754_877_7, 0.569_840_3, 0.0].map(|by| (f64::from(nth) * by).fract());
+        let with_an_island = |nth: u32| if nth == 0 { [30.0, 0.5, 0.0] } else { spread(nth) };
+        let in_towns = |nth: u32| [0, 1, 2].map(|axis| 1e3 * spread(nth % 11)[axis] + spread(nth / 11)[axis]);
+        for place in [&with_an_island as &dyn Fn(u32) -> [f64; 3], &in_towns] {
+            let Hierarchy { sites, levels, .. } =
+                Hierarchy::new(&Sites::from_points((0..8_192).map(place)), 3);
+            let levels = Vec::from_iter(levels.into_iter().map(|cells| crate::Level::new(cells, -1.0)));
+            for site in 0..sites.len() {
+                let others = (0..sites.len()).filter(|other| other / PANEL != site / PANEL);
+                let nearest = others.min_by_key(|&it| sites.squared_distance(site, it).to_bits()).unwrap();
+                for (nth, level) in levels.iter().enumerate() {
+                    let [a, b] = [site, nearest].map(|it| it / Hierarchy::sites_in_cell(nth));
+                    assert!(
+                        a == b || level.neighbours(b..b + 1).any(|it| it == a as u32),
+                        "{site} at level {nth}"
+                    );
+                }
+            }
+        }
+    }
 
     #[test]
     fn the_search_of_a_group_finds_what_each_cells_own_would() {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tile::PANEL;
 
-use super::neighbours::{Tree, add_neighbour};
+use super::neighbours::{Tree, add_neighbour, inherit, pairs, pairs_above};
 use super::{Hierarchy, SIBLINGS};
 use crate::paged::CHUNK;
 use crate::sites::{Bounds, Stack, squared_distance};
@@ -43,16 +43,36 @@ impl Parts {
         })
     }
 
-    /// For each cell of a whole level, the nearest first. A cell is a neighbour of its neighbours.
-    pub fn neighbours(&self) -> Vec<Box<[u32]>> {
-        let mut lists = Tree::new(vec![joined(&self.0)], self.0.len(), &|_| self.clone()).chosen_by(0);
-        for cell in 0..lists.len() {
-            for nth in 0..lists[cell].len() {
-                let theirs = lists[cell][nth] as usize;
-                add_neighbour(&mut lists[theirs], cell as u32);
+    /// Searches a tree over a whole level.
+    pub fn search<T>(&self, search: impl FnOnce(&Tree) -> T) -> T {
+        search(&Tree::new(vec![joined(&self.0)], self.0.len(), &|_| self.clone()))
+    }
+
+    /// This whole level and those above it, each with the neighbours of its cells, the nearest first. The cells of this
+    /// one have `chosen` theirs. A cell is a neighbour of its neighbours.
+    pub fn levels(
+        self,
+        chosen: Vec<Vec<u32>>,
+        stack: Option<Stack>,
+    ) -> impl Iterator<Item = (Self, Vec<Box<[u32]>>)> {
+        let next = move |(below, chosen): &(Self, Vec<Vec<u32>>)| {
+            let parts = below.above(stack);
+            let lists = parts.chosen(&pairs_above(0, chosen));
+            (parts, lists)
+        };
+        itertools::iterate((self, chosen), next).map(|(parts, mut lists)| {
+            for [cell, other] in Vec::from_iter(pairs(0, &lists)) {
+                add_neighbour(&mut lists[other as usize], cell);
             }
-        }
-        lists.into_iter().map(Vec::into_boxed_slice).collect()
+            (parts, lists.into_iter().map(Vec::into_boxed_slice).collect())
+        })
+    }
+
+    /// The neighbours that each cell of a whole level above the finest chooses.
+    pub fn chosen(&self, pairs_from_below: &[[u32; 2]]) -> Vec<Vec<u32>> {
+        let mut lists = self.search(|tree| tree.chosen_by(0));
+        inherit(0, &mut lists, pairs_from_below);
+        lists
     }
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::form::Piece;
 use super::{CHUNK, Form, Home, Life, Record, Store, Survey};
-use crate::order::{Disc, Parts, Tree, add_neighbour, grains_of, sixteenths};
+use crate::order::{Disc, Parts, Tree, add_neighbour, grains_of, inherit, pairs, pairs_above, sixteenths};
 use crate::{Cells, Hierarchy, Paged};
 
 /// The cells of this many levels come chunk by chunk. A gang plans by those above, so every node has them all.
@@ -50,21 +50,22 @@ impl Record for Seen {
     }
 
     fn make(&self, store: &Arc<Store>) -> (Self::Summary, Vec<Self::Page>) {
-        let form = Form::of(store);
+        let (form, mut from_below) = (Form::of(store), Vec::new());
         let of_level = |level: usize| {
             let (fetch, own) =
                 (|piece| store.page(&Boxes(form.nth_piece(piece)), level), form.cells_in(self.0, level));
             let most = form.piece / form.stack().map_or(Hierarchy::sites_in_cell(level), |_| 1);
-            let lists = Tree::new(form.boxes.clone(), most, &fetch).chosen_by(self.0.nth);
+            let tree = Tree::new(form.boxes.clone(), most, &fetch);
+            let mut lists = match level {
+                0 => tree.chosen_by_finest(self.0.nth, &form.unpadded_sites()),
+                _ => tree.chosen_by(self.0.nth),
+            };
+            inherit(own.start, &mut lists, &from_below);
+            from_below = pairs_above(own.start, &lists);
             (pairs(own.start, &lists).filter(|pair| !own.contains(&pair[1])).collect_vec(), lists)
         };
         (0..LOWER).map(of_level).unzip()
     }
-}
-
-/// Each cell from the `first` on, with each one in its list.
-fn pairs(first: u32, lists: &[Vec<u32>]) -> impl Iterator<Item = [u32; 2]> {
-    lists.iter().zip(first..).flat_map(|(list, cell)| list.iter().map(move |&other| [cell, other]))
 }
 
 /// The cells of one level that lie in some run of sites.
@@ -126,6 +127,8 @@ pub(super) struct Upper;
 pub(super) struct OfPiece {
     /// Of the first upper level.
     parts: Parts,
+    /// The neighbours that the cells of that level inherit.
+    from_below: Vec<[u32; 2]>,
     /// By level: the grains of its blocks, or the [`sixteenths`] if a block is larger than a piece.
     grains: Vec<Vec<f64>>,
     /// The other pieces in which its cells have chosen neighbours.
@@ -156,6 +159,10 @@ impl Survey for Upper {
         });
         OfPiece {
             parts: form.store.page(&Boxes(piece), LOWER - 1).above(form.stack()),
+            from_below: pairs_above(
+                form.cells_in(piece, LOWER - 1).start,
+                &form.store.page(&Seen(piece), LOWER - 1),
+            ),
             grains: (0..form.levels).map(grains).collect(),
             seen: seen.sorted_unstable().dedup().collect(),
         }
@@ -172,11 +179,12 @@ impl Survey for Upper {
             grains => grains,
         };
         let grains = (0..form.levels).map(grains).collect();
+        let from_below = pieces.iter().flat_map(|it| &it.from_below).copied().collect_vec();
         let first = Parts(pieces.into_iter().map(|it| it.parts.0).concat());
-        let levels = itertools::iterate(first, |below| below.above(form.stack()))
-            .take(form.levels.saturating_sub(LOWER));
+        let chosen = first.chosen(&from_below);
+        let levels = first.levels(chosen, form.stack()).take(form.levels.saturating_sub(LOWER));
         OfAll {
-            levels: levels.map(|it| Run { neighbours: it.neighbours(), discs: it.discs() }).collect(),
+            levels: levels.map(|(parts, neighbours)| Run { neighbours, discs: parts.discs() }).collect(),
             grains,
             seers,
         }

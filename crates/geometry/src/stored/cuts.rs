@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::buckets::{Bucket, Census, Share};
 use super::{Home, Life, Record, Rows, Store};
-use crate::order::{Bisection, Direction, Ends, Site};
+use crate::order::{Bisection, Course, Direction, Site};
 use crate::{Bounds, Hierarchy};
 
 /// A bracket with about this many sites is fetched whole. Of a larger one, a sample of the next size is.
@@ -115,7 +115,7 @@ pub(super) struct Cell {
     place: [usize; 2],
     pub region: Region,
     pub shares: Vec<Share>,
-    pub ends: Ends,
+    pub course: Course,
 }
 
 impl Cell {
@@ -221,11 +221,11 @@ impl Record for Cell {
     fn make(&self, store: &Arc<Store>) -> ([Self; 2], Vec<()>) {
         let (bisection, [first, all]) = (self.bisection, self.place);
         let (direction, rank) =
-            (bisection.direction(&bounds_of(&self.shares), self.ends), bisection.first_half(self.sites()));
+            (bisection.direction(&bounds_of(&self.shares), self.course), bisection.first_half(self.sites()));
         let (pivot, found) = self.select(store, direction, rank);
         let shares = [0, 1]
             .map(|side| found.iter().map(|it| it.outside[side]).filter(|it| it.sites > 0).collect_vec());
-        let ends = direction.foreseen(self.ends, shares.each_ref().map(|it| bounds_of(it)));
+        let courses = direction.foreseen(self.course, shares.each_ref().map(|it| bounds_of(it)));
         let half = |side: usize| {
             let mut region = self.region.clone();
             region.sides.push((direction, pivot, side == 0));
@@ -234,7 +234,7 @@ impl Record for Cell {
                 place: [first + side * rank, all],
                 region,
                 shares: shares[side].clone(),
-                ends: ends[side],
+                course: courses[side],
             }
         };
         ([half(0), half(1)], Vec::new())
@@ -261,8 +261,13 @@ impl Record for Plan {
         let bisection =
             Bisection::new(sites, Hierarchy::sites_in_cell(levels), counted.placed.and_then(|it| it.1));
         let region = Region { is_merged: counted.is_merged, sides: Vec::new() };
-        let mut cells =
-            vec![Cell { bisection, place: [0, sites], region, shares: counted.shares, ends: [None; 2] }];
+        let mut cells = vec![Cell {
+            bisection,
+            place: [0, sites],
+            region,
+            shares: counted.shares,
+            course: Course::default(),
+        }];
         let mut pieces = Vec::new();
         while !cells.is_empty() {
             pieces.extend(cells.extract_if(.., |cell| cell.sites() <= bisection.piece));

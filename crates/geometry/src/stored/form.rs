@@ -54,7 +54,7 @@ impl Record for Piece {
         // Ties are broken by the order of the file.
         found.sort_by_key(|it| it.0.index);
         let mut order = found.iter().zip(0..).map(|(it, index)| Site { index, ..it.0 }).collect_vec();
-        cell.bisection.sort(&mut order, cell.ends);
+        cell.bisection.sort(&mut order, cell.course);
         let chunk = |sites: &[Site]| {
             let mut chunk = Rows::new(buckets[0].layout, sites.len());
             for [bucket, site] in sites.iter().map(|site| found[site.index as usize].1.map(|it| it as usize))

@@ -250,6 +250,11 @@ impl Attempt {
         !self.sweeps_new_sites() && !self.answers_itself() && self.request.targets(1) > 0
     }
 
+    /// Whether it predicts, and has no gradient.
+    pub(crate) fn has_use_without_loglik(&self) -> bool {
+        self.request.targets(1) > 0 && self.request.gradient.is_empty()
+    }
+
     /// Whether its method works out every query.
     pub(crate) fn answers_itself(&self) -> bool {
         self.algorithm().predicts() == Predicts::WithEveryQuery

@@ -65,6 +65,8 @@ pub(crate) struct Failed<'a> {
     pub probes: Probes,
     /// The order in which it took the sites.
     pub order: &'a Ordered,
+    /// Whether it was by the filter, and the method for many stations can take the request and has not been tried.
+    pub may_go_by_modes: bool,
     /// What it and all before it cost.
     pub spent: Tally,
 }
@@ -120,7 +122,7 @@ impl Failed<'_> {
                 ..self.next(reason)
             });
         }
-        let allowed = TOLERANCE * checked.loglik.abs() - checked.other_rounding();
+        let allowed = self.allowed(checked) - checked.other_rounding();
         let for_product = |rounding: ProductRounding| rounding.tightening(FOR_PRODUCT * allowed);
         let as_it_is = for_product(checked.product_rounding());
         // The product by every entry is quadratic, so it is taken only where the far field's cannot pass and it can.
@@ -177,7 +179,7 @@ impl Failed<'_> {
     /// Its first pass missed, as `checked`, and memory ran out after the second had begun. Better regressions take far less
     /// memory than that pass, so the next attempt asks for more only if they cannot be had.
     pub fn short_of_a_second_pass(self, checked: &Checked) -> Verdict {
-        let factor = AIM * (TOLERANCE * checked.loglik.abs() - checked.rounding_error) / checked.factor_error;
+        let factor = AIM * (self.allowed(checked) - checked.rounding_error) / checked.factor_error;
         if factor * MOST_TIGHTENING_FOR_MEMORY > 1.0 && checked.squared_norm() <= BEYOND_REACH * self.budget {
             // That budget stems from these probes, so it needs new ones.
             let (budget, probes, nth) =
@@ -223,6 +225,21 @@ impl Failed<'_> {
         }
     }
 
+    /// The error that its log-likelihood may have.
+    fn allowed(&self, checked: &Checked) -> f64 {
+        let is_spared = self.attempt.request.map_only && self.attempt.has_use_without_loglik();
+        TOLERANCE
+            * if is_spared { checked.size_but_for_zero(self.order.rows.len()) } else { checked.loglik.abs() }
+    }
+
+    /// Whether it is a prediction with a log-likelihood near zero, on too many sites for any method to vouch for that.
+    fn is_held_up_by_its_loglik(&self, checked: &Checked) -> bool {
+        let sites = self.order.rows.len();
+        self.attempt.has_use_without_loglik()
+            && self.allowed(checked) < TOLERANCE * checked.size_but_for_zero(sites)
+            && !algorithm(Method::DoubleDouble).exceeds_double(sites)
+    }
+
     fn is_double(&self) -> bool {
         self.attempt.algorithm().runs_in_all_double() && self.budget == 0.0
     }
@@ -258,8 +275,13 @@ impl Failed<'_> {
         self.attempt.algorithm().most_tightening(self.order.rows.len(), self.budget)
     }
 
-    /// Its method, which approximates, gives way to its fallback.
+    /// Its method, which approximates, gives way to its fallback. A large prediction first does without its log-likelihood.
     pub fn give_way(self, reason: Reason, measured: Option<&Checked>) -> Verdict {
+        if measured.is_some_and(|checked| self.is_held_up_by_its_loglik(checked)) {
+            let mut next = self.next(reason);
+            next.request.map_only = true;
+            return Verdict::Again(next);
+        }
         if self.attempt.algorithm().takes_panels() && self.attempt.panel.stations > covariance::MAX_STATIONS {
             return Verdict::Refused(match measured.map(|checked| refusal(checked, self.order.rows.len())) {
                 _ if reason == Reason::Damaged => Refusal::Damaged,
@@ -272,10 +294,15 @@ impl Failed<'_> {
     }
 
     /// Nothing was approximated, so only more digits can help, if there is a method that has them for this request.
+    /// Or a narrower bound: on a smooth panel, the filter's is wider than that by modes.
     fn last_resort(self, reason: Reason, otherwise: Refusal) -> Verdict {
         match self.attempt.last_resort(self.order.rows.len()) {
-            Some(fallback) if otherwise != Refusal::Overflow => self.fall_back(reason, fallback),
-            _ => Verdict::Refused(otherwise),
+            _ if otherwise == Refusal::Overflow => Verdict::Refused(otherwise),
+            Some(fallback) => self.fall_back(reason, fallback),
+            None if self.may_go_by_modes && reason != Reason::Pivot => {
+                Verdict::Again(Attempt { memory_factor: 1.0, ..self.next(reason) }.by_modes())
+            }
+            None => Verdict::Refused(otherwise),
         }
     }
 
@@ -437,6 +464,7 @@ mod tests {
             budget: 1e-6,
             probes: Probes::FEWEST,
             order: &order,
+            may_go_by_modes: false,
             spent: Tally::default(),
         }) {
             Verdict::Again(next) => next,

@@ -1,0 +1,9 @@
+# The filter refused panels that another method answers
+
+**How it showed.** In the [checks of the numbers](checks-of-the-numbers.md), 23 of 202 smooth panels were `inaccurate` by default, and answered with `--method kronecker`.
+
+**Cause.** The filter's bound on its rounding is the wider on such panels, and nothing followed the filter.
+
+**Fix.** If its bound is too wide, the method for many stations is tried once, provided that it can take the request. If that fails too, the filter runs again and gives the refusal, so a refusal takes longer.
+
+**Test.** `tests/bugs/numbers/the_filter_refuses_a_panel_that_another_method_answers.py`.
