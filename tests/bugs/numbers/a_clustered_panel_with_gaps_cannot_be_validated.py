@@ -2,7 +2,7 @@
 is answered, but `cholla validate` is refused as `inaccurate`. The matrix is well conditioned, and the same panel
 without its gaps is validated. That breaks P121.
 
-A right program predicts every row, with no warning that its variance may be too large.
+A right program predicts every row, with a warning for any whose variance it cannot hold to 1%.
 """
 
 import json
@@ -34,4 +34,4 @@ with node() as folder:
     assert outcome("validate", rows).get("sites") == len(rows), "the control, with no gaps"
     assert "loglik" in outcome("loglik", rows[is_measured])
     found = outcome("validate", rows[is_measured])
-verdict(found.get("sites") != is_measured.sum() or "too large" in str(found), str(found))
+verdict(found.get("sites") != is_measured.sum(), str(found.get("error") or found["warnings"]))
