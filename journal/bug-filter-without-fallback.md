@@ -7,3 +7,8 @@
 **Fix.** If its bound is too wide, the method for many stations is tried once, provided that it can take the request. If that fails too, the filter runs again and gives the refusal, so a refusal takes longer.
 
 **Test.** `tests/bugs/numbers/the_filter_refuses_a_panel_that_another_method_answers.py`.
+
+## Still open
+
+A smooth panel with next to no nugget is refused by both methods. We tried three with the fallback, of 20 and 100 stations and nuggets from 1e-9 to 1e-6, and the filter's bounds of 7e-7 to 4e-5 stood.
+They would need the filter in double-double, which was not built. `tests/bugs/numbers/a_smooth_panel_with_next_to_no_nugget_is_refused.py` is expected to fail.

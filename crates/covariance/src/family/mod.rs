@@ -154,6 +154,11 @@ pub trait Family: Sync {
         2.0 * STEEPEST / r
     }
 
+    /// A bound on how much the correlation changes over a `step` in `r`, anywhere from this `r` on.
+    fn largest_change(&self, shape: &[f64], r: f64, step: f64) -> f64 {
+        self.steepest(shape, r) * step
+    }
+
     /// A way to the correlation in double-double over one octave, if the family has one. Without it
     /// rounding is always bounded at its worst, so ill-conditioned matrices are refused sooner.
     fn expansions(&self) -> Option<Expand> {

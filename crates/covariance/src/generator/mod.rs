@@ -207,8 +207,8 @@ impl Covariance {
     pub fn placement_error(&self, sites: &Sites) -> f64 {
         let Blur { error, least } = sites.blur();
         let of_field = |field: Model| {
-            let slope = field.family().steepest(field.shape(), (least - error).max(0.0) / field.range());
-            field.variance() * slope * (error / field.range())
+            let [from, step] = [(least - error).max(0.0), error].map(|it| it / field.range());
+            field.variance() * field.family().largest_change(field.shape(), from, step)
         };
         if error == 0.0 { 0.0 } else { self.model.fields().map(of_field).sum() }
     }

@@ -112,6 +112,12 @@ impl Family for Matern {
         libm::pow(r, (2.0 * shape[0] - 1.0).min(0.0))
     }
 
+    /// Below `nu = 1/2` that bound on the slope falls from infinity, so its integral over a step is largest from zero.
+    fn largest_change(&self, shape: &[f64], r: f64, step: f64) -> f64 {
+        let power = (2.0 * shape[0]).min(1.0);
+        (self.steepest(shape, r) * step).min(libm::pow(step, power) / power)
+    }
+
     fn expansions(&self) -> Option<Expand> {
         Some(|shape, curve, start| series::expansions(curve, order(shape), start))
     }

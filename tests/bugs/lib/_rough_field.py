@@ -1,0 +1,20 @@
+"""An anisotropic field on sites of which one has a coordinate next to zero."""
+
+import numpy as np
+import reference
+from _numerics_common import drawn, one_node, outcome, upload
+from verdict import verdict
+
+
+def judge(smoothness):
+    point = {"variance": 1, "range": 0.1, "smoothness": smoothness, "nugget": 0.01}
+    table = drawn(300, point)
+    table.loc[0, "x"] = np.cos(np.pi / 2)
+    with one_node() as cluster:
+        fit = cluster.new_fit(upload(cluster, table), covariance="anisotropic")
+        answer = cluster.evaluate(fit, point | {"ratio": 0.5, "angle": 45})
+    if answer["state"] == "saved":
+        placed = np.column_stack([table.x + table.y, 2 * (table.x - table.y)]) / np.sqrt(2)
+        factor = reference.factor(reference.lower_covariance(placed, False, point))
+        assert abs(answer["loglik"] / reference.from_factor(factor, table.value.to_numpy()) - 1) < 1e-8
+    verdict(answer["state"] != "saved", outcome(answer))

@@ -1,0 +1,8 @@
+"""An anisotropic field with a smoothness of 0.1 is refused as `inaccurate` if one coordinate is 6e-17.
+
+The matrix is well conditioned. A right program answers.
+"""
+
+from _rough_field import judge
+
+judge(0.1)
